@@ -1,0 +1,26 @@
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+
+# Adds every folder under `parent` that has a CMakeLists.txt.
+function(trainline_add_folders parent)
+  file(GLOB lists CONFIGURE_DEPENDS ${parent}/*/CMakeLists.txt)
+  foreach(list IN LISTS lists)
+    get_filename_component(folder ${list} DIRECTORY)
+    add_subdirectory(${folder})
+  endforeach()
+endfunction()
+
+# Makes the library trainline_NAME from this folder's sources, linked to the remaining arguments,
+# and the test program test_NAME from tests/unit/NAME.
+function(trainline_component name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_library(trainline_${name} STATIC ${sources})
+  target_include_directories(trainline_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(trainline_${name} PUBLIC ${ARGN})
+
+  file(GLOB tests CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/unit/${name}/*.cpp)
+  if(TRAINLINE_TESTS AND tests)
+    add_executable(test_${name} ${tests})
+    target_link_libraries(test_${name} PRIVATE trainline_${name} GTest::gmock GTest::gtest_main)
+    gtest_discover_tests(test_${name} DISCOVERY_MODE PRE_TEST)
+  endif()
+endfunction()

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <string_view>
+#include <utility>
+
+#include "base/check.h"
+
+namespace trainline {
+
+// A shared view of a buffer, which lives for as long as any view of it does.
+class Bytes {
+ public:
+  static constexpr std::size_t kPage = 4096;
+
+  Bytes() = default;
+  Bytes(std::shared_ptr<std::byte> data, std::size_t size) : data_(std::move(data)), size_(size) {}
+
+  // Uninitialised. Buffers of a page or more are page-aligned, and large ones are recycled.
+  static Bytes allocate(std::size_t size);
+  static Bytes copy_of(std::span<const std::byte> bytes);
+  static Bytes copy_of(std::string_view text) { return copy_of(std::as_bytes(std::span(text))); }
+
+  [[nodiscard]] std::byte* data() const { return data_.get(); }
+  [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] bool empty() const { return size_ == 0; }
+  [[nodiscard]] std::span<std::byte> span() const { return {data(), size_}; }
+  [[nodiscard]] std::string_view text() const {
+    return {reinterpret_cast<const char*>(data()), size_};
+  }
+  [[nodiscard]] Bytes slice(std::size_t offset, std::size_t size) const {
+    check(offset <= size_ && size <= size_ - offset, "a slice lies inside its buffer");
+    return {{data_, data() + offset}, size};
+  }
+
+ private:
+  std::shared_ptr<std::byte> data_;
+  std::size_t size_ = 0;
+};
+
+// Gives back to the system the recycled buffers that nobody has needed since the last call.
+void trim_recycled_buffers();
+
+}  // namespace trainline

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+
+namespace trainline {
+
+// The detector's geometry. Pixels are 16 bits wide.
+struct Shape {
+  std::uint32_t modules = 16;
+  std::uint32_t frames = 352;  // In one train.
+  std::uint32_t rows = 512;
+  std::uint32_t cols = 128;
+
+  [[nodiscard]] std::size_t frame_pixels() const { return std::size_t{rows} * cols; }
+  [[nodiscard]] std::size_t frame_bytes() const { return frame_pixels() * 2; }
+  [[nodiscard]] std::size_t fragment_bytes() const { return frame_bytes() * frames; }
+  [[nodiscard]] std::size_t train_bytes() const { return fragment_bytes() * modules; }
+  auto operator<=>(const Shape&) const = default;
+};
+
+enum class Processing : std::uint8_t { raw, offset, photons };
+enum class Keep : std::uint8_t { all, hits };
+
+}  // namespace trainline

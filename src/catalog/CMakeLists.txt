@@ -1,0 +1,1 @@
+trainline_component(catalog trainline_base)

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <string_view>
+
+#include "catalog/commands.h"
+#include "catalog/run.h"
+
+namespace trainline {
+
+// All that the hall has agreed on: runs, verdicts and placements. It is a pure function of a prefix
+// of the log in etcd, so every node that has applied entry n holds the same catalog.
+class Catalog {
+ public:
+  struct State {
+    std::uint64_t identity = 0;  // Differs if the log was lost and begun again.
+    std::uint64_t index = 0;     // How many entries have been applied.
+    RunId newest_run{};
+    std::map<RunId, Run> runs;
+  };
+  // Told of each command that took effect, and of each barrier.
+  using Observer = std::function<void(const Command&)>;
+
+  // Applies the log's next entry. One that cannot be decoded is a broken invariant.
+  void apply(std::string_view entry, const Observer& observer = {});
+
+  [[nodiscard]] std::string snapshot() const;
+  static std::optional<Catalog> from_snapshot(std::string_view snapshot);
+
+  [[nodiscard]] std::uint64_t identity() const { return state_.identity; }
+  [[nodiscard]] std::uint64_t index() const { return state_.index; }
+  [[nodiscard]] RunId newest_run() const { return state_.newest_run; }
+  [[nodiscard]] const std::map<RunId, Run>& runs() const { return state_.runs; }
+  // The runs that have a train without a verdict, or no last train yet.
+  [[nodiscard]] const std::set<RunId>& open_runs() const { return open_runs_; }
+
+  [[nodiscard]] const Run* find(RunId run) const;
+  [[nodiscard]] const Placement* placement(RangeKey range) const;
+  // The train has a verdict, or has been cut from its run. This never becomes false again.
+  [[nodiscard]] bool is_closed(TrainKey key) const;
+  // The newest dark run of this shape whose constants are stored.
+  [[nodiscard]] const Run* newest_dark(const Shape& shape) const;
+
+ private:
+  static bool execute(const Barrier& command);
+  bool execute(const StartRun& command);
+  bool execute(const StopRun& command);
+  bool execute(const DeleteRun& command);
+  bool execute(const Decide& command);
+  bool execute(const Place& command);
+  bool execute(const Hold& command);
+  bool execute(const RecordConstants& command);
+
+  Run* live_run(RunId run);
+  Placement* find_placement(RangeKey range);
+  void close_if_decided(Run& run, std::uint32_t range);
+
+  State state_;
+  std::set<RunId> open_runs_;
+};
+
+std::string encode_entry(const LogEntry& entry);
+
+}  // namespace trainline

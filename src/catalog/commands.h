@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "catalog/run.h"
+
+namespace trainline {
+
+// Every change to the catalog. Each is conditional, so it may be repeated or arrive late.
+// They are stored in the log: add only at the end of the variant.
+
+// Changes nothing. Whoever sees its own barrier has seen all that came before it.
+struct Barrier {
+  std::uint64_t token = 0;
+};
+
+// Refused while another run has triggers at or after `first`, or if its dark run is gone.
+struct StartRun {
+  std::uint64_t request = 0;
+  RunSettings settings;
+  TrainId first{};
+  std::optional<TrainId> last;
+};
+
+// Lowers the run's last train, but never below one that has a verdict.
+struct StopRun {
+  RunId run{};
+  TrainId last{};
+  bool interrupted = false;
+};
+
+// Refused until the run has finished.
+struct DeleteRun {
+  RunId run{};
+};
+
+// The compare-and-swap: it takes effect only if the train has no verdict yet.
+struct Decide {
+  RunId run{};
+  Verdict verdict;
+};
+
+// Replaces placement `version - 1`.
+struct Place {
+  RangeKey range;
+  std::uint32_t version = 0;
+  StorageSet nodes;
+};
+
+// A storage node has fsynced and sealed all that this version of the placement gives it.
+struct Hold {
+  RangeKey range;
+  std::uint32_t version = 0;
+  std::uint32_t node = 0;
+};
+
+struct RecordConstants {
+  RunId run{};
+  std::uint32_t module = 0;
+  ModuleConstants constants;
+};
+
+using Command =
+    std::variant<Barrier, StartRun, StopRun, DeleteRun, Decide, Place, Hold, RecordConstants>;
+
+// One append to the replicated log.
+struct LogEntry {
+  std::uint64_t nonce = 0;  // The first entry's becomes the catalog's identity.
+  std::vector<Command> commands;
+};
+
+}  // namespace trainline

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/beat.h"
+#include "base/ids.h"
+#include "base/shape.h"
+#include "catalog/keys.h"
+#include "catalog/verdict.h"
+
+namespace trainline {
+
+// What is fixed when a run starts. Later changes to the configuration do not touch it.
+struct RunSettings {
+  Shape shape;
+  Beat beat;
+  bool dark = false;
+  Processing processing = Processing::raw;
+  Keep keep = Keep::all;
+  RunId dark_run{};  // Whose constants the run applies.
+  std::uint32_t trains_per_file = 256;
+  std::uint32_t builders = 0;
+  std::uint32_t storage = 0;
+  bool redundancy = true;
+};
+
+// Which storage nodes keep a range. With the layout (layout.h) that places each of its pieces.
+struct Placement {
+  std::uint32_t version = 0;  // 0 until the range is placed.
+  StorageSet nodes;
+  StorageSet holding;   // Those that hold all that this version gives them.
+  bool sealed = false;  // This or an earlier version has settled.
+  Digest ledger;        // Of its ledger block. Unused for constants.
+
+  [[nodiscard]] bool settled() const { return version != 0 && holding == nodes; }
+};
+
+struct Tally {
+  std::uint64_t complete = 0;
+  std::uint64_t partial = 0;
+  std::uint64_t lost = 0;
+  [[nodiscard]] std::uint64_t total() const { return complete + partial + lost; }
+};
+
+struct ModuleConstants {
+  Digest digest;                  // Size 0 until they are computed.
+  std::uint32_t dark_trains = 0;  // 0 if the dark run lacks the module.
+};
+
+struct Run {
+  RunId id{};
+  std::uint64_t request = 0;  // Makes a repeated start harmless.
+  RunSettings settings;
+  TrainId first{};
+  std::optional<TrainId> last;  // first - 1 if it was stopped before its first trigger.
+  bool interrupted = false;     // The whole hall went down during it.
+  bool deleted = false;         // Only its constants are left.
+
+  Tally tally;
+  std::uint64_t stored_bytes = 0;                 // Compressed, without parity.
+  std::vector<std::uint64_t> missing_by_module;   // In partial trains.
+  std::map<Reason, std::uint64_t> by_reason;      // Partial and lost trains.
+  TrainId undecided{};                            // The oldest train with no verdict.
+  TrainId newest_decided{};                       // first - 1 if there is none.
+  std::map<TrainId, Verdict> verdicts;            // Until storage has their range's ledger.
+  std::map<std::uint32_t, Placement> placements;  // One for each range that is wholly decided.
+  std::vector<ModuleConstants> constants;         // Dark runs only.
+
+  [[nodiscard]] bool contains(TrainId train) const {
+    return train >= first && (!last || train <= *last);
+  }
+  [[nodiscard]] bool has_verdict(TrainId train) const;
+  [[nodiscard]] bool all_decided() const { return last && undecided > *last; }
+  // All trains are decided and all files sealed. For a dark run, its constants are stored too.
+  [[nodiscard]] bool finished() const;
+  [[nodiscard]] bool has_constants() const;
+
+  [[nodiscard]] RangeKey range_of(TrainId train) const;
+  [[nodiscard]] TrainId range_first(std::uint32_t index) const;
+  [[nodiscard]] TrainId range_last(std::uint32_t index) const;
+  [[nodiscard]] const Placement* placement(std::uint32_t index) const;
+  // Whether the range's verdicts have left `verdicts` for storage.
+  [[nodiscard]] bool archived(std::uint32_t index) const;
+  // The range's verdicts that are still in `verdicts`.
+  [[nodiscard]] LedgerBlock ledger_block(std::uint32_t index) const;
+};
+
+}  // namespace trainline

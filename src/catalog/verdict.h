@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/time.h"
+#include "catalog/keys.h"
+
+namespace trainline {
+
+enum class Outcome : std::uint8_t { complete, partial, lost };
+
+// Why a train was lost, or why a partial one lacks modules. Stored: add only at the end.
+enum class Reason : std::uint8_t {
+  none,
+  not_read_out,     // The front-end was down or paused when the train was triggered.
+  bad_readout,      // It delivered too few frames, or a wrong train ID.
+  frontend_silent,  // It did not answer.
+  overload,
+  no_builder,
+  no_storage,
+  hall_down,
+};
+
+std::string_view outcome_name(Outcome outcome);
+std::string_view explain(Reason reason);
+
+// The one decision on a train. It never changes.
+struct Verdict {
+  TrainId train{};
+  Outcome outcome = Outcome::lost;
+  Reason reason = Reason::none;
+  AttemptId attempt{};
+  std::uint32_t frames = 0;
+  std::vector<Digest> pieces;  // By module, with size 0 if it is missing. Empty if lost.
+  WallTime decided_at{};
+
+  [[nodiscard]] bool saved() const { return outcome != Outcome::lost; }
+  [[nodiscard]] ModuleSet present() const;
+  [[nodiscard]] PieceKey key(RangeKey range, Part part) const {
+    return {range, train, attempt, part};
+  }
+  bool operator==(const Verdict&) const = default;
+};
+
+// A range's verdicts in train order, as storage keeps them once the catalog lets go.
+using LedgerBlock = std::vector<Verdict>;
+Bytes encode_ledger(const LedgerBlock& block);
+std::optional<LedgerBlock> decode_ledger(const Bytes& bytes);
+
+}  // namespace trainline

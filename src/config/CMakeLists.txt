@@ -1,0 +1,1 @@
+trainline_component(config trainline_base)

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "config/config.h"
+
+namespace trainline {
+
+// Every node has `node`. Control nodes add etcd, NATS and the console; device servers add `stream`.
+enum class Service : std::uint8_t { node, metrics, etcd_client, etcd_peer, nats, console, stream };
+
+struct Address {
+  std::string host;
+  std::uint16_t port = 0;
+};
+
+Address address_of(const Config& config, NodeId node, Service service = Service::node);
+std::vector<std::uint16_t> ports_of(const Config& config, NodeId node);
+
+// The address that `node` listens on: loopback unless the hall spans hosts.
+std::string listen_host(const Config& config, NodeId node);
+
+// Whether traffic between the two stays inside one machine, and so crosses no switch port.
+bool same_host(const Config& config, NodeId a, NodeId b);
+
+}  // namespace trainline

@@ -1,0 +1,45 @@
+#include "config/config.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace trainline {
+
+std::size_t DetectorConfig::slots() const {
+  // The period is rounded to nanoseconds, which must not cost a slot.
+  const double fit = to_seconds(buffer) / to_seconds(beat.period) * (1 + 1e-6);
+  return std::max<std::size_t>(1, static_cast<std::size_t>(fit));
+}
+
+unsigned Config::count(Role role) const {
+  switch (role) {
+    case Role::frontend:
+      return detector.shape.modules;
+    case Role::builder:
+      return hall.builders;
+    case Role::storage:
+      return hall.storage;
+    case Role::control:
+      return hall.control;
+    case Role::device_server:
+      return devices.empty() ? 0 : hall.device_servers;
+    case Role::client:
+      break;
+  }
+  return 0;
+}
+
+std::vector<NodeId> Config::nodes() const {
+  std::vector<NodeId> all;
+  for (const Role role :
+       {Role::control, Role::storage, Role::builder, Role::frontend, Role::device_server}) {
+    for (unsigned index = 0; index < count(role); ++index) all.push_back({role, index});
+  }
+  return all;
+}
+
+std::filesystem::path Config::node_dir(NodeId node) const {
+  return hall.data_dir / node_name(node);
+}
+
+}  // namespace trainline

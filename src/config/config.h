@@ -1,0 +1,85 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/beat.h"
+#include "base/ids.h"
+#include "base/shape.h"
+#include "base/time.h"
+
+namespace trainline {
+
+struct HallConfig {
+  std::filesystem::path data_dir = "data";  // Absolute once loaded.
+  unsigned base_port = 7400;
+  unsigned builders = 40;
+  unsigned storage = 8;
+  unsigned control = 3;
+  unsigned device_servers = 12;
+  bool redundancy = true;
+  std::uint64_t builder_memory_bytes = 16'000'000'000;
+  std::uint64_t storage_memory_bytes = 4'000'000'000;  // For pieces on their way to disk.
+  unsigned trains_per_file = 256;
+};
+
+// A readout fault that the source acts out on every train whose ID is a multiple of `every`.
+struct Glitch {
+  enum class Kind : std::uint8_t { short_train, id_zero, id_repeat, id_back, id_jump };
+  Kind kind{};
+  unsigned module = 0;
+  unsigned every = 10;
+};
+
+struct DetectorConfig {
+  enum class Source : std::uint8_t { synthetic, replay };
+  Shape shape;
+  Beat beat;
+  Duration buffer = 2s;
+  Source source = Source::synthetic;
+  std::string replay_file;  // Absolute once loaded; "{module}" is still in it.
+  std::string replay_dataset = "/data";
+  std::uint64_t seed = 1;  // Of the synthetic detector.
+  std::vector<Glitch> glitches;
+
+  // How many fragments a front-end holds.
+  [[nodiscard]] std::size_t slots() const;
+};
+
+struct NetworkConfig {
+  // The switch's queue for one port. Zero turns grants off, so that senders push at will.
+  std::size_t port_queue_bytes = 256 << 10;
+};
+
+struct RecoveryConfig {
+  Duration takeover = 300ms;    // Without progress, a train or piece goes to another node.
+  Duration patience = 45s;      // A train that cannot be stored for this long is given up.
+  Duration repair_after = 10s;  // A storage node that is silent for this long loses its share.
+  std::uint64_t scrub_bytes_per_s = 50'000'000;
+};
+
+struct DeviceGroup {
+  std::string name;  // May contain "{n}".
+  std::string device_class;
+  unsigned count = 1;
+  std::string options_json = "{}";  // The table's other keys, which its class checks.
+};
+
+struct Config {
+  std::filesystem::path file;
+  HallConfig hall;
+  std::map<NodeId, std::string> hosts;
+  DetectorConfig detector;
+  NetworkConfig network;
+  RecoveryConfig recovery;
+  std::vector<DeviceGroup> devices;
+
+  [[nodiscard]] unsigned count(Role role) const;
+  [[nodiscard]] std::vector<NodeId> nodes() const;
+  [[nodiscard]] std::filesystem::path node_dir(NodeId node) const;
+};
+
+}  // namespace trainline

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace trainline {
+
+// Reed-Solomon over a train's pieces, one a module. Each piece counts as padded with zeros to the
+// longest, so a missing module is an empty piece. A row does not depend on how many rows there are.
+
+std::vector<Bytes> make_parity(std::span<const Bytes> pieces, std::span<const unsigned> rows);
+
+// Fills in each piece that is empty but has a size in `sizes`, from the others and from `parity`
+// (by row). False if there are too few rows, or if their lengths do not fit.
+bool rebuild_pieces(std::span<Bytes> pieces, std::span<const std::uint32_t> sizes,
+                    const std::map<unsigned, Bytes>& parity);
+
+}  // namespace trainline

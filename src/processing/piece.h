@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/shape.h"
+
+namespace trainline {
+
+// A piece is one module's frames of one train: HDF5 chunks (shuffle, then deflate), one a frame and
+// back to back, followed by an index of them. The index is part of the piece, so parity covers it.
+
+struct Chunk {
+  std::uint32_t offset = 0;  // In the piece.
+  std::uint32_t size = 0;
+  std::uint32_t position = 0;  // Of the frame in its train.
+};
+
+struct PieceIndex {
+  std::uint32_t constants_crc = 0;  // Of the constants that were applied; 0 for raw data.
+  std::vector<Chunk> chunks;
+};
+
+// No piece of this shape is larger, whatever its pixels.
+std::size_t max_piece_bytes(const Shape& shape);
+// The index lies within this many bytes of a piece's end.
+std::size_t max_index_bytes(const Shape& shape);
+
+// `tail` is the end of a piece of `piece_bytes`. Nothing if it holds no valid index.
+std::optional<PieceIndex> read_piece_index(std::span<const std::byte> tail,
+                                           std::size_t piece_bytes);
+
+// False if the chunk does not decode to exactly `pixels`.
+bool decode_chunk(std::span<const std::byte> chunk, std::span<std::uint16_t> pixels);
+
+// Calibrates, compresses and checksums frames as they arrive.
+class PieceWriter {
+ public:
+  // `constants` are the module's (see constants.h), or empty to keep the frames raw.
+  PieceWriter(const Shape& shape, Bytes constants, std::uint32_t constants_crc);
+
+  // Takes the train's next frame, at any alignment.
+  void add_frame(std::span<const std::byte> frame);
+  // Appends the index.
+  void finish();
+
+  // The piece so far. Bytes that have been returned never change or move.
+  [[nodiscard]] Bytes bytes() const { return buffer_.slice(0, size_); }
+  [[nodiscard]] std::uint32_t crc() const { return crc_; }
+  [[nodiscard]] unsigned frames() const { return index_.chunks.size(); }
+
+ private:
+  Shape shape_;
+  Bytes constants_;
+  Bytes buffer_;
+  std::size_t size_ = 0;
+  std::uint32_t crc_ = 0;
+  PieceIndex index_;
+};
+
+}  // namespace trainline

@@ -1,0 +1,1 @@
+trainline_component(protocol trainline_catalog trainline_config trainline_processing)

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "protocol/node.h"
+
+namespace trainline {
+
+// A node's or client's copy of the catalog, fed by whichever control node is keeping up.
+// It may be behind, but it is never wrong.
+class CatalogMirror {
+ public:
+  struct Hooks {
+    Catalog::Observer on_command;         // Called while an entry is applied.
+    std::function<void()> on_replaced;    // The catalog has jumped to a snapshot.
+    std::function<void()> on_changed;     // After an entry or a snapshot.
+    std::function<void(Report&)> report;  // Fills in the heartbeat.
+  };
+
+  CatalogMirror(Host& host, unsigned control_nodes, Hooks hooks);
+
+  // True if the message was for the mirror.
+  bool on_message(NodeId from, const Message& message, const Bytes& payload);
+  void on_link(NodeId peer, bool up);
+  void on_tick();
+
+  [[nodiscard]] const Catalog& catalog() const { return catalog_; }
+  // The catalog holds all that was agreed before this mirror was made.
+  [[nodiscard]] bool synced() const { return synced_; }
+  // A control node that can write to the log has answered lately.
+  [[nodiscard]] bool in_contact();
+  // The control node that requests should go to.
+  [[nodiscard]] std::optional<NodeId> feed() const { return feed_; }
+
+  // Sends commands towards the log, once. Pass a higher `retry` each time that the same ones are
+  // repeated, so that they take another way.
+  void propose(std::vector<Command> commands, unsigned retry = 0);
+
+ private:
+  struct Control {
+    ControlBeat beat;
+    Instant heard{};
+  };
+
+  void receive(NodeId from, const CatalogEntry& entry);
+  void receive_snapshot(const Bytes& payload);
+  void send_report();
+  void choose_feed();
+  void follow(NodeId control);
+  [[nodiscard]] bool usable(unsigned control);
+
+  Host& host_;
+  Hooks hooks_;
+  Catalog catalog_;
+  std::vector<Control> controls_;
+  std::optional<NodeId> feed_;
+  std::optional<Instant> behind_since_;
+  WallTime born_;
+  Instant born_awake_;
+  Instant reported_{};
+  std::uint64_t barrier_;
+  Instant barrier_sent_{};
+  unsigned barrier_tries_ = 0;
+  bool synced_ = false;
+};
+
+}  // namespace trainline

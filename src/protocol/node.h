@@ -1,0 +1,73 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include <cstdint>
+#include <exception>
+#include <functional>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/time.h"
+#include "protocol/messages.h"
+
+namespace trainline {
+
+// The world, as a node's logic sees it. Production and the simulator each provide one.
+// No method calls back into the node before it returns.
+class Host {
+ public:
+  // Threads for work that blocks. `source` and `compute` each run one job at a time, in order.
+  enum class Pool : std::uint8_t { source, write, read, compute };
+  using Done = std::function<void(std::exception_ptr)>;
+
+  virtual ~Host() = default;
+
+  [[nodiscard]] virtual NodeId self() const = 0;
+  // Stands still while this process does (awake_clock.h), so its own pause times nobody out.
+  virtual Instant now() = 0;
+  virtual WallTime wall() = 0;
+  virtual std::uint64_t random() = 0;
+
+  // Dropped if there is no link to `to`. A node is always linked to itself. The payload may be read
+  // at any time until it arrives, so the receiver must check it against a checksum.
+  virtual void send(NodeId to, const Message& message, Bytes payload) = 0;
+  void send(NodeId to, const Message& message) { send(to, message, {}); }
+  [[nodiscard]] virtual bool linked(NodeId peer) const = 0;
+  // Whether traffic from `peer` arrives without crossing a switch port.
+  [[nodiscard]] virtual bool is_near(NodeId peer) const = 0;
+
+  // Runs `work` on another thread, then `done` on the node's, with what `work` threw.
+  virtual void offload(Pool pool, std::function<void()> work, Done done) = 0;
+};
+
+// A node's logic, free of sockets, clocks and disks. One thread calls it.
+class Node {
+ public:
+  virtual ~Node() = default;
+
+  virtual void on_message(NodeId from, const Message& message, const Bytes& payload) = 0;
+  // For each peer, up and down alternate, starting with up.
+  virtual void on_link(NodeId peer, bool up) = 0;
+  // Returns the time until the next tick.
+  virtual Duration on_tick() = 0;
+
+  // Where the payload of `message` should be received: exactly `size` bytes, or none for anywhere.
+  virtual Bytes landing(NodeId /*from*/, const Message& /*message*/, std::size_t /*size*/) {
+    return {};
+  }
+  // Adds this node's figures, and its "warnings" (sentences), to its status.
+  virtual void describe(nlohmann::json& /*status*/) {}
+};
+
+// Whether `from` keeps a link open to `to`. Of any two nodes, at most one dials the other.
+constexpr bool dials(NodeId from, NodeId to) {
+  if (from.role == to.role) {
+    return (from.role == Role::storage || from.role == Role::control) && from.index > to.index;
+  }
+  if (to.role == Role::control) return true;
+  if (from.role == Role::builder) return to.role == Role::frontend || to.role == Role::storage;
+  return from.role == Role::client && to.role == Role::storage;
+}
+
+}  // namespace trainline

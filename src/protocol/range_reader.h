@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "catalog/layout.h"
+#include "protocol/piece_fetcher.h"
+#include "protocol/surveyor.h"
+
+namespace trainline {
+
+// Reads what storage holds, whichever nodes are down: for repair, for builders and for clients.
+// Callbacks run on the node's thread, possibly before the call returns.
+class RangeReader {
+ public:
+  using Pieces = std::map<Part, Piece>;
+
+  RangeReader(Host& host, PieceReceiver& receiver, unsigned storage_nodes);
+
+  // True if the message was for the reader. Give the others to the receiver.
+  bool on_message(NodeId from, const Message& message);
+  void on_link(NodeId peer, bool up);
+  void on_tick();
+
+  // Asks every linked storage node what it holds of the range.
+  void survey(RangeKey range, bool audit, std::function<void(std::shared_ptr<Survey>)> done);
+
+  // Gets the wanted parts of a saved train, checked against its verdict, by copying them or by
+  // rebuilding them from the others. Nothing if too little is left. Copies that turn out to be
+  // missing or bad are struck from the survey.
+  void gather(const std::shared_ptr<Survey>& survey, const Verdict& verdict,
+              std::vector<Part> wanted, std::function<void(std::optional<Pieces>)> done);
+
+  // Gets a ledger block or constants from any of `nodes`, checked against the catalog's digest.
+  void copy(PieceKey key, Digest digest, StorageSet nodes,
+            std::function<void(std::optional<Piece>)> done);
+
+  // The verdicts so far of one range, from the catalog or else from storage.
+  void ledger(const Run& run, std::uint32_t range,
+              std::function<void(std::optional<LedgerBlock>)> done);
+
+ private:
+  class Gathering;
+
+  Host& host_;
+  PieceFetcher fetcher_;
+  Surveyor surveyor_;
+};
+
+}  // namespace trainline

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "catalog/layout.h"
+#include "protocol/node.h"
+
+namespace trainline {
+
+// What the storage nodes hold of one range.
+struct Survey {
+  struct Entry {
+    PieceInfo info;
+    StorageSet nodes;
+  };
+  RangeKey range;
+  StorageSet answered;
+  std::map<PieceKey, Entry> pieces;
+  std::map<unsigned, std::vector<std::string>> problems;  // By node.
+
+  // The copies of this verdict's attempt, leaving out those whose checksum is not the verdict's.
+  [[nodiscard]] Copies copies_of(const Verdict& verdict) const;
+};
+
+class Surveyor {
+ public:
+  using Done = std::function<void(std::shared_ptr<Survey>)>;
+
+  explicit Surveyor(Host& host) : host_(host) {}
+
+  // Ends when each of `nodes` has answered, lost its link, or stayed silent for `patience`.
+  void survey(RangeKey range, StorageSet nodes, bool audit, Duration patience, Done done);
+
+  bool on_message(NodeId from, const Message& message);
+  void on_link(NodeId peer, bool up);
+  void on_tick();
+
+ private:
+  struct Pending {
+    std::shared_ptr<Survey> survey;
+    StorageSet waiting;
+    Instant deadline;
+    Done done;
+  };
+  void finish_due();
+
+  Host& host_;
+  std::map<std::uint64_t, Pending> pending_;
+};
+
+}  // namespace trainline

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "base/ids.h"
+#include "config/config.h"
+
+namespace trainline {
+
+// What the hardware says that it delivered, which need not be what was triggered.
+struct Readout {
+  TrainId train{};
+  unsigned frames = 0;
+};
+
+// One module of a detector. It is called from one thread at a time.
+class Source {
+ public:
+  virtual ~Source() = default;
+
+  // Fills `frames` with whole frames of `train`, from position `first_frame` on.
+  virtual Readout read(TrainId train, bool shutter_closed, unsigned first_frame,
+                       std::span<std::byte> frames) = 0;
+};
+
+// Throws std::runtime_error, naming the key and the cause, if the source cannot be opened.
+std::unique_ptr<Source> open_source(const DetectorConfig& detector, unsigned module);
+// The same checks, without loading any data.
+void check_source(const DetectorConfig& detector, unsigned module);
+
+}  // namespace trainline

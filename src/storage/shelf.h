@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "catalog/keys.h"
+#include "catalog/run.h"
+
+namespace trainline {
+
+// What a module's HDF5 file says besides its pixels.
+struct FileContents {
+  RunSettings settings;
+  std::uint32_t constants_crc = 0;
+  std::vector<TrainId> trains;  // Rising: the range's saved trains, with this module or without.
+};
+
+struct ShelfListing {
+  // Only a visible file's name ends in .h5.
+  enum class State : std::uint8_t { open, sealed, visible };
+  std::map<FileKey, State> files;
+  std::vector<PieceInfo> pieces;      // Fsynced, and each key once.
+  std::vector<std::string> problems;  // Damage that was found, each naming its file.
+};
+
+// The newest catalog that this disk has acted on.
+struct CatalogMark {
+  std::uint64_t identity = 0;
+  std::uint64_t index = 0;
+};
+
+// A storage node's disk. Calls block, may come from several threads at once, and throw
+// std::runtime_error if the disk fails. What a call did survives a power cut once it has returned.
+// A damaged piece is forgotten when it is found, and its file is open again.
+class Shelf {
+ public:
+  virtual ~Shelf() = default;
+
+  // The ranges that have any file. Does not read the files.
+  virtual std::vector<RangeKey> ranges() = 0;
+
+  // Appends pieces that all belong to one file, and fsyncs it. A sealed file is opened again.
+  virtual void store(std::span<const Piece> pieces) = 0;
+
+  // Checked against its checksum. Nothing if it is absent or damaged.
+  virtual std::optional<Piece> read(const PieceKey& key) = 0;
+
+  // Notices files that were removed or replaced. Pieces in open files are read and checked, unless
+  // this process wrote or checked them. With `audit`, every byte of every file is.
+  virtual ShelfListing list(RangeKey range, bool audit) = 0;
+
+  // Keeps only these pieces, which the file must hold, and frees the others' space. With
+  // `contents`, a module's file becomes HDF5. Creates the file if need be. A visible file stays so.
+  virtual void seal(FileKey file, std::span<const PieceKey> keep,
+                    const std::optional<FileContents>& contents) = 0;
+
+  // Gives a sealed module file its .h5 name, or takes it away.
+  virtual void set_visible(FileKey file, bool visible) = 0;
+
+  virtual void remove(FileKey file) = 0;
+
+  virtual std::uint64_t free_bytes() = 0;
+
+  virtual CatalogMark mark() = 0;
+  virtual void set_mark(CatalogMark mark) = 0;
+};
+
+}  // namespace trainline
