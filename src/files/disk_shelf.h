@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "storage/shelf.h"
+
+namespace trainline {
+
+// The Shelf of a real disk: one file for each FileKey, in node_dir/runs/rNNNN/.
+// docs/files.md describes the files. Only one process may use a node's folder.
+class DiskShelf final : public Shelf {
+ public:
+  explicit DiskShelf(std::filesystem::path node_dir);
+  ~DiskShelf() override;
+
+  std::vector<RangeKey> ranges() override;
+  void store(std::span<const Piece> pieces) override;
+  std::optional<Piece> read(const PieceKey& key) override;
+  ShelfListing list(RangeKey range, bool audit) override;
+  void seal(FileKey file, std::span<const PieceKey> keep,
+            const std::optional<FileContents>& contents) override;
+  void set_visible(FileKey file, bool visible) override;
+  void remove(FileKey file) override;
+  std::uint64_t free_bytes() override;
+  CatalogMark mark() override;
+  void set_mark(CatalogMark mark) override;
+
+ private:
+  class OpenFiles;
+
+  std::filesystem::path node_dir_;
+  std::unique_ptr<OpenFiles> files_;
+};
+
+}  // namespace trainline
