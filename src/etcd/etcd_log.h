@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+
+#include "config/addresses.h"
+#include "control/replicated_log.h"
+
+namespace boost::asio {
+class io_context;
+}
+
+namespace trainline {
+
+// The replicated log, kept in etcd and reached through one member's HTTP gateway.
+// The member may be down, or come and go.
+class EtcdLog final : public ReplicatedLog {
+ public:
+  EtcdLog(boost::asio::io_context& context, const Address& member);
+  ~EtcdLog() override;
+
+  void start(Reader& reader) override;
+  void append(std::string entry, std::function<void(bool committed)> done) override;
+  void compact(std::uint64_t index, std::string snapshot) override;
+
+ private:
+  class Session;
+  std::shared_ptr<Session> session_;
+};
+
+}  // namespace trainline
