@@ -1,0 +1,42 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include <functional>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "config/config.h"
+
+namespace trainline {
+
+enum class NodeState : std::uint8_t {
+  up,            // Serving.
+  starting,      // Running, but not ready to serve.
+  stalled,       // It answers, but does no work.
+  unresponsive,  // It neither answers nor refuses: paused, or cut off.
+  down,
+};
+std::string_view state_name(NodeState state);
+
+struct NodeStatus {
+  NodeId node;
+  NodeState state = NodeState::down;
+  // What the node said of itself. Always has name, role, state, pid (or null), data_dir, ports
+  // and warnings; a control node also has leader.
+  nlohmann::json fields;
+};
+
+struct StatusOptions {
+  std::vector<NodeId> nodes;  // Empty for all.
+  Duration patience = 1s;
+  // The process of a node on this machine, for nodes that do not answer.
+  std::function<std::optional<int>(NodeId)> local_pid;
+};
+
+// Asks the nodes directly and at once, so it works whichever are down. Returns when each has
+// answered or refused, or after `patience`. The result is in the order of the nodes.
+std::vector<NodeStatus> query_status(const Config& config, const StatusOptions& options = {});
+
+}  // namespace trainline

@@ -1,0 +1,139 @@
+#include "client/status_probe.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "config/addresses.h"
+
+namespace trainline {
+namespace {
+
+constexpr double kClockToleranceS = 0.5;
+
+bool says(const nlohmann::json& answer, const char* flag) {
+  const auto found = answer.find(flag);
+  return found != answer.end() && *found == true;
+}
+
+}  // namespace
+
+StatusProbe::StatusProbe(Host& host, const Config& config, StatusOptions options,
+                         std::function<void()> on_finished)
+    : host_(host),
+      config_(config),
+      options_(std::move(options)),
+      on_finished_(std::move(on_finished)),
+      deadline_(host.now() + options_.patience) {
+  if (options_.nodes.empty()) options_.nodes = config.nodes();
+  for (const NodeId node : options_.nodes) exchanges_[node];
+}
+
+void StatusProbe::on_message(NodeId from, const Message& message, const Bytes& /*payload*/) {
+  const auto* reply = std::get_if<StatusReply>(&message);
+  if (reply == nullptr || !exchanges_.contains(from)) return;
+  auto answer = nlohmann::json::parse(reply->json, nullptr, /*allow_exceptions=*/false);
+  if (!answer.is_object()) return;
+  exchanges_[from].answer = std::move(answer);
+  exchanges_[from].answered = host_.wall();
+  finish_if_all_heard();
+}
+
+void StatusProbe::on_link(NodeId peer, bool up) {
+  if (!up || !exchanges_.contains(peer)) return;
+  exchanges_[peer] = {.asked = host_.wall()};
+  host_.send(peer, StatusRequest{});
+}
+
+Duration StatusProbe::on_tick() {
+  if (host_.now() >= deadline_) on_finished_();
+  return 20ms;
+}
+
+void StatusProbe::on_dial_failed(NodeId peer, const std::string& cause) {
+  if (!exchanges_.contains(peer)) return;
+  exchanges_[peer].refusal = cause;
+  finish_if_all_heard();
+}
+
+void StatusProbe::finish_if_all_heard() {
+  const auto heard = [](const auto& entry) { return entry.second.answer || entry.second.refusal; };
+  if (std::ranges::all_of(exchanges_, heard)) on_finished_();
+}
+
+std::vector<NodeStatus> StatusProbe::statuses() const {
+  std::vector<NodeStatus> statuses;
+  for (const NodeId node : options_.nodes) statuses.push_back(judge(node));
+  warn_of_clocks(statuses);
+  return statuses;
+}
+
+NodeStatus StatusProbe::judge(NodeId node) const {
+  const Exchange& exchange = exchanges_.at(node);
+  NodeStatus status{node, NodeState::down, exchange.answer.value_or(nlohmann::json::object())};
+  nlohmann::json& fields = status.fields;
+  if (exchange.answer) {
+    const NodeState working = says(fields, "ready") ? NodeState::up : NodeState::starting;
+    status.state = says(fields, "stalled") ? NodeState::stalled : working;
+  } else {
+    const std::optional<int> pid = options_.local_pid ? options_.local_pid(node) : std::nullopt;
+    fields["pid"] = pid ? nlohmann::json(*pid) : nlohmann::json();
+    if (exchange.refusal) {
+      status.state = pid ? NodeState::starting : NodeState::down;
+      fields["cause"] = *exchange.refusal;
+    } else {
+      status.state = NodeState::unresponsive;
+    }
+  }
+  fields["name"] = node_name(node);
+  fields["role"] = role_name(node.role);
+  fields["state"] = state_name(status.state);
+  fields["data_dir"] = config_.node_dir(node).string();
+  fields["ports"] = ports_of(config_, node);
+  if (!fields["warnings"].is_array()) fields["warnings"] = nlohmann::json::array();
+  if (node.role == Role::control) fields["leader"] = says(fields, "leader");
+  return status;
+}
+
+std::map<NodeId, StatusProbe::Skew> StatusProbe::skews() const {
+  std::map<NodeId, Skew> skews;
+  for (const auto& [node, exchange] : exchanges_) {
+    if (!exchange.answer) continue;
+    const auto time = exchange.answer->find("time");
+    if (time == exchange.answer->end() || !time->is_number()) continue;
+    skews[node] = {time->get<double>() - to_seconds(exchange.answered),
+                   time->get<double>() - to_seconds(exchange.asked)};
+  }
+  return skews;
+}
+
+// Against the median, because this machine's own clock may be the wrong one.
+void StatusProbe::warn_of_clocks(std::vector<NodeStatus>& statuses) const {
+  const std::map<NodeId, Skew> by_node = skews();
+  if (by_node.empty()) return;
+  std::vector<double> middles;
+  for (const auto& [node, skew] : by_node) middles.push_back((skew.least + skew.most) / 2);
+  std::ranges::sort(middles);
+  const double median = middles[middles.size() / 2];
+
+  for (NodeStatus& status : statuses) {
+    const auto found = by_node.find(status.node);
+    if (found == by_node.end()) continue;
+    const double off = std::clamp(median, std::min(found->second.least, found->second.most),
+                                  std::max(found->second.least, found->second.most)) -
+                       median;
+    if (std::abs(off) <= kClockToleranceS) continue;
+    status.fields["clock_offset_s"] = off;
+    status.fields["warnings"].push_back(fmt::format("The clock of {} is {:.1f} s {} the others.",
+                                                    node_name(status.node), std::abs(off),
+                                                    off > 0 ? "ahead of" : "behind"));
+  }
+}
+
+std::string_view state_name(NodeState state) {
+  constexpr std::array kNames{"up", "starting", "stalled", "unresponsive", "down"};
+  return kNames.at(raw(state));
+}
+
+}  // namespace trainline
