@@ -1,0 +1,24 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/shape.h"
+#include "catalog/keys.h"
+
+namespace trainline {
+
+// A file's name says its state, so that one rename changes the state.
+
+std::string run_folder_name(RunId run);  // r0001
+std::string open_name(FileKey key);      // module07-S00002.log
+std::string sealed_name(FileKey key);    // module07-S00002.sealed
+// RAW-R0001-AGIPD07-S00002.h5, or CORR-… unless `processing` is raw. For a module's file.
+std::string visible_name(FileKey key, Processing processing);
+
+// Nothing unless the functions above give exactly this name.
+std::optional<RunId> parse_run_folder_name(std::string_view name);
+std::optional<FileKey> parse_file_name(RunId run, std::string_view name);
+
+}  // namespace trainline
