@@ -1,1 +1,3 @@
+find_package(tomlplusplus REQUIRED)
 trainline_component(config trainline_base)
+target_link_libraries(trainline_config PRIVATE tomlplusplus::tomlplusplus)

@@ -11,6 +11,12 @@ namespace trainline {
 // Every node has `node`. Control nodes add etcd, NATS and the console; device servers add `stream`.
 enum class Service : std::uint8_t { node, metrics, etcd_client, etcd_peer, nats, console, stream };
 
+// A hall's ports lie in [base_port, base_port + kHallPorts), which bounds its node counts.
+inline constexpr unsigned kHallPorts = 2000;
+inline constexpr unsigned kMaxBuilders = 400;
+inline constexpr unsigned kMaxControl = 7;
+inline constexpr unsigned kMaxDeviceServers = 100;
+
 struct Address {
   std::string host;
   std::uint16_t port = 0;
@@ -19,7 +25,9 @@ struct Address {
 Address address_of(const Config& config, NodeId node, Service service = Service::node);
 std::vector<std::uint16_t> ports_of(const Config& config, NodeId node);
 
-// The address that `node` listens on: loopback unless the hall spans hosts.
+bool is_loopback(const std::string& host);
+
+// The numeric address that `node` listens on: loopback unless the hall spans hosts.
 std::string listen_host(const Config& config, NodeId node);
 
 // Whether traffic between the two stays inside one machine, and so crosses no switch port.

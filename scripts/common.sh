@@ -1,0 +1,79 @@
+# Shared by the scripts. Source it from bash; it moves to the root of the checkout.
+# shellcheck shell=bash
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+
+say() { printf '\n== %s\n' "$*" >&2; }
+
+as_root() {
+  if ((EUID == 0)); then "$@"; else sudo "$@"; fi
+}
+
+apt_update() {
+  [[ -n ${apt_updated:-} ]] || as_root apt-get update -qq
+  apt_updated=yes
+}
+
+# Installs the missing ones of the Debian packages that the given files list.
+install_packages() {
+  local package missing=()
+  while read -r package; do
+    [[ $(dpkg-query -W -f '${db:Status-Status}\n' "$package" 2>/dev/null) == installed* ]] ||
+      missing+=("$package")
+  done < <(sed -e 's/#.*//' -e '/^\s*$/d' "$@")
+  ((${#missing[@]})) || return 0
+  say "Installing ${missing[*]}"
+  apt_update
+  as_root env DEBIAN_FRONTEND=noninteractive \
+    apt-get -o DPkg::Lock::Timeout=300 install -y -qq --no-install-recommends "${missing[@]}" >&2
+}
+
+# Puts etcd and nats-server in build/libexec. Their packages are unpacked rather than installed,
+# since installing them starts system-wide services.
+unpack_servers() {
+  [[ -x build/libexec/etcd && -x build/libexec/nats-server ]] && return
+  say "Unpacking etcd and NATS"
+  local scratch deb
+  scratch=$(mktemp -d)
+  chmod 777 "$scratch" # apt downloads as the user _apt.
+  (cd "$scratch" && apt-get download -qq etcd-server nats-server 2>/dev/null) || {
+    apt_update
+    (cd "$scratch" && apt-get download -qq etcd-server nats-server)
+  }
+  for deb in "$scratch"/*.deb; do dpkg-deb -x "$deb" "$scratch/root"; done
+  install -D -m 644 "$scratch/root/usr/share/doc/etcd-server/copyright" build/licenses/etcd
+  install -D -m 644 "$scratch/root/usr/share/doc/nats-server/copyright" build/licenses/nats-server
+  install -D -t build/libexec "$scratch/root/usr/bin/etcd" "$scratch/root/usr/sbin/nats-server"
+  rm -rf "$scratch"
+}
+
+# One job a core, and one for each 2 GB of free memory, which the largest files need to compile.
+job_count() {
+  local cores fit
+  cores=$(nproc)
+  fit=$(awk '/^MemAvailable/ { print int($2 / 2000000) }' /proc/meminfo)
+  echo "${CMAKE_BUILD_PARALLEL_LEVEL:-$((fit < 1 ? 1 : fit < cores ? fit : cores))}"
+}
+
+# configure FOLDER [CMAKE_OPTION...]
+configure() {
+  local folder=$1
+  shift
+  cmake -S . -B "$folder" -G Ninja --log-level=WARNING "$@" >&2
+}
+
+# compile FOLDER [TARGET...]
+compile() {
+  local folder=$1
+  shift
+  cmake --build "$folder" -j "$(job_count)" --target "${@:-all}" >&2
+}
+
+# Makes build/venv hold what scripts/requirements.txt lists.
+make_venv() {
+  cmp -s scripts/requirements.txt build/venv/requirements.txt && return
+  say "Installing Python packages in build/venv"
+  /usr/bin/python3 -m venv build/venv
+  build/venv/bin/pip install --quiet --disable-pip-version-check -r scripts/requirements.txt >&2
+  cp scripts/requirements.txt build/venv/requirements.txt
+}

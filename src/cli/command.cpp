@@ -1,0 +1,94 @@
+#include "cli/command.h"
+
+#include <fmt/core.h>
+
+#include "config/spelling.h"
+
+namespace trainline::cli {
+namespace {
+
+// The innermost command or group that the command line named.
+const CLI::App* chosen(const CLI::App* app) {
+  while (!app->get_subcommands().empty()) app = app->get_subcommands().front();
+  return app;
+}
+
+std::string full_name(const CLI::App* app) {
+  if (app->get_parent() == nullptr) return app->get_name();
+  return full_name(app->get_parent()) + " " + app->get_name();
+}
+
+std::string explain(const CLI::App* app, const CLI::ParseError& error) {
+  std::vector<std::string> names;
+  for (const CLI::App* command : app->get_subcommands({})) names.push_back(command->get_name());
+  const std::vector<std::string> extras = app->remaining();
+  if (names.empty() || extras.empty()) return error.what();
+  if (extras.front().starts_with('-')) return "options go after the command's name";
+  return fmt::format("no command is named {}{}", extras.front(),
+                     did_you_mean(extras.front(), names));
+}
+
+}  // namespace
+
+const Config& Invocation::config() const {
+  if (!config_) config_ = load_config(config_file);
+  return *config_;
+}
+
+std::vector<Registration::Adder>& Registration::all() {
+  static std::vector<Adder> adders;
+  return adders;
+}
+
+Exit complain(Exit code, const std::string& message) {
+  fmt::print(stderr, "trainline: {}\n", message);
+  return code;
+}
+
+Commands::Commands() : root_("Records detector trains and steers devices.", "trainline") {
+  root_.require_subcommand(1);
+  root_.set_version_flag("--version", "trainline " TRAINLINE_VERSION);
+  for (const Registration::Adder adder : Registration::all()) adder(*this);
+  root_.footer(
+      "Exit codes: 0 done; 1 failed; 2 bad usage or configuration; 3 refused for now; "
+      "4 outcome unknown.");
+}
+
+CLI::App& Commands::add(const std::string& name, const std::string& help, Handler handler) {
+  const std::size_t space = name.find(' ');
+  CLI::App* parent = &root_;
+  if (space != std::string::npos) parent = root_.get_subcommand(name.substr(0, space));
+  CLI::App* command = parent->add_subcommand(name.substr(space + 1), help);
+  command
+      ->add_option_function<std::string>(
+          "--config", [this](const std::string& file) { invocation_.config_file = file; },
+          "The hall's configuration")
+      ->type_name("FILE")
+      ->default_str("trainline.toml");
+  command->add_flag("--json", invocation_.json, "Print JSON, for scripts");
+  handlers_[command] = std::move(handler);
+  return *command;
+}
+
+void Commands::add_group(const std::string& name, const std::string& help) {
+  root_.add_subcommand(name, help)->require_subcommand(1);
+}
+
+Exit Commands::run(int argc, char** argv) {
+  try {
+    root_.parse(argc, argv);
+    return handlers_.at(chosen(&root_))(invocation_);
+  } catch (const CLI::ParseError& error) {
+    // CLI11 reports --help and --version as errors with code 0.
+    if (error.get_exit_code() == 0) return static_cast<Exit>(root_.exit(error));
+    const CLI::App* app = chosen(&root_);
+    return complain(Exit::usage,
+                    fmt::format("{}\nTry `{} --help`.", explain(app, error), full_name(app)));
+  } catch (const ConfigError& error) {
+    return complain(Exit::usage, error.what());
+  } catch (const std::exception& error) {
+    return complain(Exit::failed, error.what());
+  }
+}
+
+}  // namespace trainline::cli

@@ -1,0 +1,81 @@
+#include "config/addresses.h"
+
+#include <algorithm>
+#include <span>
+
+#include "base/check.h"
+
+namespace trainline {
+namespace {
+
+constexpr const char* kLoopback = "127.0.0.1";
+
+// A role's share of the hall's ports. It does not depend on the hall's size, so adding a node moves
+// no other node's ports.
+struct Block {
+  unsigned offset = 0;
+  unsigned stride = 0;
+  std::span<const Service> services;
+};
+
+Block block_of(Role role) {
+  using enum Service;
+  static constexpr Service kPlain[] = {node, metrics};
+  static constexpr Service kControl[] = {node, metrics, etcd_client, etcd_peer, nats, console};
+  static constexpr Service kDevices[] = {node, metrics, stream};
+  switch (role) {
+    case Role::control:
+      return {0, 10, kControl};
+    case Role::storage:
+      return {100, 2, kPlain};
+    case Role::frontend:
+      return {300, 2, kPlain};
+    case Role::device_server:
+      return {500, 4, kDevices};
+    case Role::builder:
+      return {1000, 2, kPlain};
+    case Role::client:
+      break;
+  }
+  return {};
+}
+
+std::string host_of(const Config& config, NodeId node) {
+  const auto found = config.hosts.find(node);
+  return found == config.hosts.end() ? kLoopback : found->second;
+}
+
+}  // namespace
+
+Address address_of(const Config& config, NodeId node, Service service) {
+  const Block block = block_of(node.role);
+  const auto found = std::ranges::find(block.services, service);
+  check(found != block.services.end(), "the node offers this service");
+  const auto port = config.hall.base_port + block.offset + node.index * block.stride +
+                    static_cast<unsigned>(found - block.services.begin());
+  return {host_of(config, node), static_cast<std::uint16_t>(port)};
+}
+
+std::vector<std::uint16_t> ports_of(const Config& config, NodeId node) {
+  std::vector<std::uint16_t> ports;
+  for (const Service service : block_of(node.role).services) {
+    ports.push_back(address_of(config, node, service).port);
+  }
+  return ports;
+}
+
+bool is_loopback(const std::string& host) {
+  return host == "localhost" || host.starts_with("127.");
+}
+
+std::string listen_host(const Config& config, NodeId node) {
+  const std::string host = host_of(config, node);
+  if (!is_loopback(host)) return "0.0.0.0";
+  return host == "localhost" ? kLoopback : host;
+}
+
+bool same_host(const Config& config, NodeId a, NodeId b) {
+  return host_of(config, a) == host_of(config, b);
+}
+
+}  // namespace trainline

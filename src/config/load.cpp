@@ -1,0 +1,227 @@
+#include "config/load.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cctype>
+#include <cmath>
+
+#include "config/addresses.h"
+#include "config/section.h"
+#include "config/spelling.h"
+
+namespace trainline {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr double kGiga = 1e9;
+constexpr double kMaxFragmentBytes = 1e9;
+constexpr unsigned kMaxSlots = 100'000;
+constexpr unsigned kMaxDevices = 1'000'000;
+
+void read_seconds(Section& section, std::string_view key, Duration& into, double least,
+                  double most) {
+  if (const auto value = section.number(key, least, most)) into = from_seconds(*value);
+}
+
+template <class Size>
+void read_bytes(Section& section, std::string_view key, Size& into, double unit, double least,
+                double most) {
+  if (const auto value = section.number(key, least, most)) into = std::llround(*value * unit);
+}
+
+void read_hall(Section& section, const fs::path& folder, HallConfig& hall) {
+  hall.data_dir = (folder / section.text("data_dir").value_or(hall.data_dir)).lexically_normal();
+  section.read("base_port", hall.base_port, 1024, 65536 - kHallPorts);
+  section.read("builders", hall.builders, 1, kMaxBuilders);
+  section.read("storage", hall.storage, 1, StorageSet::kCapacity);
+  section.read("control", hall.control, 1, kMaxControl);
+  section.read("device_servers", hall.device_servers, 0, kMaxDeviceServers);
+  hall.redundancy = section.flag("redundancy").value_or(hall.redundancy);
+  read_bytes(section, "builder_memory_gb", hall.builder_memory_bytes, kGiga, 1e-6, 1e5);
+  read_bytes(section, "storage_memory_gb", hall.storage_memory_bytes, kGiga, 1e-6, 1e5);
+  section.read("trains_per_file", hall.trains_per_file, 1, 16384);
+  section.refuse_unread();
+
+  const auto need = [&](std::string_view key, unsigned count, unsigned least) {
+    if (!hall.redundancy || count >= least) return;
+    section.fail(key, fmt::format("redundancy needs at least {} {} nodes, but there {}; add nodes, "
+                                  "or set redundancy = false and accept that one failure can "
+                                  "lose data",
+                                  least, key, count == 1 ? "is 1" : fmt::format("are {}", count)));
+  };
+  need("storage", hall.storage, 2);
+  need("control", hall.control, 3);
+}
+
+Glitch read_glitch(Section& section, unsigned modules) {
+  Glitch glitch;
+  const auto kind =
+      section.choice("kind", {"short_train", "id_zero", "id_repeat", "id_back", "id_jump"});
+  glitch.kind = static_cast<Glitch::Kind>(kind.value_or(0));
+  section.read("module", glitch.module, 0, modules - 1);
+  section.read("every", glitch.every, 1, 1'000'000'000);
+  section.refuse_unread();
+  return glitch;
+}
+
+void read_detector(Section& section, const fs::path& folder, DetectorConfig& detector) {
+  Shape& shape = detector.shape;
+  section.read("modules", shape.modules, 1, ModuleSet::kCapacity);
+  section.read("frames_per_train", shape.frames, 1, 2700);
+  section.read("rows", shape.rows, 1, 65535);
+  section.read("cols", shape.cols, 1, 65535);
+  if (const auto rate = section.number("train_rate_hz", 0.01, 10'000)) {
+    detector.beat.period = from_seconds(1 / *rate);
+  }
+  read_seconds(section, "buffer_s", detector.buffer, 0.001, 3600);
+  detector.source = static_cast<DetectorConfig::Source>(
+      section.choice("source", {"synthetic", "replay"}).value_or(0));
+  detector.replay_file =
+      (folder / section.text("replay_file").value_or("input/module{module}.h5")).lexically_normal();
+  detector.replay_dataset = section.text("replay_dataset").value_or(detector.replay_dataset);
+  section.read("seed", detector.seed, 0, 1'000'000'000'000'000);
+  for (Section& glitch : section.tables("glitches")) {
+    detector.glitches.push_back(read_glitch(glitch, shape.modules));
+  }
+  section.refuse_unread();
+
+  if (const auto bytes = static_cast<double>(shape.fragment_bytes()); bytes > kMaxFragmentBytes) {
+    section.fail("frames_per_train",
+                 fmt::format("frames_per_train x rows x cols x 2 bytes makes a fragment of {:.3f} "
+                             "GB, and the limit is 1 GB",
+                             bytes / kGiga));
+  }
+  const double trains = to_seconds(detector.buffer) / to_seconds(detector.beat.period);
+  if (trains < 0.999 || detector.slots() > kMaxSlots) {
+    section.fail("buffer_s", fmt::format("buffer_s x train_rate_hz must be from 1 to {} trains, "
+                                         "but is {:g}",
+                                         kMaxSlots, trains));
+  }
+}
+
+// With two storage nodes left, parity is as large as the train.
+void check_memory(const Section& hall, const Config& config) {
+  const Shape& shape = config.detector.shape;
+  const auto need = [&](std::string_view key, std::uint64_t has, std::uint64_t bytes,
+                        std::string_view what) {
+    if (has >= bytes) return;
+    hall.fail(key, fmt::format("{:g} GB cannot hold {}, which takes {:g} GB",
+                               static_cast<double>(has) / kGiga, what,
+                               static_cast<double>(bytes) / kGiga));
+  };
+  const unsigned others = std::max(config.hall.storage, 2U) - 1;
+  const unsigned parity = config.hall.redundancy ? (shape.modules + others - 1) / others : 0;
+  need("builder_memory_gb", config.hall.builder_memory_bytes,
+       shape.fragment_bytes() * (shape.modules + parity), "one train with its parity");
+  need("storage_memory_gb", config.hall.storage_memory_bytes, shape.fragment_bytes(),
+       "one fragment");
+}
+
+bool is_host_name(std::string_view host) {
+  return host.size() <= 253 && !host.starts_with('-') &&
+         std::ranges::all_of(host, [](unsigned char letter) {
+           return std::isalnum(letter) != 0 || letter == '.' || letter == '-' || letter == '_';
+         });
+}
+
+void read_hosts(Section section, Config& config) {
+  std::vector<std::string> names;
+  for (const NodeId node : config.nodes()) names.push_back(node_name(node));
+  for (const std::string& name : section.unread_keys()) {
+    const auto node = parse_node_name(name);
+    if (!node) section.fail(name, "not a node's name" + did_you_mean(name, names));
+    const std::string host = section.text(name).value_or("");
+    if (!is_host_name(host)) {
+      section.fail(name, fmt::format(R"("{}" is not a host name or an IPv4 address)", host));
+    }
+    // Hosts may be listed for device servers before there are any devices.
+    const bool serves_devices = node->role == Role::device_server;
+    const unsigned count = serves_devices ? config.hall.device_servers : config.count(node->role);
+    if (node->index >= count) {
+      section.fail(name, fmt::format("no such node: the hall has {} {} nodes, counted from 0",
+                                     count, role_name(node->role)));
+    }
+    config.hosts[*node] = host;
+  }
+  if (std::ranges::all_of(config.hosts, [](auto& entry) { return is_loopback(entry.second); })) {
+    return;
+  }
+  for (const NodeId node : config.nodes()) {
+    if (is_loopback(address_of(config, node).host)) {
+      section.fail(node_name(node),
+                   "needs a host that the other machines can reach: once a hall spans machines, "
+                   "[hosts] must name one for every node");
+    }
+  }
+}
+
+DeviceGroup read_device_group(Section& section) {
+  DeviceGroup group;
+  group.device_class = section.text("class").value_or("counter");
+  group.name = section.text("name").value_or(group.device_class + "/{n}");
+  section.read("count", group.count, 1, kMaxDevices);
+  if (group.count > 1 && group.name.find("{n}") == std::string::npos) {
+    section.fail("name",
+                 fmt::format("must contain {{n}}, to tell its {} devices apart", group.count));
+  }
+  group.options_json = section.unread_as_json();
+  return group;
+}
+
+toml::table parse(const fs::path& file) {
+  std::error_code error;
+  if (!fs::is_regular_file(file, error)) {
+    throw ConfigError(
+        fmt::format("{}: {}; name a configuration with --config, or write one with "
+                    "`trainline init`",
+                    file.string(), error ? error.message() : "not a file"));
+  }
+  try {
+    return toml::parse_file(file.string());
+  } catch (const toml::parse_error& failure) {
+    throw ConfigError(fmt::format("{}:{}: not valid TOML in UTF-8: {}", file.string(),
+                                  failure.source().begin.line, failure.description()));
+  }
+}
+
+}  // namespace
+
+Config load_config(const fs::path& file) {
+  const toml::table document = parse(file);
+  Config config;
+  const fs::path folder = fs::canonical(fs::absolute(file).parent_path());
+  config.file = folder / file.filename();
+
+  Section root(file.string(), "", document);
+  Section hall = root.table("hall");
+  Section hosts = root.table("hosts");
+  Section detector = root.table("detector");
+  Section network = root.table("network");
+  Section recovery = root.table("recovery");
+  std::vector<Section> devices = root.tables("devices");
+  root.refuse_unread();
+
+  read_hall(hall, folder, config.hall);
+  read_detector(detector, folder, config.detector);
+  check_memory(hall, config);
+
+  read_bytes(network, "port_queue_kib", config.network.port_queue_bytes, 1024, 0, 1 << 20);
+  network.refuse_unread();
+
+  read_seconds(recovery, "takeover_s", config.recovery.takeover, 0.01, 3600);
+  read_seconds(recovery, "patience_s", config.recovery.patience, 0.1, 86400);
+  read_seconds(recovery, "repair_after_s", config.recovery.repair_after, 0.1, 1e7);
+  read_bytes(recovery, "scrub_mb_per_s", config.recovery.scrub_bytes_per_s, 1e6, 0, 1e5);
+  recovery.refuse_unread();
+
+  for (Section& group : devices) config.devices.push_back(read_device_group(group));
+  if (!config.devices.empty() && config.hall.device_servers == 0) {
+    hall.fail("device_servers", "must be at least 1, since there are [[devices]]");
+  }
+  read_hosts(hosts, config);
+  return config;
+}
+
+}  // namespace trainline

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <filesystem>
+#include <stdexcept>
+
+#include "config/config.h"
+
+namespace trainline {
+
+// A configuration or a command line that cannot be used. The program exits with 2.
+struct ConfigError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// Throws ConfigError, naming the file, the key and the cause.
+Config load_config(const std::filesystem::path& file);
+
+}  // namespace trainline
