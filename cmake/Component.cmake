@@ -12,8 +12,9 @@ endfunction()
 # Makes the library trainline_NAME from this folder's sources, linked to the remaining arguments,
 # and the test program test_NAME from tests/unit/NAME.
 function(trainline_component name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
   add_library(trainline_${name} STATIC ${sources})
+  set_target_properties(trainline_${name} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(trainline_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(trainline_${name} PUBLIC ${ARGN})
 
