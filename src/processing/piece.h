@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/shape.h"
+#include "processing/chunk.h"
 
 namespace trainline {
 
@@ -33,9 +34,6 @@ std::size_t max_index_bytes(const Shape& shape);
 std::optional<PieceIndex> read_piece_index(std::span<const std::byte> tail,
                                            std::size_t piece_bytes);
 
-// False if the chunk does not decode to exactly `pixels`.
-bool decode_chunk(std::span<const std::byte> chunk, std::span<std::uint16_t> pixels);
-
 // Calibrates, compresses and checksums frames as they arrive.
 class PieceWriter {
  public:
@@ -53,12 +51,15 @@ class PieceWriter {
   [[nodiscard]] unsigned frames() const { return index_.chunks.size(); }
 
  private:
+  void append(std::size_t size);
+
   Shape shape_;
   Bytes constants_;
   Bytes buffer_;
   std::size_t size_ = 0;
   std::uint32_t crc_ = 0;
   PieceIndex index_;
+  bool finished_ = false;
 };
 
 }  // namespace trainline

@@ -1,0 +1,1 @@
+trainline_component(processing trainline_base)

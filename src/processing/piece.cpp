@@ -1,0 +1,117 @@
+#include "processing/piece.h"
+
+#include <cstring>
+#include <limits>
+#include <utility>
+
+#include "base/crc.h"
+#include "processing/constants.h"
+
+namespace trainline {
+namespace {
+
+// The index is one Entry a chunk, then a Footer, all little-endian.
+struct Entry {
+  std::uint32_t size;
+  std::uint32_t position;
+};
+struct Footer {
+  std::uint32_t constants_crc;
+  std::uint32_t chunks;
+  std::uint32_t magic;
+  std::uint32_t crc;  // Of the index up to this field.
+};
+constexpr std::uint32_t kMagic = 0x31504C54;  // "TLP1"
+
+std::size_t index_bytes(std::size_t chunks) { return chunks * sizeof(Entry) + sizeof(Footer); }
+
+std::uint32_t crc_of_index(std::span<const std::byte> index) {
+  return crc32c(index.first(index.size() - sizeof(Footer::crc)));
+}
+
+template <class T>
+T load(const std::byte* from) {
+  T value;
+  std::memcpy(&value, from, sizeof value);
+  return value;
+}
+
+template <class T>
+void store(std::byte* to, const T& value) {
+  std::memcpy(to, &value, sizeof value);
+}
+
+}  // namespace
+
+std::size_t max_index_bytes(const Shape& shape) { return index_bytes(shape.frames); }
+
+std::size_t max_piece_bytes(const Shape& shape) {
+  return shape.frames * max_chunk_bytes(shape.frame_pixels()) + max_index_bytes(shape);
+}
+
+std::optional<PieceIndex> read_piece_index(std::span<const std::byte> tail,
+                                           std::size_t piece_bytes) {
+  if (tail.size() < sizeof(Footer) || tail.size() > piece_bytes) return std::nullopt;
+  const auto footer = load<Footer>(tail.last(sizeof(Footer)).data());
+  if (footer.magic != kMagic || index_bytes(footer.chunks) > tail.size()) return std::nullopt;
+  const auto stored = tail.last(index_bytes(footer.chunks));
+  if (crc_of_index(stored) != footer.crc) return std::nullopt;
+
+  PieceIndex index{.constants_crc = footer.constants_crc};
+  index.chunks.reserve(footer.chunks);
+  std::size_t offset = 0;
+  for (std::size_t i = 0; i < footer.chunks; ++i) {
+    const auto entry = load<Entry>(stored.data() + i * sizeof(Entry));
+    if (i > 0 && entry.position <= index.chunks.back().position) return std::nullopt;
+    index.chunks.push_back({static_cast<std::uint32_t>(offset), entry.size, entry.position});
+    offset += entry.size;
+  }
+  if (offset + stored.size() != piece_bytes) return std::nullopt;
+  return index;
+}
+
+PieceWriter::PieceWriter(const Shape& shape, Bytes constants, std::uint32_t constants_crc)
+    : shape_(shape),
+      constants_(std::move(constants)),
+      buffer_(Bytes::allocate(max_piece_bytes(shape))),
+      index_{.constants_crc = constants_.empty() ? 0 : constants_crc} {
+  check(buffer_.size() <= std::numeric_limits<std::uint32_t>::max(), "a piece is under 4 GiB");
+  index_.chunks.reserve(shape.frames);
+}
+
+void PieceWriter::add_frame(std::span<const std::byte> frame) {
+  const unsigned position = frames();
+  check(!finished_ && position < shape_.frames, "a piece holds one train's frames");
+  check(frame.size() == shape_.frame_bytes(), "a frame is whole");
+  std::span<const std::uint16_t> offsets;
+  if (!constants_.empty()) {
+    const std::size_t pixels = shape_.frame_pixels();
+    offsets = offsets_in(shape_, constants_).subspan(position * pixels, pixels);
+  }
+  const std::size_t size = encode_chunk(frame, offsets, buffer_.span().subspan(size_));
+  index_.chunks.push_back(
+      {static_cast<std::uint32_t>(size_), static_cast<std::uint32_t>(size), position});
+  append(size);
+}
+
+void PieceWriter::finish() {
+  check(!std::exchange(finished_, true), "a piece is finished once");
+  const auto stored = buffer_.span().subspan(size_, index_bytes(frames()));
+  std::byte* next = stored.data();
+  for (const Chunk& chunk : index_.chunks) {
+    store(next, Entry{chunk.size, chunk.position});
+    next += sizeof(Entry);
+  }
+  Footer footer{index_.constants_crc, frames(), kMagic, 0};
+  store(next, footer);
+  footer.crc = crc_of_index(stored);
+  store(next, footer);
+  append(stored.size());
+}
+
+void PieceWriter::append(std::size_t size) {
+  crc_ = crc32c(buffer_.span().subspan(size_, size), crc_);
+  size_ += size;
+}
+
+}  // namespace trainline

@@ -1,0 +1,62 @@
+#include "processing/parity.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "samples.h"
+
+namespace trainline {
+namespace {
+
+Bytes random_piece(std::size_t size, unsigned seed) {
+  return bytes_of(uniform_pixels(size / 2 + 1, seed)).slice(0, size);
+}
+
+TEST(Parity, AnyRowsRebuildAsManyPiecesOfUnevenSize) {
+  std::mt19937 random(1);
+  for (unsigned round = 0; round < 200; ++round) {
+    const unsigned count = round == 0 ? 64 : 1 + random() % 20;
+    std::vector<Bytes> pieces;
+    std::vector<std::uint32_t> sizes;
+    for (unsigned i = 0; i < count; ++i) {
+      sizes.push_back(random() % 8 == 0 ? 0 : random() % (round % 4 == 0 ? 90'000 : 200));
+      pieces.push_back(random_piece(sizes.back(), random()));
+    }
+    std::vector<unsigned> rows(64);
+    std::iota(rows.begin(), rows.end(), 0);
+    std::ranges::shuffle(rows, random);
+    rows.resize(round == 0 ? 64 : 1 + random() % count);
+    const auto made = make_parity(pieces, rows);
+    std::map<unsigned, Bytes> parity;
+    for (std::size_t i = 0; i < rows.size(); ++i) parity[rows[i]] = made[i];
+
+    std::vector<Bytes> left = pieces;
+    const unsigned first = random();
+    for (std::size_t i = 0; i < rows.size(); ++i) left[(first + i) % count] = {};
+    ASSERT_TRUE(rebuild_pieces(left, sizes, parity));
+    for (unsigned i = 0; i < count; ++i) ASSERT_TRUE(left[i].text() == pieces[i].text());
+  }
+}
+
+TEST(Parity, ARowDoesNotDependOnTheOthers) {
+  const std::vector pieces{random_piece(1000, 1), random_piece(777, 2)};
+  EXPECT_EQ(make_parity(pieces, std::vector{0U, 1U, 2U})[2].text(),
+            make_parity(pieces, std::vector{2U})[0].text());
+}
+
+TEST(Parity, TooFewRowsOrWrongLengthsAreRefused) {
+  const std::vector pieces{random_piece(100, 1), random_piece(80, 2)};
+  const std::vector<std::uint32_t> sizes{100, 80};
+  const Bytes row = make_parity(pieces, std::vector{0U})[0];
+  std::vector<Bytes> none(2);
+  EXPECT_FALSE(rebuild_pieces(none, sizes, {{0, row}}));
+  std::vector<Bytes> one{pieces[0], {}};
+  EXPECT_FALSE(rebuild_pieces(one, sizes, {{0, row.slice(0, 99)}}));
+  std::vector<Bytes> cut{pieces[0].slice(0, 99), {}};
+  EXPECT_FALSE(rebuild_pieces(cut, sizes, {{0, row}}));
+}
+
+}  // namespace
+}  // namespace trainline
