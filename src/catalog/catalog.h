@@ -20,6 +20,7 @@ class Catalog {
   struct State {
     std::uint64_t identity = 0;  // Differs if the log was lost and begun again.
     std::uint64_t index = 0;     // How many entries have been applied.
+    std::uint64_t history = 0;   // A hash of those entries' nonces.
     RunId newest_run{};
     std::map<RunId, Run> runs;
   };
@@ -34,12 +35,16 @@ class Catalog {
 
   [[nodiscard]] std::uint64_t identity() const { return state_.identity; }
   [[nodiscard]] std::uint64_t index() const { return state_.index; }
+  [[nodiscard]] std::uint64_t history() const { return state_.history; }
   [[nodiscard]] RunId newest_run() const { return state_.newest_run; }
   [[nodiscard]] const std::map<RunId, Run>& runs() const { return state_.runs; }
   // The runs that have a train without a verdict, or no last train yet.
   [[nodiscard]] const std::set<RunId>& open_runs() const { return open_runs_; }
 
   [[nodiscard]] const Run* find(RunId run) const;
+  [[nodiscard]] const Run* started_by(std::uint64_t request) const;
+  // A run that has triggers at or after `time`.
+  [[nodiscard]] const Run* triggering_at(WallTime time) const;
   [[nodiscard]] const Placement* placement(RangeKey range) const;
   // The train has a verdict, or has been cut from its run. This never becomes false again.
   [[nodiscard]] bool is_closed(TrainKey key) const;
@@ -58,7 +63,7 @@ class Catalog {
 
   Run* live_run(RunId run);
   Placement* find_placement(RangeKey range);
-  void close_if_decided(Run& run, std::uint32_t range);
+  void close_what_is_decided(Run& run, TrainId train);
 
   State state_;
   std::set<RunId> open_runs_;

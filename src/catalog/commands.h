@@ -32,7 +32,7 @@ struct StopRun {
   bool interrupted = false;
 };
 
-// Refused until the run has finished.
+// Refused until every train has its verdict. Constants stay for as long as a run needs them.
 struct DeleteRun {
   RunId run{};
 };

@@ -31,6 +31,8 @@ class CatalogMirror {
   [[nodiscard]] const Catalog& catalog() const { return catalog_; }
   // The catalog holds all that was agreed before this mirror was made.
   [[nodiscard]] bool synced() const { return synced_; }
+  // The log has been replaced by one that does not continue it, which takes two faults at once.
+  [[nodiscard]] bool forked() const { return forked_; }
   // A control node that can write to the log has answered lately.
   [[nodiscard]] bool in_contact();
   // The control node that requests should go to.
@@ -46,9 +48,16 @@ class CatalogMirror {
     Instant heard{};
   };
 
+  struct Lag {
+    std::uint64_t index = 0;  // Some control node had this entry...
+    Instant since;            // ...at this time.
+  };
+
+  void receive(NodeId from, const ControlBeat& beat);
   void receive(NodeId from, const CatalogEntry& entry);
   void receive_snapshot(const Bytes& payload);
-  void send_report();
+  void send_report(std::optional<NodeId> only = std::nullopt);
+  void send_barrier();
   void choose_feed();
   void follow(NodeId control);
   [[nodiscard]] bool usable(unsigned control);
@@ -58,14 +67,16 @@ class CatalogMirror {
   Catalog catalog_;
   std::vector<Control> controls_;
   std::optional<NodeId> feed_;
-  std::optional<Instant> behind_since_;
-  WallTime born_;
-  Instant born_awake_;
+  Instant followed_{};
+  std::optional<Lag> lag_;
+  Instant born_;
   Instant reported_{};
   std::uint64_t barrier_;
   Instant barrier_sent_{};
   unsigned barrier_tries_ = 0;
   bool synced_ = false;
+  bool forked_ = false;
+  bool wants_snapshot_ = false;
 };
 
 }  // namespace trainline

@@ -131,6 +131,7 @@ struct HoldingsReply {
   std::uint64_t token = 0;
   std::vector<PieceInfo> pieces;
   std::vector<std::string> problems;  // Each names a file.
+  bool pending = false;               // The node is still looking, and will reply again.
 };
 
 // ---- To and from control nodes
@@ -143,7 +144,7 @@ struct Subscribe {
 struct Unsubscribe {};
 
 struct CatalogEntry {
-  std::uint64_t identity = 0;
+  std::uint64_t history = 0;  // The catalog's, before this entry.
   std::uint64_t index = 0;
   std::string entry;
 };

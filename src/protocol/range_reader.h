@@ -35,7 +35,8 @@ class RangeReader {
   void gather(const std::shared_ptr<Survey>& survey, const Verdict& verdict,
               std::vector<Part> wanted, std::function<void(std::optional<Pieces>)> done);
 
-  // Gets a ledger block or constants from any of `nodes`, checked against the catalog's digest.
+  // Gets a ledger block or constants from `nodes` or else any other, checked against the catalog's
+  // digest.
   void copy(PieceKey key, Digest digest, StorageSet nodes,
             std::function<void(std::optional<Piece>)> done);
 
@@ -46,7 +47,15 @@ class RangeReader {
  private:
   class Gathering;
 
+  [[nodiscard]] StorageSet responsive();
+  // This node itself if it can be, or else any responsive one.
+  std::optional<unsigned> choose(StorageSet nodes);
+  void pass_over(StorageSet silent);
+  void copy_from(PieceKey key, Digest digest, StorageSet likely, StorageSet untried,
+                 std::function<void(std::optional<Piece>)> done);
+
   Host& host_;
+  std::vector<Instant> passed_over_until_;  // By storage node.
   PieceFetcher fetcher_;
   Surveyor surveyor_;
 };

@@ -19,6 +19,7 @@ struct Survey {
   };
   RangeKey range;
   StorageSet answered;
+  StorageSet silent;  // Asked, but not heard from in time.
   std::map<PieceKey, Entry> pieces;
   std::map<unsigned, std::vector<std::string>> problems;  // By node.
 
@@ -42,11 +43,11 @@ class Surveyor {
  private:
   struct Pending {
     std::shared_ptr<Survey> survey;
-    StorageSet waiting;
-    Instant deadline;
+    Duration patience;
+    std::map<unsigned, Instant> waiting;  // By node: when it was last heard.
     Done done;
   };
-  void finish_due();
+  void finish_answered();
 
   Host& host_;
   std::map<std::uint64_t, Pending> pending_;

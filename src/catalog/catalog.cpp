@@ -1,0 +1,257 @@
+#include "catalog/catalog.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/archive.h"
+#include "catalog/layout.h"
+
+namespace trainline {
+namespace {
+
+constexpr std::uint32_t kSnapshotVersion = 1;
+constexpr std::uint64_t kHistoryMultiplier = 0x9e3779b97f4a7c15;
+
+bool is_usable(const RunSettings& settings) {
+  return settings.trains_per_file > 0 && settings.beat.period > 0ns && settings.builders > 0 &&
+         settings.shape.modules > 0 && settings.shape.modules <= ModuleSet::kCapacity &&
+         settings.storage > 0 && settings.storage <= StorageSet::kCapacity;
+}
+
+bool is_well_formed(const Verdict& verdict, unsigned modules) {
+  if (!verdict.saved()) return verdict.pieces.empty();
+  const unsigned present = verdict.present().size();
+  return verdict.pieces.size() == modules && present > 0 &&
+         verdict.outcome == (present == modules ? Outcome::complete : Outcome::partial);
+}
+
+void count(Run& run, const Verdict& verdict) {
+  if (verdict.outcome == Outcome::complete) {
+    ++run.tally.complete;
+  } else {
+    ++(verdict.saved() ? run.tally.partial : run.tally.lost);
+    ++run.by_reason[verdict.reason];
+  }
+  for (unsigned module = 0; module < verdict.pieces.size(); ++module) {
+    run.stored_bytes += verdict.pieces[module].size;
+    if (verdict.pieces[module].size == 0) ++run.missing_by_module[module];
+  }
+}
+
+}  // namespace
+
+std::string encode_entry(const LogEntry& entry) { return to_archive(entry); }
+
+void Catalog::apply(std::string_view entry, const Observer& observer) {
+  const std::optional<LogEntry> decoded = from_archive<LogEntry>(entry);
+  if (!decoded) invariant_broken("the log holds only entries", std::source_location::current());
+  if (state_.index++ == 0) state_.identity = decoded->nonce | 1U;
+  state_.history = state_.history * kHistoryMultiplier + decoded->nonce;
+  for (const Command& command : decoded->commands) {
+    const bool took_effect = std::visit([&](const auto& it) { return execute(it); }, command);
+    if (took_effect && observer) observer(command);
+  }
+}
+
+std::string Catalog::snapshot() const { return to_archive(kSnapshotVersion) + to_archive(state_); }
+
+std::optional<Catalog> Catalog::from_snapshot(std::string_view snapshot) {
+  const std::string version = to_archive(kSnapshotVersion);
+  if (!snapshot.starts_with(version)) return std::nullopt;
+  std::optional<State> state = from_archive<State>(snapshot.substr(version.size()));
+  if (!state) return std::nullopt;
+  Catalog catalog;
+  catalog.state_ = std::move(*state);
+  for (const auto& [id, run] : catalog.state_.runs) {
+    const unsigned modules = run.settings.shape.modules;
+    if (!is_usable(run.settings) || run.id != id || run.missing_by_module.size() != modules ||
+        run.constants.size() != (run.settings.dark ? modules : 0)) {
+      return std::nullopt;
+    }
+    if (!run.all_decided()) catalog.open_runs_.insert(id);
+  }
+  return catalog;
+}
+
+const Run* Catalog::find(RunId run) const {
+  const auto found = state_.runs.find(run);
+  return found == state_.runs.end() ? nullptr : &found->second;
+}
+
+const Run* Catalog::started_by(std::uint64_t request) const {
+  for (const Run& run : state_.runs | std::views::reverse | std::views::values) {
+    if (run.request == request) return &run;
+  }
+  return nullptr;
+}
+
+const Run* Catalog::triggering_at(WallTime time) const {
+  for (const Run& run : state_.runs | std::views::reverse | std::views::values) {
+    if (!run.last) return &run;
+    if (*run.last >= run.first && run.settings.beat.trigger_of(*run.last) >= time) return &run;
+  }
+  return nullptr;
+}
+
+const Placement* Catalog::placement(RangeKey range) const {
+  const Run* run = find(range.run);
+  return run == nullptr ? nullptr : run->placement(range.index);
+}
+
+bool Catalog::is_closed(TrainKey key) const {
+  const Run* run = find(key.run);
+  if (run == nullptr) return key.run <= state_.newest_run;
+  return !run->contains(key.train) || run->has_verdict(key.train);
+}
+
+const Run* Catalog::newest_dark(const Shape& shape) const {
+  for (const Run& run : state_.runs | std::views::reverse | std::views::values) {
+    if (!run.deleted && run.settings.shape == shape && run.has_constants()) return &run;
+  }
+  return nullptr;
+}
+
+Run* Catalog::live_run(RunId run) {
+  const auto found = state_.runs.find(run);
+  return found == state_.runs.end() || found->second.deleted ? nullptr : &found->second;
+}
+
+Placement* Catalog::find_placement(RangeKey range) {
+  return const_cast<Placement*>(placement(range));
+}
+
+bool Catalog::execute(const Barrier& /*command*/) { return true; }
+
+bool Catalog::execute(const StartRun& command) {
+  const RunSettings& settings = command.settings;
+  if (!is_usable(settings) || command.first == TrainId{} ||
+      (command.last && *command.last < command.first)) {
+    return false;
+  }
+  if (started_by(command.request) != nullptr ||
+      triggering_at(settings.beat.trigger_of(command.first)) != nullptr) {
+    return false;
+  }
+  if (settings.processing != Processing::raw) {
+    const Run* dark = live_run(settings.dark_run);
+    if (dark == nullptr || !dark->has_constants() || dark->settings.shape != settings.shape) {
+      return false;
+    }
+  }
+  state_.newest_run = RunId{raw(state_.newest_run) + 1};
+  Run& run = state_.runs[state_.newest_run];
+  run = {.id = state_.newest_run,
+         .request = command.request,
+         .settings = settings,
+         .first = command.first,
+         .last = command.last,
+         .undecided = command.first,
+         .newest_decided = command.first - 1};
+  run.missing_by_module.resize(settings.shape.modules);
+  if (settings.dark) run.constants.resize(settings.shape.modules);
+  open_runs_.insert(run.id);
+  return true;
+}
+
+bool Catalog::execute(const StopRun& command) {
+  Run* run = live_run(command.run);
+  if (run == nullptr) return false;
+  const TrainId last = std::max(command.last, run->newest_decided);
+  if (run->last && *run->last <= last) return false;
+  run->last = last;
+  run->interrupted = command.interrupted;
+  close_what_is_decided(*run, last);
+  return true;
+}
+
+bool Catalog::execute(const DeleteRun& command) {
+  Run* run = live_run(command.run);
+  if (run == nullptr || !run->all_decided()) return false;
+  run->deleted = true;
+  run->verdicts.clear();
+  run->placements.erase(run->placements.begin(), run->placements.find(RangeKey::kConstants));
+
+  std::set<RunId> needed;
+  for (const Run& other : state_.runs | std::views::values) {
+    if (!other.deleted) needed.insert({other.id, other.settings.dark_run});
+  }
+  std::erase_if(state_.runs, [&](const auto& entry) { return !needed.contains(entry.first); });
+  return true;
+}
+
+bool Catalog::execute(const Decide& command) {
+  const Verdict& verdict = command.verdict;
+  Run* run = live_run(command.run);
+  if (run == nullptr || !run->contains(verdict.train) ||
+      !is_well_formed(verdict, run->settings.shape.modules)) {
+    return false;
+  }
+  if (run->has_verdict(verdict.train)) return false;
+  run->verdicts[verdict.train] = verdict;
+  count(*run, verdict);
+  run->newest_decided = std::max(run->newest_decided, verdict.train);
+  while (run->has_verdict(run->undecided)) ++run->undecided;
+  close_what_is_decided(*run, verdict.train);
+  return true;
+}
+
+// Hands the range of `train`, and then a dark run's constants, over to placement.
+void Catalog::close_what_is_decided(Run& run, TrainId train) {
+  if (run.contains(train)) {
+    const std::uint32_t range = run.range_of(train).index;
+    const auto first = run.verdicts.find(run.range_first(range));
+    const auto last = run.verdicts.find(run.range_last(range));
+    if (!run.placements.contains(range) && first != run.verdicts.end() &&
+        last != run.verdicts.end() &&
+        static_cast<std::uint64_t>(std::distance(first, last)) == last->first - first->first) {
+      run.placements[range].ledger = digest_of(encode_ledger(run.ledger_block(range)));
+    }
+  }
+  if (run.all_decided()) {
+    open_runs_.erase(run.id);
+    if (run.settings.dark && run.tally.lost < run.tally.total()) {
+      run.placements.try_emplace(RangeKey::kConstants);
+    }
+  }
+}
+
+bool Catalog::execute(const Place& command) {
+  Placement* placement = find_placement(command.range);
+  if (placement == nullptr || command.version != placement->version + 1) return false;
+  const StorageSet all = StorageSet::first(find(command.range.run)->settings.storage);
+  if (command.nodes.empty() || !(command.nodes - all).empty()) return false;
+  placement->version = command.version;
+  placement->nodes = command.nodes;
+  placement->holding = {};
+  return true;
+}
+
+bool Catalog::execute(const Hold& command) {
+  Placement* placement = find_placement(command.range);
+  if (placement == nullptr || command.version != placement->version ||
+      !(placement->nodes - placement->holding).contains(command.node)) {
+    return false;
+  }
+  placement->holding.insert(command.node);
+  if (!placement->settled()) return true;
+
+  placement->sealed = true;
+  Run& run = state_.runs.at(command.range.run);
+  if (!command.range.is_constants() && placement->nodes.size() >= fewest_nodes(run.settings)) {
+    run.verdicts.erase(run.verdicts.lower_bound(run.range_first(command.range.index)),
+                       run.verdicts.upper_bound(run.range_last(command.range.index)));
+  }
+  return true;
+}
+
+bool Catalog::execute(const RecordConstants& command) {
+  Run* run = live_run(command.run);
+  if (run == nullptr || command.module >= run->constants.size() ||
+      run->constants[command.module].digest.size != 0) {
+    return false;
+  }
+  run->constants[command.module] = command.constants;
+  return true;
+}
+
+}  // namespace trainline

@@ -1,0 +1,54 @@
+#include "catalog/run.h"
+
+#include <algorithm>
+
+namespace trainline {
+
+bool Run::has_verdict(TrainId train) const {
+  return contains(train) && (train < undecided || verdicts.contains(train) ||
+                             placements.contains(range_of(train).index));
+}
+
+bool Run::finished() const {
+  return all_decided() &&
+         std::ranges::all_of(placements, [](const auto& entry) { return entry.second.sealed; });
+}
+
+bool Run::has_constants() const {
+  const Placement* stored = placement(RangeKey::kConstants);
+  return stored != nullptr && stored->sealed;
+}
+
+RangeKey Run::range_of(TrainId train) const {
+  return {id, static_cast<std::uint32_t>((train - first) / settings.trains_per_file)};
+}
+
+TrainId Run::range_first(std::uint32_t index) const {
+  return first + std::uint64_t{index} * settings.trains_per_file;
+}
+
+TrainId Run::range_last(std::uint32_t index) const {
+  const TrainId full = range_first(index) + (settings.trains_per_file - 1);
+  return last ? std::min(*last, full) : full;
+}
+
+const Placement* Run::placement(std::uint32_t index) const {
+  const auto found = placements.find(index);
+  return found == placements.end() ? nullptr : &found->second;
+}
+
+bool Run::archived(std::uint32_t index) const {
+  return placements.contains(index) && !verdicts.contains(range_first(index));
+}
+
+LedgerBlock Run::ledger_block(std::uint32_t index) const {
+  LedgerBlock block;
+  const TrainId end = range_last(index);
+  for (auto it = verdicts.lower_bound(range_first(index)); it != verdicts.end() && it->first <= end;
+       ++it) {
+    block.push_back(it->second);
+  }
+  return block;
+}
+
+}  // namespace trainline

@@ -1,0 +1,55 @@
+#include "catalog/verdict.h"
+
+#include "base/archive.h"
+
+namespace trainline {
+
+std::string_view outcome_name(Outcome outcome) {
+  switch (outcome) {
+    case Outcome::complete:
+      return "complete";
+    case Outcome::partial:
+      return "partial";
+    case Outcome::lost:
+      break;
+  }
+  return "lost";
+}
+
+std::string_view explain(Reason reason) {
+  switch (reason) {
+    case Reason::none:
+      break;
+    case Reason::not_read_out:
+      return "not read out: the front-end was down or paused";
+    case Reason::bad_readout:
+      return "bad readout: too few frames or a wrong train ID";
+    case Reason::frontend_silent:
+      return "the front-end did not answer";
+    case Reason::overload:
+      return "overload: the front-end's buffer overflowed";
+    case Reason::no_builder:
+      return "no builder saved it in time";
+    case Reason::no_storage:
+      return "too few storage nodes were reachable";
+    case Reason::hall_down:
+      return "the hall was down";
+  }
+  return "";
+}
+
+ModuleSet Verdict::present() const {
+  ModuleSet modules;
+  for (unsigned module = 0; module < pieces.size() && module < ModuleSet::kCapacity; ++module) {
+    if (pieces[module].size != 0) modules.insert(module);
+  }
+  return modules;
+}
+
+Bytes encode_ledger(const LedgerBlock& block) { return Bytes::copy_of(to_archive(block)); }
+
+std::optional<LedgerBlock> decode_ledger(const Bytes& bytes) {
+  return from_archive<LedgerBlock>(bytes.text());
+}
+
+}  // namespace trainline

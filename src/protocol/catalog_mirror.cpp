@@ -1,0 +1,155 @@
+#include "protocol/catalog_mirror.h"
+
+namespace trainline {
+namespace {
+
+constexpr Duration kReportEvery = 200ms;
+constexpr Duration kSilentAfter = 700ms;
+constexpr Duration kMostLag = 150ms;    // Before another control node becomes the feed.
+constexpr Duration kSnapshotTime = 1s;  // A new feed gets this long to start.
+constexpr Duration kBarrierEvery = 300ms;
+
+}  // namespace
+
+CatalogMirror::CatalogMirror(Host& host, unsigned control_nodes, Hooks hooks)
+    : host_(host),
+      hooks_(std::move(hooks)),
+      controls_(control_nodes),
+      born_(host.now()),
+      barrier_(host.random()) {}
+
+bool CatalogMirror::on_message(NodeId from, const Message& message, const Bytes& payload) {
+  if (from.role != Role::control || from.index >= controls_.size()) return false;
+  if (const auto* entry = std::get_if<CatalogEntry>(&message)) {
+    receive(from, *entry);
+  } else if (const auto* beat = std::get_if<ControlBeat>(&message)) {
+    receive(from, *beat);
+  } else if (std::holds_alternative<CatalogSnapshot>(message)) {
+    receive_snapshot(payload);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void CatalogMirror::on_link(NodeId peer, bool up) {
+  if (peer.role != Role::control || peer.index >= controls_.size()) return;
+  controls_[peer.index] = {};
+  if (up) {
+    send_report(peer);
+  } else if (feed_ == peer) {
+    feed_.reset();
+    choose_feed();
+  }
+}
+
+void CatalogMirror::on_tick() {
+  if (host_.now() - reported_ >= kReportEvery) {
+    reported_ = host_.now();
+    send_report();
+  }
+  choose_feed();
+  if (!synced_ && host_.now() - barrier_sent_ >= kBarrierEvery) send_barrier();
+}
+
+bool CatalogMirror::in_contact() {
+  for (unsigned control = 0; control < controls_.size(); ++control) {
+    if (usable(control)) return true;
+  }
+  return false;
+}
+
+void CatalogMirror::propose(std::vector<Command> commands, unsigned retry) {
+  std::vector<NodeId> ways;
+  for (unsigned step = 0; step < controls_.size(); ++step) {
+    const unsigned control = ((feed_ ? feed_->index : 0) + step) % controls_.size();
+    if (usable(control)) ways.push_back(control_node(control));
+  }
+  if (!ways.empty()) host_.send(ways[retry % ways.size()], Propose{std::move(commands)});
+}
+
+void CatalogMirror::receive(NodeId from, const ControlBeat& beat) {
+  controls_[from.index] = {beat, host_.now()};
+  if (beat.writable && catalog_.index() != 0 && beat.identity != catalog_.identity()) {
+    wants_snapshot_ = true;
+  }
+  if (!lag_ && beat.writable && beat.index > catalog_.index()) lag_ = Lag{beat.index, host_.now()};
+  choose_feed();
+}
+
+void CatalogMirror::receive(NodeId from, const CatalogEntry& entry) {
+  if (entry.index != catalog_.index() + 1) return;
+  if (entry.history != catalog_.history()) {
+    wants_snapshot_ = true;
+    return;
+  }
+  controls_[from.index].heard = host_.now();
+  catalog_.apply(entry.entry, [this](const Command& command) {
+    const auto* barrier = std::get_if<Barrier>(&command);
+    if (barrier != nullptr && barrier->token == barrier_) synced_ = true;
+    if (hooks_.on_command) hooks_.on_command(command);
+  });
+  if (hooks_.on_changed) hooks_.on_changed();
+}
+
+void CatalogMirror::receive_snapshot(const Bytes& payload) {
+  std::optional<Catalog> catalog = Catalog::from_snapshot(payload.text());
+  if (!catalog || (!wants_snapshot_ && catalog->index() <= catalog_.index())) return;
+  if (wants_snapshot_ || (catalog_.index() != 0 && catalog->identity() != catalog_.identity())) {
+    forked_ = true;
+  }
+  wants_snapshot_ = false;
+  catalog_ = std::move(*catalog);
+  if (hooks_.on_replaced) hooks_.on_replaced();
+  if (hooks_.on_changed) hooks_.on_changed();
+}
+
+void CatalogMirror::send_report(std::optional<NodeId> only) {
+  Report report{.now = host_.wall(), .uptime = host_.now() - born_};
+  if (hooks_.report) hooks_.report(report);
+  const Message message = std::move(report);
+  for (unsigned control = 0; control < controls_.size(); ++control) {
+    if (!only || only->index == control) host_.send(control_node(control), message);
+  }
+}
+
+void CatalogMirror::send_barrier() {
+  if (!feed_) return;
+  barrier_sent_ = host_.now();
+  propose({Barrier{barrier_}}, barrier_tries_++);
+}
+
+void CatalogMirror::choose_feed() {
+  const Instant now = host_.now();
+  if (lag_ && catalog_.index() >= lag_->index) lag_.reset();
+  const bool lagging = (lag_ && now - lag_->since > kMostLag) || wants_snapshot_;
+  if (feed_ && usable(feed_->index) && (!lagging || now - followed_ < kSnapshotTime)) return;
+
+  // Start after the present feed, so that it is taken again only if it is the only one.
+  for (unsigned step = 1; step <= controls_.size(); ++step) {
+    const unsigned control = ((feed_ ? feed_->index : 0) + step) % controls_.size();
+    if (usable(control)) {
+      follow(control_node(control));
+      return;
+    }
+  }
+}
+
+void CatalogMirror::follow(NodeId control) {
+  if (feed_ && feed_ != control) host_.send(*feed_, Unsubscribe{});
+  feed_ = control;
+  followed_ = host_.now();
+  lag_.reset();
+  host_.send(control,
+             wants_snapshot_ ? Subscribe{} : Subscribe{catalog_.identity(), catalog_.index()});
+  if (!synced_) {
+    barrier_tries_ = 0;
+    send_barrier();
+  }
+}
+
+bool CatalogMirror::usable(unsigned control) {
+  return controls_[control].beat.writable && host_.now() - controls_[control].heard < kSilentAfter;
+}
+
+}  // namespace trainline

@@ -1,0 +1,163 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <map>
+#include <optional>
+
+#include "config/config.h"
+#include "protocol/node.h"
+
+namespace trainline {
+
+// Decides who may send how many bytes to this node, so that all bytes in flight towards its port
+// fit the switch's queue. A stream is one fragment or piece from one sender. Senders take turns,
+// and each sender's streams go in key order. Grants belong to their stream, so none can leak.
+template <class Key>
+class GrantScheduler {
+ public:
+  struct Grant {
+    NodeId sender;
+    Key key;
+    std::uint32_t offset = 0;
+    std::uint32_t size = 0;
+  };
+
+  // Grants of `unit` bytes or more are multiples of it.
+  GrantScheduler(Host& host, const NetworkConfig& network, std::size_t unit)
+      : host_(host),
+        far_(window(network.port_queue_bytes / 4 * 3, network.port_queue_bytes / 8, unit)),
+        near_(window(network.port_queue_bytes == 0 ? 0 : kNearWindow, kNearGrant, unit)) {}
+
+  // The sender has `available` bytes of the stream. A new stream starts at `from`.
+  void want(NodeId sender, const Key& key, std::uint32_t from, std::uint32_t available) {
+    auto [entry, is_new] = senders_.try_emplace(sender);
+    if (is_new) entry->second.near = host_.is_near(sender);
+    Stream& stream = entry->second.streams.try_emplace(key, Stream{from, from, 0}).first->second;
+    stream.available = std::max(stream.available, available);
+  }
+
+  // Whether these are the stream's next bytes, and were granted.
+  [[nodiscard]] bool expects(NodeId sender, const Key& key, std::uint32_t offset,
+                             std::size_t size) const {
+    const auto entry = senders_.find(sender);
+    if (entry == senders_.end()) return false;
+    const auto stream = entry->second.streams.find(key);
+    return stream != entry->second.streams.end() && size > 0 && offset == stream->second.received &&
+           size <= stream->second.granted - offset;
+  }
+
+  // Call only for bytes that are expected.
+  void arrived(NodeId sender, const Key& key, std::size_t size) {
+    Sender& state = senders_.at(sender);
+    state.streams.at(key).received += size;
+    state.owed -= size;
+    state.heard = host_.now();
+  }
+
+  void forget(NodeId sender, const Key& key) {
+    const auto entry = senders_.find(sender);
+    if (entry == senders_.end()) return;
+    auto& streams = entry->second.streams;
+    if (const auto stream = streams.find(key); stream != streams.end()) {
+      entry->second.owed -= stream->second.granted - stream->second.received;
+      streams.erase(stream);
+    }
+    if (streams.empty()) senders_.erase(entry);
+  }
+
+  // Calls `send` with each grant that fits now. `send` must not call the scheduler.
+  template <class Send>
+  void grant(Send&& send) {
+    const Instant now = host_.now();
+    grant_within(far_, false, now, send);
+    grant_within(near_, true, now, send);
+  }
+
+  [[nodiscard]] std::uint64_t bytes_in_flight() const {
+    std::uint64_t total = 0;
+    for (const auto& [node, sender] : senders_) total += sender.owed;
+    return total;
+  }
+
+ private:
+  // Within one machine there is no port to protect, and small grants only cost CPU.
+  static constexpr std::size_t kNearWindow = 8 << 20;
+  static constexpr std::size_t kNearGrant = 1 << 20;
+  // A sender that owes bytes for this long is taken to have none in flight, and gets no more.
+  static constexpr Duration kWriteOff = 100ms;
+
+  struct Window {
+    std::uint64_t size = 0;
+    std::uint32_t grant = 0;
+  };
+  struct Stream {
+    std::uint32_t received = 0;
+    std::uint32_t granted = 0;
+    std::uint32_t available = 0;
+  };
+  struct Sender {
+    std::map<Key, Stream> streams;
+    bool near = false;
+    std::uint64_t owed = 0;
+    std::uint64_t turn = 0;
+    Instant heard{};
+
+    [[nodiscard]] bool written_off(Instant now) const {
+      return owed > 0 && now - heard > kWriteOff;
+    }
+    auto first_wanted() {
+      return std::ranges::find_if(
+          streams, [](const auto& entry) { return entry.second.granted < entry.second.available; });
+    }
+  };
+
+  static Window window(std::size_t size, std::size_t grant, std::size_t unit) {
+    if (size == 0) return {UINT64_MAX / 2, UINT32_MAX};
+    grant = std::clamp<std::size_t>(grant, 1, kNearGrant);
+    return {size, static_cast<std::uint32_t>(grant >= unit ? grant / unit * unit : grant)};
+  }
+
+  template <class Send>
+  void grant_within(const Window& window, bool near, Instant now, Send& send) {
+    std::uint64_t in_flight = 0;
+    for (const auto& [node, sender] : senders_) {
+      if (sender.near == near && !sender.written_off(now)) in_flight += sender.owed;
+    }
+    while (in_flight + window.grant <= window.size) {
+      const auto next = next_sender(near, now);
+      if (next == senders_.end()) return;
+      Sender& sender = next->second;
+      auto& [key, stream] = *sender.first_wanted();
+      const std::uint32_t size = std::min(window.grant, stream.available - stream.granted);
+      send(Grant{next->first, key, stream.granted, size});
+      if (sender.owed == 0) sender.heard = now;
+      stream.granted += size;
+      sender.owed += size;
+      sender.turn = ++turns_;
+      in_flight += size;
+    }
+  }
+
+  // Whoever owes least goes first, so that a slow sender cannot soak up the window.
+  auto next_sender(bool near, Instant now) {
+    auto best = senders_.end();
+    for (auto it = senders_.begin(); it != senders_.end(); ++it) {
+      Sender& sender = it->second;
+      if (sender.near != near || sender.written_off(now)) continue;
+      const bool ahead =
+          best == senders_.end() ||
+          std::pair(sender.owed, sender.turn) < std::pair(best->second.owed, best->second.turn);
+      if (ahead && sender.first_wanted() != sender.streams.end()) best = it;
+    }
+    return best;
+  }
+
+  Host& host_;
+  Window far_;
+  Window near_;
+  std::map<NodeId, Sender> senders_;
+  std::uint64_t turns_ = 0;
+};
+
+}  // namespace trainline

@@ -1,0 +1,154 @@
+#include "protocol/piece_receiver.h"
+
+#include <cstring>
+#include <vector>
+
+#include "base/crc.h"
+
+namespace trainline {
+namespace {
+
+constexpr std::uint32_t kLargestPiece = 1U << 31U;
+// A transfer that stands still for this long gives its memory back. Its sender starts again.
+constexpr Duration kPatience = 5s;
+
+}  // namespace
+
+PieceReceiver::PieceReceiver(Host& host, const NetworkConfig& network, std::uint64_t memory_limit)
+    : host_(host),
+      grants_(host, network, 1),
+      memory_limit_(memory_limit),
+      reserved_(std::make_shared<std::atomic<std::uint64_t>>(0)) {}
+
+bool PieceReceiver::on_message(NodeId from, const Message& message, const Bytes& payload) {
+  if (const auto* data = std::get_if<PieceData>(&message)) {
+    receive(from, *data, payload);
+  } else if (const auto* offer = std::get_if<PieceOffer>(&message)) {
+    receive(from, *offer);
+  } else if (const auto* cancel = std::get_if<PieceCancel>(&message)) {
+    end({cancel->key, from}, std::nullopt);
+  } else {
+    return false;
+  }
+  if (from.role == Role::storage) heard_from_storage_[from.index] = host_.now();
+  grant();
+  return true;
+}
+
+void PieceReceiver::on_link(NodeId peer, bool up) {
+  if (up) return;
+  std::vector<Id> broken;
+  for (const auto& [id, transfer] : transfers_) {
+    if (id.second == peer) broken.push_back(id);
+  }
+  for (const Id& id : broken) end(id, std::nullopt);
+}
+
+void PieceReceiver::on_tick() {
+  const Instant now = host_.now();
+  std::vector<Id> stalled;
+  for (const auto& [id, transfer] : transfers_) {
+    if (!transfer.buffer.empty() && now - transfer.active > kPatience) stalled.push_back(id);
+  }
+  for (const Id& id : stalled) refuse(id);
+  grant();
+}
+
+Bytes PieceReceiver::landing(NodeId from, const Message& message, std::size_t size) {
+  const auto* data = std::get_if<PieceData>(&message);
+  if (data == nullptr || !grants_.expects(from, data->key, data->offset, size)) return {};
+  return transfers_.at({data->key, from}).buffer.slice(data->offset, size);
+}
+
+Instant PieceReceiver::last_heard(NodeId sender) const {
+  const auto found = heard_from_storage_.find(sender.index);
+  return found == heard_from_storage_.end() ? Instant{} : found->second;
+}
+
+void PieceReceiver::receive(NodeId from, const PieceOffer& offer) {
+  const Id id{offer.info.key, from};
+  const auto handler = handlers_.find(from.role);
+  const std::uint32_t size = offer.info.digest.size;
+  if (handler == handlers_.end() || !handler->second.wanted(from, id.first) || size == 0 ||
+      size > offer.max_size || offer.max_size > kLargestPiece) {
+    refuse(id);
+    return;
+  }
+  Transfer& transfer = transfers_[id];
+  transfer.offer = offer;
+  if (!transfer.buffer.empty()) {
+    advance(id, transfer);
+  } else if (from.role == Role::builder) {
+    waiting_.insert(id);
+  } else {
+    admit(id, transfer);
+  }
+}
+
+void PieceReceiver::receive(NodeId from, const PieceData& data, const Bytes& payload) {
+  if (!grants_.expects(from, data.key, data.offset, payload.size())) return;
+  grants_.arrived(from, data.key, payload.size());
+  const Id id{data.key, from};
+  Transfer& transfer = transfers_.at(id);
+  std::byte* place = transfer.buffer.data() + data.offset;
+  if (payload.data() != place) std::memcpy(place, payload.data(), payload.size());
+  transfer.received.size += payload.size();
+  transfer.received.crc = crc32c(payload.span(), transfer.received.crc);
+  advance(id, transfer);
+}
+
+void PieceReceiver::admit(const Id& id, Transfer& transfer) {
+  const PieceOffer& offer = transfer.offer;
+  const std::size_t size = offer.whole ? offer.info.digest.size : offer.max_size;
+  transfer.buffer = Bytes::allocate(size);
+  if (id.second.role == Role::builder) {
+    *reserved_ += size;
+    const auto release = [buffer = transfer.buffer, reserved = reserved_](std::byte* /*data*/) {
+      *reserved -= buffer.size();
+    };
+    transfer.buffer = Bytes({transfer.buffer.data(), release}, size);
+  }
+  advance(id, transfer);
+}
+
+void PieceReceiver::advance(const Id& id, Transfer& transfer) {
+  const PieceInfo& info = transfer.offer.info;
+  transfer.active = host_.now();
+  const bool all_in = transfer.offer.whole && transfer.received.size >= info.digest.size;
+  if (info.digest.size > transfer.buffer.size() || (all_in && transfer.received != info.digest)) {
+    refuse(id);
+  } else if (all_in) {
+    end(id, Piece{info, transfer.buffer.slice(0, info.digest.size)});
+  } else {
+    grants_.want(id.second, id.first, 0, info.digest.size);
+  }
+}
+
+void PieceReceiver::end(Id id, std::optional<Piece> piece) {
+  transfers_.erase(id);
+  waiting_.erase(id);
+  grants_.forget(id.second, id.first);
+  if (const auto handler = handlers_.find(id.second.role); handler != handlers_.end()) {
+    handler->second.ended(id.second, id.first, std::move(piece));
+  }
+}
+
+void PieceReceiver::refuse(const Id& id) {
+  host_.send(id.second, PieceAck{id.first, false});
+  end(id, std::nullopt);
+}
+
+void PieceReceiver::grant() {
+  while (!waiting_.empty()) {
+    const Id id = *waiting_.begin();
+    Transfer& transfer = transfers_.at(id);
+    if (*reserved_ != 0 && *reserved_ + transfer.offer.max_size > memory_limit_) break;
+    waiting_.erase(waiting_.begin());
+    admit(id, transfer);
+  }
+  grants_.grant([this](const auto& grant) {
+    host_.send(grant.sender, PiecePull{grant.key, grant.offset, grant.size});
+  });
+}
+
+}  // namespace trainline

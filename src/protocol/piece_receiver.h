@@ -1,0 +1,70 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <utility>
+
+#include "protocol/grant_scheduler.h"
+
+namespace trainline {
+
+// Pulls offered pieces under byte grants, and checks each against its checksum.
+class PieceReceiver {
+ public:
+  struct Handler {
+    std::function<bool(NodeId from, const PieceKey& key)> wanted;
+    // A piece has arrived, and the handler owes its PieceAck; or its transfer has failed.
+    std::function<void(NodeId from, const PieceKey& key, std::optional<Piece> piece)> ended;
+  };
+
+  // Builders' pieces wait, ungranted, while those that are still in use fill `memory_limit`.
+  // Pieces from storage were asked for, and whoever asks bounds them.
+  PieceReceiver(Host& host, const NetworkConfig& network, std::uint64_t memory_limit);
+
+  // Offers from a role without a handler are refused.
+  void set_handler(Role sender, Handler handler) { handlers_[sender] = std::move(handler); }
+
+  // True if the message was for the receiver.
+  bool on_message(NodeId from, const Message& message, const Bytes& payload);
+  void on_link(NodeId peer, bool up);
+  void on_tick();
+  Bytes landing(NodeId from, const Message& message, std::size_t size);
+
+  [[nodiscard]] std::uint64_t reserved_bytes() const { return *reserved_; }
+  [[nodiscard]] std::uint64_t bytes_in_flight() const { return grants_.bytes_in_flight(); }
+  // When a piece or part of one last came from `sender`.
+  [[nodiscard]] Instant last_heard(NodeId sender) const;
+
+ private:
+  using Id = std::pair<PieceKey, NodeId>;  // Older trains sort first.
+  struct Transfer {
+    PieceOffer offer;
+    Bytes buffer;  // Empty while the transfer waits for memory.
+    Digest received;
+    Instant active;
+  };
+
+  void receive(NodeId from, const PieceOffer& offer);
+  void receive(NodeId from, const PieceData& data, const Bytes& payload);
+  void admit(const Id& id, Transfer& transfer);
+  void advance(const Id& id, Transfer& transfer);
+  void end(Id id, std::optional<Piece> piece);
+  void refuse(const Id& id);
+  void grant();
+
+  Host& host_;
+  GrantScheduler<PieceKey> grants_;
+  std::uint64_t memory_limit_;
+  // Buffers give their reservation back on whichever thread drops them.
+  std::shared_ptr<std::atomic<std::uint64_t>> reserved_;
+  std::map<Role, Handler> handlers_;
+  std::map<Id, Transfer> transfers_;
+  std::set<Id> waiting_;
+  std::map<unsigned, Instant> heard_from_storage_;
+};
+
+}  // namespace trainline

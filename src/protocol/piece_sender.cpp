@@ -1,0 +1,63 @@
+#include "protocol/piece_sender.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace trainline {
+namespace {
+
+// The receiver checksums each message while it is still in cache.
+constexpr std::uint32_t kMessageBytes = 512 << 10;
+
+}  // namespace
+
+void PieceSender::offer(NodeId to, const PieceOffer& offer, Bytes so_far) {
+  transfers_[{to, offer.info.key}] = {std::move(so_far), host_.now()};
+  host_.send(to, offer);
+}
+
+void PieceSender::cancel(NodeId to, const PieceKey& key) {
+  if (transfers_.erase({to, key}) != 0) host_.send(to, PieceCancel{key});
+}
+
+void PieceSender::expire(Duration patience) {
+  const Instant now = host_.now();
+  fail_where([&](const auto& entry) { return now - entry.second.active > patience; });
+}
+
+bool PieceSender::on_message(NodeId from, const Message& message) {
+  if (const auto* ack = std::get_if<PieceAck>(&message)) {
+    if (transfers_.erase({from, ack->key}) != 0) ended_(from, ack->key, ack->accepted);
+    return true;
+  }
+  const auto* pull = std::get_if<PiecePull>(&message);
+  if (pull == nullptr) return false;
+  const auto found = transfers_.find({from, pull->key});
+  if (found == transfers_.end()) {
+    host_.send(from, PieceCancel{pull->key});
+    return true;
+  }
+  Transfer& transfer = found->second;
+  transfer.active = host_.now();
+  const std::size_t end = std::min(std::size_t{pull->offset} + pull->size, transfer.bytes.size());
+  for (std::uint32_t offset = pull->offset; offset < end; offset += kMessageBytes) {
+    host_.send(from, PieceData{pull->key, offset},
+               transfer.bytes.slice(offset, std::min<std::size_t>(kMessageBytes, end - offset)));
+  }
+  return true;
+}
+
+void PieceSender::on_link(NodeId peer, bool up) {
+  if (!up) fail_where([&](const auto& entry) { return entry.first.first == peer; });
+}
+
+void PieceSender::fail_where(const std::function<bool(const Transfers::value_type&)>& is_over) {
+  std::vector<Transfers::key_type> over;
+  for (const auto& entry : transfers_) {
+    if (is_over(entry)) over.push_back(entry.first);
+  }
+  for (const auto& [to, key] : over) cancel(to, key);
+  for (const auto& [to, key] : over) ended_(to, key, false);
+}
+
+}  // namespace trainline

@@ -1,0 +1,92 @@
+#include "protocol/surveyor.h"
+
+#include <algorithm>
+
+namespace trainline {
+
+Copies Survey::copies_of(const Verdict& verdict) const {
+  Copies copies;
+  if (!verdict.saved()) return copies;
+  for (auto it = pieces.lower_bound(verdict.key(range, module_part(0)));
+       it != pieces.end() && it->first == verdict.key(range, it->first.part); ++it) {
+    const Part part = it->first.part;
+    const auto& [info, nodes] = it->second;
+    const bool matches =
+        part.kind == Part::Kind::parity
+            ? info.modules == verdict.present()
+            : part.index < verdict.pieces.size() && info.digest == verdict.pieces[part.index];
+    if (matches && !nodes.empty()) copies[part] = nodes;
+  }
+  return copies;
+}
+
+void Surveyor::survey(RangeKey range, StorageSet nodes, bool audit, Duration patience, Done done) {
+  const std::uint64_t token = host_.random();
+  Pending& pending = pending_[token];
+  pending = {std::make_shared<Survey>(Survey{.range = range}), patience, {}, std::move(done)};
+  for (const unsigned node : nodes.members()) {
+    if (!host_.linked(storage_node(node))) continue;
+    pending.waiting[node] = host_.now();
+    host_.send(storage_node(node), HoldingsRequest{token, range, audit});
+  }
+}
+
+bool Surveyor::on_message(NodeId from, const Message& message) {
+  const auto* reply = std::get_if<HoldingsReply>(&message);
+  if (reply == nullptr) return false;
+  const auto found = pending_.find(reply->token);
+  if (found == pending_.end() || from.role != Role::storage ||
+      !found->second.waiting.contains(from.index)) {
+    return true;
+  }
+  Pending& pending = found->second;
+  if (reply->pending) {
+    pending.waiting[from.index] = host_.now();
+    return true;
+  }
+  Survey& survey = *pending.survey;
+  survey.answered.insert(from.index);
+  for (const PieceInfo& info : reply->pieces) {
+    Survey::Entry& entry =
+        survey.pieces.try_emplace(info.key, Survey::Entry{info, {}}).first->second;
+    if (entry.info.digest == info.digest) entry.nodes.insert(from.index);
+  }
+  if (!reply->problems.empty()) survey.problems[from.index] = reply->problems;
+  pending.waiting.erase(from.index);
+  finish_answered();
+  return true;
+}
+
+void Surveyor::on_link(NodeId peer, bool up) {
+  if (up || peer.role != Role::storage) return;
+  for (auto& [token, pending] : pending_) pending.waiting.erase(peer.index);
+  finish_answered();
+}
+
+void Surveyor::on_tick() {
+  const Instant now = host_.now();
+  for (auto& entry : pending_) {
+    Pending& pending = entry.second;
+    std::erase_if(pending.waiting, [&](const auto& node) {
+      if (now - node.second <= pending.patience) return false;
+      pending.survey->silent.insert(node.first);
+      return true;
+    });
+  }
+  finish_answered();
+}
+
+void Surveyor::finish_answered() {
+  std::vector<Pending> answered;
+  for (auto it = pending_.begin(); it != pending_.end();) {
+    if (it->second.waiting.empty()) {
+      answered.push_back(std::move(it->second));
+      it = pending_.erase(it);
+    } else {
+      ++it;
+    }
+  }
+  for (const Pending& pending : answered) pending.done(pending.survey);
+}
+
+}  // namespace trainline
