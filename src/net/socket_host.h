@@ -21,6 +21,7 @@ class SocketHost final : public Host {
   // Sending more than this is a broken invariant; a peer that does it loses its link.
   static constexpr std::size_t kMaxMessageBytes = 16 << 20;
   static constexpr std::size_t kMaxPayloadBytes = 1 << 30;
+  static constexpr std::size_t kMaxClientBytes = 1 << 20;  // For either, from a client.
 
   struct Options {
     // The peers to keep a link to. By default, those that dials() names.

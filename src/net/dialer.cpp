@@ -1,0 +1,125 @@
+#include "net/dialer.h"
+
+#include <netinet/in.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/read.hpp>
+#include <boost/asio/write.hpp>
+
+namespace trainline::net {
+namespace {
+
+constexpr Duration kRedialEvery = 100ms;
+// The kernel would repeat a lost SYN only after a second, and then ever more slowly.
+constexpr Duration kConnectWithin = 350ms;
+constexpr Duration kAnswerWithin = 5s;
+constexpr Duration kLookUpEvery = 2s;
+
+std::optional<asio::ip::address> numeric(const std::string& host) {
+  ErrorCode error;
+  const auto address = asio::ip::make_address(host, error);
+  return error ? std::nullopt : std::optional(address);
+}
+
+}  // namespace
+
+Dialer::Dialer(asio::io_context& context, const Config& config, NodeId self, NodeId peer,
+               Hooks hooks)
+    : self_(self),
+      peer_(peer),
+      hooks_(std::move(hooks)),
+      address_(address_of(config, peer)),
+      resolver_(context),
+      socket_(context),
+      hello_(Hello::between(self, peer)) {
+  if (const auto address = numeric(address_.host)) {
+    endpoint_.emplace(*address, address_.port);
+  } else {
+    next_lookup_ = Instant{};
+  }
+  // Nodes that share a machine can then be told apart by address, as a firewall needs.
+  if (const auto own = config.hosts.find(self); own != config.hosts.end()) {
+    if (const auto address = numeric(own->second); address && address->is_loopback()) {
+      source_ = address;
+    }
+  }
+}
+
+void Dialer::poll(Instant now) {
+  now_ = now;
+  if (next_lookup_ && now >= *next_lookup_) look_up();
+  if (state_ == State::connecting && now - began_ >= kConnectWithin) fail("no answer");
+  if (state_ == State::greeting && now - began_ >= kAnswerWithin) fail("it does not say hello");
+  if (state_ == State::idle && endpoint_ && now - began_ >= kRedialEvery) connect();
+}
+
+// Meanwhile, and if the lookup fails, the last known address is dialled.
+void Dialer::look_up() {
+  next_lookup_.reset();
+  resolver_.async_resolve(address_.host, "", [this](ErrorCode error, const auto& addresses) {
+    next_lookup_ = now_ + kLookUpEvery;
+    if (!error) {
+      endpoint_.emplace(preferred(addresses).address(), address_.port);
+    } else if (!endpoint_) {
+      fail(error.message());
+    }
+  });
+}
+
+// A completion handler that goes on to `step`, unless the attempt has failed.
+template <class Step>
+auto Dialer::then(Step step) {
+  return [this, step, attempt = attempt_](ErrorCode error, auto... /*size*/) {
+    if (attempt != attempt_) return;
+    if (error) return fail(error.message());
+    step();
+  };
+}
+
+void Dialer::connect() {
+  began_ = now_;
+  state_ = State::connecting;
+  ErrorCode error;
+  if (socket_.open(endpoint_->protocol(), error)) return fail(error.message());
+  tune(socket_.native_handle());
+  if (source_ && endpoint_->address().is_loopback() &&
+      source_->is_v4() == endpoint_->address().is_v4()) {
+    const int on = 1;
+    setsockopt(socket_.native_handle(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &on, sizeof on);
+    if (socket_.bind({*source_, 0}, error)) return fail(error.message());
+  }
+  socket_.async_connect(*endpoint_, then([this] { greet(); }));
+}
+
+void Dialer::greet() {
+  // With nobody listening, a socket that is given the very port it calls connects to itself.
+  ErrorCode ignored;
+  if (socket_.local_endpoint(ignored) == socket_.remote_endpoint(ignored)) {
+    return fail(ErrorCode(asio::error::connection_refused).message());
+  }
+  state_ = State::greeting;
+  asio::async_write(socket_, asio::buffer(&hello_, sizeof hello_), then([] {}));
+  asio::async_read(socket_, asio::buffer(&answer_, sizeof answer_), then([this] {
+                     const std::string objection = objection_to_answer(answer_, self_, peer_);
+                     if (!objection.empty()) return fail(objection);
+                     ++attempt_;
+                     state_ = State::idle;
+                     logged_cause_.clear();
+                     hooks_.on_connected(std::move(socket_));
+                   }));
+}
+
+void Dialer::fail(const std::string& cause) {
+  if (self_.role != Role::client && cause != logged_cause_) {
+    logged_cause_ = cause;
+    spdlog::log(state_ == State::connecting ? spdlog::level::info : spdlog::level::warn,
+                "cannot reach {} at {}:{}: {}", node_name(peer_), address_.host, address_.port,
+                cause);
+  }
+  ++attempt_;
+  state_ = State::idle;
+  reset(socket_);
+  if (hooks_.on_failed) hooks_.on_failed(cause);
+}
+
+}  // namespace trainline::net

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "base/time.h"
+#include "config/addresses.h"
+#include "net/sockets.h"
+#include "net/wire.h"
+
+namespace trainline::net {
+
+// Calls one peer until it has a connection that has exchanged its hellos. It must last for as long
+// as the loop runs.
+class Dialer {
+ public:
+  struct Hooks {
+    std::function<void(Socket)> on_connected;
+    std::function<void(const std::string& cause)> on_failed;
+  };
+
+  Dialer(asio::io_context& context, const Config& config, NodeId self, NodeId peer, Hooks hooks);
+
+  // Call it often for as long as there is no link to the peer.
+  void poll(Instant now);
+
+ private:
+  enum class State : std::uint8_t { idle, connecting, greeting };
+
+  void look_up();
+  void connect();
+  void greet();
+  void fail(const std::string& cause);
+  template <class Step>
+  auto then(Step step);
+
+  NodeId self_;
+  NodeId peer_;
+  Hooks hooks_;
+  Address address_;
+  std::optional<asio::ip::address> source_;
+  std::optional<Endpoint> endpoint_;
+
+  asio::ip::tcp::resolver resolver_;
+  std::optional<Instant> next_lookup_;  // None for a numeric address, or during a lookup.
+
+  Socket socket_;
+  State state_ = State::idle;
+  unsigned attempt_ = 0;
+  Instant now_{};
+  Instant began_{};
+  Hello hello_;
+  Hello answer_;
+  std::string logged_cause_;
+};
+
+}  // namespace trainline::net

@@ -1,0 +1,84 @@
+#include "net/inbox.h"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+#include "net/wire.h"
+
+namespace trainline::net {
+
+std::array<std::span<std::byte>, 2> Inbox::space() {
+  return {body_.span().subspan(body_filled_), std::span(window_).subspan(window_filled_)};
+}
+
+std::optional<std::string_view> Inbox::received(std::size_t size) {
+  const std::size_t in_body = std::min(size, body_.size() - body_filled_);
+  body_filled_ += in_body;
+  std::span<const std::byte> unread(window_.data(), window_filled_ + size - in_body);
+  const auto error = parse(unread);
+  std::memmove(window_.data(), unread.data(), unread.size());
+  window_filled_ = unread.size();
+  return error;
+}
+
+std::optional<std::string_view> Inbox::parse(std::span<const std::byte>& unread) {
+  constexpr std::string_view kUndecodable = "it sent a message that cannot be decoded";
+  while (true) {
+    if (!body_.empty()) {
+      if (!fill_body(unread)) return std::nullopt;
+      const Bytes body = std::exchange(body_, {});
+      body_filled_ = 0;
+      if (message_) {
+        sink_.deliver(*message_, body);
+        message_.reset();
+      } else if (!begin_message(body.span())) {
+        return kUndecodable;
+      }
+      continue;
+    }
+
+    FramePrefix prefix;
+    if (unread.size() < sizeof prefix) return std::nullopt;
+    std::memcpy(&prefix, unread.data(), sizeof prefix);
+    if (prefix.message_bytes > limits_.message_bytes ||
+        prefix.payload_bytes > limits_.payload_bytes) {
+      return "it sent a frame over the size limit";
+    }
+    payload_bytes_ = prefix.payload_bytes;
+
+    const std::size_t head_bytes = sizeof prefix + prefix.message_bytes;
+    if (head_bytes > kWindow) {
+      body_ = Bytes::allocate(prefix.message_bytes);
+      unread = unread.subspan(sizeof prefix);
+      continue;
+    }
+    if (unread.size() < head_bytes) return std::nullopt;
+    if (!begin_message(unread.subspan(sizeof prefix, prefix.message_bytes))) return kUndecodable;
+    unread = unread.subspan(head_bytes);
+  }
+}
+
+bool Inbox::fill_body(std::span<const std::byte>& unread) {
+  const std::size_t size = std::min(unread.size(), body_.size() - body_filled_);
+  std::memcpy(body_.data() + body_filled_, unread.data(), size);
+  body_filled_ += size;
+  unread = unread.subspan(size);
+  return body_filled_ == body_.size();
+}
+
+bool Inbox::begin_message(std::span<const std::byte> encoded) {
+  auto message = decode_message({reinterpret_cast<const char*>(encoded.data()), encoded.size()});
+  if (!message) return false;
+  if (payload_bytes_ == 0) {
+    sink_.deliver(*message, {});
+    return true;
+  }
+  body_ = sink_.landing(*message, payload_bytes_);
+  if (body_.empty()) body_ = Bytes::allocate(payload_bytes_);
+  check(body_.size() == payload_bytes_, "a landing has the size of its payload");
+  message_ = std::move(message);
+  return true;
+}
+
+}  // namespace trainline::net

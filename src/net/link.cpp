@@ -1,0 +1,87 @@
+#include "net/link.h"
+
+#include <boost/asio/post.hpp>
+
+namespace trainline::net {
+
+Link::Link(Owner& owner, NodeId peer, Socket socket, Inbox::Limits limits)
+    : owner_(owner), peer_(peer), socket_(std::move(socket)) {
+  inbox_.emplace(static_cast<Inbox::Sink&>(*this), limits);
+}
+
+void Link::start() {
+  socket_.non_blocking(true);
+  read();
+}
+
+void Link::send(std::string_view message, Bytes payload) {
+  if (overflowed_) return;  // Nothing may follow a gap.
+  if (!outbox_.push(message, std::move(payload))) {
+    overflowed_ = true;
+    asio::post(socket_.get_executor(),
+               [self = shared_from_this()] { self->fail("its send queue overflowed"); });
+  } else if (!writing_) {
+    write_soon();
+  }
+}
+
+void Link::close() {
+  reset(socket_);
+  inbox_.reset();
+  outbox_ = {};
+}
+
+void Link::finish() {
+  while (!outbox_.empty() && !outbox_.write_some(socket_.native_handle())) {
+  }
+  ErrorCode ignored;
+  socket_.close(ignored);
+  close();
+}
+
+Bytes Link::landing(const Message& message, std::size_t size) {
+  return owner_.landing(peer_, message, size);
+}
+
+void Link::deliver(const Message& message, const Bytes& payload) {
+  owner_.deliver(peer_, message, payload);
+}
+
+// Each read goes to the back of the loop's queue, so a busy link starves neither links nor ticks.
+void Link::read() {
+  const auto [body, window] = inbox_->space();
+  const std::array buffers{asio::mutable_buffer(body.data(), body.size()),
+                           asio::mutable_buffer(window.data(), window.size())};
+  socket_.async_read_some(buffers, [self = shared_from_this()](ErrorCode error, std::size_t size) {
+    if (!self->inbox_) return;
+    if (error) return self->fail(error == asio::error::eof ? "it hung up" : error.message());
+    if (const auto problem = self->inbox_->received(size)) return self->fail(*problem);
+    self->read();
+  });
+}
+
+void Link::write_soon() {
+  writing_ = true;
+  asio::post(socket_.get_executor(), [self = shared_from_this()] { self->write(); });
+}
+
+void Link::write() {
+  if (!inbox_) return;
+  const std::error_code error = outbox_.write_some(socket_.native_handle());
+  if (error == std::errc::operation_would_block) {
+    socket_.async_wait(Socket::wait_write,
+                       [self = shared_from_this()](ErrorCode) { self->write(); });
+  } else if (error) {
+    fail(error.message());
+  } else if (outbox_.empty()) {
+    writing_ = false;
+  } else {
+    write_soon();
+  }
+}
+
+void Link::fail(std::string_view cause) {
+  if (inbox_) owner_.on_broken(peer_, cause);
+}
+
+}  // namespace trainline::net

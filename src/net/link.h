@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "net/inbox.h"
+#include "net/outbox.h"
+#include "net/sockets.h"
+
+namespace trainline::net {
+
+// Frames to and from one peer, over a connection that has exchanged its hellos.
+class Link final : public std::enable_shared_from_this<Link>, private Inbox::Sink {
+ public:
+  // Called from the loop, never from within a method of the link, and never after close().
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    virtual Bytes landing(NodeId from, const Message& message, std::size_t size) = 0;
+    virtual void deliver(NodeId from, const Message& message, const Bytes& payload) = 0;
+    virtual void on_broken(NodeId peer, std::string_view cause) = 0;
+  };
+
+  Link(Owner& owner, NodeId peer, Socket socket, Inbox::Limits limits);
+
+  void start();
+  // All that is sent in one turn of the loop goes out together.
+  void send(std::string_view message, Bytes payload);
+  [[nodiscard]] bool is_black_holed() { return net::is_black_holed(socket_.native_handle()); }
+
+  // Both let go of every buffer. finish() first writes what the socket takes without waiting.
+  void close();
+  void finish();
+
+ private:
+  Bytes landing(const Message& message, std::size_t size) override;
+  void deliver(const Message& message, const Bytes& payload) override;
+  void read();
+  void write_soon();
+  void write();
+  void fail(std::string_view cause);
+
+  Owner& owner_;
+  NodeId peer_;
+  Socket socket_;
+  std::optional<Inbox> inbox_;  // None once closed.
+  Outbox outbox_;
+  bool writing_ = false;  // A call of write() is on its way.
+  bool overflowed_ = false;
+};
+
+}  // namespace trainline::net

@@ -1,0 +1,78 @@
+#include "net/outbox.h"
+
+#include <sys/socket.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <boost/container/static_vector.hpp>
+#include <cerrno>
+#include <span>
+
+#include "net/wire.h"
+
+namespace trainline::net {
+namespace {
+
+constexpr std::size_t kSegmentHeads = 64 << 10;  // So that what was written is soon freed.
+constexpr std::size_t kBytesPerWrite = 1 << 20;  // Then other connections get their turn.
+constexpr std::size_t kSpansPerWrite = 64;
+
+}  // namespace
+
+bool Outbox::push(std::string_view message, Bytes payload) {
+  const FramePrefix prefix{static_cast<std::uint32_t>(message.size()),
+                           static_cast<std::uint32_t>(payload.size())};
+  const std::size_t head_bytes = sizeof prefix + message.size();
+  if (message_bytes_ + head_bytes > kMaxMessageBytes ||
+      payload_bytes_ + payload.size() > kMaxPayloadBytes) {
+    return false;
+  }
+  message_bytes_ += head_bytes;
+  payload_bytes_ += payload.size();
+
+  if (empty() || !segments_.back().payload.empty() ||
+      segments_.back().heads.size() >= kSegmentHeads) {
+    segments_.emplace_back();
+  }
+  Segment& segment = segments_.back();
+  segment.heads.append(reinterpret_cast<const char*>(&prefix), sizeof prefix).append(message);
+  segment.payload = std::move(payload);
+  return true;
+}
+
+std::error_code Outbox::write_some(int socket) {
+  boost::container::static_vector<iovec, kSpansPerWrite> spans;
+  std::size_t skip = written_;
+  std::size_t room = kBytesPerWrite;
+  const auto add = [&](std::span<std::byte> bytes) {
+    const std::size_t skipped = std::min(skip, bytes.size());
+    const std::size_t size = std::min(bytes.size() - skipped, room);
+    skip -= skipped;
+    room -= size;
+    if (size != 0) spans.push_back({bytes.data() + skipped, size});
+  };
+  for (Segment& segment : segments_) {
+    if (room == 0 || spans.size() + 2 > kSpansPerWrite) break;
+    add(std::as_writable_bytes(std::span(segment.heads)));
+    add(segment.payload.span());
+  }
+
+  const msghdr header{.msg_iov = spans.data(), .msg_iovlen = spans.size()};
+  const ssize_t sent = sendmsg(socket, &header, MSG_NOSIGNAL);
+  if (sent < 0) return {errno, std::generic_category()};
+  consume(static_cast<std::size_t>(sent));
+  return {};
+}
+
+void Outbox::consume(std::size_t size) {
+  written_ += size;
+  while (!empty() && written_ >= segments_.front().size()) {
+    const Segment& segment = segments_.front();
+    written_ -= segment.size();
+    message_bytes_ -= segment.heads.size();
+    payload_bytes_ -= segment.payload.size();
+    segments_.pop_front();
+  }
+}
+
+}  // namespace trainline::net

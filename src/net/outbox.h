@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <string>
+#include <string_view>
+#include <system_error>
+
+#include "base/bytes.h"
+
+namespace trainline::net {
+
+// One connection's queue of frames that the kernel has not taken yet.
+class Outbox {
+ public:
+  // Messages are this queue's own memory. Payloads are shared with their sender.
+  static constexpr std::size_t kMaxMessageBytes = 64 << 20;
+  static constexpr std::size_t kMaxPayloadBytes = std::size_t{2} << 30;
+
+  // False, and nothing is queued, if that would pass a limit.
+  [[nodiscard]] bool push(std::string_view message, Bytes payload);
+  [[nodiscard]] bool empty() const { return segments_.empty(); }
+
+  // Writes some of the queue to a non-blocking socket. Fails with `operation_would_block` if the
+  // socket is full.
+  std::error_code write_some(int socket);
+
+ private:
+  // Any number of frames, of which only the last may have a payload.
+  struct Segment {
+    std::string heads;
+    Bytes payload;
+    [[nodiscard]] std::size_t size() const { return heads.size() + payload.size(); }
+  };
+  void consume(std::size_t size);
+
+  std::deque<Segment> segments_;
+  std::size_t written_ = 0;  // Of the first segment.
+  std::size_t message_bytes_ = 0;
+  std::size_t payload_bytes_ = 0;
+};
+
+}  // namespace trainline::net

@@ -1,0 +1,248 @@
+#include "net/socket_host.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <ctime>
+#include <deque>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "config/addresses.h"
+#include "net/dialer.h"
+#include "net/link.h"
+#include "net/listener.h"
+#include "net/workers.h"
+#include "protocol/awake_clock.h"
+
+namespace trainline {
+namespace {
+
+namespace asio = boost::asio;
+
+constexpr Duration kPollEvery = 50ms;  // This also keeps the AwakeClock going.
+constexpr Duration kCheckLinksEvery = 250ms;
+
+constexpr net::Inbox::Limits kFromNodes{SocketHost::kMaxMessageBytes, SocketHost::kMaxPayloadBytes};
+constexpr net::Inbox::Limits kFromClients{SocketHost::kMaxClientBytes, SocketHost::kMaxClientBytes};
+
+}  // namespace
+
+class SocketHost::Loop final : public net::Link::Owner {
+ public:
+  Loop(Config config, NodeId self, const Options& options)
+      : config_(std::move(config)), self_(self) {
+    if (self.role != Role::client) {
+      listener_.emplace(context_, config_, self, std::bind_front(&Loop::on_connected, this));
+    }
+    for (const NodeId peer : config_.nodes()) {
+      if (peer == self || !(options.dial ? options.dial(peer) : dials(self, peer))) continue;
+      net::Dialer::Hooks hooks;
+      hooks.on_connected = [this, peer](net::Socket socket) {
+        on_connected(peer, std::move(socket), 0);
+      };
+      if (options.on_dial_failed) hooks.on_failed = std::bind_front(options.on_dial_failed, peer);
+      dialers_.try_emplace(peer, context_, config_, self, peer, std::move(hooks));
+    }
+  }
+
+  void run(Node& node) {
+    check(node_ == nullptr, "a host runs once");
+    node_ = &node;
+    asio::post(context_, [this] {
+      poll();
+      tick();
+    });
+    try {
+      context_.run();
+    } catch (...) {
+      wind_up();
+      throw;
+    }
+    wind_up();
+  }
+
+  void send(NodeId to, const Message& message, Bytes payload) {
+    if (to == self_) return send_to_self(message, std::move(payload));
+    const auto peer = peers_.find(to);
+    if (peer == peers_.end()) return;
+    const std::string encoded = encode_message(message);
+    check(encoded.size() <= kMaxMessageBytes && payload.size() <= kMaxPayloadBytes,
+          "a frame is within the size limits");
+    peer->second.link->send(encoded, std::move(payload));
+  }
+
+  [[nodiscard]] bool linked(NodeId peer) const { return peer == self_ || peers_.contains(peer); }
+
+  [[nodiscard]] bool is_near(NodeId peer) const {
+    if (peer == self_) return true;
+    if (const auto found = peers_.find(peer); found != peers_.end()) return found->second.near;
+    return self_.role != Role::client && peer.role != Role::client &&
+           same_host(config_, self_, peer);
+  }
+
+  [[nodiscard]] NodeId self() const { return self_; }
+  Instant now() { return clock_.read(std::chrono::steady_clock::now()); }
+  std::uint64_t random() { return random_(); }
+  asio::io_context& context() { return context_; }
+  net::Workers& workers() { return workers_; }
+
+ private:
+  struct Peer {
+    std::shared_ptr<net::Link> link;
+    std::uint64_t order = 0;  // Among accepted connections.
+    bool near = false;
+  };
+
+  void tick() {
+    tick_timer_.expires_after(node_->on_tick());
+    tick_timer_.async_wait([this](net::ErrorCode) { tick(); });
+  }
+
+  void poll() {
+    const Instant time = now();
+    if (listener_) listener_->poll(time);
+    if (time - links_checked_ >= kCheckLinksEvery) {
+      links_checked_ = time;
+      break_black_holed_links();
+    }
+    for (auto& [peer, dialer] : dialers_) {
+      if (!peers_.contains(peer)) dialer.poll(time);
+    }
+    poll_timer_.expires_after(kPollEvery);
+    poll_timer_.async_wait([this](net::ErrorCode) { poll(); });
+  }
+
+  void break_black_holed_links() {
+    std::vector<NodeId> silent;
+    for (const auto& [id, peer] : peers_) {
+      if (peer.link->is_black_holed()) silent.push_back(id);
+    }
+    for (const NodeId peer : silent) on_broken(peer, "its machine does not answer");
+  }
+
+  void on_connected(NodeId peer, net::Socket socket, std::uint64_t order) {
+    if (const auto old = peers_.find(peer); old != peers_.end()) {
+      // After a pause, calls that the peer has given up are still waiting to be read.
+      if (order < old->second.order) return;
+      on_broken(peer, "it has called again");
+    }
+    const bool near = self_.role == Role::client || peer.role == Role::client
+                          ? net::stays_on_machine(socket)
+                          : same_host(config_, self_, peer);
+    const auto link = std::make_shared<net::Link>(
+        *this, peer, std::move(socket), peer.role == Role::client ? kFromClients : kFromNodes);
+    peers_.emplace(peer, Peer{link, order, near});
+    link->start();
+    spdlog::debug("link to {} is up", node_name(peer));
+    node_->on_link(peer, true);
+  }
+
+  void on_broken(NodeId peer, std::string_view cause) override {
+    peers_.at(peer).link->close();
+    peers_.erase(peer);
+    const bool routine = self_.role == Role::client || peer.role == Role::client;
+    spdlog::log(routine ? spdlog::level::debug : spdlog::level::info, "link to {} is down: {}",
+                node_name(peer), cause);
+    node_->on_link(peer, false);
+  }
+
+  Bytes landing(NodeId from, const Message& message, std::size_t size) override {
+    return node_->landing(from, message, size);
+  }
+
+  void deliver(NodeId from, const Message& message, const Bytes& payload) override {
+    if (std::holds_alternative<StatusRequest>(message)) {
+      send(from, StatusReply{status()}, {});
+    } else {
+      node_->on_message(from, message, payload);
+    }
+  }
+
+  void send_to_self(const Message& message, Bytes payload) {
+    to_self_.emplace_back(message, std::move(payload));
+    asio::post(context_, [this] {
+      auto [next, bytes] = std::move(to_self_.front());
+      to_self_.pop_front();
+      const Bytes place = bytes.empty() ? Bytes{} : landing(self_, next, bytes.size());
+      if (!place.empty()) {
+        check(place.size() == bytes.size(), "a landing has the size of its payload");
+        std::memmove(place.data(), bytes.data(), bytes.size());
+        bytes = place;
+      }
+      deliver(self_, next, bytes);
+    });
+  }
+
+  std::string status() {
+    nlohmann::json status{
+        {"name", node_name(self_)},
+        {"role", role_name(self_.role)},
+        {"pid", getpid()},
+        {"time", to_seconds(WallTime{std::chrono::system_clock::now()})},
+        {"uptime_s", to_seconds(std::chrono::steady_clock::now() - born_)},
+        {"cpu_s", static_cast<double>(std::clock()) / CLOCKS_PER_SEC},
+    };
+    node_->describe(status);
+    // A warning may quote a path that is not UTF-8.
+    return status.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  }
+
+  // Lets go of all that belongs to the node, which is destroyed before the host is.
+  void wind_up() {
+    if (listener_) listener_->close();
+    for (const auto& [id, peer] : peers_) peer.link->finish();
+    peers_.clear();
+    workers_.stop();
+    to_self_.clear();
+  }
+
+  const Config config_;
+  const NodeId self_;
+  const Instant born_ = std::chrono::steady_clock::now();
+  Node* node_ = nullptr;
+  AwakeClock clock_;
+  std::mt19937_64 random_{std::uint64_t{std::random_device{}()} << 32U | std::random_device{}()};
+
+  asio::io_context context_{1};
+  asio::steady_timer tick_timer_{context_};
+  asio::steady_timer poll_timer_{context_};
+  net::Workers workers_{context_};
+  std::optional<net::Listener> listener_;
+  std::map<NodeId, net::Dialer> dialers_;
+  std::map<NodeId, Peer> peers_;
+  std::deque<std::pair<Message, Bytes>> to_self_;
+  Instant links_checked_{};
+};
+
+SocketHost::SocketHost(const Config& config, NodeId self, Options options)
+    : loop_(std::make_unique<Loop>(config, self, std::move(options))) {}
+SocketHost::SocketHost(const Config& config, NodeId self) : SocketHost(config, self, {}) {}
+SocketHost::~SocketHost() = default;
+
+NodeId SocketHost::new_client() { return {Role::client, std::random_device{}()}; }
+
+void SocketHost::run(Node& node) { loop_->run(node); }
+void SocketHost::stop() { context().stop(); }
+void SocketHost::post(std::function<void()> task) { asio::post(context(), std::move(task)); }
+asio::io_context& SocketHost::context() { return loop_->context(); }
+
+NodeId SocketHost::self() const { return loop_->self(); }
+Instant SocketHost::now() { return loop_->now(); }
+WallTime SocketHost::wall() { return std::chrono::system_clock::now(); }
+std::uint64_t SocketHost::random() { return loop_->random(); }
+bool SocketHost::linked(NodeId peer) const { return loop_->linked(peer); }
+bool SocketHost::is_near(NodeId peer) const { return loop_->is_near(peer); }
+
+void SocketHost::send(NodeId to, const Message& message, Bytes payload) {
+  loop_->send(to, message, std::move(payload));
+}
+
+void SocketHost::offload(Pool pool, std::function<void()> work, Done done) {
+  loop_->workers().offload(pool, std::move(work), std::move(done));
+}
+
+}  // namespace trainline

@@ -1,0 +1,63 @@
+#include "net/sockets.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <string_view>
+
+namespace trainline::net {
+namespace {
+
+constexpr unsigned kSilenceMs = 2500;
+
+void set(int socket, int level, int option, int value) {
+  setsockopt(socket, level, option, &value, sizeof value);
+}
+
+}  // namespace
+
+void tune(int socket) {
+  set(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // On a caller's socket, this lets a listener bind a port that the caller was given by chance.
+  set(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  // Probes give is_black_holed() something to go by on an idle link.
+  set(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set(socket, IPPROTO_TCP, TCP_KEEPIDLE, 1);
+  set(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  // BBR paces, which costs CPU and adds nothing to grants. A machine may deny the choice to users.
+  constexpr std::string_view kCongestionControl = "cubic";
+  setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
+             kCongestionControl.size());
+}
+
+// TCP_USER_TIMEOUT would also break a link whose window stays shut, as a paused peer's does.
+bool is_black_holed(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  const bool unanswered = info.tcpi_retransmits > 0 || info.tcpi_probes > 1;
+  return unanswered && std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv) > kSilenceMs;
+}
+
+bool stays_on_machine(const Socket& socket) {
+  ErrorCode ignored;
+  const auto remote = socket.remote_endpoint(ignored).address();
+  return remote.is_loopback() || remote == socket.local_endpoint(ignored).address();
+}
+
+void reset(Socket& socket) {
+  ErrorCode ignored;
+  socket.set_option(Socket::linger(true, 0), ignored);
+  socket.close(ignored);
+}
+
+Endpoint preferred(const asio::ip::tcp::resolver::results_type& addresses) {
+  for (const auto& entry : addresses) {
+    if (entry.endpoint().address().is_v4()) return entry.endpoint();
+  }
+  return addresses.begin()->endpoint();
+}
+
+}  // namespace trainline::net

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+
+namespace trainline::net {
+
+namespace asio = boost::asio;
+using ErrorCode = boost::system::error_code;
+using Endpoint = asio::ip::tcp::endpoint;
+// Naming the executor spares every operation a type-erased call.
+using Socket = asio::basic_stream_socket<asio::ip::tcp, asio::io_context::executor_type>;
+
+// Sets the options that every link has. Accepted sockets inherit them from their listener.
+void tune(int socket);
+
+// Whether the peer's kernel has stopped answering. That of a paused process still answers.
+bool is_black_holed(int socket);
+
+bool stays_on_machine(const Socket& socket);
+
+// Closes with a reset, so that what is still queued is dropped and the port is free at once.
+void reset(Socket& socket);
+
+// Of a name's addresses, the one that both its listener and its callers use: IPv4 if there is one.
+Endpoint preferred(const asio::ip::tcp::resolver::results_type& addresses);
+
+}  // namespace trainline::net

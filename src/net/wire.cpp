@@ -1,0 +1,50 @@
+#include "net/wire.h"
+
+#include <fmt/core.h>
+
+#include "protocol/messages.h"
+
+namespace trainline::net {
+namespace {
+
+std::string objection_to_dialect(const Hello& hello) {
+  if (hello.magic != Hello::kMagic) return "it is not a Trainline node";
+  if (hello.version != kProtocolVersion) {
+    return fmt::format("it speaks protocol version {}, and this program speaks {}", hello.version,
+                       kProtocolVersion);
+  }
+  return {};
+}
+
+}  // namespace
+
+Hello Hello::between(NodeId sender, NodeId receiver) {
+  return {kMagic,       kProtocolVersion,   raw(sender.role),
+          sender.index, raw(receiver.role), receiver.index};
+}
+
+std::string objection_to_caller(const Hello& hello, const Config& config, NodeId self) {
+  if (std::string objection = objection_to_dialect(hello); !objection.empty()) return objection;
+  const NodeId caller = hello.sender();
+  if (hello.receiver() != self) {
+    return fmt::format("{} wants {}, but this is {}", node_name(caller),
+                       node_name(hello.receiver()), node_name(self));
+  }
+  // Nodes index their tables by a peer's number.
+  if (caller == self ||
+      (caller.role != Role::client && caller.index >= config.count(caller.role))) {
+    return fmt::format("{} is not a peer in this node's configuration", node_name(caller));
+  }
+  return {};
+}
+
+std::string objection_to_answer(const Hello& hello, NodeId self, NodeId peer) {
+  if (std::string objection = objection_to_dialect(hello); !objection.empty()) return objection;
+  if (hello.sender() != peer) return fmt::format("{} answers there", node_name(hello.sender()));
+  if (hello.receiver() != self) {
+    return fmt::format("its configuration has no {}", node_name(self));
+  }
+  return {};
+}
+
+}  // namespace trainline::net
