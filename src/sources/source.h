@@ -11,7 +11,7 @@ namespace trainline {
 // What the hardware says that it delivered, which need not be what was triggered.
 struct Readout {
   TrainId train{};
-  unsigned frames = 0;
+  unsigned frames = 0;  // By this one call.
 };
 
 // One module of a detector. It is called from one thread at a time.
@@ -23,6 +23,10 @@ class Source {
   virtual Readout read(TrainId train, bool shutter_closed, unsigned first_frame,
                        std::span<std::byte> frames) = 0;
 };
+
+// How many frames a call to Source::read asks for. They must lie within one train.
+unsigned frames_to_read(const Shape& shape, unsigned first_frame,
+                        std::span<const std::byte> frames);
 
 // Throws std::runtime_error, naming the key and the cause, if the source cannot be opened.
 std::unique_ptr<Source> open_source(const DetectorConfig& detector, unsigned module);

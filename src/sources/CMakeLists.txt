@@ -1,0 +1,1 @@
+trainline_component(sources trainline_config PkgConfig::hdf5)

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/simd.h"
+#include "sources/source.h"
+
+namespace trainline {
+
+// Whether the beam hit a sample in this frame, if the shutter is open. All modules agree on it.
+bool is_synthetic_hit(std::uint64_t seed, TrainId train, unsigned position);
+
+// A model of one module. A frame is a pure function of the seed, the frame's shape, the module, the
+// train, the position and the shutter, so a checker can make any frame again on any machine.
+// Modules 0, 4, 8 and so on lie nearest the beam, and each further one gets half the light.
+class SyntheticSource final : public Source {
+ public:
+  SyntheticSource(const Shape& shape, std::uint64_t seed, unsigned module,
+                  SimdPath path = best_simd_path());
+
+  Readout read(TrainId train, bool shutter_closed, unsigned first_frame,
+               std::span<std::byte> frames) override;
+
+ private:
+  void write_dark(TrainId train, unsigned position, std::byte* frame);
+  void add_photons(TrainId train, unsigned position, std::byte* frame) const;
+
+  Shape shape_;
+  std::uint64_t seed_;
+  unsigned module_;
+  SimdPath path_;
+  std::vector<std::int16_t> pedestal_;
+  std::vector<std::int16_t> noise_;
+  std::vector<std::uint8_t> gain_;
+  // Each memory cell has its own window onto this, which saves storing a whole fragment of them.
+  std::vector<std::int16_t> fine_cell_offsets_;
+  std::vector<std::int16_t> fine_common_mode_;  // Of a few rows of the chips being written.
+};
+
+}  // namespace trainline
