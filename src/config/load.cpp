@@ -145,16 +145,6 @@ void read_hosts(Section section, Config& config) {
     }
     config.hosts[*node] = host;
   }
-  if (std::ranges::all_of(config.hosts, [](auto& entry) { return is_loopback(entry.second); })) {
-    return;
-  }
-  for (const NodeId node : config.nodes()) {
-    if (is_loopback(address_of(config, node).host)) {
-      section.fail(node_name(node),
-                   "needs a host that the other machines can reach: once a hall spans machines, "
-                   "[hosts] must name one for every node");
-    }
-  }
 }
 
 DeviceGroup read_device_group(Section& section) {

@@ -1,0 +1,64 @@
+#include "launch/broker.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/wait.h>
+
+#include <condition_variable>
+#include <csignal>
+
+#include "config/addresses.h"
+#include "launch/backoff.h"
+#include "launch/machine.h"
+#include "launch/process.h"
+
+namespace trainline {
+namespace {
+
+// False if told to stop.
+bool rest(const std::stop_token& stop, Duration span) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop, span, [] { return false; });
+  return !stop.stop_requested();
+}
+
+}  // namespace
+
+Broker::Broker(const Config& config, NodeId self)
+    : host_(listen_host(config, self)),
+      port_(address_of(config, self, Service::nats).port),
+      log_(config.node_dir(self) / "nats.log"),
+      command_{bundled_program("nats-server"), "--name", node_name(self), "--addr", host_, "--port",
+               std::to_string(port_), "--log", log_, "--log_size_limit", "10000000"},
+      keeper_([this](const std::stop_token& stop) { keep(stop); }) {}
+
+void Broker::keep(const std::stop_token& stop) {
+  Backoff backoff;
+  Instant started;
+  do {
+    started = std::chrono::steady_clock::now();
+    try {
+      serve(stop);
+    } catch (const std::exception& error) {
+      spdlog::error("cannot start nats-server: {}", error.what());
+    }
+  } while (rest(stop, backoff.after_life_of(std::chrono::steady_clock::now() - started)));
+}
+
+void Broker::serve(const std::stop_token& stop) {
+  const pid_t pid = spawn(command_, log_, Bond::dependent);
+  int status = 0;
+  while (::waitpid(pid, &status, WNOHANG) == 0) {
+    if (!serving_) serving_ = accepts_connections(host_, port_);
+    // It stores nothing, so it needs no orderly end.
+    if (!rest(stop, serving_ ? 100ms : 20ms)) {
+      ::kill(pid, SIGKILL);
+      ::waitpid(pid, &status, 0);
+      return;
+    }
+  }
+  serving_ = false;
+  spdlog::warn("nats-server {}; see {}", describe_end(status), log_.string());
+}
+
+}  // namespace trainline

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include "config/config.h"
+
+namespace trainline {
+
+// A node that has not stopped this long after it was asked is killed, which loses nothing saved.
+inline constexpr Duration kStopGrace = 5s;
+
+// Each reaches a paused process too.
+void ask_to_stop(pid_t leader);
+void force_to_stop(pid_t leader);
+
+// Stops the hall's supervisors and nodes on this machine, and returns how many nodes there were.
+// Throws if one outlasts SIGKILL or belongs to another user.
+std::size_t stop_hall(const Config& config);
+
+}  // namespace trainline

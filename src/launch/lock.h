@@ -1,0 +1,26 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <vector>
+
+#include "config/config.h"
+
+namespace trainline {
+
+// Which processes of a hall run on this machine. Each holds a name, made from the hall's data_dir,
+// in the kernel's abstract socket namespace. The kernel frees the name when the process ends and
+// vouches for its pid, so nothing goes stale and no deleted folder hides a process.
+
+// Each holds its name until this process ends. False if the node is already running.
+[[nodiscard]] bool lock_node(const Config& config, NodeId node);
+void register_supervisor(const Config& config);
+
+// These do not need the process to answer, so they find a paused one too.
+std::optional<pid_t> running_pid(const Config& config, NodeId node);
+std::vector<pid_t> running_supervisors(const Config& config);
+// Includes nodes that the configuration no longer has.
+std::vector<pid_t> running_nodes(const Config& config);
+
+}  // namespace trainline

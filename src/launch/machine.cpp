@@ -1,0 +1,90 @@
+#include "launch/machine.h"
+
+#include <arpa/inet.h>
+#include <fmt/core.h>
+#include <netdb.h>
+
+#include <future>
+#include <memory>
+
+#include "config/addresses.h"
+#include "launch/descriptor.h"
+
+namespace trainline {
+namespace {
+
+Descriptor tcp_socket() {
+  Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket");
+  // As the listeners do, so that a probe neither trips over a closed connection nor blocks them.
+  const int on = 1;
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  return socket;
+}
+
+// Calls bind or connect on a new socket, and returns its error.
+std::error_code try_address(decltype(::bind)* call, const std::string& host, std::uint16_t port) {
+  sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(port)};
+  ::inet_pton(AF_INET, host.c_str(), &address.sin_addr);
+  const Descriptor socket = tcp_socket();
+  if (call(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0) {
+    return {};
+  }
+  return {errno, std::generic_category()};
+}
+
+}  // namespace
+
+Whereabouts whereabouts_of(const std::string& host) {
+  const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (::getaddrinfo(host.c_str(), nullptr, &hints, &found) != 0) return Whereabouts::unknown;
+  const std::unique_ptr<addrinfo, decltype(&::freeaddrinfo)> owner(found, ::freeaddrinfo);
+  for (; found != nullptr; found = found->ai_next) {
+    if (::bind(tcp_socket().get(), found->ai_addr, found->ai_addrlen) == 0) {
+      return Whereabouts::here;
+    }
+  }
+  return Whereabouts::elsewhere;
+}
+
+std::vector<NodeId> local_nodes(const Config& config) {
+  // All at once, since each name that does not resolve can take seconds.
+  std::map<std::string, std::shared_future<Whereabouts>> hosts;
+  for (const NodeId node : config.nodes()) {
+    const std::string host = address_of(config, node).host;
+    if (!hosts.contains(host)) hosts[host] = std::async(std::launch::async, whereabouts_of, host);
+  }
+  std::vector<NodeId> nodes = config.nodes();
+  std::erase_if(nodes, [&](NodeId node) {
+    return hosts.at(address_of(config, node).host).get() != Whereabouts::here;
+  });
+  return nodes;
+}
+
+std::optional<std::string> unreachable_nodes(const Config& config) {
+  const std::vector<NodeId> nodes = config.nodes();
+  const auto on_loopback = [&](NodeId node) { return is_loopback(address_of(config, node).host); };
+  const auto first = std::ranges::find_if(nodes, on_loopback);
+  if (first == nodes.end() || local_nodes(config).size() == nodes.size()) return std::nullopt;
+  return fmt::format(
+      "{}: hosts: other machines cannot reach {} nodes that are on loopback, such as {}; name a "
+      "host for every node",
+      config.file.string(), std::ranges::count_if(nodes, on_loopback), node_name(*first));
+}
+
+std::optional<std::string> busy_port(const Config& config, NodeId node) {
+  for (const std::uint16_t port : ports_of(config, node)) {
+    if (const std::error_code error = try_address(::bind, listen_host(config, node), port)) {
+      return fmt::format(
+          "{} cannot listen on port {}: {}; stop what uses it, or change hall.base_port in {}",
+          node_name(node), port, error.message(), config.file.string());
+    }
+  }
+  return std::nullopt;
+}
+
+bool accepts_connections(const std::string& host, std::uint16_t port) {
+  return !try_address(::connect, host, port);
+}
+
+}  // namespace trainline

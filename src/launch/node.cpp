@@ -1,0 +1,53 @@
+#include "launch/node.h"
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "config/load.h"
+#include "config/spelling.h"
+#include "launch/lock.h"
+#include "launch/logs.h"
+#include "launch/preflight.h"
+#include "launch/process.h"
+#include "launch/roles.h"
+
+namespace trainline {
+
+NodeId find_node(const Config& config, const std::string& name) {
+  std::vector<std::string> names;
+  for (const NodeId node : config.nodes()) {
+    if (names.emplace_back(node_name(node)) == name) return node;
+  }
+  const auto node = parse_node_name(name);
+  throw ConfigError(fmt::format("{} has no node named {}{}", config.file.string(), name,
+                                node ? fmt::format("; it has {} {} nodes, counted from 0",
+                                                   config.count(node->role), role_name(node->role))
+                                     : did_you_mean(name, names)));
+}
+
+bool run_node(const Config& config, NodeId self) {
+  // Before the lock, so that whoever learns this pid can signal its group.
+  ::setpgid(0, 0);
+  if (!lock_node(config, self)) return false;
+  raise_open_file_limit();
+  // A closed socket or an oversized file is an error to handle, not a reason to die.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  prepare_to_start(config, {&self, 1});
+
+  const LogFile log(config.node_dir(self) / "node.log");
+  spdlog::info("{} starts as process {}", node_name(self), ::getpid());
+  try {
+    serve_role(config, self);
+  } catch (const std::exception& error) {
+    spdlog::critical("{}", error.what());
+    throw;
+  }
+  spdlog::info("{} stops", node_name(self));
+  return true;
+}
+
+}  // namespace trainline

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <span>
+
+#include "config/config.h"
+
+namespace trainline {
+
+// Makes the nodes' folders, and throws with the cause where starting one of them would fail.
+// It leaves out nodes that another process is running.
+void prepare_to_start(const Config& config, std::span<const NodeId> nodes);
+
+}  // namespace trainline

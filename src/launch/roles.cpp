@@ -1,0 +1,115 @@
+#include "launch/roles.h"
+
+#include <fmt/core.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/signal_set.hpp>
+#include <nlohmann/json.hpp>
+
+#include "builder/builder.h"
+#include "config/load.h"
+#include "control/control.h"
+#include "etcd/etcd_log.h"
+#include "etcd/etcd_member.h"
+#include "files/disk_shelf.h"
+#include "files/mapped_constants_cache.h"
+#include "frontend/frontend.h"
+#include "launch/broker.h"
+#include "launch/process.h"
+#include "net/socket_host.h"
+#include "sources/source.h"
+#include "storage/storage.h"
+
+namespace trainline {
+namespace {
+
+// A coordinator whose status also speaks for the two servers beside it.
+class ControlNode final : public Node {
+ public:
+  ControlNode(SocketHost& host, const Config& config)
+      : member_(config, host.self(), bundled_program("etcd")),
+        broker_(config, host.self()),
+        log_(host.context(), address_of(config, host.self(), Service::etcd_client)),
+        control_(host, config, log_) {}
+
+  void on_message(NodeId from, const Message& message, const Bytes& payload) override {
+    logic().on_message(from, message, payload);
+  }
+  void on_link(NodeId peer, bool up) override { logic().on_link(peer, up); }
+  Duration on_tick() override { return logic().on_tick(); }
+  Bytes landing(NodeId from, const Message& message, std::size_t size) override {
+    return logic().landing(from, message, size);
+  }
+
+  void describe(nlohmann::json& status) override {
+    logic().describe(status);
+    const EtcdMember::Status member = member_.status();
+    const bool broker_serving = broker_.serving();
+    status["leader"] = member.leader;
+    status["ready"] = status.value("ready", false) && member.voting && broker_serving;
+    if (!member.waiting_for.empty()) status["warnings"].push_back(member.waiting_for);
+    if (!broker_serving) status["warnings"].push_back("Its NATS server is not running.");
+  }
+
+ private:
+  Node& logic() { return control_; }
+
+  EtcdMember member_;
+  Broker broker_;
+  EtcdLog log_;
+  Control control_;
+};
+
+void serve(SocketHost& host, Node&& node) {
+  boost::asio::signal_set signals(host.context(), SIGTERM, SIGINT);
+  signals.async_wait([&host](const boost::system::error_code& error, int /*number*/) {
+    if (!error) host.stop();
+  });
+  host.run(node);
+}
+
+}  // namespace
+
+void check_inputs(const Config& config, std::span<const NodeId> nodes) {
+  try {
+    for (const NodeId node : nodes) {
+      if (node.role == Role::frontend) check_source(config.detector, node.index);
+    }
+  } catch (const std::runtime_error& error) {
+    throw ConfigError(fmt::format("{}: {}", config.file.string(), error.what()));
+  }
+}
+
+// A node listens only once its slow preparations are over, so that peers do not wait on it.
+void serve_role(const Config& config, NodeId self) {
+  switch (self.role) {
+    case Role::frontend: {
+      const std::unique_ptr<Source> source = open_source(config.detector, self.index);
+      SocketHost host(config, self);
+      serve(host, Frontend(host, config, *source));
+      break;
+    }
+    case Role::builder: {
+      MappedConstantsCache cache(config.hall.data_dir / ".cache");
+      SocketHost host(config, self);
+      serve(host, Builder(host, config, cache));
+      break;
+    }
+    case Role::storage: {
+      DiskShelf shelf(config.node_dir(self));
+      SocketHost host(config, self);
+      serve(host, Storage(host, config, shelf));
+      break;
+    }
+    case Role::control: {
+      SocketHost host(config, self);
+      serve(host, ControlNode(host, config));
+      break;
+    }
+    case Role::device_server:
+    case Role::client:
+      throw ConfigError(fmt::format("{} cannot be run as a node", node_name(self)));
+  }
+}
+
+}  // namespace trainline

@@ -1,0 +1,140 @@
+#include "launch/startup.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "client/status.h"
+#include "launch/lock.h"
+
+namespace trainline {
+namespace {
+
+// How long a node may take to become ready.
+constexpr Duration kWithAllRunning = 120s;
+// These two count from when every node being started has answered.
+constexpr Duration kWithSomeDown = 10s;
+constexpr Duration kWithoutQuorum = 1s;
+
+Instant now() { return std::chrono::steady_clock::now(); }
+
+// Whether it answered: only then is there a "time".
+bool answers(const NodeStatus& status) { return status.fields.contains("time"); }
+
+std::string explain(const NodeStatus& status) {
+  std::string text = fmt::format("{} is {}", node_name(status.node), state_name(status.state));
+  const nlohmann::json& warnings = status.fields.at("warnings");
+  if (!warnings.empty() && warnings.front().is_string()) {
+    text += ": " + warnings.front().get<std::string>();
+  }
+  return text;
+}
+
+class Startup {
+ public:
+  Startup(const Config& config, const std::vector<NodeId>& nodes, Supervisor& supervisor)
+      : config_(config), supervisor_(supervisor), pending_(nodes.begin(), nodes.end()) {}
+
+  StartReport run() {
+    while (!pending_.empty()) {
+      start_missing();
+      note_crashes(supervisor_.tend(25ms));
+      if (supervisor_.told_to_stop()) report_.failures.emplace_back("stopped while starting");
+      if (!report_.failures.empty()) break;
+      const std::vector<NodeStatus> unready = survey();
+      if (unready.empty()) continue;
+
+      const bool too_long = now() - began_ > kWithAllRunning;
+      if (too_long || waits_for_absent_nodes(unready)) {
+        std::ranges::transform(
+            unready, std::back_inserter(too_long ? report_.failures : report_.waiting), explain);
+        break;
+      }
+    }
+    return report_;
+  }
+
+ private:
+  // In every round, because a node that was just killed holds its lock for a moment.
+  void start_missing() {
+    for (const NodeId node : pending_) {
+      if (supervisor_.keeps(node) || running_pid(config_, node)) continue;
+      if (started_.insert(node).second) {
+        supervisor_.start(node);
+        report_.started.push_back(node);
+      }
+    }
+  }
+
+  void note_crashes(const std::vector<Supervisor::Crash>& crashes) {
+    for (const Supervisor::Crash& crash : crashes) {
+      if (!pending_.contains(crash.node) || (crash.killed && supervisor_.keeps(crash.node))) continue;
+      supervisor_.forget(crash.node);
+      pending_.erase(crash.node);
+      report_.failures.push_back(crash.story);
+    }
+  }
+
+  // Settles the nodes that there is no reason to wait for, and returns the rest.
+  std::vector<NodeStatus> survey() {
+    std::vector<NodeStatus> unready;
+    for (NodeStatus& status : ask({pending_.begin(), pending_.end()})) {
+      const NodeId node = status.node;
+      const bool ours = supervisor_.keeps(node);
+      const bool running = running_pid(config_, node).has_value();
+      if (status.state == NodeState::up && running) {
+        report_.ready.push_back(node);
+      } else if (!ours && !running && started_.contains(node)) {
+        report_.failures.push_back(node_name(node) + " was stopped while starting");
+      } else if (!ours && running && status.state != NodeState::starting &&
+                 status.state != NodeState::down) {
+        report_.waiting.push_back(explain(status));
+      } else {
+        unready.push_back(std::move(status));
+        continue;
+      }
+      pending_.erase(node);
+    }
+    return unready;
+  }
+
+  bool waits_for_absent_nodes(const std::vector<NodeStatus>& unready) {
+    if (!std::ranges::all_of(unready, answers)) all_answer_since_ = now();
+    const Duration waited = now() - all_answer_since_;
+    if (waited < kWithoutQuorum || now() < next_census_) return false;
+
+    unsigned absent = 0;
+    unsigned controls = 0;
+    for (const NodeStatus& status : ask(config_.nodes())) {
+      const bool present = answers(status) || supervisor_.keeps(status.node);
+      absent += present ? 0 : 1;
+      controls += present && status.node.role == Role::control ? 1 : 0;
+    }
+    next_census_ = now() + 1s;
+    return controls <= config_.hall.control / 2 || (absent > 0 && waited > kWithSomeDown);
+  }
+
+  [[nodiscard]] std::vector<NodeStatus> ask(std::vector<NodeId> nodes) const {
+    return query_status(config_, {.nodes = std::move(nodes), .local_pid = [this](NodeId node) {
+                                    return running_pid(config_, node);
+                                  }});
+  }
+
+  const Config& config_;
+  Supervisor& supervisor_;
+  std::set<NodeId> pending_;
+  std::set<NodeId> started_;
+  StartReport report_;
+  Instant began_ = now();
+  Instant all_answer_since_ = now();
+  Instant next_census_;
+};
+
+}  // namespace
+
+StartReport start_nodes(const Config& config, const std::vector<NodeId>& nodes,
+                        Supervisor& supervisor) {
+  return Startup(config, nodes, supervisor).run();
+}
+
+}  // namespace trainline
