@@ -101,9 +101,9 @@ Exit node(const Invocation& invocation, const std::string& name) {
 
 const Registration kHall([](Commands& commands) {
   const auto arguments = std::make_shared<UpArguments>();
-  CLI::App& up_command =
-      commands.add("up", "Start this machine's nodes, or the named ones",
-                   [arguments](const Invocation& invocation) { return up(invocation, *arguments); });
+  CLI::App& up_command = commands.add(
+      "up", "Start this machine's nodes, or the named ones",
+      [arguments](const Invocation& invocation) { return up(invocation, *arguments); });
   up_command.add_option("NODE", arguments->names, "Such as builder-3");
   up_command.add_flag("--detach", arguments->detach, "Return once the nodes are ready");
   up_command.add_flag("--no-restart", arguments->no_restart, "Leave crashed nodes down");

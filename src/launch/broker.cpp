@@ -5,6 +5,7 @@
 
 #include <condition_variable>
 #include <csignal>
+#include <fstream>
 
 #include "config/addresses.h"
 #include "launch/backoff.h"
@@ -13,6 +14,21 @@
 
 namespace trainline {
 namespace {
+
+// Snapshots of thousands of devices are large, and a frozen subscriber must not hold up the rest.
+constexpr const char* kSettings = R"(max_payload: 64MB
+max_pending: 256MB
+write_deadline: "2s"
+logfile_size_limit: 10MB
+)";
+
+std::filesystem::path write_settings(const Config& config, NodeId self) {
+  std::filesystem::path file = config.node_dir(self) / "nats.conf";
+  if (!(std::ofstream(file) << kSettings << std::flush)) {
+    throw std::system_error(errno, std::generic_category(), file);
+  }
+  return file;
+}
 
 // False if told to stop.
 bool rest(const std::stop_token& stop, Duration span) {
@@ -28,8 +44,17 @@ Broker::Broker(const Config& config, NodeId self)
     : host_(listen_host(config, self)),
       port_(address_of(config, self, Service::nats).port),
       log_(config.node_dir(self) / "nats.log"),
-      command_{bundled_program("nats-server"), "--name", node_name(self), "--addr", host_, "--port",
-               std::to_string(port_), "--log", log_, "--log_size_limit", "10000000"},
+      command_{bundled_program("nats-server"),
+               "--config",
+               write_settings(config, self),
+               "--name",
+               node_name(self),
+               "--addr",
+               host_,
+               "--port",
+               std::to_string(port_),
+               "--log",
+               log_},
       keeper_([this](const std::stop_token& stop) { keep(stop); }) {}
 
 void Broker::keep(const std::stop_token& stop) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <set>
 #include <thread>
@@ -18,8 +19,11 @@ constexpr Duration kReapPatience = 1s;
 
 Instant now() { return std::chrono::steady_clock::now(); }
 
-// A supervisor in the foreground may share its group with strangers, such as the script that ran it.
-void signal_with_group(pid_t pid, int number) { ::kill(::getpgid(pid) == pid ? -pid : pid, number); }
+// A supervisor in the foreground may share its group with strangers, such as the script that ran
+// it.
+void signal_with_group(pid_t pid, int number) {
+  ::kill(::getpgid(pid) == pid ? -pid : pid, number);
+}
 
 // A process gives up its lock a moment before it, and the servers that die with it, are gone.
 void await_reaping(const std::set<pid_t>& pids) {

@@ -23,16 +23,16 @@ LogFile::LogFile(const std::filesystem::path& file) {
     sinks.push_back(std::make_shared<spdlog::sinks::stderr_color_sink_mt>());
   }
   spdlog::init_thread_pool(kQueuedLines, 1);
-  spdlog::set_default_logger(std::make_shared<spdlog::async_logger>(
-      "", sinks.begin(), sinks.end(), spdlog::thread_pool(),
-      spdlog::async_overflow_policy::overrun_oldest));
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::async_logger>("", sinks.begin(), sinks.end(), spdlog::thread_pool(),
+                                             spdlog::async_overflow_policy::overrun_oldest));
   spdlog::flush_on(spdlog::level::trace);
   spdlog::cfg::load_env_levels();
 }
 
 LogFile::~LogFile() {
-  spdlog::set_default_logger(
-      std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::stderr_color_sink_mt>()));
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>(
+      "", std::make_shared<spdlog::sinks::stderr_color_sink_mt>()));
   // Ending the pool writes out what is queued.
   spdlog::details::registry::instance().set_tp(nullptr);
 }

@@ -68,7 +68,8 @@ class Startup {
 
   void note_crashes(const std::vector<Supervisor::Crash>& crashes) {
     for (const Supervisor::Crash& crash : crashes) {
-      if (!pending_.contains(crash.node) || (crash.killed && supervisor_.keeps(crash.node))) continue;
+      if (!pending_.contains(crash.node) || (crash.killed && supervisor_.keeps(crash.node)))
+        continue;
       supervisor_.forget(crash.node);
       pending_.erase(crash.node);
       report_.failures.push_back(crash.story);
