@@ -1,0 +1,132 @@
+#include "protocol/grant_scheduler.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+namespace trainline {
+namespace {
+
+constexpr std::uint32_t kQueue = 256 << 10;
+constexpr std::uint32_t kStream = 4 << 20;
+
+class StillHost final : public Host {
+ public:
+  Instant time{1h};
+  bool near = false;
+
+  [[nodiscard]] NodeId self() const override { return builder_node(0); }
+  Instant now() override { return time; }
+  WallTime wall() override { return {}; }
+  std::uint64_t random() override { return 0; }
+  void send(NodeId, const Message&, Bytes) override {}
+  [[nodiscard]] bool linked(NodeId) const override { return true; }
+  [[nodiscard]] bool is_near(NodeId) const override { return near; }
+  void offload(Pool, std::function<void()>, Done) override {}
+};
+
+class GrantSchedulerTest : public testing::Test {
+ protected:
+  using Scheduler = GrantScheduler<int>;
+
+  void grant() {
+    scheduler.grant([&](const Scheduler::Grant& grant) { granted.push_back(grant); });
+  }
+  Scheduler::Grant deliver_oldest() {
+    const Scheduler::Grant oldest = granted.front();
+    granted.pop_front();
+    EXPECT_TRUE(scheduler.expects(oldest.sender, oldest.key, oldest.offset, oldest.size));
+    scheduler.arrived(oldest.sender, oldest.key, oldest.size);
+    grant();
+    return oldest;
+  }
+
+  StillHost host;
+  Scheduler scheduler{host, {kQueue}, 1};
+  std::deque<Scheduler::Grant> granted;
+};
+
+TEST_F(GrantSchedulerTest, SixteenSendersShareTheQueueEvenlyAndNeverOverfillIt) {
+  for (unsigned sender = 0; sender < 16; ++sender) {
+    scheduler.want(frontend_node(sender), 0, 0, kStream);
+  }
+  grant();
+  std::vector<std::uint32_t> received(16);
+  while (!granted.empty()) {
+    ASSERT_LE(scheduler.bytes_in_flight(), kQueue);
+    const auto grant = deliver_oldest();
+    received[grant.sender.index] += grant.size;
+    ASSERT_LE(std::ranges::max(received) - std::ranges::min(received), kQueue);
+  }
+  EXPECT_THAT(received, testing::Each(kStream));
+  EXPECT_EQ(scheduler.bytes_in_flight(), 0U);
+}
+
+TEST_F(GrantSchedulerTest, OneSendersStreamsGoInKeyOrder) {
+  scheduler.want(frontend_node(0), 2, 0, kStream);
+  scheduler.want(frontend_node(0), 1, 0, kStream);
+  grant();
+  std::vector<int> keys;
+  while (!granted.empty()) keys.push_back(deliver_oldest().key);
+  EXPECT_TRUE(std::ranges::is_sorted(keys));
+  EXPECT_EQ(keys.back(), 2);
+}
+
+TEST_F(GrantSchedulerTest, ExpectsOnlyTheNextGrantedBytes) {
+  const NodeId sender = frontend_node(0);
+  scheduler.want(sender, 0, 100, 300);
+  EXPECT_FALSE(scheduler.expects(sender, 0, 100, 1));
+  grant();
+  EXPECT_TRUE(scheduler.expects(sender, 0, 100, 200));
+  EXPECT_FALSE(scheduler.expects(sender, 0, 100, 201));
+  EXPECT_FALSE(scheduler.expects(sender, 0, 100, 0));
+  EXPECT_FALSE(scheduler.expects(sender, 0, 101, 1));
+  EXPECT_FALSE(scheduler.expects(sender, 1, 100, 1));
+  EXPECT_FALSE(scheduler.expects(frontend_node(1), 0, 100, 1));
+}
+
+TEST_F(GrantSchedulerTest, ForgettingAStreamReturnsItsGrants) {
+  scheduler.want(frontend_node(0), 0, 0, kStream);
+  grant();
+  EXPECT_GT(scheduler.bytes_in_flight(), 0U);
+  scheduler.forget(frontend_node(0), 0);
+  EXPECT_EQ(scheduler.bytes_in_flight(), 0U);
+}
+
+TEST_F(GrantSchedulerTest, ASilentSenderDoesNotKeepTheWindow) {
+  scheduler.want(frontend_node(0), 0, 0, kStream);
+  grant();
+  granted.clear();
+  scheduler.want(frontend_node(1), 0, 0, kStream);
+  grant();
+  EXPECT_TRUE(granted.empty());
+  host.time += 1s;
+  grant();
+  ASSERT_FALSE(granted.empty());
+  for (const auto& grant : granted) EXPECT_EQ(grant.sender, frontend_node(1));
+}
+
+TEST_F(GrantSchedulerTest, GrantsAreWholeUnits) {
+  Scheduler by_frames(host, {kQueue}, 5000);
+  by_frames.want(frontend_node(0), 0, 0, 5000 * 1000);
+  std::vector<std::uint32_t> remainders;
+  by_frames.grant([&](const auto& grant) { remainders.push_back(grant.size % 5000); });
+  EXPECT_THAT(remainders, testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(0)));
+}
+
+TEST_F(GrantSchedulerTest, SendersOnThisMachineAreNotHeldToTheSwitchsQueue) {
+  host.near = true;
+  scheduler.want(frontend_node(0), 0, 0, kStream);
+  grant();
+  EXPECT_GT(scheduler.bytes_in_flight(), kQueue);
+}
+
+TEST_F(GrantSchedulerTest, WithGrantsOffAllIsGrantedAtOnce) {
+  Scheduler off(host, {0}, 1);
+  for (unsigned sender = 0; sender < 16; ++sender) off.want(frontend_node(sender), 0, 0, kStream);
+  off.grant([](const auto& grant) { EXPECT_EQ(grant.size, kStream); });
+  EXPECT_EQ(off.bytes_in_flight(), 16ULL * kStream);
+}
+
+}  // namespace
+}  // namespace trainline
