@@ -16,8 +16,8 @@ struct DarkSignal {
   const std::int16_t* fine_cell_offset;
   const std::int16_t* fine_common_mode;
   const std::int16_t* noise;
-  std::uint64_t key;  // The noise is a hash of this and of the pixel's number.
-  std::uint32_t first_pixel;
+  std::uint64_t key;          // The noise is a hash of this and of the pixel's number.
+  std::uint32_t first_pixel;  // Even.
   std::uint32_t pixels;
 };
 
