@@ -77,3 +77,8 @@ make_venv() {
   build/venv/bin/pip install --quiet --disable-pip-version-check -r scripts/requirements.txt >&2
   cp scripts/requirements.txt build/venv/requirements.txt
 }
+
+# run_ctest FOLDER [CTEST_OPTION...]
+run_ctest() {
+  ctest --test-dir "$1" -j "$(nproc)" --output-on-failure --no-tests=error --timeout 1200 "${@:2}"
+}

@@ -23,7 +23,8 @@ Descriptor tcp_socket() {
 }
 
 // Calls bind or connect on a new socket, and returns its error.
-std::error_code try_address(decltype(::connect)* call, const std::string& host, std::uint16_t port) {
+std::error_code try_address(decltype(::connect)* call, const std::string& host,
+                            std::uint16_t port) {
   sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(port)};
   ::inet_pton(AF_INET, host.c_str(), &address.sin_addr);
   const Descriptor socket = tcp_socket();

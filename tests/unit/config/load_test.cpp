@@ -1,0 +1,127 @@
+#include "config/load.h"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+
+#include <fstream>
+#include <set>
+
+#include "config/addresses.h"
+
+namespace trainline {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::AllOf;
+using testing::HasSubstr;
+
+class Load : public testing::Test {
+ protected:
+  void SetUp() override { fs::create_directories(folder_); }
+  void TearDown() override { fs::remove_all(folder_); }
+
+  Config load(const std::string& text) {
+    std::ofstream(folder_ / "hall.toml") << text;
+    return load_config(folder_ / "hall.toml");
+  }
+
+  std::string refusal(const std::string& text) {
+    try {
+      load(text);
+    } catch (const ConfigError& error) {
+      return error.what();
+    }
+    return "accepted";
+  }
+
+  fs::path folder_ = fs::canonical(testing::TempDir()) / ("é hall " + std::to_string(::getpid()));
+};
+
+TEST_F(Load, AnEmptyFileIsTheWholeHall) {
+  const Config config = load("");
+  EXPECT_EQ(config.nodes().size(), 16 + 40 + 8 + 3);
+  EXPECT_EQ(config.hall.data_dir, folder_ / "data");
+  EXPECT_EQ(config.detector.slots(), 20);
+  EXPECT_EQ(listen_host(config, control_node(0)), "127.0.0.1");
+}
+
+TEST_F(Load, ReadsAFileAsWindowsSavesIt) {
+  const Config config = load(
+      "\xEF\xBB\xBF[hall]\r\ndata_dir = \"mes données\"\r\nbuilders = 5.0\r\n"
+      "[detector]\r\nbuffer_s = 3\r\ntrain_rate_hz = 3\r\nreplay_file = '../m{module}.h5'\r\n");
+  EXPECT_EQ(config.hall.data_dir, folder_ / "mes données");
+  EXPECT_EQ(config.hall.builders, 5);
+  EXPECT_EQ(config.detector.slots(), 9);
+  EXPECT_EQ(config.detector.replay_file, folder_.parent_path() / "m{module}.h5");
+}
+
+TEST_F(Load, ConvertsUnits) {
+  const Config config = load(
+      "hall.builder_memory_gb = 1.5\nnetwork.port_queue_kib = 64\n"
+      "recovery = {takeover_s = 0.5, scrub_mb_per_s = 7}\n"
+      "[[detector.glitches]]\nkind = 'id_jump'\nmodule = 3");
+  EXPECT_EQ(config.hall.builder_memory_bytes, 1'500'000'000);
+  EXPECT_EQ(config.network.port_queue_bytes, 65536);
+  EXPECT_EQ(config.recovery.takeover, 500ms);
+  EXPECT_EQ(config.recovery.scrub_bytes_per_s, 7'000'000);
+  EXPECT_EQ(config.detector.glitches.at(0).kind, Glitch::Kind::id_jump);
+}
+
+TEST_F(Load, PassesADeviceGroupsOtherKeysOn) {
+  const Config config = load("[[devices]]\nname = 'A/{n}'\ncount = 3\nzipf = 1.5\nlimits = [0, 2]");
+  EXPECT_EQ(nlohmann::json::parse(config.devices.at(0).options_json),
+            nlohmann::json::parse(R"({"zipf": 1.5, "limits": [0, 2]})"));
+  EXPECT_EQ(config.count(Role::device_server), 12);
+}
+
+TEST_F(Load, NamesFileLineKeyAndCause) {
+  const std::vector<std::array<std::string, 3>> cases{
+      {"[hall]\nbuilder = 4", ":2: hall.builder:", "did you mean builders?"},
+      {"[detector]\nbuffer = 4", ":2: detector.buffer:", "did you mean buffer_s?"},
+      {"[detektor]", ":1: detektor:", "did you mean detector?"},
+      {"[hall]\nrows = 4", "hall.rows:", "the keys here are data_dir,"},
+      {"hall.builders = '4'", "hall.builders:", "must be a number"},
+      {"hall.builders = 4.5", "hall.builders:", "whole number"},
+      {"hall.builders = -1", "hall.builders:", "from 1 to 400"},
+      {"hall.base_port = 65000", "hall.base_port:", "63536"},
+      {"hall.storage = 1", "hall.storage:", "redundancy = false"},
+      {"hall.control = 2", "hall.control:", "redundancy = false"},
+      {"hall.builder_memory_gb = 0.8", "hall.builder_memory_gb:", "one train with its parity"},
+      {R"(hall.data_dir = "C:\temp")", "hall.data_dir:", "backslash"},
+      {"detector.modules = 65", "detector.modules:", "from 1 to 64"},
+      {"detector.rows = 60000", "detector.frames_per_train:", "the limit is 1 GB"},
+      {"detector.train_rate_hz = nan", "detector.train_rate_hz:", "is nan"},
+      {"detector.buffer_s = 0.05", "detector.buffer_s:", "from 1 to"},
+      {"detector.source = 'file'", "detector.source:", R"("synthetic", "replay")"},
+      {"hosts.bulder-0 = 'a'", "hosts.bulder-0:", "did you mean builder-0?"},
+      {"hosts.storage-8 = 'a'", "hosts.storage-8:", "no such node"},
+      {"hosts.storage-0 = 'a:80'", "hosts.storage-0:", "not a host name"},
+      {"[devices]\nname = 'a'", "devices:", "[[devices]]"},
+      {"[[devices]]\nname = 'a'\ncount = 2", "devices.name:", "{n}"},
+      {"\n[hall", ":2:", "not valid TOML"},
+  };
+  for (const auto& [text, key, cause] : cases) {
+    EXPECT_THAT(refusal(text), AllOf(HasSubstr("hall.toml"), HasSubstr(key), HasSubstr(cause)));
+  }
+}
+
+TEST_F(Load, ASmallHallMayGoWithoutRedundancy) {
+  EXPECT_EQ(load("hall = {storage = 1, control = 1, redundancy = false}").hall.storage, 1);
+}
+
+TEST_F(Load, TheLargestHallHasDistinctPortsInsideItsBlock) {
+  const Config config = load(
+      "hall = {builders = 400, storage = 64, control = 7, device_servers = 100}\n"
+      "detector.modules = 64\n[[devices]]");
+  std::set<unsigned> ports;
+  for (const NodeId node : config.nodes()) {
+    for (const unsigned port : ports_of(config, node)) EXPECT_TRUE(ports.insert(port).second);
+  }
+  EXPECT_EQ(*ports.begin(), 7400);
+  EXPECT_LT(*ports.rbegin(), 9400);
+}
+
+}  // namespace
+}  // namespace trainline
