@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <mutex>
 
 #include "storage/shelf.h"
 
@@ -27,10 +28,11 @@ class DiskShelf final : public Shelf {
   void set_mark(CatalogMark mark) override;
 
  private:
-  class OpenFiles;
+  class Files;
 
   std::filesystem::path node_dir_;
-  std::unique_ptr<OpenFiles> files_;
+  std::unique_ptr<Files> files_;
+  std::mutex mark_mutex_;
 };
 
 }  // namespace trainline

@@ -27,7 +27,7 @@ class MappedConstantsCache final : public ConstantsCache {
   std::filesystem::path folder_;
   Duration patience_;
   std::map<std::filesystem::path, std::filesystem::file_time_type> claims_;  // This process's.
-  std::map<PieceKey, Piece> unwritten_;
+  std::map<PieceKey, Piece> own_;  // What could not be written.
 };
 
 }  // namespace trainline

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/shape.h"
 #include "catalog/keys.h"
@@ -16,6 +17,8 @@ std::string open_name(FileKey key);      // module07-S00002.log
 std::string sealed_name(FileKey key);    // module07-S00002.sealed
 // RAW-R0001-AGIPD07-S00002.h5, or CORR-… unless `processing` is raw. For a module's file.
 std::string visible_name(FileKey key, Processing processing);
+// All of those, the open name first.
+std::vector<std::string> possible_names(FileKey key);
 
 // Nothing unless the functions above give exactly this name.
 std::optional<RunId> parse_run_folder_name(std::string_view name);

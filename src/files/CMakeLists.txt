@@ -1,0 +1,1 @@
+trainline_component(files trainline_catalog trainline_processing PkgConfig::hdf5)

@@ -1,0 +1,136 @@
+#include "files/disk_file.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <climits>
+#include <system_error>
+#include <utility>
+#include <vector>
+
+namespace trainline {
+namespace {
+
+[[noreturn]] void fail(const char* action, const std::filesystem::path& path, int error = errno) {
+  throw std::system_error(error, std::generic_category(),
+                          fmt::format("cannot {} {}", action, path.string()));
+}
+
+FileStamp stamp_from(const struct stat& status) {
+  return {status.st_dev, status.st_ino, static_cast<std::uint64_t>(status.st_size),
+          status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec};
+}
+
+}  // namespace
+
+std::optional<FileStamp> stamp_of(const std::filesystem::path& path) {
+  struct stat status {};
+  if (::stat(path.c_str(), &status) != 0) {
+    if (errno == ENOENT || errno == ENOTDIR) return std::nullopt;
+    fail("look up", path);
+  }
+  if (!S_ISREG(status.st_mode)) return std::nullopt;
+  return stamp_from(status);
+}
+
+DiskFile::DiskFile(std::filesystem::path path, Mode mode)
+    : path_(std::move(path)),
+      descriptor_(
+          ::open(path_.c_str(), O_RDWR | O_CLOEXEC | (mode == Mode::create ? O_CREAT : 0), 0666)) {
+  if (descriptor_ < 0) fail("open", path_);
+  // A file system with no direct I/O (tmpfs before Linux 6.6) refuses this and works without it.
+  ::fcntl(descriptor_, F_SETFL, O_DIRECT);
+}
+
+DiskFile::DiskFile(DiskFile&& other) noexcept
+    : path_(std::move(other.path_)), descriptor_(std::exchange(other.descriptor_, -1)) {}
+
+DiskFile::~DiskFile() {
+  if (descriptor_ >= 0) ::close(descriptor_);
+}
+
+FileStamp DiskFile::stamp() const {
+  struct stat status {};
+  if (::fstat(descriptor_, &status) != 0) fail("look up", path_);
+  return stamp_from(status);
+}
+
+Bytes DiskFile::read(std::uint64_t offset, std::size_t size) const {
+  if (size == 0) return {};
+  const std::uint64_t begin = page_floor(offset);
+  const Bytes pages = Bytes::allocate(page_ceil(offset + size) - begin);
+  std::size_t done = 0;
+  while (done < pages.size() && done % kPage == 0) {
+    const ssize_t count = ::pread(descriptor_, pages.data() + done, pages.size() - done,
+                                  static_cast<off_t>(begin + done));
+    if (count < 0 && errno == EINTR) continue;
+    if (count < 0 && errno != EIO) fail("read", path_);
+    if (count <= 0) break;
+    done += count;
+  }
+  std::ranges::fill(pages.span().subspan(done), std::byte{0xff});
+  return pages.slice(offset - begin, size);
+}
+
+void DiskFile::write(std::uint64_t offset, std::span<const Bytes> parts) {
+  std::vector<iovec> vectors;
+  for (const Bytes& part : parts) {
+    if (!part.empty()) vectors.push_back({part.data(), part.size()});
+  }
+  std::span<iovec> left = vectors;
+  while (!left.empty()) {
+    const int count = static_cast<int>(std::min<std::size_t>(left.size(), IOV_MAX));
+    const ssize_t written = ::pwritev(descriptor_, left.data(), count, static_cast<off_t>(offset));
+    if (written < 0 && errno == EINTR) continue;
+    if (written <= 0) fail("write", path_, written == 0 ? ENOSPC : errno);
+    offset += written;
+    for (std::size_t rest = written; rest > 0;) {
+      iovec& first = left.front();
+      const std::size_t step = std::min(rest, first.iov_len);
+      first = {static_cast<std::byte*>(first.iov_base) + step, first.iov_len - step};
+      rest -= step;
+      if (first.iov_len == 0) left = left.subspan(1);
+    }
+  }
+}
+
+void DiskFile::truncate(std::uint64_t size) {
+  if (::ftruncate(descriptor_, static_cast<off_t>(size)) != 0) fail("truncate", path_);
+}
+
+void DiskFile::punch(std::uint64_t begin, std::uint64_t end) {
+  if (::fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                  static_cast<off_t>(begin), static_cast<off_t>(end - begin)) != 0) {
+    fail("free space in", path_);
+  }
+}
+
+void DiskFile::sync() {
+  if (::fdatasync(descriptor_) != 0) fail("fsync", path_);
+}
+
+bool DiskFile::try_lock() {
+  return ::flock(descriptor_, LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK;
+}
+
+Bytes zeroed_pages(std::size_t size) {
+  Bytes pages = Bytes::allocate(page_ceil(size));
+  std::ranges::fill(pages.span(), std::byte{});
+  return pages;
+}
+
+void sync_folder(const std::filesystem::path& folder) {
+  const int descriptor = ::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) fail("open", folder);
+  const int error = ::fsync(descriptor) == 0 ? 0 : errno;
+  ::close(descriptor);
+  if (error != 0) fail("fsync", folder, error);
+}
+
+}  // namespace trainline

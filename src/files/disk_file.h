@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <span>
+
+#include "base/bytes.h"
+
+namespace trainline {
+
+inline constexpr std::uint64_t kPage = Bytes::kPage;
+constexpr std::uint64_t page_floor(std::uint64_t offset) { return offset / kPage * kPage; }
+constexpr std::uint64_t page_ceil(std::uint64_t offset) { return page_floor(offset + kPage - 1); }
+
+// Differs once a file has been written to or replaced. Renaming leaves it alone.
+struct FileStamp {
+  std::uint64_t device = 0;
+  std::uint64_t inode = 0;
+  std::uint64_t size = 0;
+  std::int64_t modified_ns = 0;
+  bool operator==(const FileStamp&) const = default;
+};
+
+// Nothing unless there is a regular file at `path`.
+std::optional<FileStamp> stamp_of(const std::filesystem::path& path);
+
+// An open file whose reads and writes bypass the page cache. Failures throw std::system_error.
+class DiskFile {
+ public:
+  enum class Mode : std::uint8_t { existing, create };
+  DiskFile(std::filesystem::path path, Mode mode);
+  DiskFile(DiskFile&& other) noexcept;
+  DiskFile& operator=(DiskFile&&) = delete;
+  ~DiskFile();
+
+  // The name that it was opened by.
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  [[nodiscard]] FileStamp stamp() const;
+
+  // Bytes that the disk cannot read, or that lie past the end, come back as 0xff. They then fail
+  // their checksums, so a bad sector is repaired like any other damage.
+  [[nodiscard]] Bytes read(std::uint64_t offset, std::size_t size) const;
+  // Writes the parts back to back. The offset, and each part's address and size, are whole pages.
+  void write(std::uint64_t offset, std::span<const Bytes> parts);
+  void truncate(std::uint64_t size);
+  // Zeroes these bytes, and frees their whole pages.
+  void punch(std::uint64_t begin, std::uint64_t end);
+  void sync();
+  // False if another DiskFile holds the lock, which lasts until this one closes.
+  bool try_lock();
+
+ private:
+  std::filesystem::path path_;
+  int descriptor_;
+};
+
+// Page-aligned zeros, `size` rounded up to whole pages.
+Bytes zeroed_pages(std::size_t size);
+
+// Makes the names in a folder survive a power cut.
+void sync_folder(const std::filesystem::path& folder);
+
+}  // namespace trainline

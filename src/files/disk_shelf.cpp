@@ -1,0 +1,164 @@
+#include "files/disk_shelf.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <list>
+#include <map>
+
+#include "files/checked_archive.h"
+#include "files/names.h"
+#include "files/part_file.h"
+#include "files/piece_file.h"
+
+namespace trainline {
+namespace {
+
+namespace fs = std::filesystem;
+
+// How many files' indexes stay in memory: about 1 MB each for the hall's detector. Open files have
+// their own allowance, so that a sweep over sealed ones cannot make them need a scan.
+constexpr std::size_t kMostOpenFiles = 2048;
+constexpr std::size_t kMostOtherFiles = 96;
+
+constexpr const char* kMarkName = "catalog-mark";
+
+std::vector<FileKey> possible_files(RangeKey range) {
+  std::vector<FileKey> files{{range, parity_part(0)}, file_of(ledger_key(range))};
+  const auto kind = range.is_constants() ? Part::Kind::constants : Part::Kind::module;
+  for (std::uint8_t module = 0; module < ModuleSet::kCapacity; ++module) {
+    files.push_back({range, {kind, module}});
+  }
+  return files;
+}
+
+bool is_possible(FileKey file) { return std::ranges::count(possible_files(file.range), file) > 0; }
+
+}  // namespace
+
+// At most one PieceFile for each key, of which the least recently used are forgotten.
+class DiskShelf::Files {
+ public:
+  explicit Files(const fs::path& node_dir) : folders(node_dir) {}
+
+  std::shared_ptr<PieceFile> get(FileKey key) {
+    const std::scoped_lock lock(mutex_);
+    auto [place, is_new] = places_.try_emplace(key);
+    if (is_new) {
+      place->second =
+          recent_.emplace(recent_.begin(), key, std::make_shared<PieceFile>(folders, key));
+    } else {
+      recent_.splice(recent_.begin(), recent_, place->second);
+    }
+    auto file = place->second->second;
+    if (is_new) trim();
+    return file;
+  }
+
+  bool remembers(FileKey key) {
+    const std::scoped_lock lock(mutex_);
+    return places_.contains(key);
+  }
+
+  RunFolders folders;
+
+ private:
+  using Recent = std::list<std::pair<FileKey, std::shared_ptr<PieceFile>>>;
+
+  void trim() {
+    std::size_t open = 0;
+    std::size_t others = 0;
+    for (auto next = recent_.begin(); next != recent_.end();) {
+      const auto& [key, file] = *next;
+      const bool too_many = file->is_open() ? ++open > kMostOpenFiles : ++others > kMostOtherFiles;
+      if (too_many && file.use_count() == 1) {
+        places_.erase(key);
+        next = recent_.erase(next);
+      } else {
+        ++next;
+      }
+    }
+  }
+
+  std::mutex mutex_;
+  Recent recent_;  // Newest first.
+  std::map<FileKey, Recent::iterator> places_;
+};
+
+DiskShelf::DiskShelf(fs::path node_dir)
+    : node_dir_(std::move(node_dir)), files_(std::make_unique<Files>(node_dir_)) {}
+
+DiskShelf::~DiskShelf() = default;
+
+std::vector<RangeKey> DiskShelf::ranges() { return files_->folders.ranges(); }
+
+void DiskShelf::store(std::span<const Piece> pieces) {
+  if (pieces.empty()) return;
+  const FileKey file = file_of(pieces.front().info.key);
+  for (const Piece& piece : pieces) {
+    check(file_of(piece.info.key) == file, "pieces that are stored together share a file");
+  }
+  if (!is_possible(file)) throw std::runtime_error("a piece's key names no file");
+  files_->get(file)->store(pieces);
+}
+
+std::optional<Piece> DiskShelf::read(const PieceKey& key) {
+  if (!is_possible(file_of(key))) return std::nullopt;
+  return files_->get(file_of(key))->read(key);
+}
+
+ShelfListing DiskShelf::list(RangeKey range, bool audit) {
+  files_->folders.sync_once(range.run);
+  // Trying each possible name costs the same however many files the run's folder has.
+  const fs::path folder = files_->folders.path(range.run);
+  const auto exists = [&folder](const std::string& name) {
+    return stamp_of(folder / name).has_value();
+  };
+  ShelfListing listing;
+  for (const FileKey file : possible_files(range)) {
+    // A file that is being renamed can slip between the look-ups, but it is then remembered.
+    if (std::ranges::any_of(possible_names(file), exists) || files_->remembers(file)) {
+      files_->get(file)->list(audit, listing);
+    }
+  }
+  std::ranges::sort(listing.pieces);
+  return listing;
+}
+
+void DiskShelf::seal(FileKey file, std::span<const PieceKey> keep,
+                     const std::optional<FileContents>& contents) {
+  files_->get(file)->seal(keep, file.part.kind == Part::Kind::module ? contents : std::nullopt);
+}
+
+void DiskShelf::set_visible(FileKey file, bool visible) { files_->get(file)->set_visible(visible); }
+
+void DiskShelf::remove(FileKey file) { files_->get(file)->remove(); }
+
+std::uint64_t DiskShelf::free_bytes() {
+  fs::create_directories(node_dir_);
+  return fs::space(node_dir_).available;
+}
+
+CatalogMark DiskShelf::mark() {
+  const std::scoped_lock lock(mark_mutex_);
+  const fs::path path = node_dir_ / kMarkName;
+  if (!stamp_of(path)) return {};
+  const DiskFile file(path, DiskFile::Mode::existing);
+  const std::size_t size = to_checked_archive(CatalogMark{}).size();
+  const auto mark = from_checked_archive<CatalogMark>(file.read(0, size).text());
+  if (!mark) spdlog::warn("{} is damaged, and counts as empty", path.string());
+  return mark.value_or(CatalogMark{});
+}
+
+void DiskShelf::set_mark(CatalogMark mark) {
+  const std::scoped_lock lock(mark_mutex_);
+  const Bytes page = zeroed_pages(kPage);
+  const std::string archive = to_checked_archive(mark);
+  std::ranges::copy(std::as_bytes(std::span(archive)), page.data());
+  PartFile file(node_dir_ / kMarkName);
+  file.disk().write(0, {&page, 1});
+  file.finish();
+  sync_folder(node_dir_ / "..");
+}
+
+}  // namespace trainline

@@ -1,0 +1,137 @@
+#include "files/exdf.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <stdexcept>
+
+#include "files/names.h"
+
+namespace trainline {
+namespace {
+
+using hdf5::checked;
+using hdf5::create_group;
+using hdf5::Handle;
+using hdf5::write_array;
+
+constexpr const char* kProcessingNames[] = {"raw", "offset", "photons"};
+constexpr const char* kKeepNames[] = {"all", "hits"};
+
+struct Columns {
+  // For each train.
+  std::vector<std::uint64_t> trains, timestamps, first, count;
+  // For each frame.
+  std::vector<std::uint64_t> frame_trains, pulses, chunk_offsets;
+  std::vector<std::uint16_t> cells;
+  std::vector<std::uint32_t> chunk_sizes;
+
+  void add_frames(const Record& record, const PieceIndex& index) {
+    for (const Chunk& chunk : index.chunks) {
+      frame_trains.push_back(raw(record.info.key.train));
+      pulses.push_back(chunk.position);
+      cells.push_back(static_cast<std::uint16_t>(chunk.position));
+      chunk_offsets.push_back(record.piece_offset() + chunk.offset);
+      chunk_sizes.push_back(chunk.size);
+    }
+  }
+};
+
+Columns tabulate(FileKey key, const Log& log, const FileContents& contents) {
+  const auto refusal = [key](TrainId train, const char* why) {
+    return std::runtime_error(fmt::format("cannot seal {}/{}: train {} {}",
+                                          run_folder_name(key.range.run), open_name(key),
+                                          raw(train), why));
+  };
+  Columns columns;
+  auto next = log.records.begin();
+  for (const TrainId train : contents.trains) {
+    if (!columns.trains.empty() && raw(train) <= columns.trains.back()) {
+      throw refusal(train, "is out of order");
+    }
+    columns.trains.push_back(raw(train));
+    columns.timestamps.push_back(
+        contents.settings.beat.trigger_of(train).time_since_epoch().count());
+    columns.first.push_back(columns.cells.size());
+    if (next != log.records.end() && next->first.train == train) {
+      const Record& record = (next++)->second;
+      if (!record.index) throw refusal(train, "has a malformed piece");
+      columns.add_frames(record, *record.index);
+    }
+    columns.count.push_back(columns.cells.size() - columns.first.back());
+  }
+  if (next != log.records.end()) throw refusal(next->first.train, "has a piece too many");
+  return columns;
+}
+
+void write_attributes(hid_t root, const FileContents& contents) {
+  const RunSettings& run = contents.settings;
+  hdf5::set_attribute(root, "trainline_format", kFileFormatVersion);
+  hdf5::set_attribute(root, "processing", kProcessingNames[raw(run.processing)]);
+  hdf5::set_attribute(root, "keep", kKeepNames[raw(run.keep)]);
+  hdf5::set_attribute(root, "is_dark", run.dark ? 1U : 0U);
+  hdf5::set_attribute(root, "dark_run", raw(run.dark_run));
+  hdf5::set_attribute(root, "constants_crc32c", contents.constants_crc);
+}
+
+void write_metadata(hid_t root, FileKey key, const std::string& source) {
+  const Handle metadata = create_group(root, "METADATA");
+  hdf5::write_text(metadata, "dataFormatVersion", "1.2");
+  write_array(metadata, "runNumber", std::array{raw(key.range.run)});
+  write_array(metadata, "proposalNumber", std::array{0U});
+  write_array(metadata, "sequenceNumber", std::array{key.range.index});
+  const Handle sources = create_group(metadata, "dataSources");
+  hdf5::write_text(sources, "dataSourceId", "INSTRUMENT/" + source);
+  hdf5::write_text(sources, "root", "INSTRUMENT");
+  hdf5::write_text(sources, "deviceId", source);
+}
+
+void write_index(hid_t root, const std::string& source, const Columns& columns) {
+  const Handle index = create_group(root, "INDEX");
+  write_array(index, "trainId", columns.trains);
+  write_array(index, "timestamp", columns.timestamps);
+  write_array(index, "flag", std::vector<std::int32_t>(columns.trains.size(), 1));
+  write_array(index, "origin", std::vector<std::int32_t>(columns.trains.size(), -1));
+  const Handle image = create_group(index, source);
+  write_array(image, "first", columns.first);
+  write_array(image, "count", columns.count);
+}
+
+void write_images(OverlayFile& file, const std::string& source, const RunSettings& run,
+                  const Columns& columns) {
+  const Handle image = create_group(file.root(), "INSTRUMENT/" + source);
+  write_array(image, "trainId", columns.frame_trains);
+  write_array(image, "pulseId", columns.pulses);
+  write_array(image, "cellId", columns.cells);
+
+  const Handle properties = hdf5::timeless(H5P_DATASET_CREATE);
+  const hsize_t chunk[] = {1, run.shape.rows, run.shape.cols};
+  checked(H5Pset_chunk(properties, 3, chunk));
+  checked(H5Pset_shuffle(properties));
+  checked(H5Pset_deflate(properties, 1));
+  const hsize_t shape[] = {columns.cells.size(), run.shape.rows, run.shape.cols};
+  const hid_t type = run.processing == Processing::offset ? H5T_STD_I16LE : H5T_STD_U16LE;
+  Handle data = hdf5::create_dataset(image, "data", type, shape, properties);
+  for (hsize_t frame = 0; frame < shape[0]; ++frame) {
+    const hsize_t corner[] = {frame, 0, 0};
+    file.adopt_chunk(data, corner, columns.chunk_offsets[frame], columns.chunk_sizes[frame]);
+  }
+  data.close();
+}
+
+}  // namespace
+
+Hdf5Overlay describe_as_exdf(FileKey key, const Log& log, std::uint64_t log_end,
+                             const FileContents& contents) {
+  const Columns columns = tabulate(key, log, contents);
+  const std::string source = fmt::format("HLS_DET_AGIPD1M-1/DET/{}CH0:xtdf/image", key.part.index);
+  const auto lock = hdf5::lock();
+  OverlayFile file(log_end);
+  write_attributes(file.root(), contents);
+  write_metadata(file.root(), key, source);
+  write_index(file.root(), source, columns);
+  write_images(file, source, contents.settings, columns);
+  return file.finish();
+}
+
+}  // namespace trainline

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "files/overlay_file.h"
+#include "files/records.h"
+#include "storage/shelf.h"
+
+namespace trainline {
+
+// Presents a module's log in the European XFEL's layout (docs/files.md). Touches no disk. Throws
+// unless each record is a well-formed piece, and the only one of a train in `contents`.
+Hdf5Overlay describe_as_exdf(FileKey key, const Log& log, std::uint64_t log_end,
+                             const FileContents& contents);
+
+}  // namespace trainline

@@ -1,0 +1,112 @@
+#include "files/export_file.h"
+
+#include <algorithm>
+
+#include "files/hdf5.h"
+#include "files/names.h"
+#include "files/overlay_file.h"
+#include "files/part_file.h"
+#include "files/seal.h"
+#include "processing/constants.h"
+
+namespace trainline {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Small pieces are gathered into writes of this size.
+constexpr std::size_t kWriteBytes = 4 << 20;
+
+// One chunk for each frame position of each module.
+Hdf5Overlay describe_offsets(const Shape& shape, RunId dark_run, std::uint64_t module_stride,
+                             std::uint64_t end) {
+  const auto lock = hdf5::lock();
+  OverlayFile file(end);
+  hdf5::set_attribute(file.root(), "dark_run", raw(dark_run));
+  const hdf5::Handle properties = hdf5::timeless(H5P_DATASET_CREATE);
+  const hsize_t chunk[] = {1, 1, shape.rows, shape.cols};
+  hdf5::checked(H5Pset_chunk(properties, 4, chunk));
+  const hsize_t extent[] = {shape.modules, shape.frames, shape.rows, shape.cols};
+  hdf5::Handle offsets =
+      hdf5::create_dataset(file.root(), "offset", H5T_STD_U16LE, extent, properties);
+  for (hsize_t module = 0; module < shape.modules; ++module) {
+    for (hsize_t frame = 0; frame < shape.frames; ++frame) {
+      const hsize_t corner[] = {module, frame, 0, 0};
+      file.adopt_chunk(offsets, corner,
+                       kLogStart + module * module_stride + frame * shape.frame_bytes(),
+                       shape.frame_bytes());
+    }
+  }
+  offsets.close();
+  return file.finish();
+}
+
+}  // namespace
+
+struct ExportFile::State {
+  State(const fs::path& folder, FileKey key, FileContents contents)
+      : key(key),
+        contents(std::move(contents)),
+        file(folder / visible_name(key, this->contents.settings.processing)) {}
+
+  void write_waiting() {
+    for (Record& record : append_records(file.disk(), append_offset(end), waiting)) {
+      end = record.end();
+      log.add(std::move(record));
+    }
+    waiting.clear();
+    waiting_bytes = 0;
+  }
+
+  FileKey key;
+  FileContents contents;
+  PartFile file;
+  Log log;
+  std::uint64_t end = 0;
+  std::vector<Piece> waiting;
+  std::size_t waiting_bytes = 0;
+};
+
+ExportFile::ExportFile(const fs::path& folder, FileKey key, FileContents contents)
+    : state_(std::make_unique<State>(folder, key, std::move(contents))) {}
+
+ExportFile::~ExportFile() = default;
+
+void ExportFile::add(const Piece& piece) {
+  check(file_of(piece.info.key) == state_->key, "an exported piece belongs to its file");
+  state_->waiting.push_back(piece);
+  state_->waiting_bytes += piece.bytes.size();
+  if (state_->waiting_bytes >= kWriteBytes) state_->write_waiting();
+}
+
+fs::path ExportFile::finish() {
+  state_->write_waiting();
+  write_seal(state_->file.disk(), state_->key, state_->log, state_->contents);
+  return state_->file.finish();
+}
+
+// The array goes where a log would, and the same overlay describes it. So libhdf5 does no I/O, and
+// is not locked while constants are fetched.
+fs::path export_offsets(const fs::path& folder, const Shape& shape, RunId dark_run,
+                        const std::function<Bytes(unsigned module)>& constants_of) {
+  PartFile file(folder / "calibration" / "offset.h5");
+  const std::uint64_t stride = page_ceil(shape.fragment_bytes());
+  for (unsigned module = 0; module < shape.modules; ++module) {
+    const Bytes constants = constants_of(module);
+    const Bytes pages = zeroed_pages(stride);
+    std::ranges::copy(std::as_bytes(offsets_in(shape, constants)), pages.data());
+    file.disk().write(kLogStart + module * stride, {&pages, 1});
+  }
+
+  const std::uint64_t end = kLogStart + shape.modules * stride;
+  const Hdf5Overlay overlay = describe_offsets(shape, dark_run, stride, end);
+  for (const auto& [offset, bytes] :
+       {std::pair{end, &overlay.metadata}, {std::uint64_t{0}, &overlay.superblock}}) {
+    const Bytes pages = zeroed_pages(bytes->size());
+    std::ranges::copy(*bytes, pages.data());
+    file.disk().write(offset, {&pages, 1});
+  }
+  return file.finish();
+}
+
+}  // namespace trainline

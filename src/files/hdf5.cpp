@@ -1,0 +1,80 @@
+#include "files/hdf5.h"
+
+#include <algorithm>
+#include <stdexcept>
+
+namespace trainline::hdf5 {
+namespace {
+
+Handle text_type(std::size_t size) {
+  Handle type(H5Tcopy(H5T_C_S1));
+  checked(H5Tset_size(type, size));
+  return type;
+}
+
+void write_attribute(hid_t object, const char* name, hid_t type, const void* value) {
+  const Handle space(H5Screate(H5S_SCALAR));
+  const Handle attribute(H5Acreate2(object, name, type, space, H5P_DEFAULT, H5P_DEFAULT));
+  checked(H5Awrite(attribute, type, value));
+}
+
+}  // namespace
+
+std::unique_lock<std::mutex> lock() {
+  static std::mutex mutex;
+  std::unique_lock held(mutex);
+  H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);  // A setting of each thread.
+  return held;
+}
+
+hid_t checked(hid_t result) {
+  if (result >= 0) return result;
+  std::string cause;
+  const auto keep_innermost = [](unsigned depth, const H5E_error2_t* error, void* out) {
+    if (depth == 0 && error->desc != nullptr) *static_cast<std::string*>(out) = error->desc;
+    return herr_t{0};
+  };
+  H5Ewalk2(H5E_DEFAULT, H5E_WALK_UPWARD, keep_innermost, &cause);
+  throw std::runtime_error("HDF5: " + cause);
+}
+
+Handle timeless(hid_t property_class) {
+  Handle properties(H5Pcreate(property_class));
+  checked(H5Pset_obj_track_times(properties, false));
+  return properties;
+}
+
+Handle create_group(hid_t parent, const std::string& path) {
+  const std::size_t slash = path.find('/');
+  Handle group(H5Gcreate2(parent, path.substr(0, slash).c_str(), H5P_DEFAULT,
+                          timeless(H5P_GROUP_CREATE), H5P_DEFAULT));
+  if (slash == std::string::npos) return group;
+  return create_group(group, path.substr(slash + 1));
+}
+
+Handle create_dataset(hid_t group, const char* name, hid_t type, std::span<const hsize_t> shape,
+                      hid_t properties) {
+  const Handle space(H5Screate_simple(static_cast<int>(shape.size()), shape.data(), nullptr));
+  return Handle(H5Dcreate2(group, name, type, space, H5P_DEFAULT, properties, H5P_DEFAULT));
+}
+
+void write_array(hid_t group, const char* name, hid_t type, const void* values, hsize_t count) {
+  Handle dataset = create_dataset(group, name, type, {&count, 1}, timeless(H5P_DATASET_CREATE));
+  if (count > 0) checked(H5Dwrite(dataset, type, H5S_ALL, H5S_ALL, H5P_DEFAULT, values));
+  dataset.close();
+}
+
+void write_text(hid_t group, const char* name, const std::string& text) {
+  write_array(group, name, text_type(text.size() + 1), text.c_str(), 1);
+}
+
+void set_attribute(hid_t object, const char* name, std::uint32_t value) {
+  write_attribute(object, name, type_of<std::uint32_t>(), &value);
+}
+
+// h5py gives a variable-length attribute as str, and a fixed-length one as bytes.
+void set_attribute(hid_t object, const char* name, const char* text) {
+  write_attribute(object, name, text_type(H5T_VARIABLE), static_cast<const void*>(&text));
+}
+
+}  // namespace trainline::hdf5

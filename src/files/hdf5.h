@@ -1,0 +1,69 @@
+#pragma once
+
+#include <hdf5.h>
+
+#include <cstdint>
+#include <mutex>
+#include <span>
+#include <string>
+#include <type_traits>
+#include <utility>
+
+// The little of libhdf5 that the files need, with ownership and exceptions.
+namespace trainline::hdf5 {
+
+// Hold this around every use of libhdf5, and until its handles are closed.
+[[nodiscard]] std::unique_lock<std::mutex> lock();
+
+// Throws libhdf5's last error if `result` is negative.
+hid_t checked(hid_t result);
+
+class Handle {
+ public:
+  explicit Handle(hid_t id) : id_(checked(id)) {}
+  Handle(Handle&& other) noexcept : id_(std::exchange(other.id_, H5I_INVALID_HID)) {}
+  Handle& operator=(Handle&&) = delete;
+  ~Handle() {
+    if (id_ != H5I_INVALID_HID) H5Idec_ref(id_);
+  }
+  // Unlike the destructor, reports what could not be written.
+  void close() { checked(H5Idec_ref(std::exchange(id_, H5I_INVALID_HID))); }
+  operator hid_t() const { return id_; }  // NOLINT(google-explicit-constructor)
+
+ private:
+  hid_t id_;
+};
+
+template <class T>
+hid_t type_of() {
+  if constexpr (std::is_same_v<T, std::uint16_t>) {
+    return H5T_STD_U16LE;
+  } else if constexpr (std::is_same_v<T, std::int32_t>) {
+    return H5T_STD_I32LE;
+  } else if constexpr (std::is_same_v<T, std::uint32_t>) {
+    return H5T_STD_U32LE;
+  } else {
+    static_assert(std::is_same_v<T, std::uint64_t>);
+    return H5T_STD_U64LE;
+  }
+}
+
+// Creation properties without timestamps, so that the same data gives the same bytes.
+Handle timeless(hid_t property_class);
+
+Handle create_group(hid_t parent, const std::string& path);
+Handle create_dataset(hid_t group, const char* name, hid_t type, std::span<const hsize_t> shape,
+                      hid_t properties);
+
+void write_array(hid_t group, const char* name, hid_t type, const void* values, hsize_t count);
+template <class Values>
+void write_array(hid_t group, const char* name, const Values& values) {
+  write_array(group, name, type_of<typename Values::value_type>(), values.data(), values.size());
+}
+// A dataset of shape (1).
+void write_text(hid_t group, const char* name, const std::string& text);
+
+void set_attribute(hid_t object, const char* name, std::uint32_t value);
+void set_attribute(hid_t object, const char* name, const char* text);
+
+}  // namespace trainline::hdf5

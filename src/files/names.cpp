@@ -1,0 +1,74 @@
+#include "files/names.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+
+namespace trainline {
+namespace {
+
+// By Part::Kind.
+constexpr std::string_view kKinds[] = {"module", "parity", "ledger", "constants"};
+
+std::string sequence(RangeKey range) {
+  return range.is_constants() ? "" : fmt::format("-S{:05}", range.index);
+}
+
+std::string stem(FileKey key) {
+  const Part::Kind kind = key.part.kind;
+  const bool numbered = kind == Part::Kind::module || kind == Part::Kind::constants;
+  return fmt::format("{}{}{}", kKinds[raw(kind)],
+                     numbered ? fmt::format("{:02}", key.part.index) : "", sequence(key.range));
+}
+
+template <class Number>
+Number number_after(std::string_view label, std::string_view name, Number otherwise) {
+  const std::size_t at = name.find(label);
+  if (at != std::string_view::npos) {
+    std::from_chars(name.data() + at + label.size(), name.data() + name.size(), otherwise);
+  }
+  return otherwise;
+}
+
+}  // namespace
+
+std::string run_folder_name(RunId run) { return fmt::format("r{:04}", raw(run)); }
+std::string open_name(FileKey key) { return stem(key) + ".log"; }
+std::string sealed_name(FileKey key) { return stem(key) + ".sealed"; }
+
+std::string visible_name(FileKey key, Processing processing) {
+  return fmt::format("{}-R{:04}-AGIPD{:02}{}.h5", processing == Processing::raw ? "RAW" : "CORR",
+                     raw(key.range.run), key.part.index, sequence(key.range));
+}
+
+std::vector<std::string> possible_names(FileKey key) {
+  std::vector<std::string> names{open_name(key), sealed_name(key)};
+  if (key.part.kind == Part::Kind::module) {
+    names.push_back(visible_name(key, Processing::raw));
+    names.push_back(visible_name(key, Processing::offset));
+  }
+  return names;
+}
+
+std::optional<RunId> parse_run_folder_name(std::string_view name) {
+  const RunId run{number_after<std::uint32_t>("r", name, 0)};
+  if (run_folder_name(run) != name) return std::nullopt;
+  return run;
+}
+
+std::optional<FileKey> parse_file_name(RunId run, std::string_view name) {
+  FileKey key{{run, number_after("-S", name, RangeKey::kConstants)},
+              module_part(number_after<std::uint8_t>("AGIPD", name, 0))};
+  for (std::size_t kind = 0; kind < std::size(kKinds); ++kind) {
+    if (name.starts_with(kKinds[kind])) {
+      key.part = {static_cast<Part::Kind>(kind), number_after<std::uint8_t>(kKinds[kind], name, 0)};
+    }
+  }
+  if (key.part.index >= ModuleSet::kCapacity) return std::nullopt;
+  for (const std::string& possible : possible_names(key)) {
+    if (possible == name) return key;
+  }
+  return std::nullopt;
+}
+
+}  // namespace trainline

@@ -1,0 +1,39 @@
+#include "files/part_file.h"
+
+#include <stdexcept>
+
+namespace trainline {
+namespace {
+
+namespace fs = std::filesystem;
+
+DiskFile create_part(const fs::path& path) {
+  fs::create_directories(path.parent_path());
+  DiskFile file(fs::path(path) += ".part", DiskFile::Mode::create);
+  // The lock's last holder may have renamed the file since it was opened here.
+  if (!file.try_lock() || stamp_of(file.path()) != file.stamp()) {
+    throw std::runtime_error("another process is writing " + path.string());
+  }
+  file.truncate(0);
+  return file;
+}
+
+}  // namespace
+
+PartFile::PartFile(fs::path path)
+    : path_(std::move(path)), disk_(create_part(fs::absolute(path_))) {}
+
+PartFile::~PartFile() {
+  std::error_code ignored;
+  if (!renamed_) fs::remove(disk_.path(), ignored);
+}
+
+const fs::path& PartFile::finish() {
+  disk_.sync();
+  fs::rename(disk_.path(), path_);
+  renamed_ = true;
+  sync_folder(disk_.path().parent_path());
+  return path_;
+}
+
+}  // namespace trainline

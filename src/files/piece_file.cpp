@@ -1,0 +1,352 @@
+#include "files/piece_file.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <stdexcept>
+#include <utility>
+
+#include "files/names.h"
+
+namespace trainline {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kMostTries = 8;  // To get through a file that changes while it is being read.
+constexpr std::size_t kMostProblems = 8;
+
+std::runtime_error keeps_changing(const fs::path& path) {
+  return std::runtime_error(path.string() + " keeps changing while it is being read");
+}
+
+}  // namespace
+
+PieceFile::PieceFile(RunFolders& folders, FileKey key)
+    : folders_(folders), key_(key), folder_(folders.path(key.range.run)) {}
+
+void PieceFile::store(std::span<const Piece> pieces) {
+  const Lock lock(mutex_);
+  DiskFile file = open_or_create();
+  append(file, pieces);
+}
+
+std::optional<Piece> PieceFile::read(const PieceKey& key) {
+  Lock lock(mutex_);
+  for (int tries = 0; tries < kMostTries; ++tries) {
+    const auto file = open_for(Need::records, lock);
+    const auto found = log_.records.find(key);
+    if (!file || found == log_.records.end()) return std::nullopt;
+    const Record record{found->second.offset, found->second.info};
+    const std::uint64_t generation = generation_;
+
+    lock.unlock();
+    if (auto piece = read_record(*file, record.piece_offset(), record.info)) return piece;
+    lock.lock();
+
+    const auto current = log_.records.find(key);
+    if (generation == generation_ && current != log_.records.end() &&
+        current->second.offset == record.offset) {
+      report(fmt::format("the piece at byte {} fails its checksum", record.offset));
+      reopen();
+      log_.drop(key);
+      ++generation_;
+      sync_name();
+      return std::nullopt;
+    }
+  }
+  throw keeps_changing(path());
+}
+
+void PieceFile::list(bool audit, ShelfListing& listing) {
+  Lock lock(mutex_);
+  if (open_for(audit ? Need::audit : Need::records, lock)) {
+    listing.files[key_] = state();
+    for (const auto& [key, record] : log_.records) listing.pieces.push_back(record.info);
+  }
+  listing.problems.insert(listing.problems.end(), problems_.begin(), problems_.end());
+  if (!open_) problems_.clear();  // Otherwise they stand until the file is sealed again.
+}
+
+void PieceFile::seal(std::span<const PieceKey> keep, const std::optional<FileContents>& contents) {
+  const std::set<PieceKey> kept(keep.begin(), keep.end());
+  const auto holds = [this](const PieceKey& key) { return log_.records.contains(key); };
+  Lock lock(mutex_);
+  if (open() && seal_ && seal_->contents == encode_contents(contents) &&
+      log_.records.size() == kept.size() && std::ranges::all_of(kept, holds)) {
+    sync_name();
+    return;
+  }
+
+  open_for(Need::checked_records, lock);
+  if (const auto lacking = std::ranges::find_if_not(kept, holds); lacking != kept.end()) {
+    throw std::runtime_error(fmt::format("cannot seal {}: it lacks a piece of train {}",
+                                         (folder_ / open_name(key_)).string(),
+                                         raw(lacking->train)));
+  }
+  const std::uint64_t generation = generation_;
+  const bool existed = !name_.empty();
+  DiskFile file = open_or_create();
+  if (existed && generation != generation_) throw keeps_changing(path());
+  const bool visible = state() == State::visible;
+  reopen();
+  sync_name();  // No name may say that the file is sealed while it changes.
+
+  ++generation_;
+  for (auto next = log_.records.begin(); next != log_.records.end();) {
+    const PieceKey key = (next++)->first;
+    if (!kept.contains(key)) log_.drop(key);
+  }
+  std::optional<Seal> seal;
+  try {
+    seal = write_seal(file, key_, log_, contents);
+    commit(file, file.stamp().size);
+  } catch (const std::runtime_error&) {
+    roll_back(file, end_of(log_));
+    throw;
+  }
+  log_.junk = {seal->log_end};
+  rename(visible && contents ? visible_name(key_, contents->settings.processing)
+                             : sealed_name(key_));
+  seal_ = std::move(seal);
+  problems_.clear();
+  sync_name();
+}
+
+void PieceFile::set_visible(bool visible) {
+  const Lock lock(mutex_);
+  if (open() && seal_ && seal_->processing) {
+    rename(visible ? visible_name(key_, *seal_->processing) : sealed_name(key_));
+  } else if (visible) {
+    throw std::runtime_error((folder_ / sealed_name(key_)).string() + " is not sealed as HDF5");
+  }
+  sync_name();
+}
+
+void PieceFile::remove() {
+  const Lock lock(mutex_);
+  forget();
+  problems_.clear();
+  for (const std::string& name : possible_names(key_)) {
+    if (stamp_of(folder_ / name)) fs::remove(folder_ / name);
+  }
+  folders_.sync_removal(key_.range.run);
+}
+
+PieceFile::State PieceFile::state() const {
+  if (!seal_) return State::open;
+  return name_ == sealed_name(key_) ? State::sealed : State::visible;
+}
+
+// Brings what is remembered into line with the disk. Nothing if there is no file.
+std::optional<DiskFile> PieceFile::open() {
+  std::vector<std::string> names = possible_names(key_);
+  std::erase_if(names, [this](const std::string& name) { return !stamp_of(folder_ / name); });
+  if (names.empty()) {
+    if (!name_.empty()) report("it was removed");
+    forget();
+    return std::nullopt;
+  }
+  DiskFile file(folder_ / names.front(), DiskFile::Mode::existing);
+  if (name_ != names.front() || stamp_ != file.stamp()) load(file, names.front());
+  for (const std::string& twin : std::span(names).subspan(1)) absorb(file, folder_ / twin);
+  return file;
+}
+
+DiskFile PieceFile::open_or_create() {
+  if (auto file = open()) return *std::move(file);
+  DiskFile file = folders_.create(key_.range.run, open_name(key_));
+  load(file, open_name(key_));
+  checked_ = stamp_.size == 0;
+  return file;
+}
+
+std::optional<DiskFile> PieceFile::open_for(Need need, Lock& lock) {
+  for (int tries = 0; tries < kMostTries;) {
+    auto file = open();
+    if (!file || (need != Need::audit && checked_) || (need == Need::records && seal_)) return file;
+    if (scanning_) {
+      scan_ended_.wait(lock);
+    } else {
+      if (scan(*file, lock)) return file;
+      ++tries;
+    }
+  }
+  throw keeps_changing(path());
+}
+
+void PieceFile::load(const DiskFile& file, const std::string& name) {
+  const FileStamp stamp = file.stamp();
+  const bool says_sealed = name != open_name(key_);
+  const auto seal = says_sealed ? read_seal(file, key_) : std::nullopt;
+  const bool replaced = seal_ && seal && seal_ != seal;
+  ++generation_;
+  name_ = name;
+  name_synced_ = false;
+  checked_ = false;
+  seal_ = seal;
+  open_ = !seal;
+  stamp_ = {};  // So that the next call loads it again if this one throws.
+  for (const auto& [key, record] : std::exchange(log_, {}).records) expected_.insert(key);
+  if (seal) {
+    if (replaced) report("it was replaced");
+    expected_.clear();
+    log_ = seal->log();
+    log_.junk = {seal->log_end};
+    // The other prefix would misstate the data.
+    if (name != sealed_name(key_)) {
+      rename(seal->processing ? visible_name(key_, *seal->processing) : sealed_name(key_));
+    }
+  } else if (says_sealed) {
+    report("it was cut short or replaced, or its index or footer has changed");
+    rename(open_name(key_));
+  }
+  stamp_ = stamp;
+}
+
+// Restoring a backup can leave one file under two names. Neither's pieces may be lost.
+void PieceFile::absorb(DiskFile& file, const fs::path& twin) {
+  if (twin == path()) return;
+  spdlog::warn("{} is a second copy of {}; merging them", twin.string(), path().string());
+  reopen();
+  if (!checked_) {
+    file.sync();
+    take_scan(scan_log(file, key_, stamp_.size), stamp_.size);
+  }
+  const DiskFile other(twin, DiskFile::Mode::existing);
+  for (const auto& [key, record] : scan_log(other, key_, other.stamp().size).records) {
+    if (log_.records.contains(key)) continue;
+    if (const auto piece = read_record(other, record.piece_offset(), record.info)) {
+      append(file, {&*piece, 1});
+    }
+  }
+  sync_name();
+  fs::remove(twin);
+}
+
+// False if the file changed meanwhile. Appends go on beyond the part that is being scanned.
+bool PieceFile::scan(DiskFile& file, Lock& lock) {
+  const std::uint64_t generation = generation_;
+  const std::optional<Seal> seal = seal_;
+  const std::uint64_t end = seal ? seal->log_end : stamp_.size;
+  Log scanned;
+  std::optional<std::string> damage;
+  std::exception_ptr failure;
+  scanning_ = true;
+  lock.unlock();
+  try {
+    file.sync();  // First, so that the bytes that pass the check are bytes that will last.
+    scanned = scan_log(file, key_, end);
+    if (seal) damage = find_damage(file, *seal, scanned);
+  } catch (...) {
+    failure = std::current_exception();
+  }
+  lock.lock();
+  scanning_ = false;
+  scan_ended_.notify_all();
+  if (failure) std::rethrow_exception(failure);
+  open();
+  if (generation != generation_) return false;
+
+  if (damage) {
+    report(*damage);
+    reopen();
+  }
+  take_scan(std::move(scanned), end);
+  if (!seal_) sync_name();
+  return true;
+}
+
+void PieceFile::take_scan(Log scanned, std::uint64_t end) {
+  for (auto& [key, record] : log_.records) {
+    if (record.offset >= end) {
+      scanned.add(std::move(record));
+    } else {
+      expected_.insert(key);
+    }
+  }
+  scanned.junk.insert(log_.junk.lower_bound(end), log_.junk.end());
+  log_ = std::move(scanned);
+  const auto lost = std::ranges::count_if(
+      std::exchange(expected_, {}), [this](auto& key) { return !log_.records.contains(key); });
+  if (lost > 0 && problems_.empty()) report(fmt::format("{} of its pieces are damaged", lost));
+  checked_ = true;
+}
+
+void PieceFile::forget() {
+  ++generation_;
+  name_.clear();
+  seal_.reset();
+  log_ = {};
+  expected_.clear();
+  checked_ = false;
+  open_ = false;
+}
+
+void PieceFile::append(DiskFile& file, std::span<const Piece> pieces) {
+  reopen();
+  const std::uint64_t size = stamp_.size;
+  try {
+    std::vector<Record> records = append_records(file, append_offset(size), pieces);
+    commit(file, page_ceil(records.back().end()));
+    for (Record& record : records) log_.add(std::move(record));
+  } catch (const std::runtime_error&) {
+    roll_back(file, size);
+    throw;
+  }
+}
+
+// Makes what was just written durable, and makes sure that it went to the file of that name.
+void PieceFile::commit(DiskFile& file, std::uint64_t size) {
+  file.sync();
+  sync_name();
+  const FileStamp stamp = file.stamp();
+  if (stamp.size != size || stamp_of(path()) != stamp) {
+    stamp_ = {};
+    throw std::runtime_error(path().string() + " was removed or changed while being written");
+  }
+  stamp_ = stamp;
+}
+
+// Spares a rescan after a failed write. If this fails too, the stamp is stale, which forces one.
+void PieceFile::roll_back(DiskFile& file, std::uint64_t size) {
+  if (stamp_ == FileStamp{}) return;
+  stamp_ = {};
+  try {
+    file.truncate(size);
+    stamp_ = file.stamp();
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("{}", error.what());
+  }
+}
+
+void PieceFile::reopen() {
+  if (!seal_) return;
+  rename(open_name(key_));
+  seal_.reset();
+  ++generation_;
+}
+
+void PieceFile::rename(const std::string& name) {
+  if (name == name_) return;
+  fs::rename(path(), folder_ / name);
+  name_ = name;
+  name_synced_ = false;
+  open_ = name == open_name(key_);
+}
+
+void PieceFile::sync_name() {
+  if (name_synced_ || name_.empty()) return;
+  folders_.sync(key_.range.run);
+  name_synced_ = true;
+}
+
+void PieceFile::report(const std::string& what) {
+  const std::string problem = fmt::format("{}: {}", path().string(), what);
+  if (problems_.size() == kMostProblems) return;
+  spdlog::warn("{}", problem);
+  problems_.push_back(problem);
+}
+
+}  // namespace trainline

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "files/run_folders.h"
+#include "files/seal.h"
+
+namespace trainline {
+
+// The file of one FileKey, under whichever name it has. Thread-safe; Shelf describes the calls.
+//
+// It holds no descriptor between calls. Each call looks the file up by name, and trusts what it
+// remembers only if the file's stamp is the one that this object left. So forgetting the whole
+// object is always safe, and a call that fails half-way needs no undoing.
+class PieceFile {
+ public:
+  PieceFile(RunFolders& folders, FileKey key);
+
+  void store(std::span<const Piece> pieces);
+  std::optional<Piece> read(const PieceKey& key);
+  void list(bool audit, ShelfListing& listing);
+  void seal(std::span<const PieceKey> keep, const std::optional<FileContents>& contents);
+  void set_visible(bool visible);
+  void remove();
+
+  // As of the last call. What is known of an open file takes a scan to learn again.
+  [[nodiscard]] bool is_open() const { return open_; }
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+  using State = ShelfListing::State;
+
+  // What a caller needs to know of the file.
+  enum class Need : std::uint8_t { records, checked_records, audit };
+
+  [[nodiscard]] std::filesystem::path path() const { return folder_ / name_; }
+  [[nodiscard]] State state() const;
+
+  std::optional<DiskFile> open();
+  DiskFile open_or_create();
+  std::optional<DiskFile> open_for(Need need, Lock& lock);
+  void load(const DiskFile& file, const std::string& name);
+  void absorb(DiskFile& file, const std::filesystem::path& twin);
+  bool scan(DiskFile& file, Lock& lock);
+  void take_scan(Log scanned, std::uint64_t end);
+  void forget();
+
+  void append(DiskFile& file, std::span<const Piece> pieces);
+  void roll_back(DiskFile& file, std::uint64_t size);
+  void commit(DiskFile& file, std::uint64_t size);
+  void reopen();
+  void rename(const std::string& name);
+  void sync_name();
+  void report(const std::string& what);
+
+  RunFolders& folders_;
+  const FileKey key_;
+  const std::filesystem::path folder_;
+  std::atomic<bool> open_ = false;
+
+  std::mutex mutex_;  // Guards the rest. Reads and scans let go of it while they use the disk.
+  std::condition_variable scan_ended_;
+  bool scanning_ = false;
+  std::uint64_t generation_ = 0;  // Rises with each change other than an append to an open file.
+
+  std::string name_;  // Empty if there is no file.
+  bool name_synced_ = false;
+  FileStamp stamp_;
+  std::optional<Seal> seal_;
+  Log log_;
+  bool checked_ = false;         // This process wrote or scanned the whole log.
+  std::set<PieceKey> expected_;  // What it held before it changed behind our back.
+  std::vector<std::string> problems_;
+};
+
+}  // namespace trainline

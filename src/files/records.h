@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "catalog/keys.h"
+#include "files/disk_file.h"
+#include "processing/piece.h"
+
+namespace trainline {
+
+// A file's log starts after its first page, which is kept for the HDF5 superblock. It holds
+// records, each a header and then a piece, with zeros between them.
+
+inline constexpr std::uint32_t kFileFormatVersion = 1;
+inline constexpr std::uint64_t kLogStart = kPage;
+inline constexpr std::uint64_t kRecordHeaderBytes = 70;
+
+struct Record {
+  std::uint64_t offset = 0;  // Of its header.
+  PieceInfo info;
+  // Of a module's piece whose bytes this process has seen, so that sealing reads nothing.
+  std::optional<PieceIndex> index;
+
+  [[nodiscard]] std::uint64_t piece_offset() const { return offset + kRecordHeaderBytes; }
+  [[nodiscard]] std::uint64_t end() const { return piece_offset() + info.digest.size; }
+};
+
+struct Log {
+  std::map<PieceKey, Record> records;
+  // An offset within each stretch between records that may hold more than zeros.
+  std::set<std::uint64_t> junk;
+
+  // Replaces an earlier record of the same key.
+  void add(Record record);
+  void drop(const PieceKey& key);
+};
+
+// Where the next records go in a file of `file_size`. A page that has been written is never written
+// again, so a torn append cannot harm an earlier one.
+std::uint64_t append_offset(std::uint64_t file_size);
+
+// Writes whole pages from `offset`, with one call to the disk. Does not sync.
+std::vector<Record> append_records(DiskFile& file, std::uint64_t offset,
+                                   std::span<const Piece> pieces);
+
+// Nothing if the piece fails its checksum.
+std::optional<Piece> read_record(const DiskFile& file, std::uint64_t piece_offset,
+                                 const PieceInfo& info);
+
+// Reads every byte of the log up to `end`, and returns the intact records that belong to `key`.
+Log scan_log(const DiskFile& file, FileKey key, std::uint64_t end);
+
+// Throws if `version` is not this program's: what it cannot read, it must not take for damage.
+void require_known_version(const DiskFile& file, std::uint32_t version);
+
+}  // namespace trainline

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "files/records.h"
+#include "storage/shelf.h"
+
+namespace trainline {
+
+// A sealed file is its first page, the log, HDF5 metadata, this index, and a footer that finds the
+// index. Every byte is under a checksum or must be zero.
+struct Seal {
+  struct Entry {
+    std::uint64_t offset = 0;
+    PieceInfo info;
+    bool operator==(const Entry&) const = default;
+  };
+
+  FileKey key;
+  std::vector<Entry> entries;  // In key order.
+  std::uint64_t log_end = 0;
+  std::uint64_t metadata_end = 0;
+  std::uint32_t first_page_crc = 0;
+  std::uint32_t metadata_crc = 0;
+  std::optional<Processing> processing;  // Only an HDF5 file has it.
+  std::string contents;                  // See encode_contents.
+
+  [[nodiscard]] Log log() const;
+  bool operator==(const Seal&) const = default;
+};
+
+// Equal for equal contents.
+std::string encode_contents(const std::optional<FileContents>& contents);
+
+// Where the log ends once the file has only these records.
+std::uint64_t end_of(const Log& log);
+
+// Clears all but the log's records from the file, and adds the rest. Does not sync. Wherever it is
+// cut short, those records are intact.
+Seal write_seal(DiskFile& file, FileKey key, const Log& log,
+                const std::optional<FileContents>& contents);
+
+// Reads only the footer and the index. Nothing if they are damaged, or belong to another file.
+std::optional<Seal> read_seal(const DiskFile& file, FileKey key);
+
+// What is wrong with the file, if anything. `scanned` is its log up to `seal.log_end`.
+std::optional<std::string> find_damage(const DiskFile& file, const Seal& seal, const Log& scanned);
+
+}  // namespace trainline
