@@ -57,7 +57,6 @@ struct Closed {
 
 struct Decline {
   TrainKey train;
-  bool full = false;  // Insisting will not help.
 };
 
 struct Claim {
@@ -170,9 +169,10 @@ struct Report {
   TrainId read_through{};         // Front-ends: it will read out no train up to this one.
   RunId constants{};              // Builders: the newest dark run that it has loaded.
   std::uint64_t free_bytes = 0;   // Storage.
+  std::uint64_t device = 0;       // Storage: which of its host's disks those are on.
   bool overloaded = false;
   bool stalled = false;  // It answers, but does no work.
-  bool blocked = false;  // Storage: it cannot get pieces that it should hold.
+  bool blocked = false;  // Storage cannot get pieces that it should hold; control hears nobody.
 };
 
 // The answer to a report.

@@ -22,6 +22,9 @@ class Source {
   // Fills `frames` with whole frames of `train`, from position `first_frame` on.
   virtual Readout read(TrainId train, bool shutter_closed, unsigned first_frame,
                        std::span<std::byte> frames) = 0;
+
+  // The CPU time that `read` has taken, which real hardware would not. Any thread may ask.
+  [[nodiscard]] virtual double cpu_seconds() const { return 0; }
 };
 
 // How many frames a call to Source::read asks for. They must lie within one train.

@@ -64,6 +64,8 @@ class Shelf {
   virtual void remove(FileKey file) = 0;
 
   virtual std::uint64_t free_bytes() = 0;
+  // Equal for shelves on one host that share their free bytes. 0 if there are none.
+  virtual std::uint64_t device() { return 0; }
 
   virtual CatalogMark mark() = 0;
   virtual void set_mark(CatalogMark mark) = 0;

@@ -1,0 +1,1 @@
+trainline_component(builder trainline_protocol)

@@ -1,0 +1,180 @@
+#include "builder/attempt.h"
+
+namespace trainline {
+namespace {
+
+constexpr Duration kOutbidLease = 1s;
+constexpr Duration kSilentAfter = 1s;
+// A front-end that keeps saying "later" has a slow clock or a hung source.
+constexpr Duration kLongestLater = 10s;
+// In takeover delays. Parking gets its turn before the whole train is handed on.
+constexpr unsigned kStuckAfterTakeovers = 3;
+
+}  // namespace
+
+Attempt::Attempt(const Context& context, const Run& run, TrainId train,
+                 const std::vector<Piece>& constants)
+    : context_(context),
+      train_{run.id, train},
+      id_(AttemptId{context.delivery.host.random()}),
+      shape_(run.settings.shape),
+      started_(now()),
+      assembly_(std::make_unique<Assembly>(run.settings, constants)),
+      delivery_(std::make_shared<Delivery>(context.delivery, run.settings,
+                                           PieceKey{run.range_of(train), train, id_, {}})),
+      asking_(ModuleSet::first(shape_.modules)) {}
+
+void Attempt::on_offer(unsigned module, bool pressed) {
+  if (pressed) pressed_.insert(module);
+  if (!asking_.contains(module)) return;
+  asking_.erase(module);
+  pulling_.insert(module);
+  context_.grants.want(frontend_node(module), train_, assembly_->received(module),
+                       shape_.fragment_bytes());
+  advance();
+}
+
+void Attempt::on_data(unsigned module, const FragmentData& data, const Bytes& payload) {
+  const NodeId from = frontend_node(module);
+  if (!context_.grants.expects(from, train_, data.offset, payload.size())) return;
+  context_.grants.arrived(from, train_, payload.size());
+  if (data.pressed) pressed_.insert(module);
+  if (!assembly_->add(module, data.frame_crcs, payload.span())) {
+    ask_again(module);
+    return;
+  }
+  const PieceWriter& piece = assembly_->piece(module);
+  const bool whole = assembly_->is_whole(module);
+  delivery_->grow(module, piece.bytes(), piece.crc(), whole);
+  if (whole) {
+    context_.grants.forget(from, train_);
+    pulling_.erase(module);
+    whole_.insert(module);
+  }
+  advance();
+}
+
+void Attempt::on_lack(unsigned module, Reason reason) {
+  if (!unsettled().contains(module)) return;
+  if (reason == Reason::overload) pressed_.insert(module);
+  if (reason == Reason::overload || reason == Reason::not_read_out) overflowed_ = true;
+  do_without(module, reason);
+  advance();
+}
+
+void Attempt::on_unlinked(unsigned module) {
+  if (pulling_.contains(module)) ask_again(module);
+}
+
+void Attempt::on_outbid() { outbid_until_ = now() + kOutbidLease; }
+
+void Attempt::on_transfer_ended(unsigned node, const PieceKey& key, bool accepted) {
+  if (key.attempt != id_ || !delivery_) return;
+  delivery_->on_ended(node, key.part, accepted);
+  advance();
+}
+
+void Attempt::tend() {
+  if (!delivery_) return;
+  const Config& config = context_.config;
+  const Duration age = now() - started_;
+  // A silent front-end may only be paused, and then has the fragment for as long as its buffer
+  // lasts. If it is cut off from this builder alone, it offers to another, who outbids this one.
+  ModuleSet overdue;
+  if (age > config.detector.buffer + config.recovery.takeover) overdue = silent_for(kSilentAfter);
+  if (age > config.detector.buffer + kLongestLater) overdue = overdue | asking_;
+  if (age > config.recovery.patience) overdue = unsettled();
+  for (const unsigned module : overdue.members()) do_without(module, Reason::frontend_silent);
+
+  if (waited() > config.recovery.patience) abandoned_ = Reason::no_storage;
+  delivery_->tend();
+  advance();
+}
+
+void Attempt::release() {
+  for (const unsigned module : pulling_.members()) {
+    context_.grants.forget(frontend_node(module), train_);
+  }
+  if (delivery_) delivery_->cancel_transfers();
+  delivery_.reset();
+  assembly_.reset();
+}
+
+std::vector<Claim> Attempt::claims() const {
+  const ModuleSet coming = whole_ | (unsettled() - silent_for(context_.config.recovery.takeover));
+  std::vector<Claim> all(
+      shape_.modules,
+      {.train = train_, .stuck = stuck(), .modules = static_cast<std::uint8_t>(coming.size())});
+  for (const unsigned module : asking_.members()) all[module].asking = true;
+  for (const unsigned module : whole_.members()) all[module].held = true;
+  return all;
+}
+
+const Verdict* Attempt::proposal() const {
+  return verdict_ && (lacking_.empty() || !outbid()) ? &*verdict_ : nullptr;
+}
+
+Duration Attempt::waited() const { return closed_at_ ? now() - *closed_at_ : 0ns; }
+
+bool Attempt::stuck() const {
+  return waited() > context_.config.recovery.takeover * kStuckAfterTakeovers;
+}
+
+bool Attempt::behind() const {
+  const Config& config = context_.config;
+  return now() - started_ > config.detector.buffer / 2 + config.recovery.takeover &&
+         !(pulling_ - silent_for(config.recovery.takeover)).empty();
+}
+
+ModuleSet Attempt::silent_for(Duration span) const {
+  ModuleSet silent;
+  const Instant since = now() - span;
+  for (const unsigned module : unsettled().members()) {
+    if (std::max(started_, context_.heard[module]) < since) silent.insert(module);
+  }
+  return silent;
+}
+
+void Attempt::ask_again(unsigned module) {
+  context_.grants.forget(frontend_node(module), train_);
+  pulling_.erase(module);
+  asking_.insert(module);
+}
+
+void Attempt::do_without(unsigned module, Reason reason) {
+  ask_again(module);
+  asking_.erase(module);
+  lacking_.insert(module);
+  if (why_lacking_ == Reason::none) why_lacking_ = reason;
+  delivery_->withdraw(module);
+}
+
+void Attempt::advance() {
+  if (!delivery_) return;
+  if (!closed_at_) {
+    // The shedding rule. When most front-ends are short of room, one that overflows sheds the
+    // train for all of them. Otherwise each would drop other trains, and all would be partial.
+    if (overflowed_ && pressed_.size() * 2 > shape_.modules) abandoned_ = Reason::overload;
+    if (!unsettled().empty() || abandoned_ != Reason::none) return;
+    if (whole_.empty()) abandoned_ = why_lacking_;
+    if (whole_.empty() || (!lacking_.empty() && outbid())) return;
+    closed_at_ = now();
+    delivery_->close(whole_);
+  }
+  if (!delivery_->stored()) return;
+
+  verdict_ = {.train = train_.train,
+              .outcome = lacking_.empty() ? Outcome::complete : Outcome::partial,
+              .reason = why_lacking_,
+              .attempt = id_,
+              .frames = shape_.frames,
+              .pieces = std::vector<Digest>(shape_.modules)};
+  for (const unsigned module : whole_.members()) {
+    const PieceWriter& piece = assembly_->piece(module);
+    verdict_->pieces[module] = {static_cast<std::uint32_t>(piece.bytes().size()), piece.crc()};
+  }
+  abandoned_ = Reason::none;
+  release();
+}
+
+}  // namespace trainline

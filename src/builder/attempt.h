@@ -1,0 +1,85 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "builder/assembly.h"
+#include "builder/delivery.h"
+#include "protocol/grant_scheduler.h"
+
+namespace trainline {
+
+// One builder's try at one train: it pulls from every front-end, streams the pieces to storage, and
+// ends with a verdict to propose. Any number of attempts may run at once; the catalog picks one.
+class Attempt {
+ public:
+  struct Context {
+    const Config& config;
+    GrantScheduler<TrainKey>& grants;
+    const std::vector<Instant>& heard;  // From each front-end, on any train.
+    Delivery::Context delivery;
+  };
+
+  Attempt(const Context& context, const Run& run, TrainId train,
+          const std::vector<Piece>& constants);
+
+  void on_offer(unsigned module, bool pressed);
+  void on_data(unsigned module, const FragmentData& data, const Bytes& payload);
+  void on_lack(unsigned module, Reason reason);
+  void on_unlinked(unsigned module);
+  void on_outbid();
+  void on_transfer_ended(unsigned node, const PieceKey& key, bool accepted);
+  // Acts on timeouts.
+  void tend();
+  // Withdraws its grants and transfers, and frees its memory.
+  void release();
+
+  // Its claim on each module's fragment.
+  [[nodiscard]] std::vector<Claim> claims() const;
+  // Set once storage has everything, unless a builder with more modules should go first.
+  [[nodiscard]] const Verdict* proposal() const;
+  // Why the train should be given up, if it should.
+  [[nodiscard]] Reason abandoned() const { return abandoned_; }
+
+  [[nodiscard]] bool assembling() const { return !closed_at_; }
+  [[nodiscard]] bool holds_memory() const { return assembly_ != nullptr; }
+  // How long it has waited for storage or for its verdict.
+  [[nodiscard]] Duration waited() const;
+  [[nodiscard]] bool stuck() const;
+  // Fragments that are there to be pulled are overdue.
+  [[nodiscard]] bool behind() const;
+
+ private:
+  [[nodiscard]] Instant now() const { return context_.delivery.host.now(); }
+  [[nodiscard]] ModuleSet unsettled() const { return asking_ | pulling_; }
+  [[nodiscard]] ModuleSet silent_for(Duration span) const;
+  [[nodiscard]] bool outbid() const { return now() < outbid_until_; }
+  void ask_again(unsigned module);
+  void do_without(unsigned module, Reason reason);
+  void advance();
+
+  const Context& context_;
+  TrainKey train_;
+  AttemptId id_;
+  Shape shape_;
+  Instant started_;
+  std::unique_ptr<Assembly> assembly_;
+  std::shared_ptr<Delivery> delivery_;
+
+  // Each module is in one of these four.
+  ModuleSet asking_;
+  ModuleSet pulling_;
+  ModuleSet whole_;
+  ModuleSet lacking_;
+  ModuleSet pressed_;
+  bool overflowed_ = false;  // A front-end could not keep its fragment.
+  Reason why_lacking_ = Reason::none;
+
+  Instant outbid_until_{};
+  std::optional<Instant> closed_at_;
+  std::optional<Verdict> verdict_;
+  Reason abandoned_ = Reason::none;
+};
+
+}  // namespace trainline

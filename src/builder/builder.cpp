@@ -1,0 +1,284 @@
+#include "builder/builder.h"
+
+#include <nlohmann/json.hpp>
+
+#include <ranges>
+
+#include "base/overloaded.h"
+#include "protocol/train_spans.h"
+
+namespace trainline {
+namespace {
+
+constexpr Duration kTick = 20ms;
+constexpr Duration kIdleTick = 50ms;
+constexpr Duration kProposeAgainAfter = 300ms;
+constexpr Duration kStalledAfter = 3s;
+constexpr Duration kMostEarly = 5s;  // An offer from further ahead comes from a wrong clock.
+constexpr std::size_t kMostOpenTrains = 20'000;
+constexpr std::size_t kMostProposalsAtOnce = 500;
+
+}  // namespace
+
+Builder::Builder(Host& host, const Config& config, ConstantsCache& cache)
+    : host_(host),
+      config_(config),
+      mirror_(host, config.hall.control,
+              {.on_command = [this](const Command& command) { on_command(command); },
+               .on_replaced =
+                   [this] {
+                     if (mirror_.forked()) constants_.forget_all();
+                     drop_closed();
+                   },
+               .report =
+                   [this](Report& report) {
+                     for (const TrainKey train : attempts_ | std::views::keys) {
+                       add_train(report.trains, train.train, Reason::none);
+                     }
+                     report.constants = constants_.newest_loaded();
+                     report.stalled = stalled();
+                   }}),
+      receiver_(host, config.network, 0),
+      reader_(host, receiver_, config.hall.storage),
+      constants_(host, mirror_.catalog(), reader_, cache, config.detector.shape),
+      sender_(host,
+              [this](NodeId node, const PieceKey& key, bool accepted) {
+                update({key.range.run, key.train}, [&](Attempt& attempt) {
+                  attempt.on_transfer_ended(node.index, key, accepted);
+                });
+              }),
+      storage_(host),
+      grants_(host, config.network, config.detector.shape.frame_bytes()),
+      heard_(config.detector.shape.modules),
+      context_{config, grants_, heard_, {host, sender_, storage_, config.recovery.takeover}} {}
+
+template <class Event>
+void Builder::update(TrainKey train, Event&& event) {
+  const auto open = attempts_.find(train);
+  if (open == attempts_.end()) return;
+  event(open->second.attempt);
+  review(open);
+}
+
+void Builder::on_message(NodeId from, const Message& message, const Bytes& payload) {
+  if (from.role == Role::frontend && from.index < heard_.size()) {
+    heard_[from.index] = host_.now();
+    from_frontend(from.index, message, payload);
+    grant();
+  } else if (from.role == Role::storage) {
+    if (!reader_.on_message(from, message) && !sender_.on_message(from, message)) {
+      receiver_.on_message(from, message, payload);
+    }
+  } else {
+    mirror_.on_message(from, message, payload);
+  }
+}
+
+void Builder::on_link(NodeId peer, bool up) {
+  mirror_.on_link(peer, up);
+  receiver_.on_link(peer, up);
+  reader_.on_link(peer, up);
+  sender_.on_link(peer, up);
+  if (peer.role != Role::frontend || up) return;
+  for (auto& [train, open] : attempts_) open.attempt.on_unlinked(peer.index);
+}
+
+Duration Builder::on_tick() {
+  mirror_.on_tick();
+  receiver_.on_tick();
+  reader_.on_tick();
+  constants_.on_tick();
+  for (auto it = attempts_.begin(); it != attempts_.end();) {
+    it->second.attempt.tend();
+    review(it++);
+  }
+  if (attempts_.empty()) {
+    claimed_ = host_.now();
+    return kIdleTick;
+  }
+  if (host_.now() - claimed_ >= config_.recovery.takeover / 4) {
+    claimed_ = host_.now();
+    send_claims(attempts_.begin(), attempts_.end());
+    repeat_proposals();
+  }
+  grant();
+  return kTick;
+}
+
+void Builder::describe(nlohmann::json& status) {
+  std::vector<std::string> warnings;
+  if (stalled())
+    warnings.emplace_back("its trains are waiting for storage or for the control nodes");
+  status.update(
+      {{"ready", mirror_.synced()},
+       {"stalled", stalled()},
+       {"warnings", warnings},
+       {"open_trains", attempts_.size()},
+       {"assembling_trains",
+        std::ranges::count_if(attempts_, [](auto& it) { return it.second.attempt.assembling(); })},
+       {"reserved_bytes", reserved_},
+       {"memory_bytes", config_.hall.builder_memory_bytes},
+       {"granted_bytes", grants_.bytes_in_flight()},
+       {"transfers", sender_.transfers()},
+       {"accepted_trains", accepted_},
+       {"declined_offers", declined_},
+       {"parkings", storage_.parkings()},
+       {"received_bytes", received_bytes_},
+       {"dark_run", raw(constants_.newest_loaded())}});
+}
+
+void Builder::from_frontend(unsigned module, const Message& message, const Bytes& payload) {
+  std::visit(
+      Overloaded{
+          [&](const FragmentData& data) {
+            received_bytes_ += payload.size();
+            update(data.train, [&](Attempt& it) { it.on_data(module, data, payload); });
+          },
+          [&](const Offer& offer) { receive(module, offer); },
+          [&](const Lack& lack) {
+            update(lack.train, [&](Attempt& it) { it.on_lack(module, lack.reason); });
+          },
+          [&](const Outbid& outbid) { update(outbid.train, [](Attempt& it) { it.on_outbid(); }); },
+          [&](const Closed& closed) { drop(attempts_.find(closed.train)); },
+          [](const auto& /*other*/) {}},
+      message);
+}
+
+void Builder::receive(unsigned module, const Offer& offer) {
+  auto open = attempts_.find(offer.train);
+  const bool is_new = open == attempts_.end();
+  if (is_new) {
+    if (mirror_.catalog().is_closed(offer.train)) {
+      host_.send(frontend_node(module), Closed{offer.train});
+      return;
+    }
+    const Run* run = mirror_.catalog().find(offer.train.run);
+    const bool full = run == nullptr || !can_build(*run, offer.train.train);
+    if (full || (!offer.insist && is_busy(*run))) {
+      ++declined_;
+      host_.send(frontend_node(module), Decline{offer.train});
+      return;
+    }
+    const std::vector<Piece> none;
+    const bool is_raw = run->settings.processing == Processing::raw;
+    open = attempts_
+               .emplace(offer.train,
+                        Open{Attempt(context_, *run, offer.train.train,
+                                     is_raw ? none : *constants_.find(run->settings.dark_run)),
+                             memory_for(*run)})
+               .first;
+    reserved_ += open->second.reserved;
+    ++accepted_;
+  }
+  open->second.attempt.on_offer(module, offer.pressed);
+  if (is_new) send_claims(open, std::next(open));
+  review(open);
+}
+
+void Builder::review(Attempts::iterator open) {
+  auto& [train, state] = *open;
+  if (const Reason reason = state.attempt.abandoned(); reason != Reason::none) {
+    for (unsigned module = 0; module < heard_.size(); ++module) {
+      host_.send(frontend_node(module), Abandon{train, reason});
+    }
+    drop(open);
+    return;
+  }
+  if (!state.attempt.holds_memory()) reserved_ -= std::exchange(state.reserved, 0);
+  if (const Verdict* verdict = state.attempt.proposal();
+      verdict != nullptr && state.proposals == 0) {
+    state.proposed = host_.now();
+    mirror_.propose({Decide{train.run, *verdict}}, state.proposals++);
+  }
+}
+
+void Builder::drop(Attempts::iterator open) {
+  if (open == attempts_.end()) return;
+  open->second.attempt.release();
+  reserved_ -= open->second.reserved;
+  attempts_.erase(open);
+}
+
+void Builder::on_command(const Command& command) {
+  if (const auto* decide = std::get_if<Decide>(&command)) {
+    drop(attempts_.find({decide->run, decide->verdict.train}));
+  } else if (std::holds_alternative<StopRun>(command)) {
+    drop_closed();
+  }
+}
+
+void Builder::drop_closed() {
+  for (auto it = attempts_.begin(); it != attempts_.end();) {
+    const auto open = it++;
+    if (mirror_.catalog().is_closed(open->first)) drop(open);
+  }
+}
+
+bool Builder::can_build(const Run& run, TrainId train) {
+  const RunSettings& settings = run.settings;
+  return settings.shape == config_.detector.shape &&
+         (settings.processing == Processing::raw ||
+          constants_.find(settings.dark_run) != nullptr) &&
+         train <= settings.beat.train_at(host_.wall() + kMostEarly) &&
+         attempts_.size() < kMostOpenTrains &&
+         (reserved_ == 0 || reserved_ + memory_for(run) <= config_.hall.builder_memory_bytes);
+}
+
+// Whether another builder is likely to do better. If all say so, front-ends insist.
+bool Builder::is_busy(const Run& run) {
+  return !mirror_.in_contact() ||
+         storage_.linked(run.settings).size() < fewest_nodes(run.settings) ||
+         std::ranges::any_of(attempts_ | std::views::values, [](const Open& open) {
+           return open.attempt.stuck() || open.attempt.behind();
+         });
+}
+
+// Enough for pixels that do not compress, and for the parity that one more lost node would need.
+std::uint64_t Builder::memory_for(const Run& run) const {
+  const unsigned modules = run.settings.shape.modules;
+  const unsigned spare = std::max(3U, storage_.linked(run.settings).size()) - 2;
+  const unsigned rows = run.settings.redundancy ? (modules + spare - 1) / spare : 0;
+  return std::uint64_t{modules + rows} * max_piece_bytes(run.settings.shape);
+}
+
+bool Builder::stalled() const {
+  return std::ranges::any_of(attempts_ | std::views::values, [](const Open& open) {
+    return open.attempt.waited() > kStalledAfter;
+  });
+}
+
+void Builder::send_claims(Attempts::iterator begin, Attempts::iterator end) {
+  std::vector<Claims> by_module(heard_.size());
+  for (auto it = begin; it != end; ++it) {
+    const std::vector<Claim> claims = it->second.attempt.claims();
+    for (unsigned module = 0; module < by_module.size(); ++module) {
+      by_module[module].claims.push_back(claims[module]);
+    }
+  }
+  for (unsigned module = 0; module < by_module.size(); ++module) {
+    host_.send(frontend_node(module), std::move(by_module[module]));
+  }
+}
+
+void Builder::repeat_proposals() {
+  if (!mirror_.in_contact()) return;
+  std::vector<Command> commands;
+  unsigned retry = 0;
+  for (auto& [train, open] : attempts_) {
+    const Verdict* verdict = open.attempt.proposal();
+    if (verdict == nullptr || host_.now() - open.proposed < kProposeAgainAfter) continue;
+    commands.emplace_back(Decide{train.run, *verdict});
+    open.proposed = host_.now();
+    retry = std::max(retry, open.proposals++);
+    if (commands.size() == kMostProposalsAtOnce) break;
+  }
+  if (!commands.empty()) mirror_.propose(std::move(commands), retry);
+}
+
+void Builder::grant() {
+  grants_.grant([this](const auto& grant) {
+    host_.send(grant.sender, Pull{grant.key, grant.offset, grant.size});
+  });
+}
+
+}  // namespace trainline

@@ -1,0 +1,110 @@
+#include "builder/constants_loader.h"
+
+#include <ranges>
+#include <set>
+
+namespace trainline {
+namespace {
+
+constexpr Duration kRetryAfter = 30ms;
+
+}  // namespace
+
+void ConstantsLoader::on_tick() {
+  std::set<RunId> wanted;
+  if (const Run* dark = catalog_.newest_dark(shape_)) wanted.insert(dark->id);
+  for (const RunId run : catalog_.open_runs()) {
+    const RunSettings& settings = catalog_.find(run)->settings;
+    if (settings.processing != Processing::raw && settings.shape == shape_) {
+      wanted.insert(settings.dark_run);
+    }
+  }
+  std::erase_if(sets_, [&](const auto& entry) { return !wanted.contains(entry.first); });
+  for (const RunId dark : wanted) sets_[dark].modules.resize(shape_.modules);
+  if (!busy_ && host_.now() >= resume_at_) load_next();
+}
+
+const std::vector<Piece>* ConstantsLoader::find(RunId dark_run) const {
+  const auto found = sets_.find(dark_run);
+  return found != sets_.end() && found->second.loaded.size() == shape_.modules
+             ? &found->second.modules
+             : nullptr;
+}
+
+RunId ConstantsLoader::newest_loaded() const {
+  for (const RunId dark : sets_ | std::views::reverse | std::views::keys) {
+    if (find(dark) != nullptr) return dark;
+  }
+  return {};
+}
+
+void ConstantsLoader::load_next() {
+  for (const auto& [id, set] : sets_) {
+    const std::vector<unsigned> missing = (ModuleSet::first(shape_.modules) - set.loaded).members();
+    const Run* dark = catalog_.find(id);
+    if (missing.empty() || dark == nullptr || !dark->has_constants()) continue;
+    const unsigned module = missing[turn_++ % missing.size()];
+    const StorageSet nodes = dark->placement(RangeKey::kConstants)->nodes;
+    busy_ = true;
+    load({constants_key(id, module), dark->constants[module].digest},
+         constants_holders(dark->settings, nodes, module));
+    return;
+  }
+}
+
+// The cache is used from the source pool, which a builder has no other work for.
+void ConstantsLoader::load(const PieceInfo& wanted, StorageSet holders) {
+  struct Lookup {
+    std::optional<Bytes> bytes;
+    bool must_fetch = false;
+  };
+  const auto lookup = std::make_shared<Lookup>();
+  host_.offload(
+      Host::Pool::source,
+      [lookup, wanted, cache = &cache_] {
+        lookup->bytes = cache->find(wanted.key, wanted.digest);
+        lookup->must_fetch = !lookup->bytes && cache->volunteer(wanted.key, wanted.digest);
+      },
+      [=, this](const std::exception_ptr& error) {
+        if (error || lookup->must_fetch) {
+          fetch(wanted, holders);
+        } else {
+          finish(wanted, lookup->bytes);
+        }
+      });
+}
+
+void ConstantsLoader::fetch(const PieceInfo& wanted, StorageSet holders) {
+  reader_.copy(wanted.key, wanted.digest, holders, [=, this](std::optional<Piece> fetched) {
+    if (!fetched) {
+      finish(wanted, std::nullopt);
+      return;
+    }
+    // If the cache cannot take them, as on a full disk, this builder keeps its own copy.
+    const auto piece = std::make_shared<Piece>(std::move(*fetched));
+    host_.offload(
+        Host::Pool::source,
+        [piece, cache = &cache_] {
+          cache->put(*piece);
+          piece->bytes = cache->find(piece->info.key, piece->info.digest).value_or(piece->bytes);
+        },
+        [=, this](const std::exception_ptr& /*error*/) { finish(wanted, piece->bytes); });
+  });
+}
+
+void ConstantsLoader::finish(const PieceInfo& wanted, const std::optional<Bytes>& bytes) {
+  busy_ = false;
+  const unsigned module = wanted.key.part.index;
+  const auto set = sets_.find(wanted.key.range.run);
+  const Run* dark = catalog_.find(wanted.key.range.run);
+  if (!bytes || set == sets_.end() || dark == nullptr || module >= dark->constants.size() ||
+      dark->constants[module].digest != wanted.digest) {
+    resume_at_ = host_.now() + kRetryAfter;
+    return;
+  }
+  set->second.modules[module] = {wanted, *bytes};
+  set->second.loaded.insert(module);
+  load_next();
+}
+
+}  // namespace trainline

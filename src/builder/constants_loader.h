@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "builder/constants_cache.h"
+#include "catalog/catalog.h"
+#include "protocol/range_reader.h"
+
+namespace trainline {
+
+// Keeps loaded the constants of the newest dark run, and of every run that is still open.
+class ConstantsLoader {
+ public:
+  ConstantsLoader(Host& host, const Catalog& catalog, RangeReader& reader, ConstantsCache& cache,
+                  const Shape& shape)
+      : host_(host), catalog_(catalog), reader_(reader), cache_(cache), shape_(shape) {}
+
+  void on_tick();
+  // The catalog's run numbers may mean other runs now.
+  void forget_all() { sets_.clear(); }
+
+  // By module. Null until all are loaded.
+  [[nodiscard]] const std::vector<Piece>* find(RunId dark_run) const;
+  [[nodiscard]] RunId newest_loaded() const;
+
+ private:
+  struct Set {
+    std::vector<Piece> modules;
+    ModuleSet loaded;
+  };
+
+  void load(const PieceInfo& wanted, StorageSet holders);
+  void fetch(const PieceInfo& wanted, StorageSet holders);
+  void finish(const PieceInfo& wanted, const std::optional<Bytes>& bytes);
+  void load_next();
+
+  Host& host_;
+  const Catalog& catalog_;
+  RangeReader& reader_;
+  ConstantsCache& cache_;
+  Shape shape_;
+  std::map<RunId, Set> sets_;
+  unsigned turn_ = host_.self().index;  // Builders on one host start at different modules.
+  bool busy_ = false;
+  Instant resume_at_{};
+};
+
+}  // namespace trainline

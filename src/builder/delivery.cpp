@@ -1,0 +1,193 @@
+#include "builder/delivery.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "processing/parity.h"
+#include "processing/piece.h"
+
+namespace trainline {
+namespace {
+
+// A growing piece is offered in this many steps, unless they would be tiny.
+constexpr std::size_t kSteps = 16;
+constexpr std::size_t kSmallestStep = 64 << 10;
+// After this, any minority of nodes counts as lagging.
+constexpr Duration kLongWait = 2s;
+
+}  // namespace
+
+Delivery::Delivery(const Context& context, const RunSettings& settings, PieceKey first)
+    : context_(context),
+      settings_(settings),
+      first_(first),
+      max_piece_(max_piece_bytes(settings.shape)) {
+  choose_layout(context_.view.preferred(settings_));
+}
+
+void Delivery::grow(unsigned module, Bytes so_far, std::uint32_t crc, bool whole) {
+  const Part part = module_part(module);
+  Outgoing& piece = pieces_[part];
+  if (!whole && so_far.size() < piece.offered + std::max(kSmallestStep, max_piece_ / kSteps))
+    return;
+  piece.offered = so_far.size();
+  piece.bytes = std::move(so_far);
+  piece.crc = crc;
+  piece.whole = whole;
+  for (const unsigned node : piece.sending.members()) offer(node, part, piece);
+  send_due(part, piece);
+}
+
+void Delivery::withdraw(unsigned module) {
+  const auto piece = pieces_.extract(module_part(module));
+  if (piece.empty()) return;
+  for (const unsigned node : piece.mapped().sending.members()) {
+    context_.sender.cancel(storage_node(node), key(piece.key()));
+  }
+}
+
+void Delivery::close(ModuleSet present) {
+  present_ = present;
+  sending_since_ = context_.host.now();
+  make_missing_parity();
+}
+
+void Delivery::on_ended(unsigned node, Part part, bool accepted) {
+  const auto found = pieces_.find(part);
+  if (found == pieces_.end()) return;
+  found->second.sending.erase(node);
+  if (accepted && found->second.whole) found->second.acknowledged.insert(node);
+}
+
+void Delivery::tend() {
+  const StorageSet needed = present_ && !layouts_.empty() ? owing(layouts_.back()) : nodes_;
+  if (layouts_.empty() || !(needed - context_.view.linked(settings_)).empty()) {
+    choose_layout(context_.view.preferred(settings_));
+  } else if (present_) {
+    park_laggards();
+  }
+  for (auto& [part, piece] : pieces_) send_due(part, piece);
+}
+
+void Delivery::cancel_transfers() {
+  for (auto& [part, piece] : pieces_) {
+    for (const unsigned node : std::exchange(piece.sending, {}).members()) {
+      context_.sender.cancel(storage_node(node), key(part));
+    }
+  }
+  pieces_.clear();
+  layouts_.clear();
+}
+
+bool Delivery::stored() const {
+  return present_ &&
+         std::ranges::any_of(layouts_, [&](const Layout& layout) { return owing(layout).empty(); });
+}
+
+PieceKey Delivery::key(Part part) const {
+  return {first_.range, first_.train, first_.attempt, part};
+}
+
+// The nodes that have yet to acknowledge one of their pieces in this layout.
+StorageSet Delivery::owing(const Layout& layout) const {
+  StorageSet nodes;
+  const auto count = [&](Part part, unsigned node) {
+    const auto piece = pieces_.find(part);
+    if (piece == pieces_.end() || !piece->second.acknowledged.contains(node)) nodes.insert(node);
+  };
+  for (const unsigned module : present_.value().members()) {
+    count(module_part(module), layout.modules[module]);
+  }
+  for (unsigned row = 0; row < layout.parity.size(); ++row) {
+    count(parity_part(row), layout.parity[row]);
+  }
+  return nodes;
+}
+
+void Delivery::choose_layout(StorageSet nodes) {
+  if (nodes.size() < fewest_nodes(settings_) || nodes == nodes_) return;
+  nodes_ = nodes;
+  Layout layout = lay_out(settings_, nodes, first_.train);
+  std::erase(layouts_, layout);
+  layouts_.push_back(std::move(layout));
+  sending_since_ = context_.host.now();
+  lagging_since_.reset();
+  make_missing_parity();
+}
+
+// Nodes lag if the rest have finished, and as long again has passed. When all are slow, none lags.
+void Delivery::park_laggards() {
+  const Instant now = context_.host.now();
+  const StorageSet laggards = owing(layouts_.back());
+  const unsigned most = now - sending_since_ > kLongWait ? nodes_.size() / 2 : nodes_.size() / 8;
+  const bool parity_is_made = parity_rows_ == 0 || pieces_.contains(parity_part(parity_rows_ - 1));
+  if (!parity_is_made || laggards.empty() || laggards.size() > std::max(1U, most)) return;
+  if (!lagging_since_) lagging_since_ = now;
+  const Duration allowed = std::clamp(*lagging_since_ - sending_since_, context_.takeover,
+                                      std::max(context_.takeover, kLongWait));
+  if (now - *lagging_since_ < allowed) return;
+  StorageSet rest = context_.view.preferred(settings_) - laggards;
+  if (rest.size() < fewest_nodes(settings_)) rest = context_.view.linked(settings_) - laggards;
+  if (rest.size() < fewest_nodes(settings_)) return;
+  context_.view.avoid(laggards);
+  choose_layout(rest);
+}
+
+void Delivery::send_due(Part part, Outgoing& piece) {
+  if (layouts_.empty() || piece.bytes.empty()) return;
+  const Layout& layout = layouts_.back();
+  const auto& nodes = part.kind == Part::Kind::parity ? layout.parity : layout.modules;
+  if (part.index >= nodes.size()) return;
+  const unsigned node = nodes[part.index];
+  if ((piece.sending | piece.acknowledged).contains(node) ||
+      !context_.host.linked(storage_node(node))) {
+    return;
+  }
+  piece.sending.insert(node);
+  offer(node, part, piece);
+}
+
+void Delivery::offer(unsigned node, Part part, const Outgoing& piece) {
+  const PieceInfo info{.key = key(part),
+                       .digest = {static_cast<std::uint32_t>(piece.bytes.size()), piece.crc},
+                       .frames = settings_.shape.frames,
+                       .modules = part.kind == Part::Kind::parity ? present_.value() : ModuleSet{}};
+  context_.sender.offer(storage_node(node), {info, max_piece_, piece.whole}, piece.bytes);
+}
+
+void Delivery::make_missing_parity() {
+  if (!present_ || layouts_.empty() || layouts_.back().parity.size() <= parity_rows_) return;
+  struct Job {
+    std::vector<Bytes> modules;
+    std::vector<unsigned> rows;
+    std::vector<Outgoing> made;
+  };
+  const auto job = std::make_shared<Job>();
+  job->modules.resize(settings_.shape.modules);
+  for (const unsigned module : present_->members()) {
+    job->modules[module] = pieces_.at(module_part(module)).bytes;
+  }
+  job->rows.resize(layouts_.back().parity.size() - parity_rows_);
+  std::iota(job->rows.begin(), job->rows.end(), parity_rows_);
+  parity_rows_ += job->rows.size();
+
+  context_.host.offload(
+      Host::Pool::compute,
+      [job] {
+        for (const Bytes& row : make_parity(job->modules, job->rows)) {
+          job->made.push_back({.bytes = row, .crc = digest_of(row).crc, .whole = true});
+        }
+      },
+      [job, weak = weak_from_this()](const std::exception_ptr& error) {
+        check(!error, "parity can be made");
+        const std::shared_ptr<Delivery> self = weak.lock();
+        if (!self) return;
+        self->sending_since_ = self->context_.host.now();
+        for (std::size_t i = 0; i < job->rows.size(); ++i) {
+          const Part part = parity_part(job->rows[i]);
+          self->send_due(part, self->pieces_[part] = std::move(job->made[i]));
+        }
+      });
+}
+
+}  // namespace trainline

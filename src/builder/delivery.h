@@ -1,0 +1,73 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "builder/storage_view.h"
+#include "protocol/piece_sender.h"
+
+namespace trainline {
+
+// Gets one attempt's pieces and parity fsynced on storage, in a layout that survives the loss of
+// any node. A node that is dead or lags behind the others has its pieces parked on the rest.
+class Delivery : public std::enable_shared_from_this<Delivery> {
+ public:
+  struct Context {
+    Host& host;
+    PieceSender& sender;
+    StorageView& view;
+    Duration takeover;
+  };
+
+  // `first` names the attempt; its part does not matter.
+  Delivery(const Context& context, const RunSettings& settings, PieceKey first);
+
+  // A module's piece has grown. `crc` counts once it is whole.
+  void grow(unsigned module, Bytes so_far, std::uint32_t crc, bool whole);
+  void withdraw(unsigned module);
+  // No other module will come, and these are whole.
+  void close(ModuleSet present);
+
+  void on_ended(unsigned node, Part part, bool accepted);
+  // Replaces nodes that have failed, and repeats what was refused.
+  void tend();
+  void cancel_transfers();
+
+  // Every piece of one whole layout has been acknowledged.
+  [[nodiscard]] bool stored() const;
+
+ private:
+  struct Outgoing {
+    Bytes bytes;
+    std::uint32_t crc = 0;
+    bool whole = false;
+    std::size_t offered = 0;
+    StorageSet sending;
+    StorageSet acknowledged;
+  };
+
+  [[nodiscard]] PieceKey key(Part part) const;
+  [[nodiscard]] StorageSet owing(const Layout& layout) const;
+  void choose_layout(StorageSet nodes);
+  void park_laggards();
+  void send_due(Part part, Outgoing& piece);
+  void offer(unsigned node, Part part, const Outgoing& piece);
+  void make_missing_parity();
+
+  Context context_;
+  RunSettings settings_;
+  PieceKey first_;
+  std::uint32_t max_piece_;
+  StorageSet nodes_;
+  std::vector<Layout> layouts_;  // The last is the current one, but any will do.
+  std::map<Part, Outgoing> pieces_;
+  std::optional<ModuleSet> present_;
+  unsigned parity_rows_ = 0;  // Made, or being made.
+  Instant sending_since_{};   // When the current layout's last piece was ready.
+  std::optional<Instant> lagging_since_;
+};
+
+}  // namespace trainline

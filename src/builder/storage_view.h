@@ -1,0 +1,48 @@
+#pragma once
+
+#include <array>
+
+#include "catalog/layout.h"
+#include "protocol/node.h"
+
+namespace trainline {
+
+// Which storage nodes a builder sends its next pieces to.
+class StorageView {
+ public:
+  explicit StorageView(Host& host) : host_(host) {}
+
+  [[nodiscard]] StorageSet linked(const RunSettings& run) const {
+    StorageSet nodes;
+    for (unsigned node = 0; node < run.storage; ++node) {
+      if (host_.linked(storage_node(node))) nodes.insert(node);
+    }
+    return nodes;
+  }
+
+  // The linked nodes, without those that were lately slow if enough are left.
+  [[nodiscard]] StorageSet preferred(const RunSettings& run) const {
+    const StorageSet all = linked(run);
+    StorageSet quick = all;
+    for (const unsigned node : all.members()) {
+      if (host_.now() < avoid_until_[node]) quick.erase(node);
+    }
+    return quick.size() >= fewest_nodes(run) ? quick : all;
+  }
+
+  void avoid(StorageSet nodes) {
+    for (const unsigned node : nodes.members()) avoid_until_[node] = host_.now() + kAvoidFor;
+    ++parkings_;
+  }
+
+  [[nodiscard]] std::uint64_t parkings() const { return parkings_; }
+
+ private:
+  static constexpr Duration kAvoidFor = 2s;
+
+  Host& host_;
+  std::array<Instant, StorageSet::kCapacity> avoid_until_{};
+  std::uint64_t parkings_ = 0;
+};
+
+}  // namespace trainline

@@ -1,0 +1,1 @@
+trainline_component(frontend trainline_protocol)

@@ -1,0 +1,142 @@
+#include "frontend/digitizer.h"
+
+#include <fmt/core.h>
+
+#include "base/crc.h"
+
+namespace trainline {
+namespace {
+
+constexpr std::size_t kSliceBytes = 512 << 10;  // Checksummed while it is in cache.
+constexpr Duration kWarnFor = 60s;
+
+}  // namespace
+
+struct Digitizer::Job {
+  TrainKey train;
+  bool shutter_closed = false;
+  Bytes slot;
+  std::vector<std::uint32_t> frame_crcs;
+  std::string fault;
+
+  void run(Source& source, const Shape& shape) {
+    const std::size_t frame_bytes = shape.frame_bytes();
+    const auto step = static_cast<unsigned>(std::max<std::size_t>(1, kSliceBytes / frame_bytes));
+    frame_crcs.reserve(shape.frames);
+    for (unsigned first = 0; first < shape.frames; first += step) {
+      const unsigned count = std::min(step, shape.frames - first);
+      const auto slice = slot.span().subspan(first * frame_bytes, count * frame_bytes);
+      const Readout readout = source.read(train.train, shutter_closed, first, slice);
+      if (readout.train != train.train) {
+        fault = fmt::format("reported train ID {}", raw(readout.train));
+        return;
+      }
+      if (readout.frames != count) {
+        fault = fmt::format("delivered {} of {} frames", first + readout.frames, shape.frames);
+        return;
+      }
+      for (unsigned frame = 0; frame < count; ++frame) {
+        frame_crcs.push_back(crc32c(slice.subspan(frame * frame_bytes, frame_bytes)));
+      }
+    }
+  }
+};
+
+Digitizer::Digitizer(Host& host, const DetectorConfig& detector, Source& source,
+                     const Catalog& catalog, FragmentBuffer& buffer, Finished finished)
+    : host_(host),
+      detector_(detector),
+      source_(source),
+      catalog_(catalog),
+      buffer_(buffer),
+      finished_(std::move(finished)),
+      born_(detector.beat.train_at(host.wall())) {}
+
+Duration Digitizer::advance() {
+  const WallTime now = host_.wall();
+  const TrainId newest = detector_.beat.train_at(now);
+  born_ = std::min(born_, newest);  // The clock may step back.
+  while (!reading_) {
+    const std::optional<TrainKey> train = next_due(newest);
+    read_through_ = train ? train->train - 1 : newest;
+    if (!train) break;
+    if (std::optional<Bytes> slot = buffer_.take_slot()) {
+      start(*train, std::move(*slot));
+    } else {
+      buffer_.drop(*train, Reason::overload);
+      finished_(*train);
+    }
+  }
+  if (catalog_.open_runs().empty()) return Duration::max();
+  return detector_.beat.trigger_of(newest + 1) - now;
+}
+
+bool Digitizer::has_passed(TrainKey train) const {
+  const auto next = next_.find(train.run);
+  return next != next_.end() && train.train < next->second && reading_ != train;
+}
+
+std::vector<std::string> Digitizer::warnings() {
+  std::vector<std::string> found;
+  if (host_.now() - last_fault_at_ < kWarnFor) found.push_back(last_fault_);
+  if (stalled()) found.emplace_back("the detector does not finish its readout");
+  return found;
+}
+
+bool Digitizer::stalled() { return reading_ && host_.now() - reading_since_ > detector_.buffer; }
+
+std::optional<TrainKey> Digitizer::next_due(TrainId newest) {
+  std::erase_if(next_, [&](const auto& it) { return !catalog_.open_runs().contains(it.first); });
+  const TrainId oldest =
+      std::max(born_, newest - std::min<std::uint64_t>(raw(newest), buffer_.slots())) + 1;
+  for (const RunId id : catalog_.open_runs()) {
+    const Run& run = *catalog_.find(id);
+    TrainId& next = next_[id];
+    next = std::max({std::min(next, newest + 1), run.first, oldest});
+    const bool is_ours =
+        run.settings.shape == detector_.shape && run.settings.beat == detector_.beat;
+    if (!is_ours) next = TrainId{UINT64_MAX};
+    while (next <= newest && run.contains(next)) {
+      const TrainKey train{id, next};
+      ++next;
+      const Fragment* known = buffer_.find(train);
+      if (!run.has_verdict(train.train) &&
+          (known == nullptr || known->state == Fragment::State::expected)) {
+        return train;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+void Digitizer::start(TrainKey train, Bytes slot) {
+  reading_ = train;
+  reading_since_ = host_.now();
+  const auto job = std::make_shared<Job>(
+      Job{train, catalog_.find(train.run)->settings.dark, std::move(slot), {}, {}});
+  host_.offload(
+      Host::Pool::source,
+      [job, source = &source_, shape = detector_.shape] { job->run(*source, shape); },
+      [this, job](const std::exception_ptr& error) {
+        if (error) job->fault = "failed to read out";
+        finish(*job);
+      });
+}
+
+void Digitizer::finish(Job& job) {
+  reading_.reset();
+  if (job.fault.empty()) {
+    ++trains_read_;
+    buffer_.fill(job.train, std::move(job.slot), std::move(job.frame_crcs));
+  } else {
+    ++bad_readouts_;
+    last_fault_ = fmt::format("the detector {} for train {}", job.fault, raw(job.train.train));
+    last_fault_at_ = host_.now();
+    buffer_.return_slot(std::move(job.slot));
+    buffer_.drop(job.train, Reason::bad_readout);
+  }
+  finished_(job.train);
+  advance();
+}
+
+}  // namespace trainline

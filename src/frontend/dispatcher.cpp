@@ -1,0 +1,116 @@
+#include "frontend/dispatcher.h"
+
+#include "frontend/routing.h"
+
+namespace trainline {
+namespace {
+
+constexpr unsigned kLapseAfterTakeovers = 3;  // A claim's lease, in takeover delays.
+constexpr unsigned kMostClaimants = 3;
+constexpr unsigned kDeclinesPerRound = 3;
+constexpr Duration kBetweenRounds = 50ms;
+constexpr Duration kPassOver = 5s;  // For a builder that is silent, unless it speaks.
+constexpr Duration kRememberLate = 1s;
+
+}  // namespace
+
+Dispatcher::Dispatcher(Host& host, const Config& config, FragmentBuffer& buffer)
+    : host_(host),
+      buffer_(buffer),
+      takeover_(config.recovery.takeover),
+      pull_time_(std::max(config.detector.buffer / 2, takeover_)),
+      fragment_bytes_(config.detector.shape.fragment_bytes()),
+      builders_(config.hall.builders) {}
+
+void Dispatcher::on_tick() {
+  const Instant now = host_.now();
+  for (auto& [train, fragment] : buffer_.all()) {
+    lapse_claims(fragment, now);
+    if (fragment.state == Fragment::State::expected) continue;
+    for (const auto& [builder, claimant] : fragment.claimants) {
+      const bool matters = fragment.state == Fragment::State::present || claimant.claim.held;
+      if (matters && is_late(claimant, now)) builders_[builder].late_at = now;
+    }
+  }
+  pressed_ = buffer_.pressed();
+  for (auto& [train, fragment] : buffer_.all()) tend(train, fragment);
+}
+
+void Dispatcher::tend(TrainKey train, Fragment& fragment) {
+  if (fragment.state != Fragment::State::present) return;
+  const Instant now = host_.now();
+  Search& search = fragment.search;
+  if (std::ranges::any_of(fragment.claimants,
+                          [&](const auto& entry) { return !is_late(entry.second, now); })) {
+    return;
+  }
+  if (search.offered_to) {
+    if (host_.linked(builder_node(*search.offered_to))) {
+      if (now - search.offered_at < takeover_) return;
+      builders_[*search.offered_to].passed_over_until = now + kPassOver;
+    }
+    search.offered_to.reset();
+  }
+  // When many builders are late the hall is overloaded, and second attempts would add to it.
+  if (!fragment.claimants.empty() &&
+      (fragment.claimants.size() >= kMostClaimants || !few_are_late(now))) {
+    return;
+  }
+  if (now >= search.resume_at) offer_to_next(train, fragment, now);
+}
+
+void Dispatcher::declined(unsigned builder, TrainKey train, Fragment& fragment) {
+  Search& search = fragment.search;
+  if (search.offered_to != builder) return;
+  search.offered_to.reset();
+  if (++search.declines % kDeclinesPerRound == 0) {
+    if (search.insist) {
+      search.resume_at = host_.now() + kBetweenRounds;
+    } else {
+      search.insist = true;
+      search.rank = 0;
+    }
+  }
+  tend(train, fragment);
+}
+
+void Dispatcher::lapse_claims(Fragment& fragment, Instant now) {
+  std::erase_if(fragment.claimants, [&](const auto& entry) {
+    return !host_.linked(builder_node(entry.first)) ||
+           now - entry.second.heard > takeover_ * kLapseAfterTakeovers;
+  });
+}
+
+bool Dispatcher::is_late(const Claimant& claimant, Instant now) const {
+  if (now - claimant.heard > takeover_ || claimant.claim.stuck) return true;
+  const double due = to_seconds(now - claimant.since - takeover_) / to_seconds(pull_time_);
+  return !claimant.claim.held &&
+         static_cast<double>(claimant.pulled) < due * static_cast<double>(fragment_bytes_);
+}
+
+bool Dispatcher::few_are_late(Instant now) const {
+  const std::size_t late = std::ranges::count_if(builders_, [&](const BuilderState& builder) {
+    return now - builder.late_at < kRememberLate;
+  });
+  return late <= 1 + builders_.size() / 16;
+}
+
+void Dispatcher::offer_to_next(TrainKey train, Fragment& fragment, Instant now) {
+  Search& search = fragment.search;
+  const auto builders = static_cast<unsigned>(builders_.size());
+  // Silent builders get an offer only if there is nobody else.
+  for (unsigned step = 0; step < 2 * builders; ++step) {
+    const unsigned builder = candidate(train.train, builders, search.rank++ % builders);
+    if (!host_.linked(builder_node(builder)) || fragment.claimants.contains(builder) ||
+        (step < builders && now < builders_[builder].passed_over_until)) {
+      continue;
+    }
+    if (!fragment.claimants.empty()) ++takeovers_;
+    search.offered_to = builder;
+    search.offered_at = now;
+    host_.send(builder_node(builder), Offer{train, search.insist, pressed_});
+    return;
+  }
+}
+
+}  // namespace trainline

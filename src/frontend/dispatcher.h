@@ -1,0 +1,47 @@
+#pragma once
+
+#include <vector>
+
+#include "config/config.h"
+#include "frontend/fragment_buffer.h"
+
+namespace trainline {
+
+// Finds a builder for each fragment, and another when that one declines or falls behind.
+// A wrong guess here costs bandwidth, and never a train: the verdict picks one attempt.
+class Dispatcher {
+ public:
+  Dispatcher(Host& host, const Config& config, FragmentBuffer& buffer);
+
+  // Lapses claims, and offers each fragment that has no builder making progress.
+  void on_tick();
+  // Does the same for one fragment.
+  void tend(TrainKey train, Fragment& fragment);
+  void declined(unsigned builder, TrainKey train, Fragment& fragment);
+  void heard_from(unsigned builder) { builders_[builder].passed_over_until = {}; }
+
+  [[nodiscard]] bool pressed() const { return pressed_; }
+  [[nodiscard]] std::uint64_t takeovers() const { return takeovers_; }
+
+ private:
+  struct BuilderState {
+    Instant passed_over_until{};
+    Instant late_at{};
+  };
+
+  void lapse_claims(Fragment& fragment, Instant now);
+  [[nodiscard]] bool is_late(const Claimant& claimant, Instant now) const;
+  [[nodiscard]] bool few_are_late(Instant now) const;
+  void offer_to_next(TrainKey train, Fragment& fragment, Instant now);
+
+  Host& host_;
+  FragmentBuffer& buffer_;
+  Duration takeover_;
+  Duration pull_time_;  // The longest that a healthy builder needs for a fragment.
+  std::size_t fragment_bytes_;
+  std::vector<BuilderState> builders_;
+  bool pressed_ = false;
+  std::uint64_t takeovers_ = 0;
+};
+
+}  // namespace trainline

@@ -1,0 +1,83 @@
+#include "frontend/fragment_buffer.h"
+
+namespace trainline {
+
+FragmentBuffer::FragmentBuffer(Host& host, const Config& config)
+    : host_(host), takeover_(config.recovery.takeover), slots_(config.detector.slots()) {
+  constexpr std::size_t kCacheLine = 64;
+  const std::size_t size = config.detector.shape.fragment_bytes();
+  const std::size_t stride = (size + kCacheLine - 1) / kCacheLine * kCacheLine;
+  const Bytes memory = Bytes::allocate(stride * slots_);
+  for (std::size_t slot = slots_; slot-- > 0;) free_.push_back(memory.slice(slot * stride, size));
+}
+
+std::optional<Bytes> FragmentBuffer::take_slot() {
+  if (free_.empty()) {
+    const Instant now = host_.now();
+    auto victim = std::ranges::find_if(
+        present_, [](const auto& entry) { return entry.second->held_by_builder(); });
+    if (victim == present_.end()) {
+      ++overflows_;
+      last_overflow_ = now;
+      victim = std::ranges::find_if(present_, [&](const auto& entry) {
+        return std::ranges::none_of(entry.second->claimants, [&](const auto& claimant) {
+          return now - claimant.second.pulled_at < takeover_;
+        });
+      });
+    }
+    if (victim == present_.end()) return std::nullopt;
+    drop(victim->first, Reason::overload);
+  }
+  Bytes slot = std::move(free_.back());
+  free_.pop_back();
+  return slot;
+}
+
+Fragment& FragmentBuffer::fill(TrainKey train, Bytes slot, std::vector<std::uint32_t> frame_crcs) {
+  Fragment& fragment = expect(train);
+  vacate(train, fragment);
+  fragment.state = Fragment::State::present;
+  fragment.since = host_.now();
+  fragment.slot = std::move(slot);
+  fragment.frame_crcs = std::move(frame_crcs);
+  present_[train] = &fragment;
+  return fragment;
+}
+
+void FragmentBuffer::drop(TrainKey train, Reason reason) {
+  Fragment& fragment = expect(train);
+  vacate(train, fragment);
+  fragment.state = Fragment::State::gone;
+  fragment.since = host_.now();
+  fragment.why_gone = reason;
+}
+
+void FragmentBuffer::forget(TrainKey train) {
+  if (Fragment* fragment = find(train)) {
+    vacate(train, *fragment);
+    fragments_.erase(train);
+  }
+}
+
+Fragment& FragmentBuffer::expect(TrainKey train) {
+  return fragments_.try_emplace(train, Fragment{.since = host_.now()}).first->second;
+}
+
+Fragment* FragmentBuffer::find(TrainKey train) {
+  const auto found = fragments_.find(train);
+  return found == fragments_.end() ? nullptr : &found->second;
+}
+
+bool FragmentBuffer::pressed() const {
+  const std::size_t waiting = std::ranges::count_if(
+      present_, [](const auto& entry) { return !entry.second->held_by_builder(); });
+  return waiting > 1 && waiting * 5 > slots_ * 3;
+}
+
+void FragmentBuffer::vacate(TrainKey train, Fragment& fragment) {
+  if (present_.erase(train) == 0) return;
+  return_slot(std::exchange(fragment.slot, {}));
+  fragment.frame_crcs = {};
+}
+
+}  // namespace trainline

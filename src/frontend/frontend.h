@@ -1,0 +1,43 @@
+#pragma once
+
+#include "frontend/digitizer.h"
+#include "frontend/dispatcher.h"
+#include "frontend/fragment_buffer.h"
+#include "protocol/catalog_mirror.h"
+
+namespace trainline {
+
+// Keeps one module's fragments until their trains have verdicts, and serves them to builders.
+class Frontend : public Node {
+ public:
+  Frontend(Host& host, const Config& config, Source& source);
+
+  void on_message(NodeId from, const Message& message, const Bytes& payload) override;
+  void on_link(NodeId peer, bool up) override { mirror_.on_link(peer, up); }
+  Duration on_tick() override;
+  void describe(nlohmann::json& status) override;
+
+ private:
+  void receive(unsigned builder, const Claim& claim);
+  void receive(unsigned builder, const Pull& pull);
+  void receive(unsigned builder, const Abandon& abandon);
+  void answer(unsigned builder, TrainKey train, const Fragment& fragment);
+  void on_readout(TrainKey train);
+  void on_command(const Command& command);
+  void forget_closed();
+  void give_up_on_old();
+  void fill(Report& report);
+  [[nodiscard]] bool overloaded();
+
+  Host& host_;
+  const Config& config_;
+  Source& source_;
+  CatalogMirror mirror_;
+  FragmentBuffer buffer_;
+  Digitizer digitizer_;
+  Dispatcher dispatcher_;
+  Instant tended_{};
+  std::uint64_t sent_bytes_ = 0;
+};
+
+}  // namespace trainline
