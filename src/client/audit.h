@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "catalog/run.h"
+#include "protocol/surveyor.h"
+
+namespace trainline {
+
+// What the nodes that answered a survey lack, judged by the catalog. Each shortfall is a sentence.
+struct Findings {
+  std::uint64_t trains = 0;  // Saved ones.
+  std::uint64_t bytes = 0;
+  std::uint64_t unreadable_trains = 0;
+  std::uint64_t unprotected_trains = 0;
+  std::vector<std::string> shortfalls;
+};
+
+Findings audit_range(const Run& run, const LedgerBlock& verdicts, const Survey& survey);
+Findings audit_constants(const Run& dark, const Survey& survey);
+
+}  // namespace trainline

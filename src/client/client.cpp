@@ -1,0 +1,151 @@
+#include "client/client.h"
+
+#include "client/fetch.h"
+#include "client/ledger_feed.h"
+#include "client/run_control.h"
+#include "client/run_facts.h"
+#include "client/run_wait.h"
+#include "client/verify.h"
+#include "net/socket_host.h"
+
+namespace trainline {
+namespace {
+
+// How long a call waits for control nodes that can answer, before it is refused.
+constexpr Duration kChangePatience = 3s;  // A start that came much later would be a surprise.
+constexpr Duration kReadPatience = 8s;
+constexpr Duration kWaitPatience = 30s;
+// How long it waits for the storage nodes that are up to be linked.
+constexpr Duration kReadLinkPatience = 250ms;  // A read that fails is repeated anyway.
+constexpr Duration kAuditLinkPatience = 1500ms;
+
+// One call's session on real sockets.
+class Call {
+ public:
+  enum class Reach : std::uint8_t { control, storage_too };
+
+  Call(const Config& config, const Watcher& watcher, Reach reach = Reach::control)
+      : host_(config, SocketHost::new_client(),
+              {.dial =
+                   [reach](NodeId peer) {
+                     return peer.role == Role::control ||
+                            (peer.role == Role::storage && reach == Reach::storage_too);
+                   }}),
+        session(host_, config, watcher) {}
+
+  void perform(std::vector<Session::Step> steps) {
+    session.perform(std::move(steps), [this] { host_.stop(); });
+    host_.run(session);
+  }
+
+ private:
+  SocketHost host_;
+
+ public:
+  Session session;
+};
+
+RunSummary summarise(const Session& session, RunId id) {
+  RunSummary summary{session.run(id)};
+  const RunSettings& settings = summary.run.settings;
+  if (settings.dark) {
+    summary.modules_without_dark = modules_without_dark(summary.run);
+  } else if (settings.processing != Processing::raw) {
+    summary.modules_without_dark = modules_without_dark(*session.catalog().find(settings.dark_run));
+  }
+  return summary;
+}
+
+void require_sense(const RunRequest& request) {
+  const auto refuse = [](const char* cause) {
+    throw ClientError(ClientError::Kind::bad_request, cause);
+  };
+  if (request.trains == 0U) refuse("a run needs at least one train");
+  if (!request.dark) return;
+  if (request.processing.value_or(Processing::raw) != Processing::raw) {
+    refuse("a dark run is stored raw, because the offsets are computed from it");
+  }
+  if (request.keep != Keep::all) refuse("a dark run has no hits, so it keeps all its frames");
+}
+
+}  // namespace
+
+Run Client::start_run(const RunRequest& request) const {
+  require_sense(request);
+  Call call(config_, watcher_);
+  Session& session = call.session;
+  const StartRequest start{.trains = request.trains,
+                           .dark = request.dark,
+                           .processing = request.processing,
+                           .keep = request.keep};
+  RunId started{};
+  call.perform({session.sync(kChangePatience), start_step(session, start, started)});
+  return session.run(started);
+}
+
+std::optional<Run> Client::stop_run() const {
+  Call call(config_, watcher_);
+  Session& session = call.session;
+  RunId stopped{};
+  call.perform({session.sync(kChangePatience), stop_step(session, stopped),
+                session.catch_up(kReadPatience)});
+  return stopped == RunId{} ? std::nullopt : std::optional(session.run(stopped));
+}
+
+std::vector<Run> Client::runs() const {
+  Call call(config_, watcher_);
+  call.perform({call.session.sync(kReadPatience)});
+  std::vector<Run> runs;
+  for (const auto& [id, run] : call.session.catalog().runs()) {
+    if (!run.deleted) runs.push_back(run);
+  }
+  return runs;
+}
+
+RunSummary Client::summary(RunId run) const {
+  Call call(config_, watcher_);
+  call.perform({call.session.sync(kReadPatience)});
+  return summarise(call.session, run);
+}
+
+RunSummary Client::wait(RunId run) const {
+  Call call(config_, watcher_);
+  Session& session = call.session;
+  call.perform(
+      {session.sync(kWaitPatience), finish_step(session, run), constants_in_use_step(session, run)});
+  return summarise(session, run);
+}
+
+void Client::delete_run(RunId run) const {
+  Call call(config_, watcher_);
+  call.perform({call.session.sync(kChangePatience), delete_step(call.session, run)});
+}
+
+void Client::ledger(RunId run, bool follow, LedgerSink sink) const {
+  Call call(config_, watcher_, Call::Reach::storage_too);
+  Session& session = call.session;
+  call.perform({session.sync(follow ? kWaitPatience : kReadPatience),
+                Session::make_step<LedgerFeed>(session, run, follow, std::move(sink))});
+}
+
+FetchReport Client::fetch(RunId run, const std::filesystem::path& folder) const {
+  FetchReport report;
+  Call call(config_, watcher_, Call::Reach::storage_too);
+  Session& session = call.session;
+  call.perform({session.sync(kReadPatience), drain_step(session, run),
+                prepare_folder_step(session, run, folder), session.link_storage(kReadLinkPatience),
+                fetch_offsets_step(session, run, folder, report),
+                fetch_trains_step(session, run, folder, report)});
+  return report;
+}
+
+VerifyReport Client::verify(RunId run) const {
+  VerifyReport report;
+  Call call(config_, watcher_, Call::Reach::storage_too);
+  Session& session = call.session;
+  call.perform({session.sync(kReadPatience), drain_step(session, run),
+                session.link_storage(kAuditLinkPatience), verify_step(session, run, report)});
+  return report;
+}
+
+}  // namespace trainline

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "client/error.h"
+#include "client/reports.h"
+#include "client/watcher.h"
+#include "config/config.h"
+
+namespace trainline {
+
+struct RunRequest {
+  std::optional<std::uint64_t> trains;  // Nothing: until the run is stopped.
+  bool dark = false;
+  std::optional<Processing> processing;  // Nothing: offset if there is a dark run, else raw.
+  Keep keep = Keep::all;
+};
+
+// Runs and their data, for programs. (For the nodes' health, see status.h.)
+//
+// Calls block, print nothing, and throw ClientError when they cannot do what was asked. Each makes
+// its own connections and sees all that the hall agreed before it began, so a client holds no state
+// that could go stale, and may be used from several threads at once.
+class Client {
+ public:
+  explicit Client(Config config, Watcher watcher = {})
+      : config_(std::move(config)), watcher_(std::move(watcher)) {}
+
+  [[nodiscard]] Run start_run(const RunRequest& request) const;
+  // Ends the triggers of the run that has some to come, if there is one.
+  [[nodiscard]] std::optional<Run> stop_run() const;
+  // Oldest first, without those that were deleted.
+  [[nodiscard]] std::vector<Run> runs() const;
+  [[nodiscard]] RunSummary summary(RunId run) const;
+  // Returns when every train has its verdict, the files are sealed, and a dark run's constants are
+  // in use. It rides out a control outage of up to a minute.
+  [[nodiscard]] RunSummary wait(RunId run) const;
+  // Refused until the run has finished. Constants stay for as long as another run needs them.
+  void delete_run(RunId run) const;
+
+  // Gives `sink` each verdict once: those so far in train order, then with `follow` the rest in the
+  // order of decision until the run has them all.
+  void ledger(RunId run, bool follow,
+              std::function<void(const RunSettings&, std::span<const Verdict>)> sink) const;
+
+  // These wait for a run that is draining, and refuse one that has triggers to come. Data that is
+  // missing is in the report; it is not an error.
+  [[nodiscard]] FetchReport fetch(RunId run, const std::filesystem::path& folder) const;
+  [[nodiscard]] VerifyReport verify(RunId run) const;
+
+ private:
+  Config config_;
+  Watcher watcher_;
+};
+
+}  // namespace trainline

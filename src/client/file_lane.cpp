@@ -1,0 +1,38 @@
+#include "client/file_lane.h"
+
+#include <utility>
+
+namespace trainline {
+
+FileLane::FileLane(Host& host, std::filesystem::path folder, FileKey key, FileContents contents)
+    : host_(host),
+      target_(std::make_shared<Target>(Target{std::move(folder), key, std::move(contents)})) {}
+
+void FileLane::add(Piece piece) {
+  queued_bytes_ += piece.bytes.size();
+  queue_.push_back(std::move(piece));
+}
+
+void FileLane::advance() {
+  if (write_.ready()) {
+    if (const std::exception_ptr error = write_.take()) std::rethrow_exception(error);
+    writing_bytes_ = 0;
+    path_ = target_->finished;
+  }
+  if (write_.waiting() || path_ || (queue_.empty() && !closed_)) return;
+
+  writing_bytes_ = std::exchange(queued_bytes_, 0);
+  host_.offload(
+      Host::Pool::write,
+      [target = target_, pieces = std::exchange(queue_, {}), last = closed_] {
+        if (!target->file) {
+          target->file =
+              std::make_unique<ExportFile>(target->folder, target->key, target->contents);
+        }
+        for (const Piece& piece : pieces) target->file->add(piece);
+        if (last) target->finished = target->file->finish();
+      },
+      write_.expect());
+}
+
+}  // namespace trainline

@@ -1,0 +1,32 @@
+#include "client/ledger_pages.h"
+
+#include <fmt/format.h>
+
+#include "client/run_facts.h"
+
+namespace trainline {
+namespace {
+
+constexpr std::size_t kReadAhead = 64;
+
+}  // namespace
+
+std::optional<LedgerPage> LedgerPages::next() {
+  while (reads_.size() < kReadAhead && next_ + reads_.size() < end_) {
+    const auto range = static_cast<std::uint32_t>(next_ + reads_.size());
+    const auto read = [&session = session_, run = run_, range](auto done) {
+      session.reader().ledger(session.run(run), range, std::move(done));
+    };
+    reads_.emplace_back(session_, read).advance();
+  }
+  if (reads_.empty() || !reads_.front().advance()) return std::nullopt;
+  LedgerPage page{{run_, next_++}, reads_.front().take()};
+  reads_.pop_front();
+  return page;
+}
+
+std::string describe_unreadable_ledger(const Run& run, std::uint32_t range) {
+  return fmt::format("no storage node that answers has the ledger of {}", trains_of(run, range));
+}
+
+}  // namespace trainline

@@ -1,0 +1,70 @@
+#include "client/run_facts.h"
+
+#include <fmt/format.h>
+
+#include <array>
+
+namespace trainline {
+
+RunState state_of(const Run& run, WallTime now) {
+  if (run.finished()) return RunState::finished;
+  if (run.all_decided()) return RunState::draining;
+  const bool triggers_left = !run.last || run.settings.beat.trigger_of(*run.last) > now;
+  return triggers_left ? RunState::recording : RunState::draining;
+}
+
+std::string_view state_name(RunState state) {
+  return std::array{"recording", "draining", "finished"}.at(raw(state));
+}
+
+std::string_view processing_name(Processing processing) {
+  return std::array{"raw", "offset", "photons"}.at(raw(processing));
+}
+
+std::string_view keep_name(Keep keep) { return std::array{"all", "hits"}.at(raw(keep)); }
+
+std::optional<std::uint64_t> train_count(const Run& run) {
+  return run.last ? std::optional((*run.last + 1) - run.first) : std::nullopt;
+}
+
+std::uint32_t decided_ranges(const Run& run) {
+  return run.newest_decided < run.first ? 0 : run.range_of(run.newest_decided).index + 1;
+}
+
+ModuleSet modules_without_dark(const Run& dark) {
+  ModuleSet modules;
+  for (unsigned module = 0; module < dark.constants.size(); ++module) {
+    const ModuleConstants& constants = dark.constants[module];
+    if (constants.digest.size != 0 && constants.dark_trains == 0) modules.insert(module);
+  }
+  return modules;
+}
+
+std::uint64_t stored_bytes(const Verdict& verdict) {
+  std::uint64_t bytes = 0;
+  for (const Digest& piece : verdict.pieces) bytes += piece.size;
+  return bytes;
+}
+
+std::string trains_of(const Run& run, std::uint32_t range) {
+  return fmt::format("trains {} to {}", raw(run.range_first(range)), raw(run.range_last(range)));
+}
+
+std::string index_list(IndexSet set) {
+  std::vector<std::string> spans;
+  for (const unsigned first : set.members()) {
+    if (first > 0 && set.contains(first - 1)) continue;
+    unsigned last = first;
+    while (set.contains(last + 1)) ++last;
+    spans.push_back(first == last ? fmt::to_string(first) : fmt::format("{}-{}", first, last));
+  }
+  return fmt::to_string(fmt::join(spans, ", "));
+}
+
+std::string storage_names(StorageSet nodes) {
+  std::vector<std::string> names;
+  for (const unsigned node : nodes.members()) names.push_back(node_name(storage_node(node)));
+  return fmt::to_string(fmt::join(names, ", "));
+}
+
+}  // namespace trainline

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "catalog/run.h"
+
+namespace trainline {
+
+// What follows from a run's entry in the catalog.
+
+enum class RunState : std::uint8_t { recording, draining, finished };
+RunState state_of(const Run& run, WallTime now);
+std::string_view state_name(RunState state);
+
+std::string_view processing_name(Processing processing);
+std::string_view keep_name(Keep keep);
+
+// Nothing while the run is open-ended.
+std::optional<std::uint64_t> train_count(const Run& run);
+// How many ranges there are up to the run's newest verdict.
+std::uint32_t decided_ranges(const Run& run);
+// The modules for which a dark run had no frames, and so gives zero offsets.
+ModuleSet modules_without_dark(const Run& dark);
+
+// The compressed size of a train's frames.
+std::uint64_t stored_bytes(const Verdict& verdict);
+
+// "trains 100 to 355"
+std::string trains_of(const Run& run, std::uint32_t range);
+// "0, 3-7"
+std::string index_list(IndexSet set);
+// "storage-0, storage-3"
+std::string storage_names(StorageSet nodes);
+
+}  // namespace trainline

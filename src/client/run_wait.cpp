@@ -1,0 +1,86 @@
+#include "client/run_wait.h"
+
+#include <fmt/format.h>
+
+#include "client/run_control.h"
+#include "client/run_facts.h"
+
+namespace trainline {
+namespace {
+
+using Kind = ClientError::Kind;
+
+constexpr Duration kLongestOutage = 60s;
+constexpr Duration kSuspectOutage = 1s;
+constexpr Duration kAskBuildersEvery = 50ms;
+// A run this near its last trigger counts as draining: a stop takes effect a moment ahead.
+constexpr Duration kAboutToEnd = 1s;
+
+// True if the control nodes are what the caller is waiting for.
+bool ride_out_outage(Session& session, RunId run) {
+  if (session.cut_off_for() >= kLongestOutage) {
+    throw ClientError(Kind::unknown, fmt::format("cannot tell whether run {} has finished: {}",
+                                                 raw(run), session.why_cut_off()));
+  }
+  if (session.cut_off_for() < kSuspectOutage) return false;
+  session.waiting_for("the control nodes");
+  return true;
+}
+
+// Empty while the run is only taking its course.
+std::string obstacle_of(const Run& run, WallTime now) {
+  if (!run.all_decided()) {
+    if (run.settings.beat.trigger_of(run.undecided) > now) return {};
+    return fmt::format("the verdict on train {}", raw(run.undecided));
+  }
+  for (const auto& [index, placement] : run.placements) {
+    if (placement.sealed || index == RangeKey::kConstants) continue;
+    if (placement.version == 0) return "enough storage nodes to seal the files";
+    return fmt::format("{} to seal the files", storage_names(placement.nodes - placement.holding));
+  }
+  return "the storage nodes to compute and store the constants";
+}
+
+}  // namespace
+
+Session::Step finish_step(Session& session, RunId id) {
+  return [&session, id] {
+    const Run& run = session.run(id);
+    if (run.finished()) return true;
+    session.report(
+        {Progress::Stage::recording, run.tally.total(), train_count(run), run.stored_bytes});
+    if (!ride_out_outage(session, id)) session.waiting_for(obstacle_of(run, session.host().wall()));
+    return false;
+  };
+}
+
+Session::Step drain_step(Session& session, RunId id) {
+  return [&session, id, finish = finish_step(session, id)] {
+    if (state_of(session.run(id), session.host().wall() + kAboutToEnd) == RunState::recording) {
+      throw ClientError(Kind::refused,
+                        fmt::format("run {0} is still recording; use `trainline run stop` or "
+                                    "`trainline run wait {0}` first",
+                                    raw(id)));
+    }
+    return finish();
+  };
+}
+
+Session::Step constants_in_use_step(Session& session, RunId id) {
+  const std::uint64_t request = session.host().random();
+  return [&session, id,
+          petition = Petition(session, request, ConstantsRequest{request, id})]() mutable {
+    const Run& run = session.run(id);
+    if (!run.settings.dark || !run.has_constants()) return true;
+    if (const auto reply = petition.poll(kAskBuildersEvery)) {
+      if (reply->result == Kind::done) return true;
+      if (reply->result == Kind::failed || reply->result == Kind::bad_request) {
+        throw ClientError(reply->result, reply->cause);
+      }
+    }
+    if (!ride_out_outage(session, id)) session.waiting_for("the builders to load the constants");
+    return false;
+  };
+}
+
+}  // namespace trainline

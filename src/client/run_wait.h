@@ -1,0 +1,18 @@
+#pragma once
+
+#include "client/session.h"
+
+namespace trainline {
+
+// The steps that wait for a run. Each needs a synced session, and rides out a control outage.
+
+// Ends when every train has its verdict and the files are sealed.
+Session::Step finish_step(Session& session, RunId run);
+
+// The same, but refuses a run that still has triggers to come.
+Session::Step drain_step(Session& session, RunId run);
+
+// Ends when the builders use the constants of a finished dark run, and at once for other runs.
+Session::Step constants_in_use_step(Session& session, RunId run);
+
+}  // namespace trainline

@@ -1,0 +1,178 @@
+#include "client/session.h"
+
+#include <fmt/format.h>
+
+#include "config/addresses.h"
+
+namespace trainline {
+namespace {
+
+constexpr Duration kTick = 5ms;
+constexpr Duration kRepeatProposal = 300ms;
+constexpr Duration kReadPatience = 12s;  // Outlasts the reader's grudge against a silent node.
+constexpr Duration kRetryPause = 250ms;
+constexpr unsigned kFewestTries = 3;
+constexpr Duration kReportEvery = 100ms;
+constexpr Duration kLongWait = 3s;
+
+}  // namespace
+
+Session::Session(Host& host, const Config& config, Watcher watcher)
+    : host_(host),
+      config_(config),
+      watcher_(std::move(watcher)),
+      mirror_(host, config.hall.control,
+              {.on_command = [this](const Command& command) { observe(command); },
+               .on_replaced =
+                   [this] {
+                     if (on_replaced) on_replaced();
+                   }}),
+      receiver_(host, config.network, /*memory_limit=*/0),
+      reader_(host, receiver_, config.hall.storage),
+      born_(host.now()),
+      in_contact_at_(born_) {}
+
+void Session::perform(std::vector<Step> steps, std::function<void()> on_done) {
+  steps_.assign(std::make_move_iterator(steps.begin()), std::make_move_iterator(steps.end()));
+  on_done_ = std::move(on_done);
+}
+
+void Session::on_message(NodeId from, const Message& message, const Bytes& payload) {
+  if (const auto* reply = std::get_if<Reply>(&message)) {
+    replies_[reply->request] = *reply;
+  } else if (!mirror_.on_message(from, message, payload) && !reader_.on_message(from, message)) {
+    receiver_.on_message(from, message, payload);
+  }
+  advance();
+}
+
+void Session::on_link(NodeId peer, bool up) {
+  mirror_.on_link(peer, up);
+  receiver_.on_link(peer, up);
+  reader_.on_link(peer, up);
+  advance();
+}
+
+Duration Session::on_tick() {
+  if (watcher_.cancelled && watcher_.cancelled()) {
+    throw ClientError(ClientError::Kind::unknown, "interrupted");
+  }
+  mirror_.on_tick();
+  receiver_.on_tick();
+  reader_.on_tick();
+  if (mirror_.in_contact()) in_contact_at_ = host_.now();
+  advance();
+  return kTick;
+}
+
+Bytes Session::landing(NodeId from, const Message& message, std::size_t size) {
+  return receiver_.landing(from, message, size);
+}
+
+void Session::observe(const Command& command) {
+  const auto* barrier = std::get_if<Barrier>(&command);
+  if (barrier != nullptr && barrier->token == barrier_) barrier_.reset();
+  if (on_command) on_command(command);
+}
+
+void Session::advance() {
+  if (mirror_.forked()) {
+    throw ClientError(ClientError::Kind::failed,
+                      "the control nodes have lost their catalog and begun a new one");
+  }
+  while (!steps_.empty() && steps_.front()()) {
+    steps_.pop_front();
+    waiting_for({});
+    if (steps_.empty()) on_done_();
+  }
+}
+
+Session::Step Session::sync(Duration patience) {
+  return [this, patience] {
+    if (mirror_.synced()) return true;
+    if (host_.now() - born_ >= patience) throw ClientError(ClientError::Kind::refused, why_cut_off());
+    waiting_for("the control nodes");
+    return false;
+  };
+}
+
+Session::Step Session::catch_up(Duration patience) {
+  return [this, patience, tries = 0U, began = Instant{}]() mutable {
+    if (tries == 0) {
+      began = host_.now();
+      barrier_ = host_.random();
+    }
+    if (!barrier_) return true;
+    const Duration waited = host_.now() - began;
+    if (waited >= patience) throw ClientError(ClientError::Kind::unknown, why_cut_off());
+    if (waited >= tries * kRepeatProposal) mirror_.propose({Barrier{*barrier_}}, tries++);
+    return false;
+  };
+}
+
+Session::Step Session::link_storage(Duration patience) {
+  return [this, patience] {
+    for (unsigned node = 0; node < config_.hall.storage; ++node) {
+      if (!host_.linked(storage_node(node))) return host_.now() - born_ >= patience;
+    }
+    return true;
+  };
+}
+
+const Run& Session::run(RunId id) const {
+  const Run* run = catalog().find(id);
+  if (run != nullptr && !run->deleted) return *run;
+  const RunId newest = catalog().newest_run();
+  if (id != RunId{} && id <= newest) {
+    throw ClientError(ClientError::Kind::failed, fmt::format("run {} has been deleted", raw(id)));
+  }
+  throw ClientError(ClientError::Kind::failed,
+                    fmt::format("there is no run {}: {}", raw(id),
+                                newest == RunId{} ? "none has been recorded yet"
+                                                  : fmt::format("the newest is {}", raw(newest))));
+}
+
+std::string Session::why_cut_off() const {
+  unsigned linked = 0;
+  for (unsigned node = 0; node < config_.hall.control; ++node) {
+    linked += host_.linked(control_node(node)) ? 1 : 0;
+  }
+  if (linked == 0) {
+    const Address first = address_of(config_, control_node(0));
+    return fmt::format("no control node answers (control-0 is at {}:{}); is the hall up?",
+                       first.host, first.port);
+  }
+  return fmt::format(
+      "the control nodes have no working majority ({} of {} can be reached); see `trainline status`",
+      linked, config_.hall.control);
+}
+
+std::optional<Reply> Session::take_reply(std::uint64_t request) {
+  auto entry = replies_.extract(request);
+  return entry ? std::optional(std::move(entry.mapped())) : std::nullopt;
+}
+
+std::optional<Instant> Session::retry_at(unsigned failures) {
+  const Instant now = host_.now();
+  if (!failing_since_) failing_since_ = now;
+  if (now - *failing_since_ < kReadPatience) return now + kRetryPause;
+  return failures < kFewestTries ? std::optional(now) : std::nullopt;
+}
+
+void Session::report(const Progress& progress) {
+  if (!watcher_.on_progress || host_.now() - reported_at_ < kReportEvery) return;
+  reported_at_ = host_.now();
+  watcher_.on_progress(progress);
+}
+
+void Session::waiting_for(const std::string& what) {
+  if (what != obstacle_) {
+    obstacle_ = what;
+    tell_obstacle_at_ = host_.now() + kLongWait;
+  }
+  if (what.empty() || !tell_obstacle_at_ || host_.now() < *tell_obstacle_at_) return;
+  tell_obstacle_at_.reset();
+  if (watcher_.on_waiting) watcher_.on_waiting(what);
+}
+
+}  // namespace trainline

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/error.h"
+#include "client/watcher.h"
+#include "config/config.h"
+#include "protocol/catalog_mirror.h"
+#include "protocol/piece_receiver.h"
+#include "protocol/range_reader.h"
+
+namespace trainline {
+
+// A client as the hall sees it: a node that mirrors the catalog and reads from storage, for the
+// length of one call. The call is a list of steps, which it performs in order.
+class Session final : public Node {
+ public:
+  // Called after every event until it returns true. It fails by throwing ClientError.
+  using Step = std::function<bool()>;
+
+  // A step from an object that must stay where it is.
+  template <class T, class... Arguments>
+  static Step make_step(Arguments&&... arguments) {
+    return [step = std::make_shared<T>(std::forward<Arguments>(arguments)...)] { return (*step)(); };
+  }
+
+  Session(Host& host, const Config& config, Watcher watcher);
+
+  void perform(std::vector<Step> steps, std::function<void()> on_done);
+
+  void on_message(NodeId from, const Message& message, const Bytes& payload) override;
+  void on_link(NodeId peer, bool up) override;
+  Duration on_tick() override;
+  Bytes landing(NodeId from, const Message& message, std::size_t size) override;
+
+  // Ends when the catalog holds all that was agreed before the session began.
+  Step sync(Duration patience);
+  // Ends when the catalog holds all that was agreed before this step began.
+  Step catch_up(Duration patience);
+  // Ends when every storage node is linked, or once the session is `patience` old.
+  Step link_storage(Duration patience);
+
+  Host& host() { return host_; }
+  CatalogMirror& mirror() { return mirror_; }
+  RangeReader& reader() { return reader_; }
+  [[nodiscard]] const Config& config() const { return config_; }
+  [[nodiscard]] const Catalog& catalog() const { return mirror_.catalog(); }
+  // Throws if there is no such run. The reference is good until the step returns.
+  [[nodiscard]] const Run& run(RunId id) const;
+
+  // How long no control node has been able to keep the catalog up to date.
+  [[nodiscard]] Duration cut_off_for() { return host_.now() - in_contact_at_; }
+  [[nodiscard]] std::string why_cut_off() const;
+  std::optional<Reply> take_reply(std::uint64_t request);
+
+  // When a read from storage that has failed `failures` times should be repeated, if at all.
+  // Reads share their patience, so that a run with many lost files still fails in seconds.
+  std::optional<Instant> retry_at(unsigned failures);
+  // A read that had failed has worked.
+  void recovered() { failing_since_.reset(); }
+
+  void report(const Progress& progress);
+  // Call with what the step is waiting for, or with nothing. The watcher hears of it if it lasts.
+  void waiting_for(const std::string& what);
+
+  // For a step that follows the catalog's changes.
+  Catalog::Observer on_command;
+  std::function<void()> on_replaced;
+
+ private:
+  void observe(const Command& command);
+  void advance();
+
+  Host& host_;
+  const Config& config_;
+  Watcher watcher_;
+  CatalogMirror mirror_;
+  PieceReceiver receiver_;
+  RangeReader reader_;
+
+  std::deque<Step> steps_;
+  std::function<void()> on_done_;
+  std::map<std::uint64_t, Reply> replies_;
+  std::optional<std::uint64_t> barrier_;  // Proposed, and not seen yet.
+  Instant born_;
+  Instant in_contact_at_;
+  std::optional<Instant> failing_since_;
+  Instant reported_at_{};
+  std::string obstacle_;
+  std::optional<Instant> tell_obstacle_at_;
+};
+
+}  // namespace trainline

@@ -1,0 +1,113 @@
+#include "client/verify.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <list>
+
+#include "client/audit.h"
+#include "client/ledger_pages.h"
+#include "client/run_facts.h"
+
+namespace trainline {
+namespace {
+
+constexpr std::size_t kMostAudits = 4;
+
+class Verification {
+ public:
+  Verification(Session& session, RunId run, VerifyReport& report)
+      : session_(session), run_(run), report_(report) {}
+
+  bool operator()() {
+    const Run& run = session_.run(run_);
+    if (!pages_) begin(run);
+    audits_.remove_if([this](Audit& audit) { return conclude(audit); });
+    while (audits_.size() < kMostAudits) {
+      std::optional<LedgerPage> page = pages_->next();
+      if (!page) break;
+      if (!page->verdicts) note(describe_unreadable_ledger(run, page->range.index));
+      start(page->range, std::move(page->verdicts).value_or(LedgerBlock{}));
+    }
+    session_.report({Progress::Stage::verifying, report_.trains,
+                     run.tally.complete + run.tally.partial, report_.bytes});
+    return pages_->finished() && audits_.empty();
+  }
+
+ private:
+  struct Audit {
+    RangeKey range;
+    LedgerBlock verdicts;
+    Pending<std::shared_ptr<Survey>> survey;
+    std::uint32_t version = 0;  // Of the range's placement when the survey began.
+    bool settled = false;       // Nothing was being moved then.
+    bool repeated = false;
+  };
+
+  void begin(const Run& run) {
+    report_.redundancy = run.settings.redundancy;
+    pages_.emplace(session_, run_, 0, decided_ranges(run));
+    if (run.has_constants()) start({run_, RangeKey::kConstants}, {});
+    if (run.settings.processing != Processing::raw) {
+      start({run.settings.dark_run, RangeKey::kConstants}, {});
+    }
+  }
+
+  void start(RangeKey range, LedgerBlock verdicts) {
+    survey(audits_.emplace_back(Audit{range, std::move(verdicts)}));
+  }
+
+  void survey(Audit& audit) {
+    const Placement& placement = *session_.catalog().placement(audit.range);
+    audit.version = placement.version;
+    audit.settled = placement.settled();
+    session_.reader().survey(audit.range, /*audit=*/true, audit.survey.expect());
+  }
+
+  bool conclude(Audit& audit) {
+    if (!audit.survey.ready()) return false;
+    const std::shared_ptr<Survey> found = audit.survey.take();
+    for (const auto& [node, problems] : found->problems) {
+      for (const std::string& problem : problems) {
+        note(fmt::format("{}: {}", node_name(storage_node(node)), problem));
+      }
+    }
+    const Run& owner = *session_.catalog().find(audit.range.run);
+    const Findings findings = audit.range.is_constants()
+                                  ? audit_constants(owner, *found)
+                                  : audit_range(owner, audit.verdicts, *found);
+    // Nodes answer at different moments, so a piece that repair is moving can be missed at both ends.
+    const bool moved =
+        !audit.settled || audit.version != owner.placement(audit.range.index)->version;
+    if (!findings.shortfalls.empty() && moved && !std::exchange(audit.repeated, true)) {
+      survey(audit);
+      return false;
+    }
+    const StorageSet all = StorageSet::first(session_.config().hall.storage);
+    report_.silent = report_.silent | (all - found->answered);
+    report_.trains += findings.trains;
+    report_.bytes += findings.bytes;
+    report_.unreadable_trains += findings.unreadable_trains;
+    report_.unprotected_trains += findings.unprotected_trains;
+    for (const std::string& shortfall : findings.shortfalls) note(shortfall);
+    return true;
+  }
+
+  void note(const std::string& problem) {
+    if (std::ranges::count(report_.problems, problem) == 0) report_.problems.push_back(problem);
+  }
+
+  Session& session_;
+  RunId run_;
+  VerifyReport& report_;
+  std::optional<LedgerPages> pages_;
+  std::list<Audit> audits_;
+};
+
+}  // namespace
+
+Session::Step verify_step(Session& session, RunId run, VerifyReport& report) {
+  return Session::make_step<Verification>(session, run, report);
+}
+
+}  // namespace trainline
