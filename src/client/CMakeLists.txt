@@ -1,1 +1,1 @@
-trainline_component(client trainline_protocol $<TARGET_NAME_IF_EXISTS:trainline_net>)
+trainline_component(client trainline_protocol trainline_net trainline_files)

@@ -111,8 +111,8 @@ RunSummary Client::summary(RunId run) const {
 RunSummary Client::wait(RunId run) const {
   Call call(config_, watcher_);
   Session& session = call.session;
-  call.perform(
-      {session.sync(kWaitPatience), finish_step(session, run), constants_in_use_step(session, run)});
+  call.perform({session.sync(kWaitPatience), finish_step(session, run),
+                constants_in_use_step(session, run)});
   return summarise(session, run);
 }
 

@@ -151,9 +151,8 @@ Session::Step prepare_folder_step(Session& session, RunId run, fs::path folder) 
     std::error_code error;
     fs::create_directories(folder, error);
     if (error) {
-      throw ClientError(
-          ClientError::Kind::failed,
-          fmt::format("cannot make the folder {}: {}", folder.string(), error.message()));
+      throw ClientError(ClientError::Kind::failed, fmt::format("cannot make the folder {}: {}",
+                                                               folder.string(), error.message()));
     }
     for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
       const std::string name = entry.path().filename();

@@ -90,7 +90,8 @@ void Session::advance() {
 Session::Step Session::sync(Duration patience) {
   return [this, patience] {
     if (mirror_.synced()) return true;
-    if (host_.now() - born_ >= patience) throw ClientError(ClientError::Kind::refused, why_cut_off());
+    if (host_.now() - born_ >= patience)
+      throw ClientError(ClientError::Kind::refused, why_cut_off());
     waiting_for("the control nodes");
     return false;
   };
@@ -143,7 +144,8 @@ std::string Session::why_cut_off() const {
                        first.host, first.port);
   }
   return fmt::format(
-      "the control nodes have no working majority ({} of {} can be reached); see `trainline status`",
+      "the control nodes have no working majority ({} of {} can be reached); see `trainline "
+      "status`",
       linked, config_.hall.control);
 }
 

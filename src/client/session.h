@@ -27,7 +27,8 @@ class Session final : public Node {
   // A step from an object that must stay where it is.
   template <class T, class... Arguments>
   static Step make_step(Arguments&&... arguments) {
-    return [step = std::make_shared<T>(std::forward<Arguments>(arguments)...)] { return (*step)(); };
+    return
+        [step = std::make_shared<T>(std::forward<Arguments>(arguments)...)] { return (*step)(); };
   }
 
   Session(Host& host, const Config& config, Watcher watcher);

@@ -76,7 +76,8 @@ class Verification {
     const Findings findings = audit.range.is_constants()
                                   ? audit_constants(owner, *found)
                                   : audit_range(owner, audit.verdicts, *found);
-    // Nodes answer at different moments, so a piece that repair is moving can be missed at both ends.
+    // Nodes answer at different moments, so a piece that repair is moving can be missed at both
+    // ends.
     const bool moved =
         !audit.settled || audit.version != owner.placement(audit.range.index)->version;
     if (!findings.shortfalls.empty() && moved && !std::exchange(audit.repeated, true)) {

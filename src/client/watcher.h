@@ -16,7 +16,8 @@ struct Progress {
   std::uint64_t bytes = 0;             // Of compressed frames, so far.
 };
 
-// How a long call keeps in touch with its caller. Each is optional, and runs on the caller's thread.
+// How a long call keeps in touch with its caller. Each is optional, and runs on the caller's
+// thread.
 struct Watcher {
   std::function<void(const Progress&)> on_progress;    // At most ten times a second.
   std::function<void(const std::string&)> on_waiting;  // What has held the call up for seconds.

@@ -1,0 +1,166 @@
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+
+#include <iostream>
+#include <memory>
+
+#include "cli/client_command.h"
+#include "cli/run_text.h"
+#include "cli/terminal.h"
+#include "client/client.h"
+#include "client/run_control.h"
+#include "client/run_facts.h"
+
+namespace trainline::cli {
+namespace {
+
+constexpr std::uint64_t kMostTrains = 1'000'000'000;
+
+struct StartOptions {
+  RunRequest request;
+  bool wait = false;
+};
+
+Exit show(const Invocation& invocation, const RunSummary& summary) {
+  if (invocation.json) {
+    print_json_line(summary_json(summary));
+  } else {
+    print_now(summary_text(summary));
+  }
+  return Exit::done;
+}
+
+Exit wait(const Invocation& invocation, RunId run) {
+  ProgressBar bar;
+  const RunSummary summary = Client(invocation.config(), bar.watcher()).wait(run);
+  bar.clear();
+  return show(invocation, summary);
+}
+
+Exit start(const Invocation& invocation, const StartOptions& options) {
+  const Run run = Client(invocation.config()).start_run(options.request);
+  if (invocation.json) {
+    print_json_line(run_json(run));
+  } else {
+    print_now(started_text(run));
+  }
+  if (!options.wait) return Exit::done;
+  try {
+    return wait(invocation, run.id);
+  } catch (const ClientError& error) {
+    // A script would take "refused" to mean that no run was started.
+    if (error.kind() != ClientError::Kind::refused) throw;
+    return complain(Exit::unknown, error.what());
+  }
+}
+
+Exit stop(const Invocation& invocation) {
+  const std::optional<Run> run = Client(invocation.config()).stop_run();
+  if (invocation.json) {
+    print_json_line(run ? run_json(*run) : nlohmann::ordered_json{{"run", nullptr}});
+  } else if (run) {
+    print_now(fmt::format("Run {0} stopped after {1}. For its summary: trainline run wait {0}\n",
+                          raw(run->id), count_text(train_count(*run).value_or(0), "train")));
+  } else {
+    print_now("No run is recording.\n");
+  }
+  return Exit::done;
+}
+
+Exit list(const Invocation& invocation) {
+  ProgressBar bar;
+  const std::vector<Run> runs = Client(invocation.config(), bar.watcher()).runs();
+  if (invocation.json) {
+    for (const Run& run : runs) print_json_line(run_json(run));
+  } else {
+    print_now(run_table(runs));
+  }
+  return Exit::done;
+}
+
+bool user_confirms(const RunSummary& summary) {
+  fmt::print(stderr, "{}Delete run {} from every storage node, for good? [y/N] ",
+             summary_text(summary), raw(summary.run.id));
+  std::string answer;
+  std::getline(std::cin, answer);
+  answer = CLI::detail::to_lower(CLI::detail::trim_copy(answer));
+  return answer == "y" || answer == "yes";
+}
+
+Exit remove(const Invocation& invocation, RunId run, bool yes) {
+  const Client client(invocation.config());
+  if (!yes) {
+    const RunSummary summary = client.summary(run);
+    require_deletable(summary.run);
+    if (isatty(STDIN_FILENO) == 0) {
+      return complain(Exit::usage, "there is no terminal to ask on; add --yes to delete the run");
+    }
+    if (!user_confirms(summary)) return complain(Exit::failed, "nothing was deleted");
+  }
+  client.delete_run(run);
+  if (invocation.json) {
+    print_json_line({{"run", raw(run)}, {"deleted", true}});
+  } else {
+    print_now(fmt::format("Run {} is deleted.\n", raw(run)));
+  }
+  return Exit::done;
+}
+
+// An option that takes the name of one of `choices`.
+template <class Enum, class Target>
+void add_choice(CLI::App& command, const std::string& option, const std::string& help,
+                std::initializer_list<Enum> choices, std::string_view (*name_of)(Enum),
+                Target& target) {
+  std::map<std::string, Enum> by_name;
+  for (const Enum choice : choices) by_name.emplace(name_of(choice), choice);
+  command
+      .add_option_function<std::string>(
+          option, [by_name, &target](const std::string& name) { target = by_name.at(name); }, help)
+      ->check(CLI::IsMember(by_name))
+      ->type_name("");
+}
+
+void add_start(Commands& commands) {
+  const auto options = std::make_shared<StartOptions>();
+  CLI::App& command = add_client_command(
+      commands, "run start", "Start a run",
+      [options](const Invocation& invocation) { return start(invocation, *options); });
+  RunRequest& request = options->request;
+  command
+      .add_option_function<std::string>(
+          "--trains",
+          [&request](const std::string& text) {
+            request.trains = parse_number("--trains", text, 1, kMostTrains);
+          },
+          "How many trains to record (default: until `run stop`)")
+      ->type_name("N");
+  command.add_flag("--dark", request.dark, "Take a dark run, which gives later runs their offsets");
+  add_choice(command, "--processing", "What to store (default: offset, or raw with no dark run)",
+             {Processing::raw, Processing::offset, Processing::photons}, processing_name,
+             request.processing);
+  add_choice(command, "--keep", "Which frames to store (default: all)", {Keep::all, Keep::hits},
+             keep_name, request.keep);
+  command.add_flag("--wait", options->wait, "Then wait for the run, as `run wait` does");
+}
+
+const Registration kRunCommands([](Commands& commands) {
+  commands.add_group("run", "Start, stop, list and delete runs");
+  add_start(commands);
+  add_client_command(commands, "run stop", "Stop the run that is recording", stop);
+  add_client_command(commands, "run list", "List the runs", list);
+  add_command_on_run(commands, "run wait", "Wait until a run has finished, and sum it up", wait);
+  add_command_on_run(commands, "run show", "Sum up a run as it is now",
+                     [](const Invocation& invocation, RunId run) {
+                       return show(invocation, Client(invocation.config()).summary(run));
+                     });
+  const auto yes = std::make_shared<bool>(false);
+  add_command_on_run(
+      commands, "run delete", "Delete a run from storage",
+      [yes](const Invocation& invocation, RunId run) { return remove(invocation, run, *yes); })
+      .add_flag("-y,--yes", *yes, "Do not ask first");
+});
+
+}  // namespace
+}  // namespace trainline::cli

@@ -1,0 +1,175 @@
+#include "cli/run_text.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include <map>
+
+#include "cli/terminal.h"
+#include "client/run_facts.h"
+
+namespace trainline::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+RunState state_now(const Run& run) { return state_of(run, std::chrono::system_clock::now()); }
+
+WallTime first_trigger(const Run& run) { return run.settings.beat.trigger_of(run.first); }
+
+// What the saved fragments measured as they left the detector.
+double raw_bytes(const Run& run) {
+  const Shape& shape = run.settings.shape;
+  std::uint64_t fragments = (run.tally.complete + run.tally.partial) * shape.modules;
+  for (const std::uint64_t missing : run.missing_by_module) fragments -= missing;
+  return static_cast<double>(fragments) * static_cast<double>(shape.fragment_bytes());
+}
+
+std::string processing_text(const RunSettings& settings) {
+  std::string text(processing_name(settings.processing));
+  if (settings.dark) text += ", dark run";
+  if (settings.processing != Processing::raw) {
+    text += fmt::format(", from dark run {}", raw(settings.dark_run));
+  }
+  if (settings.keep == Keep::hits) text += ", hits only";
+  return text;
+}
+
+std::string trains_text(const Run& run) {
+  const std::optional<std::uint64_t> count = train_count(run);
+  if (!count) return fmt::format("trains from {} until it is stopped", raw(run.first));
+  if (*count == 0) return "no trains";
+  return fmt::format("{} ({} to {}) in {}", count_text(*count, "train"), raw(run.first),
+                     raw(*run.last), duration_text(run.settings.beat.period * *count));
+}
+
+std::string modules_text(ModuleSet modules) {
+  return fmt::format("module{} {}", modules.size() == 1 ? "" : "s", index_list(modules));
+}
+
+std::vector<std::string> missing_lines(const Run& run) {
+  std::map<std::uint64_t, ModuleSet, std::greater<>> by_count;
+  for (unsigned module = 0; module < run.missing_by_module.size(); ++module) {
+    if (run.missing_by_module[module] != 0) by_count[run.missing_by_module[module]].insert(module);
+  }
+  std::vector<std::string> lines;
+  for (const auto& [count, modules] : by_count) {
+    lines.push_back(
+        fmt::format("{} in {}", modules_text(modules), count_text(count, "partial train")));
+  }
+  return lines;
+}
+
+std::vector<std::string> reason_lines(const Run& run) {
+  std::vector<std::string> lines;
+  for (const auto& [reason, count] : run.by_reason) {
+    lines.push_back(fmt::format("{}: {}", count_text(count, "train"), reason_text(reason)));
+  }
+  return lines;
+}
+
+std::vector<std::string> warnings(const RunSummary& summary) {
+  const Run& run = summary.run;
+  std::vector<std::string> lines;
+  if (run.interrupted) lines.emplace_back("The run was cut short because the hall went down.");
+  if (run.settings.dark && run.finished() && !run.has_constants()) {
+    lines.emplace_back("No train was saved, so this dark run gives no constants.");
+  }
+  if (!summary.modules_without_dark.empty()) {
+    lines.push_back(fmt::format("Dark run {} has no frames of {}, so the offsets there are zero.",
+                                raw(run.settings.dark ? run.id : run.settings.dark_run),
+                                modules_text(summary.modules_without_dark)));
+  }
+  return lines;
+}
+
+void add_field(std::string& text, std::string_view label, const std::vector<std::string>& lines) {
+  for (const std::string& line : lines) {
+    text += fmt::format("  {:<12}{}\n", std::exchange(label, ""), line);
+  }
+}
+
+}  // namespace
+
+std::string_view reason_text(Reason reason) {
+  return reason == Reason::none ? "no reason was recorded" : explain(reason);
+}
+
+Json run_json(const Run& run) {
+  const RunSettings& settings = run.settings;
+  return {
+      {"run", raw(run.id)},
+      {"first_train", raw(run.first)},
+      {"last_train", run.last ? Json(raw(*run.last)) : Json()},
+      {"first_trigger_at", unix_seconds(first_trigger(run))},
+      {"processing", processing_name(settings.processing)},
+      {"keep", keep_name(settings.keep)},
+      {"dark", settings.dark},
+      {"dark_run", settings.processing == Processing::raw ? Json() : Json(raw(settings.dark_run))},
+      {"state", state_name(state_now(run))},
+      {"interrupted", run.interrupted},
+      {"complete", run.tally.complete},
+      {"partial", run.tally.partial},
+      {"lost", run.tally.lost},
+      {"stored_bytes", run.stored_bytes},
+  };
+}
+
+Json summary_json(const RunSummary& summary) {
+  const Run& run = summary.run;
+  Json object = run_json(run);
+  object["raw_bytes"] = static_cast<std::uint64_t>(raw_bytes(run));
+  object["reasons"] = Json::object();
+  for (const auto& [reason, count] : run.by_reason) object["reasons"][reason_text(reason)] = count;
+  object["missing_by_module"] = run.missing_by_module;
+  object["modules_without_dark"] = summary.modules_without_dark.members();
+  object["warnings"] = warnings(summary);
+  return object;
+}
+
+std::string started_text(const Run& run) {
+  return fmt::format("Run {} started: {}; {}.\n", raw(run.id), trains_text(run),
+                     processing_text(run.settings));
+}
+
+std::string summary_text(const RunSummary& summary) {
+  const Run& run = summary.run;
+  std::string text = fmt::format("Run {} {} {}: {}\n", raw(run.id), run.finished() ? "has" : "is",
+                                 state_name(state_now(run)), trains_text(run));
+  add_field(text, "Started", {local_time_text(first_trigger(run))});
+  add_field(text, "Trains",
+            {fmt::format("{} complete, {} partial, {} lost", run.tally.complete, run.tally.partial,
+                         run.tally.lost)});
+  add_field(text, "Reasons", reason_lines(run));
+  add_field(text, "Missing", missing_lines(run));
+  add_field(text, "Processing", {processing_text(run.settings)});
+  if (run.stored_bytes != 0) {
+    const auto stored = static_cast<double>(run.stored_bytes);
+    add_field(text, "Stored",
+              {fmt::format("{} from {} read out ({:.2f} to 1), {}", bytes_text(stored),
+                           bytes_text(raw_bytes(run)), raw_bytes(run) / stored,
+                           run.settings.redundancy ? "plus parity" : "with no redundancy")});
+  }
+  if (run.has_constants()) add_field(text, "Constants", {"stored"});
+  add_field(text, "Warning", warnings(summary));
+  return text;
+}
+
+std::string run_table(const std::vector<Run>& runs) {
+  if (runs.empty()) return "There are no runs.\n";
+  constexpr std::string_view kRow = "{:>5}  {:<19}  {:<9}  {:>7}  {:>8}  {:>7}  {:>6}  {:>9}  {}\n";
+  std::string text = fmt::format(kRow, "RUN", "STARTED", "STATE", "TRAINS", "COMPLETE", "PARTIAL",
+                                 "LOST", "STORED", "PROCESSING");
+  for (const Run& run : runs) {
+    const std::optional<std::uint64_t> count = train_count(run);
+    text += fmt::format(kRow, raw(run.id), local_time_text(first_trigger(run)),
+                        state_name(state_now(run)), count ? fmt::to_string(*count) : "open",
+                        run.tally.complete, run.tally.partial, run.tally.lost,
+                        bytes_text(static_cast<double>(run.stored_bytes)),
+                        processing_text(run.settings) + (run.interrupted ? ", interrupted" : ""));
+  }
+  return text;
+}
+
+}  // namespace trainline::cli

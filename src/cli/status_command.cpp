@@ -1,0 +1,101 @@
+#include <fmt/format.h>
+
+#include <map>
+
+#include "cli/client_command.h"
+#include "cli/terminal.h"
+#include "client/status.h"
+#include "launch/lock.h"
+
+namespace trainline::cli {
+namespace {
+
+std::string role_lines(const std::vector<NodeStatus>& statuses) {
+  struct Group {
+    std::size_t size = 0;
+    std::map<NodeState, std::vector<std::string>> names;
+    std::string leader;
+  };
+  std::map<Role, Group> groups;
+  for (const NodeStatus& status : statuses) {
+    Group& group = groups[status.node.role];
+    ++group.size;
+    group.names[status.state].push_back(node_name(status.node));
+    if (status.node.role == Role::control && status.fields["leader"] == true) {
+      group.leader = node_name(status.node);
+    }
+  }
+  std::string text;
+  for (auto& [role, group] : groups) {
+    text += fmt::format("{:<14}{:>3} of {} up", role_name(role), group.names[NodeState::up].size(),
+                        group.size);
+    if (!group.leader.empty()) text += fmt::format("; {} leads", group.leader);
+    for (const auto& [state, names] : group.names) {
+      if (state == NodeState::up) continue;
+      text += fmt::format("; {}: {}", state_name(state),
+                          names.size() == group.size && group.size > 1
+                              ? "all"
+                              : fmt::to_string(fmt::join(names, ", ")));
+    }
+    text += '\n';
+  }
+  return text;
+}
+
+// When one node fails, many others say so in the same words.
+std::string warning_lines(const std::vector<NodeStatus>& statuses) {
+  std::map<std::string, std::vector<NodeId>> sayers;
+  for (const NodeStatus& status : statuses) {
+    for (const nlohmann::json& warning : status.fields["warnings"]) {
+      if (warning.is_string()) sayers[warning.get<std::string>()].push_back(status.node);
+    }
+  }
+  std::string text;
+  for (const auto& [warning, nodes] : sayers) {
+    const std::string others =
+        nodes.size() == 1 ? "" : " and " + count_text(nodes.size() - 1, "other");
+    text += fmt::format("Warning from {}{}: {}\n", node_name(nodes.front()), others, warning);
+  }
+  return text;
+}
+
+std::string node_table(const std::vector<NodeStatus>& statuses) {
+  constexpr std::string_view kRow = "{:<18}{:<14}{:>8}  {:>12}  {}\n";
+  std::string text = fmt::format(kRow, "NODE", "STATE", "PID", "UPTIME", "PORTS");
+  for (const NodeStatus& status : statuses) {
+    const nlohmann::json& fields = status.fields;
+    const nlohmann::json uptime = fields.value("uptime_s", nlohmann::json());
+    const nlohmann::json pid = fields.value("pid", nlohmann::json());
+    text += fmt::format(
+        kRow, node_name(status.node), state_name(status.state), pid.is_null() ? "-" : pid.dump(),
+        uptime.is_number() ? duration_text(from_seconds(uptime.get<double>())) : "-",
+        fmt::join(fields["ports"].get<std::vector<unsigned>>(), " "));
+  }
+  return text + '\n';
+}
+
+Exit status(const Invocation& invocation, bool each_node) {
+  const Config& config = invocation.config();
+  const std::vector<NodeStatus> statuses =
+      query_status(config, {.local_pid = [&](NodeId node) { return running_pid(config, node); }});
+  if (invocation.json) {
+    nlohmann::json nodes = nlohmann::json::array();
+    for (const NodeStatus& status : statuses) nodes.push_back(status.fields);
+    print_json_line({{"nodes", nodes}});
+  } else {
+    print_now((each_node ? node_table(statuses) : "") + role_lines(statuses) +
+              warning_lines(statuses));
+  }
+  return Exit::done;
+}
+
+const Registration kStatus([](Commands& commands) {
+  const auto each_node = std::make_shared<bool>(false);
+  add_client_command(
+      commands, "status", "Show which nodes are up, and what they warn of",
+      [each_node](const Invocation& invocation) { return status(invocation, *each_node); })
+      .add_flag("--nodes", *each_node, "List every node");
+});
+
+}  // namespace
+}  // namespace trainline::cli
