@@ -1,0 +1,102 @@
+#include <gmock/gmock.h>
+
+#include "client/run_control.h"
+#include "client/run_wait.h"
+#include "client/status_probe.h"
+#include "fake_hall.h"
+
+namespace trainline {
+namespace {
+
+using Kind = ClientError::Kind;
+
+Kind outcome_of(FakeHall& hall, const std::function<Session::Step(Session&)>& step) {
+  Session session(hall, hall.config, {});
+  try {
+    EXPECT_TRUE(hall.perform(session, {step(session)}));
+  } catch (const ClientError& error) {
+    return error.kind();
+  }
+  return Kind::done;
+}
+
+TEST(RunControl, AStartIsRefusedIfItWasNeverSentAndUnknownIfItWas) {
+  RunId started{};
+  const auto start = [&](Session& session) { return start_step(session, {}, started); };
+  FakeHall ignores_requests(1);
+  EXPECT_EQ(outcome_of(ignores_requests, start), Kind::unknown);
+  FakeHall silent(1);
+  silent.control_silent = true;
+  EXPECT_EQ(outcome_of(silent, start), Kind::refused);
+}
+
+TEST(RunControl, DeletesOnlyARunThatHasFinished) {
+  FakeHall hall(1);
+  const auto remove = [](Session& session) { return delete_step(session, FakeHall::kRun); };
+  hall.save(0);
+  EXPECT_EQ(outcome_of(hall, remove), Kind::refused);
+  hall.archive(0);
+  EXPECT_EQ(outcome_of(hall, remove), Kind::done);
+  EXPECT_EQ(hall.catalog.find(FakeHall::kRun), nullptr);
+  EXPECT_EQ(outcome_of(hall, remove), Kind::failed);
+}
+
+TEST(RunControl, WaitRidesOutAnOutageAndSaysWhatItWaitsFor) {
+  FakeHall hall(1);
+  hall.at(5s, [&] { hall.control_silent = true; });
+  hall.at(25s, [&] {
+    hall.control_silent = false;
+    hall.save(0);
+  });
+  hall.at(30s, [&] { hall.archive(0); });
+  std::vector<std::string> said;
+  Session session(hall, hall.config,
+                  {.on_waiting = [&](const std::string& what) { said.push_back(what); }});
+  EXPECT_TRUE(hall.perform(session, {finish_step(session, FakeHall::kRun)}));
+  EXPECT_GE(hall.elapsed, 30s);
+  EXPECT_THAT(said, testing::ElementsAre("the verdict on train 1000", "the control nodes",
+                                         "enough storage nodes to seal the files"));
+}
+
+class Status : public testing::Test {
+ protected:
+  void answer(unsigned builder, nlohmann::json fields, double skew_s = 0, Duration delay = 1ms) {
+    probe.on_link(builder_node(builder), true);
+    fields["time"] = to_seconds(hall.wall()) + skew_s;
+    hall.elapsed += delay;
+    probe.on_message(builder_node(builder), StatusReply{fields.dump()}, {});
+  }
+  nlohmann::json of(unsigned builder) { return probe.statuses().at(builder).fields; }
+
+  FakeHall hall{1};
+  StatusProbe probe{
+      hall,
+      hall.config,
+      {.nodes = {builder_node(0), builder_node(1), builder_node(2), builder_node(3),
+                 builder_node(4)},
+       .local_pid = [](NodeId node) { return node.index == 4 ? std::optional(77) : std::nullopt; }},
+      [] {}};
+};
+
+TEST_F(Status, OnlyANodeThatServesIsUp) {
+  answer(0, {{"ready", true}});
+  answer(1, {{"ready", false}});
+  answer(2, {{"ready", true}, {"stalled", true}});
+  probe.on_dial_failed(builder_node(3), "Connection refused");
+  std::vector<std::string> states;
+  for (unsigned builder = 0; builder < 5; ++builder) states.push_back(of(builder)["state"]);
+  EXPECT_THAT(states, testing::ElementsAre("up", "starting", "stalled", "down", "unresponsive"));
+  EXPECT_TRUE(of(3)["pid"].is_null());
+  EXPECT_EQ(of(4)["pid"], 77);
+}
+
+TEST_F(Status, NamesAWrongClockButNotASlowAnswerOrItsOwnError) {
+  for (const unsigned builder : {0, 1, 2}) answer(builder, {}, 60);
+  answer(3, {}, 57);
+  answer(4, {}, 60, 2s);
+  EXPECT_THAT(of(3)["warnings"].dump(), testing::HasSubstr("builder-3 is 3.0 s behind"));
+  for (const unsigned builder : {0, 1, 2, 4}) EXPECT_TRUE(of(builder)["warnings"].empty());
+}
+
+}  // namespace
+}  // namespace trainline

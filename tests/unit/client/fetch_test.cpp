@@ -1,0 +1,125 @@
+#include "client/fetch.h"
+
+#include <gmock/gmock.h>
+
+#include <cstdlib>
+#include <fstream>
+
+#include "fake_hall.h"
+
+namespace trainline {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::Each;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class Fetch : public testing::Test {
+ protected:
+  using Files = std::map<std::string, std::string>;
+
+  Fetch() {
+    std::string pattern = testing::TempDir() + "fetch-XXXXXX";
+    root = mkdtemp(pattern.data());
+    hall.record_all();
+  }
+  ~Fetch() override { fs::remove_all(root); }
+
+  Files fetch(FakeHall& from, const std::string& name, Watcher watcher = {}) {
+    report = {};
+    {
+      Session session(from, from.config, std::move(watcher));
+      EXPECT_TRUE(
+          from.perform(session, {prepare_folder_step(session, FakeHall::kRun, root / name),
+                                 fetch_trains_step(session, FakeHall::kRun, root / name, report)}));
+    }
+    Files files;
+    for (const auto& entry : fs::directory_iterator(root / name)) {
+      std::ifstream in(entry.path(), std::ios::binary);
+      files[entry.path().filename()] = {std::istreambuf_iterator<char>(in), {}};
+    }
+    return files;
+  }
+
+  Files from_healthy_hall() {
+    FakeHall healthy(kTrains);
+    healthy.record_all();
+    return fetch(healthy, "healthy");
+  }
+
+  static constexpr unsigned kTrains = 22;
+  FakeHall hall{kTrains};
+  fs::path root;
+  FetchReport report;
+};
+
+TEST_F(Fetch, WritesAFileForEachModuleAndRange) {
+  EXPECT_THAT(fetch(hall, "run"), SizeIs(4 * 6));
+  EXPECT_EQ(report.trains, kTrains);
+  EXPECT_EQ(report.bytes, hall.catalog.find(FakeHall::kRun)->stored_bytes);
+  EXPECT_EQ(report.rebuilt_trains, 0);
+  EXPECT_THAT(report.losses, IsEmpty());
+}
+
+TEST_F(Fetch, GivesTheSameFilesWithANodeWiped) {
+  const Files expected = from_healthy_hall();
+  hall.disks[0].clear();
+  EXPECT_TRUE(fetch(hall, "run") == expected);
+  EXPECT_EQ(report.rebuilt_trains, kTrains);
+}
+
+TEST_F(Fetch, GivesTheSameFilesWithANodePaused) {
+  const Files expected = from_healthy_hall();
+  hall.paused.insert(1);
+  EXPECT_TRUE(fetch(hall, "run") == expected);
+  EXPECT_THAT(report.silent.members(), testing::ElementsAre(1));
+}
+
+TEST_F(Fetch, GivesTheSameFilesWhenANodeDiesHalfway) {
+  const Files expected = from_healthy_hall();
+  unsigned pulls = 0;
+  hall.before_storage_hears = [&](const Message& message) {
+    if (std::holds_alternative<PiecePull>(message) && ++pulls == 30) hall.kill(0);
+  };
+  EXPECT_TRUE(fetch(hall, "run") == expected);
+  EXPECT_GT(report.rebuilt_trains, 0);
+}
+
+TEST_F(Fetch, OutlastsASecondNodesShortPause) {
+  const Files expected = from_healthy_hall();
+  hall.kill(0);
+  hall.paused.insert(1);
+  hall.at(3s, [&] { hall.paused = {}; });
+  EXPECT_TRUE(fetch(hall, "run") == expected);
+}
+
+TEST_F(Fetch, LeavesOutAndNamesOnlyTheFileThatCannotBeWhole) {
+  Files expected = from_healthy_hall();
+  for (auto& disk : hall.disks) {
+    std::erase_if(disk, [](const auto& entry) {
+      const PieceKey& key = entry.first;
+      return key.train == FakeHall::kFirst + 6 &&
+             (key.part == module_part(2) || key.part.kind == Part::Kind::parity);
+    });
+  }
+  ASSERT_EQ(expected.erase("RAW-R0001-AGIPD02-S00001.h5"), 1);
+  EXPECT_TRUE(fetch(hall, "run") == expected);
+  EXPECT_THAT(report.losses, SizeIs(1));
+  EXPECT_THAT(report.losses, Each(HasSubstr("AGIPD02-S00001.h5: module 2 of train 1006")));
+}
+
+TEST_F(Fetch, MayBeRepeatedButNotMixedWithAnotherRun) {
+  const Files first = fetch(hall, "run");
+  EXPECT_TRUE(fetch(hall, "run") == first);
+  for (const char* name : {"RAW-R0002-AGIPD00-S00000.h5", "CORR-R0001-AGIPD00-S00000.h5",
+                           "RAW-R0001-AGIPD00-S00006.h5"}) {
+    std::ofstream(root / "run" / name) << "x";
+    EXPECT_THROW(fetch(hall, "run"), ClientError) << name;
+    fs::remove(root / "run" / name);
+  }
+}
+
+}  // namespace
+}  // namespace trainline
