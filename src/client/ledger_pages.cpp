@@ -20,7 +20,7 @@ std::optional<LedgerPage> LedgerPages::next() {
     reads_.emplace_back(session_, read).advance();
   }
   if (reads_.empty() || !reads_.front().advance()) return std::nullopt;
-  LedgerPage page{{run_, next_++}, reads_.front().take()};
+  std::optional page = LedgerPage{{run_, next_++}, reads_.front().take()};
   reads_.pop_front();
   return page;
 }
