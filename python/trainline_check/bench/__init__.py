@@ -1,0 +1,1 @@
+"""Measures a recording: CPU, memory, latency and the highest rate with no loss."""

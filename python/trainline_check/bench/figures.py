@@ -1,0 +1,94 @@
+"""The figures of one recording, and their report."""
+
+import dataclasses
+import math
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from ..history import Json, Shape
+from .usage import Usage
+
+
+@dataclass(frozen=True)
+class Latency:
+    p50: float
+    p99: float
+    max: float
+
+    @classmethod
+    def of(cls, seconds: Iterable[float]) -> "Latency | None":
+        """Nearest-rank percentiles, so each is a time that really occurred."""
+        ordered = sorted(seconds)
+        if not ordered:
+            return None
+        return cls(*(ordered[math.ceil(share * len(ordered)) - 1] for share in (0.5, 0.99, 1)))
+
+    def __str__(self) -> str:
+        return f"p50 {self.p50:.3f} s, p99 {self.p99:.3f} s, max {self.max:.3f} s"
+
+
+@dataclass
+class Figures:
+    shape: Shape
+    rate_hz: float
+    setup: str  # For people: the nodes, the source and any fault.
+    complete: int
+    partial: int
+    lost: int
+    roles: dict[str, Usage]  # Without the source's CPU time.
+    source_cpu_s: float
+    trigger_to_saved: Latency | None
+    pixels_checked: int
+    violations: list[str]
+    details: dict[str, float] = field(default_factory=dict)  # Each name ends in its unit.
+
+    @property
+    def trains(self) -> int:
+        return self.complete + self.partial + self.lost
+
+    @property
+    def input_gb(self) -> float:
+        return self.trains * self.shape.train_bytes / 1e9
+
+    @property
+    def input_gb_per_s(self) -> float:
+        return self.rate_hz * self.shape.train_bytes / 1e9
+
+    @property
+    def cpu_s_per_gb(self) -> float:
+        return sum(usage.cpu_s for usage in self.roles.values()) / self.input_gb
+
+    @property
+    def peak_bytes(self) -> int:
+        return sum(usage.peak_bytes for usage in self.roles.values())
+
+    @property
+    def lossless(self) -> bool:
+        return self.complete == self.trains and not self.violations
+
+    def as_json(self) -> Json:
+        derived = ("input_gb", "input_gb_per_s", "cpu_s_per_gb", "peak_bytes", "lossless")
+        return dataclasses.asdict(self) | {name: getattr(self, name) for name in derived}
+
+    def __str__(self) -> str:
+        shape, gb = self.shape, self.input_gb
+        size = f"{shape.modules} modules of {shape.frames} x {shape.rows} x {shape.cols}"
+        lines = [f"{size} at {self.rate_hz:g} Hz; {self.setup}", ""]
+        lines += [f"{name:<34}{value:>10.3f}" for name, value in self.details.items()]
+        lines += ["", f"{'role':<14}{'CPU-s per GB':>14}{'peak memory GB':>16}"]
+        for role, usage in sorted(self.roles.items()):
+            lines.append(f"{role:<14}{usage.cpu_s / gb:>14.3f}{usage.peak_bytes / 1e9:>16.2f}")
+        lines += [f"{'(source)':<14}{self.source_cpu_s / gb:>14.3f}", "", *self.violations[:5]]
+        checked = f"{self.pixels_checked:,} checked, {len(self.violations)} violations"
+        return "\n".join(
+            [
+                *lines,
+                f"pixels:           {checked}",
+                f"trains:           {self.complete} complete, {self.partial} partial,"
+                f" {self.lost} lost",
+                f"input:            {self.input_gb_per_s:.3f} GB/s",
+                f"peak memory:      {self.peak_bytes / 1e9:.2f} GB",
+                f"trigger to saved: {self.trigger_to_saved or 'nothing was saved'}",
+                f"cost:             {self.cpu_s_per_gb:.3f} CPU-s per GB, without the source",
+            ]
+        )

@@ -1,0 +1,135 @@
+"""Records one run in a new hall, and measures it."""
+
+import os
+import tempfile
+from contextlib import closing, suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+import h5py
+
+from ..history import OUTCOMES
+from ..judge.run import judge_run
+from ..judge.run_file import read_index
+from ..rig import faults
+from ..rig.hall import Hall, OwnHall
+from ..rig.namespaces import own_ports
+from ..rig.recorder import Recording
+from ..rig.spec import HallSpec
+from .figures import Figures, Latency
+from .usage import UsageMeter, role_of
+
+_PAUSE_S = 3
+_DARK_TRAINS = 10
+
+
+@dataclass(frozen=True)
+class Workload:
+    spec: HallSpec
+    seconds: float
+    data_dir: Path
+    fault: str | None = None  # Such as "kill-builder" or "pause-storage".
+
+    def __str__(self) -> str:
+        spec = self.spec
+        nodes = f"{spec.builders} builders, {spec.storage} storage, {spec.control} control"
+        source = "replay" if spec.replay_file else "synthetic"
+        return f"{nodes}; {source} source; {self.seconds:g} s; fault: {self.fault or 'none'}"
+
+
+def measure(work: Workload) -> Figures:
+    with (
+        tempfile.TemporaryDirectory(prefix="record-", dir=work.data_dir) as folder,
+        own_ports() as base_port,
+        closing(OwnHall(work.spec, Path(folder), base_port)) as hall,
+    ):
+        hall.start()
+        hall.take_dark(_DARK_TRAINS)
+        source_before = _source_cpu_s(hall)
+        with UsageMeter(hall.pids) as meter:
+            run = hall.record("--processing", "offset", seconds=work.seconds)
+            if work.fault:
+                _strike(hall, run, work.fault)
+            totals = run.wait(work.seconds + 300)
+        source_cpu_s = _source_cpu_s(hall) - source_before
+        roles = meter.totals(role_of)
+        roles["frontend"].cpu_s -= source_cpu_s
+
+        on_disk = _bytes_on_disk(hall, run)
+        fetched = run.fetch(hall.folder / "fetched")
+        hall.kill_everything()  # The check gets all cores, and the memory.
+        judgement = judge_run(run.history, hall.truth, fetched)
+        saved = [row for row in run.history.heard().values() if row.saved]
+        complete, partial, lost = (totals[outcome] for outcome in OUTCOMES)
+        return Figures(
+            shape=work.spec.shape,
+            rate_hz=work.spec.rate_hz,
+            setup=str(work),
+            complete=complete,
+            partial=partial,
+            lost=lost,
+            roles=roles,
+            source_cpu_s=source_cpu_s,
+            trigger_to_saved=Latency.of(row.latency_s for row in saved),
+            pixels_checked=judgement.pixels_checked,
+            violations=[str(violation) for violation in judgement.violations],
+            details=_sizes(2 * judgement.pixels_checked, _compressed_bytes(fetched), on_disk)
+            | _times(run),
+        )
+
+
+def _strike(hall: Hall, run: Recording, fault: str) -> None:
+    action, role = fault.split("-")
+    leader = hall.leader() if role == "control" else None
+    run.await_trigger((run.first + run.last) // 2)
+    victim = faults.working_builder(hall) if role == "builder" else leader or "storage-0"
+    if action == "kill":
+        faults.kill(hall, victim)
+    else:
+        faults.pause(hall, _PAUSE_S, victim)
+
+
+def _source_cpu_s(hall: Hall) -> float:
+    status = hall.await_up(frontends := hall.spec.nodes("frontend"))
+    return float(sum(status[node]["source_cpu_s"] for node in frontends))
+
+
+def _bytes_on_disk(hall: Hall, run: Recording) -> int:
+    """Allocated blocks, with parity. It is read at sealing, before spare pieces are deleted."""
+    total = 0
+    for node in hall.spec.nodes("storage"):
+        for folder, _, names in os.walk(hall.folders[node]):
+            for name in names if f"r{run.run:04}" in Path(folder).parts else ():
+                with suppress(FileNotFoundError):
+                    total += Path(folder, name).stat().st_blocks * 512
+    return total
+
+
+def _compressed_bytes(fetched: Path) -> int:
+    total = 0
+    for path in fetched.glob("*.h5"):
+        for index in read_index(path):
+            with h5py.File(path, "r") as file:
+                total += file[index.dataset].id.get_storage_size()
+    return total
+
+
+def _sizes(raw: int, compressed: int, on_disk: int) -> dict[str, float]:
+    if not compressed:
+        return {}
+    return {
+        "compressed_gb": compressed / 1e9,
+        "on_disk_gb": on_disk / 1e9,
+        "raw_per_compressed": raw / compressed,
+        "on_disk_per_compressed": on_disk / compressed,
+    }
+
+
+def _times(run: Recording) -> dict[str, float]:
+    assert run.sealed_at is not None
+    return {
+        "run_start_to_first_trigger_s": run.trigger_of(run.first) - run.asked_at,
+        "run_start_to_first_verdict_s": min(row.heard_at for row in run.history.heard().values())
+        - run.asked_at,
+        "last_trigger_to_sealed_s": run.sealed_at - run.trigger_of(run.last),
+    }

@@ -1,0 +1,62 @@
+"""CPU time and peak memory of process groups, from /proc."""
+
+import threading
+from collections import defaultdict
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import Self
+
+from ..rig.processes import processes
+
+
+@dataclass
+class Usage:
+    cpu_s: float = 0.0
+    peak_bytes: int = 0  # The sum of its processes' peaks, so shared memory counts in each.
+
+
+class UsageMeter:
+    """Measures every process in some groups during a `with` block.
+
+    It samples as it goes, so that a process that is killed still counts.
+    """
+
+    def __init__(self, groups: Mapping[str, int], every_s: float = 0.5) -> None:
+        self._names = {group: name for name, group in groups.items()}
+        self._every_s = every_s
+        self._before: dict[int, float] = {}
+        self._latest: dict[int, tuple[str, Usage]] = {}
+        self._over = threading.Event()
+        self._thread = threading.Thread(target=self._keep_sampling)
+
+    def __enter__(self) -> Self:
+        self._sample()
+        self._before = {pid: usage.cpu_s for pid, (_, usage) in self._latest.items()}
+        self._thread.start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._over.set()
+        self._thread.join()
+        self._sample()
+
+    def totals(self, key: Callable[[str], str] = str) -> dict[str, Usage]:
+        """By group name, or by what `key` makes of it."""
+        totals: dict[str, Usage] = defaultdict(Usage)
+        for pid, (name, usage) in self._latest.items():
+            totals[key(name)].cpu_s += usage.cpu_s - self._before.get(pid, 0.0)
+            totals[key(name)].peak_bytes += usage.peak_bytes
+        return dict(totals)
+
+    def _keep_sampling(self) -> None:
+        while not self._over.wait(self._every_s):
+            self._sample()
+
+    def _sample(self) -> None:
+        for process in processes():
+            if (name := self._names.get(process.group)) and (peak := process.peak_bytes()):
+                self._latest[process.pid] = (name, Usage(process.cpu_s, peak))
+
+
+def role_of(node: str) -> str:
+    return node.rpartition("-")[0]

@@ -1,0 +1,1 @@
+"""Starts halls, injects faults and records what clients are told."""

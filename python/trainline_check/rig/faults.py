@@ -1,0 +1,92 @@
+"""Faults that need only signals."""
+
+import os
+import signal
+import threading
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
+
+from .hall import Hall
+from .processes import precise_cpu_s, processes
+from .waiting import sleep_until, wait_for
+
+
+def kill(hall: Hall, *nodes: str) -> float:
+    """Returns the time of death, once the nodes' processes are gone."""
+    groups = {hall.pids[node] for node in nodes}
+    for group in groups:
+        os.killpg(group, signal.SIGKILL)
+    died_at = hall.cli.note(f"kill {' '.join(nodes)}")
+    wait_for(f"{nodes} to end", lambda: all(p.group not in groups for p in processes()), 60, 0.05)
+    return died_at
+
+
+@contextmanager
+def paused(hall: Hall, *nodes: str) -> Iterator[float]:
+    """Yields the time at which the nodes stopped."""
+    _signal(hall, nodes, signal.SIGSTOP)
+    try:
+        yield hall.cli.note(f"pause {' '.join(nodes)}")
+    finally:
+        _signal(hall, nodes, signal.SIGCONT)
+        hall.cli.note(f"resume {' '.join(nodes)}")
+
+
+def pause(hall: Hall, seconds: float, *nodes: str) -> tuple[float, float]:
+    """Returns when the pause began and ended."""
+    with paused(hall, *nodes) as began:
+        sleep_until(began + seconds)
+    return began, time.time()
+
+
+@contextmanager
+def slowed(hall: Hall, node: str, times: float = 10) -> Iterator[None]:
+    """Lets the node run for only one part in `times` of every 100 ms."""
+    over = threading.Event()
+
+    def stutter() -> None:
+        while not over.wait(0.1 / times):
+            _signal(hall, [node], signal.SIGSTOP)
+            over.wait(0.1 - 0.1 / times)
+            _signal(hall, [node], signal.SIGCONT)
+
+    hall.cli.note(f"slow {node} {times} times")
+    thread = threading.Thread(target=stutter)
+    thread.start()
+    try:
+        yield
+    finally:
+        over.set()
+        thread.join()
+        hall.cli.note(f"{node} is at full speed")
+
+
+def working_builder(hall: Hall) -> str:
+    """Returns a builder in the middle of a train, so that a fault does not hit an idle one.
+
+    It measures the CPU time that one train costs, and then waits for a builder to spend a quarter
+    of that. It takes about three periods of a run.
+    """
+    builders, period_s = hall.spec.nodes("builder"), 1 / hall.spec.rate_hz
+
+    def cpu() -> dict[str, float]:
+        return {node: precise_cpu_s(hall.pids[node]) for node in builders}
+
+    def busiest(since: dict[str, float]) -> tuple[float, str]:
+        return max((now - since[node], node) for node, now in cpu().items())
+
+    sleep_until(next_trigger := (time.time() // period_s + 1) * period_s)
+    before = cpu()
+    sleep_until(next_trigger + period_s)
+    train_cost, _ = busiest(before)
+    before = cpu()
+    while (found := busiest(before))[0] < train_cost / 4:
+        time.sleep(0.0002)
+    return found[1]
+
+
+def _signal(hall: Hall, nodes: Sequence[str], number: signal.Signals) -> None:
+    for node in nodes:
+        with suppress(ProcessLookupError):
+            os.killpg(hall.pids[node], number)

@@ -1,0 +1,83 @@
+"""Gives chosen nodes a host of their own, whose link can be capped or cut.
+
+Each such host is a network namespace on a bridge. The other nodes, and clients, are on the
+bridge's own address. Use it inside `own_ports()`.
+"""
+
+import os
+import subprocess
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+
+from .waiting import wait_for
+
+HOME = "10.77.0.1"
+MTU = 9000
+
+
+class Network:
+    def __init__(self, nodes: Sequence[str]) -> None:
+        self.addresses = {node: f"10.77.0.{2 + index}" for index, node in enumerate(nodes)}
+        self._holders: dict[str, subprocess.Popen[bytes]] = {}
+        self._run(None, f"ip link add switch mtu {MTU} type bridge")
+        # A bridge with no address of its own changes it as ports are added.
+        self._run(None, "ip link set switch address 02:00:00:00:00:01 up")
+        self._run(None, f"ip address add {HOME}/24 dev switch")
+        for node in nodes:
+            self._add_host(node)
+
+    def prefix(self, node: str | None) -> list[str]:
+        """Put before a command to run it on the node's host."""
+        if node not in self._holders:
+            return []
+        return ["nsenter", "--target", str(self._holders[node].pid), "--net"]
+
+    @contextmanager
+    def cut(self, sender: str | None, receiver: str | None) -> Iterator[None]:
+        """Silently drops packets in one direction. None stands for all other hosts."""
+        places = [(sender, "saddr"), (receiver, "daddr")]
+        match = " ".join(f"ip {end} {self.addresses[node]}" for node, end in places if node)
+        table = f"ip cut-{sender}-{receiver}"
+        # At the receiver, because a sender's kernel notices a drop on its own host.
+        hosts = [receiver] if receiver else [None, *(n for n in self.addresses if n != sender)]
+        chain = f"chain arriving {{ type filter hook input priority 0 ; {match} drop ; }}"
+        for host in hosts:
+            self._run(host, f"nft table {table} {{ {chain} ; }}")
+        try:
+            yield
+        finally:
+            for host in hosts:
+                self._run(host, f"nft delete table {table}")
+
+    @contextmanager
+    def capped(self, node: str, bytes_per_s: float) -> Iterator[None]:
+        """Limits the node's link in both directions. Its queue holds a port's default 256 KiB."""
+        ends = [(None, node), (node, "eth0")]
+        shaper = f"tbf rate {int(bytes_per_s)}bps burst {max(32_768, int(bytes_per_s / 100))}"
+        for host, device in ends:
+            self._run(host, f"tc qdisc add dev {device} root {shaper} limit 256kb")
+        try:
+            yield
+        finally:
+            for host, device in ends:
+                self._run(host, f"tc qdisc delete dev {device} root")
+
+    def close(self) -> None:
+        for holder in self._holders.values():
+            holder.communicate()
+
+    def _add_host(self, node: str) -> None:
+        # `cat` keeps the namespace alive until this process closes the pipe, or dies.
+        holder = subprocess.Popen(["unshare", "--net", "cat"], stdin=subprocess.PIPE)
+        self._holders[node] = holder
+        home = os.readlink("/proc/thread-self/ns/net")
+        wait_for("a namespace", lambda: os.readlink(f"/proc/{holder.pid}/ns/net") != home, 10, 0.01)
+        peer = f"peer name eth0 mtu {MTU} netns {holder.pid}"
+        self._run(None, f"ip link add name {node} mtu {MTU} type veth {peer}")
+        self._run(None, f"ip link set dev {node} master switch up")
+        self._run(node, f"ip address add {self.addresses[node]}/24 dev eth0")
+        self._run(node, "ip link set eth0 gso_max_segs 1 up")
+        self._run(node, "ip link set lo up")
+
+    def _run(self, host: str | None, command: str) -> None:
+        subprocess.run([*self.prefix(host), *command.split()], check=True)

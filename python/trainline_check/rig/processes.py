@@ -1,0 +1,51 @@
+"""Reads processes from /proc."""
+
+import os
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+_TICKS_PER_S = os.sysconf("SC_CLK_TCK")
+
+
+@dataclass(frozen=True)
+class Process:
+    pid: int
+    name: str
+    group: int
+    cpu_s: float  # User and system, over all threads.
+
+    def peak_bytes(self) -> int:
+        """The most memory that it has had resident, or 0 if it has ended."""
+        with suppress(OSError):
+            for line in Path(f"/proc/{self.pid}/status").read_text().splitlines():
+                if line.startswith("VmHWM:"):
+                    return int(line.split()[1]) * 1024
+        return 0
+
+    def has_variable(self, name: str, value: str) -> bool:
+        with suppress(OSError):
+            variables = Path(f"/proc/{self.pid}/environ").read_bytes().split(b"\0")
+            return os.fsencode(f"{name}={value}") in variables
+        return False
+
+
+def processes() -> Iterator[Process]:
+    """All but zombies."""
+    for pid in filter(str.isdigit, os.listdir("/proc")):
+        try:
+            head, _, tail = Path(f"/proc/{pid}/stat").read_text(errors="replace").rpartition(")")
+        except OSError:
+            continue
+        fields = tail.split()
+        # A process whose first thread has ended reads as a zombie while the others still run.
+        if fields[0] != "Z" or int(fields[17]) > 1:
+            cpu_s = (int(fields[11]) + int(fields[12])) / _TICKS_PER_S
+            yield Process(int(pid), head.partition("(")[2], int(fields[2]), cpu_s)
+
+
+def precise_cpu_s(pid: int) -> float:
+    """Finer than /proc's ticks. The clock's number is what clock_getcpuclockid(3) returns."""
+    return time.clock_gettime(~pid << 3 | 2)

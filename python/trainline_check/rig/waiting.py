@@ -1,0 +1,23 @@
+"""Waiting for a condition, or for a moment on the wall clock."""
+
+import time
+from collections.abc import Callable
+from typing import TypeVar
+
+T = TypeVar("T")
+
+
+def wait_for(
+    what: str, probe: Callable[[], T | None], timeout_s: float = 60, every_s: float = 0.2
+) -> T:
+    """Returns the probe's first true result."""
+    deadline = time.monotonic() + timeout_s
+    while not (result := probe()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited {timeout_s} s for {what}")
+        time.sleep(every_s)
+    return result
+
+
+def sleep_until(unix_time: float) -> None:
+    time.sleep(max(0.0, unix_time - time.time()))

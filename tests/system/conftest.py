@@ -1,0 +1,70 @@
+import fcntl
+import os
+import shutil
+import sys
+import tempfile
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "python"))
+pytest.register_assert_rewrite("expect")
+
+from halls import PROFILES, Rig  # noqa: E402
+
+_FAILED = pytest.StashKey[bool]()
+
+
+def pytest_addoption(parser):
+    parser.addoption("--profile", choices=PROFILES, default="small", help="the size of the halls")
+
+
+def pytest_configure(config):
+    config.addinivalue_line("markers", "hall_only: needs --profile hall")
+
+
+def pytest_runtest_setup(item):
+    if item.get_closest_marker("hall_only") and item.config.getoption("profile", "small") != "hall":
+        pytest.skip("needs --profile hall")
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport(item):
+    report = yield
+    if report.failed:
+        item.stash[_FAILED] = True
+        if "rig" in getattr(item, "funcargs", {}):
+            where = f"logs and history.json: {item.funcargs['rig'].folder}"
+            report.sections.append(("hall", f"{where}\nload: {os.getloadavg()}"))
+    return report
+
+
+@pytest.fixture(scope="session")
+def inputs(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("inputs")
+    yield folder
+    shutil.rmtree(folder)
+
+
+@pytest.fixture
+def rig(request, tmp_path, inputs, record_property):
+    """Starts halls in `tmp_path`. Afterwards no process is left, and only a failed test's logs."""
+    profile = PROFILES[request.config.getoption("profile", "small")]
+    with ExitStack() as stack:
+        if profile.needs_whole_machine:
+            lock = stack.enter_context(open(Path(tempfile.gettempdir(), "machine.lock"), "a"))
+            fcntl.flock(lock, fcntl.LOCK_EX)
+        stack.callback(_tidy, tmp_path, request.node)
+        yield (rig := Rig(profile, tmp_path, inputs, stack))
+        record_property("runs", rig.summary())
+        record_property("load", os.getloadavg()[0])
+
+
+def _tidy(folder, test):
+    if not test.stash.get(_FAILED, False):
+        shutil.rmtree(folder)
+        return
+    for file in list(folder.rglob("*")):
+        if file.is_file() and file.suffix not in (".log", ".json", ".toml"):
+            file.unlink()

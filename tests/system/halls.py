@@ -1,0 +1,105 @@
+"""The halls that the system tests run on, in two sizes."""
+
+from dataclasses import dataclass, replace
+
+import pytest
+
+from trainline_check.bench.figures import Latency
+from trainline_check.history import Shape
+from trainline_check.rig import namespaces
+from trainline_check.rig.hall import OwnHall
+from trainline_check.rig.network import HOME, Network
+from trainline_check.rig.replay_input import BURST, write_replay
+from trainline_check.rig.spec import HallSpec
+
+BLOCKS = 11  # Prime, so that it shares no factor with the number of slots, builders or files.
+
+
+@dataclass(frozen=True)
+class Profile:
+    spec: HallSpec
+    needs_whole_machine: bool
+
+
+# Times are the same in both. Files are short, so that every fault is near a file boundary.
+PROFILES = {
+    "small": Profile(HallSpec(Shape(4, 44, 32, 32), 4, 4, trains_per_file=16), False),
+    "hall": Profile(HallSpec(Shape(16, 352, 64, 64), 40, 8, trains_per_file=32), True),
+}
+
+
+class Rig:
+    def __init__(self, profile, folder, inputs, stack):
+        self.base = profile.spec
+        self.folder = folder
+        self.stack = stack
+        self.network = None
+        self._inputs = inputs
+        self._halls = []
+        self.base_port = stack.enter_context(namespaces.own_ports())
+
+    def spec(self, noise=False, synthetic=False, **changes):
+        """The profile's hall with these changes, which may name a field of its shape."""
+        sizes = {key: changes.pop(key) for key in vars(self.base.shape) if key in changes}
+        spec = replace(self.base, **{"shape": replace(self.base.shape, **sizes), **changes})
+        if synthetic or spec.replay_file:
+            return spec
+        folder = self._inputs / "-".join(map(str, [*vars(spec.shape).values(), noise]))
+        if not folder.exists():
+            write_replay(folder, spec.shape, BLOCKS, noise)
+        return replace(spec, replay_file=str(folder / "module{module}.h5"))
+
+    def configure(self, spec=None, apart=(), wrappers=None, folder="hall"):
+        """A hall that is not started yet. The nodes in `apart` get a host of their own."""
+        spec, wrappers = spec or self.spec(), dict(wrappers or {})
+        if apart:
+            need_privileges()
+            self.network = Network(apart)
+            self.stack.callback(self.network.close)
+            spec = replace(spec, hosts=dict.fromkeys(spec.nodes(), HOME) | self.network.addresses)
+            wrappers |= {node: self.network.prefix(node) + wrappers.get(node, []) for node in apart}
+        hall = OwnHall(spec, self.folder / folder, self.base_port)
+        hall.wrappers = wrappers
+        self.stack.callback(hall.close)
+        self._halls.append(hall)
+        return hall
+
+    def start(self, spec=None, dark=True, **options):
+        """A running hall that has taken a dark run, so that it records with offset correction."""
+        hall = self.configure(spec, **options)
+        hall.start()
+        if dark:
+            hall.take_dark()
+        return hall
+
+    def summary(self):
+        runs = [run for hall in self._halls for run in hall.cli.history.runs if not run.dark]
+        return "; ".join(f"{run.totals} {_latency(run)}" for run in runs[:4])
+
+
+def _latency(run):
+    return Latency.of(row.latency_s for row in run.heard().values() if row.saved)
+
+
+def need_privileges():
+    if not namespaces.privileged():
+        pytest.skip("needs root, to make namespaces")
+
+
+def scale_link(spec):
+    """Bytes a second at which a train enters a builder in 0.63 s, as over the hall's 10 GbE."""
+    return spec.shape.train_bytes / 0.63
+
+
+def moment(hall, run, name):
+    """The train at whose trigger a fault lands."""
+    early = run.first + round(hall.spec.rate_hz)
+    return {
+        "run-start": run.first,
+        "hit-burst": next(t for t in range(early, early + BLOCKS) if t % BLOCKS == BURST[0]),
+        "file-end": run.first + hall.spec.trains_per_file - 1,
+        "run-end": run.history.started["last_train"],
+    }[name]
+
+
+MOMENTS = ["run-start", "hit-burst", "file-end", "run-end"]
