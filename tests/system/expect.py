@@ -69,6 +69,14 @@ def saved_within(run, seconds):
     assert not {position: took for position, took in late.items() if took > seconds}
 
 
+def none_saved(run, began, ended):
+    """No train that was triggered after `began` was reported saved before `ended`."""
+    trains = run.triggered_between(began, ended)
+    heard = [row for train, row in run.history.heard().items() if train in trains]
+    assert len(heard) == len(trains) > 0
+    assert not [row for row in heard if row.saved and row.heard_at < ended - 0.05]
+
+
 def flawless(hall, run):
     sound(hall, run)
     complete(run)

@@ -37,15 +37,16 @@ class ReplayTruth:
 
 @dataclass(frozen=True)
 class SyntheticTruth:
-    """The synthetic detector is a pure function of the train ID, which `tool` prints."""
+    """The synthetic detector is a pure function of the train ID, which `frames` prints."""
 
-    tool: Path
+    program: Path
     config: Path
     shape: Shape
 
     def frames(self, module: int, trains: list[int], dark: bool) -> list[Frames]:
         count = trains[-1] - trains[0] + 1
-        command = [str(self.tool), "--config", str(self.config), "--module", str(module)]
+        command = [str(self.program), "frames", "--config", str(self.config)]
+        command += ["--module", str(module)]
         command += ["--first-train", str(trains[0]), "--trains", str(count)] + ["--dark"] * dark
         data = subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout
         shape = (count, self.shape.frames, self.shape.rows, self.shape.cols)

@@ -28,7 +28,7 @@ class Hall:
         self.truth: Truth = (
             ReplayTruth(spec.replay_file, spec.shape, replay_dataset)
             if spec.replay_file
-            else SyntheticTruth(cli.program.with_name("trainline-frames"), cli.config, spec.shape)
+            else SyntheticTruth(cli.program, cli.config, spec.shape)
         )
         # Remembered, so that a fault need not wait for `status`.
         self.pids: dict[str, int] = {}

@@ -3,10 +3,11 @@
 import ctypes
 import fcntl
 import os
+import shutil
 import subprocess
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import cache
 from pathlib import Path
 
@@ -55,6 +56,21 @@ def small_disk(folder: Path, size_bytes: int) -> Iterator[None]:
         yield
     finally:
         subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+@contextmanager
+def filled(disk: Path) -> Iterator[None]:
+    """Leaves no byte free on a `small_disk`."""
+    usage = shutil.disk_usage(disk)
+    subprocess.run(["mount", "-o", f"remount,size={usage.used + (64 << 20)}", disk], check=True)
+    with tempfile.TemporaryFile(dir=disk, buffering=0) as ballast:
+        with suppress(OSError):
+            while ballast.write(bytes(1 << 20)):
+                pass
+        try:
+            yield
+        finally:
+            subprocess.run(["mount", "-o", f"remount,size={usage.total}", disk], check=True)
 
 
 @contextmanager

@@ -41,6 +41,9 @@ class Recording:
             train - self.first
         )
 
+    def triggered_between(self, start: float, end: float) -> set[int]:
+        return {t for t in range(self.first, self.last + 1) if start <= self.trigger_of(t) <= end}
+
     def await_trigger(self, train: int, plus_s: float = 0) -> None:
         sleep_until(self.trigger_of(train) + plus_s)
 

@@ -1,0 +1,118 @@
+"""A builder that dies, pauses, crawls or is cut off costs no train."""
+
+import time
+from contextlib import ExitStack
+
+import expect
+import pytest
+from halls import MOMENTS, moment, scale_link
+
+from trainline_check.rig import faults
+from trainline_check.rig.waiting import sleep_until, wait_for
+
+
+def working_builder_at(hall, run, when):
+    if when == "run-start":
+        run.await_trigger(run.first)
+        return "builder-0"
+    run.await_trigger(moment(hall, run, when) - 2, plus_s=-0.02)
+    return faults.working_builder(hall)
+
+
+@pytest.mark.parametrize(("seconds", "when"), [*((3, when) for when in MOMENTS), (30, "hit-burst")])
+def test_a_paused_builder_delays_no_train_past_2500_ms(rig, seconds, when):
+    hall = rig.start()
+    run = hall.record(seconds=seconds + 6)
+    faults.pause(hall, seconds, working_builder_at(hall, run, when))
+    hall.await_up()
+    expect.flawless(hall, run)
+    expect.saved_within(run, 2.5)
+
+
+@pytest.mark.parametrize("when", MOMENTS)
+def test_a_killed_builder_costs_no_train(rig, when):
+    hall = rig.start()
+    run = hall.record(seconds=8)
+    faults.kill(hall, working_builder_at(hall, run, when))
+    expect.flawless(hall, run)
+
+
+def holding(hall, figure, least):
+    def find():
+        status = hall.cli.status()
+        return next((n for n in hall.spec.nodes("builder") if status[n][figure] >= least), None)
+
+    return wait_for(f"a builder with {least} {figure}", find, 20, every_s=0.01)
+
+
+def test_a_builder_killed_with_20_half_assembled_trains_costs_none(rig):
+    """Trains pile up half assembled while one front-end's bytes reach no builder."""
+    frames = rig.base.shape.frames // 10
+    spec = rig.spec(builders=2, rate_hz=100, frames=frames, trains_per_file=128)
+    hall = rig.start(spec, apart=["frontend-0", "builder-0", "builder-1"])
+    run = hall.record(seconds=6)
+    run.await_trigger(run.first + 100)
+    with rig.network.cut("frontend-0", "builder-0"), rig.network.cut("frontend-0", "builder-1"):
+        faults.kill(hall, holding(hall, "assembling_trains", 20))
+    expect.flawless(hall, run)
+
+
+def test_a_builder_killed_with_20_trains_that_left_the_buffers_gives_true_verdicts(rig):
+    """At 10 Hz a builder comes to hold 20 trains only while storage takes none."""
+    storage = rig.base.nodes("storage")
+    hall = rig.start(rig.spec(builders=2), apart=["builder-0", "builder-1", *storage])
+    run = hall.record(seconds=14)
+    run.await_trigger(run.first + 10)
+    with ExitStack() as cuts:
+        for builder in hall.spec.nodes("builder"):
+            for node in storage:
+                cuts.enter_context(rig.network.cut(builder, node))
+        stalled_at = time.time()
+        died_at = faults.kill(hall, holding(hall, "open_trains", 20))
+    expect.sound(hall, run)
+    assert run.history.with_outcome("lost"), "no train had left the buffers"
+    expect.complete(run, run.triggered_between(0, stalled_at - 1))
+    expect.complete(run, run.triggered_between(died_at + 3, float("inf")))
+
+
+def test_a_builder_with_a_tenth_of_its_cpu_costs_no_train(rig):
+    hall = rig.start()
+    run = hall.record(seconds=12)
+    with faults.slowed(hall, "builder-1"):
+        run.await_trigger(run.last, plus_s=1)
+    expect.flawless(hall, run)
+
+
+def test_a_builder_with_a_tenth_of_its_link_costs_no_train(rig):
+    hall = rig.start(apart=["builder-1"])
+    with rig.network.capped("builder-1", scale_link(hall.spec) / 10):
+        run = hall.record(seconds=12)
+        run.wait()
+    expect.flawless(hall, run)
+
+
+CUTS = {
+    "it hears nobody": [(None, "builder-1")],
+    "nobody hears it": [("builder-1", None)],
+    "from one front-end": [("frontend-2", "builder-1")],
+    "towards one front-end": [("builder-1", "frontend-2")],
+    "from one storage node": [("builder-1", "storage-2")],
+    "from all storage": [("builder-1", "storage")],
+    "from all control": [("builder-1", "control")],
+}
+
+
+@pytest.mark.parametrize("cuts", CUTS.values(), ids=CUTS)
+def test_a_builder_that_is_cut_off_costs_no_train(rig, cuts):
+    def named(end):
+        return rig.base.nodes(end) if end in ("storage", "control") else [end]
+
+    pairs = [(sender, receiver) for sender, end in cuts for receiver in named(end)]
+    hall = rig.start(apart=sorted({node for pair in pairs for node in pair if node}))
+    run = hall.record(seconds=14)
+    run.await_trigger(run.first + 10)
+    with ExitStack() as stack:
+        for pair in pairs:
+            stack.enter_context(rig.network.cut(*pair))
+        sleep_until(hall.cli.note(f"cut {pairs}") + 10)
+    expect.flawless(hall, run)

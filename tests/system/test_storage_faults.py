@@ -1,0 +1,123 @@
+"""A storage node that dies, pauses, crawls or is cut off costs no train."""
+
+from contextlib import ExitStack
+
+import expect
+import pytest
+from halls import MOMENTS, moment, scale_link
+
+from trainline_check.rig import faults
+from trainline_check.rig.waiting import sleep_until
+
+
+def survives(hall, run, without=()):
+    expect.reads_back(hall, run)
+    expect.complete(run)
+    expect.repaired(hall, run, without)
+
+
+@pytest.mark.parametrize("when", MOMENTS)
+def test_a_storage_node_is_killed_and_comes_back(rig, when):
+    hall = rig.start()
+    run = hall.record(seconds=8)
+    run.await_trigger(moment(hall, run, when), plus_s=0.03)
+    sleep_until(faults.kill(hall, "storage-1") + 2)
+    hall.revive("storage-1")
+    survives(hall, run)
+
+
+@pytest.mark.parametrize("after_s", [0.08, 0.15, 0.3, 0.6])
+def test_a_storage_node_dies_while_a_file_is_sealed(rig, after_s):
+    hall = rig.start()
+    run = hall.record(seconds=6)
+    run.await_trigger(moment(hall, run, "file-end"), plus_s=after_s)
+    faults.kill(hall, "storage-0")
+    survives(hall, run, without=["storage-0"])
+    hall.revive("storage-0")
+    expect.repaired(hall, run)
+
+
+@pytest.mark.parametrize("when", MOMENTS)
+def test_a_storage_node_pauses_for_3_s(rig, when):
+    hall = rig.start()
+    run = hall.record(seconds=8)
+    run.await_trigger(moment(hall, run, when), plus_s=0.03)
+    faults.pause(hall, 3, "storage-1")
+    survives(hall, run)
+
+
+@pytest.mark.parametrize("nodes", [None, 3, 9])
+def test_a_storage_node_is_gone_for_good_and_after_repair_another(rig, nodes):
+    hall = rig.start(rig.spec(storage=nodes or rig.base.storage))
+    first = hall.record(seconds=6)
+    first.await_trigger(moment(hall, first, "hit-burst"), plus_s=0.03)
+    faults.kill(hall, "storage-0")
+    hall.wipe("storage-0")
+    survives(hall, first)
+    expect.stored_pixels_right(hall, first)
+
+    # With one node left, nothing new can be saved. All that was saved must still read back.
+    second = hall.record(seconds=6) if hall.spec.storage > 3 else None
+    if second:
+        second.await_trigger(moment(hall, second, "file-end"), plus_s=0.03)
+    faults.kill(hall, "storage-2")
+    hall.wipe("storage-2")
+    if second:
+        survives(hall, second)
+    expect.reads_back(hall, first)
+
+
+def test_a_storage_node_with_a_tenth_of_its_cpu_costs_no_train(rig):
+    hall = rig.start()
+    run = hall.record(seconds=12)
+    with faults.slowed(hall, "storage-1"):
+        run.await_trigger(run.last, plus_s=1)
+    survives(hall, run)
+
+
+def test_a_storage_node_with_a_tenth_of_its_link_costs_no_train(rig):
+    hall = rig.start(apart=["storage-1"])
+    with rig.network.capped("storage-1", scale_link(hall.spec) / 10):
+        run = hall.record(seconds=12)
+        run.await_trigger(run.last, plus_s=1)
+    survives(hall, run)
+
+
+CUTS = {
+    "it hears nobody": [(None, "storage-1")],
+    "nobody hears it": [("storage-1", None)],
+    "from one builder": [("storage-1", "builder-2")],
+    "from one storage node": [("storage-1", "storage-2")],
+    "from all control": [("storage-1", f"control-{index}") for index in range(3)],
+}
+
+
+@pytest.mark.parametrize("pairs", CUTS.values(), ids=CUTS)
+def test_a_storage_node_that_is_cut_off_costs_no_train(rig, pairs):
+    """The cut outlasts the 10 s after which a silent node loses its share."""
+    hall = rig.start(apart=sorted({node for pair in pairs for node in pair if node}))
+    run = hall.record(seconds=16)
+    run.await_trigger(run.first + 10)
+    with ExitStack() as stack:
+        for pair in pairs:
+            stack.enter_context(rig.network.cut(*pair))
+        sleep_until(hall.cli.note(f"cut {pairs}") + 13)
+    survives(hall, run)
+
+
+def test_builders_absorb_a_stall_of_all_storage_for_20_s(rig):
+    hall = rig.start()
+    run = hall.record(seconds=25)
+    run.await_trigger(run.first + 10)
+    began, ended = faults.pause(hall, 20, *hall.spec.nodes("storage"))
+    survives(hall, run)
+    expect.none_saved(run, began, ended)
+
+
+def test_a_start_is_refused_when_redundancy_cannot_be_met(rig):
+    hall = rig.start()
+    faults.kill(hall, *(dead := hall.spec.nodes("storage")[1:]))
+    reply = hall.cli("run", "start", "--trains", 1)
+    assert reply.code == 3 and "storage" in reply.text, reply
+    hall.revive(*dead)
+    expect.flawless(hall, hall.record(seconds=1))
