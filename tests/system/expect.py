@@ -32,7 +32,9 @@ def stored_well(hall, run, without=()):
 def repaired(hall, run, without=()):
     """As `stored_well`, in the end."""
     try:
-        wait_for("repair", lambda: run.verified() and not _folder_violations(hall, run, without), 90)
+        wait_for(
+            "repair", lambda: run.verified() and not _folder_violations(hall, run, without), 90
+        )
     except TimeoutError:
         stored_well(hall, run, without)
         raise

@@ -138,7 +138,9 @@ def test_the_scrub_finds_rot_with_nobody_asking(rig):
     fetched = run.fetch(hall.folder / "before")
 
     def right():
-        return not judge_run(run.history, hall.truth, fetched, hall.stored_files(run.run)).violations
+        return not judge_run(
+            run.history, hall.truth, fetched, hall.stored_files(run.run)
+        ).violations
 
     with faults.paused(hall, *hall.spec.nodes("storage")):
         flip_a_pixel(hall.stored_files(run.run)[0])

@@ -114,7 +114,9 @@ DOCTORED = {
         "an ID repeats": lambda c: c.write("b0", 0, [103, 103, 105]),
         "a file is there twice": lambda c: c.write("c0", 0, [103, 105]),
         "files interleave": interleave,
-        "`first` is wrong": lambda c: c.add_one("a0.h5", f"INDEX/{SOURCE.format(0)}/image/first", 1),
+        "`first` is wrong": lambda c: c.add_one(
+            "a0.h5", f"INDEX/{SOURCE.format(0)}/image/first", 1
+        ),
         "a frame's label is wrong": lambda c: c.add_one("a0.h5", DATA[:-4] + "trainId", 0),
     },
 }
