@@ -21,3 +21,5 @@ if(TRAINLINE_TESTS)
   trainline_add_folders(tests)
   trainline_add_folders(bench)
 endif()
+
+include(cmake/Install.cmake)

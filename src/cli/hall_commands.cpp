@@ -114,7 +114,7 @@ const Registration kHall([](Commands& commands) {
   commands
       .add("node", "Run one node in the foreground",
            [name](const Invocation& invocation) { return node(invocation, *name); })
-      .add_option("NAME", *name, "Such as builder-3")
+      .add_option("NODE", *name, "Such as builder-3")
       ->required();
 });
 

@@ -1,6 +1,7 @@
 #include "config/addresses.h"
 
 #include <algorithm>
+#include <cctype>
 #include <span>
 
 #include "base/check.h"
@@ -62,6 +63,13 @@ std::vector<std::uint16_t> ports_of(const Config& config, NodeId node) {
     ports.push_back(address_of(config, node, service).port);
   }
   return ports;
+}
+
+bool is_host_name(std::string_view host) {
+  return !host.empty() && host.size() <= 253 && !host.starts_with('-') &&
+         std::ranges::all_of(host, [](unsigned char letter) {
+           return std::isalnum(letter) != 0 || letter == '.' || letter == '-' || letter == '_';
+         });
 }
 
 bool is_loopback(const std::string& host) {

@@ -25,6 +25,8 @@ struct Address {
 Address address_of(const Config& config, NodeId node, Service service = Service::node);
 std::vector<std::uint16_t> ports_of(const Config& config, NodeId node);
 
+// Whether it is spelt as a host name or an IPv4 address.
+bool is_host_name(std::string_view host);
 bool is_loopback(const std::string& host);
 
 // The numeric address that `node` listens on: loopback unless the hall spans hosts.

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cctype>
 #include <cmath>
 
 #include "config/addresses.h"
@@ -117,13 +116,6 @@ void check_memory(const Section& hall, const Config& config) {
        shape.fragment_bytes() * (shape.modules + parity), "one train with its parity");
   need("storage_memory_gb", config.hall.storage_memory_bytes, shape.fragment_bytes(),
        "one fragment");
-}
-
-bool is_host_name(std::string_view host) {
-  return host.size() <= 253 && !host.starts_with('-') &&
-         std::ranges::all_of(host, [](unsigned char letter) {
-           return std::isalnum(letter) != 0 || letter == '.' || letter == '-' || letter == '_';
-         });
 }
 
 void read_hosts(Section section, Config& config) {

@@ -1,0 +1,84 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include <fstream>
+
+#include "cli/command.h"
+#include "config/addresses.h"
+#include "config/starter.h"
+#include "launch/doctor.h"
+
+namespace trainline::cli {
+namespace {
+
+struct InitArguments {
+  std::string data_dir = "data";
+  std::vector<std::string> hosts;
+  bool force = false;
+};
+
+void print_json(const nlohmann::json& value) {
+  fmt::print("{}\n", value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+}
+
+Exit init(const Invocation& invocation, const InitArguments& arguments) {
+  const std::filesystem::path& file = invocation.config_file;
+  if (!arguments.force && std::filesystem::exists(file)) {
+    return complain(Exit::usage, file.string() + " exists; --force replaces it");
+  }
+  if (arguments.data_dir.empty()) return complain(Exit::usage, "--data-dir must not be empty");
+  for (const std::string& host : arguments.hosts) {
+    if (is_host_name(host)) continue;
+    return complain(Exit::usage,
+                    fmt::format(R"(--hosts: "{}" is not a host name or an IPv4 address)", host));
+  }
+  std::filesystem::create_directories(std::filesystem::absolute(file).parent_path());
+  if (!(std::ofstream(file) << starter_config(arguments.data_dir, arguments.hosts) << std::flush)) {
+    throw std::system_error(errno, std::generic_category(), file);
+  }
+
+  const Config& config = invocation.config();
+  if (invocation.json) {
+    print_json({{"config", config.file.string()}, {"nodes", config.nodes().size()}});
+  } else {
+    fmt::print("Wrote {}, with {} nodes.\n{} `trainline doctor`, then `trainline up --detach`.\n",
+               file.string(), config.nodes().size(),
+               arguments.hosts.empty() ? "Run" : "Copy it to every host. On each, run");
+  }
+  return Exit::done;
+}
+
+Exit doctor(const Invocation& invocation) {
+  constexpr std::array kLevels{"ok", "warning", "problem"};
+  bool healthy = true;
+  nlohmann::json checks = nlohmann::json::array();
+  for (const Finding& finding : examine_machine(invocation.config())) {
+    const char* level = kLevels.at(raw(finding.level));
+    healthy = healthy && finding.level != Finding::Level::problem;
+    checks.push_back(
+        {{"check", finding.check}, {"level", level}, {"found", finding.found}, {"fix", finding.fix}});
+    if (invocation.json) continue;
+    fmt::print("{:8} {:11} {}\n", level, finding.check, finding.found);
+    if (!finding.fix.empty()) fmt::print("{:20} {}\n", "", finding.fix);
+  }
+  if (invocation.json) print_json({{"healthy", healthy}, {"checks", checks}});
+  return healthy ? Exit::done : Exit::failed;
+}
+
+const Registration kSetup([](Commands& commands) {
+  const auto arguments = std::make_shared<InitArguments>();
+  CLI::App& command = commands.add(
+      "init", "Write a commented configuration",
+      [arguments](const Invocation& invocation) { return init(invocation, *arguments); });
+  command.add_option("--hosts", arguments->hosts, "Spread the full hall over these machines")
+      ->delimiter(',')
+      ->type_name("HOST");
+  command.add_option("--data-dir", arguments->data_dir, "Where nodes store")->type_name("DIR");
+  command.add_flag("--force", arguments->force, "Replace an existing file");
+
+  commands.add("doctor", "Check that this machine can run its nodes", doctor);
+});
+
+}  // namespace
+}  // namespace trainline::cli

@@ -1,0 +1,230 @@
+#include "launch/doctor.h"
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+#include <sys/timex.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <set>
+
+#include "client/status.h"
+#include "config/addresses.h"
+#include "launch/disk_probe.h"
+#include "launch/lock.h"
+#include "launch/machine.h"
+#include "launch/process.h"
+#include "launch/roles.h"
+
+namespace trainline {
+namespace {
+
+namespace fs = std::filesystem;
+using enum Finding::Level;
+
+constexpr double kGiga = 1e9;
+constexpr double kShortestRecordingS = 600;
+constexpr Duration kSlowSync = 50ms;  // The control nodes' heartbeat.
+constexpr rlim_t kOpenFiles = 4096;
+
+class Doctor {
+ public:
+  explicit Doctor(const Config& config) : config_(config), local_(local_nodes(config)) {}
+
+  std::vector<Finding> examine() {
+    for (const auto& [name, check] : {std::pair{"hosts", &Doctor::hosts},
+                                      {"programs", &Doctor::programs},
+                                      {"inputs", &Doctor::inputs},
+                                      {"ports", &Doctor::ports},
+                                      {"clock", &Doctor::clock},
+                                      {"disk room", &Doctor::disk_room},
+                                      {"disk speed", &Doctor::disk_speed},
+                                      {"memory", &Doctor::memory},
+                                      {"open files", &Doctor::open_files}}) {
+      check_ = name;
+      const std::size_t before = findings_.size();
+      try {
+        std::string summary = (this->*check)();
+        if (findings_.size() == before) note(ok, std::move(summary));
+      } catch (const std::exception& error) {
+        note(problem, error.what());
+      }
+    }
+    return findings_;
+  }
+
+ private:
+  // Each check notes what is wrong, and returns what to say if nothing is.
+
+  std::string hosts() {
+    std::set<std::string> names;
+    for (const auto& [node, host] : config_.hosts) names.insert(host);
+    for (const std::string& host : names) {
+      if (whereabouts_of(host) != Whereabouts::unknown) continue;
+      note(problem, host + " has no IPv4 address",
+           "Correct [hosts], or add the name to DNS or /etc/hosts.");
+    }
+    if (const auto text = unreachable_nodes(config_)) note(problem, *text);
+    if (local_.empty()) {
+      note(warning, "no node's host is this machine", "Run this on each host in [hosts].");
+    }
+    if (spans_machines() && config_.hall.redundancy &&
+        (count(Role::storage) > 1 || count(Role::control) * 2 >= config_.hall.control)) {
+      note(warning, "losing this machine would take two storage nodes, or half the control nodes",
+           "Give each storage node, and each control node, a different machine.");
+    }
+    return fmt::format("{} of {} nodes run on this machine", local_.size(), config_.nodes().size());
+  }
+
+  std::string programs() {
+    if (count(Role::control) == 0) return "no control node runs here";
+    bundled_program("nats-server");
+    return "etcd and nats-server are in " + bundled_program("etcd").parent_path().string();
+  }
+
+  std::string inputs() {
+    check_inputs(config_, local_);
+    return "sources and devices are usable";
+  }
+
+  std::string ports() {
+    for (const NodeId node : local_) {
+      if (running_pid(config_, node)) continue;
+      if (const auto text = busy_port(config_, node)) note(problem, *text);
+    }
+    const unsigned first = config_.hall.base_port;
+    const unsigned last = first + kHallPorts - 1;
+    unsigned low = 0;
+    unsigned high = 0;
+    std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> low >> high;
+    if (first <= high && last >= low) {
+      note(warning,
+           fmt::format("the kernel lends ports {}-{} to outgoing connections, and one of those "
+                       "can keep a node from starting",
+                       low, high),
+           "Choose a hall.base_port at least 2000 below that range.");
+    }
+    return fmt::format("those needed in {}-{} are free, or used by this hall", first, last);
+  }
+
+  std::string clock() {
+    if (!spans_machines()) return "all nodes share this machine's clock";
+    constexpr const char* kFix = "Run chrony or systemd-timesyncd on every host, from one source.";
+    timex state{};
+    if (::ntp_adjtime(&state) == TIME_ERROR) note(warning, "it is not synchronised", kFix);
+    for (const NodeStatus& status : query_status(config_)) {
+      if (!status.fields.contains("clock_offset_s")) continue;
+      note(problem,
+           fmt::format("{} is {:+.1f} s off the others", node_name(status.node),
+                       status.fields.at("clock_offset_s").get<double>()),
+           kFix);
+    }
+    return "it is synchronised, and no running node disagrees";
+  }
+
+  std::string disk_room() {
+    if (is_in_memory(disk())) {
+      note(warning, disk().string() + " is in memory, so nothing survives a power cut",
+           "Put hall.data_dir on a disk.");
+    }
+    const auto free = static_cast<double>(fs::space(disk()).available);
+    std::string text = fmt::format("{:.1f} GB free in {}", free / kGiga, disk().string());
+    if (count(Role::storage) == 0) return text;
+    const double seconds = free / stored_bytes_per_s();
+    text += fmt::format(", or {:.1f} minutes of beam that does not compress", seconds / 60);
+    if (seconds < kShortestRecordingS) {
+      note(warning, text, "Delete runs, or put hall.data_dir on a larger disk.");
+    }
+    return text;
+  }
+
+  std::string disk_speed() {
+    if (count(Role::storage) + count(Role::control) == 0) return "no node here needs a fast disk";
+    if (std::ranges::any_of(local_, [&](NodeId node) { return running_pid(config_, node).has_value(); })) {
+      return "not measured, since that would disturb the running nodes";
+    }
+    DiskSpeed speed;
+    try {
+      speed = probe_disk(disk());
+    } catch (const std::system_error& error) {
+      note(problem, fmt::format("{}: {}", disk().string(), error.what()),
+           "Give this user a hall.data_dir with room, that it may write to.");
+      return {};
+    }
+    std::string text = fmt::format(
+        "one writer saves {:.0f} MB/s, and a sync takes {:.1f} ms; beam that does not compress "
+        "needs {:.0f} MB/s",
+        speed.bytes_per_s / 1e6, to_seconds(speed.sync) * 1e3, stored_bytes_per_s() / 1e6);
+    if (speed.bytes_per_s < stored_bytes_per_s() || speed.sync > kSlowSync) {
+      note(warning, text, "Put hall.data_dir on an SSD, or add storage nodes on other machines.");
+    }
+    return text;
+  }
+
+  std::string memory() {
+    const auto has = static_cast<double>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
+    const auto buffers = static_cast<double>(count(Role::frontend) * config_.detector.slots() *
+                                             config_.detector.shape.fragment_bytes());
+    const double most =
+        buffers + static_cast<double>(count(Role::builder) * config_.hall.builder_memory_bytes +
+                                      count(Role::storage) * config_.hall.storage_memory_bytes);
+    std::string text =
+        fmt::format("{:.1f} GB installed; front-ends hold {:.1f} GB, and in a stall the nodes may "
+                    "take {:.1f} GB in all",
+                    has / kGiga, buffers / kGiga, most / kGiga);
+    if (buffers > has) {
+      note(problem, text, "Spread the front-ends over more machines, or lower detector.buffer_s.");
+    } else if (most > has) {
+      note(warning, text, "Lower hall.builder_memory_gb and hall.storage_memory_gb.");
+    }
+    return text;
+  }
+
+  std::string open_files() {
+    rlimit limit{};
+    ::getrlimit(RLIMIT_NOFILE, &limit);
+    std::string text = fmt::format("a node may open {}", limit.rlim_max);
+    if (limit.rlim_max < kOpenFiles) {
+      note(warning, text,
+           fmt::format("Raise the hard nofile limit to {} in /etc/security/limits.conf.", kOpenFiles));
+    }
+    return text;
+  }
+
+  void note(Finding::Level level, std::string found, std::string fix = "") {
+    findings_.push_back({check_, level, std::move(found), std::move(fix)});
+  }
+
+  [[nodiscard]] std::size_t count(Role role) const {
+    return std::ranges::count(local_, role, &NodeId::role);
+  }
+
+  [[nodiscard]] bool spans_machines() const { return local_.size() < config_.nodes().size(); }
+
+  // Where this machine's data goes, or the nearest folder above it that exists so far.
+  [[nodiscard]] fs::path disk() const {
+    const auto storage = std::ranges::find(local_, Role::storage, &NodeId::role);
+    fs::path path = storage == local_.end() ? config_.hall.data_dir : config_.node_dir(*storage);
+    while (!fs::exists(path)) path = path.parent_path();
+    return path;
+  }
+
+  // With parity, the nodes together take what one node fewer would take without it.
+  [[nodiscard]] double stored_bytes_per_s() const {
+    const unsigned sharers = config_.hall.storage - (config_.hall.redundancy ? 1 : 0);
+    return static_cast<double>(config_.detector.shape.train_bytes() * count(Role::storage)) /
+           sharers / to_seconds(config_.detector.beat.period);
+  }
+
+  const Config& config_;
+  std::vector<NodeId> local_;
+  std::string check_;
+  std::vector<Finding> findings_;
+};
+
+}  // namespace
+
+std::vector<Finding> examine_machine(const Config& config) { return Doctor(config).examine(); }
+
+}  // namespace trainline
