@@ -33,8 +33,8 @@ install(FILES cmake/TrainlineConfig.cmake ${PROJECT_BINARY_DIR}/TrainlineConfigV
 
 # glibc must match the machine's loader, so it stays out.
 install(RUNTIME_DEPENDENCY_SET needed
-        LIBRARY DESTINATION lib COMPONENT libraries EXCLUDE_FROM_ALL
-        PRE_EXCLUDE_REGEXES "^ld-linux" "^lib(c|m|dl|pthread|resolv|rt)\\.so")
+        PRE_EXCLUDE_REGEXES "^ld-linux" "^lib(c|m|dl|pthread|resolv|rt)[.]so"
+        LIBRARY DESTINATION lib COMPONENT libraries EXCLUDE_FROM_ALL)
 install(SCRIPT cmake/LibraryLicenses.cmake COMPONENT libraries EXCLUDE_FROM_ALL)
 
 install(FILES packaging/trainline.service packaging/trainline@.service

@@ -56,8 +56,10 @@ Exit doctor(const Invocation& invocation) {
   for (const Finding& finding : examine_machine(invocation.config())) {
     const char* level = kLevels.at(raw(finding.level));
     healthy = healthy && finding.level != Finding::Level::problem;
-    checks.push_back(
-        {{"check", finding.check}, {"level", level}, {"found", finding.found}, {"fix", finding.fix}});
+    checks.push_back({{"check", finding.check},
+                      {"level", level},
+                      {"found", finding.found},
+                      {"fix", finding.fix}});
     if (invocation.json) continue;
     fmt::print("{:8} {:11} {}\n", level, finding.check, finding.found);
     if (!finding.fix.empty()) fmt::print("{:20} {}\n", "", finding.fix);

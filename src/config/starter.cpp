@@ -89,14 +89,14 @@ std::string starter_config(const std::string& data_dir, const std::vector<std::s
   Config config = sized_for(hosts.size());
   const HallConfig& hall = config.hall;
   const auto in_gb = [](std::uint64_t bytes) { return static_cast<double>(bytes) / 1e9; };
-  std::string text = fmt::format(
-      fmt::runtime(kText), fmt::arg("data_dir", in_quotes(data_dir)),
-      fmt::arg("builders", hall.builders), fmt::arg("storage", hall.storage),
-      fmt::arg("device_servers", hall.device_servers),
-      fmt::arg("builder_memory_gb", in_gb(hall.builder_memory_bytes)),
-      fmt::arg("storage_memory_gb", in_gb(hall.storage_memory_bytes)),
-      fmt::arg("modules", config.detector.shape.modules),
-      fmt::arg("frames", config.detector.shape.frames));
+  std::string text =
+      fmt::format(fmt::runtime(kText), fmt::arg("data_dir", in_quotes(data_dir)),
+                  fmt::arg("builders", hall.builders), fmt::arg("storage", hall.storage),
+                  fmt::arg("device_servers", hall.device_servers),
+                  fmt::arg("builder_memory_gb", in_gb(hall.builder_memory_bytes)),
+                  fmt::arg("storage_memory_gb", in_gb(hall.storage_memory_bytes)),
+                  fmt::arg("modules", config.detector.shape.modules),
+                  fmt::arg("frames", config.detector.shape.frames));
   if (hosts.empty()) return text + "# frontend-0 = \"daq-fe00\"\n";
 
   // Device servers get hosts too, ready for the first devices.

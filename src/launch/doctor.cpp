@@ -141,7 +141,8 @@ class Doctor {
 
   std::string disk_speed() {
     if (count(Role::storage) + count(Role::control) == 0) return "no node here needs a fast disk";
-    if (std::ranges::any_of(local_, [&](NodeId node) { return running_pid(config_, node).has_value(); })) {
+    if (std::ranges::any_of(local_,
+                            [&](NodeId node) { return running_pid(config_, node).has_value(); })) {
       return "not measured, since that would disturb the running nodes";
     }
     DiskSpeed speed;
@@ -169,10 +170,10 @@ class Doctor {
     const double most =
         buffers + static_cast<double>(count(Role::builder) * config_.hall.builder_memory_bytes +
                                       count(Role::storage) * config_.hall.storage_memory_bytes);
-    std::string text =
-        fmt::format("{:.1f} GB installed; front-ends hold {:.1f} GB, and in a stall the nodes may "
-                    "take {:.1f} GB in all",
-                    has / kGiga, buffers / kGiga, most / kGiga);
+    std::string text = fmt::format(
+        "{:.1f} GB installed; front-ends hold {:.1f} GB, and in a stall the nodes may "
+        "take {:.1f} GB in all",
+        has / kGiga, buffers / kGiga, most / kGiga);
     if (buffers > has) {
       note(problem, text, "Spread the front-ends over more machines, or lower detector.buffer_s.");
     } else if (most > has) {
@@ -187,7 +188,8 @@ class Doctor {
     std::string text = fmt::format("a node may open {}", limit.rlim_max);
     if (limit.rlim_max < kOpenFiles) {
       note(warning, text,
-           fmt::format("Raise the hard nofile limit to {} in /etc/security/limits.conf.", kOpenFiles));
+           fmt::format("Raise the hard nofile limit to {} in /etc/security/limits.conf.",
+                       kOpenFiles));
     }
     return text;
   }
