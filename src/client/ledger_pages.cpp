@@ -20,7 +20,8 @@ std::optional<LedgerPage> LedgerPages::next() {
     reads_.emplace_back(session_, read).advance();
   }
   if (reads_.empty() || !reads_.front().advance()) return std::nullopt;
-  std::optional page = LedgerPage{{run_, next_++}, reads_.front().take()};
+  LedgerPage page{.range = {run_, next_++}};
+  page.verdicts = reads_.front().take();
   reads_.pop_front();
   return page;
 }

@@ -91,13 +91,13 @@ void RangeFetch::collect() {
   }
 }
 
-void RangeFetch::accept(const Verdict& verdict, RangeReader::Pieces pieces) {
+void RangeFetch::accept(const Verdict& verdict, const RangeReader::Pieces& pieces) {
   if (std::exchange(failures_, 0) != 0) session_.recovered();
   ++report_.trains;
   if (!without_copy(verdict).empty()) ++report_.rebuilt_trains;
-  for (auto& [part, piece] : pieces) {
+  for (const auto& [part, piece] : pieces) {
     report_.bytes += piece.bytes.size();
-    lanes_.at(part.index).add(std::move(piece));
+    lanes_.at(part.index).add(piece);
   }
 }
 

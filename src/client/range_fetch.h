@@ -35,7 +35,7 @@ class RangeFetch {
   bool have_survey();
   void ask(std::int64_t& room);
   void collect();
-  void accept(const Verdict& verdict, RangeReader::Pieces pieces);
+  void accept(const Verdict& verdict, const RangeReader::Pieces& pieces);
   void start_over();
   void give_up_on(const Verdict& verdict);
   [[nodiscard]] ModuleSet wanted_of(const Verdict& verdict) const;

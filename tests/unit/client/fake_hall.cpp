@@ -136,7 +136,7 @@ void FakeHall::as_storage(unsigned node, const Message& message) {
   }
 }
 
-void FakeHall::reply(NodeId from, Message message, Bytes payload) {
+void FakeHall::reply(NodeId from, const Message& message, const Bytes& payload) {
   events_.emplace_back([=](Session& session) { session.on_message(from, message, payload); });
 }
 

@@ -56,7 +56,7 @@ class FakeHall final : public Host {
  private:
   void as_control(const Message& message);
   void as_storage(unsigned node, const Message& message);
-  void reply(NodeId from, Message message, Bytes payload = {});
+  void reply(NodeId from, const Message& message, const Bytes& payload = {});
 
   std::mt19937_64 random_{1};
   std::multimap<Duration, std::function<void()>> script_;
