@@ -124,6 +124,13 @@ TEST(Synthetic, HitsComeInBursts) {
   EXPECT_NEAR(busy, 800, 250);
 }
 
+TEST(Source, CountsTheCpuTimeOfItsReads) {
+  const auto source = open_source({.shape = kShape}, 0);
+  EXPECT_EQ(source->cpu_seconds(), 0);
+  frame_of(*source, kShape, kTrain, 0, false);
+  EXPECT_GT(source->cpu_seconds(), 0);
+}
+
 TEST(Glitches, TouchOnlyTheirModuleAndTrains) {
   DetectorConfig detector{.shape = {2, 352, 2, 2}};
   std::vector<std::byte> frames(detector.shape.fragment_bytes());
