@@ -1,0 +1,5 @@
+trainline_component(etcd trainline_config)
+
+if(TARGET test_etcd)
+  target_compile_definitions(test_etcd PRIVATE ETCD_PROGRAM="${PROJECT_SOURCE_DIR}/build/libexec/etcd")
+endif()

@@ -1,0 +1,167 @@
+#include "etcd/admission.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace trainline::etcd {
+namespace {
+
+constexpr Duration kRetryAfter = 50ms;
+constexpr Duration kTimeout = 1s;
+// Members that are all running and yet elect nobody in this time cannot reach each other.
+constexpr Duration kElectionPatience = 10s;
+// How long a majority of blank nodes waits for the rest, who may have the hall's data.
+constexpr Duration kFoundingPatience = 5s;
+// etcd has room for one learner, which may have died.
+constexpr Duration kLearnerPatience = 15s;
+
+Json any_read() { return {{"key", to_base64("quorum")}}; }
+Json member_request(std::uint64_t id) { return {{"ID", std::to_string(id)}}; }
+Json learner_request(const std::string& url) {
+  return {{"peerURLs", Json::array({url})}, {"isLearner", true}};
+}
+
+// How long something has been true without a break.
+class Spell {
+ public:
+  Duration update(bool holds) {
+    const Instant now = std::chrono::steady_clock::now();
+    if (!holds || !since_) since_ = now;
+    const Duration length = now - *since_;
+    if (!holds) since_.reset();
+    return length;
+  }
+
+ private:
+  std::optional<Instant> since_;
+};
+
+}  // namespace
+
+Admission::Admission(asio::io_context& context, const Config& config, NodeId self, MemberDisk& disk)
+    : context_(context),
+      config_(config),
+      self_(self),
+      disk_(disk),
+      name_(node_name(self) + "." + disk.ticket()),
+      peer_url_(url_of(config, self, Service::etcd_peer)) {}
+
+Task<Entry> Admission::find_entry(OnWaiting on_waiting) {
+  Entry entry{Entry::Way::from_disk};
+  if (disk_.has_log() && std::filesystem::exists(disk_.sole_survivor_mark())) {
+    entry.way = Entry::Way::sole_survivor;
+    co_return entry;
+  }
+  std::optional<BlankNotice> notice;
+  if (disk_.is_blank()) notice.emplace(context_, config_, self_, name_);
+
+  Spell without_quorum;
+  Spell refused;
+  Spell blank_majority;
+  while (true) {
+    const RollCall roll = co_await call_roll(context_, config_, self_);
+    if (disk_.is_blank()) {
+      const Duration waited = blank_majority.update(
+          roll.running.empty() && 2 * (roll.blank.size() + 1) > config_.hall.control);
+      auto members = roll.running.empty() ? founders(roll, waited) : roll.invitation(name_);
+      if (members) {
+        entry = {Entry::Way::founder, std::move(*members)};
+        co_return entry;
+      }
+    }
+
+    std::optional<NodeId> sponsor;
+    const bool could_elect = roll.could_elect(config_);
+    if (could_elect) sponsor = co_await find_sponsor();
+    const bool oust_learner = refused.update(sponsor.has_value()) > kLearnerPatience;
+    if (sponsor) {
+      on_waiting("etcd is replacing this node's old member");
+      auto joined = co_await rejoin(*sponsor, oust_learner);
+      if (joined) co_return std::move(*joined);
+    } else if (disk_.has_log()) {
+      on_waiting("etcd is waiting for the other control nodes to elect a leader");
+    } else {
+      on_waiting("etcd has no data here, and is waiting for the other control nodes");
+    }
+    const bool patient = without_quorum.update(!sponsor) < kElectionPatience;
+    if (disk_.has_log() && !(could_elect && patient)) co_return entry;
+    co_await sleep(kRetryAfter);
+  }
+}
+
+std::optional<Members> Admission::founders(const RollCall& roll, Duration waited) const {
+  const bool unanimous = roll.blank.size() + 1 == config_.hall.control;
+  const bool lowest = roll.blank.empty() || self_ < roll.blank.begin()->first;
+  if (!lowest || !(unanimous || waited > kFoundingPatience)) return std::nullopt;
+
+  auto names = roll.blank;
+  names[self_] = name_;
+  Members members;
+  for (unsigned index = 0; index < config_.hall.control; ++index) {
+    const NodeId node = control_node(index);
+    members.push_back({.name = names.contains(node) ? names[node] : node_name(node),
+                       .peer_url = url_of(config_, node, Service::etcd_peer)});
+  }
+  return members;
+}
+
+// Every step may be repeated. The disk is cleared last: until the old member is known to be gone,
+// its vote may still be needed.
+Task<std::optional<Entry>> Admission::rejoin(NodeId sponsor, bool oust_learner) {
+  try {
+    const Json list = co_await ask(sponsor, "/v3/cluster/member/list", Json::object());
+    for (const Member& member : parse_members(field(list, "members"))) {
+      if (!is_old_self(member) && !(member.learner && oust_learner)) continue;
+      co_await ask(sponsor, "/v3/cluster/member/remove", member_request(member.id));
+    }
+    const Json added = co_await ask(sponsor, "/v3/cluster/member/add", learner_request(peer_url_));
+    disk_.clear_for(number(field(added, "header"), "cluster_id"));
+
+    Entry entry{Entry::Way::learner, parse_members(field(added, "members"))};
+    for (Member& member : entry.members) {
+      member.name = member.peer_url == peer_url_ ? name_ : std::to_string(member.id);
+    }
+    co_return entry;
+  } catch (const Error& error) {
+    spdlog::debug("etcd: cannot rejoin yet: {}", error.what());
+    co_return std::nullopt;
+  }
+}
+
+bool Admission::is_old_self(const Member& member) const {
+  return member.peer_url == peer_url_ || member.name.starts_with(node_name(self_) + ".");
+}
+
+Task<std::optional<NodeId>> Admission::find_sponsor() {
+  for (unsigned index = 0; index < config_.hall.control; ++index) {
+    const NodeId node = control_node(index);
+    if (node == self_) continue;
+    try {
+      co_await ask(node, "/v3/kv/range", any_read());
+      co_return node;
+    } catch (const Error& error) {
+      spdlog::debug("etcd: no quorum at {}: {}", node_name(node), error.what());
+    }
+  }
+  co_return std::nullopt;
+}
+
+Task<> Admission::ask_for_promotion(std::uint64_t member) {
+  const auto sponsor = co_await find_sponsor();
+  if (!sponsor) co_return;
+  try {
+    co_await ask(*sponsor, "/v3/cluster/member/promote", member_request(member));
+  } catch (const Error& error) {
+    spdlog::debug("etcd: not promoted yet: {}", error.what());
+  }
+}
+
+Task<Json> Admission::ask(NodeId node, std::string path, Json request) {
+  Gateway gateway(context_, address_of(config_, node, Service::etcd_client));
+  // A change of members waits for every disk, and giving up on one means starting again.
+  const Duration timeout = path.starts_with("/v3/cluster") ? 5 * kTimeout : kTimeout;
+  co_return co_await gateway.post(std::move(path), std::move(request), timeout);
+}
+
+}  // namespace trainline::etcd

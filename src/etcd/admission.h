@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "config/config.h"
+#include "etcd/gateway.h"
+#include "etcd/member_disk.h"
+#include "etcd/roll_call.h"
+
+namespace trainline::etcd {
+
+// How to start etcd.
+struct Entry {
+  enum class Way : std::uint8_t { founder, learner, from_disk, sole_survivor };
+  Way way{};
+  Members members;  // For a founder or a learner.
+};
+
+// Gets one node into the cluster, without ever letting a disk vote when that can be avoided:
+//
+//  1. If the others have a quorum, the node's old member is removed and it joins as a learner.
+//  2. Otherwise a disk with a log votes, since only that can bring the quorum back.
+//  3. A blank disk votes only in a cluster that was founded with its ticket. The lowest of a
+//     majority of blank nodes founds one, if no member is running.
+class Admission {
+ public:
+  using OnWaiting = std::function<void(const std::string& sentence)>;
+
+  Admission(asio::io_context& context, const Config& config, NodeId self, MemberDisk& disk);
+
+  [[nodiscard]] const std::string& name() const { return name_; }
+
+  // This node's etcd must not be running: that is how the quorum is known to be the others'.
+  Task<Entry> find_entry(OnWaiting on_waiting);
+  // Another node whose member has just served a linearizable read.
+  Task<std::optional<NodeId>> find_sponsor();
+  Task<> ask_for_promotion(std::uint64_t member);
+
+ private:
+  Task<std::optional<Entry>> rejoin(NodeId sponsor, bool oust_learner);
+  Task<Json> ask(NodeId node, std::string path, Json request);
+  [[nodiscard]] std::optional<Members> founders(const RollCall& roll, Duration waited) const;
+  [[nodiscard]] bool is_old_self(const Member& member) const;
+
+  asio::io_context& context_;
+  const Config& config_;
+  NodeId self_;
+  MemberDisk& disk_;
+  std::string name_;
+  std::string peer_url_;
+};
+
+}  // namespace trainline::etcd

@@ -1,0 +1,220 @@
+#include "etcd/etcd_member.h"
+
+#include <fmt/ranges.h>
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "etcd/admission.h"
+#include "etcd/etcd_process.h"
+
+namespace trainline {
+
+using namespace etcd;
+
+namespace {
+
+constexpr Duration kTimeout = 1s;
+// When the whole node is being stopped, etcd may end first. That must not start a rejoin.
+constexpr Duration kRestartAfter = 500ms;
+// How many times in a row the others may be seen to have a quorum while this member has no leader.
+// It doubles with each restart that does not help, in case catching up is merely slow.
+constexpr unsigned kLeftOutChecks = 10;
+constexpr Duration kLeftOutCheckEvery = 1s;
+
+Json address_request(std::uint64_t id, const std::string& url) {
+  return {{"ID", std::to_string(id)}, {"peerURLs", Json::array({url})}};
+}
+
+std::vector<std::string> arguments_for(const Entry& entry) {
+  if (entry.way == Entry::Way::sole_survivor) return {"--force-new-cluster"};
+  if (entry.way == Entry::Way::from_disk) return {"--initial-cluster-state=existing"};
+  std::set<std::string> seats;
+  for (const Member& member : entry.members) seats.insert(member.name + "=" + member.peer_url);
+  const std::string cluster = fmt::format("{}", fmt::join(seats, ","));
+  // The cluster's ID comes from the token, and so from its founders' tickets.
+  return {"--initial-cluster=" + cluster, "--initial-cluster-token=" + cluster,
+          entry.way == Entry::Way::founder ? "--initial-cluster-state=new"
+                                           : "--initial-cluster-state=existing"};
+}
+
+std::string_view describe(Entry::Way way) {
+  constexpr std::array<std::string_view, 4> kWays{"as a founder of a new cluster", "as a learner",
+                                                  "from its disk", "as the sole survivor"};
+  return kWays.at(raw(way));
+}
+
+}  // namespace
+
+class EtcdMember::Keeper {
+ public:
+  Keeper(Config config, NodeId self, std::filesystem::path program)
+      : config_(std::move(config)),
+        self_(self),
+        program_(std::move(program)),
+        log_(config_.node_dir(self) / "etcd.log"),
+        disk_(config_.node_dir(self) / "etcd"),
+        admission_(context_, config_, self, disk_),
+        local_(context_, address_of(config_, self, Service::etcd_client)),
+        thread_([this] {
+          pthread_setname_np(pthread_self(), "etcd-keeper");
+          spawn(context_, keep());
+          context_.run();
+          process_.reset();
+        }) {}
+  ~Keeper() { context_.stop(); }
+
+  [[nodiscard]] Status status() const {
+    const std::scoped_lock lock(mutex_);
+    return status_;
+  }
+
+ private:
+  Task<> keep() {
+    const Admission::OnWaiting on_waiting = std::bind_front(&Keeper::wait_for, this);
+    while (true) {
+      try {
+        const Entry entry = co_await admission_.find_entry(on_waiting);
+        start(entry);
+        co_await supervise(entry.way == Entry::Way::sole_survivor);
+      } catch (const std::exception& error) {
+        wait_for(fmt::format("etcd cannot run: {}", error.what()));
+      }
+      process_.reset();
+      co_await sleep(kRestartAfter);
+    }
+  }
+
+  void start(const Entry& entry) {
+    spdlog::info("etcd: starting {}", describe(entry.way));
+    const auto listen = [this](Service service) {
+      return fmt::format("http://{}:{}", listen_host(config_, self_),
+                         address_of(config_, self_, service).port);
+    };
+    std::vector<std::string> arguments{
+        "--name=" + admission_.name(),
+        "--data-dir=" + disk_.folder().string(),
+        "--listen-peer-urls=" + listen(Service::etcd_peer),
+        "--listen-client-urls=" + listen(Service::etcd_client),
+        "--initial-advertise-peer-urls=" + url_of(config_, self_, Service::etcd_peer),
+        "--advertise-client-urls=" + url_of(config_, self_, Service::etcd_client),
+        "--pre-vote",
+        "--heartbeat-interval=30",
+        "--election-timeout=300",
+        // The check would hold each rejoin up for 5 s. A member is removed only while it is
+        // stopped, and added only as a learner, and neither can cost the quorum.
+        "--strict-reconfig-check=false",
+        "--max-request-bytes=16777216",
+        "--snapshot-count=5000",
+        "--max-snapshots=2",
+        "--max-wals=2",
+        "--logger=zap",
+        "--log-outputs=stderr",
+        "--log-level=error",
+    };
+    std::ranges::copy(arguments_for(entry), std::back_inserter(arguments));
+    process_.emplace(program_, std::move(arguments), log_);
+  }
+
+  // Returns when etcd has ended, or has to be started afresh.
+  Task<> supervise(bool sole_survivor) {
+    unsigned left_out = 0;
+    Instant checked = std::chrono::steady_clock::now();
+    while (process_->is_running()) {
+      const Json status = co_await local_status();
+      const std::uint64_t id = number(field(status, "header"), "member_id");
+      if (number(status, "leader") != 0 && field(status, "isLearner") != true) {
+        if (std::exchange(sole_survivor, false)) co_await take_over(id);
+        disk_.note_cluster(number(field(status, "header"), "cluster_id"));
+        publish({.voting = true, .leader = number(status, "leader") == id});
+        left_out = 0;
+        left_out_limit_ = kLeftOutChecks;
+        checked = std::chrono::steady_clock::now();
+        co_await sleep(100ms);
+        continue;
+      }
+
+      // etcd serves clients only once it has applied all that was committed before it started.
+      if (number(status, "leader") != 0) co_await admission_.ask_for_promotion(id);
+      const Json members = co_await ask_peer_port(context_, config_, self_);
+      wait_for(why_not_voting(members.is_array() ? parse_members(members) : Members()));
+      if (std::chrono::steady_clock::now() - checked >= kLeftOutCheckEvery) {
+        checked = std::chrono::steady_clock::now();
+        const auto sponsor = co_await admission_.find_sponsor();
+        left_out = sponsor ? left_out + 1 : 0;
+      }
+      if (left_out >= left_out_limit_) {
+        left_out_limit_ = std::min(2 * left_out_limit_, 16 * kLeftOutChecks);
+        wait_for("etcd has been left out of the cluster, and is being started afresh");
+        co_return;
+      }
+      co_await sleep(30ms);
+    }
+    wait_for(fmt::format("etcd has ended; its log is {}", log_.string()));
+  }
+
+  Task<Json> local_status() {
+    try {
+      co_return co_await local_.post("/v3/maintenance/status", Json::object(), kTimeout);
+    } catch (const Error&) {
+      co_return Json();
+    }
+  }
+
+  // The survivor may have moved to another host or port.
+  Task<> take_over(std::uint64_t id) {
+    const Json request = address_request(id, url_of(config_, self_, Service::etcd_peer));
+    co_await local_.post("/v3/cluster/member/update", request, 5 * kTimeout);
+    std::filesystem::remove(disk_.sole_survivor_mark());
+  }
+
+  [[nodiscard]] std::string why_not_voting(const Members& members) const {
+    const auto own = std::ranges::find(members, admission_.name(), &Member::name);
+    if (own != members.end() && own->peer_url != url_of(config_, self_, Service::etcd_peer)) {
+      return fmt::format(
+          "etcd's data is from {}: put the address back, or else create {} on one control node "
+          "and restart it",
+          own->peer_url, disk_.sole_survivor_mark().string());
+    }
+    if (own == members.end() || own->learner) return "etcd is catching up";
+    return "etcd has no leader: it needs a majority of the control nodes";
+  }
+
+  void wait_for(const std::string& sentence) { publish({.waiting_for = sentence}); }
+
+  void publish(Status next) {
+    const Status last = status();
+    if (next.waiting_for != last.waiting_for) {
+      spdlog::info("{}", next.voting ? "etcd is voting" : next.waiting_for);
+    }
+    const std::scoped_lock lock(mutex_);
+    status_ = std::move(next);
+  }
+
+  const Config config_;
+  const NodeId self_;
+  const std::filesystem::path program_;
+  const std::filesystem::path log_;
+  asio::io_context context_{1};
+  MemberDisk disk_;
+  Admission admission_;
+  Gateway local_;
+  std::optional<EtcdProcess> process_;
+  unsigned left_out_limit_ = kLeftOutChecks;
+
+  mutable std::mutex mutex_;
+  Status status_{.waiting_for = "etcd is starting"};
+  std::jthread thread_;
+};
+
+EtcdMember::EtcdMember(const Config& config, NodeId self, std::filesystem::path etcd_program)
+    : keeper_(std::make_unique<Keeper>(config, self, std::move(etcd_program))) {}
+EtcdMember::~EtcdMember() = default;
+
+EtcdMember::Status EtcdMember::status() const { return keeper_->status(); }
+
+}  // namespace trainline

@@ -1,0 +1,86 @@
+#include "etcd/member_disk.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <random>
+#include <system_error>
+
+namespace trainline::etcd {
+namespace {
+
+namespace fs = std::filesystem;
+
+void flush(const fs::path& path) {
+  const int file = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  const int error = file < 0 || fsync(file) != 0 ? errno : 0;
+  if (file >= 0) close(file);
+  if (error != 0) throw std::system_error(error, std::generic_category(), path.string());
+}
+
+// Zero if there is no such note.
+std::uint64_t read_note(const fs::path& path) {
+  std::uint64_t value = 0;
+  std::ifstream(path) >> std::hex >> value;
+  return value;
+}
+
+void write_note(const fs::path& path, std::uint64_t value) {
+  const fs::path draft = path.string() + ".new";
+  if (!(std::ofstream(draft) << std::hex << value << std::endl)) {
+    throw std::system_error(errno, std::generic_category(), draft.string());
+  }
+  flush(draft);
+  fs::rename(draft, path);
+  flush(path.parent_path());
+}
+
+}  // namespace
+
+MemberDisk::MemberDisk(fs::path folder)
+    : folder_(std::move(folder)), cluster_(read_note(folder_ / "cluster")) {
+  fs::create_directories(folder_);
+  fs::permissions(folder_, fs::perms::owner_all);
+  std::uint64_t ticket = read_note(folder_ / "ticket");
+  if (ticket == 0) {
+    std::random_device random;
+    ticket = std::uniform_int_distribution<std::uint64_t>(1)(random);
+    write_note(folder_ / "ticket", ticket);
+    flush(folder_.parent_path());
+  }
+  ticket_ = fmt::format("{:x}", ticket);
+}
+
+// etcd makes this folder under another name, and renames it when it is whole.
+bool MemberDisk::has_log() const {
+  const fs::path wal = folder_ / "member" / "wal";
+  return fs::exists(wal) && !fs::is_empty(wal);
+}
+
+void MemberDisk::note_cluster(std::uint64_t cluster) {
+  if (cluster == cluster_) return;
+  write_note(folder_ / "cluster", cluster);
+  cluster_ = cluster;
+}
+
+void MemberDisk::clear_for(std::uint64_t cluster) {
+  const fs::path data = folder_ / "member";
+  const fs::path discarded = folder_ / "discarded";
+  fs::remove_all(discarded);
+  if (has_log() && cluster_ != 0 && cluster_ != cluster) {
+    const fs::path kept = folder_ / fmt::format("member-of-{:x}", cluster_);
+    spdlog::error("etcd: the others are in another cluster; this disk's data is kept in {}",
+                  kept.string());
+    fs::remove_all(kept);
+    fs::rename(data, kept);
+  } else if (fs::exists(data)) {
+    fs::rename(data, discarded);  // At once, so that a crash cannot leave part of a log.
+  }
+  flush(folder_);
+  note_cluster(cluster);
+  fs::remove_all(discarded);
+}
+
+}  // namespace trainline::etcd

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+
+namespace trainline::etcd {
+
+// etcd's data folder, and the notes that are kept in it beside etcd's own files.
+class MemberDisk {
+ public:
+  explicit MemberDisk(std::filesystem::path folder);
+
+  [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
+  // Random, and made once for each disk.
+  [[nodiscard]] const std::string& ticket() const { return ticket_; }
+
+  [[nodiscard]] bool has_log() const;
+  // As far as this disk knows, the node has never been in a cluster.
+  [[nodiscard]] bool is_blank() const { return !has_log() && cluster_ == 0; }
+  void note_cluster(std::uint64_t cluster);
+  // Makes room for a new member of `cluster`. The data of any other cluster is only set aside.
+  void clear_for(std::uint64_t cluster);
+
+  // An operator has declared this disk to be all that is left of the cluster.
+  [[nodiscard]] std::filesystem::path sole_survivor_mark() const {
+    return folder_ / "sole-survivor";
+  }
+
+ private:
+  std::filesystem::path folder_;
+  std::string ticket_;
+  std::uint64_t cluster_ = 0;
+};
+
+}  // namespace trainline::etcd

@@ -1,0 +1,121 @@
+#include "etcd/roll_call.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/core/tcp_stream.hpp>
+#include <boost/beast/http.hpp>
+
+namespace trainline::etcd {
+namespace {
+
+namespace beast = boost::beast;
+namespace http = beast::http;
+using asio::use_awaitable;
+using asio::ip::tcp;
+
+// A running member that is taken for absent may lead this node to vote from its disk.
+constexpr Duration kAnswerWithin = 1s;
+
+Task<> answer(beast::tcp_stream stream, std::string body) {
+  stream.expires_after(kAnswerWithin);
+  beast::flat_buffer buffer;
+  http::request_parser<http::empty_body> request;
+  co_await http::async_read_header(stream, buffer, request, use_awaitable);
+  // etcd's own calls to this port must fail.
+  http::response<http::string_body> response(http::status::service_unavailable, 11, body);
+  response.keep_alive(false);
+  response.prepare_payload();
+  co_await http::async_write(stream, response, use_awaitable);
+}
+
+Task<> answer_all(std::shared_ptr<tcp::acceptor> acceptor, std::string body) {
+  while (true) {
+    tcp::socket socket = co_await acceptor->async_accept(use_awaitable);
+    asio::co_spawn(acceptor->get_executor(), answer(beast::tcp_stream(std::move(socket)), body),
+                   asio::detached);
+  }
+}
+
+}  // namespace
+
+Members parse_members(const Json& list) {
+  Members members;
+  for (const Json& entry : list) {
+    const Json& urls = field(entry, "peerURLs");
+    members.push_back({
+        .id = number(entry, entry.contains("ID") ? "ID" : "id"),
+        .name = text(entry, "name"),
+        .peer_url = urls.empty() ? "" : urls.front().get<std::string>(),
+        .learner = field(entry, "isLearner") == true,
+        .has_served = !field(entry, "clientURLs").empty(),
+    });
+  }
+  return members;
+}
+
+std::string url_of(const Config& config, NodeId node, Service service) {
+  const Address address = address_of(config, node, service);
+  return fmt::format("http://{}:{}", address.host, address.port);
+}
+
+bool RollCall::could_elect(const Config& config) const {
+  const auto is_running_voter = [&](const Member& member) {
+    return !member.learner && std::ranges::any_of(running, [&](const auto& other) {
+      return url_of(config, other.first, Service::etcd_peer) == member.peer_url;
+    });
+  };
+  return std::ranges::any_of(running, [&](const auto& other) {
+    const Members& members = other.second;
+    return 2 * std::ranges::count_if(members, is_running_voter) >
+           std::ranges::count(members, false, &Member::learner);
+  });
+}
+
+std::optional<Members> RollCall::invitation(const std::string& name) const {
+  for (const auto& [node, members] : running) {
+    const auto seat = std::ranges::find(members, name, &Member::name);
+    if (seat != members.end() && !seat->has_served) return members;
+  }
+  return std::nullopt;
+}
+
+Task<Json> ask_peer_port(asio::io_context& context, const Config& config, NodeId node) {
+  Gateway gateway(context, address_of(config, node, Service::etcd_peer));
+  try {
+    co_return co_await gateway.get("/members", kAnswerWithin);
+  } catch (const Error&) {
+    co_return Json();
+  }
+}
+
+Task<RollCall> call_roll(asio::io_context& context, const Config& config, NodeId self) {
+  RollCall roll;
+  for (unsigned index = 0; index < config.hall.control; ++index) {
+    const NodeId node = control_node(index);
+    if (node == self) continue;
+    const Json said = co_await ask_peer_port(context, config, node);
+    if (said.is_array()) roll.running[node] = parse_members(said);
+    if (said.contains("blank")) roll.blank[node] = text(said, "blank");
+  }
+  co_return roll;
+}
+
+BlankNotice::BlankNotice(asio::io_context& context, const Config& config, NodeId self,
+                         const std::string& name) {
+  const tcp::endpoint endpoint(asio::ip::make_address(listen_host(config, self)),
+                               address_of(config, self, Service::etcd_peer).port);
+  acceptor_ = std::make_shared<tcp::acceptor>(context, endpoint);
+  asio::co_spawn(context, answer_all(acceptor_, Json{{"blank", name}}.dump()), asio::detached);
+}
+
+BlankNotice::~BlankNotice() {
+  boost::system::error_code ignored;
+  acceptor_->close(ignored);
+}
+
+}  // namespace trainline::etcd

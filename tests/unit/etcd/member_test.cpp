@@ -1,0 +1,201 @@
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "test_cluster.h"
+
+namespace trainline {
+namespace {
+
+namespace fs = std::filesystem;
+
+class EtcdMemberTest : public EtcdTest {
+ protected:
+  void begin(unsigned size = 3) {
+    config.hall.control = size;
+    start_all();
+    ASSERT_TRUE(all_vote());
+    append(0, "first");
+  }
+  bool anyone_votes_within(Duration span) {
+    return eventually(
+        [this] {
+          return std::ranges::any_of(members, [](auto& m) { return m.second.status().voting; });
+        },
+        span);
+  }
+  bool is_waiting(unsigned node, std::string_view words) {
+    return eventually(
+        [&] { return members.at(node).status().waiting_for.find(words) != std::string::npos; });
+  }
+  void copy_disk(const fs::path& from, const fs::path& to) {
+    fs::remove_all(to);
+    fs::copy(from, to, fs::copy_options::recursive);
+  }
+  void expect_whole(const std::string& entry) {
+    ASSERT_TRUE(all_vote());
+    for (const auto& [node, member] : members) EXPECT_TRUE(holds(node, entry)) << node;
+  }
+
+  // Crashes and restarts any members at any moment. Every acknowledged entry must survive.
+  void churn(unsigned size, unsigned seed) {
+    begin(size);
+    std::mt19937 random(seed);
+    std::vector<std::string> acknowledged{"first"};
+    for (unsigned step = 0; step < 40; ++step) {
+      const unsigned node = random() % size;
+      if (members.contains(node) && random() % 3 != 0) crash(node);
+      if (random() % 3 != 0) start_all();
+      const std::string entry = "<" + std::to_string(step) + ">";
+      EtcdLog log(context, gateway(random() % size));
+      log.append(entry, [&](bool committed) {
+        if (committed) acknowledged.push_back(entry);
+      });
+      eventually([] { return false; }, random() % 900 * 1ms);
+    }
+    start_all();
+    append(0, "last");
+    expect_whole("last");
+    for (const auto& entry : acknowledged) EXPECT_TRUE(holds(size - 1, entry)) << entry;
+  }
+};
+
+TEST_F(EtcdMemberTest, AMajorityFoundsTheClusterAndTheLastJoinsLater) {
+  start(1);
+  start(2);
+  ASSERT_TRUE(all_vote());
+  append(1, "first");
+  start(0);
+  expect_whole("first");
+}
+
+TEST_F(EtcdMemberTest, EachMemberInTurnComesBackWithAnEmptyDisk) {
+  begin();
+  for (unsigned node = 0; node < 3; ++node) {
+    crash(node);
+    fs::remove_all(disk(node));
+    start(node);
+    expect_whole("first");
+  }
+}
+
+TEST_F(EtcdMemberTest, TheLeaderComesBackAtOnceWithAnOldDisk) {
+  begin();
+  const unsigned node = leader();
+  signal_etcd(node, SIGSTOP);
+  copy_disk(disk(node), config.hall.data_dir / "old");
+  signal_etcd(node, SIGCONT);
+  append(node, "second");
+  crash(node);
+  copy_disk(config.hall.data_dir / "old", disk(node));
+  std::ofstream(disk(node) / "etcd/member/old").put('\n');
+  start(node);
+  expect_whole("second");
+  EXPECT_FALSE(fs::exists(disk(node) / "etcd/member/old"));
+}
+
+// Only 0 and 1 have the write. If 0 voted with its empty disk, 2 would be elected without it.
+TEST_F(EtcdMemberTest, AnEmptyDiskDoesNotElectAMemberThatLags) {
+  begin();
+  crash(2);
+  append(0, "second");
+  crash_all();
+  fs::remove_all(disk(0));
+  start(0);
+  start(2);
+  EXPECT_FALSE(anyone_votes_within(7s));
+  start(1);
+  expect_whole("second");
+}
+
+TEST_F(EtcdMemberTest, AllComeBackAfterAPowerCutAtOnceOrOneByOne) {
+  begin();
+  crash_all();
+  start_all();
+  expect_whole("first");
+
+  crash_all();
+  start(2);
+  ASSERT_TRUE(is_waiting(2, "no leader"));
+  start(0);
+  expect_whole("first");
+  start(1);
+  expect_whole("first");
+}
+
+TEST_F(EtcdMemberTest, TwoRestartTogether) {
+  begin();
+  crash(0);
+  crash(1);
+  start_all();
+  append(2, "second");
+  expect_whole("second");
+}
+
+TEST_F(EtcdMemberTest, PowerFailsWhileOneIsRejoining) {
+  begin();
+  crash(0);
+  start(0);
+  ASSERT_TRUE(is_waiting(0, "catching up"));
+  crash_all();
+  start(0);
+  start(1);
+  start(2);
+  append(0, "second");
+  expect_whole("first");
+}
+
+TEST_F(EtcdMemberTest, AnOldDiskOfARemovedMemberRejoinsAfterAPowerCut) {
+  begin();
+  crash(0);
+  copy_disk(disk(0), config.hall.data_dir / "old");
+  start(0);
+  append(0, "second");
+  crash_all();
+  copy_disk(config.hall.data_dir / "old", disk(0));
+  start(0);
+  ASSERT_TRUE(is_waiting(0, "no leader"));
+  start_all();
+  expect_whole("second");
+}
+
+TEST_F(EtcdMemberTest, AnEtcdThatDiesOrHangsAloneIsReplaced) {
+  begin();
+  for (const int signal : {SIGKILL, SIGSTOP}) {
+    signal_etcd(1, signal);
+    ASSERT_TRUE(eventually([&] { return !members.at(1).status().voting; }));
+    expect_whole("first");
+  }
+}
+
+TEST_F(EtcdMemberTest, AfterTwoLostDisksAndAMoveTheOperatorNamesTheSurvivor) {
+  begin();
+  crash_all();
+  fs::remove_all(disk(1));
+  fs::remove_all(disk(2));
+  config.hall.base_port += 100;
+  start_all();
+  ASSERT_TRUE(is_waiting(0, "sole-survivor"));
+  EXPECT_FALSE(anyone_votes_within(7s));
+  crash(0);
+  std::ofstream(disk(0) / "etcd/sole-survivor").put('\n');
+  start(0);
+  expect_whole("first");
+}
+
+TEST_F(EtcdMemberTest, ADeadLearnerDoesNotKeepAnotherOut) {
+  begin(5);
+  crash(3);
+  crash(4);
+  start(4);
+  ASSERT_TRUE(is_waiting(4, "catching up"));
+  crash(4);
+  start(3);
+  expect_whole("first");
+}
+
+TEST_F(EtcdMemberTest, ThreeSurviveChurn) { churn(3, 1); }
+TEST_F(EtcdMemberTest, FiveSurviveChurn) { churn(5, 2); }
+
+}  // namespace
+}  // namespace trainline
