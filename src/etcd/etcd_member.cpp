@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <fstream>
 #include <mutex>
 #include <set>
 #include <thread>
@@ -118,6 +119,7 @@ class EtcdMember::Keeper {
     };
     std::ranges::copy(arguments_for(entry), std::back_inserter(arguments));
     process_.emplace(program_, std::move(arguments), log_);
+    std::ofstream(config_.node_dir(self_) / "etcd.pid") << process_->pid() << '\n';
   }
 
   // Returns when etcd has ended, or has to be started afresh.

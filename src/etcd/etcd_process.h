@@ -17,6 +17,7 @@ class EtcdProcess {
   EtcdProcess& operator=(const EtcdProcess&) = delete;
   ~EtcdProcess();
 
+  [[nodiscard]] pid_t pid() const { return pid_; }
   [[nodiscard]] bool is_running();
 
  private:

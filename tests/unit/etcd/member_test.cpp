@@ -1,4 +1,4 @@
-#include <gmock/gmock.h>
+#include <fmt/core.h>
 
 #include <random>
 
@@ -46,7 +46,7 @@ class EtcdMemberTest : public EtcdTest {
       const unsigned node = random() % size;
       if (members.contains(node) && random() % 3 != 0) crash(node);
       if (random() % 3 != 0) start_all();
-      const std::string entry = "<" + std::to_string(step) + ">";
+      const std::string entry = fmt::format("<{}>", step);
       EtcdLog log(context, gateway(random() % size));
       log.append(entry, [&](bool committed) {
         if (committed) acknowledged.push_back(entry);

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <gtest/gtest.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <csignal>
@@ -66,13 +68,11 @@ class EtcdTest : public testing::Test {
     members.clear();
   }
   void signal_etcd(unsigned node, int signal) {
-    for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task")) {
-      pid_t child = 0;
-      std::string command;
-      std::ifstream(thread.path() / "children") >> child;
-      std::getline(std::ifstream("/proc/" + std::to_string(child) + "/cmdline"), command);
-      if (command.find(disk(node).string()) != std::string::npos) kill(child, signal);
-    }
+    pid_t pid = 0;
+    std::ifstream(disk(node) / "etcd.pid") >> pid;
+    // It may have ended, so make sure that the number is still that of a child.
+    siginfo_t info{};
+    if (pid > 0 && waitid(P_PID, pid, &info, WEXITED | WNOHANG | WNOWAIT) == 0) kill(pid, signal);
   }
   std::filesystem::path disk(unsigned node) const { return config.node_dir(control_node(node)); }
 
