@@ -44,9 +44,9 @@ def test_the_drill_touches_no_hall_that_is_busy_or_unwell_and_asks_first(rig):
 @pytest.mark.parametrize("options", ["--source synthetic", "--source replay --fault kill-storage"])
 def test_the_benchmark_checks_every_pixel_and_leaves_nothing(tmp_path, options):
     size = "--modules 3 --frames 8 --rows 64 --cols 64 --builders 2 --storage 3 --seconds 3"
+    command = [sys.executable, "-m", "trainline_check.bench.record", "--json"]
     done = subprocess.run(
-        [sys.executable, "-m", "trainline_check.bench.record", "--json", "--data-dir", tmp_path]
-        + f"{size} {options}".split(),
+        [*command, "--data-dir", tmp_path, *size.split(), *options.split()],
         env=os.environ | {"PYTHONPATH": str(Path(__file__).parents[2] / "python")},
         stdout=subprocess.PIPE,
         check=True,
