@@ -15,6 +15,12 @@ install(DIRECTORY docs/ examples ${PROJECT_BINARY_DIR}/licenses
         DESTINATION share/doc/trainline COMPONENT runtime PATTERN __pycache__ EXCLUDE)
 install(FILES LICENSE DESTINATION share/doc/trainline COMPONENT runtime)
 
+# `trainline chaos` finds the checker in lib/python, in the build folder as in an installed tree.
+install(DIRECTORY python/trainline_check DESTINATION lib/python COMPONENT runtime
+        PATTERN __pycache__ EXCLUDE)
+file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
+file(CREATE_LINK ${PROJECT_SOURCE_DIR}/python ${PROJECT_BINARY_DIR}/lib/python SYMBOLIC)
+
 add_library(trainline_plugin INTERFACE)
 add_library(Trainline::plugin ALIAS trainline_plugin)
 set_target_properties(trainline_plugin PROPERTIES EXPORT_NAME plugin)
@@ -60,6 +66,7 @@ set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/postinst
                                        ${PROJECT_SOURCE_DIR}/packaging/prerm)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
 set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "Records detector trains to HDF5. It includes etcd and NATS.")
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "python3-h5py, python3-numpy")
 set(CPACK_DEBIAN_PACKAGE_SECTION science)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 include(CPack)

@@ -1,0 +1,174 @@
+"""How nodes are started, found and stopped, and the commands that set a hall up."""
+
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from trainline_check.rig.client import Client, default_program
+from trainline_check.rig.waiting import wait_for
+
+
+def configure(rig, **changes):
+    return rig.configure(rig.spec(synthetic=True, **changes))
+
+
+def start(rig, *options):
+    hall = configure(rig)
+    hall.cli("up", "--detach", *options).ok()
+    assert {node["state"] for node in hall.cli.status().values()} == {"up"}
+    hall.await_up()
+    return hall
+
+
+def group_of(hall, node):
+    return {p.name: p.pid for p in hall.processes() if p.group == hall.pids[node]}
+
+
+def test_down_finds_paused_nodes_whose_supervisor_and_data_are_gone(rig):
+    hall = start(rig)
+    (supervisor,) = [p.pid for p in hall.processes() if p.group not in hall.pids.values()]
+    os.kill(supervisor, signal.SIGKILL)
+    for pid in hall.pids.values():
+        os.killpg(pid, signal.SIGSTOP)
+    shutil.rmtree(hall.folder / "data")
+    assert hall.cli("down").one() == {"stopped": len(hall.pids)}
+    assert hall.processes() == []
+
+
+def test_down_stops_a_paused_supervisor_and_nodes_that_the_file_no_longer_has(rig):
+    hall = start(rig)
+    for process in hall.processes():
+        os.kill(process.pid, signal.SIGSTOP)
+    configure(rig, builders=1)
+    hall.cli("down").ok()
+    assert hall.processes() == []
+
+
+def test_down_leaves_another_hall_alone(rig):
+    hall = start(rig)
+    other = rig.configure(hall.spec, folder="other")
+    assert other.cli("down").one() == {"stopped": 0}
+    assert {name: node["pid"] for name, node in hall.await_up().items()} == hall.pids
+
+
+def test_a_control_nodes_servers_are_restarted_and_die_with_it(rig):
+    hall = start(rig, "--no-restart")
+    for server in ("etcd", "nats-server"):
+        old = group_of(hall, "control-1")[server]
+        os.kill(old, signal.SIGKILL)
+        wait_for(server, lambda s=server, o=old: group_of(hall, "control-1").get(s, o) != o)
+    hall.await_up()
+    os.kill(hall.pids["control-1"], signal.SIGKILL)
+    wait_for("the servers to die", lambda: not group_of(hall, "control-1"))
+
+
+@pytest.mark.parametrize("node", ["storage-1", "control-1", "frontend-1"])
+def test_up_straight_after_a_kill_starts_the_node(rig, node):
+    hall = start(rig, "--no-restart")
+    os.killpg(hall.pids[node], signal.SIGKILL)
+    assert hall.cli("up", node, "--detach").one()["started"] == [node]
+    assert hall.cli.status()[node]["state"] == "up"
+
+
+def test_up_does_not_wait_for_nodes_that_are_down_or_paused(rig):
+    hall = configure(rig)
+    for node in ("builder-0", "control-0"):
+        assert hall.cli("up", node, "--detach").one()["started"] == [node]
+    paused = hall.cli.status()["builder-0"]["pid"]
+    os.killpg(paused, signal.SIGSTOP)
+    assert "builder-0" not in hall.cli("up", "--detach").one()["started"]
+    assert hall.cli.status()["builder-0"]["pid"] == paused
+
+
+def test_simultaneous_ups_run_each_node_once(rig):
+    hall = configure(rig)
+    with ThreadPoolExecutor() as pool:
+        for reply in pool.map(lambda _: hall.cli("up", "--detach"), range(3)):
+            reply.ok()
+    hall.await_up()
+    assert hall.cli("node", "storage-0").code == 3
+    assert hall.cli("down").one() == {"stopped": len(hall.pids)}
+    assert hall.processes() == []
+
+
+def test_a_busy_port_is_named_and_nothing_starts(rig):
+    hall = configure(rig)
+    port = hall.cli.status()["control-2"]["ports"][-2]
+    with socket.create_server(("127.0.0.1", port)):
+        for command in (["up", "--detach"], ["node", "control-2"], ["doctor"]):
+            reply = hall.cli(*command)
+            assert reply.code == 1
+            assert f"control-2 cannot listen on port {port}" in reply.text
+    assert hall.processes() == []
+
+
+def test_a_node_that_dies_at_the_start_is_quoted(rig):
+    hall = configure(rig)
+    (hall.folder / "data/storage-1/node.log").mkdir(parents=True)
+    reply = hall.cli("up", "--detach", as_json=False)
+    assert reply.code == 1
+    assert "storage-1 exited with 1" in reply.err
+    assert "node.log" in reply.err
+
+
+def test_up_refuses_a_machine_that_has_no_nodes(rig):
+    # The address is reserved for documentation, and nothing dials it here.
+    spec = rig.spec(synthetic=True)
+    hosts = dict.fromkeys(spec.nodes(), "192.0.2.1")
+    reply = configure(rig, hosts=hosts).cli("up", "--detach")
+    assert reply.code == 2
+    assert "no node's host is this machine" in reply.err
+
+
+def test_init_writes_a_hall_that_doctor_accepts_and_that_records(rig):
+    hall = configure(rig)
+    assert hall.cli("init").code == 2
+    hall.cli("init", "--force", "--data-dir", 'mes "données"').ok()
+    text = hall.cli.config.read_text().replace("7400", str(rig.base_port))
+    hall.cli.config.write_text(text)
+    assert hall.cli("doctor").one()["healthy"]
+    hall.cli("up", "--detach").ok()
+    assert hall.cli("run", "start", "--trains", 5, "--wait").lines()[1]["complete"] == 5
+    assert hall.cli("doctor").one()["healthy"]
+    assert (hall.folder / 'mes "données"/storage-0/runs').is_dir()
+
+
+def test_init_gives_storage_and_control_nodes_different_hosts(tmp_path):
+    cli = Client(tmp_path / "hall.toml")
+    assert cli("init", "--hosts", "a b").code == 2
+    cli("init", "--hosts", "a,b", "c").ok()
+    entries = [line.split(" = ") for line in cli.config.read_text().splitlines()]
+    for role in ("storage-", "control-"):
+        assert sorted(json.loads(e[1]) for e in entries if e[0].startswith(role)) == list("abc")
+
+
+def test_doctor_says_how_to_fix_too_little_memory(rig):
+    reply = configure(rig, buffer_s=3600, frames=2700, rows=512, cols=128).cli("doctor")
+    assert reply.code == 1
+    (memory,) = [check for check in json.loads(reply.out)["checks"] if check["check"] == "memory"]
+    assert memory["level"] == "problem"
+    assert "buffer_s" in memory["fix"]
+
+
+@pytest.mark.parametrize(
+    ("words", "offered"),
+    [
+        (["doc"], "doctor"),
+        (["run", "sta"], "start"),
+        (["up", "--no"], "--no-restart"),
+        (["node", "con"], "control-0 control-1 control-2"),
+    ],
+)
+def test_bash_completes_commands_options_and_nodes(tmp_path, words, offered):
+    Path(tmp_path, "trainline.toml").touch()
+    script = """source <("$0" completion); COMP_WORDS=("$0" "$@"); COMP_CWORD=$#
+                _trainline "$0"; echo "${COMPREPLY[@]}" """
+    argv = ["bash", "-c", script, default_program(), *words]
+    assert subprocess.check_output(argv, cwd=tmp_path, text=True).strip() == offered
