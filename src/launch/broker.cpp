@@ -7,10 +7,10 @@
 #include <csignal>
 #include <fstream>
 
+#include "base/process.h"
 #include "config/addresses.h"
 #include "launch/backoff.h"
 #include "launch/machine.h"
-#include "launch/process.h"
 
 namespace trainline {
 namespace {
@@ -71,7 +71,7 @@ void Broker::keep(const std::stop_token& stop) {
 }
 
 void Broker::serve(const std::stop_token& stop) {
-  const pid_t pid = spawn(command_, log_, Bond::dependent);
+  const pid_t pid = start_process(command_, log_, Bond::dependent);
   int status = 0;
   while (::waitpid(pid, &status, WNOHANG) == 0) {
     if (!serving_) serving_ = accepts_connections(host_, port_);

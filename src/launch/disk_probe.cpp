@@ -9,7 +9,7 @@
 #include <span>
 #include <vector>
 
-#include "launch/descriptor.h"
+#include "base/descriptor.h"
 
 namespace trainline {
 namespace {

@@ -9,12 +9,12 @@
 #include <fstream>
 #include <set>
 
+#include "base/process.h"
 #include "client/status.h"
 #include "config/addresses.h"
 #include "launch/disk_probe.h"
 #include "launch/lock.h"
 #include "launch/machine.h"
-#include "launch/process.h"
 #include "launch/roles.h"
 
 namespace trainline {

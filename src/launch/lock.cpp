@@ -9,8 +9,8 @@
 #include <cstddef>
 #include <thread>
 
+#include "base/descriptor.h"
 #include "config/addresses.h"
-#include "launch/descriptor.h"
 
 namespace trainline {
 namespace {

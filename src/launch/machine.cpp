@@ -8,8 +8,8 @@
 #include <future>
 #include <memory>
 
+#include "base/descriptor.h"
 #include "config/addresses.h"
-#include "launch/descriptor.h"
 
 namespace trainline {
 namespace {

@@ -6,12 +6,12 @@
 
 #include <csignal>
 
+#include "base/process.h"
 #include "config/load.h"
 #include "config/spelling.h"
 #include "launch/lock.h"
 #include "launch/logs.h"
 #include "launch/preflight.h"
-#include "launch/process.h"
 #include "launch/roles.h"
 
 namespace trainline {

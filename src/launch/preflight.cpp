@@ -5,10 +5,10 @@
 
 #include <thread>
 
+#include "base/process.h"
 #include "config/load.h"
 #include "launch/lock.h"
 #include "launch/machine.h"
-#include "launch/process.h"
 #include "launch/roles.h"
 
 namespace trainline {

@@ -10,6 +10,7 @@
                                               "control/control.h") &&                 \
                                               __has_include("frontend/frontend.h") && \
                                                             __has_include("storage/storage.h")
+#include "base/process.h"
 #include "builder/builder.h"
 #include "config/load.h"
 #include "control/control.h"
@@ -19,7 +20,6 @@
 #include "files/mapped_constants_cache.h"
 #include "frontend/frontend.h"
 #include "launch/broker.h"
-#include "launch/process.h"
 #include "net/socket_host.h"
 #include "sources/source.h"
 #include "storage/storage.h"

@@ -11,10 +11,10 @@
 #include <csignal>
 #include <fstream>
 
+#include "base/process.h"
 #include "launch/down.h"
 #include "launch/lock.h"
 #include "launch/node.h"
-#include "launch/process.h"
 
 namespace trainline {
 namespace {
@@ -80,8 +80,9 @@ void Supervisor::start(NodeId node) {
     std::filesystem::remove(output);
     size = 0;
   }
-  const pid_t pid = spawn({this_program(), "node", node_name(node), "--config", config_.file},
-                          output, Bond::own_session);
+  const pid_t pid =
+      start_process({this_program(), "node", node_name(node), "--config", config_.file}, output,
+                    Bond::own_session);
   Child& child = children_[node];
   child.pid = pid;
   child.start = now();

@@ -7,9 +7,9 @@
 #include <array>
 #include <cstdio>
 
-#include "launch/descriptor.h"
+#include "base/descriptor.h"
+#include "base/process.h"
 #include "launch/preflight.h"
-#include "launch/process.h"
 
 namespace trainline {
 namespace {

@@ -1,4 +1,4 @@
-#include "launch/process.h"
+#include "base/process.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -9,11 +9,12 @@
 #include <csignal>
 #include <cstring>
 
-#include "launch/descriptor.h"
+#include "base/descriptor.h"
 
 namespace trainline {
 
-pid_t spawn(std::vector<std::string> command, const std::filesystem::path& output, Bond bond) {
+pid_t start_process(std::vector<std::string> command, const std::filesystem::path& output,
+                    Bond bond) {
   std::vector<char*> arguments;
   arguments.reserve(command.size() + 1);
   for (std::string& word : command) arguments.push_back(word.data());

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -15,7 +16,8 @@ enum class Bond : std::uint8_t {
 
 // Starts `command` with default signal handling and no inherited descriptors, appending its output
 // to `output`. If the program cannot be run, the child says so there and exits with 127.
-pid_t spawn(std::vector<std::string> command, const std::filesystem::path& output, Bond bond);
+pid_t start_process(std::vector<std::string> command, const std::filesystem::path& output,
+                    Bond bond);
 
 // "exited with 1" or "was killed by SIGSEGV", from a status of waitpid.
 std::string describe_end(int status);
