@@ -1,0 +1,2 @@
+add_executable(write_sample_runs write_sample_runs.cpp)
+target_link_libraries(write_sample_runs PRIVATE trainline_files)

@@ -1,0 +1,87 @@
+#include "files/mapped_constants_cache.h"
+#include "fixture.h"
+
+namespace trainline::test {
+namespace {
+
+Piece constants(unsigned run) {
+  const Bytes bytes = noise(10'000, run);
+  return {{constants_key(RunId{run}, 5), digest_of(bytes)}, bytes};
+}
+
+bool has(ConstantsCache& cache, const Piece& piece) {
+  const auto found = cache.find(piece.info.key, piece.info.digest);
+  return found && found->text() == piece.bytes.text();
+}
+
+class ConstantsCacheTest : public testing::Test {
+ protected:
+  bool volunteers(ConstantsCache& cache) const {
+    return cache.volunteer(piece.info.key, piece.info.digest);
+  }
+
+  TempFolder temp;
+  fs::path folder = temp.path / ".cache";
+  MappedConstantsCache one{folder, 1h};
+  MappedConstantsCache other{folder, 1h};
+  Piece piece = constants(1);
+};
+
+TEST_F(ConstantsCacheTest, OneBuilderFetchesForAll) {
+  EXPECT_FALSE(has(one, piece));
+  EXPECT_TRUE(volunteers(one));
+  EXPECT_FALSE(volunteers(other));
+  EXPECT_TRUE(volunteers(one));
+  one.put(piece);
+  EXPECT_TRUE(has(other, piece));
+  EXPECT_FALSE(other.find(piece.info.key, constants(2).info.digest));
+}
+
+TEST_F(ConstantsCacheTest, AStalledVolunteerIsReplacedWhicheverWayTheClockSteps) {
+  for (const auto step : {-2h, 2h}) {
+    fs::remove_all(folder);
+    EXPECT_TRUE(volunteers(one));
+    const fs::path claim = fs::directory_iterator(folder / "r0001")->path();
+    fs::last_write_time(claim, fs::last_write_time(claim) + step);
+    EXPECT_TRUE(volunteers(other));
+    MappedConstantsCache third(folder, 1h);
+    EXPECT_FALSE(volunteers(third));
+  }
+}
+
+TEST_F(ConstantsCacheTest, ADamagedFileIsFetchedAgain) {
+  one.put(piece);
+  const fs::path file = fs::directory_iterator(folder / "r0001")->path();
+  flip(file, 77);
+  EXPECT_FALSE(other.find(piece.info.key, piece.info.digest));
+  fs::resize_file(file, 100);
+  EXPECT_FALSE(other.find(piece.info.key, piece.info.digest));
+  EXPECT_TRUE(volunteers(other));
+  other.put(piece);
+  EXPECT_TRUE(has(one, piece));
+}
+
+TEST_F(ConstantsCacheTest, AMappingOutlivesTheFolder) {
+  one.put(piece);
+  const auto mapped = other.find(piece.info.key, piece.info.digest);
+  fs::remove_all(folder);
+  EXPECT_TRUE(mapped->text() == piece.bytes.text());
+}
+
+TEST_F(ConstantsCacheTest, KeepsTheTwoNewestDarkRuns) {
+  for (const unsigned run : {1, 4, 9}) one.put(constants(run));
+  EXPECT_FALSE(has(other, constants(1)));
+  EXPECT_TRUE(has(other, constants(4)));
+  EXPECT_TRUE(has(other, constants(9)));
+}
+
+TEST_F(ConstantsCacheTest, WorksWithoutADisk) {
+  overwrite(folder, "in the way");
+  EXPECT_TRUE(volunteers(one));
+  EXPECT_TRUE(volunteers(other));
+  one.put(piece);
+  EXPECT_TRUE(has(one, piece));
+}
+
+}  // namespace
+}  // namespace trainline::test
