@@ -83,7 +83,11 @@ void time_many_files(const fs::path& node) {
     std::ofstream(folder / open_name({{RunId{1}, n / 4}, module_part(n % 4)}));
   }
   fmt::print("100,000 files\n");
-  measure("ranges", 0, [&] { check(DiskShelf(node).ranges().size() == 25'000, "all are found"); });
+  fs::last_write_time(folder, fs::last_write_time(folder) - 1h);
+  DiskShelf shelf(node);
+  for (const char* name : {"ranges", "ranges again"}) {
+    measure(name, 0, [&] { check(shelf.ranges().size() == 25'000, "all are found"); });
+  }
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "files/disk_shelf.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <list>
@@ -137,6 +138,12 @@ void DiskShelf::remove(FileKey file) { files_->get(file)->remove(); }
 std::uint64_t DiskShelf::free_bytes() {
   fs::create_directories(node_dir_);
   return fs::space(node_dir_).available;
+}
+
+std::uint64_t DiskShelf::device() {
+  fs::create_directories(node_dir_);
+  struct stat status {};
+  return ::stat(node_dir_.c_str(), &status) == 0 ? status.st_dev + 1 : 0;
 }
 
 CatalogMark DiskShelf::mark() {

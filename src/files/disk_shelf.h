@@ -24,6 +24,7 @@ class DiskShelf final : public Shelf {
   void set_visible(FileKey file, bool visible) override;
   void remove(FileKey file) override;
   std::uint64_t free_bytes() override;
+  std::uint64_t device() override;
   CatalogMark mark() override;
   void set_mark(CatalogMark mark) override;
 

@@ -56,8 +56,12 @@ std::optional<RunId> parse_run_folder_name(std::string_view name) {
   return run;
 }
 
+std::uint32_t range_index_in(std::string_view name) {
+  return number_after("-S", name, RangeKey::kConstants);
+}
+
 std::optional<FileKey> parse_file_name(RunId run, std::string_view name) {
-  FileKey key{{run, number_after("-S", name, RangeKey::kConstants)},
+  FileKey key{{run, range_index_in(name)},
               module_part(number_after<std::uint8_t>("AGIPD", name, 0))};
   for (std::size_t kind = 0; kind < std::size(kKinds); ++kind) {
     if (name.starts_with(kKinds[kind])) {

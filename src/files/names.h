@@ -24,4 +24,7 @@ std::vector<std::string> possible_names(FileKey key);
 std::optional<RunId> parse_run_folder_name(std::string_view name);
 std::optional<FileKey> parse_file_name(RunId run, std::string_view name);
 
+// The index that parse_file_name would give, if any. Much quicker.
+std::uint32_t range_index_in(std::string_view name);
+
 }  // namespace trainline

@@ -2,12 +2,17 @@
 
 #include <unistd.h>
 
+#include <utility>
+
 #include "files/names.h"
 
 namespace trainline {
 namespace {
 
 namespace fs = std::filesystem;
+
+// Changes that are this close together can leave a folder with the same time of change.
+constexpr std::chrono::seconds kCoarsestFileTime{2};
 
 // A folder that is absent has no entries.
 fs::directory_iterator entries_of(const fs::path& folder) {
@@ -20,21 +25,43 @@ fs::directory_iterator entries_of(const fs::path& folder) {
   return entries;
 }
 
+std::vector<RangeKey> ranges_in(const fs::path& folder, RunId run) {
+  std::set<RangeKey> ranges;
+  for (const auto& file : entries_of(folder)) {
+    const std::string name = file.path().filename();
+    if (ranges.contains({run, range_index_in(name)})) continue;
+    const auto key = parse_file_name(run, name);
+    if (key && !file.is_directory()) ranges.insert(key->range);
+  }
+  return {ranges.begin(), ranges.end()};
+}
+
 }  // namespace
 
 fs::path RunFolders::path(RunId run) const { return runs_ / run_folder_name(run); }
 
-std::vector<RangeKey> RunFolders::ranges() const {
-  std::set<RangeKey> ranges;
+std::vector<RangeKey> RunFolders::ranges() {
+  const std::scoped_lock lock(listings_mutex_);
+  std::map<RunId, Listing> listings;
   for (const auto& folder : entries_of(runs_)) {
     const auto run = parse_run_folder_name(folder.path().filename().native());
     if (!run) continue;
-    for (const auto& file : entries_of(folder)) {
-      const auto key = parse_file_name(*run, file.path().filename().native());
-      if (key && !file.is_directory()) ranges.insert(key->range);
-    }
+    std::error_code error;
+    const auto modified = fs::last_write_time(folder, error);
+    if (error == std::errc::no_such_file_or_directory) continue;
+    if (error) throw fs::filesystem_error("cannot list", folder, error);
+    Listing& listing = listings[*run] = std::exchange(listings_[*run], {});
+    if (listing.modified == modified) continue;
+    const bool settled = fs::file_time_type::clock::now() - modified > kCoarsestFileTime;
+    listing = {settled ? std::optional(modified) : std::nullopt, ranges_in(folder, *run)};
   }
-  return {ranges.begin(), ranges.end()};
+  listings_ = std::move(listings);
+
+  std::vector<RangeKey> ranges;
+  for (const auto& [run, listing] : listings_) {
+    ranges.insert(ranges.end(), listing.ranges.begin(), listing.ranges.end());
+  }
+  return ranges;
 }
 
 DiskFile RunFolders::create(RunId run, const std::string& name) {

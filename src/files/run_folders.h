@@ -1,7 +1,9 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -17,8 +19,8 @@ class RunFolders {
   explicit RunFolders(const std::filesystem::path& node_dir) : runs_(node_dir / "runs") {}
 
   [[nodiscard]] std::filesystem::path path(RunId run) const;
-  // The ranges that any file is named after, in order.
-  [[nodiscard]] std::vector<RangeKey> ranges() const;
+  // The ranges that any file is named after, in order. Reads only folders that have changed.
+  std::vector<RangeKey> ranges();
 
   // Makes the folders above it too. Syncs nothing.
   DiskFile create(RunId run, const std::string& name);
@@ -30,11 +32,18 @@ class RunFolders {
   void sync_removal(RunId run);
 
  private:
+  struct Listing {
+    std::optional<std::filesystem::file_time_type> modified;
+    std::vector<RangeKey> ranges;
+  };
+
   bool is_anchored(RunId run);
 
   std::filesystem::path runs_;
   std::mutex mutex_;
   std::set<RunId> anchored_;  // The folders above these have been synced since they were made.
+  std::mutex listings_mutex_;
+  std::map<RunId, Listing> listings_;
 };
 
 }  // namespace trainline

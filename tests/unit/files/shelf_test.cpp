@@ -150,6 +150,15 @@ TEST_F(ShelfTest, IgnoresOtherPeoplesFiles) {
   EXPECT_THAT(shelf->list({RunId{2}, 0}, true).files, IsEmpty());
 }
 
+TEST_F(ShelfTest, NoticesAChangeToAFolderThatHadSettled) {
+  store(module_piece(10));
+  fs::last_write_time(folder, fs::last_write_time(folder) - 1h);
+  EXPECT_THAT(shelf->ranges(), ElementsAre(kRange));
+  EXPECT_THAT(shelf->ranges(), ElementsAre(kRange));
+  fs::remove(log);
+  EXPECT_THAT(shelf->ranges(), IsEmpty());
+}
+
 TEST_F(ShelfTest, KeepsTheMark) {
   EXPECT_EQ(shelf->mark().identity, 0);
   shelf->set_mark({7, 8});
@@ -160,6 +169,8 @@ TEST_F(ShelfTest, KeepsTheMark) {
   EXPECT_EQ(shelf->mark().index, 0);
   fs::remove_all(node);
   EXPECT_GT(shelf->free_bytes(), 0);
+  EXPECT_NE(shelf->device(), 0);
+  EXPECT_EQ(shelf->device(), DiskShelf(temp.path / "storage-1").device());
 }
 
 TEST_F(TmpfsShelfTest, ForgetsFilesWithoutLosingThem) {
