@@ -1,0 +1,1 @@
+trainline_component(control trainline_protocol)

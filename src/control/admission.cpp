@@ -1,0 +1,116 @@
+#include "control/admission.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "catalog/layout.h"
+#include "config/addresses.h"
+
+namespace trainline {
+namespace {
+
+// Typical for detector data, and a little cautious.
+constexpr double kRawCompression = 1.2;
+constexpr double kCorrectedCompression = 2.0;
+constexpr Duration kOpenEndedRoom = 10s;
+constexpr std::uint64_t kMostTrains = 1'000'000'000;
+
+std::optional<Objection> lack_of_room(const Config& config, const HallView& view,
+                                      const RunSettings& settings,
+                                      std::optional<std::uint64_t> trains) {
+  const StorageSet working = view.working_storage();
+  const double modules = settings.shape.modules;
+  const double parity = static_cast<double>(lay_out(settings, working, {}).parity.size());
+  const double count = static_cast<double>(trains.value_or(kOpenEndedRoom / settings.beat.period));
+  const double each =
+      count * static_cast<double>(settings.shape.fragment_bytes()) * (modules + parity) /
+      working.size() /
+      (settings.processing == Processing::raw ? kRawCompression : kCorrectedCompression);
+  for (const unsigned index : working.members()) {
+    const NodeId node = storage_node(index);
+    const Report& report = view.peer(node).report;
+    const auto sharing = std::ranges::count_if(working.members(), [&](unsigned other) {
+      return other == index ||
+             (report.device != 0 && view.peer(storage_node(other)).report.device == report.device &&
+              same_host(config, node, storage_node(other)));
+    });
+    const double needed = each * static_cast<double>(sharing);
+    if (needed > static_cast<double>(report.free_bytes)) {
+      return Objection{
+          report.free_bytes == 0 ? Objection::Kind::passing : Objection::Kind::for_now,
+          fmt::format("not enough room on disk: {} has {:.3g} GB free, and the run needs about "
+                      "{:.3g} GB there",
+                      node_name(node), static_cast<double>(report.free_bytes) / 1e9, needed / 1e9)};
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+RunSettings settings_for(const Config& config, const Catalog& catalog,
+                         const StartRequest& request) {
+  const Run* dark = request.dark ? nullptr : catalog.newest_dark(config.detector.shape);
+  const Processing processing =
+      request.processing.value_or(dark == nullptr ? Processing::raw : Processing::offset);
+  return {.shape = config.detector.shape,
+          .beat = config.detector.beat,
+          .dark = request.dark,
+          .processing = processing,
+          .keep = request.keep,
+          .dark_run = dark == nullptr || processing == Processing::raw ? RunId{} : dark->id,
+          .trains_per_file = config.hall.trains_per_file,
+          .builders = config.hall.builders,
+          .storage = config.hall.storage,
+          .redundancy = config.hall.redundancy};
+}
+
+std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
+                                   const HallView& view, const RunSettings& settings,
+                                   std::optional<std::uint64_t> trains) {
+  using enum Objection::Kind;
+  if (trains && (*trains == 0 || *trains > kMostTrains)) {
+    return Objection{final, fmt::format("a run has from 1 to {} trains", kMostTrains)};
+  }
+  if (settings.processing == Processing::photons || settings.keep == Keep::hits) {
+    return Objection{final, "this version stores raw or offset-corrected frames, and keeps all"};
+  }
+  if (const Run* other = catalog.triggering_at(view.hall_time())) {
+    return Objection{for_now, fmt::format("run {} still has triggers to come", raw(other->id))};
+  }
+  if (settings.processing != Processing::raw && settings.dark_run == RunId{}) {
+    return Objection{
+        for_now, "this processing needs a dark run of this detector shape; take one with --dark"};
+  }
+  if (const unsigned working = view.working_storage().size(); working < fewest_nodes(settings)) {
+    return Objection{passing,
+                     fmt::format("{} of {} storage nodes are working, and {} needs {}", working,
+                                 settings.storage, settings.redundancy ? "redundancy" : "a run",
+                                 fewest_nodes(settings))};
+  }
+  const std::vector<NodeId> frontends = view.up(Role::frontend);
+  const std::size_t builders = view.up(Role::builder).size();
+  if (frontends.empty()) return Objection{passing, "no front-end is up"};
+  if (builders == 0) return Objection{passing, "no builder is up"};
+  const std::size_t overloaded = std::ranges::count_if(
+      frontends, [&](NodeId node) { return view.peer(node).report.overloaded; });
+  if (overloaded * 2 > frontends.size()) {
+    return Objection{for_now, "the hall is overloaded, and is still shedding trains"};
+  }
+  if (auto objection = lack_of_room(config, view, settings, trains)) return objection;
+  if (const unsigned loading = builders_without(view, settings.dark_run); loading > 0) {
+    return Objection{loading * 2 > builders ? passing : advisory,
+                     fmt::format("{} builders have not loaded the constants of dark run {}",
+                                 loading, raw(settings.dark_run))};
+  }
+  return std::nullopt;
+}
+
+unsigned builders_without(const HallView& view, RunId dark_run) {
+  return std::ranges::count_if(view.up(Role::builder), [&](NodeId node) {
+    return view.peer(node).report.constants < dark_run;
+  });
+}
+
+}  // namespace trainline

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "catalog/catalog.h"
+#include "control/hall_view.h"
+
+namespace trainline {
+
+struct Objection {
+  enum class Kind : std::uint8_t {
+    final,     // Asking again will not help.
+    for_now,   // Refused at once.
+    passing,   // Worth a short wait, and then refused.
+    advisory,  // Worth a short wait, and then ignored.
+  };
+  Kind kind{};
+  std::string cause;
+};
+
+// The settings that a run would get now. Its dark run is none if it needs one that does not exist.
+RunSettings settings_for(const Config& config, const Catalog& catalog, const StartRequest& request);
+
+// Why the hall should not start this run now.
+std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
+                                   const HallView& view, const RunSettings& settings,
+                                   std::optional<std::uint64_t> trains);
+
+// The builders that are up and have not loaded this dark run's constants, or newer ones.
+unsigned builders_without(const HallView& view, RunId dark_run);
+
+}  // namespace trainline

@@ -1,0 +1,102 @@
+#include "control/control.h"
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+namespace trainline {
+namespace {
+
+constexpr Duration kTick = 10ms;
+constexpr Duration kReportEvery = 200ms;
+
+}  // namespace
+
+Control::Control(Host& host, const Config& config, ReplicatedLog& log)
+    : host_(host),
+      config_(config),
+      view_(host, config),
+      keeper_(host, log,
+              [this](const Command& command) {
+                desk_.on_command(command);
+                placer_.on_command(command);
+              }),
+      desk_(host, config, view_, keeper_),
+      placer_(host, config, view_, keeper_),
+      sweeper_(host, config, view_, keeper_),
+      born_(host.now()) {}
+
+void Control::on_message(NodeId from, const Message& message, const Bytes& /*payload*/) {
+  if (const auto* report = std::get_if<Report>(&message)) {
+    view_.note(from, *report);
+    if (from.role != Role::control) host_.send(from, beat());
+  } else if (const auto* propose = std::get_if<Propose>(&message)) {
+    keeper_.propose(propose->commands);
+  } else if (const auto* subscribe = std::get_if<Subscribe>(&message)) {
+    keeper_.subscribe(from, *subscribe);
+  } else if (std::holds_alternative<Unsubscribe>(message)) {
+    keeper_.unsubscribe(from);
+  } else if (!desk_.on_message(from, message)) {
+    sweeper_.on_message(from, message);
+  }
+}
+
+void Control::on_link(NodeId peer, bool up) {
+  if (!up) keeper_.unsubscribe(peer);
+  sweeper_.on_link(peer, up);
+}
+
+Duration Control::on_tick() {
+  if (host_.now() - reported_ >= kReportEvery) send_report();
+  const bool coordinates = is_coordinator();
+  if (coordinates) placer_.on_tick();
+  sweeper_.on_tick(coordinates);
+  desk_.on_tick();
+  keeper_.on_tick(coordinates);
+  return kTick;
+}
+
+void Control::describe(nlohmann::json& status) {
+  const Catalog& catalog = keeper_.catalog();
+  std::vector<std::string> warnings;
+  if (!keeper_.writable()) warnings.emplace_back("it cannot reach a quorum of control nodes");
+  if (is_coordinator() && !catalog.open_runs().empty()) {
+    for (unsigned module = 0; module < config_.detector.shape.modules; ++module) {
+      if (view_.silence(frontend_node(module)) < config_.detector.buffer) continue;
+      warnings.push_back(fmt::format("{} is silent, so trains lack module {}",
+                                     node_name(frontend_node(module)), module));
+    }
+  }
+  status.update({{"ready", keeper_.writable()},
+                 {"warnings", warnings},
+                 {"coordinator", is_coordinator()},
+                 {"log_index", catalog.index()},
+                 {"runs", catalog.runs().size()},
+                 {"open_runs", catalog.open_runs().size()}});
+}
+
+void Control::send_report() {
+  reported_ = host_.now();
+  const Message report = Report{.now = host_.wall(),
+                                .uptime = host_.now() - born_,
+                                .stalled = !keeper_.writable(),
+                                .blocked = view_.up(Role::storage).empty()};
+  for (unsigned index = 0; index < config_.hall.control; ++index) {
+    host_.send(control_node(index), report);
+  }
+}
+
+ControlBeat Control::beat() const {
+  return {keeper_.catalog().identity(), keeper_.catalog().index(), keeper_.writable()};
+}
+
+bool Control::is_coordinator() const {
+  std::optional<std::pair<bool, NodeId>> best;
+  for (const NodeId node : view_.up(Role::control)) {
+    const Report& report = view_.peer(node).report;
+    const std::pair rank(report.blocked, node);
+    if (!report.stalled && (!best || rank < *best)) best = rank;
+  }
+  return keeper_.writable() && best && best->second == host_.self();
+}
+
+}  // namespace trainline

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "control/catalog_keeper.h"
+#include "control/hall_view.h"
+#include "control/placer.h"
+#include "control/run_desk.h"
+#include "control/sweeper.h"
+
+namespace trainline {
+
+// Every control node takes proposals, feeds mirrors and answers clients. The first one that is in
+// good health is also the coordinator. Two at once do no harm, as the catalog takes one's commands.
+class Control : public Node {
+ public:
+  Control(Host& host, const Config& config, ReplicatedLog& log);
+
+  void on_message(NodeId from, const Message& message, const Bytes& payload) override;
+  void on_link(NodeId peer, bool up) override;
+  Duration on_tick() override;
+  void describe(nlohmann::json& status) override;
+
+ private:
+  void send_report();
+  [[nodiscard]] ControlBeat beat() const;
+  [[nodiscard]] bool is_coordinator() const;
+
+  Host& host_;
+  const Config& config_;
+  HallView view_;
+  CatalogKeeper keeper_;
+  RunDesk desk_;
+  Placer placer_;
+  Sweeper sweeper_;
+  Instant born_;
+  Instant reported_{};
+};
+
+}  // namespace trainline

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "config/config.h"
+#include "protocol/node.h"
+
+namespace trainline {
+
+// What a control node has heard from the other nodes. It steers liveness only: no verdict and no
+// deletion is made safe by it.
+class HallView {
+ public:
+  struct Peer {
+    Report report;
+    Instant heard;
+    Instant working;         // When it last reported that it was not stalled.
+    Duration clock_ahead{};  // Of this node's.
+    bool reported = false;
+  };
+
+  // A node that is silent for this long is taken to hold nothing that must be waited for.
+  static constexpr Duration kGrace = 5s;
+
+  HallView(Host& host, const Config& config);
+
+  void note(NodeId node, const Report& report);
+
+  [[nodiscard]] const std::map<NodeId, Peer>& peers() const { return peers_; }
+  [[nodiscard]] const Peer& peer(NodeId node) const { return peers_.at(node); }
+  // Counted from this node's start for a node that has never reported.
+  [[nodiscard]] Duration silence(NodeId node) const { return host_.now() - peer(node).heard; }
+  [[nodiscard]] bool is_up(NodeId node) const;
+  [[nodiscard]] std::vector<NodeId> up(Role role) const;
+  // Storage nodes that are up and not stalled.
+  [[nodiscard]] StorageSet working_storage() const;
+
+  // The median of all clocks, so that one wrong clock shifts no run.
+  [[nodiscard]] WallTime hall_time() const;
+
+ private:
+  Host& host_;
+  std::map<NodeId, Peer> peers_;
+};
+
+}  // namespace trainline

@@ -1,0 +1,106 @@
+#include "control/placer.h"
+
+#include <algorithm>
+
+#include "catalog/layout.h"
+
+namespace trainline {
+namespace {
+
+constexpr Duration kScanEvery = 250ms;
+constexpr Duration kProposeAgainAfter = 500ms;
+constexpr std::size_t kMostMoving = 8;  // Sealed ranges that are being rebuilt at once.
+constexpr Duration kMoveCountsFor = 60s;
+constexpr Duration kWidenAfter = 15s;
+
+}  // namespace
+
+void Placer::on_command(const Command& command) {
+  if (const auto* place = std::get_if<Place>(&command)) {
+    placed_at_[place->range] = host_.now();
+    proposed_at_.erase(place->range);
+  } else if (const auto* decide = std::get_if<Decide>(&command)) {
+    const Run& run = *keeper_.catalog().find(decide->run);
+    changed_ |= run.placement(run.range_of(decide->verdict.train).index) != nullptr;
+  } else if (const auto* hold = std::get_if<Hold>(&command)) {
+    if (keeper_.catalog().placement(hold->range)->settled()) {
+      placed_at_.erase(hold->range);
+      changed_ = true;
+    }
+  }
+}
+
+void Placer::on_tick() {
+  const Instant now = host_.now();
+  if (!changed_ && now - scanned_ < kScanEvery) return;
+  changed_ = false;
+  scanned_ = now;
+  std::erase_if(proposed_at_, [&](const auto& it) { return now - it.second > kProposeAgainAfter; });
+  std::erase_if(placed_at_, [&](const auto& it) {
+    const Placement* placement = keeper_.catalog().placement(it.first);
+    return placement == nullptr || placement->settled();
+  });
+  std::size_t moving =
+      proposed_at_.size() + std::ranges::count_if(placed_at_, [&](const auto& it) {
+        return keeper_.catalog().placement(it.first)->sealed && now - it.second < kMoveCountsFor;
+      });
+
+  const Storages storages = classify();
+  std::vector<Command> commands;
+  for (const auto& [id, run] : keeper_.catalog().runs()) {
+    for (const auto& [index, placement] : run.placements) {
+      const RangeKey range{id, index};
+      const StorageSet nodes = choose(range, run, placement, storages);
+      if (nodes.empty() || nodes == placement.nodes || proposed_at_.contains(range)) continue;
+      if (placement.sealed && placement.settled() && moving++ >= kMostMoving) continue;
+      proposed_at_[range] = now;
+      commands.emplace_back(Place{range, placement.version + 1, nodes});
+    }
+  }
+  keeper_.propose(std::move(commands));
+}
+
+Placer::Storages Placer::classify() const {
+  Storages storages{.working = view_.working_storage()};
+  const Duration wait = std::min(HallView::kGrace, config_.recovery.repair_after);
+  for (unsigned index = 0; index < config_.hall.storage; ++index) {
+    const NodeId node = storage_node(index);
+    if (host_.now() - view_.peer(node).working < wait) storages.expected.insert(index);
+    if (view_.silence(node) > config_.recovery.repair_after) storages.dead.insert(index);
+    if (view_.is_up(node) && view_.peer(node).report.blocked) storages.blocked.insert(index);
+  }
+  return storages;
+}
+
+// The nodes that the range should be on, or none to leave it.
+StorageSet Placer::choose(RangeKey range, const Run& run, const Placement& placement,
+                          const Storages& storages) {
+  const StorageSet all = StorageSet::first(run.settings.storage);
+  const StorageSet working = storages.working & all;
+  const StorageSet expected = storages.expected & all;
+  const unsigned fewest = fewest_nodes(run.settings);
+  if (placement.version == 0) return working.empty() ? StorageSet{} : expected;
+  if (placement.nodes.size() < fewest && working.size() >= fewest) return working;
+
+  const StorageSet owing = placement.nodes - placement.holding;
+  if (!placement.sealed) {
+    if (!(owing - expected).empty()) return working.empty() ? StorageSet{} : expected;
+    // One node that cannot get its pieces, while all the others can, is cut off.
+    if (owing.size() == 1 && (owing - storages.blocked).empty() &&
+        (working - owing).size() >= fewest && (working - placement.nodes).empty()) {
+      return working - owing;
+    }
+  } else {
+    // With two nodes gone, too little is left to rebuild from, so they are waited for.
+    const StorageSet gone = (placement.nodes & storages.dead) | (owing - expected);
+    if (gone.size() == 1 && working.size() >= fewest && working == expected) return working;
+  }
+  // Nodes that have come back may hold just what the others are missing.
+  if (!placement.settled() && !(working - placement.nodes).empty() && working == expected) {
+    const Instant since = placed_at_.try_emplace(range, host_.now()).first->second;
+    if (host_.now() - since > kWidenAfter) return working;
+  }
+  return {};
+}
+
+}  // namespace trainline

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+
+#include "control/catalog_keeper.h"
+#include "control/hall_view.h"
+
+namespace trainline {
+
+// The coordinator's choice of storage nodes for each decided range. A range stays where it is
+// until one of its nodes is gone, so a node that comes back late moves no data.
+class Placer {
+ public:
+  Placer(Host& host, const Config& config, const HallView& view, CatalogKeeper& keeper)
+      : host_(host), config_(config), view_(view), keeper_(keeper) {}
+
+  void on_command(const Command& command);
+  // Call only on the coordinator.
+  void on_tick();
+
+ private:
+  struct Storages {
+    StorageSet working;
+    StorageSet expected;  // Working, or not for so short a time that they are waited for.
+    StorageSet dead;
+    StorageSet blocked;
+  };
+  [[nodiscard]] Storages classify() const;
+  [[nodiscard]] StorageSet choose(RangeKey range, const Run& run, const Placement& placement,
+                                  const Storages& storages);
+
+  Host& host_;
+  const Config& config_;
+  const HallView& view_;
+  CatalogKeeper& keeper_;
+  std::map<RangeKey, Instant> placed_at_;  // For ranges that have not settled.
+  std::map<RangeKey, Instant> proposed_at_;
+  bool changed_ = false;
+  Instant scanned_{};
+};
+
+}  // namespace trainline

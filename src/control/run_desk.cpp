@@ -1,0 +1,112 @@
+#include "control/run_desk.h"
+
+#include "control/admission.h"
+
+namespace trainline {
+namespace {
+
+using Result = Reply::Result;
+
+constexpr Duration kLead = 100ms;  // For every node to learn of a run before its first trigger.
+constexpr Duration kWaitFor = 2500ms;
+constexpr Duration kGiveUpAfter = 5s;
+constexpr Duration kProposeAgainAfter = 400ms;
+constexpr std::size_t kMostRequests = 256;
+constexpr const char* kNoQuorum = "the control nodes have no quorum";
+
+}  // namespace
+
+bool RunDesk::on_message(NodeId from, const Message& message) {
+  if (const auto* start = std::get_if<StartRequest>(&message)) {
+    accept(from, start->request, *start);
+  } else if (const auto* stop = std::get_if<StopRequest>(&message)) {
+    accept(from, stop->request, std::nullopt);
+  } else if (const auto* ask = std::get_if<ConstantsRequest>(&message)) {
+    // A dark run that is no longer the newest, or is of another shape, is loaded by nobody.
+    const Run* newest = keeper_.catalog().newest_dark(config_.detector.shape);
+    const Run* asked = keeper_.catalog().find(ask->dark_run);
+    const bool loaded = asked != nullptr && asked->finished() &&
+                        (newest != asked || builders_without(view_, ask->dark_run) == 0);
+    host_.send(from, loaded ? Reply{ask->request, Result::done, ask->dark_run, {}}
+                            : Reply{ask->request, Result::refused, ask->dark_run,
+                                    "builders are still loading its constants"});
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void RunDesk::on_command(const Command& command) {
+  const auto* barrier = std::get_if<Barrier>(&command);
+  if (barrier == nullptr) return;
+  for (auto& [id, request] : requests_) {
+    if (request.in_doubt.erase(barrier->token) != 0 && !request.start) request.stopped = true;
+  }
+}
+
+void RunDesk::on_tick() {
+  for (auto it = requests_.begin(); it != requests_.end();) {
+    auto& [id, request] = *it;
+    std::optional<Reply> reply =
+        request.start ? pursue_start(id, request) : pursue_stop(id, request);
+    if (!reply && host_.now() - request.received > kGiveUpAfter) {
+      reply = {id, request.in_doubt.empty() ? Result::refused : Result::unknown, {}, kNoQuorum};
+    }
+    if (reply) host_.send(request.client, *reply);
+    it = reply ? requests_.erase(it) : std::next(it);
+  }
+}
+
+void RunDesk::accept(NodeId client, std::uint64_t id, std::optional<StartRequest> start) {
+  if (requests_.size() >= kMostRequests && !requests_.contains(id)) {
+    host_.send(client, Reply{id, Result::refused, {}, "too many requests are waiting"});
+    return;
+  }
+  requests_.try_emplace(id, Request{client, start, host_.now()}).first->second.client = client;
+  on_tick();
+}
+
+std::optional<Reply> RunDesk::pursue_start(std::uint64_t id, Request& request) {
+  const Catalog& catalog = keeper_.catalog();
+  if (const Run* run = catalog.started_by(id)) return Reply{id, Result::done, run->id, {}};
+  const StartRequest& start = request.start.value();
+  const bool waited = host_.now() - request.received > kWaitFor;
+  const RunSettings settings = settings_for(config_, catalog, start);
+  const std::optional<Objection> objection =
+      keeper_.writable() ? object_to(config_, catalog, view_, settings, start.trains)
+                         : Objection{Objection::Kind::passing, kNoQuorum};
+
+  if (objection && !(objection->kind == Objection::Kind::advisory && waited)) {
+    const bool may_pass = objection->kind >= Objection::Kind::passing && !waited;
+    if (may_pass || !request.in_doubt.empty()) return std::nullopt;
+    const bool is_final = objection->kind == Objection::Kind::final;
+    return Reply{id, is_final ? Result::bad_request : Result::refused, {}, objection->cause};
+  }
+  const TrainId first = settings.beat.train_at(view_.hall_time() + kLead) + 1;
+  std::optional<TrainId> last;
+  if (start.trains) last = first + (*start.trains - 1);
+  propose(request, StartRun{id, settings, first, last});
+  return std::nullopt;
+}
+
+std::optional<Reply> RunDesk::pursue_stop(std::uint64_t id, Request& request) {
+  if (request.stopped) return Reply{id, Result::done, request.stopping, {}};
+  if (!keeper_.writable()) return std::nullopt;
+  const WallTime now = view_.hall_time();
+  const Run* run = request.stopping == RunId{} ? keeper_.catalog().triggering_at(now)
+                                               : keeper_.catalog().find(request.stopping);
+  if (run == nullptr) return Reply{id, Result::done, {}, "no run has triggers to come"};
+  request.stopping = run->id;
+  propose(request, StopRun{run->id, run->settings.beat.train_at(now), false});
+  return std::nullopt;
+}
+
+void RunDesk::propose(Request& request, Command command) {
+  if (host_.now() - request.proposed < kProposeAgainAfter) return;
+  request.proposed = host_.now();
+  const std::uint64_t token = host_.random();
+  request.in_doubt.insert(token);
+  keeper_.propose({std::move(command), Barrier{token}});
+}
+
+}  // namespace trainline

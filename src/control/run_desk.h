@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "control/catalog_keeper.h"
+#include "control/hall_view.h"
+
+namespace trainline {
+
+// Answers clients' requests to start and stop runs. Any control node can, since the catalog settles
+// races. "Refused" means that nothing of this node's can still commit; otherwise it is "unknown".
+class RunDesk {
+ public:
+  RunDesk(Host& host, const Config& config, const HallView& view, CatalogKeeper& keeper)
+      : host_(host), config_(config), view_(view), keeper_(keeper) {}
+
+  // True if the message was for the desk.
+  bool on_message(NodeId from, const Message& message);
+  void on_command(const Command& command);
+  void on_tick();
+
+ private:
+  struct Request {
+    NodeId client;
+    std::optional<StartRequest> start;  // Or else a stop.
+    Instant received;
+    RunId stopping{};
+    bool stopped = false;
+    Instant proposed{};
+    std::set<std::uint64_t> in_doubt;  // The barriers behind proposals that may yet commit.
+  };
+
+  void accept(NodeId client, std::uint64_t id, std::optional<StartRequest> start);
+  std::optional<Reply> pursue_start(std::uint64_t id, Request& request);
+  std::optional<Reply> pursue_stop(std::uint64_t id, Request& request);
+  void propose(Request& request, Command command);
+
+  Host& host_;
+  const Config& config_;
+  const HallView& view_;
+  CatalogKeeper& keeper_;
+  std::map<std::uint64_t, Request> requests_;
+};
+
+}  // namespace trainline

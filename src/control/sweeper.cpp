@@ -1,0 +1,160 @@
+#include "control/sweeper.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace trainline {
+namespace {
+
+// Reports are up to 200 ms old, so a train may be on its way between two nodes in one sweep.
+constexpr Duration kSweepEvery = 500ms;
+constexpr Duration kLongestReadout = 15s;  // A front-end with a slow clock is not waited for more.
+constexpr std::size_t kMostOrphans = 10'000;  // In one sweep of one run.
+
+}  // namespace
+
+std::optional<Verdict> adopt(const RunSettings& settings, const Survey& survey, TrainId train) {
+  const unsigned modules = settings.shape.modules;
+  std::map<AttemptId, Verdict> attempts;
+  std::map<AttemptId, ModuleSet> covered;  // By parity.
+  for (auto it = survey.pieces.lower_bound({survey.range, train, {}, {}});
+       it != survey.pieces.end() && it->first.train == train; ++it) {
+    const PieceInfo& info = it->second.info;
+    Verdict& verdict = attempts[info.key.attempt];
+    verdict.pieces.resize(modules);
+    verdict.frames = info.frames;
+    if (info.key.part.kind == Part::Kind::parity) {
+      covered[info.key.attempt] = info.modules;
+    } else if (info.key.part.index < modules) {
+      verdict.pieces[info.key.part.index] = info.digest;
+    }
+  }
+  std::optional<Verdict> best;
+  for (auto& [attempt, verdict] : attempts) {
+    const ModuleSet present = verdict.present();
+    const bool complete = present.size() == modules;
+    verdict.train = train;
+    verdict.attempt = attempt;
+    verdict.outcome = complete ? Outcome::complete : Outcome::partial;
+    verdict.reason = complete ? Reason::none : Reason::frontend_silent;
+    const bool whole = settings.redundancy
+                           ? !present.empty() && covered[attempt] == present &&
+                                 survives_any_node(present, survey.copies_of(verdict))
+                           : complete;
+    if (whole && (!best || present.size() > best->present().size())) best = verdict;
+  }
+  return best;
+}
+
+void Sweeper::on_tick(bool is_coordinator) {
+  surveyor_.on_tick();
+  if (host_.now() - swept_ < kSweepEvery) return;
+  swept_ = host_.now();
+  const std::set<TrainKey> seen_before = std::exchange(seen_, {});
+  if (!is_coordinator || !has_heard_enough()) return;
+
+  std::map<RangeKey, std::vector<Orphan>> due;
+  for (const RunId id : keeper_.catalog().open_runs()) {
+    const Run& run = *keeper_.catalog().find(id);
+    const std::vector<Orphan> orphans = find_orphans(run);
+    for (const Orphan& orphan : orphans) {
+      seen_.insert({id, orphan.train});
+      if (seen_before.contains({id, orphan.train}))
+        due[run.range_of(orphan.train)].push_back(orphan);
+    }
+    const auto dark = std::ranges::find(orphans, Reason::hall_down, &Orphan::reason);
+    if (dark != orphans.end()) close_interrupted(run, dark->train);
+  }
+
+  StorageSet storage;
+  for (const NodeId node : view_.up(Role::storage)) storage.insert(node.index);
+  for (auto& [range, orphans] : due) {
+    if (!surveying_.insert(range).second) continue;
+    surveyor_.survey(range, storage, false, HallView::kGrace,
+                     [this, orphans = std::move(orphans)](const std::shared_ptr<Survey>& survey) {
+                       surveying_.erase(survey->range);
+                       decide(*survey, orphans);
+                     });
+  }
+}
+
+// Every node has either just reported, or been silent for the whole grace.
+bool Sweeper::has_heard_enough() const {
+  return std::ranges::all_of(view_.peers() | std::views::keys, [&](NodeId node) {
+    return node.role == Role::control || view_.is_up(node) ||
+           view_.silence(node) > HallView::kGrace;
+  });
+}
+
+std::vector<Sweeper::Orphan> Sweeper::find_orphans(const Run& run) const {
+  const Beat& beat = run.settings.beat;
+  const WallTime now = view_.hall_time();
+  TrainId newest = beat.train_at(now - config_.detector.buffer);
+  if (run.last) newest = std::min(newest, *run.last);
+  Duration longest_uptime{};
+  std::vector<TrainSpan> spans;
+  for (const auto& [node, peer] : view_.peers()) {
+    if (!view_.is_up(node)) continue;
+    longest_uptime = std::max(longest_uptime, peer.report.uptime);
+    spans.insert(spans.end(), peer.report.trains.begin(), peer.report.trains.end());
+    if (node.role == Role::frontend) {
+      newest = std::min(newest,
+                        std::max(peer.report.read_through, beat.train_at(now - kLongestReadout)));
+    }
+  }
+
+  std::map<TrainId, Reason> orphans;
+  for (TrainId train = run.undecided; train <= newest && orphans.size() < kMostOrphans; ++train) {
+    if (run.has_verdict(train)) continue;
+    const bool in_the_dark = beat.trigger_of(train) < now - longest_uptime;
+    orphans[train] = in_the_dark ? Reason::hall_down : Reason::not_read_out;
+  }
+  for (const TrainSpan& span : spans) {
+    const auto begin = orphans.lower_bound(span.first);
+    const auto end = span.last < span.first ? begin : orphans.upper_bound(span.last);
+    if (span.dropped == Reason::none) {
+      orphans.erase(begin, end);
+    } else if (span.dropped != Reason::not_read_out) {
+      for (auto it = begin; it != end; ++it) {
+        if (it->second != Reason::hall_down) it->second = span.dropped;
+      }
+    }
+  }
+
+  // A buffer that overflowed because there was nowhere to send its trains is not overload.
+  Reason overflow = Reason::overload;
+  if (view_.working_storage().size() < fewest_nodes(run.settings)) overflow = Reason::no_storage;
+  if (view_.up(Role::builder).empty()) overflow = Reason::no_builder;
+  std::vector<Orphan> found;
+  found.reserve(orphans.size());
+  for (const auto& [train, reason] : orphans) {
+    found.push_back({train, reason == Reason::overload ? overflow : reason});
+  }
+  return found;
+}
+
+// The run keeps every train that can have been in flight when the hall went down.
+void Sweeper::close_interrupted(const Run& run, TrainId first_orphan) {
+  const Beat& beat = run.settings.beat;
+  const WallTime went_down = beat.trigger_of(std::max(first_orphan, run.newest_decided));
+  const TrainId last =
+      beat.train_at(std::min(view_.hall_time(), went_down + config_.recovery.patience));
+  if (!run.interrupted && (!run.last || last < *run.last)) {
+    keeper_.propose({StopRun{run.id, last, true}});
+  }
+}
+
+void Sweeper::decide(const Survey& survey, const std::vector<Orphan>& orphans) {
+  const Run* run = keeper_.catalog().find(survey.range.run);
+  if (run == nullptr) return;
+  std::vector<Command> commands;
+  for (const Orphan& orphan : orphans) {
+    if (!seen_.contains({run->id, orphan.train})) continue;  // Someone has spoken up meanwhile.
+    const Verdict lost{.train = orphan.train, .outcome = Outcome::lost, .reason = orphan.reason};
+    commands.emplace_back(
+        Decide{run->id, adopt(run->settings, survey, orphan.train).value_or(lost)});
+  }
+  keeper_.propose(std::move(commands));
+}
+
+}  // namespace trainline

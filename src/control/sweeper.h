@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "control/catalog_keeper.h"
+#include "control/hall_view.h"
+#include "protocol/surveyor.h"
+
+namespace trainline {
+
+// A saved verdict for a train of which storage holds a whole attempt, if there is one.
+std::optional<Verdict> adopt(const RunSettings& settings, const Survey& survey, TrainId train);
+
+// The coordinator's verdicts on the trains that no front-end and no builder holds. They are the
+// only source of lost verdicts, and come only after storage has been asked for a whole attempt.
+class Sweeper {
+ public:
+  Sweeper(Host& host, const Config& config, const HallView& view, CatalogKeeper& keeper)
+      : host_(host), config_(config), view_(view), keeper_(keeper), surveyor_(host) {}
+
+  bool on_message(NodeId from, const Message& message) {
+    return surveyor_.on_message(from, message);
+  }
+  void on_link(NodeId peer, bool up) { surveyor_.on_link(peer, up); }
+  void on_tick(bool is_coordinator);
+
+ private:
+  struct Orphan {
+    TrainId train{};
+    Reason reason{};
+  };
+
+  [[nodiscard]] bool has_heard_enough() const;
+  [[nodiscard]] std::vector<Orphan> find_orphans(const Run& run) const;
+  void close_interrupted(const Run& run, TrainId first_orphan);
+  void decide(const Survey& survey, const std::vector<Orphan>& orphans);
+
+  Host& host_;
+  const Config& config_;
+  const HallView& view_;
+  CatalogKeeper& keeper_;
+  Surveyor surveyor_;
+  std::set<TrainKey> seen_;  // The orphans of the last sweep.
+  std::set<RangeKey> surveying_;
+  Instant swept_{};
+};
+
+}  // namespace trainline

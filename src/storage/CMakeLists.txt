@@ -1,0 +1,1 @@
+trainline_component(storage trainline_protocol)

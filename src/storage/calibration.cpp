@@ -1,0 +1,93 @@
+#include "storage/calibration.h"
+
+#include <memory>
+
+#include "processing/constants.h"
+
+namespace trainline {
+namespace {
+
+struct Job : std::enable_shared_from_this<Job> {
+  Job(Host& host, const Catalog& catalog, RangeReader& reader)
+      : host(host), catalog(catalog), reader(reader) {}
+
+  Host& host;
+  const Catalog& catalog;
+  RangeReader& reader;
+  RunId dark_run{};
+  unsigned module = 0;
+  std::function<void(std::optional<Calibration>)> done;
+
+  std::uint32_t next_range = 0;
+  std::vector<Verdict> due;  // Of the present range, last first.
+  std::shared_ptr<Survey> survey;
+  std::vector<Bytes> pieces;
+  Calibration result;
+
+  void advance() {
+    const Run* run = catalog.find(dark_run);
+    if (run == nullptr || run->deleted) {
+      done(std::nullopt);
+    } else if (pieces.size() < kMostDarkTrains && !due.empty()) {
+      gather_next();
+    } else if (pieces.size() < kMostDarkTrains && run->placement(next_range) != nullptr) {
+      open_next_range(*run);
+    } else {
+      compute(run->settings.shape);
+    }
+  }
+
+  void open_next_range(const Run& run) {
+    const RangeKey range{dark_run, next_range++};
+    reader.ledger(run, range.index,
+                  [self = shared_from_this(), range](const std::optional<LedgerBlock>& ledger) {
+                    if (!ledger) return self->done(std::nullopt);
+                    std::copy_if(
+                        ledger->rbegin(), ledger->rend(), std::back_inserter(self->due),
+                        [&](const Verdict& it) { return it.present().contains(self->module); });
+                    self->reader.survey(range, false, [self](std::shared_ptr<Survey> survey) {
+                      self->survey = std::move(survey);
+                      self->advance();
+                    });
+                  });
+  }
+
+  void gather_next() {
+    const Verdict verdict = std::move(due.back());
+    due.pop_back();
+    reader.gather(survey, verdict, {module_part(module)},
+                  [self = shared_from_this()](const std::optional<RangeReader::Pieces>& got) {
+                    if (!got) return self->done(std::nullopt);
+                    self->pieces.push_back(got->begin()->second.bytes);
+                    self->advance();
+                  });
+  }
+
+  void compute(const Shape& shape) {
+    const auto self = shared_from_this();
+    host.offload(
+        Host::Pool::compute,
+        [self, shape] {
+          const Bytes constants = compute_constants(shape, self->pieces);
+          const Digest digest = digest_of(constants);
+          self->result = {{{constants_key(self->dark_run, self->module), digest}, constants},
+                          {digest, static_cast<std::uint32_t>(self->pieces.size())}};
+        },
+        [self](const std::exception_ptr& error) {
+          self->done(error ? std::nullopt : std::optional(std::move(self->result)));
+        });
+  }
+};
+
+}  // namespace
+
+void calibrate(Host& host, const Catalog& catalog, RangeReader& reader, RunId dark_run,
+               unsigned module, std::function<void(std::optional<Calibration>)> done) {
+  const auto job = std::make_shared<Job>(host, catalog, reader);
+  job->dark_run = dark_run;
+  job->module = module;
+  job->done = std::move(done);
+  job->advance();
+}
+
+}  // namespace trainline

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "catalog/catalog.h"
+#include "protocol/range_reader.h"
+
+namespace trainline {
+
+struct Calibration {
+  Piece piece;
+  ModuleConstants record;
+};
+
+// Computes a module's constants from the first saved trains of a dark run that have the module.
+// Every node gets the same result, or nothing if one of those trains is out of reach.
+void calibrate(Host& host, const Catalog& catalog, RangeReader& reader, RunId dark_run,
+               unsigned module, std::function<void(std::optional<Calibration>)> done);
+
+}  // namespace trainline

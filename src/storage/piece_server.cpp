@@ -1,0 +1,113 @@
+#include "storage/piece_server.h"
+
+#include <algorithm>
+#include <memory>
+
+namespace trainline {
+namespace {
+
+constexpr std::size_t kMostWaiting = 4096;
+constexpr std::size_t kMostInMemory = 48;
+constexpr std::size_t kMostListingsAtOnce = 2;  // Of each kind, so that audits hold up no other.
+constexpr Duration kPatience = 3s;
+constexpr Duration kReassureEvery = 400ms;
+// A listing that takes longer is stuck on the disk, and its asker is left to give up.
+constexpr Duration kLongestListing = 60s;
+constexpr Duration kLongestAudit = 30min;
+
+}  // namespace
+
+PieceServer::PieceServer(Host& host, Shelf& shelf, Suspect suspect)
+    : host_(host),
+      shelf_(shelf),
+      suspect_(std::move(suspect)),
+      sender_(host, [this](NodeId, const PieceKey&, bool) { start_reads(); }) {}
+
+bool PieceServer::on_message(NodeId from, const Message& message) {
+  if (const auto* read = std::get_if<PieceRequest>(&message)) {
+    if (reads_.size() < kMostWaiting) {
+      reads_.push_back({from, read->key});
+      start_reads();
+    } else {
+      host_.send(from, PieceCancel{read->key});
+    }
+    return true;
+  }
+  if (const auto* request = std::get_if<HoldingsRequest>(&message)) {
+    if (listings_.size() < kMostWaiting) listings_.push_back({from, *request, host_.now()});
+    start_listings();
+    return true;
+  }
+  return sender_.on_message(from, message);
+}
+
+void PieceServer::on_link(NodeId peer, bool up) {
+  if (up) return;
+  std::erase_if(reads_, [&](const Read& read) { return read.from == peer; });
+  std::erase_if(listings_, [&](const Listing& it) { return it.from == peer && !it.started; });
+  sender_.on_link(peer, up);
+}
+
+void PieceServer::on_tick() {
+  sender_.expire(kPatience);
+  const Instant now = host_.now();
+  if (now - reassured_ < kReassureEvery) return;
+  reassured_ = now;
+  for (const Listing& listing : listings_) {
+    if (now - listing.asked < (listing.request.audit ? kLongestAudit : kLongestListing)) {
+      host_.send(listing.from, HoldingsReply{.token = listing.request.token, .pending = true});
+    }
+  }
+}
+
+void PieceServer::start_reads() {
+  while (!reads_.empty() && reading_ + sender_.transfers() < kMostInMemory) {
+    const Read read = reads_.front();
+    reads_.pop_front();
+    ++reading_;
+    const auto piece = std::make_shared<std::optional<Piece>>();
+    host_.offload(
+        Host::Pool::read, [piece, read, shelf = &shelf_] { *piece = shelf->read(read.key); },
+        [this, piece, read](const std::exception_ptr& /*error*/) {
+          --reading_;
+          if (!piece->has_value()) {
+            host_.send(read.from, PieceCancel{read.key});
+            suspect_(read.key.range);
+          } else if (host_.linked(read.from)) {
+            sender_.offer(read.from, piece->value());
+          }
+          start_reads();
+        });
+  }
+}
+
+void PieceServer::start_listings() {
+  std::array<std::size_t, 2> running{};
+  for (const Listing& listing : listings_)
+    running[listing.request.audit ? 1 : 0] += listing.started;
+  for (auto listing = listings_.begin(); listing != listings_.end(); ++listing) {
+    std::size_t& others = running[listing->request.audit ? 1 : 0];
+    if (listing->started || others >= kMostListingsAtOnce) continue;
+    ++others;
+    listing->started = true;
+    const auto found = std::make_shared<ShelfListing>();
+    host_.offload(
+        Host::Pool::read,
+        [found, request = listing->request, shelf = &shelf_] {
+          try {
+            *found = shelf->list(request.range, request.audit);
+          } catch (const std::exception& error) {
+            found->problems.emplace_back(error.what());
+          }
+        },
+        [this, found, listing](const std::exception_ptr& /*error*/) {
+          if (!found->problems.empty()) suspect_(listing->request.range);
+          host_.send(listing->from, HoldingsReply{listing->request.token, std::move(found->pieces),
+                                                  std::move(found->problems)});
+          listings_.erase(listing);
+          start_listings();
+        });
+  }
+}
+
+}  // namespace trainline

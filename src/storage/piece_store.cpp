@@ -1,0 +1,58 @@
+#include "storage/piece_store.h"
+
+#include <algorithm>
+#include <memory>
+
+namespace trainline {
+
+void PieceStore::store(Piece piece, Done done) {
+  const auto [entry, was_idle] = busy_.try_emplace(file_of(piece.info.key));
+  entry->second.waiting.pieces.push_back(std::move(piece));
+  entry->second.waiting.done.push_back(std::move(done));
+  if (was_idle) write_next(entry->first);
+}
+
+void PieceStore::note_failure(const std::exception_ptr& error) {
+  failed_at_ = host_.now();
+  try {
+    std::rethrow_exception(error);
+  } catch (const std::exception& cause) {
+    last_failure_ = cause.what();
+  }
+}
+
+bool PieceStore::is_writing(RangeKey range) const {
+  const auto first = busy_.lower_bound({range, {}});
+  return first != busy_.end() && first->first.range == range;
+}
+
+Duration PieceStore::backlog() const {
+  const Instant now = host_.now();
+  Instant oldest = now;
+  for (const auto& [key, file] : busy_) oldest = std::min(oldest, file.writing_since);
+  return now - oldest;
+}
+
+void PieceStore::write_next(FileKey key) {
+  File& file = busy_.at(key);
+  if (file.waiting.pieces.empty()) {
+    busy_.erase(key);
+    return;
+  }
+  file.writing_since = host_.now();
+  const auto batch = std::make_shared<Batch>(std::exchange(file.waiting, {}));
+  host_.offload(
+      Host::Pool::write, [batch, shelf = &shelf_] { shelf->store(batch->pieces); },
+      [this, batch, key](const std::exception_ptr& error) {
+        if (error) {
+          note_failure(error);
+        } else {
+          for (const Piece& piece : batch->pieces) written_bytes_ += piece.bytes.size();
+        }
+        batch->pieces.clear();
+        write_next(key);
+        for (const Done& done : batch->done) done(!error);
+      });
+}
+
+}  // namespace trainline

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "protocol/node.h"
+#include "storage/shelf.h"
+
+namespace trainline {
+
+// Writes pieces to the shelf, off the node's thread. Pieces that wait for one file share an fsync.
+// What waits here is bounded by whoever hands it over.
+class PieceStore {
+ public:
+  using Done = std::function<void(bool fsynced)>;
+
+  PieceStore(Host& host, Shelf& shelf) : host_(host), shelf_(shelf) {}
+
+  void store(Piece piece, Done done);
+  // Takes note of an error from any use of the disk.
+  void note_failure(const std::exception_ptr& error);
+
+  [[nodiscard]] bool is_writing(RangeKey range) const;
+  // How long the oldest unfinished write has taken.
+  [[nodiscard]] Duration backlog() const;
+  [[nodiscard]] Duration since_failure() const { return host_.now() - failed_at_; }
+  [[nodiscard]] const std::string& last_failure() const { return last_failure_; }
+  [[nodiscard]] std::uint64_t written_bytes() const { return written_bytes_; }
+
+ private:
+  struct Batch {
+    std::vector<Piece> pieces;
+    std::vector<Done> done;
+  };
+  struct File {
+    Instant writing_since;
+    Batch waiting;
+  };
+  void write_next(FileKey key);
+
+  Host& host_;
+  Shelf& shelf_;
+  std::map<FileKey, File> busy_;
+  Instant failed_at_{};
+  std::string last_failure_;
+  std::uint64_t written_bytes_ = 0;
+};
+
+}  // namespace trainline

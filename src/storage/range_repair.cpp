@@ -1,0 +1,249 @@
+#include "storage/range_repair.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "storage/calibration.h"
+
+namespace trainline {
+void RangeRepair::start() {
+  if (const Placement* placement = context_.catalog.placement(range_)) placement_ = *placement;
+  on_disk([this](Shelf& shelf) { listing_ = shelf.list(range_, audit_); }, &RangeRepair::on_listed);
+}
+
+void RangeRepair::on_listed() {
+  result_.damage = listing_.problems;
+  for (const PieceInfo& piece : listing_.pieces) {
+    held_[piece.key] = piece.digest;
+    result_.held_bytes += piece.digest.size;
+  }
+  if (is_discarded(context_.catalog, range_)) {
+    extras_can_go_ = true;
+    return withdraw();
+  }
+  if (placement_.version == 0 || run() == nullptr) return end();
+  extras_can_go_ = placement_.settled() && placement_.nodes.size() >= fewest_nodes(run()->settings);
+
+  const unsigned self = context_.host.self().index;
+  if (!placement_.nodes.contains(self)) return withdraw();
+  if (!range_.is_constants()) return get_ledger();
+
+  share_ = share_of_constants(*run(), placement_, self);
+  for (const FileShare& file : share_ | std::views::values) {
+    const PieceInfo& wanted = file.pieces.front();
+    if (wanted.digest.size == 0 || !holds(wanted)) get_constants(wanted);
+  }
+  filling_ = true;
+  resume();
+}
+
+void RangeRepair::get_ledger() {
+  const PieceKey key = ledger_key(range_);
+  if (!run()->archived(range_.index)) {
+    return plan_trains(
+        {{key, placement_.ledger}, encode_ledger(run()->ledger_block(range_.index))});
+  }
+  context_.reader.copy(key, placement_.ledger, placement_.nodes,
+                       [self = shared_from_this()](const std::optional<Piece>& ledger) {
+                         if (ledger) return self->plan_trains(*ledger);
+                         self->result_.obstacle = "no node in reach has its ledger";
+                         self->end();
+                       });
+}
+
+void RangeRepair::plan_trains(const Piece& ledger) {
+  if (is_discarded(context_.catalog, range_)) return end();  // The next pass removes its files.
+  check(digest_of(ledger.bytes) == placement_.ledger, "a ledger block is the catalog's");
+  ledger_ = decode_ledger(ledger.bytes).value();
+  share_ =
+      share_of_trains(context_.catalog, range_, placement_, ledger_, context_.host.self().index);
+  if (!holds(ledger.info)) keep(ledger);
+
+  std::map<TrainId, std::vector<Part>> missing;
+  for (const FileShare& file : share_ | std::views::values) {
+    for (const PieceInfo& wanted : file.pieces) {
+      if (wanted.key != ledger.info.key && !holds(wanted)) {
+        missing[wanted.key.train].push_back(wanted.key.part);
+      }
+    }
+  }
+  for (auto& [train, parts] : missing) {
+    errands_.push_back({train - ledger_.front().train, std::move(parts)});
+  }
+  if (errands_.empty()) {
+    filling_ = true;
+    return resume();
+  }
+  context_.reader.survey(range_, false,
+                         [self = shared_from_this()](std::shared_ptr<Survey> survey) {
+                           self->survey_ = std::move(survey);
+                           self->filling_ = true;
+                           self->resume();
+                         });
+}
+
+void RangeRepair::get_constants(const PieceInfo& wanted) {
+  ++gathering_;
+  const auto self = shared_from_this();
+  const auto compute = [self, module = wanted.key.part.index] {
+    const Context& context = self->context_;
+    calibrate(context.host, context.catalog, context.reader, self->range_.run, module,
+              [self, module](const std::optional<Calibration>& made) {
+                if (made) {
+                  self->keep(made->piece);
+                  self->result_.to_propose.emplace_back(
+                      RecordConstants{self->range_.run, module, made->record});
+                } else {
+                  self->result_.obstacle = "the dark run's trains are out of reach";
+                }
+                --self->gathering_;
+                self->resume();
+              });
+  };
+  if (wanted.digest.size == 0) return compute();
+  context_.reader.copy(wanted.key, wanted.digest, placement_.nodes,
+                       [self, compute](const std::optional<Piece>& copy) {
+                         if (!copy) return compute();
+                         self->keep(*copy);
+                         --self->gathering_;
+                         self->resume();
+                       });
+}
+
+void RangeRepair::resume() {
+  if (!filling_) return;
+  const Placement* latest = context_.catalog.placement(range_);
+  if (!errands_.empty() && (latest == nullptr || latest->version != placement_.version)) {
+    errands_.clear();
+    result_.obstacle = "it has been placed anew";
+  }
+  filling_ = false;  // A gathering may fail at once, and call back.
+  const std::size_t most = context_.trains_at_once();
+  while (!errands_.empty() && gathering_ < most && storing_ < most * 8) {
+    const Errand errand = std::move(errands_.front());
+    errands_.pop_front();
+    gather(errand);
+  }
+  filling_ = !errands_.empty() || gathering_ + storing_ != 0;
+  if (!filling_) finish_files();
+}
+
+void RangeRepair::gather(const Errand& errand) {
+  ++gathering_;
+  const Verdict& verdict = ledger_[errand.row];
+  context_.reader.gather(
+      survey_, verdict, errand.parts,
+      [self = shared_from_this(), train = verdict.train](std::optional<RangeReader::Pieces> got) {
+        if (got) {
+          for (const Piece& piece : *got | std::views::values) self->keep(piece);
+        } else {
+          self->result_.obstacle =
+              fmt::format("too few pieces of train {} are in reach", raw(train));
+        }
+        --self->gathering_;
+        self->resume();
+      });
+}
+
+void RangeRepair::keep(const Piece& piece) {
+  ++storing_;
+  context_.store.store(piece, [self = shared_from_this(), info = piece.info](bool fsynced) {
+    if (fsynced) {
+      self->held_[info.key] = info.digest;
+      self->result_.repaired_bytes += info.digest.size;
+    } else {
+      self->result_.obstacle = self->context_.store.last_failure();
+      self->errands_.clear();
+    }
+    --self->storing_;
+    self->resume();
+  });
+}
+
+// A file that moves shows under its .h5 name on its new node once the old one is to let go of it.
+void RangeRepair::finish_files() {
+  std::map<FileKey, std::vector<PieceKey>> whole;
+  for (const auto& [file, share] : share_) {
+    if (std::ranges::all_of(share.pieces, [&](const PieceInfo& it) { return holds(it); })) {
+      whole[file] = pieces_to_keep(file, share);
+    } else if (result_.obstacle.empty()) {
+      result_.obstacle = "a piece is not the one that the catalog names";
+    }
+  }
+  on_disk(
+      [this, whole = std::move(whole)](Shelf& shelf) {
+        for (const auto& [file, pieces] : whole) {
+          const std::optional<FileContents>& contents = share_.at(file).contents;
+          shelf.seal(file, pieces, contents);
+          if (contents && (!placement_.sealed || placement_.settled()))
+            shelf.set_visible(file, true);
+        }
+      },
+      &RangeRepair::confirm);
+}
+
+void RangeRepair::confirm() {
+  if (!result_.obstacle.empty()) return end();
+  const unsigned self = context_.host.self().index;
+  if (!placement_.holding.contains(self)) {
+    result_.to_propose.emplace_back(Hold{range_, placement_.version, self});
+  }
+  withdraw();
+}
+
+// Hides, and then removes, the files that are not in this node's share.
+void RangeRepair::withdraw() {
+  on_disk(
+      [this](Shelf& shelf) {
+        for (const auto& [file, state] : listing_.files) {
+          if (share_.contains(file)) continue;
+          if (extras_can_go_) {
+            shelf.remove(file);
+          } else if (state == ShelfListing::State::visible &&
+                     (!placement_.sealed || placement_.settled())) {
+            shelf.set_visible(file, false);
+          }
+        }
+      },
+      &RangeRepair::end);
+}
+
+// The node's thread leaves this object alone while `work` runs.
+void RangeRepair::on_disk(std::function<void(Shelf&)> work, void (RangeRepair::*then)()) {
+  const auto self = shared_from_this();
+  context_.host.offload(
+      audit_ ? Host::Pool::read : Host::Pool::write,
+      [self, work = std::move(work), shelf = &context_.shelf] { work(*shelf); },
+      [self, then](const std::exception_ptr& error) {
+        if (!error) return (*self.*then)();
+        self->context_.store.note_failure(error);
+        self->result_.obstacle = self->context_.store.last_failure();
+        self->end();
+      });
+}
+
+bool RangeRepair::holds(const PieceInfo& wanted) const {
+  const auto found = held_.find(wanted.key);
+  return found != held_.end() && (wanted.digest.size == 0 || found->second == wanted.digest);
+}
+
+// Parity rows of other nodes are kept until those have them.
+std::vector<PieceKey> RangeRepair::pieces_to_keep(FileKey file, const FileShare& share) const {
+  std::vector<PieceKey> keys;
+  if (file.part.kind != Part::Kind::parity || extras_can_go_) {
+    for (const PieceInfo& piece : share.pieces) keys.push_back(piece.key);
+    return keys;
+  }
+  for (const PieceKey& key : held_ | std::views::keys) {
+    const std::size_t row = key.train - ledger_.front().train;
+    if (file_of(key) == file && row < ledger_.size() && ledger_[row].saved() &&
+        ledger_[row].attempt == key.attempt) {
+      keys.push_back(key);
+    }
+  }
+  return keys;
+}
+
+}  // namespace trainline

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "protocol/range_reader.h"
+#include "storage/piece_store.h"
+#include "storage/share.h"
+
+namespace trainline {
+
+// One pass that makes this node hold exactly its share of one range: it lists, fetches or rebuilds
+// what is missing, and seals. It deletes a winning piece only under a placement that every member
+// has confirmed, and a losing one only because a verdict names another.
+class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
+ public:
+  struct Context {
+    Host& host;
+    const Catalog& catalog;
+    Shelf& shelf;
+    PieceStore& store;
+    RangeReader& reader;
+    std::function<unsigned()> trains_at_once;  // How hard to work now; 0 to wait.
+  };
+  struct Result {
+    std::string obstacle;             // Empty if the pass got through.
+    std::vector<Command> to_propose;  // Until the catalog shows them.
+    std::vector<std::string> damage;
+    std::uint64_t held_bytes = 0;
+    std::uint64_t repaired_bytes = 0;
+  };
+
+  RangeRepair(const Context& context, RangeKey range, bool audit)
+      : context_(context), range_(range), audit_(audit) {}
+
+  void start();
+  // Starts more transfers, if `trains_at_once` now allows them.
+  void resume();
+  // Null until the pass has ended.
+  [[nodiscard]] const Result* result() const { return ended_ ? &result_ : nullptr; }
+
+ private:
+  struct Errand {
+    std::size_t row = 0;  // Of the ledger.
+    std::vector<Part> parts;
+  };
+
+  void on_listed();
+  void get_ledger();
+  void plan_trains(const Piece& ledger);
+  void get_constants(const PieceInfo& wanted);
+  void gather(const Errand& errand);
+  void keep(const Piece& piece);
+  void finish_files();
+  void withdraw();
+  void on_disk(std::function<void(Shelf&)> work, void (RangeRepair::*then)());
+  void confirm();
+  void end() { ended_ = true; }
+  [[nodiscard]] bool holds(const PieceInfo& wanted) const;
+  [[nodiscard]] std::vector<PieceKey> pieces_to_keep(FileKey file, const FileShare& share) const;
+  [[nodiscard]] const Run* run() const { return context_.catalog.find(range_.run); }
+
+  const Context& context_;
+  RangeKey range_;
+  bool audit_;
+  Placement placement_;
+  bool extras_can_go_ = false;
+  ShelfListing listing_;
+  std::map<PieceKey, Digest> held_;
+  LedgerBlock ledger_;
+  Share share_;
+  std::shared_ptr<Survey> survey_;
+  std::deque<Errand> errands_;
+  std::size_t gathering_ = 0;
+  std::size_t storing_ = 0;
+  bool filling_ = false;
+  bool ended_ = false;
+  Result result_;
+};
+
+}  // namespace trainline

@@ -1,0 +1,199 @@
+#include "storage/reconciler.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/overloaded.h"
+
+namespace trainline {
+namespace {
+
+constexpr std::size_t kPassesAtOnce = 2;  // From each queue.
+constexpr Duration kRetryAfter = 500ms;
+constexpr Duration kProposeAgainAfter = 300ms;
+constexpr Duration kBlockedAfter = 8s;
+constexpr Duration kBeamOffAfter = 2s;
+constexpr Duration kYieldAtBacklog = 500ms;
+constexpr Duration kScrubRest = 15s;  // After start-up, after the beam, and between rounds.
+constexpr Duration kWarnFor = 60s;
+
+}  // namespace
+
+Reconciler::Reconciler(Host& host, const Config& config, CatalogMirror& mirror, Shelf& shelf,
+                       PieceStore& store, RangeReader& reader)
+    : host_(host),
+      config_(config),
+      mirror_(mirror),
+      context_{host, mirror.catalog(), shelf, store, reader, [this] { return trains_at_once(); }},
+      next_scrub_(host.now() + kScrubRest) {}
+
+void Reconciler::on_command(const Command& command) {
+  std::visit(Overloaded{[&](const Place& place) { queue(place.range); },
+                        [&](const Hold& hold) {
+                          if (context_.catalog.placement(hold.range)->settled()) queue(hold.range);
+                        },
+                        [&](const StopRun& /*command*/) { queue_discarded(); },
+                        [&](const DeleteRun& /*command*/) { queue_discarded(); },
+                        [](const auto& /*other*/) {}},
+             command);
+}
+
+void Reconciler::check_everything() {
+  for (const auto& [id, run] : context_.catalog.runs()) {
+    for (const std::uint32_t range : run.placements | std::views::keys) queue({id, range});
+  }
+  queue_discarded();
+}
+
+void Reconciler::suspect(RangeKey range) {
+  if (context_.catalog.placement(range) != nullptr || is_discarded(context_.catalog, range)) {
+    delayed_.try_emplace(range, host_.now() + kRetryAfter);
+  }
+}
+
+void Reconciler::advance() {
+  collect_ended();
+  const Instant now = host_.now();
+  std::erase_if(delayed_, [&](const auto& entry) {
+    if (entry.second <= now) queue(entry.first);
+    return entry.second <= now;
+  });
+  start_from(urgent_, true);
+  start_from(routine_, false);
+  if (beam_is_on()) next_scrub_ = std::max(next_scrub_, now + kScrubRest);
+  if (passes_.empty() && now >= next_scrub_) scrub_next();
+  repeat_proposals();
+}
+
+bool Reconciler::blocked() const {
+  return std::ranges::any_of(obstacles_, [&](const auto& entry) {
+    const Placement* placement = context_.catalog.placement(entry.first);
+    return placement != nullptr && !placement->sealed &&
+           host_.now() - entry.second.since > kBlockedAfter;
+  });
+}
+
+std::vector<std::string> Reconciler::warnings() const {
+  std::vector<std::string> found;
+  if (host_.now() - damage_at_ < kWarnFor) found.push_back("found damage: " + last_damage_);
+  for (const auto& [range, obstacle] : obstacles_) {
+    if (host_.now() - obstacle.since > kBlockedAfter) {
+      found.push_back(
+          fmt::format("cannot complete its share of run {}: {}", raw(range.run), obstacle.cause));
+      break;
+    }
+  }
+  return found;
+}
+
+void Reconciler::queue(RangeKey range) {
+  const Placement* placement = context_.catalog.placement(range);
+  (placement != nullptr && !placement->sealed ? urgent_ : routine_).insert(range);
+}
+
+void Reconciler::queue_discarded() {
+  const auto ranges = std::make_shared<std::vector<RangeKey>>();
+  host_.offload(
+      Host::Pool::read, [ranges, shelf = &context_.shelf] { *ranges = shelf->ranges(); },
+      [this, ranges](const std::exception_ptr& error) {
+        if (error) context_.store.note_failure(error);
+        for (const RangeKey range : *ranges) {
+          if (is_discarded(context_.catalog, range)) {
+            queue(range);
+          }
+        }
+      });
+}
+
+void Reconciler::collect_ended() {
+  const Instant now = host_.now();
+  for (auto it = passes_.begin(); it != passes_.end();) {
+    const auto& [range, pass] = *it;
+    pass.repair->resume();
+    const RangeRepair::Result* result = pass.repair->result();
+    if (result == nullptr) {
+      ++it;
+      continue;
+    }
+    repaired_bytes_ += result->repaired_bytes;
+    if (!result->damage.empty()) {
+      last_damage_ = result->damage.front();
+      damage_at_ = now;
+    }
+    if (pass.scrub) {
+      scrubbed_bytes_ += result->held_bytes;
+      next_scrub_ = now + from_seconds(static_cast<double>(result->held_bytes) /
+                                       static_cast<double>(config_.recovery.scrub_bytes_per_s));
+    }
+    if (result->obstacle.empty()) {
+      obstacles_.erase(range);
+      proposals_[range] = {result->to_propose};
+    } else {
+      Obstacle& obstacle = obstacles_.try_emplace(range, Obstacle{now, {}}).first->second;
+      obstacle.cause = result->obstacle;
+      // The longer that it has failed, the less often it is tried.
+      delayed_[range] = now + std::clamp<Duration>((now - obstacle.since) / 8, kRetryAfter, 10s);
+    }
+    it = passes_.erase(it);
+  }
+}
+
+// Newer ranges go first. A pass waits for writes that are under way, so that it lists them.
+void Reconciler::start_from(std::set<RangeKey>& queue, bool urgent) {
+  std::size_t running = std::ranges::count(passes_ | std::views::values, urgent, &Pass::urgent);
+  for (auto it = queue.end(); it != queue.begin() && running < kPassesAtOnce;) {
+    const RangeKey range = *--it;
+    if (passes_.contains(range) || context_.store.is_writing(range)) continue;
+    it = queue.erase(it);
+    start(range, urgent, false);
+    ++running;
+  }
+}
+
+void Reconciler::start(RangeKey range, bool urgent, bool scrub) {
+  const auto repair = std::make_shared<RangeRepair>(context_, range, scrub);
+  passes_[range] = {repair, urgent, scrub};
+  repair->start();
+}
+
+void Reconciler::scrub_next() {
+  if (config_.recovery.scrub_bytes_per_s == 0) return;
+  const auto& runs = context_.catalog.runs();
+  for (auto run = runs.lower_bound(scrubbed_.run); run != runs.end(); ++run) {
+    const auto& placements = run->second.placements;
+    const auto next =
+        run->first == scrubbed_.run ? placements.upper_bound(scrubbed_.index) : placements.begin();
+    if (next == placements.end()) continue;
+    scrubbed_ = {run->first, next->first};
+    start(scrubbed_, false, true);
+    return;
+  }
+  scrubbed_ = {};
+  next_scrub_ = host_.now() + kScrubRest;
+}
+
+void Reconciler::repeat_proposals() {
+  std::erase_if(proposals_, [&](const auto& entry) {
+    const std::vector<Command>& commands = entry.second.commands;
+    const Hold* hold = commands.empty() ? nullptr : std::get_if<Hold>(&commands.back());
+    const Placement* placement = context_.catalog.placement(entry.first);
+    return hold == nullptr || placement == nullptr || placement->version != hold->version ||
+           placement->holding.contains(hold->node);
+  });
+  for (Proposal& proposal : proposals_ | std::views::values) {
+    if (host_.now() - proposal.sent < kProposeAgainAfter) continue;
+    proposal.sent = host_.now();
+    mirror_.propose(proposal.commands, proposal.tries++);
+  }
+}
+
+unsigned Reconciler::trains_at_once() const {
+  if (!beam_is_on()) return 6;
+  return context_.store.backlog() > kYieldAtBacklog ? 0 : 2;
+}
+
+bool Reconciler::beam_is_on() const { return host_.now() - beam_at_ < kBeamOffAfter; }
+
+}  // namespace trainline

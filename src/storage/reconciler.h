@@ -1,0 +1,87 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "protocol/catalog_mirror.h"
+#include "storage/range_repair.h"
+
+namespace trainline {
+
+// The one loop that makes a storage node hold what it should. Sealing, bringing parked pieces home,
+// rebuilding, taking over, scrubbing and deleting are all the same pass over a range
+// (range_repair.h); this class decides which ranges get one, and when.
+class Reconciler {
+ public:
+  Reconciler(Host& host, const Config& config, CatalogMirror& mirror, Shelf& shelf,
+             PieceStore& store, RangeReader& reader);
+
+  void on_command(const Command& command);
+  // Goes over every range in the catalog or on the shelf.
+  void check_everything();
+  void suspect(RangeKey range);
+  // Repair slows down, and scrubbing stops, while trains are coming in.
+  void note_beam() { beam_at_ = host_.now(); }
+
+  // Call often, once the mirror is synced.
+  void advance();
+
+  [[nodiscard]] bool is_working() const { return !passes_.empty(); }
+  [[nodiscard]] std::size_t ranges_to_check() const {
+    return urgent_.size() + routine_.size() + delayed_.size() + passes_.size();
+  }
+  // A range that has never been sealed has been out of reach for long.
+  [[nodiscard]] bool blocked() const;
+  [[nodiscard]] std::vector<std::string> warnings() const;
+  [[nodiscard]] std::uint64_t repaired_bytes() const { return repaired_bytes_; }
+  [[nodiscard]] std::uint64_t scrubbed_bytes() const { return scrubbed_bytes_; }
+
+ private:
+  struct Pass {
+    std::shared_ptr<RangeRepair> repair;
+    bool urgent = false;
+    bool scrub = false;
+  };
+  struct Obstacle {
+    Instant since;
+    std::string cause;
+  };
+  struct Proposal {
+    std::vector<Command> commands;
+    Instant sent{};
+    unsigned tries = 0;
+  };
+
+  void queue(RangeKey range);
+  void queue_discarded();
+  void collect_ended();
+  void start_from(std::set<RangeKey>& queue, bool urgent);
+  void start(RangeKey range, bool urgent, bool scrub);
+  void scrub_next();
+  void repeat_proposals();
+  [[nodiscard]] unsigned trains_at_once() const;
+  [[nodiscard]] bool beam_is_on() const;
+
+  Host& host_;
+  const Config& config_;
+  CatalogMirror& mirror_;
+  RangeRepair::Context context_;
+  std::set<RangeKey> urgent_;  // Never sealed: `run wait` is waiting.
+  std::set<RangeKey> routine_;
+  std::map<RangeKey, Instant> delayed_;
+  std::map<RangeKey, Pass> passes_;
+  std::map<RangeKey, Obstacle> obstacles_;
+  std::map<RangeKey, Proposal> proposals_;
+  RangeKey scrubbed_{};
+  Instant next_scrub_;
+  Instant beam_at_{};
+  std::string last_damage_;
+  Instant damage_at_{};
+  std::uint64_t repaired_bytes_ = 0;
+  std::uint64_t scrubbed_bytes_ = 0;
+};
+
+}  // namespace trainline

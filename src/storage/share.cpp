@@ -1,0 +1,52 @@
+#include "storage/share.h"
+
+namespace trainline {
+
+bool is_discarded(const Catalog& catalog, RangeKey range) {
+  const Run* run = catalog.find(range.run);
+  if (run == nullptr) return range.run <= catalog.newest_run();
+  if (range.is_constants()) return false;
+  return run->deleted || (run->last && run->range_first(range.index) > *run->last);
+}
+
+Share share_of_trains(const Catalog& catalog, RangeKey range, const Placement& placement,
+                      const LedgerBlock& ledger, unsigned node) {
+  const RunSettings& settings = catalog.find(range.run)->settings;
+  const Run* dark = catalog.find(settings.dark_run);
+  Share share;
+  share[file_of(ledger_key(range))].pieces.push_back({ledger_key(range), placement.ledger});
+
+  FileContents contents{.settings = settings};
+  for (const Verdict& verdict : ledger) {
+    if (!verdict.saved()) continue;
+    contents.trains.push_back(verdict.train);
+    const Layout layout = lay_out(settings, placement.nodes, verdict.train);
+    for (const auto& [part, holder] : layout.parts(verdict.present())) {
+      if (holder != node) continue;
+      const PieceKey key = verdict.key(range, part);
+      const Digest digest = part.kind == Part::Kind::module ? verdict.pieces[part.index] : Digest{};
+      share[file_of(key)].pieces.push_back({key, digest});
+    }
+  }
+  if (contents.trains.empty()) return share;
+
+  const Layout layout = lay_out(settings, placement.nodes, TrainId{});
+  for (unsigned module = 0; module < layout.modules.size(); ++module) {
+    if (layout.modules[module] != node) continue;
+    if (dark != nullptr) contents.constants_crc = dark->constants[module].digest.crc;
+    share[{range, module_part(module)}].contents = contents;
+  }
+  return share;
+}
+
+Share share_of_constants(const Run& dark, const Placement& placement, unsigned node) {
+  Share share;
+  for (unsigned module = 0; module < dark.constants.size(); ++module) {
+    if (!constants_holders(dark.settings, placement.nodes, module).contains(node)) continue;
+    const PieceKey key = constants_key(dark.id, module);
+    share[file_of(key)].pieces.push_back({key, dark.constants[module].digest});
+  }
+  return share;
+}
+
+}  // namespace trainline

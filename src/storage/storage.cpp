@@ -1,0 +1,144 @@
+#include "storage/storage.h"
+
+#include <nlohmann/json.hpp>
+
+namespace trainline {
+namespace {
+
+constexpr Duration kTick = 20ms;
+constexpr Duration kBusyTick = 5ms;
+constexpr Duration kStalledAfter = 3s;
+constexpr Duration kRefuseAfterFailure = 250ms;
+constexpr Duration kWarnAfterFailure = 30s;
+constexpr Duration kMeasureEvery = 500ms;
+
+}  // namespace
+
+Storage::Storage(Host& host, const Config& config, Shelf& shelf)
+    : host_(host),
+      shelf_(shelf),
+      mirror_(host, config.hall.control,
+              {.on_command =
+                   [this](const Command& command) {
+                     if (!std::holds_alternative<Barrier>(command)) guard_.note_change();
+                     if (!must_check_everything_) reconciler_.on_command(command);
+                   },
+               .on_replaced = [this] { must_check_everything_ = true; },
+               .report =
+                   [this](Report& report) {
+                     report.free_bytes = free_bytes_;
+                     report.device = device_;
+                     report.stalled = stalled();
+                     report.blocked = reconciler_.blocked();
+                   }}),
+      guard_(host, mirror_, shelf),
+      receiver_(host, config.network, config.hall.storage_memory_bytes),
+      reader_(host, receiver_, config.hall.storage),
+      store_(host, shelf),
+      reconciler_(host, config, mirror_, shelf, store_, reader_),
+      server_(host, shelf, [this](RangeKey range) { reconciler_.suspect(range); }) {
+  receiver_.set_handler(
+      Role::builder, {.wanted = [this](NodeId /*from*/, const PieceKey& key) { return wants(key); },
+                      .ended =
+                          [this](NodeId from, const PieceKey& /*key*/, std::optional<Piece> piece) {
+                            if (piece) take(from, std::move(*piece));
+                          }});
+}
+
+void Storage::on_message(NodeId from, const Message& message, const Bytes& payload) {
+  if (mirror_.on_message(from, message, payload) || reader_.on_message(from, message) ||
+      receiver_.on_message(from, message, payload)) {
+    return;
+  }
+  server_.on_message(from, message);
+}
+
+void Storage::on_link(NodeId peer, bool up) {
+  mirror_.on_link(peer, up);
+  receiver_.on_link(peer, up);
+  reader_.on_link(peer, up);
+  server_.on_link(peer, up);
+}
+
+Duration Storage::on_tick() {
+  measure_room();
+  mirror_.on_tick();
+  guard_.on_tick();
+  receiver_.on_tick();
+  reader_.on_tick();
+  server_.on_tick();
+  if (!guard_.trusted()) return kTick;
+  if (std::exchange(must_check_everything_, false)) reconciler_.check_everything();
+  reconciler_.advance();
+  return reconciler_.is_working() ? kBusyTick : kTick;
+}
+
+void Storage::describe(nlohmann::json& status) {
+  std::vector<std::string> warnings = reconciler_.warnings();
+  if (guard_.alarmed()) {
+    warnings.emplace_back(
+        "the control nodes have lost their data or gone back in time, so this node stores and "
+        "deletes nothing");
+  }
+  if (store_.since_failure() < kWarnAfterFailure) {
+    warnings.push_back("its disk failed: " + store_.last_failure());
+  }
+  if (store_.backlog() > kStalledAfter)
+    warnings.emplace_back("its disk does not finish its writes");
+  status.update({{"ready", guard_.trusted() && free_bytes_ + device_ != 0},
+                 {"stalled", stalled()},
+                 {"warnings", warnings},
+                 {"free_bytes", free_bytes_},
+                 {"reserved_bytes", receiver_.reserved_bytes()},
+                 {"granted_bytes", receiver_.bytes_in_flight()},
+                 {"write_backlog_s", to_seconds(store_.backlog())},
+                 {"written_bytes", store_.written_bytes()},
+                 {"repaired_bytes", reconciler_.repaired_bytes()},
+                 {"scrubbed_bytes", reconciler_.scrubbed_bytes()},
+                 {"ranges_to_check", reconciler_.ranges_to_check()}});
+}
+
+// A node that starts while the control nodes are down cannot check the catalog, but takes pieces.
+bool Storage::wants(const PieceKey& key) {
+  const bool is_of_train =
+      key.part.kind == Part::Kind::module || key.part.kind == Part::Kind::parity;
+  return is_of_train && !guard_.alarmed() && (guard_.trusted() || !mirror_.in_contact()) &&
+         store_.since_failure() > kRefuseAfterFailure &&
+         !mirror_.catalog().is_closed({key.range.run, key.train});
+}
+
+void Storage::take(NodeId builder, Piece piece) {
+  const PieceKey key = piece.info.key;
+  if (!wants(key)) {
+    host_.send(builder, PieceAck{key, false});
+    return;
+  }
+  reconciler_.note_beam();
+  store_.store(std::move(piece), [this, builder, key](bool fsynced) {
+    host_.send(builder, PieceAck{key, fsynced});
+    if (mirror_.catalog().is_closed({key.range.run, key.train})) reconciler_.suspect(key.range);
+  });
+}
+
+void Storage::measure_room() {
+  if (!measured_ || host_.now() - *measured_ < kMeasureEvery) return;
+  measured_.reset();
+  const auto room = std::make_shared<std::pair<std::uint64_t, std::uint64_t>>();
+  host_.offload(
+      Host::Pool::source,
+      [room, shelf = &shelf_] {
+        *room = {shelf->free_bytes(), shelf->device()};
+      },
+      [this, room](const std::exception_ptr& error) {
+        measured_ = host_.now();
+        if (error) store_.note_failure(error);
+        std::tie(free_bytes_, device_) = *room;
+      });
+}
+
+bool Storage::stalled() const {
+  return guard_.alarmed() || store_.backlog() > kStalledAfter ||
+         store_.since_failure() < kStalledAfter;
+}
+
+}  // namespace trainline

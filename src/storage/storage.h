@@ -1,0 +1,44 @@
+#pragma once
+
+#include "protocol/catalog_mirror.h"
+#include "storage/catalog_guard.h"
+#include "storage/piece_server.h"
+#include "storage/reconciler.h"
+
+namespace trainline {
+
+// Takes builders' pieces, and acknowledges each only once it is fsynced.
+class Storage : public Node {
+ public:
+  Storage(Host& host, const Config& config, Shelf& shelf);
+
+  void on_message(NodeId from, const Message& message, const Bytes& payload) override;
+  void on_link(NodeId peer, bool up) override;
+  Duration on_tick() override;
+  Bytes landing(NodeId from, const Message& message, std::size_t size) override {
+    return receiver_.landing(from, message, size);
+  }
+  void describe(nlohmann::json& status) override;
+
+ private:
+  [[nodiscard]] bool wants(const PieceKey& key);
+  void take(NodeId builder, Piece piece);
+  void measure_room();
+  [[nodiscard]] bool stalled() const;
+
+  Host& host_;
+  Shelf& shelf_;
+  CatalogMirror mirror_;
+  CatalogGuard guard_;
+  PieceReceiver receiver_;
+  RangeReader reader_;
+  PieceStore store_;
+  Reconciler reconciler_;
+  PieceServer server_;
+  bool must_check_everything_ = true;
+  std::uint64_t free_bytes_ = 0;
+  std::uint64_t device_ = 0;
+  std::optional<Instant> measured_ = Instant{};  // None while it is being measured.
+};
+
+}  // namespace trainline
