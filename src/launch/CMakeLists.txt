@@ -1,4 +1,3 @@
-trainline_component(launch trainline_client trainline_net)
-foreach(component builder control etcd files frontend sources storage)
-  target_link_libraries(trainline_launch PUBLIC $<TARGET_NAME_IF_EXISTS:trainline_${component}>)
-endforeach()
+trainline_component(launch trainline_builder trainline_client trainline_control trainline_etcd
+                    trainline_files trainline_frontend trainline_net trainline_sources
+                    trainline_storage)

@@ -6,10 +6,6 @@
 #include <boost/asio/signal_set.hpp>
 #include <nlohmann/json.hpp>
 
-#if __has_include("builder/builder.h") && __has_include(                              \
-                                              "control/control.h") &&                 \
-                                              __has_include("frontend/frontend.h") && \
-                                                            __has_include("storage/storage.h")
 #include "base/process.h"
 #include "builder/builder.h"
 #include "config/load.h"
@@ -117,9 +113,3 @@ void serve_role(const Config& config, NodeId self) {
 }
 
 }  // namespace trainline
-#else
-namespace trainline {
-void check_inputs(const Config&, std::span<const NodeId>) {}
-void serve_role(const Config&, NodeId) { throw std::runtime_error("built without the roles"); }
-}  // namespace trainline
-#endif
