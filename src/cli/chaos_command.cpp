@@ -27,7 +27,7 @@ Exit run_drill(const Invocation& invocation, const Options& options) {
   const fs::path config = fs::absolute(invocation.config().file);
   const fs::path program = fs::canonical("/proc/self/exe");
   const fs::path prefix = program.parent_path().parent_path();
-  const fs::path packages = prefix.parent_path() / "python";
+  const fs::path packages = prefix / "lib/python";
   const fs::path own_python = prefix / "venv/bin/python";
 
   if (!fs::exists(packages / "trainline_check")) {
