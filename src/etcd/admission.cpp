@@ -8,7 +8,8 @@ namespace trainline::etcd {
 namespace {
 
 constexpr Duration kRetryAfter = 50ms;
-constexpr Duration kTimeout = 1s;
+// etcd drops, without an answer, a change of members that overlaps another.
+constexpr Duration kTimeout = 2s;
 // Members that are all running and yet elect nobody in this time cannot reach each other.
 constexpr Duration kElectionPatience = 10s;
 // How long a majority of blank nodes waits for the rest, who may have the hall's data.
@@ -159,9 +160,7 @@ Task<> Admission::ask_for_promotion(std::uint64_t member) {
 
 Task<Json> Admission::ask(NodeId node, std::string path, Json request) {
   Gateway gateway(context_, address_of(config_, node, Service::etcd_client));
-  // A change of members waits for every disk, and giving up on one means starting again.
-  const Duration timeout = path.starts_with("/v3/cluster") ? 5 * kTimeout : kTimeout;
-  co_return co_await gateway.post(std::move(path), std::move(request), timeout);
+  co_return co_await gateway.post(std::move(path), std::move(request), kTimeout);
 }
 
 }  // namespace trainline::etcd

@@ -170,6 +170,8 @@ TEST_F(EtcdMemberTest, AnEtcdThatDiesOrHangsAloneIsReplaced) {
 
 TEST_F(EtcdMemberTest, AfterTwoLostDisksAndAMoveTheOperatorNamesTheSurvivor) {
   begin();
+  // A survivor keeps what its disk knows to be committed, and only a later write records that.
+  append(0, "may be lost");
   crash_all();
   fs::remove_all(disk(1));
   fs::remove_all(disk(2));
