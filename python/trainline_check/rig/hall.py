@@ -120,7 +120,10 @@ class OwnHall(Hall):
 
     def processes(self) -> list[Process]:
         """Those that this hall's commands have started, directly or not."""
-        return [p for p in processes() if p.has_variable(_MARK, str(self.folder))]
+        running = list(processes())
+        marked = {p.pid for p in running if p.has_variable(_MARK, str(self.folder))}
+        # etcd gets a clean environment, but stays in its node's group.
+        return [p for p in running if p.pid in marked or p.group in marked]
 
     def kill_everything(self) -> None:
         """Stops all processes before it kills any, so that none sees another die."""
