@@ -10,12 +10,14 @@
 #include "builder/builder.h"
 #include "config/load.h"
 #include "control/control.h"
+#include "device_server/groups.h"
 #include "etcd/etcd_log.h"
 #include "etcd/etcd_member.h"
 #include "files/disk_shelf.h"
 #include "files/mapped_constants_cache.h"
 #include "frontend/frontend.h"
 #include "launch/broker.h"
+#include "launch/device_node.h"
 #include "net/socket_host.h"
 #include "sources/source.h"
 #include "storage/storage.h"
@@ -75,7 +77,10 @@ void check_inputs(const Config& config, std::span<const NodeId> nodes) {
     for (const NodeId node : nodes) {
       if (node.role == Role::frontend) check_source(config.detector, node.index);
     }
-  } catch (const std::runtime_error& error) {
+    if (std::ranges::count(nodes, Role::device_server, &NodeId::role) != 0) {
+      devices::check_devices(config);
+    }
+  } catch (const std::exception& error) {
     throw ConfigError(fmt::format("{}: {}", config.file.string(), error.what()));
   }
 }
@@ -106,7 +111,12 @@ void serve_role(const Config& config, NodeId self) {
       serve(host, ControlNode(host, config));
       break;
     }
-    case Role::device_server:
+    case Role::device_server: {
+      DeviceNode node(config, self);
+      SocketHost host(config, self, {.dial = [](NodeId) { return false; }});
+      serve(host, std::move(node));
+      break;
+    }
     case Role::client:
       throw ConfigError(fmt::format("{} cannot be run as a node", node_name(self)));
   }

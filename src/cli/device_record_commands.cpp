@@ -1,0 +1,169 @@
+#include <fmt/format.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "cli/device_frame.h"
+#include "device_client/saved_settings.h"
+#include "device_protocol/values.h"
+
+namespace trainline::cli {
+namespace {
+
+using devices::Client;
+using devices::Difference;
+using devices::to_text;
+using nlohmann::json;
+
+struct Settings {
+  std::string file;
+  std::vector<std::string> patterns = {"*"};
+  bool move = false;
+  devices::CommandOptions options;
+};
+
+struct Lookup {
+  std::string device;
+  std::string property;
+  Duration last = 1h;
+  std::optional<double> from;
+  std::optional<double> to;
+  std::vector<std::uint64_t> trains;
+};
+
+devices::SavedSettings read_settings(const std::string& path) {
+  std::ifstream file(path);
+  std::ostringstream text;
+  if (!(text << file.rdbuf())) {
+    throw devices::Error(devices::Status::invalid, path + " is empty or cannot be read");
+  }
+  return devices::parse_settings(text.str());
+}
+
+json row(const Difference& difference) {
+  return {{"device", difference.device},
+          {"property", difference.property},
+          {"saved", devices::as_json(difference.saved)},
+          {"was", devices::as_json(difference.now)},
+          {"moves", difference.moves}};
+}
+
+Exit save(const Invocation& invocation, Client& client, const Settings& settings) {
+  const devices::SavedSettings saved = save_settings(client, settings.patterns);
+  if (!(std::ofstream(settings.file) << devices::format_settings(saved) << std::flush)) {
+    throw std::system_error(errno, std::generic_category(), settings.file);
+  }
+  if (invocation.json) {
+    print_json({{"devices", saved.size()}});
+  } else {
+    fmt::print("Saved the settings of {} device(s).\n", saved.size());
+  }
+  return Exit::done;
+}
+
+Exit compare(const Invocation& invocation, Client& client, const Settings& settings) {
+  const auto differences = compare_settings(client, read_settings(settings.file));
+  for (const Difference& each : differences) {
+    if (invocation.json) {
+      print_json(row(each));
+    } else {
+      fmt::print("{}  {}  is {}, saved as {}\n", each.device, each.property, to_text(each.now),
+                 to_text(each.saved));
+    }
+  }
+  return differences.empty() ? Exit::done : Exit::failed;
+}
+
+Exit restore(const Invocation& invocation, Client& client, const Settings& settings) {
+  const devices::SavedSettings saved = read_settings(settings.file);
+  Exit worst = Exit::done;
+  for (const auto& [each, outcome] :
+       restore_settings(client, saved, settings.move, settings.options)) {
+    worst = std::max(worst, exit_of_end(outcome));
+    if (invocation.json) {
+      json line = row(each);
+      line.update({{"outcome", end_name(outcome)}, {"cause", outcome.cause}});
+      print_json(line);
+    } else {
+      fmt::print("{}  {}  {} -> {}  {}  {}\n", each.device, each.property, to_text(each.now),
+                 to_text(each.saved), end_name(outcome), outcome.cause);
+    }
+  }
+  if (settings.move || worst != Exit::done) return worst;
+  const auto left = std::ranges::count_if(compare_settings(client, saved), &Difference::moves);
+  if (left == 0) return worst;
+  return complain(worst, fmt::format("{} position(s) still differ; --move restores them", left));
+}
+
+devices::HistoryQuery plan(const Lookup& lookup, Beat beat) {
+  constexpr double kLatest = 9e9;  // Near the end of what nanoseconds can count.
+  const auto at = [](double seconds) {
+    if (!(seconds >= 0 && seconds < kLatest)) {
+      throw devices::Error(devices::Status::invalid, "a time or train ID is out of range");
+    }
+    return WallTime(from_seconds(seconds));
+  };
+  if (!lookup.trains.empty()) {
+    for (const auto train : lookup.trains) at(static_cast<double>(train) * to_seconds(beat.period));
+    return {lookup.device, lookup.property, beat.trigger_of(TrainId{lookup.trains.front()}),
+            beat.trigger_of(TrainId{lookup.trains.back()} + 1) - 1ns};
+  }
+  const WallTime to = at(lookup.to.value_or(kLatest - 1));
+  const WallTime end = lookup.to ? to : std::chrono::system_clock::now();
+  return {lookup.device, lookup.property, lookup.from ? at(*lookup.from) : end - lookup.last, to};
+}
+
+Exit history(const Invocation& invocation, Client& client, const Lookup& lookup) {
+  const Beat beat = invocation.config().detector.beat;
+  const devices::History found = client.history(plan(lookup, beat));
+  const auto print = [&](WallTime time, json fields, const std::string& text) {
+    const auto train = raw(beat.train_at(time));
+    fields.update({{"device", lookup.device}, {"time", to_seconds(time)}, {"train_id", train}});
+    fmt::print("{}\n", invocation.json ? json_text(fields)
+                                       : fmt::format("{}  {}  {}", local_time(time), train, text));
+  };
+  for (const devices::Reading& reading : found.readings) {
+    print(reading.time, {{"property", lookup.property}, {"value", devices::as_json(reading.value)}},
+          to_text(reading.value));
+  }
+  for (const devices::CommandRecord& command : found.commands) {
+    const std::string_view outcome = status_name(command.status);
+    print(command.time,
+          {{"who", command.who},
+           {"command", command.what},
+           {"outcome", outcome},
+           {"cause", command.cause}},
+          fmt::format("{}  {}  {}  {}", command.who, command.what, outcome, command.cause));
+  }
+  if (found.truncated) return complain(Exit::failed, "there is more; ask for a shorter time");
+  return Exit::done;
+}
+
+const Registration kRecords([](Commands& commands) {
+  commands.add_group("settings", "Save, compare and restore devices' settings");
+  const auto add = [&](const std::string& name, const std::string& help, auto handler) {
+    auto added = add_device_command(commands, "settings " + name, help, handler);
+    added.first.add_option("FILE", added.second.file, "JSON")->required();
+    return added;
+  };
+  const auto saving = add("save", "Write devices' settings and positions to a file", save);
+  saving.first.add_option("PATTERN", saving.second.patterns, "By default, all devices");
+  add("compare", "List what differs from a file; exit 1 if anything does", compare);
+  const auto restoring = add("restore", "Write the settings that differ from a file", restore);
+  restoring.first.add_flag("--move", restoring.second.move, "Restore positions too");
+  add_command_options(restoring.first, restoring.second.options);
+
+  const auto [command, lookup] = add_device_command(
+      commands, "history", "Show a property's past values, or who commanded a device", history);
+  command.add_option("DEVICE", lookup.device)->required();
+  command.add_option("PROPERTY", lookup.property, "Without one, the commands are shown");
+  add_seconds_option(command, "--last", lookup.last, "How far back");
+  auto* from = command.add_option("--from", lookup.from, "Unix seconds");
+  auto* to = command.add_option("--to", lookup.to, "Unix seconds");
+  command.add_option("--trains", lookup.trains, "One train ID, or the first and the last")
+      ->expected(1, 2)
+      ->excludes(from, to);
+});
+
+}  // namespace
+}  // namespace trainline::cli

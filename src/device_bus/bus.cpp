@@ -1,0 +1,113 @@
+#include "device_bus/bus.h"
+
+#include <algorithm>
+#include <bit>
+#include <cctype>
+#include <ctime>
+#include <random>
+
+namespace trainline::devices {
+namespace {
+
+constexpr std::string_view kCommandPrefix = "trainline.command.";
+constexpr std::string_view kDataPrefix = "trainline.data.";
+constexpr std::string_view kEitherPrefix = "trainline.*.";
+constexpr std::size_t kMessagesPerEnvelope = 128;
+
+bool has_command(const Envelope& envelope) {
+  return std::ranges::any_of(envelope.messages, [](const Message& message) {
+    const auto* request = std::get_if<Request>(&message);
+    return request != nullptr && std::holds_alternative<Command>(request->query);
+  });
+}
+
+}  // namespace
+
+Instant boot_clock() {
+  timespec now{};
+  clock_gettime(CLOCK_BOOTTIME, &now);
+  return Instant{std::chrono::seconds(now.tv_sec) + Duration(now.tv_nsec)};
+}
+
+std::uint64_t random_id() {
+  std::random_device entropy;
+  return std::uniform_int_distribution<std::uint64_t>(1)(entropy);
+}
+
+bool is_endpoint_name(std::string_view name) {
+  return !name.empty() && name.size() <= 64 && std::ranges::all_of(name, [](unsigned char c) {
+    return c < 128 && (std::isalnum(c) != 0 || c == '-' || c == '_');
+  });
+}
+
+Bus::Bus(const Config& config, Kind kind, std::string name, Handler handler)
+    : name_(std::move(name)), handler_(std::move(handler)) {
+  std::vector<std::string> subjects = {std::string(kEitherPrefix) + name_};
+  if (kind == Kind::server) subjects.push_back(std::string(kDataPrefix).append(kAllServers));
+  const std::lock_guard lock(delivering_);
+  for (unsigned index = 0; index < config.hall.control; ++index) {
+    links_.push_back(std::make_unique<BrokerLink>(
+        address_of(config, control_node(index), Service::nats), subjects,
+        [this](std::string_view subject, std::string_view bytes) { receive(subject, bytes); }));
+  }
+  listening_ = true;
+}
+
+// A handler may send on any link, so all must have returned before the first link goes.
+Bus::~Bus() {
+  stop_listening();
+  links_.clear();
+}
+
+void Bus::stop_listening() {
+  listening_ = false;
+  const std::lock_guard lock(delivering_);
+}
+
+void Bus::receive(std::string_view subject, std::string_view bytes) {
+  const std::shared_lock lock(delivering_);
+  if (!listening_) return;
+  auto envelope = decode_envelope(bytes);
+  if (!envelope || !is_endpoint_name(envelope->from.name)) return;
+  // So that a broker's permissions on subjects decide who may command.
+  if (has_command(*envelope) && !subject.starts_with(kCommandPrefix)) return;
+  handler_(envelope->from, std::move(envelope->messages));
+}
+
+Routes Bus::pick_two() const {
+  const std::size_t first = std::hash<std::string>{}(name_);
+  Routes routes = 0;
+  for (std::size_t step = 0; step < links_.size() && std::popcount(routes) < 2; ++step) {
+    const std::size_t index = (first % links_.size() + step) % links_.size();
+    if (links_[index]->health() != BrokerLink::Health::down) routes |= 1U << index;
+  }
+  return routes;
+}
+
+void Bus::send(Outbox outbox) {
+  for (auto& [peer, messages] : outbox) {
+    Envelope envelope{.from = {name_, peer.routes == kAnyTwoRoutes ? pick_two() : peer.routes}};
+    for (Message& message : messages) {
+      envelope.messages.push_back(std::move(message));
+      if (envelope.messages.size() == kMessagesPerEnvelope || &message == &messages.back()) {
+        send_envelope(peer.name, envelope);
+        envelope.messages.clear();
+      }
+    }
+  }
+}
+
+void Bus::send_envelope(const std::string& to, const Envelope& envelope) {
+  const auto bytes = std::make_shared<const std::string>(encode_envelope(envelope));
+  const std::string subject =
+      std::string(has_command(envelope) ? kCommandPrefix : kDataPrefix) + to;
+  for (std::size_t index = 0; index < links_.size(); ++index) {
+    if ((envelope.from.routes >> index & 1U) != 0) links_[index]->publish(subject, bytes);
+  }
+}
+
+unsigned Bus::brokers_up() const {
+  return std::ranges::count(links_, BrokerLink::Health::up, &BrokerLink::health);
+}
+
+}  // namespace trainline::devices

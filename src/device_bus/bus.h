@@ -1,0 +1,56 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <shared_mutex>
+#include <string>
+#include <vector>
+
+#include "config/config.h"
+#include "device_bus/broker_link.h"
+#include "device_protocol/outbox.h"
+
+namespace trainline::devices {
+
+// The real clock of the device protocol. Unlike a node's, it runs on while the process is paused
+// or the machine is suspended, as deadlines must.
+Instant boot_clock();
+
+// Nonzero.
+std::uint64_t random_id();
+
+// One endpoint's connections to the control nodes' brokers, which know nothing of each other.
+// Subjects are "trainline.command.NAME" for envelopes with a command and "trainline.data.NAME" for
+// the rest, where NAME is an endpoint's. Device names never appear in them.
+class Bus {
+ public:
+  // Runs on several threads at once.
+  using Handler = std::function<void(const Peer& from, std::vector<Message> messages)>;
+  enum class Kind : std::uint8_t { client, server };
+
+  Bus(const Config& config, Kind kind, std::string name, Handler handler);
+  ~Bus();
+
+  // Never blocks. Any thread may call it.
+  void send(Outbox outbox);
+  [[nodiscard]] unsigned brokers_up() const;
+  // When it returns, the handler has run for the last time.
+  void stop_listening();
+
+ private:
+  void receive(std::string_view subject, std::string_view bytes);
+  void send_envelope(const std::string& to, const Envelope& envelope);
+  [[nodiscard]] Routes pick_two() const;
+
+  std::string name_;
+  Handler handler_;
+  std::atomic<bool> listening_ = false;
+  std::vector<std::unique_ptr<BrokerLink>> links_;
+  std::shared_mutex delivering_;
+};
+
+// Whether `name` can be an endpoint's: letters, digits, '-' and '_'.
+bool is_endpoint_name(std::string_view name);
+
+}  // namespace trainline::devices

@@ -1,0 +1,1 @@
+trainline_component(device_classes trainline_device_sdk)

@@ -1,0 +1,217 @@
+#include "device_client/client.h"
+
+#include <fmt/format.h>
+#include <pwd.h>
+#include <boost/asio/ip/host_name.hpp>
+#include <boost/asio/ip/tcp.hpp>
+
+#include <algorithm>
+#include <set>
+#include <sstream>
+
+#include "base/overloaded.h"
+#include "config/addresses.h"
+#include "device_client/session.h"
+
+namespace trainline::devices {
+namespace {
+
+constexpr std::size_t kMaxWildcardPatterns = 100;
+constexpr std::size_t kMaxRequestBytes = 1 << 20;
+
+std::string user_at_host() {
+  passwd entry{};
+  passwd* found = nullptr;
+  std::array<char, 4096> buffer{};
+  getpwuid_r(getuid(), &entry, buffer.data(), buffer.size(), &found);
+  return fmt::format("{}@{}", found != nullptr ? entry.pw_name : std::to_string(getuid()),
+                     boost::asio::ip::host_name());
+}
+
+std::string device_of(const Query& query) {
+  return std::visit(Overloaded{[](const Hello&) { return std::string(); },
+                               [](const auto& named) { return named.device; }},
+                    query);
+}
+
+std::size_t size_of(const Command& command) {
+  std::size_t bytes = command.name.size() + command.lock.size() + command.who.size();
+  for (const Value& argument : command.arguments)
+    bytes += sizeof argument + payload_bytes(argument);
+  return bytes;
+}
+
+template <class Expected>
+Expected unwrap(Body body) {
+  if (auto* expected = std::get_if<Expected>(&body)) return std::move(*expected);
+  throw Error(Status::failed, "the server's answer is of the wrong kind");
+}
+
+}  // namespace
+
+Client::Client(const Config& config)
+    : config_(config),
+      directory_(config),
+      groups_(device_groups(config)),
+      user_(user_at_host()),
+      session_(std::make_shared<Session>(config)) {}
+
+const std::string& Client::class_of(const Directory::Entry& device) const {
+  return groups_.at(device.group).device_class;
+}
+
+Directory::Entry Client::locate(const std::string& device) const {
+  if (auto entry = directory_.locate(device)) return std::move(*entry);
+  throw Error(Status::invalid,
+              fmt::format("there is no device \"{:.200}\"{}", device,
+                          has_wildcard(device) ? "; a pattern cannot stand for one here" : ""));
+}
+
+void Client::submit(Query query, Duration timeout, Callback done) {
+  std::string server;
+  try {
+    server = locate(device_of(query)).server;
+    if (timeout <= 0s || timeout > Requester::kLongestTimeout) {
+      throw Error(Status::invalid, fmt::format("a timeout is over 0 and at most {} s",
+                                               to_seconds(Requester::kLongestTimeout)));
+    }
+    if (auto* command = std::get_if<Command>(&query)) {
+      if (size_of(*command) > kMaxRequestBytes) throw Error(Status::invalid, "it is too large");
+      if (command->who.empty()) command->who = user_;
+    }
+  } catch (const Error& error) {
+    return done({error.status, error.what()}, {});
+  }
+  session_->submit(std::move(server), std::move(query), timeout, std::move(done));
+}
+
+Body Client::ask(Query query, Duration timeout) {
+  const auto answer = std::make_shared<std::promise<std::pair<Outcome, Body>>>();
+  auto answered = answer->get_future();
+  submit(std::move(query), timeout, [answer](const Outcome& outcome, Body body) {
+    answer->set_value({outcome, std::move(body)});
+  });
+  auto [outcome, body] = answered.get();
+  if (outcome.status != Status::done) throw Error(outcome.status, outcome.cause);
+  return body;
+}
+
+Reading Client::get(const std::string& device, const std::string& property, Duration timeout) {
+  return unwrap<Reading>(ask(Get{device, property}, timeout));
+}
+
+Schema Client::describe(const std::string& device, Duration timeout) {
+  return unwrap<Schema>(ask(Describe{device}, timeout));
+}
+
+History Client::history(const HistoryQuery& query, Duration timeout) {
+  return unwrap<History>(ask(query, timeout));
+}
+
+Image Client::image(const std::string& device, Duration timeout) const {
+  const std::string server = locate(device).server;
+  const auto node = parse_node_name(server);
+  if (!node) throw Error(Status::invalid, "only devices on a device server have images");
+  const Address address = address_of(config_, *node, Service::stream);
+  boost::asio::ip::tcp::iostream stream;
+  stream.expires_after(timeout);
+  stream.connect(address.host, std::to_string(address.port));
+  std::ostringstream bytes;
+  if (stream << device << '\n' << std::flush) bytes << stream.rdbuf();
+  if (stream.error() != boost::asio::error::eof) {
+    throw Error(Status::refused, server + " did not answer: " + stream.error().message());
+  }
+  auto image = decode_image(bytes.str());
+  if (!image) throw Error(Status::failed, device + " has no image");
+  return std::move(*image);
+}
+
+Receipt Client::command(Command command, CommandOptions options) {
+  command.typed_in = options.typed_in;
+  command.lock = std::move(options.lock);
+  command.who = std::move(options.who);
+  struct Promises {
+    std::promise<Outcome> applied;
+    std::promise<Outcome> ended;
+    bool answered = false;
+  };
+  const auto promises = std::make_shared<Promises>();
+  auto applied = promises->applied.get_future();
+  auto ended = promises->ended.get_future().share();
+  submit(std::move(command), options.timeout, [promises](const Outcome& outcome, const Body&) {
+    if (!outcome.underway()) promises->ended.set_value(outcome);
+    if (!std::exchange(promises->answered, true)) promises->applied.set_value(outcome);
+  });
+  return {applied.get(), std::move(ended)};
+}
+
+Receipt Client::set(std::string device, std::string property, Value value, CommandOptions options) {
+  return command({Command::Verb::set, std::move(device), std::move(property), {std::move(value)}},
+                 std::move(options));
+}
+
+Receipt Client::call(std::string device, std::string name, std::vector<Value> arguments,
+                     CommandOptions options) {
+  return command({Command::Verb::call, std::move(device), std::move(name), std::move(arguments)},
+                 std::move(options));
+}
+
+Outcome Client::lock(std::string device, Duration life, CommandOptions options) {
+  return command({Command::Verb::lock, std::move(device), "lock", {to_seconds(life)}},
+                 std::move(options))
+      .applied;
+}
+
+Outcome Client::unlock(std::string device, CommandOptions options) {
+  return command({Command::Verb::unlock, std::move(device), "unlock"}, std::move(options)).applied;
+}
+
+Subscription Client::watch(const std::vector<std::string>& patterns, WatchOptions options) {
+  if (std::ranges::count_if(patterns, has_wildcard) > std::ptrdiff_t{kMaxWildcardPatterns}) {
+    throw Error(Status::invalid,
+                fmt::format("a subscription has at most {} patterns with *", kMaxWildcardPatterns));
+  }
+  std::map<std::string, Feed::Plan> by_server;
+  for (const std::string& pattern : std::set(patterns.begin(), patterns.end())) {
+    std::vector<Directory::Entry> found = directory_.find({pattern});
+    if (found.empty()) {
+      throw Error(Status::invalid, fmt::format("no device matches \"{:.200}\"", pattern));
+    }
+    for (Directory::Entry& device : found) {
+      Feed::Plan& plan = by_server[device.server];
+      std::vector<std::string>& sent = plan.selection.patterns;
+      if (sent.empty() || sent.back() != pattern) sent.push_back(pattern);
+      plan.devices.push_back(std::move(device.name));
+    }
+  }
+  std::vector<Feed::Plan> plans;
+  for (auto& [server, plan] : by_server) {
+    if (plan.selection.patterns.size() > 1) {
+      std::ranges::sort(plan.devices);
+      plan.devices.erase(std::ranges::unique(plan.devices).begin(), plan.devices.end());
+    }
+    plan.server = server;
+    plan.selection.properties = options.properties;
+    plan.horizons = options.horizons;
+    plans.push_back(std::move(plan));
+  }
+  auto mailbox = std::make_unique<Mailbox>();
+  mailbox->on_events = std::move(options.on_events);
+  session_->open(*mailbox, std::move(plans));
+  return {session_, std::move(mailbox)};
+}
+
+std::map<std::string, DeviceReadings> Client::read(const std::vector<std::string>& patterns,
+                                                   std::vector<std::string> properties) {
+  Subscription subscription = watch(patterns, {.properties = std::move(properties)});
+  std::map<std::string, DeviceReadings> devices;
+  subscription.await_current();
+  for (const Event& event : subscription.next(0s)) {
+    DeviceReadings& readings = devices[std::string(event.device)];
+    if (event.kind == Event::Kind::stale) readings.clear();
+    if (!event.property.empty()) readings[std::string(event.property)] = event.reading;
+  }
+  return devices;
+}
+
+}  // namespace trainline::devices

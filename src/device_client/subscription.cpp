@@ -1,0 +1,25 @@
+#include "device_client/subscription.h"
+
+#include "device_client/session.h"
+
+namespace trainline::devices {
+
+Subscription::Subscription(std::shared_ptr<Session> session, std::unique_ptr<Mailbox> mailbox)
+    : session_(std::move(session)), mailbox_(std::move(mailbox)) {}
+
+Subscription::Subscription(Subscription&& other) noexcept = default;
+
+Subscription::~Subscription() {
+  if (mailbox_) close();
+}
+
+const std::vector<Event>& Subscription::next(Duration timeout) {
+  session_->take(*mailbox_, taken_, timeout);
+  return taken_;
+}
+
+void Subscription::await_current() { session_->await_settled(*mailbox_); }
+
+void Subscription::close() { session_->close(*mailbox_); }
+
+}  // namespace trainline::devices

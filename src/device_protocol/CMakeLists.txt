@@ -1,0 +1,1 @@
+trainline_component(device_protocol trainline_device_sdk trainline_config)

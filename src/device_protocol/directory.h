@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "config/config.h"
+#include "device_protocol/messages.h"
+
+namespace trainline::devices {
+
+// `*` matches anything, and nothing else is special.
+bool matches(std::string_view pattern, std::string_view name);
+inline bool has_wildcard(std::string_view pattern) {
+  return pattern.find('*') != std::string_view::npos;
+}
+
+// Every table of devices that the hall has. A component that hosts a device in its own process
+// adds a table here, with the option `server`.
+std::vector<DeviceGroup> device_groups(const Config& config);
+
+// Which server drives which device. Servers and clients work it out alike, from the configuration.
+class Directory {
+ public:
+  struct Entry {
+    std::string name;
+    std::size_t group = 0;
+    std::uint32_t index = 0;  // Its {n}.
+    std::string server;
+  };
+
+  Directory(std::vector<Allotment> allotments, std::uint32_t device_servers);
+  explicit Directory(const Config& config);
+
+  [[nodiscard]] std::optional<Entry> locate(std::string_view device) const;
+  // In the configuration's order, for each pattern in turn. Each device once.
+  [[nodiscard]] std::vector<Entry> find(const std::vector<std::string>& patterns) const;
+  [[nodiscard]] std::vector<Entry> hosted_by(std::string_view server) const;
+  void for_each(const std::function<void(Entry)>& visit) const;
+
+  [[nodiscard]] const std::vector<Allotment>& allotments() const { return allotments_; }
+  [[nodiscard]] std::uint32_t device_servers() const { return device_servers_; }
+
+ private:
+  [[nodiscard]] Entry entry(std::size_t group, std::uint32_t index) const;
+
+  std::vector<Allotment> allotments_;
+  std::uint32_t device_servers_;
+  std::map<std::string, std::size_t, std::less<>> plain_;  // Groups with no {n}, by name.
+  std::vector<std::size_t> numbered_;
+};
+
+}  // namespace trainline::devices

@@ -1,0 +1,225 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "device_sdk/schema.h"
+
+namespace trainline::devices {
+
+// All that device servers and their clients say to each other. Each message travels through two
+// brokers, so any may be lost, repeated, late or out of order.
+
+inline constexpr std::uint32_t kDeviceProtocolVersion = 1;
+
+enum class Incarnation : std::uint64_t {};  // One life of a server. Random, and never 0.
+
+// ---- Streams of changes
+
+// Changes are numbered from 1 within an incarnation. A stream's position is the number up to which
+// it has had all the changes that it selects.
+struct Change {
+  std::uint64_t number = 0;
+  std::uint32_t slot = 0;  // One property of one device.
+  Reading reading;
+};
+
+struct Selection {
+  std::vector<std::string> patterns;    // Of device names. `*` matches anything.
+  std::vector<std::string> properties;  // Empty: all.
+};
+
+// Starts a stream, or takes it back to `position`. If the server cannot, it sends a snapshot.
+struct Open {
+  std::uint64_t stream = 0;
+  std::uint64_t round = 0;  // Rises with each Open of the stream.
+  Selection selection;
+  Incarnation incarnation{};
+  std::uint64_t position = 0;
+};
+
+// Makes room in the stream's window, and renews its lease.
+struct Ack {
+  std::uint64_t stream = 0;
+  Incarnation incarnation{};
+  std::uint64_t position = 0;
+};
+
+struct Close {
+  std::uint64_t stream = 0;
+};
+
+struct PropertySnapshot {
+  std::string name;
+  Change latest;
+};
+
+struct DeviceSnapshot {
+  std::string name;
+  std::vector<PropertySnapshot> properties;
+};
+
+struct Snapshot {
+  std::uint64_t stream = 0;
+  std::uint64_t round = 0;
+  Incarnation incarnation{};
+  std::uint64_t position = 0;
+  WallTime as_of{};
+  std::vector<DeviceSnapshot> devices;
+};
+
+// The selected changes in (after, through]. An empty one is the stream's heartbeat.
+struct Batch {
+  std::uint64_t stream = 0;
+  Incarnation incarnation{};
+  std::uint64_t after = 0;
+  std::uint64_t through = 0;
+  std::optional<WallTime> as_of;  // If the server had nothing newer: its time then.
+  std::vector<Change> changes;
+};
+
+// What a change counts for in a stream's window.
+inline std::size_t weight(const Change& change) { return 32 + payload_bytes(change.reading.value); }
+
+// ---- Requests
+
+struct Hello {};
+
+struct Get {
+  std::string device;
+  std::string property;
+};
+
+struct Describe {
+  std::string device;
+};
+
+struct HistoryQuery {
+  std::string device;
+  std::string property;  // Empty: the commands that the device was given.
+  WallTime from{};
+  WallTime to{};
+};
+
+struct Command {
+  enum class Verb : std::uint8_t { set, call, lock, unlock };
+  Verb verb{};
+  std::string device;
+  std::string name;              // Of the property or command.
+  std::vector<Value> arguments;  // For lock: its seconds.
+  bool typed_in = false;         // The arguments are texts, to be read as the schema's types.
+  std::string lock;              // The name of the lock that the sender holds, or wants.
+  std::string who;
+  // Only this incarnation may apply it, and only until its uptime reaches the deadline.
+  Incarnation incarnation{};
+  Duration deadline{};
+};
+
+using Query = std::variant<Hello, Get, Describe, HistoryQuery, Command>;
+
+struct Request {
+  std::uint64_t id = 0;
+  Query query;
+};
+
+// The command line's exit codes. After failed, invalid and refused, nothing has changed.
+enum class Status : std::uint8_t { done, failed, invalid, refused, unknown };
+
+// What came of a command after it was applied.
+enum class Completion : std::uint8_t { finished, underway, interrupted, unknown };
+
+struct Outcome {
+  Status status = Status::done;
+  std::string cause;
+  Completion completion = Completion::finished;
+
+  [[nodiscard]] bool underway() const {
+    return status == Status::done && completion == Completion::underway;
+  }
+};
+
+struct CommandRecord {
+  WallTime time{};
+  std::string who;
+  std::string what;
+  Status status{};
+  std::string cause;
+};
+
+struct History {
+  std::vector<Reading> readings;  // The one in force at `from`, if known, then every change.
+  std::vector<CommandRecord> commands;
+  bool truncated = false;  // There are later ones.
+};
+
+using Body = std::variant<std::monostate, Reading, Schema, History>;
+
+struct Stamp {
+  Incarnation incarnation{};
+  Duration uptime{};
+};
+
+struct Answer {
+  std::uint64_t id = 0;
+  Stamp stamp;
+  Outcome outcome;
+  Body body;
+};
+
+// ---- Between servers
+
+// One [[devices]] table's part in deciding where devices live.
+struct Allotment {
+  std::string name;  // May contain "{n}".
+  std::uint32_t count = 0;
+  std::string server;  // Empty: spread over the device servers.
+  bool operator==(const Allotment&) const = default;
+};
+
+// Tells all servers which devices the sender drives, or is about to.
+struct Claim {
+  Incarnation incarnation{};
+  std::optional<WallTime> driving_since;
+  std::vector<Allotment> allotments;
+  std::uint32_t device_servers = 0;
+};
+
+// The sender had this device first.
+struct Conflict {
+  Incarnation loser{};
+  std::string device;
+};
+
+using Message = std::variant<Open, Ack, Close, Snapshot, Batch, Request, Answer, Claim, Conflict>;
+
+// A set of brokers, as bits.
+using Routes = std::uint32_t;
+inline constexpr Routes kAnyTwoRoutes = 0;
+inline constexpr Routes kAllRoutes = ~Routes{0};
+
+struct Peer {
+  std::string name;
+  Routes routes = kAnyTwoRoutes;  // Of a sender: the brokers that it wants its answers through.
+  auto operator<=>(const Peer&) const = default;
+};
+
+inline constexpr std::string_view kAllServers = "servers";
+
+struct Envelope {
+  std::uint32_t version = kDeviceProtocolVersion;
+  Peer from;
+  std::vector<Message> messages;
+};
+
+std::string encode_envelope(const Envelope& envelope);
+// Nothing if it is malformed, or of another version.
+std::optional<Envelope> decode_envelope(std::string_view bytes);
+
+std::string encode_image(const std::optional<Image>& image);
+std::optional<Image> decode_image(std::string_view bytes);
+
+}  // namespace trainline::devices

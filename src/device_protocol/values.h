@@ -1,0 +1,33 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "device_protocol/messages.h"
+
+namespace trainline::devices {
+
+std::string_view type_name(Type type);
+std::string_view access_name(Access access);
+std::string_view status_name(Status status);
+std::string_view completion_name(Completion completion);
+
+// An unknown value is null, and so is a number that JSON cannot write.
+nlohmann::json as_json(const Value& value);
+nlohmann::json as_json(const Schema& schema);
+// Nothing for JSON that no value corresponds to.
+std::optional<Value> value_from_json(const nlohmann::json& json);
+// As JSON on one line, with bytes that are not UTF-8 replaced.
+std::string to_text(const Value& value);
+
+std::optional<double> as_number(const Value& value);
+bool is_utf8(const std::string& text);
+
+// Turns what a client sent into a value of the property's type and within its limits.
+// Throws std::invalid_argument, with a sentence for the user.
+Value admit_value(const Property& property, Value value, bool typed_in);
+
+}  // namespace trainline::devices

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <functional>
+#include <span>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+
+#include "device_sdk/schema.h"
+
+namespace trainline::devices {
+
+// A driver throws this to turn a command down, and must have changed nothing. Any other exception
+// destroys the driver, puts the device in ERROR, and leaves the command's outcome unknown.
+class Refusal : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// What a driver says of a command that it has applied.
+enum class Progress : std::uint8_t {
+  finished,
+  underway,  // Until finish() or interrupt(). It interrupts the one that was underway before.
+};
+
+// A driver's link to its server.
+class Context {
+ public:
+  virtual ~Context() = default;
+
+  // These may be called from any thread, until the driver's destructor returns.
+  [[nodiscard]] virtual const std::string& name() const = 0;
+  [[nodiscard]] virtual unsigned index() const = 0;  // The {n} in its name.
+  [[nodiscard]] virtual Value value(std::string_view property) const = 0;
+  // Throws std::logic_error if the schema has no such property, or gives it another type.
+  virtual void publish(std::string_view property, Value value) = 0;
+  virtual void publish_image(Image image) = 0;
+  // Runs `job` in turn with the driver's other calls.
+  virtual void after(Duration delay, std::function<void()> job) = 0;
+
+  // These only from the driver's own calls and jobs.
+  [[nodiscard]] virtual State state() const = 0;
+  virtual void set_state(State state) = 0;
+  // Makes the property's present value its first one after a restart.
+  virtual void remember(std::string_view property) = 0;
+  // These end the command that is underway, if there is one.
+  virtual void finish() = 0;
+  virtual void interrupt(std::string cause) = 0;
+
+  [[nodiscard]] double number(std::string_view property) const {
+    return std::get<double>(value(property));
+  }
+};
+
+// One device's driver. Its calls run one at a time, and may block: other devices carry on.
+// Its constructor finds the stored settings in place, must move nothing, and leaves INIT (the state
+// becomes ON if it does not). Types, limits, states and locks are checked before every call.
+class Driver {
+ public:
+  virtual ~Driver() = default;
+
+  // Returns once the hardware has taken the value. The server then publishes it.
+  virtual Progress write(std::string_view /*property*/, const Value& /*value*/) {
+    return Progress::finished;
+  }
+  virtual Progress call(std::string_view /*command*/, std::span<const Value> /*arguments*/) {
+    return Progress::finished;
+  }
+};
+
+}  // namespace trainline::devices

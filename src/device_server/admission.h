@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string>
+
+#include "device_protocol/messages.h"
+#include "device_server/groups.h"
+
+namespace trainline::devices {
+
+// The rules that a command must pass before a driver sees it.
+
+inline constexpr double kLongestLockSeconds = 7 * 24 * 3600;
+
+// Gives the arguments their declared types. Throws std::invalid_argument if no state of the device
+// would allow the command.
+void check_form(const Group& group, Command& command);
+
+// Why a well-formed command is refused for now, or "". `lock` is the device's, or "".
+std::string obstacle(const Group& group, const Command& command, State state,
+                     const std::string& lock);
+
+// Throws std::invalid_argument, listing the properties that there are.
+std::uint32_t require_property(const Group& group, const std::string& device,
+                               const std::string& property);
+
+// The command as the history shows it.
+std::string summarise(const Command& command);
+
+}  // namespace trainline::devices

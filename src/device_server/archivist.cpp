@@ -1,0 +1,91 @@
+#include "device_server/archivist.h"
+
+#include <fmt/format.h>
+
+namespace trainline::devices {
+namespace {
+
+constexpr Duration kWriteEvery = 1s;
+constexpr std::size_t kMaxUnwrittenBytes = 128 << 20;
+constexpr std::size_t kMaxQueries = 1000;
+
+}  // namespace
+
+Archivist::Archivist(HistoryStore history, SettingsStore& settings, Reply reply)
+    : history_(std::move(history)),
+      settings_(settings),
+      reply_(std::move(reply)),
+      thread_([this] { run(); }) {}
+
+Archivist::~Archivist() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  wake_.notify_one();
+  thread_.join();
+}
+
+void Archivist::record(std::vector<Change> changes) {
+  const std::lock_guard lock(mutex_);
+  if (unwritten_bytes_ > kMaxUnwrittenBytes) {
+    dropped_ += changes.size();
+    return;
+  }
+  for (const Change& change : changes) unwritten_bytes_ += weight(change);
+  if (!changes.empty()) unwritten_.push_back(std::move(changes));
+}
+
+void Archivist::ask(const Peer& from, std::uint64_t id, HistoryQuery query) {
+  const std::lock_guard lock(mutex_);
+  if (queries_.size() < kMaxQueries) queries_.try_emplace({from.name, id}, from, std::move(query));
+  wake_.notify_one();
+}
+
+std::string Archivist::problem() {
+  const std::lock_guard lock(mutex_);
+  if (!failure_.empty() || dropped_ == 0) return failure_;
+  return fmt::format("the history lacks {} changes, because the disk did not take them", dropped_);
+}
+
+void Archivist::run() {
+  std::unique_lock lock(mutex_);
+  for (bool last = false; !last;) {
+    wake_.wait_for(lock, kWriteEvery, [this] { return stopping_ || !queries_.empty(); });
+    last = stopping_;
+    auto batches = std::exchange(unwritten_, {});
+    unwritten_bytes_ = 0;
+    const auto queries = queries_;
+    lock.unlock();
+    write(std::move(batches));
+    for (const auto& [key, query] : queries) answer(query.first, key.second, query.second);
+    lock.lock();
+    for (const auto& [key, query] : queries) queries_.erase(key);
+  }
+}
+
+void Archivist::write(std::vector<std::vector<Change>> batches) {
+  std::size_t lost = 0;
+  for (const auto& batch : batches) lost += batch.size();
+  std::string failure;
+  try {
+    history_.append(std::move(batches));
+    lost = 0;
+    settings_.sync();
+  } catch (const std::runtime_error& error) {
+    failure = error.what();
+  }
+  const std::lock_guard lock(mutex_);
+  failure_ = std::move(failure);
+  dropped_ += lost;
+}
+
+void Archivist::answer(const Peer& to, std::uint64_t id, const HistoryQuery& query) {
+  try {
+    reply_(to, id, {}, query.property.empty() ? settings_.commands(query) : history_.read(query));
+  } catch (const std::runtime_error& error) {
+    reply_(to, id, {Status::failed, error.what()}, {});
+  }
+}
+
+}  // namespace trainline::devices

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "device_server/history_store.h"
+#include "device_server/settings_store.h"
+
+namespace trainline::devices {
+
+// The thread that waits for the disk, so that no other does: once a second it appends to the
+// history and syncs the settings, and it answers history queries. Any thread may call it.
+class Archivist {
+ public:
+  using Reply = std::function<void(const Peer& to, std::uint64_t id, Outcome, Body)>;
+
+  Archivist(HistoryStore history, SettingsStore& settings, Reply reply);
+  ~Archivist();  // Writes what is left.
+
+  // If the disk falls far behind, changes are dropped, and problem() says so.
+  void record(std::vector<Change> changes);
+  // Copies of a query that is waiting or being answered are ignored.
+  void ask(const Peer& from, std::uint64_t id, HistoryQuery query);
+  // Empty if all is well.
+  [[nodiscard]] std::string problem();
+
+ private:
+  void run();
+  void write(std::vector<std::vector<Change>> batches);
+  void answer(const Peer& to, std::uint64_t id, const HistoryQuery& query);
+
+  HistoryStore history_;
+  SettingsStore& settings_;
+  Reply reply_;
+
+  std::mutex mutex_;
+  std::condition_variable wake_;
+  std::vector<std::vector<Change>> unwritten_;
+  std::size_t unwritten_bytes_ = 0;
+  std::uint64_t dropped_ = 0;
+  std::string failure_;
+  std::map<std::pair<std::string, std::uint64_t>, std::pair<Peer, HistoryQuery>> queries_;
+  bool stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace trainline::devices

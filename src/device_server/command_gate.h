@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "device_protocol/outbox.h"
+
+namespace trainline::devices {
+
+// Lets each command through at most once, and answers every copy of it alike.
+// Free of sockets and clocks.
+class CommandGate {
+ public:
+  struct Ticket {
+    std::string client;
+    std::uint64_t id = 0;
+    auto operator<=>(const Ticket&) const = default;
+  };
+
+  static constexpr Duration kLongestDeadline = 1h;
+  // For how long past its deadline, and past its end, a command is remembered.
+  static constexpr Duration kRetention = 15s;
+  static constexpr std::size_t kCapacity = 1'000'000;
+
+  explicit CommandGate(Incarnation incarnation) : incarnation_(incarnation) {}
+
+  // True for the first copy, which the caller must settle. It must also check the deadline, at the
+  // last moment before the driver is called.
+  bool admit(const Peer& from, std::uint64_t id, const Command& command, Duration uptime,
+             Outbox& out);
+  // Once, and once more if the first outcome was underway.
+  void settle(const Ticket& ticket, Outcome outcome, Duration uptime, Outbox& out);
+  void on_tick(Duration uptime);
+
+  [[nodiscard]] std::size_t remembered() const { return entries_.size(); }
+
+ private:
+  struct Entry {
+    Routes routes;
+    Duration deadline;
+    std::optional<Outcome> outcome;
+  };
+
+  Incarnation incarnation_;
+  std::map<Ticket, Entry> entries_;
+  std::multimap<Duration, std::map<Ticket, Entry>::iterator> forget_at_;
+};
+
+}  // namespace trainline::devices

@@ -1,0 +1,178 @@
+#include "device_server/groups.h"
+
+#include <dlfcn.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <nlohmann/json.hpp>
+
+#include <algorithm>
+#include <cctype>
+#include <ranges>
+#include <set>
+#include <unordered_set>
+
+#include "device_bus/bus.h"
+#include "device_classes/classes.h"
+#include "device_protocol/directory.h"
+#include "device_protocol/values.h"
+
+namespace trainline::devices {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::size_t kMaxNameBytes = 200;
+constexpr std::uint64_t kMaxDevices = 2'000'000;
+
+// The library stays loaded, because drivers and their exceptions refer to its code.
+void load_plugin(const std::filesystem::path& file, Classes& classes) {
+  void* library = dlopen(file.c_str(), RTLD_NOW);
+  if (library == nullptr) throw std::invalid_argument(dlerror());
+  void* add = dlsym(library, "trainline_device_plugin_1");
+  if (add == nullptr) {
+    throw std::invalid_argument(file.string() + " is not a device plugin for this version");
+  }
+  reinterpret_cast<void (*)(Classes&)>(add)(classes);
+}
+
+bool is_identifier(const std::string& name) {
+  return !name.empty() && std::ranges::all_of(name, [](unsigned char c) {
+    return std::isalnum(c) != 0 || c == '_';
+  });
+}
+
+void complete(Schema& schema) {
+  const auto add = [&](const char* name, std::string_view initial, const char* help) {
+    schema.properties.push_back(
+        {.name = name, .type = Type::text, .initial = std::string(initial), .help = help});
+  };
+  add("state", state_name(State::init), "What it is doing.");
+  add("status", "", "Why it is in ERROR.");
+  add("alarm", "none", "none, warning or alarm: the worst of its properties.");
+  add("lockedBy", "", "The name of its lock, if it is locked.");
+  schema.commands.push_back({.name = std::string(kResetCommand),
+                             .allowed_in = {State::error},
+                             .help = "Starts its driver afresh."});
+  std::set<std::string> names;
+  for (Property& property : schema.properties) {
+    if (!is_identifier(property.name) || !names.insert(property.name).second) {
+      throw std::invalid_argument("its class has a bad or repeated property " + property.name);
+    }
+    if (type_of(property.initial) != Type::unknown) {
+      property.initial = admit_value(property, property.initial, false);
+    }
+  }
+}
+
+Group load(const Config& config, const DeviceGroup& table, Classes classes) {
+  classes.merge(built_in_classes());
+  Group group;
+  std::map<std::string, Value> values;
+  const json keys = json::parse(table.options_json);
+  for (const auto& [key, option] : keys.items()) {
+    if (key == "server" || key == "record") continue;
+    if (key == "plugin" && option.is_string()) {
+      load_plugin(std::filesystem::absolute(config.file).parent_path() / option.get<std::string>(),
+                  classes);
+    } else if (key == "applied_log" && option.is_boolean()) {
+      group.applied_log = option;
+    } else {
+      const Value value = value_from_json(option).value_or(Value{});
+      values[key] = as_number(value) ? *as_number(value) : value;
+    }
+  }
+  const auto found = classes.find(table.device_class);
+  if (found == classes.end()) {
+    throw std::invalid_argument(fmt::format("there is no class \"{}\"; there are {}",
+                                            table.device_class,
+                                            fmt::join(std::views::keys(classes), ", ")));
+  }
+  Options options(table.count, std::move(values));
+  group.blueprint = found->second(options);
+  if (!options.unread().empty()) {
+    throw std::invalid_argument(fmt::format("class {} has no key {}, or none of that type",
+                                            table.device_class, options.unread().begin()->first));
+  }
+  complete(group.blueprint.schema);
+  return group;
+}
+
+void check_recorded(const json& record, const Group* group) {
+  if (record.is_null() || record.is_boolean()) return;
+  if (!record.is_array() || !std::ranges::all_of(record, &json::is_string)) {
+    throw std::invalid_argument("record must be true, false or a list of properties");
+  }
+  for (const std::string property : record) {
+    if (group != nullptr && !group->find(property)) {
+      throw std::invalid_argument("record names " + property + ", which its class lacks");
+    }
+  }
+}
+
+void check_table(const Config& config, const DeviceGroup& table) {
+  const bool plain = std::ranges::all_of(
+      table.name, [](unsigned char c) { return c >= ' ' && c != 127 && c != '*'; });
+  if (table.name.empty() || table.name.size() > kMaxNameBytes || !plain) {
+    throw std::invalid_argument(
+        fmt::format("a name has 1 to {} bytes, and no * or control character", kMaxNameBytes));
+  }
+  json options = json::parse(table.options_json);
+  const json server = options["server"];
+  if (server.is_null()) {
+    const Group group = load(config, table, {});
+    return check_recorded(options["record"], &group);
+  }
+  if (!server.is_string() || !is_endpoint_name(server.get<std::string>()) ||
+      server == kAllServers) {
+    throw std::invalid_argument("server must be a name of letters, digits, - and _");
+  }
+  check_recorded(options["record"], nullptr);
+}
+
+[[noreturn]] void blame(const DeviceGroup& table, const std::exception& error) {
+  throw std::invalid_argument(fmt::format("[[devices]] \"{}\": {}", table.name, error.what()));
+}
+
+}  // namespace
+
+std::optional<std::uint32_t> Group::find(std::string_view property) const {
+  const auto found = std::ranges::find(properties(), property, &Property::name);
+  if (found == properties().end()) return std::nullopt;
+  return found - properties().begin();
+}
+
+std::uint32_t Group::find(Common property) const {
+  return properties().size() - kCommonProperties + static_cast<std::size_t>(property);
+}
+
+Group load_group(const Config& config, const DeviceGroup& table, const Classes& extra) {
+  try {
+    return load(config, table, extra);
+  } catch (const std::exception& error) {
+    blame(table, error);
+  }
+}
+
+void check_devices(const Config& config) {
+  std::uint64_t total = 0;
+  for (const DeviceGroup& table : device_groups(config)) {
+    try {
+      if ((total += table.count) > kMaxDevices) {
+        throw std::invalid_argument(fmt::format("a hall has at most {} devices", kMaxDevices));
+      }
+      check_table(config, table);
+    } catch (const std::exception& error) {
+      blame(table, error);
+    }
+  }
+  std::unordered_set<std::string> names;
+  Directory(config).for_each([&](const Directory::Entry& entry) {
+    if (!names.insert(entry.name).second) {
+      throw std::invalid_argument(fmt::format(
+          "[[devices]]: two are named \"{}\"; a table of several needs {{n}} in its name",
+          entry.name));
+    }
+  });
+}
+
+}  // namespace trainline::devices

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "config/config.h"
+#include "device_sdk/device_class.h"
+
+namespace trainline::devices {
+
+// The properties that every device has, after those of its class.
+enum class Common : std::uint8_t { state, status, alarm, locked_by };
+inline constexpr std::size_t kCommonProperties = 4;
+// The command that every device has.
+inline constexpr std::string_view kResetCommand = "reset";
+
+// One [[devices]] table, with its class loaded and its options checked.
+struct Group {
+  Blueprint blueprint;  // Its schema has the common properties too.
+  bool applied_log = false;
+
+  // Nothing if there is no such property.
+  [[nodiscard]] std::optional<std::uint32_t> find(std::string_view property) const;
+  [[nodiscard]] std::uint32_t find(Common property) const;
+  [[nodiscard]] const std::vector<Property>& properties() const {
+    return blueprint.schema.properties;
+  }
+};
+
+// `extra` adds to the built-in classes and to those of the table's plugin.
+// Throws std::invalid_argument, naming the table and the cause.
+Group load_group(const Config& config, const DeviceGroup& table, const Classes& extra = {});
+
+// Checks every device's name, and every table that device servers host. Throws as above.
+void check_devices(const Config& config);
+
+}  // namespace trainline::devices

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "device_protocol/messages.h"
+#include "device_server/database.h"
+
+namespace trainline::devices {
+
+// Every change of every property, on disk, for one thread at a time. A row is not a change but a
+// block: all that one of a few buckets of devices did between two calls of append().
+// Methods throw std::runtime_error if the disk fails.
+class HistoryStore {
+ public:
+  struct Name {
+    std::string_view device;
+    std::string_view property;
+  };
+
+  // `slots` names each slot. Past `max_bytes`, the oldest blocks go.
+  HistoryStore(const std::filesystem::path& file, std::vector<Name> slots, std::uint64_t max_bytes);
+
+  // Survives a power cut once it has returned. Changes may be repeated: appending all current
+  // values now and then bounds the search for the one in force at a given time.
+  void append(std::vector<std::vector<Change>> batches);
+  History read(const HistoryQuery& query);
+
+ private:
+  void prune();
+
+  Database database_;
+  std::vector<Name> slots_;
+  std::uint64_t max_bytes_;
+  WallTime through_{};
+};
+
+}  // namespace trainline::devices

@@ -1,0 +1,300 @@
+#include "device_server/hosted_device.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <cmath>
+
+#include "device_protocol/values.h"
+#include "device_server/admission.h"
+
+namespace trainline::devices {
+namespace {
+
+using Verb = Command::Verb;
+
+constexpr unsigned kMaxWaitingCommands = 256;
+// Stored beside the settings, under names that no property can have.
+constexpr const char* kStoredLock = "lock name";
+constexpr const char* kStoredLockEnd = "lock end";
+
+WallTime wall_clock() { return std::chrono::system_clock::now(); }
+
+std::string current_exception_text() {
+  try {
+    throw;
+  } catch (const std::exception& error) {
+    return fmt::format("{:.1000}", error.what());
+  } catch (...) {
+    return "its driver threw something that is no std::exception";
+  }
+}
+
+bool has_alarm_limits(const Property& property) {
+  return property.warning != Range{} || property.alarm != Range{};
+}
+
+Value first_value(const std::string& device, const Property& property,
+                  const SettingsStore::Values& stored) {
+  const auto found = stored.find(property.name);
+  try {
+    if (found != stored.end()) return admit_value(property, found->second, false);
+  } catch (const std::invalid_argument& error) {
+    spdlog::warn("{} starts without a stored value: {}", device, error.what());
+  }
+  return property.initial;
+}
+
+}  // namespace
+
+HostedDevice::HostedDevice(const Services& services, const Group& group,
+                           const Directory::Entry& entry, const SettingsStore::Values& stored)
+    : services_(services), group_(group), name_(entry.name), index_(entry.index) {
+  std::vector<Value> values;
+  for (const Property& property : group.properties()) {
+    values.push_back(first_value(name_, property, stored));
+  }
+  if (stored.contains(kStoredLock)) {
+    const double left = as_number(stored.at(kStoredLockEnd)).value_or(0) - to_seconds(wall_clock());
+    if (left > 0) lock_ = std::get<std::string>(stored.at(kStoredLock));
+    lock_until_ = services_.uptime() + from_seconds(left);
+    values[group.find(Common::locked_by)] = lock_;
+  }
+  first_slot_ = services_.board.with([&](Publisher& publisher) {
+    return publisher.add_device(name_, group.properties(), std::move(values), wall_clock());
+  });
+}
+
+void HostedDevice::start(std::function<void()> started) {
+  services_.executor.post(strand_, [this, started = std::move(started)] {
+    watch_lock();
+    make_driver();
+    started();
+  });
+}
+
+void HostedDevice::make_driver() {
+  try {
+    set_state(State::init);
+    show(Common::status, "");
+    driver_ = group_.blueprint.make(*this);
+    if (state_ == State::init) set_state(State::on);
+    update_alarm();
+  } catch (...) {
+    break_down(current_exception_text());
+  }
+}
+
+void HostedDevice::break_down(const std::string& cause) {
+  spdlog::error("{}: {}", name_, cause);
+  driver_.reset();
+  ++generation_;
+  show(Common::status, cause);
+  set_state(State::error);
+  interrupt("its driver failed: " + cause);
+}
+
+void HostedDevice::submit(CommandGate::Ticket ticket, Command command) {
+  try {
+    check_form(group_, command);
+  } catch (const std::invalid_argument& error) {
+    return services_.settle(ticket, {Status::invalid, error.what()});
+  }
+  if (waiting_commands_ >= kMaxWaitingCommands) {
+    return services_.settle(ticket, {Status::refused, name_ + " has too many commands waiting"});
+  }
+  ++waiting_commands_;
+  services_.executor.post(strand_,
+                          [this, ticket = std::move(ticket), command = std::move(command)] {
+                            --waiting_commands_;
+                            run(ticket, command);
+                          });
+}
+
+void HostedDevice::run(const CommandGate::Ticket& ticket, const Command& command) {
+  watch_lock();
+  const WallTime time = wall_clock();
+  SettingsStore::Values to_store;
+  Outcome outcome;
+  if (std::string cause = obstacle(group_, command, state_, lock_); !cause.empty()) {
+    outcome = {Status::refused, std::move(cause)};
+  } else if (services_.uptime() >= command.deadline) {
+    outcome = {Status::refused, "its deadline passed before " + name_ + " could take it"};
+  } else if (command.verb == Verb::lock || command.verb == Verb::unlock) {
+    const double life = command.verb == Verb::lock ? std::get<double>(command.arguments[0]) : 0;
+    hold_lock(command.lock, from_seconds(life));
+    to_store = {{kStoredLock, lock_}, {kStoredLockEnd, to_seconds(time) + life}};
+  } else {
+    if (group_.applied_log) services_.applied_log.write("accepted", ticket, command, time);
+    outcome = drive(ticket, command, to_store);
+  }
+  store(to_store,
+        CommandRecord{time, command.who, summarise(command), outcome.status, outcome.cause});
+  if (outcome.underway()) {
+    interrupt("a later command replaced it");
+    underway_ = ticket;
+  }
+  services_.settle(ticket, std::move(outcome));
+}
+
+Outcome HostedDevice::drive(const CommandGate::Ticket& ticket, const Command& command,
+                            SettingsStore::Values& to_store) {
+  const auto log = [&](std::string_view event) {
+    if (group_.applied_log) services_.applied_log.write(event, ticket, command, wall_clock());
+  };
+  if (command.verb == Verb::call && command.name == kResetCommand) {
+    driver_.reset();
+    ++generation_;
+    make_driver();
+    log(driver_ ? "applied" : "refused");
+    if (driver_) return {};
+    return {Status::failed, std::get<std::string>(read(group_.find(Common::status)).value)};
+  }
+  if (!driver_) {
+    log("refused");
+    return {Status::refused, name_ + " is ERROR; its status says why, and reset may help"};
+  }
+  try {
+    const bool set = command.verb == Verb::set;
+    const Progress progress = set ? driver_->write(command.name, command.arguments[0])
+                                  : driver_->call(command.name, command.arguments);
+    log("applied");
+    if (set) publish(command.name, command.arguments[0]);
+    if (set && group_.properties()[require(command.name)].access == Access::setting) {
+      to_store[command.name] = command.arguments[0];
+    }
+    return {.completion =
+                progress == Progress::underway ? Completion::underway : Completion::finished};
+  } catch (const Refusal& refusal) {
+    log("refused");
+    return {Status::failed, refusal.what()};
+  } catch (...) {
+    log("threw");
+    const std::string cause = current_exception_text();
+    break_down(cause);
+    return {Status::unknown, "its driver failed part-way: " + cause};
+  }
+}
+
+void HostedDevice::hold_lock(const std::string& name, Duration life) {
+  lock_ = name;
+  lock_until_ = services_.uptime() + life;
+  watch_lock();
+  show(Common::locked_by, lock_);
+}
+
+// Ends the lock if it is due, and otherwise keeps one timer running for it.
+void HostedDevice::watch_lock() {
+  if (lock_.empty()) return;
+  const Duration left = lock_until_ - services_.uptime();
+  if (left <= 0s) {
+    lock_.clear();
+    show(Common::locked_by, lock_);
+  } else if (!std::exchange(watching_lock_, true)) {
+    services_.executor.post_after(std::min<Duration>(left, 1s), strand_, [this] {
+      watching_lock_ = false;
+      watch_lock();
+    });
+  }
+}
+
+// The hardware has acted whatever the disk does, so a failure here changes no outcome.
+void HostedDevice::store(const SettingsStore::Values& values,
+                         const std::optional<CommandRecord>& command) {
+  try {
+    services_.settings.store(name_, values, command);
+  } catch (const std::runtime_error& error) {
+    services_.on_disk_failure(error.what());
+  }
+}
+
+std::uint32_t HostedDevice::require(std::string_view property) const {
+  const auto index = group_.find(property);
+  if (!index) throw std::logic_error(fmt::format("the schema has no property {}", property));
+  return *index;
+}
+
+Reading HostedDevice::read(std::uint32_t property) const {
+  return services_.board.read(first_slot_ + property);
+}
+
+Value HostedDevice::value(std::string_view property) const { return read(require(property)).value; }
+
+void HostedDevice::publish(std::string_view property, Value value) {
+  const std::uint32_t index = require(property);
+  const Property& declared = group_.properties()[index];
+  if (type_of(value) != declared.type && type_of(value) != Type::unknown) {
+    throw std::logic_error(fmt::format("{} is of type {}", property, type_name(declared.type)));
+  }
+  if (payload_bytes(value) > kMaxValueBytes || index >= group_.find(Common::state)) {
+    throw std::logic_error(fmt::format("{} is too large, or is the server's to set", property));
+  }
+  services_.board.publish(first_slot_ + index, std::move(value));
+  if (has_alarm_limits(declared)) update_alarm();
+}
+
+void HostedDevice::update_alarm() {
+  const std::lock_guard lock(mutex_);
+  std::string_view level = "none";
+  for (std::uint32_t index = 0; index < group_.properties().size(); ++index) {
+    const Property& property = group_.properties()[index];
+    const auto number = has_alarm_limits(property) ? as_number(read(index).value) : std::nullopt;
+    if (!number) continue;
+    if (std::isnan(*number) || property.alarm.excludes(*number)) level = "alarm";
+    if (level == "none" && property.warning.excludes(*number)) level = "warning";
+  }
+  show(Common::alarm, level);
+}
+
+void HostedDevice::show(Common property, std::string_view text) {
+  const std::uint32_t index = group_.find(property);
+  if (std::get<std::string>(read(index).value) != text) {
+    services_.board.publish(first_slot_ + index, std::string(text));
+  }
+}
+
+void HostedDevice::publish_image(Image image) {
+  if (image.pixels.size() != std::size_t{image.rows} * image.cols) {
+    throw std::logic_error("an image has rows times cols pixels");
+  }
+  auto shared = std::make_shared<const Image>(std::move(image));
+  const std::lock_guard lock(mutex_);
+  image_ = std::move(shared);
+}
+
+std::shared_ptr<const Image> HostedDevice::image() const {
+  const std::lock_guard lock(mutex_);
+  return image_;
+}
+
+void HostedDevice::after(Duration delay, std::function<void()> job) {
+  services_.executor.post_after(delay, strand_,
+                                [this, job = std::move(job), generation = generation_.load()] {
+                                  try {
+                                    if (generation == generation_) job();
+                                  } catch (...) {
+                                    break_down(current_exception_text());
+                                  }
+                                });
+}
+
+void HostedDevice::set_state(State state) {
+  state_ = state;
+  show(Common::state, state_name(state));
+}
+
+void HostedDevice::remember(std::string_view property) {
+  store({{std::string(property), value(property)}}, std::nullopt);
+}
+
+void HostedDevice::finish() {
+  if (const auto ticket = std::exchange(underway_, std::nullopt)) services_.settle(*ticket, {});
+}
+
+void HostedDevice::interrupt(std::string cause) {
+  if (const auto ticket = std::exchange(underway_, std::nullopt)) {
+    services_.settle(*ticket, {Status::done, std::move(cause), Completion::interrupted});
+  }
+}
+
+}  // namespace trainline::devices

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "device_protocol/directory.h"
+#include "device_server/applied_log.h"
+#include "device_server/board.h"
+#include "device_server/command_gate.h"
+#include "device_server/executor.h"
+#include "device_server/groups.h"
+#include "device_server/settings_store.h"
+
+namespace trainline::devices {
+
+// What a server lends its devices.
+struct Services {
+  Board& board;
+  Executor& executor;
+  SettingsStore& settings;
+  AppliedLog& applied_log;
+  std::function<Duration()> uptime;
+  std::function<void(const CommandGate::Ticket&, Outcome)> settle;
+  std::function<void(const std::string&)> on_disk_failure;
+};
+
+// One device in its server: the driver, and all that surrounds the driver's calls.
+class HostedDevice final : public Context {
+ public:
+  HostedDevice(const Services& services, const Group& group, const Directory::Entry& entry,
+               const SettingsStore::Values& stored);
+  ~HostedDevice() override { driver_.reset(); }
+
+  // Makes the driver, on the executor, and then calls `started`.
+  void start(std::function<void()> started);
+  // Settles the ticket, now or later.
+  void submit(CommandGate::Ticket ticket, Command command);
+
+  [[nodiscard]] const Group& group() const { return group_; }
+  [[nodiscard]] Reading read(std::uint32_t property) const;
+  [[nodiscard]] std::shared_ptr<const Image> image() const;
+
+  [[nodiscard]] const std::string& name() const override { return name_; }
+  [[nodiscard]] unsigned index() const override { return index_; }
+  [[nodiscard]] Value value(std::string_view property) const override;
+  void publish(std::string_view property, Value value) override;
+  void publish_image(Image image) override;
+  void after(Duration delay, std::function<void()> job) override;
+  [[nodiscard]] State state() const override { return state_; }
+  void set_state(State state) override;
+  void remember(std::string_view property) override;
+  void finish() override;
+  void interrupt(std::string cause) override;
+
+ private:
+  void make_driver();
+  void run(const CommandGate::Ticket& ticket, const Command& command);
+  Outcome drive(const CommandGate::Ticket& ticket, const Command& command,
+                SettingsStore::Values& to_store);
+  void hold_lock(const std::string& name, Duration life);
+  void watch_lock();
+  void break_down(const std::string& cause);
+  void store(const SettingsStore::Values& values, const std::optional<CommandRecord>& command);
+  void show(Common property, std::string_view text);
+  void update_alarm();
+  [[nodiscard]] std::uint32_t require(std::string_view property) const;
+
+  const Services& services_;
+  const Group& group_;
+  std::string name_;
+  unsigned index_;
+  std::uint32_t first_slot_ = 0;
+  Executor::Strand strand_{&name_};
+  std::atomic<unsigned> waiting_commands_ = 0;
+  std::atomic<unsigned> generation_ = 0;  // Jobs of a driver that has thrown do not run.
+
+  mutable std::mutex mutex_;  // For the image, and for working out the alarm.
+  std::shared_ptr<const Image> image_;
+
+  // Only on the strand.
+  std::unique_ptr<Driver> driver_;
+  State state_ = State::init;
+  std::optional<CommandGate::Ticket> underway_;
+  std::string lock_;
+  Duration lock_until_{};  // Uptime.
+  bool watching_lock_ = false;
+};
+
+}  // namespace trainline::devices

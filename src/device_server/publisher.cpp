@@ -1,0 +1,165 @@
+#include "device_server/publisher.h"
+
+#include <algorithm>
+
+#include "device_protocol/directory.h"
+
+namespace trainline::devices {
+namespace {
+
+std::size_t footprint(const Change& change) {
+  return sizeof change + payload_bytes(change.reading.value);
+}
+
+}  // namespace
+
+std::uint32_t Publisher::add_device(std::string name, const std::vector<Property>& properties,
+                                    std::vector<Value> values, WallTime wall) {
+  const auto first_slot = static_cast<std::uint32_t>(latest_.size());
+  time_ = std::max(time_, wall);
+  for (Value& value : values) {
+    latest_.push_back({0, static_cast<std::uint32_t>(latest_.size()), {time_, std::move(value)}});
+  }
+  by_name_.emplace(name, devices_.size());
+  devices_.push_back({std::move(name), &properties, first_slot});
+  return first_slot;
+}
+
+void Publisher::publish(std::uint32_t slot, Value value, WallTime wall) {
+  time_ = std::max(time_ + 1ns, wall);
+  latest_[slot] = {++head_, slot, {time_, std::move(value)}};
+  log_.push_back(latest_[slot]);
+  log_bytes_ += footprint(log_.back());
+}
+
+void Publisher::copy_since(std::uint64_t number, std::vector<Change>& out) const {
+  const auto count = static_cast<std::ptrdiff_t>(head_ - std::max(number, tail()));
+  out.insert(out.end(), log_.end() - count, log_.end());
+}
+
+void Publisher::trim() {
+  while (!log_.empty() &&
+         (log_bytes_ > limits_.log_bytes || time_ - log_.front().reading.time > limits_.log_age)) {
+    log_bytes_ -= footprint(log_.front());
+    log_.pop_front();
+  }
+}
+
+void Publisher::select(Stream& stream, const Selection& selection) const {
+  for (const std::string& pattern : selection.patterns) {
+    if (has_wildcard(pattern)) {
+      for (std::uint32_t device = 0; device < devices_.size(); ++device) {
+        if (matches(pattern, devices_[device].name)) stream.devices.push_back(device);
+      }
+    } else if (const auto found = by_name_.find(pattern); found != by_name_.end()) {
+      stream.devices.push_back(found->second);
+    }
+  }
+  std::ranges::sort(stream.devices);
+  stream.devices.erase(std::ranges::unique(stream.devices).begin(), stream.devices.end());
+
+  stream.selected.resize(latest_.size());
+  const auto& wanted = selection.properties;
+  for (const std::uint32_t device : stream.devices) {
+    std::uint32_t slot = devices_[device].first_slot;
+    for (const Property& property : *devices_[device].properties) {
+      stream.selected[slot++] = wanted.empty() || std::ranges::count(wanted, property.name) != 0;
+    }
+  }
+}
+
+void Publisher::on_open(const Peer& from, const Open& open, Instant now) {
+  auto found = streams_.find({from.name, open.stream});
+  if (found == streams_.end()) {
+    if (streams_.size() >= limits_.streams) return;
+    found = streams_.emplace(std::pair(from.name, open.stream), Stream{.id = open.stream}).first;
+    select(found->second, open.selection);
+  } else if (open.round <= found->second.round) {
+    return;
+  }
+  Stream& stream = found->second;
+  stream.peer = from;
+  stream.round = open.round;
+  stream.wants_snapshot =
+      open.incarnation != incarnation_ || open.position < tail() || open.position > head_;
+  stream.sent = stream.scanned = open.position;
+  stream.unacknowledged.clear();
+  stream.window_used = 0;
+  stream.heard = stream.beat_due = now;
+}
+
+void Publisher::on_ack(const Peer& from, const Ack& ack, Instant now) {
+  const auto found = streams_.find({from.name, ack.stream});
+  if (found == streams_.end() || ack.incarnation != incarnation_) return;
+  Stream& stream = found->second;
+  stream.peer = from;
+  stream.heard = now;
+  std::erase_if(stream.unacknowledged, [&](const Sent& sent) {
+    if (sent.through <= ack.position) stream.window_used -= sent.bytes;
+    return sent.through <= ack.position;
+  });
+}
+
+void Publisher::on_close(const Peer& from, const Close& close) {
+  streams_.erase({from.name, close.stream});
+}
+
+Snapshot Publisher::snapshot(Stream& stream) {
+  Snapshot snapshot{stream.id, stream.round, incarnation_, head_, time_};
+  for (const std::uint32_t device : stream.devices) {
+    DeviceSnapshot& shot = snapshot.devices.emplace_back(DeviceSnapshot{devices_[device].name});
+    std::uint32_t slot = devices_[device].first_slot;
+    for (const Property& property : *devices_[device].properties) {
+      if (stream.selected[slot]) shot.properties.push_back({property.name, latest_[slot]});
+      ++slot;
+    }
+  }
+  stream.wants_snapshot = false;
+  stream.sent = stream.scanned = head_;
+  return snapshot;
+}
+
+void Publisher::send_batches(Stream& stream, Instant now, Outbox& out) {
+  if (stream.scanned < tail()) {
+    // The subscriber sees a hole, opens again, and is given a snapshot.
+    stream.sent = stream.scanned = head_;
+    stream.beat_due = now;
+  }
+  do {
+    Batch batch{stream.id, incarnation_, stream.sent};
+    std::size_t bytes = 0;
+    if (stream.window_used < limits_.window_bytes) {
+      auto change = log_.end() - static_cast<std::ptrdiff_t>(head_ - stream.scanned);
+      for (; change != log_.end() && bytes < limits_.batch_bytes; ++change, ++stream.scanned) {
+        if (!stream.selected[change->slot]) continue;
+        batch.changes.push_back(*change);
+        bytes += weight(*change);
+      }
+    }
+    if (bytes == 0 && now < stream.beat_due) return;
+    batch.through = stream.sent = stream.scanned;
+    if (stream.scanned == head_) batch.as_of = time_;
+    if (bytes != 0) stream.unacknowledged.push_back({batch.through, bytes});
+    stream.window_used += bytes;
+    stream.beat_due = now + limits_.heartbeat;
+    out[stream.peer].emplace_back(std::move(batch));
+  } while (stream.scanned != head_);
+}
+
+Outbox Publisher::flush(Instant now, WallTime wall) {
+  time_ = std::max(time_, wall);
+  Outbox out;
+  for (auto entry = streams_.begin(); entry != streams_.end();) {
+    Stream& stream = entry->second;
+    if (stream.wants_snapshot) {
+      out[stream.peer].emplace_back(snapshot(stream));
+    } else {
+      send_batches(stream, now, out);
+    }
+    entry = now - stream.heard > limits_.lease ? streams_.erase(entry) : std::next(entry);
+  }
+  trim();
+  return out;
+}
+
+}  // namespace trainline::devices

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "device_protocol/outbox.h"
+
+namespace trainline::devices {
+
+// A server's current values, its log of recent changes, and the streams that read the log.
+// Free of sockets and clocks.
+//
+// A stream is only a cursor, and never has more than a window of changes unacknowledged. So a
+// frozen subscriber holds no memory here, and too little in a broker to make it stall publishers.
+class Publisher {
+ public:
+  struct Limits {
+    std::size_t log_bytes = 64 << 20;
+    Duration log_age = 30s;
+    std::size_t window_bytes = 1 << 20;
+    std::size_t batch_bytes = 128 << 10;
+    std::size_t streams = 100'000;
+    Duration heartbeat = 200ms;
+    Duration lease = 10s;
+  };
+
+  Publisher(Incarnation incarnation, Limits limits) : incarnation_(incarnation), limits_(limits) {}
+
+  // Gives the properties consecutive slots, and returns the first. `properties` must outlive this.
+  std::uint32_t add_device(std::string name, const std::vector<Property>& properties,
+                           std::vector<Value> values, WallTime wall);
+
+  // Times rise strictly, also if `wall` steps back.
+  void publish(std::uint32_t slot, Value value, WallTime wall);
+  [[nodiscard]] const std::vector<Change>& latest() const { return latest_; }  // By slot.
+  [[nodiscard]] std::uint64_t head() const { return head_; }
+  // Appends the changes after `number` that the log still has. Flushing trims the log.
+  void copy_since(std::uint64_t number, std::vector<Change>& out) const;
+
+  void on_open(const Peer& from, const Open& open, Instant now);
+  void on_ack(const Peer& from, const Ack& ack, Instant now);
+  void on_close(const Peer& from, const Close& close);
+  // Call soon after any of the above, and several times a heartbeat.
+  Outbox flush(Instant now, WallTime wall);
+
+  [[nodiscard]] std::size_t streams() const { return streams_.size(); }
+
+ private:
+  struct Device {
+    std::string name;
+    const std::vector<Property>* properties;
+    std::uint32_t first_slot;
+  };
+  struct Sent {
+    std::uint64_t through;
+    std::size_t bytes;
+  };
+  struct Stream {
+    Peer peer;
+    std::uint64_t id = 0;
+    std::uint64_t round = 0;
+    std::vector<std::uint32_t> devices;
+    std::vector<bool> selected;  // By slot.
+    bool wants_snapshot = false;
+    std::uint64_t sent = 0;     // The last batch's `through`.
+    std::uint64_t scanned = 0;  // Nothing in (sent, scanned] is selected.
+    std::vector<Sent> unacknowledged;
+    std::size_t window_used = 0;
+    Instant heard{};
+    Instant beat_due{};
+  };
+
+  void select(Stream& stream, const Selection& selection) const;
+  Snapshot snapshot(Stream& stream);
+  void send_batches(Stream& stream, Instant now, Outbox& out);
+  void trim();
+  // The log holds the changes in (tail, head].
+  [[nodiscard]] std::uint64_t tail() const { return head_ - log_.size(); }
+
+  Incarnation incarnation_;
+  Limits limits_;
+  std::vector<Device> devices_;
+  std::unordered_map<std::string, std::uint32_t> by_name_;
+  std::vector<Change> latest_;
+  std::deque<Change> log_;
+  std::size_t log_bytes_ = 0;
+  std::uint64_t head_ = 0;
+  WallTime time_{};
+  std::map<std::pair<std::string, std::uint64_t>, Stream> streams_;
+};
+
+}  // namespace trainline::devices

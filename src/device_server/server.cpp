@@ -1,0 +1,309 @@
+#include "device_server/server.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <unistd.h>
+#include <nlohmann/json.hpp>
+
+#include <unordered_map>
+
+#include "base/overloaded.h"
+#include "device_bus/bus.h"
+#include "device_server/admission.h"
+#include "device_server/archivist.h"
+#include "device_server/hosted_device.h"
+#include "device_server/image_server.h"
+#include "device_server/tenure.h"
+
+namespace trainline::devices {
+namespace {
+
+constexpr Duration kTick = 50ms;
+constexpr Duration kClaimEvery = 1s;
+constexpr Duration kObjectionTime = 200ms;  // Between the first claim and the first driver.
+constexpr Duration kBlocked = 3s;
+constexpr std::uint64_t kHistoryBytes = 2'000'000'000;
+
+class FolderLock {
+ public:
+  explicit FolderLock(const std::filesystem::path& folder) {
+    std::filesystem::create_directories(folder);
+    descriptor_ = open((folder / "devices.lock").c_str(), O_CREAT | O_RDWR | O_CLOEXEC, 0644);
+    if (descriptor_ >= 0 && flock(descriptor_, LOCK_EX | LOCK_NB) == 0) return;
+    const int error = errno;
+    close(descriptor_);
+    throw std::system_error(error, std::generic_category(),
+                            "cannot lock " + folder.string() + "; is its server running already?");
+  }
+  FolderLock(const FolderLock&) = delete;
+  ~FolderLock() { close(descriptor_); }
+
+ private:
+  int descriptor_;
+};
+
+}  // namespace
+
+class Server::Parts {
+ public:
+  Parts(const Config& config, const std::string& name, const std::filesystem::path& folder,
+        const Classes& classes)
+      : directory_(config),
+        folder_lock_(folder),
+        settings_(folder / "settings.sqlite"),
+        applied_log_(folder / "applied.jsonl"),
+        tenure_(name, incarnation_, directory_) {
+    HistoryStore history(folder / "history.sqlite", host_devices(config, name, classes),
+                         kHistoryBytes);
+    if (const auto node = parse_node_name(name); node && node->role == Role::device_server) {
+      images_.emplace(
+          Address{listen_host(config, *node), address_of(config, *node, Service::stream).port},
+          [this](const std::string& device) {
+            const auto found = devices_.find(device);
+            return found == devices_.end() ? nullptr : found->second->image();
+          });
+    }
+    archivist_.emplace(std::move(history), settings_, std::bind_front(&Parts::answer, this));
+    const std::lock_guard lock(mutex_);  // Handlers wait for bus_ to be set.
+    bus_.emplace(config, Bus::Kind::server, name, std::bind_front(&Parts::on_messages, this));
+    board_.start({[this](Outbox out) { bus_->send(std::move(out)); },
+                  [this](std::vector<Change> changes) { archivist_->record(std::move(changes)); }});
+    ticker_ = std::jthread([this](const std::stop_token& stop) { keep_house(stop); });
+  }
+
+  bool stop();
+  void describe(nlohmann::json& status);
+  std::string conflict() {
+    const std::lock_guard lock(mutex_);
+    return conflict_;
+  }
+
+ private:
+  std::vector<HistoryStore::Name> host_devices(const Config& config, const std::string& name,
+                                               const Classes& classes);
+  void keep_house(const std::stop_token& stop);
+  void on_messages(const Peer& from, std::vector<Message> messages);
+  void on_request(const Peer& from, Request request);
+  void on_command(const Peer& from, std::uint64_t id, Command command);
+  void settle(const CommandGate::Ticket& ticket, Outcome outcome);
+  void answer(const Peer& to, std::uint64_t id, Outcome outcome, Body body);
+  HostedDevice& require_device(const std::string& name);
+  [[nodiscard]] Duration uptime() const { return boot_clock() - born_; }
+
+  const Incarnation incarnation_{random_id()};
+  const Directory directory_;
+  FolderLock folder_lock_;
+  // After the lock: clients rely on the last incarnation having ended before this one began.
+  const Instant born_ = boot_clock();
+  SettingsStore settings_;
+  AppliedLog applied_log_;
+  std::map<std::size_t, Group> groups_;
+  Board board_{incarnation_};
+  Executor executor_;
+
+  std::mutex mutex_;
+  CommandGate gate_{incarnation_};
+  Tenure tenure_;
+  std::string conflict_;
+  std::string disk_failure_;
+  std::atomic<bool> serving_ = false;
+  std::atomic<std::size_t> started_ = 0;
+  std::atomic<std::uint64_t> commands_ = 0;
+
+  const Services services_{board_,
+                           executor_,
+                           settings_,
+                           applied_log_,
+                           [this] { return uptime(); },
+                           std::bind_front(&Parts::settle, this),
+                           [this](const std::string& cause) {
+                             const std::lock_guard lock(mutex_);
+                             disk_failure_ = cause;
+                           }};
+  std::unordered_map<std::string, std::unique_ptr<HostedDevice>> devices_;
+  std::optional<ImageServer> images_;
+  std::optional<Bus> bus_;
+  std::optional<Archivist> archivist_;
+  std::jthread ticker_;
+};
+
+std::vector<HistoryStore::Name> Server::Parts::host_devices(const Config& config,
+                                                            const std::string& name,
+                                                            const Classes& classes) {
+  const std::vector<DeviceGroup> tables = device_groups(config);
+  auto stored = settings_.load();
+  std::vector<HistoryStore::Name> slots;
+  for (const Directory::Entry& entry : directory_.hosted_by(name)) {
+    if (!groups_.contains(entry.group)) {
+      groups_.emplace(entry.group, load_group(config, tables[entry.group], classes));
+    }
+    const Group& group = groups_.at(entry.group);
+    auto& device = devices_[entry.name];
+    if (device) throw std::invalid_argument("two devices are named " + entry.name);
+    device = std::make_unique<HostedDevice>(services_, group, entry, stored[entry.name]);
+    for (const Property& property : group.properties()) {
+      slots.push_back({device->name(), property.name});
+    }
+  }
+  return slots;
+}
+
+// Whether all drivers have returned.
+bool Server::Parts::stop() {
+  ticker_ = {};
+  serving_ = false;
+  bus_->stop_listening();
+  const bool idle = executor_.stop(1s);
+  board_.stop();
+  archivist_.reset();
+  images_.reset();
+  if (idle) devices_.clear();
+  return idle;
+}
+
+void Server::Parts::keep_house(const std::stop_token& stop) {
+  std::optional<Duration> first_claim;
+  for (Duration claim_at{}; !stop.stop_requested(); std::this_thread::sleep_for(kTick)) {
+    std::unique_lock lock(mutex_);
+    gate_.on_tick(uptime());
+    if (!conflict_.empty() || bus_->brokers_up() == 0) continue;
+    if (!serving_ || uptime() >= claim_at) {
+      bus_->send({{{std::string(kAllServers), kAllRoutes}, {tenure_.claim()}}});
+      claim_at = uptime() + kClaimEvery;
+    }
+    if (!first_claim) first_claim = uptime();
+    if (serving_ || uptime() < *first_claim + kObjectionTime) continue;
+    tenure_.begin_driving(std::chrono::system_clock::now());
+    lock.unlock();
+    for (auto& [name, device] : devices_) device->start([this] { ++started_; });
+    serving_ = true;
+  }
+}
+
+void Server::Parts::on_messages(const Peer& from, std::vector<Message> messages) {
+  const auto to_publisher = [this](auto action) {
+    if (serving_) board_.with(action);
+  };
+  const Overloaded handle{
+      [&](Open& open) { to_publisher([&](Publisher& p) { p.on_open(from, open, boot_clock()); }); },
+      [&](Ack& ack) { to_publisher([&](Publisher& p) { p.on_ack(from, ack, boot_clock()); }); },
+      [&](Close& close) { to_publisher([&](Publisher& p) { p.on_close(from, close); }); },
+      [&](Request& request) {
+        if (serving_) on_request(from, std::move(request));
+      },
+      [&](Claim& claim) {
+        const std::lock_guard lock(mutex_);
+        if (!conflict_.empty()) return;
+        if (auto conflict = tenure_.judge(from.name, claim)) bus_->send({{from, {*conflict}}});
+      },
+      [&](Conflict& conflict) {
+        if (conflict.loser != incarnation_) return;
+        const std::lock_guard lock(mutex_);
+        conflict_ = fmt::format(
+            "{} already drives {}; after a change to where devices live, stop all device servers",
+            from.name, conflict.device);
+        serving_ = false;
+      },
+      [](auto&) {}};
+  for (Message& message : messages) std::visit(handle, message);
+}
+
+HostedDevice& Server::Parts::require_device(const std::string& name) {
+  const auto found = devices_.find(name);
+  if (found != devices_.end()) return *found->second;
+  throw std::invalid_argument(fmt::format(
+      "its server has no device \"{:.200}\"; was it started with another configuration?", name));
+}
+
+void Server::Parts::on_request(const Peer& from, Request request) {
+  const auto reply = [&](Body body) { answer(from, request.id, {}, std::move(body)); };
+  const Overloaded handle{
+      [&](Hello&) { reply({}); },
+      [&](Get& get) {
+        const HostedDevice& device = require_device(get.device);
+        reply(device.read(require_property(device.group(), get.device, get.property)));
+      },
+      [&](Describe& query) { reply(require_device(query.device).group().blueprint.schema); },
+      [&](HistoryQuery& query) {
+        const Group& group = require_device(query.device).group();
+        if (!query.property.empty()) require_property(group, query.device, query.property);
+        board_.record_now();
+        archivist_->ask(from, request.id, std::move(query));
+      },
+      [&](Command& command) { on_command(from, request.id, std::move(command)); }};
+  try {
+    std::visit(handle, request.query);
+  } catch (const std::invalid_argument& error) {
+    answer(from, request.id, {Status::invalid, error.what()}, {});
+  }
+}
+
+void Server::Parts::on_command(const Peer& from, std::uint64_t id, Command command) {
+  Outbox out;
+  std::unique_lock lock(mutex_);
+  const bool first = gate_.admit(from, id, command, uptime(), out);
+  lock.unlock();
+  if (!first) return bus_->send(std::move(out));
+  ++commands_;
+  try {
+    HostedDevice& device = require_device(command.device);
+    device.submit({from.name, id}, std::move(command));
+  } catch (const std::invalid_argument& error) {
+    settle({from.name, id}, {Status::invalid, error.what()});
+  }
+}
+
+void Server::Parts::settle(const CommandGate::Ticket& ticket, Outcome outcome) {
+  Outbox out;
+  std::unique_lock lock(mutex_);
+  gate_.settle(ticket, std::move(outcome), uptime(), out);
+  lock.unlock();
+  bus_->send(std::move(out));
+}
+
+void Server::Parts::answer(const Peer& to, std::uint64_t id, Outcome outcome, Body body) {
+  Outbox out;
+  out[to].emplace_back(Answer{id, {incarnation_, uptime()}, std::move(outcome), std::move(body)});
+  bus_->send(std::move(out));
+}
+
+void Server::Parts::describe(nlohmann::json& status) {
+  const std::vector<std::string> blocked = executor_.blocked_for(kBlocked);
+  status["ready"] = serving_ && started_ + blocked.size() >= devices_.size();
+  status["devices"] = devices_.size();
+  status["commands"] = commands_.load();
+  status["brokers"] = bus_->brokers_up();
+  board_.with([&](const Publisher& publisher) {
+    status["updates"] = publisher.head();
+    status["streams"] = publisher.streams();
+  });
+
+  nlohmann::json& warnings = status["warnings"];
+  if (warnings.is_null()) warnings = nlohmann::json::array();
+  if (bus_->brokers_up() == 0) warnings.push_back("it reaches no broker");
+  if (!blocked.empty()) {
+    warnings.push_back(fmt::format("{} driver(s) have been blocked for over {} s, such as {}",
+                                   blocked.size(), to_seconds(kBlocked), blocked.front()));
+  }
+  if (const std::string problem = archivist_->problem(); !problem.empty()) {
+    warnings.push_back(problem);
+  }
+  const std::lock_guard lock(mutex_);
+  if (!disk_failure_.empty()) warnings.push_back("a setting was not stored: " + disk_failure_);
+  if (!conflict_.empty()) warnings.push_back(conflict_);
+}
+
+Server::Server(const Config& config, const std::string& name, const std::filesystem::path& folder,
+               const Classes& classes)
+    : parts_(std::make_unique<Parts>(config, name, folder, classes)) {}
+
+Server::~Server() {
+  if (!parts_->stop()) std::ignore = parts_.release();
+}
+
+void Server::describe(nlohmann::json& status) { parts_->describe(status); }
+
+std::string Server::conflict() { return parts_->conflict(); }
+
+}  // namespace trainline::devices

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "config/config.h"
+#include "device_sdk/device_class.h"
+
+namespace trainline::devices {
+
+// Drives the devices that the configuration gives to `name`, on threads of its own, for as long as
+// it exists. `name` is a device server's, or the `server` of some tables: so any program can host
+// devices, with classes that refer to its own objects.
+class Server {
+ public:
+  // Keeps settings and history in `folder`, which it locks. Throws std::invalid_argument for a bad
+  // configuration, and std::runtime_error if it cannot start.
+  Server(const Config& config, const std::string& name, const std::filesystem::path& folder,
+         const Classes& classes = {});
+  // If a driver is blocked, this waits a second and then leaves it, and its memory, behind.
+  ~Server();
+
+  // Sets "ready", adds to "warnings", and adds figures.
+  void describe(nlohmann::json& status);
+  // Not empty once another server has been found to drive one of these devices. This one then
+  // takes no more commands, and must be destroyed.
+  [[nodiscard]] std::string conflict();
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace trainline::devices

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "device_protocol/messages.h"
+#include "device_server/database.h"
+
+namespace trainline::devices {
+
+// What a server's devices must find again after a restart, and who commanded what.
+// Any thread may call it. Methods throw std::runtime_error if the disk fails.
+class SettingsStore {
+ public:
+  using Values = std::map<std::string, Value>;  // By property.
+
+  explicit SettingsStore(const std::filesystem::path& file);
+
+  std::map<std::string, Values> load();  // By device.
+  // Both or neither. They survive the process at once, and a power cut after the next sync().
+  void store(const std::string& device, const Values& values,
+             const std::optional<CommandRecord>& command);
+  void sync();
+
+  History commands(const HistoryQuery& query);
+
+ private:
+  std::mutex mutex_;
+  Database database_;
+  std::atomic<bool> unsynced_ = false;
+};
+
+}  // namespace trainline::devices
