@@ -11,26 +11,29 @@ namespace {
 
 constexpr std::size_t kTilePixels = 256;  // So that a tile of every train stays in L1 cache.
 
-[[gnu::target_clones("avx2", "default")]] void order(std::uint16_t* __restrict lower,
-                                                     std::uint16_t* __restrict upper,
-                                                     std::size_t count) {
-  for (std::size_t i = 0; i < count; ++i) {
-    const std::uint16_t a = lower[i];
-    const std::uint16_t b = upper[i];
-    lower[i] = std::min(a, b);
-    upper[i] = std::max(a, b);
+// Explicit vectors, because GCC turns the plain loop into branches.
+[[gnu::target_clones("avx2", "default")]] void order_tiles(std::uint16_t* lower,
+                                                           std::uint16_t* upper) {
+  using Vector = std::uint16_t __attribute__((vector_size(32), aligned(2)));
+  auto* lowers = reinterpret_cast<Vector*>(lower);
+  auto* uppers = reinterpret_cast<Vector*>(upper);
+  for (std::size_t i = 0; i < kTilePixels * 2 / sizeof(Vector); ++i) {
+    const Vector a = lowers[i];
+    const Vector b = uppers[i];
+    lowers[i] = a < b ? a : b;
+    uppers[i] = a < b ? b : a;
   }
 }
 
-// Sorts each of `count` pixels across `frames` frames with Batcher's odd-even merge sort, whose
+// Sorts each pixel of a tile across `frames` frames with Batcher's odd-even merge sort, whose
 // comparisons do not depend on the data and so run on many pixels at once.
-void sort_across(std::uint16_t* first, std::size_t stride, std::size_t frames, std::size_t count) {
+void sort_across(std::uint16_t* first, std::size_t stride, std::size_t frames) {
   for (std::size_t run = 1; run < frames; run *= 2) {
     for (std::size_t gap = run; gap > 0; gap /= 2) {
       for (std::size_t start = gap % run; start + gap < frames; start += 2 * gap) {
         for (std::size_t a = start; a < start + gap && a + gap < frames; ++a) {
           if ((a ^ (a + gap)) >= 2 * run) continue;
-          order(first + a * stride, first + (a + gap) * stride, count);
+          order_tiles(first + a * stride, first + (a + gap) * stride);
         }
       }
     }
@@ -41,7 +44,7 @@ void take_medians(std::uint16_t* samples, std::size_t stride, std::size_t frames
                   std::span<std::uint16_t> medians) {
   for (std::size_t tile = 0; tile < medians.size(); tile += kTilePixels) {
     const std::size_t count = std::min(kTilePixels, medians.size() - tile);
-    sort_across(samples + tile, stride, frames, count);
+    sort_across(samples + tile, stride, frames);
     const std::uint16_t* below = samples + (frames - 1) / 2 * stride + tile;
     const std::uint16_t* above = samples + frames / 2 * stride + tile;
     for (std::size_t i = 0; i < count; ++i) {
@@ -76,7 +79,7 @@ std::size_t constants_bytes(const Shape& shape) { return shape.fragment_bytes();
 Bytes compute_constants(const Shape& shape, std::span<const Bytes> dark_pieces) {
   const auto chunks = chunks_by_position(shape, dark_pieces);
   const std::size_t pixels = shape.frame_pixels();
-  // Frames that lay a power of two apart would compete for the same cache sets.
+  // The padding completes the last tile, and keeps frames out of each other's cache sets.
   const std::size_t stride = pixels + kTilePixels;
   std::vector<std::uint16_t> samples(dark_pieces.size() * stride);
   Bytes constants = Bytes::allocate(constants_bytes(shape));
