@@ -25,6 +25,7 @@ namespace asio = boost::asio;
 
 constexpr Duration kPollEvery = 50ms;  // This also keeps the AwakeClock going.
 constexpr Duration kCheckLinksEvery = 250ms;
+constexpr Duration kTrimEvery = 30s;
 
 constexpr net::Inbox::Limits kFromNodes{SocketHost::kMaxMessageBytes, SocketHost::kMaxPayloadBytes};
 constexpr net::Inbox::Limits kFromClients{SocketHost::kMaxClientBytes, SocketHost::kMaxClientBytes};
@@ -108,6 +109,10 @@ class SocketHost::Loop final : public net::Link::Owner {
     if (time - links_checked_ >= kCheckLinksEvery) {
       links_checked_ = time;
       break_black_holed_links();
+    }
+    if (time - trimmed_ >= kTrimEvery) {
+      trimmed_ = time;
+      workers_.offload(Pool::read, trim_recycled_buffers, {});
     }
     for (auto& [peer, dialer] : dialers_) {
       if (!peers_.contains(peer)) dialer.poll(time);
@@ -216,10 +221,11 @@ class SocketHost::Loop final : public net::Link::Owner {
   std::map<NodeId, Peer> peers_;
   std::deque<std::pair<Message, Bytes>> to_self_;
   Instant links_checked_{};
+  Instant trimmed_ = now();
 };
 
-SocketHost::SocketHost(const Config& config, NodeId self, Options options)
-    : loop_(std::make_unique<Loop>(config, self, std::move(options))) {}
+SocketHost::SocketHost(const Config& config, NodeId self, const Options& options)
+    : loop_(std::make_unique<Loop>(config, self, options)) {}
 SocketHost::SocketHost(const Config& config, NodeId self) : SocketHost(config, self, {}) {}
 SocketHost::~SocketHost() = default;
 

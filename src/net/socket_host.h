@@ -31,7 +31,7 @@ class SocketHost final : public Host {
   };
 
   // Listens at once, unless `self` is a client, and throws std::runtime_error if it cannot.
-  SocketHost(const Config& config, NodeId self, Options options);
+  SocketHost(const Config& config, NodeId self, const Options& options);
   SocketHost(const Config& config, NodeId self);
   // Destroy the node, and whatever else uses context(), first.
   ~SocketHost() override;
