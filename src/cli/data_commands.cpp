@@ -94,7 +94,7 @@ std::string verify_text(RunId run, const VerifyReport& report) {
   for (const std::string& problem : report.problems) text += problem + "\n";
   text += silence_text(report.silent);
   if (!report.problems.empty()) {
-    return text + fmt::format("Run {} has {}. Of {}, {} cannot be read and {} lack redundancy.\n",
+    return text + fmt::format("Run {} has {}. Of {}: {} unreadable, {} without redundancy.\n",
                               raw(run), count_text(report.problems.size(), "problem"),
                               count_text(report.trains, "saved train"), report.unreadable_trains,
                               report.unprotected_trains);

@@ -119,7 +119,7 @@ void add_choice(CLI::App& command, const std::string& option, const std::string&
       .add_option_function<std::string>(
           option, [by_name, &target](const std::string& name) { target = by_name.at(name); }, help)
       ->check(CLI::IsMember(by_name))
-      ->type_name("");
+      ->type_name("NAME");
 }
 
 void add_start(Commands& commands) {

@@ -44,10 +44,6 @@ std::string trains_text(const Run& run) {
                      raw(*run.last), duration_text(run.settings.beat.period * *count));
 }
 
-std::string modules_text(ModuleSet modules) {
-  return fmt::format("module{} {}", modules.size() == 1 ? "" : "s", index_list(modules));
-}
-
 std::vector<std::string> missing_lines(const Run& run) {
   std::map<std::uint64_t, ModuleSet, std::greater<>> by_count;
   for (unsigned module = 0; module < run.missing_by_module.size(); ++module) {

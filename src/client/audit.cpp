@@ -124,8 +124,8 @@ Findings audit_constants(const Run& dark, const Survey& survey) {
   Findings findings;
   for (const auto& [copies, modules] : by_copies) {
     findings.shortfalls.push_back(
-        fmt::format("dark run {}'s constants for module {} have {} copy on storage", raw(dark.id),
-                    index_list(modules), copies == 0 ? "no" : "only one"));
+        fmt::format("dark run {}'s constants for {} have {} copy on storage", raw(dark.id),
+                    modules_text(modules), copies == 0 ? "no" : "only one"));
   }
   return findings;
 }

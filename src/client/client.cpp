@@ -17,7 +17,7 @@ constexpr Duration kReadPatience = 8s;
 constexpr Duration kWaitPatience = 30s;
 // How long it waits for the storage nodes that are up to be linked.
 constexpr Duration kReadLinkPatience = 250ms;  // A read that fails is repeated anyway.
-constexpr Duration kAuditLinkPatience = 1500ms;
+constexpr Duration kAuditLinkPatience = 2s;
 
 // One call's session on real sockets.
 class Call {
@@ -30,6 +30,10 @@ class Call {
                    [reach](NodeId peer) {
                      return peer.role == Role::control ||
                             (peer.role == Role::storage && reach == Reach::storage_too);
+                   },
+               .on_dial_failed =
+                   [this](NodeId peer, const std::string& /*cause*/) {
+                     session.on_dial_failed(peer);
                    }}),
         session(host_, config, watcher) {}
 

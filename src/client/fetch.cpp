@@ -77,8 +77,8 @@ class OffsetsFetch {
     if (!lost.empty()) {
       report_.losses.push_back(fmt::format(
           "calibration/offset.h5: no storage node that answers has dark run {}'s constants for "
-          "module {}",
-          raw(settings.dark_run), index_list(lost)));
+          "{}",
+          raw(settings.dark_run), modules_text(lost)));
       return false;
     }
     session_.host().offload(

@@ -61,6 +61,10 @@ std::string index_list(IndexSet set) {
   return fmt::to_string(fmt::join(spans, ", "));
 }
 
+std::string modules_text(ModuleSet modules) {
+  return fmt::format("module{} {}", modules.size() == 1 ? "" : "s", index_list(modules));
+}
+
 std::string storage_names(StorageSet nodes) {
   std::vector<std::string> names;
   for (const unsigned node : nodes.members()) names.push_back(node_name(storage_node(node)));

@@ -32,6 +32,8 @@ std::uint64_t stored_bytes(const Verdict& verdict);
 std::string trains_of(const Run& run, std::uint32_t range);
 // "0, 3-7"
 std::string index_list(IndexSet set);
+// "module 3", "modules 0, 3-7"
+std::string modules_text(ModuleSet modules);
 // "storage-0, storage-3"
 std::string storage_names(StorageSet nodes);
 

@@ -114,10 +114,15 @@ Session::Step Session::catch_up(Duration patience) {
 Session::Step Session::link_storage(Duration patience) {
   return [this, patience] {
     for (unsigned node = 0; node < config_.hall.storage; ++node) {
-      if (!host_.linked(storage_node(node))) return host_.now() - born_ >= patience;
+      if (host_.linked(storage_node(node)) || refused_.contains(node)) continue;
+      return host_.now() - born_ >= patience;
     }
     return true;
   };
+}
+
+void Session::on_dial_failed(NodeId peer) {
+  if (peer.role == Role::storage) refused_.insert(peer.index);
 }
 
 const Run& Session::run(RunId id) const {

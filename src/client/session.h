@@ -44,8 +44,9 @@ class Session final : public Node {
   Step sync(Duration patience);
   // Ends when the catalog holds all that was agreed before this step began.
   Step catch_up(Duration patience);
-  // Ends when every storage node is linked, or once the session is `patience` old.
+  // Ends when every storage node is linked or has refused, or once the session is `patience` old.
   Step link_storage(Duration patience);
+  void on_dial_failed(NodeId peer);
 
   Host& host() { return host_; }
   CatalogMirror& mirror() { return mirror_; }
@@ -89,6 +90,7 @@ class Session final : public Node {
   std::function<void()> on_done_;
   std::map<std::uint64_t, Reply> replies_;
   std::optional<std::uint64_t> barrier_;  // Proposed, and not seen yet.
+  StorageSet refused_;
   Instant born_;
   Instant in_contact_at_;
   std::optional<Instant> failing_since_;
