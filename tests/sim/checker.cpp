@@ -1,0 +1,229 @@
+// The checks that are made as things happen. Those on where pieces lie are in checker_disks.cpp.
+
+#include "sim/checker.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+#include "processing/constants.h"
+#include "processing/parity.h"
+#include "processing/piece.h"
+#include "sim/detector.h"
+#include "sim/show.h"
+
+namespace trainline::sim {
+
+void count_in(Tally& tally, const Verdict& verdict) {
+  ++(verdict.outcome == Outcome::complete ? tally.complete
+     : verdict.saved()                    ? tally.partial
+                                          : tally.lost);
+}
+
+void Checker::on_commit(std::string_view entry) {
+  catalog_.apply(entry, [this](const Command& command) { on_command(command); });
+  for (const auto& [id, run] : catalog_.runs()) {
+    if (!run.deleted && run.finished() && finished_.insert(id).second) on_finished(run);
+  }
+}
+
+void Checker::on_command(const Command& command) {
+  if (world_.traces(Trace::events) && !std::holds_alternative<Barrier>(command)) {
+    world_.note("LOG {}", show(command));
+  }
+  std::visit(
+      Overloaded{
+          [&](const StartRun&) { on_start(*catalog_.find(catalog_.newest_run())); },
+          [&](const Decide& decide) { on_verdict(*catalog_.find(decide.run), decide.verdict); },
+          [&](const Hold& hold) { check_range(hold.range); },
+          [](const auto&) {},
+      },
+      command);
+}
+
+void Checker::on_start(const Run& run) {
+  if (run.id <= newest_run_) world_.fail("run number {} is used again", raw(run.id));
+  if (!requests_.try_emplace(run.request, run.id).second) {
+    world_.fail("run {} comes of a request that was refused or already met", raw(run.id));
+  }
+  newest_run_ = run.id;
+  for (const auto& [id, other] : catalog_.runs()) {
+    if (id != run.id && !other.deleted && other.contains(run.first)) {
+      world_.fail("runs {} and {} share a train", raw(id), raw(run.id));
+    }
+  }
+}
+
+void Checker::on_verdict(const Run& run, const Verdict& verdict) {
+  const TrainKey key{run.id, verdict.train};
+  const auto [entry, first] = trains_.try_emplace(key, Train{verdict, world_.wall()});
+  if (!first) return world_.fail("{} has a second verdict", show(key));
+  if (!run.contains(verdict.train)) return world_.fail("{} is not of its run", show(key));
+
+  const unsigned present = verdict.present().size();
+  const Outcome outcome = present == run.settings.shape.modules ? Outcome::complete
+                          : present == 0                        ? Outcome::lost
+                                                                : Outcome::partial;
+  if (verdict.outcome != outcome) world_.fail("{} misnames its outcome", show(key));
+  if ((verdict.reason == Reason::none) != (outcome == Outcome::complete)) {
+    world_.fail("{} is {}, with the wrong kind of reason", show(key), outcome_name(outcome));
+  }
+  if (!verdict.saved()) return;
+
+  const std::string why =
+      exposure(run, entry->second, StorageSet::first(disks_.size()), Count::also_destroyed);
+  if (!why.empty()) return world_.fail("called saved, but not durable: {}", why);
+  read_pieces(run, entry->second);
+  if (!world_.failed()) check_parity(run, entry->second);
+}
+
+void Checker::read_pieces(const Run& run, Train& train) {
+  const Verdict& verdict = train.verdict;
+  train.pieces.resize(verdict.pieces.size());
+  for (const unsigned module : verdict.present().members()) {
+    const PieceKey key = verdict.key(run.range_of(verdict.train), module_part(module));
+    const Piece* piece = any_copy(key, verdict.pieces[module]);
+    if (piece == nullptr) return world_.fail("{} was never stored as its verdict says", show(key));
+    train.pieces[module] = piece->bytes;
+    check_pixels(run, verdict.train, module, piece->bytes, verdict.frames);
+  }
+}
+
+void Checker::check_pixels(const Run& run, TrainId train, unsigned module, const Bytes& piece,
+                           unsigned frames) {
+  const Shape& shape = run.settings.shape;
+  const auto wrong = [&](const char* what) {
+    world_.fail("module {} of {} has {}", module, show(TrainKey{run.id, train}), what);
+  };
+  const auto index = read_piece_index(piece.span(), piece.size());
+  if (!index) return wrong("no index");
+  if (index->chunks.size() != frames || frames != shape.frames) return wrong("too few frames");
+
+  std::span<const std::uint16_t> offsets;
+  if (run.settings.processing == Processing::offset) {
+    const Digest digest = catalog_.find(run.settings.dark_run)->constants[module].digest;
+    const Piece* constants = any_copy(constants_key(run.settings.dark_run, module), digest);
+    if (constants == nullptr || index->constants_crc != digest.crc) return wrong("wrong constants");
+    offsets = offsets_in(shape, constants->bytes);
+  }
+  std::vector<std::uint16_t> stored(shape.frame_pixels());
+  std::vector<std::uint16_t> truth(shape.frame_pixels());
+  for (unsigned position = 0; position < frames; ++position) {
+    const Chunk& chunk = index->chunks[position];
+    if (chunk.position != position) return wrong("frames out of order");
+    if (!decode_chunk(piece.span().subspan(chunk.offset, chunk.size), stored)) {
+      return wrong("a chunk that does not decode");
+    }
+    for (std::size_t i = 0; i < stored.size() && !offsets.empty(); ++i) {
+      stored[i] += offsets[position * stored.size() + i];
+    }
+    true_frame(train, module, position, run.settings.dark, truth);
+    if (stored != truth) return wrong("wrong pixels");
+  }
+}
+
+// Counting rows is enough only if they are the right rows, so this rebuilds a module from each.
+void Checker::check_parity(const Run& run, const Train& train) {
+  const Verdict& verdict = train.verdict;
+  const std::vector<unsigned> present = verdict.present().members();
+  std::vector<std::uint32_t> sizes;
+  for (const Digest& digest : verdict.pieces) sizes.push_back(digest.size);
+
+  const RangeKey range = run.range_of(verdict.train);
+  for (const Disk& disk : disks_) {
+    for (unsigned row = 0; row < run.settings.shape.modules; ++row) {
+      const Piece* parity = disk.intact(verdict.key(range, parity_part(row)));
+      if (parity == nullptr) continue;
+      const unsigned module = present[(raw(verdict.train) + row) % present.size()];
+      std::vector<Bytes> pieces = train.pieces;
+      pieces[module] = {};
+      if (!rebuild_pieces(pieces, sizes, {{row, parity->bytes}}) ||
+          pieces[module].text() != train.pieces[module].text()) {
+        return world_.fail("{} does not rebuild its train", show(parity->info.key));
+      }
+    }
+  }
+}
+
+void Checker::on_finished(const Run& run) {
+  Tally tally;
+  for (auto entry = trains_.lower_bound({run.id, {}});
+       entry != trains_.end() && entry->first.run == run.id; ++entry) {
+    if (!run.contains(entry->first.train)) {
+      world_.fail("{} was cut from its run after its verdict", show(entry->first));
+    }
+    const Train& train = entry->second;
+    count_in(tally, train.verdict);
+    if (train.verdict.saved() && !world_.failed()) check_parity(run, train);
+  }
+  if (tally.total() != *run.last + 1 - run.first) {
+    world_.fail("run {} has finished, but not every ID has a verdict", raw(run.id));
+  }
+  if (tally.complete != run.tally.complete || tally.partial != run.tally.partial ||
+      tally.lost != run.tally.lost) {
+    world_.fail("run {}'s tally is not that of its verdicts", raw(run.id));
+  }
+}
+
+void Checker::on_started(std::uint64_t request, RunId run) {
+  if (requests_[request] != run) world_.fail("a client was told of a run that it did not start");
+}
+
+void Checker::on_refused(std::uint64_t request) {
+  if (requests_[request] != RunId{}) world_.fail("a start was refused, and yet took effect");
+}
+
+void Checker::on_fetched(TrainKey key, unsigned module, const Bytes& piece) {
+  if (piece.text() != trains_.at(key).pieces.at(module).text()) {
+    world_.fail("a client fetched wrong bytes for module {} of {}", module, show(key));
+  }
+}
+
+void Checker::on_shown(RunId run, const Verdict& verdict) {
+  const auto found = trains_.find({run, verdict.train});
+  if (found == trains_.end() || found->second.verdict != verdict) {
+    world_.fail("a client saw another verdict on {}", show(TrainKey{run, verdict.train}));
+  }
+}
+
+void Checker::on_visible(unsigned node, FileKey name, const Disk::File& file) {
+  const auto wrong = [&](const char* what) {
+    world_.fail("storage-{} shows {}, which {}", node, show(name), what);
+  };
+  const Run* run = catalog_.find(name.range.run);
+  if (run == nullptr || run->deleted) return;
+  if (!file.contents) return wrong("is not HDF5");
+
+  const auto trains = trains_of(name.range);
+  if (trains.size() != run->range_last(name.range.index) + 1 - run->range_first(name.range.index)) {
+    return wrong("has trains without a verdict");
+  }
+  std::vector<TrainId> saved;
+  std::size_t pieces = 0;
+  for (const Train* train : trains) {
+    const Verdict& verdict = train->verdict;
+    if (verdict.saved()) saved.push_back(verdict.train);
+    if (!verdict.present().contains(name.part.index)) continue;
+    ++pieces;
+    const auto record = file.records.find(verdict.key(name.range, name.part));
+    if (record == file.records.end() ||
+        record->second.piece.info.digest != verdict.pieces[name.part.index]) {
+      return wrong("lacks a saved train");
+    }
+  }
+  if (file.records.size() != pieces) return wrong("has a losing attempt");
+  if (file.contents->trains != saved) return wrong("does not list the saved trains in order");
+}
+
+std::vector<const Checker::Train*> Checker::trains_of(RangeKey range) const {
+  std::vector<const Train*> found;
+  const Run* run = catalog_.find(range.run);
+  if (run == nullptr || range.is_constants()) return found;
+  const TrainId first = run->first + std::uint64_t{range.index} * run->settings.trains_per_file;
+  const auto end = trains_.lower_bound({range.run, first + run->settings.trains_per_file});
+  for (auto entry = trains_.lower_bound({range.run, first}); entry != end; ++entry) {
+    found.push_back(&entry->second);
+  }
+  return found;
+}
+
+}  // namespace trainline::sim

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "sim/disk.h"
+#include "sim/world.h"
+
+namespace trainline::sim {
+
+void count_in(Tally& tally, const Verdict& verdict);
+
+// Watches the log and the disks, and fails the world the moment that a promise is broken.
+// It counts pieces for itself, and trusts neither the layout nor what any node says.
+class Checker {
+ public:
+  // A train as it was when its verdict was committed.
+  struct Train {
+    Verdict verdict;
+    WallTime committed;
+    std::vector<Bytes> pieces;  // By module, each checked against the detector's pixels.
+  };
+
+  Checker(World& world, std::deque<Disk>& disks) : world_(world), disks_(disks) {}
+
+  void on_commit(std::string_view entry);
+  void on_dropped(RangeKey range) { check_range(range); }
+  void on_visible(unsigned node, FileKey name, const Disk::File& file);
+  // What a client was told.
+  void on_started(std::uint64_t request, RunId run);
+  void on_refused(std::uint64_t request);
+  void on_shown(RunId run, const Verdict& verdict);
+  void on_fetched(TrainKey key, unsigned module, const Bytes& piece);
+
+  [[nodiscard]] const Catalog& catalog() const { return catalog_; }
+  [[nodiscard]] const std::map<TrainKey, Train>& trains() const { return trains_; }
+  [[nodiscard]] std::vector<const Train*> trains_of(RangeKey range) const;
+
+  // Why the storage nodes that are `up` are not yet as they should finally be, or "" if they are:
+  // all runs finished, all redundancy real, each file visible once, and nothing left over.
+  [[nodiscard]] std::string unrest(StorageSet up) const;
+
+ private:
+  enum class Count : std::uint8_t { intact, also_destroyed };
+
+  void on_command(const Command& command);
+  void on_start(const Run& run);
+  void on_verdict(const Run& run, const Verdict& verdict);
+  void on_finished(const Run& run);
+  void read_pieces(const Run& run, Train& train);
+  void check_pixels(const Run& run, TrainId train, unsigned module, const Bytes& piece,
+                    unsigned frames);
+  void check_parity(const Run& run, const Train& train);
+  void check_range(RangeKey range);
+
+  [[nodiscard]] StorageSet holders(const PieceKey& key, Count count) const;
+  [[nodiscard]] const Piece* any_copy(const PieceKey& key, Digest digest) const;
+  [[nodiscard]] std::string exposure(const Run& run, const Train& train, StorageSet up,
+                                     Count count) const;
+  [[nodiscard]] std::string exposure(RangeKey range, StorageSet up, Count count) const;
+  [[nodiscard]] std::string misfiled(const Run& run, std::uint32_t range, StorageSet up) const;
+  [[nodiscard]] std::string leftover(unsigned node, StorageSet up) const;
+
+  World& world_;
+  std::deque<Disk>& disks_;
+  Catalog catalog_;
+  std::map<TrainKey, Train> trains_;
+  std::map<std::uint64_t, RunId> requests_;  // RunId{} if the client heard a refusal.
+  std::set<RunId> finished_;
+  RunId newest_run_{};
+};
+
+}  // namespace trainline::sim

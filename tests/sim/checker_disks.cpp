@@ -1,0 +1,160 @@
+// The checks on where pieces lie.
+//
+// A piece that a fault destroyed still counts as held by its node, which cannot know at once. That
+// is as strict as can be while all such pieces are on one node: that node is then the one that may
+// be lost. Scenarios therefore wait for rest, which counts only intact pieces, between such faults.
+
+#include <algorithm>
+
+#include "sim/checker.h"
+#include "sim/show.h"
+
+namespace trainline::sim {
+
+StorageSet Checker::holders(const PieceKey& key, Count count) const {
+  StorageSet nodes;
+  for (unsigned node = 0; node < disks_.size(); ++node) {
+    if (disks_[node].intact(key) != nullptr ||
+        (count == Count::also_destroyed && disks_[node].destroyed.contains(key))) {
+      nodes.insert(node);
+    }
+  }
+  return nodes;
+}
+
+const Piece* Checker::any_copy(const PieceKey& key, Digest digest) const {
+  for (const Disk& disk : disks_) {
+    const Piece* piece = disk.intact(key);
+    if (const auto lost = disk.destroyed.find(key); !piece && lost != disk.destroyed.end()) {
+      piece = &lost->second;
+    }
+    if (piece != nullptr && piece->info.digest == digest) return piece;
+  }
+  return nullptr;
+}
+
+std::string Checker::exposure(const Run& run, const Train& train, StorageSet up,
+                              Count count) const {
+  const Verdict& verdict = train.verdict;
+  const RangeKey range = run.range_of(verdict.train);
+  const ModuleSet present = verdict.present();
+  std::vector<StorageSet> parts;
+  for (unsigned index = 0; index < run.settings.shape.modules; ++index) {
+    if (present.contains(index)) {
+      parts.push_back(holders(verdict.key(range, module_part(index)), count));
+    }
+    parts.push_back(holders(verdict.key(range, parity_part(index)), count));
+  }
+  // Any n different parts of a Reed-Solomon code give its n pieces of data.
+  const auto enough = [&](StorageSet nodes) {
+    return std::ranges::count_if(parts, [&](StorageSet at) { return !(at & nodes).empty(); }) >=
+           present.size();
+  };
+  const TrainKey key{run.id, verdict.train};
+  if (!enough(up)) return fmt::format("{} cannot be rebuilt", show(key));
+  for (unsigned node = 0; node < disks_.size() && run.settings.redundancy; ++node) {
+    if (!enough(up - StorageSet{1ULL << node})) {
+      return fmt::format("{} would not survive storage-{}", show(key), node);
+    }
+  }
+  return {};
+}
+
+std::string Checker::exposure(RangeKey range, StorageSet up, Count count) const {
+  const Run* run = catalog_.find(range.run);
+  if (run == nullptr) return {};
+  const auto too_few = [&](const PieceKey& key) {
+    return (holders(key, count) & up).size() < (run->settings.redundancy ? 2 : 1);
+  };
+  if (range.is_constants()) {
+    const bool needed =
+        !run->deleted || std::ranges::any_of(catalog_.runs(), [&](const auto& user) {
+          return !user.second.deleted && user.second.settings.dark_run == run->id;
+        });
+    for (unsigned module = 0; module < run->settings.shape.modules; ++module) {
+      const PieceKey key = constants_key(run->id, module);
+      if (needed && run->has_constants() && too_few(key)) return show(key) + " has too few copies";
+    }
+    return {};
+  }
+  if (run->deleted) return {};
+  if (run->archived(range.index) && too_few(ledger_key(range))) {
+    return show(ledger_key(range)) + " has too few copies";
+  }
+  for (const Train* train : trains_of(range)) {
+    if (!train->verdict.saved()) continue;
+    if (std::string why = exposure(*run, *train, up, count); !why.empty()) return why;
+  }
+  return {};
+}
+
+void Checker::check_range(RangeKey range) {
+  const std::string why = exposure(range, StorageSet::first(disks_.size()), Count::also_destroyed);
+  if (!why.empty()) world_.fail("no longer durable: {}", why);
+}
+
+std::string Checker::misfiled(const Run& run, std::uint32_t range, StorageSet up) const {
+  const auto trains = trains_of({run.id, range});
+  for (unsigned module = 0; module < run.settings.shape.modules; ++module) {
+    const FileKey name{{run.id, range}, module_part(module)};
+    const auto visible = std::ranges::count_if(up.members(), [&](unsigned node) {
+      const auto& files = disks_[node].image().files;
+      const auto file = files.find(name);
+      return file != files.end() && file->second.state == ShelfListing::State::visible;
+    });
+    const bool has_frames = std::ranges::any_of(
+        trains, [&](const Train* train) { return train->verdict.present().contains(module); });
+    if (visible > 1 || (visible == 0 && has_frames)) {
+      return fmt::format("{} is visible {} times", show(name), visible);
+    }
+  }
+  return {};
+}
+
+std::string Checker::leftover(unsigned node, StorageSet up) const {
+  for (const auto& [name, file] : disks_[node].image().files) {
+    const auto complain = [&](const std::string& what) {
+      return fmt::format("storage-{} has {} in {}", node, what, show(name));
+    };
+    const Run* run = catalog_.find(name.range.run);
+    if (run == nullptr || (run->deleted && !name.range.is_constants())) {
+      return complain("a deleted run");
+    }
+    if (run->placement(name.range.index) == nullptr) return complain("a range outside its run");
+    for (const auto& [key, record] : file.records) {
+      if (record.damaged) return complain("damage");
+      if (key.part.kind == Part::Kind::ledger || key.part.kind == Part::Kind::constants) continue;
+      const auto train = trains_.find({run->id, key.train});
+      if (train == trains_.end() || !train->second.verdict.saved() ||
+          train->second.verdict.attempt != key.attempt) {
+        return complain("the losing attempt " + show(key));
+      }
+      if ((holders(key, Count::intact) & up).size() > 1) {
+        return complain("a spare copy of " + show(key));
+      }
+    }
+  }
+  return {};
+}
+
+std::string Checker::unrest(StorageSet up) const {
+  for (const auto& [id, run] : catalog_.runs()) {
+    if (!run.deleted && !run.finished()) return fmt::format("run {} has not finished", raw(id));
+  }
+  for (const auto& [id, run] : catalog_.runs()) {
+    for (const auto& [range, placement] : run.placements) {
+      if (!placement.settled() || !(placement.nodes - up).empty()) {
+        return fmt::format("range {} of run {} has not settled", range, raw(id));
+      }
+      std::string why = exposure({id, range}, up, Count::intact);
+      if (why.empty() && range != RangeKey::kConstants) why = misfiled(run, range, up);
+      if (!why.empty()) return why;
+    }
+  }
+  for (const unsigned node : up.members()) {
+    if (std::string why = leftover(node, up); !why.empty()) return why;
+  }
+  return {};
+}
+
+}  // namespace trainline::sim

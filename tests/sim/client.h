@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "protocol/catalog_mirror.h"
+#include "protocol/range_reader.h"
+#include "sim/checker.h"
+
+namespace trainline::sim {
+
+// A user: starts, stops and deletes runs, follows the ledger and reads data back.
+// It shows the checker all that it is told.
+class Client final : public Node {
+ public:
+  // Filled in when the answer comes.
+  template <class T>
+  using Pending = std::shared_ptr<std::optional<T>>;
+
+  Client(Host& host, const Config& config, World& world, Checker& checker);
+
+  // Repeated, with the same request number, while the outcome is unknown.
+  Pending<Reply> start(StartRequest request);
+  Pending<Reply> stop();
+  void erase(RunId run) { mirror_.propose({DeleteRun{run}}); }
+  // As `fetch` does. True if every verdict and every saved piece could be had.
+  Pending<bool> read_back(RunId run);
+  // As `verify` does, has storage read every byte of the run. Gives the number of problems.
+  Pending<std::size_t> audit(RunId run);
+
+  CatalogMirror& mirror() { return mirror_; }
+
+  void on_message(NodeId from, const Message& message, const Bytes& payload) override;
+  void on_link(NodeId peer, bool up) override;
+  Duration on_tick() override;
+  Bytes landing(NodeId from, const Message& message, std::size_t size) override {
+    return receiver_.landing(from, message, size);
+  }
+
+ private:
+  struct Request {
+    Message message;
+    Pending<Reply> reply;
+    Instant sent{};
+    unsigned tries = 0;
+  };
+  struct Reading;
+
+  Pending<Reply> ask(std::uint64_t number, Message message);
+  void send_requests();
+  void receive(const Reply& reply);
+  void read_range(RangeKey range, const LedgerBlock& block,
+                  const std::shared_ptr<Reading>& reading);
+
+  Host& host_;
+  World& world_;
+  Checker& checker_;
+  CatalogMirror mirror_;
+  PieceReceiver receiver_;
+  RangeReader reader_;
+  std::map<std::uint64_t, Request> requests_;
+};
+
+}  // namespace trainline::sim

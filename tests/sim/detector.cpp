@@ -1,0 +1,52 @@
+#include "sim/detector.h"
+
+#include <cstring>
+#include <vector>
+
+namespace trainline::sim {
+
+void true_frame(TrainId train, unsigned module, unsigned position, bool shutter_closed,
+                std::span<std::uint16_t> pixels) {
+  Random noise(mix(raw(train)) + module * 1024 + position * 2 + (shutter_closed ? 1 : 0));
+  const unsigned amplitude = noise.pick({8U, 64U, 65536U});
+  unsigned pedestal = 4000 + 100 * module + 10 * position;
+  for (std::uint16_t& pixel : pixels) pixel = pedestal++ + noise.below(amplitude);
+}
+
+Readout Module::read(TrainId train, bool shutter_closed, unsigned first_frame,
+                     std::span<std::byte> frames) {
+  Readout readout{train, static_cast<unsigned>(frames.size() / shape_.frame_bytes())};
+  if (glitch == Glitch::Kind::short_train && first_frame + readout.frames == shape_.frames) {
+    --readout.frames;
+  }
+  if (glitch == Glitch::Kind::id_zero) readout.train = TrainId{};
+  if (glitch == Glitch::Kind::id_repeat) readout.train = train - 1;
+  if (glitch == Glitch::Kind::id_back) readout.train = train - 5;
+  if (glitch == Glitch::Kind::id_jump) readout.train = train + 300'000'000;
+
+  std::vector<std::uint16_t> pixels(shape_.frame_pixels());
+  for (unsigned frame = 0; frame < readout.frames; ++frame) {
+    true_frame(readout.train, index_, first_frame + frame, shutter_closed, pixels);
+    std::memcpy(&frames[frame * shape_.frame_bytes()], pixels.data(), shape_.frame_bytes());
+  }
+  return readout;
+}
+
+std::optional<Bytes> SharedConstants::find(const PieceKey& key, Digest digest) {
+  const auto found = cached_.find(key);
+  if (found == cached_.end() || found->second.info.digest != digest) return std::nullopt;
+  return found->second.bytes;
+}
+
+bool SharedConstants::volunteer(const PieceKey& key, Digest /*digest*/) {
+  Duration& until = volunteered_until_[key];
+  if (world_.now() < until) return false;
+  until = world_.now() + 1s;
+  return true;
+}
+
+void SharedConstants::put(const Piece& constants) {
+  cached_[constants.info.key] = {constants.info, Bytes::copy_of(constants.bytes.span())};
+}
+
+}  // namespace trainline::sim

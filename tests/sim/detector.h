@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+
+#include "builder/constants_cache.h"
+#include "sim/world.h"
+#include "sources/source.h"
+
+namespace trainline::sim {
+
+// What the detector saw. Frames differ by train, module, position and shutter, and in how well they
+// compress, so that a piece in the wrong place never passes for the right one.
+void true_frame(TrainId train, unsigned module, unsigned position, bool shutter_closed,
+                std::span<std::uint16_t> pixels);
+
+class Module final : public Source {
+ public:
+  Module(const Shape& shape, unsigned index) : shape_(shape), index_(index) {}
+
+  // Acted out on every train while it is set. The frames of a wrong ID are that train's.
+  std::optional<Glitch::Kind> glitch;
+
+  Readout read(TrainId train, bool shutter_closed, unsigned first_frame,
+               std::span<std::byte> frames) override;
+
+ private:
+  Shape shape_;
+  unsigned index_;
+};
+
+// The constants that the builders of one host share.
+class SharedConstants final : public ConstantsCache {
+ public:
+  explicit SharedConstants(const World& world) : world_(world) {}
+
+  std::optional<Bytes> find(const PieceKey& key, Digest digest) override;
+  bool volunteer(const PieceKey& key, Digest digest) override;
+  void put(const Piece& constants) override;
+  void clear() { cached_.clear(); }
+
+ private:
+  const World& world_;
+  std::map<PieceKey, Piece> cached_;
+  std::map<PieceKey, Duration> volunteered_until_;
+};
+
+}  // namespace trainline::sim

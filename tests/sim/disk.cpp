@@ -1,0 +1,178 @@
+#include "sim/disk.h"
+
+#include <algorithm>
+#include <stdexcept>
+
+#include "sim/show.h"
+
+namespace trainline::sim {
+
+using State = ShelfListing::State;
+
+void Disk::remount() {
+  writes_left_.reset();
+  for (auto& [name, file] : image_.files) {
+    for (auto& [key, record] : file.records) record.checked = false;
+  }
+}
+
+void Disk::mourn(const File& file) {
+  for (const auto& [key, record] : file.records) {
+    if (!record.damaged) destroyed[key] = record.piece;
+  }
+}
+
+void Disk::replace(Image image) {
+  for (const auto& [name, file] : image_.files) mourn(file);
+  image_ = std::move(image);
+}
+
+void Disk::rot(const PieceKey& key) {
+  if (intact(key) == nullptr) return;
+  destroyed[key] = *intact(key);
+  image_.files[file_of(key)].records[key].damaged = true;
+}
+
+void Disk::lose(FileKey file) {
+  mourn(image_.files[file]);
+  image_.files.erase(file);
+}
+
+const Piece* Disk::intact(const PieceKey& key) const {
+  const auto file = image_.files.find(file_of(key));
+  if (file == image_.files.end()) return nullptr;
+  const auto record = file->second.records.find(key);
+  const bool good = record != file->second.records.end() && !record->second.damaged;
+  return good ? &record->second.piece : nullptr;
+}
+
+bool Disk::write_fails(bool needs_room) {
+  if (writes_left_ == 0U) return true;
+  if (writes_left_) --*writes_left_;
+  return health == Health::failing || (health == Health::full && needs_room);
+}
+
+// A write that fails may have taken effect all the same.
+void Disk::write(bool needs_room, const Action& change) {
+  const bool fails = write_fails(needs_room);
+  if (!fails || world_.random.percent(30)) change();
+  if (fails) throw std::runtime_error("input/output error");
+}
+
+std::vector<RangeKey> Disk::ranges() {
+  std::vector<RangeKey> found;
+  for (const auto& [name, file] : image_.files) {
+    if (found.empty() || found.back() != name.range) found.push_back(name.range);
+  }
+  return found;
+}
+
+void Disk::store(std::span<const Piece> pieces) {
+  if (pieces.empty()) return;
+  const FileKey name = file_of(pieces.front().info.key);
+  const bool fails = write_fails(true);
+  File& file = image_.files[name];
+  file.state = State::open;
+  file.contents.reset();
+  for (const Piece& piece : pieces) {
+    const PieceKey& key = piece.info.key;
+    if (file_of(key) != name) world_.fail("{} stores to two files in one call", name_);
+    if (digest_of(piece.bytes) != piece.info.digest) {
+      world_.fail("{} stores {} under the wrong checksum", name_, show(key));
+    }
+    // Until the fsync, sectors reach the disk in any order.
+    if (fails && (intact(key) != nullptr || world_.random.percent(40))) continue;
+    const bool torn = fails && world_.random.percent(50);
+    file.records[key] = {{piece.info, Bytes::copy_of(piece.bytes.span())}, torn, !fails};
+    if (!torn) destroyed.erase(key);
+    if (world_.traces(Trace::events)) {
+      world_.note("{} {} {}", name_, torn ? "tears" : "stores", show(key));
+    }
+  }
+  if (fails) throw std::runtime_error("input/output error");
+}
+
+std::optional<Piece> Disk::read(const PieceKey& key) {
+  if (const Piece* piece = intact(key)) {
+    return Piece{piece->info, Bytes::copy_of(piece->bytes.span())};
+  }
+  const auto file = image_.files.find(file_of(key));
+  if (file != image_.files.end() && file->second.records.erase(key) != 0) {
+    file->second.state = State::open;
+  }
+  return std::nullopt;
+}
+
+ShelfListing Disk::list(RangeKey range, bool audit) {
+  ShelfListing listing;
+  for (auto entry = image_.files.lower_bound({range, {}});
+       entry != image_.files.end() && entry->first.range == range; ++entry) {
+    File& file = entry->second;
+    const bool open = file.state == State::open;
+    const auto dropped = std::erase_if(file.records, [&](const auto& record) {
+      return record.second.damaged && (audit || (open && !record.second.checked));
+    });
+    if (dropped != 0) {
+      file.state = State::open;
+      listing.problems.push_back(show(entry->first) + " is damaged");
+    }
+    listing.files[entry->first] = file.state;
+    for (const auto& [key, record] : file.records) listing.pieces.push_back(record.piece.info);
+  }
+  return listing;
+}
+
+void Disk::seal(FileKey name, std::span<const PieceKey> keep,
+                const std::optional<FileContents>& contents) {
+  for (const PieceKey& key : keep) {
+    const auto file = image_.files.find(name);
+    if (file == image_.files.end() || !file->second.records.contains(key)) {
+      throw std::runtime_error("the file lacks a piece that it should keep");
+    }
+  }
+  write(true, [&] {
+    File& file = image_.files[name];
+    const auto dropped = std::erase_if(file.records, [&](const auto& record) {
+      return std::ranges::find(keep, record.first) == keep.end();
+    });
+    file.contents = contents;
+    if (file.state == State::open) file.state = State::sealed;
+    if (world_.traces(Trace::events)) {
+      world_.note("{} seals {}, keeping {} and dropping {}", name_, show(name), keep.size(),
+                  dropped);
+    }
+    if (dropped != 0) on_dropped(name.range);
+    if (file.state == State::visible) on_visible(name, file);
+  });
+}
+
+void Disk::set_visible(FileKey name, bool visible) {
+  const auto found = image_.files.find(name);
+  if (found == image_.files.end() || found->second.state == State::open) {
+    if (visible) throw std::runtime_error("the file is not sealed");
+    return;
+  }
+  write(false, [&] {
+    found->second.state = visible ? State::visible : State::sealed;
+    if (world_.traces(Trace::events)) {
+      world_.note("{} {} {}", name_, visible ? "shows" : "hides", show(name));
+    }
+    if (visible) on_visible(name, found->second);
+  });
+}
+
+void Disk::remove(FileKey name) {
+  write(false, [&] {
+    if (image_.files.erase(name) == 0) return;
+    if (world_.traces(Trace::events)) world_.note("{} removes {}", name_, show(name));
+    on_dropped(name.range);
+  });
+}
+
+std::uint64_t Disk::free_bytes() { return health == Health::full ? 0 : 1ULL << 40U; }
+
+void Disk::set_mark(CatalogMark mark) {
+  write(false, [&] { image_.mark = mark; });
+}
+
+}  // namespace trainline::sim

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <vector>
+
+#include "sim/hall.h"
+
+namespace trainline::sim {
+
+// Something that has gone wrong, and what it may cost if nothing else does.
+struct Fault {
+  Action heal = [] {};
+  ModuleSet may_miss;       // Trains may lack these modules, and no others.
+  bool may_lose = false;    // Only safety is promised.
+  Duration heals_within{};  // After the call of `heal`.
+};
+
+// Each of these begins a fault at once.
+Fault crash(Hall& hall, NodeId node);
+Fault power_off(Hall& hall, NodeId node);
+Fault pause(Hall& hall, NodeId node);
+Fault slow_down(Hall& hall, NodeId node);
+enum class Way : std::uint8_t { out, in, both };
+Fault cut(Hall& hall, NodeId node, const std::vector<NodeId>& peers, Way way);
+Fault isolate(Hall& hall, NodeId node, Way way);
+Fault skew_clock(Hall& hall, NodeId node, Duration error);
+Fault glitch(Hall& hall, unsigned module, Glitch::Kind kind);
+Fault spoil_disk(Hall& hall, unsigned node, Disk::Health health);
+Fault slow_disk(Hall& hall, unsigned node, Duration delay);
+// The node crashes, and comes back with this image.
+Fault swap_disk(Hall& hall, unsigned node, Disk::Image image);
+// Flips bits in some pieces and removes some files, under the running node.
+Fault damage_disk(Hall& hall, unsigned node);
+// The same fault on every node of a role, or of the hall. They heal up to `spread` apart.
+Fault on_all(Hall& hall, std::optional<Role> role, Fault (*fault)(Hall&, NodeId),
+             Duration spread = 0s);
+
+// Draws faults at random, within what the promises cover: it destroys data on one disk only.
+class FaultDraw {
+ public:
+  explicit FaultDraw(Hall& hall);
+  // The caller heals the fault after about `lasts`.
+  Fault draw(Duration lasts);
+  // An old disk will be as it is now.
+  void remember_disk();
+
+ private:
+  NodeId any(Role role);
+  Fault on_node(NodeId node, Duration lasts);
+  Fault on_disk();
+  Fault on_hall();
+
+  Hall& hall_;
+  Random& random_;
+  std::vector<NodeId> nodes_;  // Those that were up at the start.
+  unsigned doomed_disk_;
+  Disk::Image old_image_;
+};
+
+}  // namespace trainline::sim

@@ -1,0 +1,172 @@
+// Situations that broke other data-acquisition systems.
+
+#include "sim/script.h"
+
+namespace trainline::sim {
+namespace {
+
+using testing::Each;
+using testing::HasSubstr;
+
+using FieldCase = Script;
+
+constexpr ModuleSet kAllButModuleOne{0b101};
+
+TEST_P(FieldCase, ABadReadoutCostsOnlyItsModuleAndIsNamed) {
+  Hall& hall = open();
+  const auto& run = start(12);
+  until_trigger(run.first + 3);
+  hall.wait(50ms);
+  suffer(glitch(hall, 1, static_cast<Glitch::Kind>(GetParam())), 200ms);  // Each kind in turn.
+  EXPECT_NE(hall.status(frontend_node(1))["warnings"].size(), 0U);
+  rest();
+  EXPECT_EQ(verdict(run, run.first + 4).present(), kAllButModuleOne);
+  EXPECT_EQ(verdict(run, run.first + 4).reason, Reason::bad_readout);
+  EXPECT_EQ(run.tally.partial, 2U);
+  EXPECT_EQ(run.tally.complete, 10U);
+}
+
+TEST_P(FieldCase, AModuleThatFallsSilentIsWarnedOfWithinSeconds) {
+  Hall& hall = open();
+  const auto& run = start(80);
+  until_trigger(run.first + 3);
+  hall.power_off(frontend_node(1));
+  hall.wait(5s);
+  EXPECT_THAT(warnings(Role::control), HasSubstr("frontend-1"));
+  rest();
+  EXPECT_GE(run.missing_by_module[1], 76U);
+  EXPECT_EQ(run.tally.lost + run.missing_by_module[0] + run.missing_by_module[2], 0U);
+}
+
+TEST_P(FieldCase, AStorageNodeDiesAsOneFileEndsAndTheNextBegins) {
+  Hall& hall = open();
+  const auto& run = start(12);
+  until([&] { return run.placement(0) != nullptr; });
+  hall.wait(world.random.between(0ms, 110ms));
+  swap_disk(hall, GetParam() % 3, {});
+  rest();  // Each ID is then in exactly one file of each module.
+  EXPECT_EQ(run.tally.complete, 12U);
+  EXPECT_TRUE(reads_back(run));
+}
+
+TEST_P(FieldCase, ARemovedFileIsReadAroundAndRestored) {
+  Hall& hall = open();
+  const auto& run = start(8);
+  rest();
+  hall.disks[0].lose({{run.id, 1}, module_part(0)});
+  EXPECT_TRUE(reads_back(run));
+  rest();
+}
+
+TEST_P(FieldCase, AChangedByteIsReportedByAnAuditAndRestored) {
+  Hall& hall = open();
+  const auto& run = start(8);
+  rest();
+  until([&] { return hall.client().mirror().catalog().find(run.id)->finished(); });
+  hall.disks[0].rot(verdict(run, run.first).key({run.id, 0}, module_part(0)));
+  EXPECT_EQ(hall.await(hall.client().audit(run.id), kLimit), 1U);
+  EXPECT_TRUE(reads_back(run));
+  rest();
+}
+
+TEST_P(FieldCase, TheScrubFindsRotThatNobodyReads) {
+  Hall& hall = open();
+  const auto& run = start(8);
+  rest();
+  const PieceKey key = verdict(run, run.first).key({run.id, 0}, module_part(0));
+  hall.disks[0].rot(key);
+  rest();
+  EXPECT_NE(hall.disks[0].intact(key), nullptr);
+}
+
+TEST_P(FieldCase, PowerFailsJustAfterATrainIsCalledSaved) {
+  Hall& hall = open();
+  const auto& run = start(8);
+  while (run.tally.complete == 0 && !world.failed()) world.step(kLimit);
+  suffer(on_all(hall, std::nullopt, power_off, 500ms), 1s);
+  rest();
+  EXPECT_TRUE(verdict(run, run.first).saved());
+  EXPECT_TRUE(reads_back(run));
+}
+
+TEST_P(FieldCase, ThousandsOfPartialTrainsLeakNothing) {
+  Plan plan = small_hall();
+  plan.config.detector.beat.period = 10ms;
+  plan.config.hall.trains_per_file = 256;
+  Hall& hall = open(plan);
+  const Fault fault = GetParam() % 2 == 0 ? glitch(hall, 1, Glitch::Kind::short_train) : Fault{};
+  const auto& run = start(2000);
+  if (GetParam() % 2 != 0) hall.crash(frontend_node(1));
+  rest();  // Which includes every buffer and credit being back.
+  EXPECT_THAT(modules_of(run), Each(kAllButModuleOne));
+}
+
+TEST_P(FieldCase, AThreeTrainRunStartsWhileTheLastDrains) {
+  Plan plan = small_hall();
+  plan.config.hall.builders = 8;
+  plan.config.hall.storage = 7;
+  Hall& hall = open(plan);
+  for (const NodeId node : all(Role::storage)) hall.machine(node).disk_delay = 150ms;
+  const auto& first = start(5);
+  until_trigger(*first.last);
+  hall.wait(5ms);
+  ASSERT_FALSE(first.all_decided());
+  const auto& second = start(3);
+  rest();
+  EXPECT_EQ(first.tally.complete, 5U);
+  EXPECT_EQ(second.tally.complete, 3U);
+}
+
+TEST_P(FieldCase, ABadDiskAcknowledgesNothingFalselyAndAStopIsAnsweredAtOnce) {
+  Hall& hall = open();
+  const auto& run = start(StartRequest{});
+  until_trigger(run.first + 3);
+  const Fault fault = GetParam() % 3 == 0   ? spoil_disk(hall, 0, Disk::Health::full)
+                      : GetParam() % 3 == 1 ? spoil_disk(hall, 0, Disk::Health::failing)
+                                            : slow_disk(hall, 0, 10s);
+  hall.wait(4s);
+  EXPECT_EQ(hall.await(hall.client().stop(), 200ms).value().result, Reply::Result::done);
+  until([&] { return run.finished(); });
+  fault.heal();
+  rest();
+  EXPECT_EQ(run.tally.complete, run.tally.total());
+}
+
+TEST_P(FieldCase, ABuilderThatAnswersButDoesNoWorkIsPassedOverAndNamed) {
+  Hall& hall = open();
+  const auto& run = start(80);
+  hall.machine(builder_node(1)).compute_delay = 30s;
+  hall.wait(6s);
+  EXPECT_THAT(warnings(Role::control), HasSubstr("builder-1"));
+  until([&] { return run.all_decided(); });
+  hall.machine(builder_node(1)).compute_delay = {};
+  rest();
+  EXPECT_EQ(run.tally.complete, 80U);
+  EXPECT_LT(longest_wait(run), 2500ms);
+}
+
+TEST_P(FieldCase, TheLastTrainWaitsForNoNextOne) {
+  Plan plan = small_hall();
+  plan.config.detector.beat.period = 5s;
+  Hall& hall = open(plan);
+  const auto& run = start(1);
+  until_trigger(run.first);
+  EXPECT_TRUE(hall.await([&] { return run.finished(); }, 500ms));
+  EXPECT_EQ(run.tally.complete, 1U);
+}
+
+TEST_P(FieldCase, AClockThatIsOffBySecondsIsNamed) {
+  Hall& hall = open();
+  const auto& run = start(60);
+  until_trigger(run.first + 3);
+  const Fault fault = skew_clock(hall, frontend_node(2), GetParam() % 2 == 0 ? 3s : -3s);
+  hall.wait(2s);
+  EXPECT_THAT(warnings(Role::control), HasSubstr("frontend-2"));
+  fault.heal();
+  rest();
+}
+
+INSTANTIATE_TEST_SUITE_P(Sim, FieldCase, kScriptSeeds);
+
+}  // namespace
+}  // namespace trainline::sim

@@ -1,0 +1,197 @@
+#include "sim/hall.h"
+
+#include <spdlog/sinks/base_sink.h>
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+#include "builder/builder.h"
+#include "control/control.h"
+#include "frontend/frontend.h"
+#include "storage/storage.h"
+
+namespace trainline::sim {
+namespace {
+
+// In a node's status, all of which are zero at rest.
+constexpr std::array kIdleFigures{"open_trains", "reserved_bytes", "granted_bytes", "transfers"};
+
+// Puts the nodes' log lines into the trace.
+class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+ public:
+  explicit TraceSink(const World& world) : world_(world) {}
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& line) override {
+    world_.note("{} says: {}", Process::acting != nullptr ? Process::acting->machine().name : "",
+                std::string_view(line.payload.data(), line.payload.size()));
+  }
+  void flush_() override {}
+
+  const World& world_;
+};
+
+}  // namespace
+
+Plan small_hall() {
+  Plan plan;
+  plan.config.hall.builders = 3;
+  plan.config.hall.storage = 3;
+  plan.config.hall.trains_per_file = 4;
+  plan.config.detector.shape = {.modules = 3, .frames = 2, .rows = 2, .cols = 8};
+  return plan;
+}
+
+Hall::Hall(World& world, Plan chosen)
+    : world(world),
+      plan(std::move(chosen)),
+      network(world, plan.network),
+      log(world, network, plan.log),
+      checker(world, disks) {
+  if (world.traces(Trace::events)) {
+    spdlog::default_logger()->sinks() = {std::make_shared<TraceSink>(world)};
+  }
+  spdlog::set_level(world.traces(Trace::events) ? spdlog::level::debug : spdlog::level::off);
+  log.on_commit = [this](std::string_view entry) { checker.on_commit(entry); };
+  log.take_snapshot = [this] { return catalog().snapshot(); };
+
+  std::vector<NodeId> nodes = config.nodes();
+  nodes.push_back(kClient);
+  for (const NodeId node : nodes) {
+    Machine& added = machines_[node] = {node, node_name(node)};
+    added.byte_time = plan.byte_time;
+    network.add(added);
+    if (node.role == Role::control) log.add(added);
+    if (node.role == Role::frontend) modules.emplace_back(config.detector.shape, node.index);
+    if (node.role == Role::builder) constants_.emplace_back(world);
+    if (node.role != Role::storage) continue;
+    Disk& disk = disks.emplace_back(world, added.name);
+    disk.on_dropped = [this](RangeKey range) { checker.on_dropped(range); };
+    disk.on_visible = [this, node](FileKey name, const Disk::File& file) {
+      checker.on_visible(node.index, name, file);
+    };
+  }
+  for (const NodeId node : nodes) start(node);
+}
+
+Hall::~Hall() {
+  spdlog::set_level(spdlog::level::off);
+  Process::acting = nullptr;
+}
+
+std::unique_ptr<Node> Hall::make_node(Process& process) {
+  const unsigned index = process.self().index;
+  switch (process.self().role) {
+    case Role::frontend:
+      return std::make_unique<Frontend>(process, config, modules[index]);
+    case Role::builder:
+      return std::make_unique<Builder>(process, config,
+                                       constants_[plan.network.one_host ? 0 : index]);
+    case Role::storage:
+      disks[index].remount();
+      return std::make_unique<Storage>(process, config, disks[index]);
+    case Role::control:
+      return std::make_unique<Control>(process, config, log.member_for(process));
+    default:
+      return std::make_unique<Client>(process, config, world, checker);
+  }
+}
+
+StorageSet Hall::storage_up() const {
+  StorageSet up;
+  for (unsigned node = 0; node < disks.size(); ++node) {
+    if (is_up(storage_node(node))) up.insert(node);
+  }
+  return up;
+}
+
+Client& Hall::client() { return static_cast<Client&>(machine(kClient).process->node()); }
+
+nlohmann::json Hall::status(NodeId node) {
+  nlohmann::json status = nlohmann::json::object();
+  machine(node).process->node().describe(status);
+  return status;
+}
+
+void Hall::start(NodeId node) {
+  Machine& host = machine(node);
+  if (host.process != nullptr) return;
+  if (world.now() > 0s) world.note("FAULT {} starts", host.name);
+  Process& process = processes_.emplace_back(world, network, host, plan.job_time);
+  Process::acting = host.process = &process;
+  host.powered = true;
+  network.on_started(process);
+  process.run(make_node(process));
+}
+
+void Hall::crash(NodeId node) {
+  Machine& host = machine(node);
+  if (host.process == nullptr) return;
+  world.note("FAULT {} {}", host.name, host.powered ? "crashes" : "loses power");
+  host.process->die([&] {
+    if (node.role == Role::storage) disks[node.index].doom();
+  });
+  network.on_died(*std::exchange(host.process, nullptr));
+  // The node may have been etcd's leader.
+  if (node.role == Role::control && world.random.percent(30)) {
+    log.stall(world.random.between(100ms, 1500ms));
+  }
+}
+
+void Hall::power_off(NodeId node) {
+  if (!is_up(node)) return;
+  machine(node).powered = false;
+  crash(node);
+  if (node.role == Role::builder) constants_[node.index].clear();
+}
+
+void Hall::pause(NodeId node) {
+  if (!is_up(node)) return;
+  world.note("FAULT {} pauses", machine(node).name);
+  machine(node).process->pause();
+}
+
+void Hall::resume(NodeId node) {
+  if (!is_up(node)) return;
+  world.note("FAULT {} resumes", machine(node).name);
+  machine(node).process->resume();
+}
+
+void Hall::wait(Duration time) {
+  const Duration end = world.now() + time;
+  while (!world.failed() && world.step(end)) {
+  }
+}
+
+bool Hall::await(const std::function<bool()>& reached, Duration limit) {
+  const Duration start = world.now();
+  while (!world.failed() && !reached()) {
+    const Duration waited = world.now() - start;
+    if (waited >= limit) return false;
+    wait(std::clamp<Duration>(waited / 4, 2ms, 100ms));
+  }
+  return !world.failed();
+}
+
+std::string Hall::unrest() {
+  if (std::string why = checker.unrest(storage_up()); !why.empty()) return why;
+  for (const auto& [node, host] : machines_) {
+    if (host.process == nullptr || node == kClient) continue;
+    const nlohmann::json now = status(node);
+    if (!now.value("ready", false)) return host.name + " is not ready";
+    if (now.value("free_slots", 0) != now.value("slots", 0)) return host.name + " has lost a slot";
+    for (const char* figure : kIdleFigures) {
+      if (now.value(figure, 0ULL) != 0) return fmt::format("{} has {}", host.name, now.dump());
+    }
+  }
+  return {};
+}
+
+void Hall::await_rest(Duration limit) {
+  if (!await([this] { return unrest().empty(); }, limit) && !world.failed()) {
+    world.fail("no progress after healing: {}", unrest());
+  }
+  for (Disk& disk : disks) disk.destroyed.clear();
+}
+
+}  // namespace trainline::sim

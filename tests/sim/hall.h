@@ -1,0 +1,84 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "config/config.h"
+#include "sim/checker.h"
+#include "sim/client.h"
+#include "sim/detector.h"
+#include "sim/disk.h"
+#include "sim/log.h"
+#include "sim/network.h"
+#include "sim/process.h"
+
+namespace trainline::sim {
+
+struct Plan {
+  Config config;
+  Network::Options network;
+  Log::Options log;
+  Duration job_time = 2ms;
+  Duration byte_time{};
+};
+
+// 3 modules of 2 tiny frames, 3 builders, 3 storage nodes and 3 control nodes, on default timeouts.
+Plan small_hall();
+
+inline constexpr NodeId kClient{Role::client, 0};
+
+// The production nodes and one client, on simulated machines, under the checker's eye.
+class Hall {
+ public:
+  Hall(World& world, Plan plan);
+  ~Hall();
+  Hall(const Hall&) = delete;
+  Hall& operator=(const Hall&) = delete;
+
+  World& world;
+  const Plan plan;
+  const Config& config = plan.config;
+  Network network;
+  Log log;
+  std::deque<Disk> disks;
+  std::deque<Module> modules;
+  Checker checker;
+
+  Machine& machine(NodeId node) { return machines_.at(node); }
+  [[nodiscard]] bool is_up(NodeId node) const { return machines_.at(node).process != nullptr; }
+  [[nodiscard]] StorageSet storage_up() const;
+  [[nodiscard]] const Catalog& catalog() const { return checker.catalog(); }
+  Client& client();
+  nlohmann::json status(NodeId node);
+
+  // Each does nothing to a node that is already in that state.
+  void start(NodeId node);
+  void crash(NodeId node);
+  void power_off(NodeId node);
+  void pause(NodeId node);
+  void resume(NodeId node);
+
+  void wait(Duration time);
+  // Lets time pass until `reached`. False if `limit` passes first, or if a promise is broken.
+  bool await(const std::function<bool()>& reached, Duration limit);
+  template <class T>
+  std::optional<T> await(const Client::Pending<T>& answer, Duration limit) {
+    await([&] { return answer->has_value(); }, limit);
+    return *answer;
+  }
+  // Waits until all is as it should finally be, and fails the world if that takes too long.
+  void await_rest(Duration limit);
+
+ private:
+  std::unique_ptr<Node> make_node(Process& process);
+  std::string unrest();
+
+  std::map<NodeId, Machine> machines_;
+  std::deque<SharedConstants> constants_;
+  std::deque<Process> processes_;
+};
+
+}  // namespace trainline::sim

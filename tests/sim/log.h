@@ -1,0 +1,84 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "control/replicated_log.h"
+#include "sim/network.h"
+#include "sim/process.h"
+
+namespace trainline::sim {
+
+// Stands for etcd: one linearizable log, which a control node can use while it reaches a majority.
+class Log {
+ public:
+  struct Options {
+    Duration latency = 2ms;
+    unsigned flaky_percent = 0;  // Of appends: they time out, and commit late or never.
+    // Compacts this often at the least, so that short simulations see snapshots too. 0 for never.
+    unsigned compact_every = 0;
+  };
+
+  Log(World& world, const Network& network, Options options)
+      : world_(world), network_(network), options_(options) {}
+
+  void add(const Machine& control) { machines_.push_back(&control); }
+  ReplicatedLog& member_for(Process& process) { return members_.emplace_back(*this, process); }
+
+  // Nothing commits for this long, as during an election.
+  void stall(Duration time) { stalled_until_ = std::max(stalled_until_, world_.now() + time); }
+  void calm() { options_.flaky_percent = 0; }
+  // Commits an entry that no node sent just now, such as one that was long delayed.
+  void commit(std::string entry);
+  // Forgets all but the first entries, as if every member had been given an old disk.
+  void roll_back(std::size_t keep);
+
+  std::function<void(std::string_view entry)> on_commit;
+  std::function<std::string()> take_snapshot;  // For `compact_every`.
+
+ private:
+  class Member final : public ReplicatedLog {
+   public:
+    Member(Log& log, Process& process) : log_(log), process_(process) {}
+    void start(Reader& reader) override;
+    void append(std::string entry, std::function<void(bool)> done) override;
+    void compact(std::uint64_t index, std::string snapshot) override;
+    void wake();
+    void rewind() { read_.reset(); }
+
+   private:
+    struct Append {
+      std::string entry;
+      std::function<void(bool)> done;
+      Duration deadline;
+    };
+    void attempt(Append append);
+    void give_up(Append append);
+    void read();
+
+    Log& log_;
+    Process& process_;
+    Reader* reader_ = nullptr;
+    std::optional<std::uint64_t> read_;
+    bool reading_ = false;
+    Duration woken_{};
+  };
+
+  [[nodiscard]] bool has_majority(const Machine& from) const;
+  void commit_late(const Machine& from, std::string entry);
+  Duration latency() { return world_.random.between(options_.latency / 4, options_.latency); }
+
+  World& world_;
+  const Network& network_;
+  Options options_;
+  std::vector<const Machine*> machines_;
+  std::deque<Member> members_;
+  std::deque<std::string> entries_;
+  std::uint64_t snapshot_index_ = 0;
+  std::string snapshot_;
+  Duration stalled_until_{};
+};
+
+}  // namespace trainline::sim

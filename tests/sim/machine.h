@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string>
+
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace trainline::sim {
+
+class Process;
+
+// What outlasts a node's process. Faults change these fields freely.
+struct Machine {
+  NodeId id;
+  std::string name;
+  unsigned slot = 0;           // Its place among all machines.
+  Process* process = nullptr;  // Null while the node is down.
+  bool powered = true;         // Otherwise its peers' packets get no answer, not even a reset.
+
+  Duration clock_error{};
+  bool slow = false;         // All its work and all its transfers take ten times as long.
+  Duration disk_delay{};     // Added to each job on the disk.
+  Duration compute_delay{};  // Added to each job of calibration.
+  Duration byte_time{};      // On its port, each way. Zero for no limit.
+
+  Duration sending_until{};
+  Duration receiving_until{};
+
+  [[nodiscard]] unsigned slowness() const { return slow ? 10 : 1; }
+};
+
+}  // namespace trainline::sim

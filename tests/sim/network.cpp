@@ -1,0 +1,238 @@
+#include "sim/network.h"
+
+#include <algorithm>
+
+#include "sim/process.h"
+#include "sim/show.h"
+
+namespace trainline::sim {
+namespace {
+
+Trace level_of(const Message& message) {
+  const bool routine = std::holds_alternative<Report>(message) ||
+                       std::holds_alternative<ControlBeat>(message) ||
+                       std::holds_alternative<CatalogEntry>(message);
+  return routine ? Trace::all : Trace::messages;
+}
+
+}  // namespace
+
+void Network::add(Machine& machine) {
+  check(machines_.size() < kMostMachines, "the simulated hall is small");
+  machine.slot = machines_.size();
+  machines_.push_back(&machine);
+  by_role_[raw(machine.id.role)].push_back(&machine);
+}
+
+Machine* Network::find(NodeId node) const {
+  const auto& machines = by_role_[raw(node.role)];
+  return node.index < machines.size() ? machines[node.index] : nullptr;
+}
+
+void Network::on_started(Process& process) {
+  Machine& machine = process.machine();
+  Socket& loopback = sockets_.emplace_back(Socket{&process});
+  loopback.peer = &loopback;
+  route(machine, machine).socket = &loopback;
+
+  for (Machine* other : machines_) {
+    if (dials(machine.id, other->id)) dial_soon(process, *other);
+    if (other->process == nullptr || other == &machine) continue;
+    // A machine that is back from a power cut resets the connections that it no longer knows.
+    if (Socket* stale = route(*other, machine).socket) {
+      transmit(*stale->peer, {Packet::Kind::close});
+    } else if (dials(other->id, machine.id)) {
+      dial_soon(*other->process, machine);
+    }
+  }
+}
+
+void Network::on_died(Process& process) {
+  const Machine& machine = process.machine();
+  for (const Machine* other : machines_) route(machine, *other).socket = nullptr;
+  for (Socket& socket : sockets_) {
+    if (socket.process != &process || !socket.open) continue;
+    socket.open = false;
+    socket.incoming.clear();
+    // What the process had queued but not yet written dies with it.
+    auto& unsent = socket.peer->incoming;
+    unsent.resize(world_.random.below(unsent.size() + 1));
+    if (machine.powered) transmit(socket, {Packet::Kind::close});
+  }
+  if (machine.powered) return;
+  for (const Machine* other : machines_) time_out(*other, machine);
+}
+
+void Network::dial_soon(Process& from, Machine& to) {
+  from.after(world_.random.between(options_.redial / 10, options_.redial),
+             [this, &from, &to] { dial(from, to); });
+}
+
+// Nobody polls a node that is down or cut off: its start, or the mending, calls this again.
+void Network::dial(Process& from, Machine& to) {
+  if (to.process == nullptr || route(from.machine(), to).socket != nullptr) return;
+  if (!open_both_ways(from.machine(), to)) return;
+  Socket*& dialling = route(from.machine(), to).dialling;
+  if (dialling != nullptr && dialling->open && dialling->peer->process == to.process) return;
+  dialling = &sockets_.emplace_back(Socket{&from});
+  dialling->peer = &sockets_.emplace_back(Socket{to.process, dialling});
+  transmit(*dialling, {Packet::Kind::hello});
+}
+
+bool Network::linked(const Process& process, NodeId peer) const {
+  const Machine* other = find(peer);
+  if (other == &process.machine()) return true;
+  return other != nullptr && routes_[process.machine().slot][other->slot].socket != nullptr;
+}
+
+void Network::send(Process& from, NodeId to, const Message& message, Bytes payload) {
+  const Machine* target = find(to);
+  Socket* socket = target != nullptr ? route(from.machine(), *target).socket : nullptr;
+  if (socket == nullptr || (tap && !tap(from.self(), to, message))) return;
+  transmit(*socket, {Packet::Kind::message,
+                     {},
+                     options_.encode ? decode_message(encode_message(message)).value() : message,
+                     std::move(payload)});
+}
+
+void Network::transmit(Socket& from, Packet&& packet) {
+  Socket& to = *from.peer;
+  if (!to.open) return;
+  Machine& sender = from.process->machine();
+  Machine& receiver = to.process->machine();
+  packet.arrives = world_.now();
+  if (const auto size = static_cast<std::int64_t>(packet.payload.size()); size != 0) {
+    sender.sending_until =
+        std::max(sender.sending_until, world_.now()) + sender.byte_time * size * sender.slowness();
+    receiver.receiving_until = std::max(receiver.receiving_until, world_.now()) +
+                               receiver.byte_time * size * receiver.slowness();
+    packet.arrives = std::max(sender.sending_until, receiver.receiving_until);
+  }
+  const Duration latency = world_.random.between(options_.latency / 4, options_.latency);
+  packet.arrives += latency * (world_.random.percent(1) ? 10 : 1) *
+                    std::max(sender.slowness(), receiver.slowness());
+
+  if (spare_packets_.empty()) spare_packets_.emplace_back();
+  to.incoming.splice(to.incoming.end(), spare_packets_, spare_packets_.begin());
+  to.incoming.back() = std::move(packet);
+  wake(to);
+}
+
+void Network::wake(Socket& socket) {
+  if (socket.pumping || socket.incoming.empty()) return;
+  socket.pumping = true;
+  world_.after(socket.incoming.front().arrives - world_.now(), [this, &socket] { pump(socket); });
+}
+
+void Network::pump(Socket& socket) {
+  Process& process = *socket.process;
+  if (!process.running()) {
+    process.after({}, [this, &socket] { pump(socket); });
+    return;
+  }
+  Process::acting = &process;
+  socket.pumping = false;
+  const Machine& sender = socket.peer->process->machine();
+  if (socket.incoming.empty() || route(sender, process.machine()).cuts != 0) return;
+
+  Packet& first = socket.incoming.front();
+  if (!first.payload.empty() && first.landing.empty()) {
+    // Other things may happen between a message's header and the end of its payload.
+    first.landing = process.node().landing(sender.id, first.message, first.payload.size());
+    if (first.landing.empty()) first.landing = Bytes::allocate(first.payload.size());
+    check(first.landing.size() == first.payload.size(), "a landing fits its payload");
+    first.arrives = world_.now() + world_.random.between({}, options_.latency / 4);
+  } else {
+    std::list<Packet> taken;
+    taken.splice(taken.end(), socket.incoming, socket.incoming.begin());
+    deliver(socket, first);
+    first.payload = first.landing = {};
+    spare_packets_.splice(spare_packets_.begin(), taken);
+  }
+  wake(socket);
+}
+
+void Network::deliver(Socket& socket, const Packet& packet) {
+  if (packet.kind == Packet::Kind::hello) return greet(socket);
+  if (packet.kind == Packet::Kind::close) return hang_up(socket);
+
+  const Machine& sender = socket.peer->process->machine();
+  const Machine& receiver = socket.process->machine();
+  // Only now are the sender's bytes read, as a zero-copy send may do.
+  std::ranges::copy(packet.payload.span(), packet.landing.data());
+  world_.witness(sender.slot | receiver.slot << 8U | packet.message.index() << 16U |
+                 packet.payload.size() << 24U);
+  if (world_.traces(Trace::messages) && world_.traces(level_of(packet.message))) {
+    world_.note("  {} > {}: {}{}", sender.name, receiver.name, show(packet.message),
+                packet.payload.empty() ? "" : fmt::format(" +{}B", packet.payload.size()));
+  }
+  socket.process->node().on_message(sender.id, packet.message, packet.landing);
+}
+
+void Network::greet(Socket& socket) {
+  const Machine& here = socket.process->machine();
+  const Machine& there = socket.peer->process->machine();
+  Route& link = route(here, there);
+  if (link.socket != nullptr) hang_up(*link.socket);
+  link.socket = &socket;
+  if (!dials(here.id, there.id)) transmit(socket, {Packet::Kind::hello});
+  if (!there.powered) time_out(here, there);
+  socket.process->node().on_link(there.id, true);
+}
+
+void Network::hang_up(Socket& socket) {
+  if (!socket.open) return;
+  socket.open = false;
+  socket.incoming.clear();
+  transmit(socket, {Packet::Kind::close});
+
+  const Machine& here = socket.process->machine();
+  Machine& there = socket.peer->process->machine();
+  if (dials(here.id, there.id)) dial_soon(*socket.process, there);
+  if (route(here, there).socket != &socket) return;
+  route(here, there).socket = nullptr;
+  if (world_.traces(Trace::messages)) world_.note("  {} loses {}", here.name, there.name);
+  socket.process->node().on_link(there.id, false);
+}
+
+void Network::time_out(const Machine& at, const Machine& peer) {
+  Socket* socket = route(at, peer).socket;
+  if (socket == nullptr) return;
+  const Duration wait = world_.random.between(options_.link_timeout, options_.link_timeout * 5 / 4);
+  socket->process->after(wait, [this, socket, &at, &peer, mendings = route(at, peer).mendings] {
+    if (!socket->peer->process->alive() || route(at, peer).mendings == mendings) hang_up(*socket);
+  });
+}
+
+void Network::cut(const Machine& from, const Machine& to) {
+  ++route(from, to).cuts;
+  time_out(from, to);
+  time_out(to, from);
+}
+
+void Network::mend(const Machine& from, const Machine& to) {
+  if (--route(from, to).cuts != 0) return;
+  for (Socket& socket : sockets_) {
+    if (&socket.process->machine() == &to && &socket.peer->process->machine() == &from) {
+      wake(socket);
+    }
+  }
+  if (!open_both_ways(from, to)) return;
+  for (const auto& [a, b] : {std::pair{&from, &to}, std::pair{&to, &from}}) {
+    ++route(*a, *b).mendings;
+    if (a->process != nullptr && dials(a->id, b->id)) dial_soon(*a->process, *machines_[b->slot]);
+  }
+}
+
+bool Network::open_both_ways(const Machine& a, const Machine& b) const {
+  return routes_[a.slot][b.slot].cuts == 0 && routes_[b.slot][a.slot].cuts == 0;
+}
+
+void Network::reset(const Machine& a, const Machine& b) {
+  Socket* socket = route(a, b).socket;
+  if (socket == nullptr || &a == &b) return;
+  socket->peer->incoming.clear();
+  socket->process->after({}, [this, socket] { hang_up(*socket); });
+}
+
+}  // namespace trainline::sim

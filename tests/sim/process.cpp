@@ -1,0 +1,83 @@
+#include "sim/process.h"
+
+#include <stdexcept>
+#include <utility>
+
+namespace trainline::sim {
+namespace {
+
+bool uses_disk(Host::Pool pool) { return pool == Host::Pool::write || pool == Host::Pool::read; }
+
+}  // namespace
+
+void Process::run(std::unique_ptr<Node> node) {
+  node_ = std::move(node);
+  after({}, [this] { tick(); });
+}
+
+void Process::tick() {
+  const Duration wait = node_->on_tick();
+  after(wait + world_.random.between(10us, 200us), [this] { tick(); });
+}
+
+void Process::resume() {
+  paused_ = false;
+  for (Action& action : std::exchange(waiting_, {})) {
+    after(world_.random.between(0us, 500us), std::move(action));
+  }
+}
+
+void Process::die(const Action& before_each) {
+  for (const Pool pool : {Pool::write, Pool::read}) {
+    for (Job& job : jobs_[raw(pool)]) {
+      if (!job.work || world_.random.percent(30)) continue;
+      before_each();
+      perform(job);
+    }
+  }
+  jobs_ = {};
+  waiting_.clear();
+  node_.reset();
+}
+
+void Process::offload(Pool pool, Action work, Done done) {
+  Jobs& jobs = jobs_[raw(pool)];
+  jobs.push_back({std::move(work), std::move(done), nullptr});
+  if (uses_disk(pool) || jobs.size() == 1) begin(pool, std::prev(jobs.end()));
+}
+
+void Process::begin(Pool pool, Jobs::iterator job) {
+  Random& random = world_.random;
+  Duration time = random.between(job_time_ / 10, job_time_);
+  if (uses_disk(pool)) {
+    time *= random.percent(3) ? 10 : 1;
+    time = time * machine_.slowness() + machine_.disk_delay;
+  } else if (pool == Pool::compute) {
+    time = time / 4 * machine_.slowness() + machine_.compute_delay;
+  } else {
+    time /= 10;  // A source stands for hardware, which is never slow.
+  }
+  const Duration until_work = random.between({}, time);
+  after(until_work, [this, pool, job, rest = time - until_work] {
+    perform(*job);
+    after(rest, [this, pool, job] { finish(pool, job); });
+  });
+}
+
+void Process::perform(Job& job) {
+  try {
+    std::exchange(job.work, nullptr)();
+  } catch (const std::exception&) {
+    job.error = std::current_exception();
+  }
+}
+
+void Process::finish(Pool pool, Jobs::iterator job) {
+  Jobs& jobs = jobs_[raw(pool)];
+  const Job finished = std::move(*job);
+  jobs.erase(job);
+  if (!uses_disk(pool) && !jobs.empty()) begin(pool, jobs.begin());
+  if (finished.done) finished.done(finished.error);
+}
+
+}  // namespace trainline::sim

@@ -1,0 +1,226 @@
+// The races that the design must get right, one script each.
+
+#include "sim/script.h"
+
+namespace trainline::sim {
+namespace {
+
+using testing::Each;
+using testing::HasSubstr;
+
+using Race = Script;
+
+TEST_P(Race, AWokenBuilderCannotDecideAnArchivedTrain) {
+  Plan plan = small_hall();
+  plan.config.hall.trains_per_file = 1;
+  Hall& hall = open(plan);
+  std::optional<NodeId> sleeper;
+  Decide stale;
+  hall.network.tap = [&](NodeId from, NodeId, const Message& message) {
+    if (sleeper || proposed(message).empty()) return true;
+    sleeper = from;
+    stale = proposed(message).front();
+    hall.pause(from);
+    return false;
+  };
+  const auto& run = start(1);
+  until([&] { return run.archived(0); });
+  ASSERT_NE(verdict(run, run.first).attempt, stale.verdict.attempt);
+
+  hall.resume(sleeper.value());
+  hall.log.commit(encode_entry({1, {stale}}));
+  rest();
+  EXPECT_EQ(run.tally.total(), 1U);
+  EXPECT_TRUE(reads_back(run));
+}
+
+TEST_P(Race, ABuilderCutOffFromOneFrontendHandsItsTrainsOn) {
+  Hall& hall = open();
+  const auto& run = start(60);
+  until_trigger(run.first + 3);
+  const Fault fault = cut(hall, builder_node(0), {frontend_node(1)}, Way::both);
+  until([&] { return run.all_decided(); });
+  fault.heal();
+  rest();
+  EXPECT_EQ(run.tally.complete, 60U);
+}
+
+TEST_P(Race, OneSilentFrontendDoesNotOverflowTheOthers) {
+  Hall& hall = open();
+  const auto& run = start(100);
+  until_trigger(run.first + 3);
+  suffer(pause(hall, frontend_node(0)), 7s);
+  rest();
+  EXPECT_GT(run.missing_by_module[0], 0U);
+  EXPECT_EQ(run.tally.lost + run.missing_by_module[1] + run.missing_by_module[2], 0U);
+}
+
+TEST_P(Race, ABuilderThatCannotReachStorageHandsItsTrainsBack) {
+  Hall& hall = open();
+  const auto& run = start(60);
+  until_trigger(run.first + 3);
+  const Fault fault = cut(hall, builder_node(0), all(Role::storage), Way::out);
+  until([&] { return run.all_decided(); });
+  fault.heal();
+  rest();
+  EXPECT_EQ(run.tally.complete, 60U);
+  EXPECT_LT(longest_wait(run), 2500ms);
+}
+
+TEST_P(Race, ABuilderThatCannotReachTheLogHandsItsTrainsBack) {
+  Hall& hall = open();
+  const auto& run = start(60);
+  until_trigger(run.first + 3);
+  const Fault fault = cut(hall, builder_node(0), all(Role::control), Way::both);
+  until([&] { return run.all_decided(); });
+  fault.heal();
+  rest();
+  EXPECT_EQ(run.tally.complete, 60U);
+  EXPECT_LT(longest_wait(run), 2500ms);
+}
+
+TEST_P(Race, AReturningCoordinatorWaitsForTrainsThatBuildersHold) {
+  Hall& hall = open();
+  const auto& run = start(250);
+  until_trigger(run.first + 3);
+  suffer(on_all(hall, Role::control, crash, 500ms), 20s);
+  rest();
+  EXPECT_EQ(run.tally.complete, 250U);
+}
+
+TEST_P(Race, AReturningCoordinatorAdoptsTrainsThatOnlyStorageHolds) {
+  Hall& hall = open();
+  const auto& run = start(6);
+  until_trigger(run.first);
+  const Fault controls = on_all(hall, Role::control, crash);
+  hall.wait(3s);
+  ASSERT_EQ(run.tally.total(), 0U);
+  suffer(on_all(hall, Role::builder, crash), 0s);
+  suffer(on_all(hall, Role::frontend, crash), 0s);
+  controls.heal();
+  rest();
+  EXPECT_EQ(run.tally.complete, 6U);
+}
+
+TEST_P(Race, AParkedPieceComesHomeBeforeItsFileIsSealed) {
+  Hall& hall = open();
+  const auto& run = start(4);
+  const Fault fault = pause(hall, storage_node(0));
+  until([&] { return run.all_decided(); });
+  const PieceKey key = verdict(run, run.first).key({run.id, 0}, module_part(0));
+  ASSERT_EQ(hall.disks[0].intact(key), nullptr);
+  fault.heal();
+  rest();
+  EXPECT_NE(hall.disks[0].intact(key), nullptr);
+  EXPECT_EQ(run.tally.complete, 4U);
+}
+
+TEST_P(Race, AFormerOwnerWithdrawsItsFile) {
+  Hall& hall = open();
+  const auto& run = start(4);
+  rest();
+  const FileKey file{{run.id, 0}, module_part(0)};
+  const auto copies = [&] {
+    return std::ranges::count_if(hall.disks, [&](const Disk& disk) {
+      const auto found = disk.image().files.find(file);
+      return found != disk.image().files.end() &&
+             found->second.state == ShelfListing::State::visible;
+    });
+  };
+  const Fault fault = pause(hall, storage_node(0));
+  until([&] { return copies() == 2; });
+  fault.heal();
+  rest();
+  EXPECT_EQ(copies(), 1);
+}
+
+// Nodes 0 and 1 act on different placements, each of which gives the other's pieces to itself.
+TEST_P(Race, NodesWithDifferentPlacementsDoNotDeleteEachOthersShare) {
+  Plan plan = small_hall();
+  plan.config.recovery.repair_after = 1s;
+  Hall& hall = open(plan);
+  const auto& run = start(4);
+  rest();
+  for (unsigned turn = 0; turn < 6; ++turn) {
+    const unsigned deaf = turn % 2;
+    const Fault fault = cut(hall, storage_node(deaf), all(Role::control), Way::both);
+    until([&] { return !run.placement(0)->nodes.contains(deaf); });
+    suffer(fault, world.random.between(0ms, 60ms));
+  }
+  rest();
+  EXPECT_TRUE(reads_back(run));
+}
+
+TEST_P(Race, StorageStopsDeletingWhenTheLogGoesBack) {
+  Hall& hall = open();
+  const std::size_t before_the_run = hall.catalog().index();
+  start(8);
+  rest();
+  const Fault fault = on_all(hall, std::nullopt, power_off);
+  // The checker keeps the true history, and objects to any deletion that harms it.
+  hall.log.on_commit = [](std::string_view) {};
+  hall.log.roll_back(GetParam() % 2 == 0 ? 0 : before_the_run);
+  fault.heal();
+  hall.wait(60s);
+  EXPECT_EQ(hall.checker.unrest(hall.storage_up()), "");
+  EXPECT_THAT(warnings(Role::storage), HasSubstr("catalog"));
+}
+
+TEST_P(Race, ABuilderPausedBeyondTheBufferCostsNothing) {
+  Hall& hall = open();
+  const auto& run = start(60);
+  until_trigger(run.first + 3);
+  hall.wait(world.random.between(0ms, 5ms));
+  suffer(pause(hall, builder_node(GetParam() % 3)), GetParam() % 2 == 0 ? 3s : 30s);
+  rest();
+  EXPECT_EQ(run.tally.complete, 60U);
+  EXPECT_LT(longest_wait(run), 2500ms);
+}
+
+TEST_P(Race, ABuilderCrashesWithTwentyHalfAssembledTrains) {
+  Plan plan = small_hall();
+  plan.config.hall.builders = 2;
+  plan.config.detector.beat.period = 5ms;
+  Hall& hall = open(plan);
+  std::set<TrainKey> begun;
+  hall.network.tap = [&](NodeId from, NodeId to, const Message& message) {
+    const auto* data = std::get_if<FragmentData>(&message);
+    if (data == nullptr || to != builder_node(0)) return true;
+    begun.insert(data->train);
+    return from != frontend_node(2);
+  };
+  const auto& run = start(200);
+  const auto half_assembled = [&] {
+    return std::ranges::count_if(begun, [&](TrainKey key) { return !run.has_verdict(key.train); });
+  };
+  until([&] { return half_assembled() >= 20; });
+  hall.crash(builder_node(0));
+  rest();
+  EXPECT_EQ(run.tally.complete, 200U);
+}
+
+TEST_P(Race, BuildersMemoryAbsorbsATwentySecondStallOfAllStorage) {
+  Hall& hall = open();
+  const auto& run = start(250);
+  until_trigger(run.first + 3);
+  suffer(on_all(hall, Role::storage, pause), 20s);
+  rest();
+  EXPECT_EQ(run.tally.complete, 250U);
+}
+
+TEST_P(Race, ARunClosesByItselfAfterAPowerCutDuringRecoveryFromAPowerCut) {
+  Hall& hall = open();
+  const auto& run = start(StartRequest{});
+  until([&] { return run.tally.complete >= 10; });
+  suffer(on_all(hall, std::nullopt, power_off, 500ms), 5s);
+  hall.wait(world.random.between(0s, 3s));
+  suffer(on_all(hall, std::nullopt, power_off, 500ms), 5s);
+  rest();
+  EXPECT_TRUE(run.interrupted);
+  EXPECT_TRUE(reads_back(run));
+}
+
+INSTANTIATE_TEST_SUITE_P(Sim, Race, kScriptSeeds);
+
+}  // namespace
+}  // namespace trainline::sim

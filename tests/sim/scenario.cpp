@@ -1,0 +1,274 @@
+#include "sim/scenario.h"
+
+#include "processing/piece.h"
+#include "sim/faults.h"
+#include "sim/show.h"
+
+namespace trainline::sim {
+namespace {
+
+constexpr Duration kRestWithin = 120s;
+
+enum class Weather : std::uint8_t {
+  calm,      // No faults, so every train must be complete.
+  single,    // One fault a round, which may cost only what it says.
+  storm,     // Faults overlap. Trains may be lost, but no promise broken.
+  overload,  // Too little of something, and perhaps a storm as well.
+};
+
+Weather draw_weather(Random& random) {
+  const unsigned roll = random.below(100);
+  if (roll < 5) return Weather::calm;
+  if (roll < 55) return Weather::single;
+  return roll < 92 ? Weather::storm : Weather::overload;
+}
+
+// Small halls are the likeliest: they are the quickest, and have the least to spare.
+Plan draw_plan(Random& random, Weather weather) {
+  Plan plan;
+  Config& config = plan.config;
+  config.detector.shape = {
+      .modules = random.pick({1U, 2U, 2U, 2U, 3U, 3U, 4U, random.between(5, 7)}),
+      .frames = random.pick({1U, 1U, 2U, 3U}),
+      .rows = random.between(1, 2),
+      .cols = random.pick({5U, 8U, 16U})};
+  config.detector.beat.period = random.pick<Duration>({20ms, 50ms, 100ms, 100ms, 200ms});
+  config.hall.builders = random.pick({2U, 2U, 3U, 3U, 4U});
+  config.hall.storage = random.pick({2U, 3U, 3U, 3U, 4U, 4U, random.between(5, 9)});
+  config.hall.trains_per_file = random.pick({1U, 2U, 3U, 4U, 8U, 256U});
+  config.network.port_queue_bytes = random.pick({0U, 256U, 256U << 10U, 256U << 10U, 256U << 10U});
+  config.recovery.repair_after = random.pick<Duration>({1s, 1s, 2s, 10s});
+
+  plan.network.latency = random.pick<Duration>({100us, 500us, 2ms});
+  plan.network.link_timeout = random.pick<Duration>({1s, 3s, 10s});
+  plan.network.one_host = random.percent(25);
+  plan.network.encode = random.percent(3);
+  plan.log.latency = random.pick<Duration>({1ms, 5ms, 20ms});
+  plan.log.compact_every = random.pick({0U, 0U, 3U, 10U});
+  plan.job_time = random.pick<Duration>({200us, 2ms, 10ms});
+  plan.byte_time = random.pick<Duration>({0us, 1us, 10us});
+  if (weather == Weather::calm || weather == Weather::single) return plan;
+
+  config.detector.buffer = random.pick<Duration>({500ms, 1s, 2s});
+  config.recovery.patience = random.pick<Duration>({2s, 5s, 45s});
+  plan.log.flaky_percent = random.pick({0U, 0U, 5U, 20U});
+  if (random.percent(10)) config.hall.builders = 1;
+  if (random.percent(5)) {
+    config.hall.redundancy = false;
+    config.hall.storage = random.between(1, 3);
+    config.hall.control = random.pick({1U, 3U});
+  }
+  if (weather == Weather::overload) {
+    config.hall.builder_memory_bytes = 2 * config.detector.shape.modules *
+                                       max_piece_bytes(config.detector.shape) *
+                                       random.between(1, 4);
+    config.hall.storage_memory_bytes = random.pick({1U, 2000U, 1'000'000U});
+  }
+  return plan;
+}
+
+// A scenario is a few rounds. Each records runs while faults come and go, heals, waits for rest and
+// looks at what is left.
+class Scenario {
+ public:
+  explicit Scenario(World& world)
+      : world_(world),
+        random_(world.random),
+        weather_(draw_weather(random_)),
+        hall_(world, draw_plan(random_, weather_)) {}
+
+  Result play() {
+    introduce();
+    hall_.await_rest(kRestWithin);
+    for (unsigned rounds = random_.pick({1, 1, 1, 2, 2, 3}); rounds > 0; --rounds) {
+      if (!world_.failed()) play_round();
+    }
+    Result result{world_.failure(), world_.fingerprint(), world_.now(), {}, faults_};
+    for (const auto& [key, train] : hall_.checker.trains()) count_in(result.trains, train.verdict);
+    return result;
+  }
+
+ private:
+  void introduce() const {
+    const Config& config = hall_.config;
+    world_.note("{}: {} modules, {} builders, {} storage, {} control, redundancy {}",
+                std::array{"calm", "single", "storm", "overload"}[raw(weather_)],
+                config.detector.shape.modules, config.hall.builders, config.hall.storage,
+                config.hall.control, config.hall.redundancy);
+    world_.note("period {} s, buffer {} s, {} trains a file, patience {} s, repair after {} s",
+                to_seconds(config.detector.beat.period), to_seconds(config.detector.buffer),
+                config.hall.trains_per_file, to_seconds(config.recovery.patience),
+                to_seconds(config.recovery.repair_after));
+    world_.note("latency {} s, link timeout {} s, jobs {} s, port queue {} B, flaky appends {}%",
+                to_seconds(hall_.plan.network.latency), to_seconds(hall_.plan.network.link_timeout),
+                to_seconds(hall_.plan.job_time), config.network.port_queue_bytes,
+                hall_.plan.log.flaky_percent);
+  }
+
+  void play_round() {
+    world_.note("ROUND");
+    const RunId before = hall_.catalog().newest_run();
+    allowed_ = {.may_lose = weather_ == Weather::storm || weather_ == Weather::overload};
+    const bool long_run = random_.percent(weather_ == Weather::overload ? 80 : 12);
+    const unsigned trains = long_run ? random_.between(15, 50) : random_.between(1, 8);
+    const Duration span = hall_.config.detector.beat.period * trains + 600ms;
+
+    FaultDraw draw(hall_);
+    world_.after(random_.between(0s, span / 2), [&] { draw.remember_disk(); });
+    ongoing_ = 0;
+    if (weather_ == Weather::single) schedule(draw, random_.between(0s, span));
+    if (weather_ == Weather::overload) overload(span);
+    if (weather_ == Weather::storm || (weather_ == Weather::overload && random_.percent(30))) {
+      for (unsigned faults = random_.between(2, 6); faults > 0; --faults) {
+        schedule(draw, random_.between(0s, span + random_.pick<Duration>({0s, 1s, 3s})));
+      }
+    }
+    const Duration began = world_.now();
+    record(trains);
+    if (random_.percent(25)) record(random_.between(1, 3));
+    if (random_.percent(10)) erase_a_run();
+    hall_.wait(began + span / 2 - world_.now());  // `draw` must outlast its actions.
+    hall_.await([&] { return ongoing_ == 0; }, kRestWithin);
+    settle();
+    check_losses(before);
+    if (weather_ != Weather::calm && random_.percent(12)) lose_a_storage_node();
+    if (random_.percent(20)) read_back();
+  }
+
+  void schedule(FaultDraw& draw, Duration delay) {
+    ++faults_;
+    ++ongoing_;
+    const Duration longest = random_.percent(3) ? 20s : random_.pick<Duration>({200ms, 1s, 4s});
+    world_.after(delay, [this, &draw, lasts = random_.between(0s, longest)] {
+      const Fault fault = draw.draw(lasts);
+      allowed_.may_miss = allowed_.may_miss | fault.may_miss;
+      allowed_.may_lose = allowed_.may_lose || fault.may_lose;
+      world_.after(lasts, fault.heal);
+      world_.after(lasts + fault.heals_within + 1ns, [this] { --ongoing_; });
+    });
+  }
+
+  // Makes builders or storage too slow for the beam.
+  void overload(Duration span) {
+    const Duration period = hall_.config.detector.beat.period;
+    const Duration cost = random_.between(period / 2, period * 6);
+    const Role role = random_.pick({Role::builder, Role::storage});
+    const auto field = role == Role::builder ? &Machine::compute_delay : &Machine::disk_delay;
+    const auto set = [this, role, field](Duration delay) {
+      world_.note("FAULT each {} job takes {} s more", role_name(role), to_seconds(delay));
+      for (unsigned index = 0; index < hall_.config.count(role); ++index) {
+        hall_.machine({role, index}).*field = delay;
+      }
+    };
+    set(cost);
+    ++ongoing_;
+    world_.after(span + 1s, [this, set] {
+      set({});
+      --ongoing_;
+    });
+  }
+
+  // A start may be refused while the hall is in trouble, but not for ever.
+  void record(unsigned trains) {
+    const bool stopped = random_.percent(20);
+    StartRequest request{.trains = trains, .dark = random_.percent(20)};
+    if (stopped && random_.percent(60)) request.trains.reset();
+    if (random_.percent(15)) request.processing = Processing::raw;
+    const Duration deadline = world_.now() + kRestWithin;
+    while (!world_.failed()) {
+      const auto reply = hall_.await(hall_.client().start(request), kRestWithin);
+      if (reply && reply->result == Reply::Result::done) break;
+      if (!reply || reply->result != Reply::Result::refused || world_.now() > deadline) {
+        return world_.fail("no run could be started: {}", reply ? reply->cause : "no answer");
+      }
+      // A refusal may be of a repeat, whose first try has since started a run.
+      if (!request.trains && hall_.catalog().triggering_at(WallTime::max())) break;
+      hall_.wait(random_.between(20ms, 300ms));
+    }
+    if (!stopped) return;
+    hall_.wait(random_.between(0s, hall_.config.detector.beat.period * trains + 400ms));
+    stop();
+  }
+
+  void stop() {
+    const Duration deadline = world_.now() + kRestWithin;
+    do {
+      if (!hall_.await(hall_.client().stop(), kRestWithin) || world_.now() > deadline) {
+        return world_.fail("the run could not be stopped");
+      }
+      hall_.wait(10ms);
+    } while (hall_.catalog().triggering_at(WallTime::max()) != nullptr);
+  }
+
+  void erase_a_run() {
+    const unsigned newest = raw(hall_.catalog().newest_run());
+    if (newest > 0) hall_.client().erase(RunId{random_.between(1, newest)});
+  }
+
+  void settle() {
+    if (hall_.catalog().triggering_at(WallTime::max()) != nullptr) stop();
+    hall_.await_rest(kRestWithin);
+  }
+
+  void check_losses(RunId after) {
+    if (allowed_.may_lose) return;
+    const ModuleSet due = ModuleSet::first(hall_.config.detector.shape.modules) - allowed_.may_miss;
+    for (const auto& [key, train] : hall_.checker.trains()) {
+      if (key.run > after && !(due - train.verdict.present()).empty()) {
+        world_.fail("one fault cost too much: {} is {}: {}", show(key),
+                    outcome_name(train.verdict.outcome), explain(train.verdict.reason));
+      }
+    }
+    for (const auto& [id, run] : hall_.catalog().runs()) {
+      if (id > after && run.interrupted && !due.empty()) {
+        world_.fail("one fault interrupted run {}", raw(id));
+      }
+    }
+  }
+
+  // For good, disk and all. The others must restore redundancy, so that a later round can lose
+  // more.
+  void lose_a_storage_node() {
+    const StorageSet up = hall_.storage_up();
+    if (up.size() < 3 || !hall_.config.hall.redundancy) return;
+    ++faults_;
+    const Fault fault = swap_disk(hall_, random_.pick(up.members()), {});
+    if (random_.percent(50)) read_back();
+    settle();
+    if (random_.percent(50)) return;
+    fault.heal();
+    settle();
+  }
+
+  // Pieces may move under a reader, so it gets a few tries.
+  void read_back() {
+    const std::uint64_t index = hall_.catalog().index();
+    Client& client = hall_.client();
+    hall_.await([&] { return client.mirror().catalog().index() >= index; }, kRestWithin);
+    const RunId run = client.mirror().catalog().newest_run();
+    for (unsigned tries = 0; tries < 10 && !world_.failed(); ++tries) {
+      const Run* found = client.mirror().catalog().find(run);
+      if (found == nullptr || found->deleted) return;
+      if (hall_.await(client.read_back(run), kRestWithin).value_or(false)) return;
+      hall_.wait(1500ms);
+    }
+    world_.fail("run {} could not be read back", raw(run));
+  }
+
+  World& world_;
+  Random& random_;
+  Weather weather_;
+  Hall hall_;
+  Fault allowed_;
+  unsigned ongoing_ = 0;
+  unsigned faults_ = 0;
+};
+
+}  // namespace
+
+Result simulate(std::uint64_t seed, Trace trace) {
+  World world(seed, trace);
+  return Scenario(world).play();
+}
+
+}  // namespace trainline::sim

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "catalog/run.h"
+#include "sim/world.h"
+
+namespace trainline::sim {
+
+struct Result {
+  std::string failure;  // Empty if every promise held.
+  std::uint64_t fingerprint = 0;
+  Duration simulated{};
+  Tally trains;
+  unsigned faults = 0;
+};
+
+// Draws a hall, its runs and its faults from the seed, and plays them out.
+Result simulate(std::uint64_t seed, Trace trace = Trace::off);
+
+}  // namespace trainline::sim
