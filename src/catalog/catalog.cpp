@@ -235,9 +235,11 @@ bool Catalog::execute(const Hold& command) {
   placement->holding.insert(command.node);
   if (!placement->settled()) return true;
 
-  placement->sealed = true;
+  // On too few nodes, files are sealed, but the verdicts stay here and no run may use constants.
   Run& run = state_.runs.at(command.range.run);
-  if (!command.range.is_constants() && placement->nodes.size() >= fewest_nodes(run.settings)) {
+  const bool redundant = placement->nodes.size() >= fewest_nodes(run.settings);
+  if (redundant || !command.range.is_constants()) placement->sealed = true;
+  if (redundant && !command.range.is_constants()) {
     run.verdicts.erase(run.verdicts.lower_bound(run.range_first(command.range.index)),
                        run.verdicts.upper_bound(run.range_last(command.range.index)));
   }

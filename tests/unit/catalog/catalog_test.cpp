@@ -150,6 +150,7 @@ TEST_F(CatalogTest, OneNodeIsNotTrustedWithTheOnlyLedger) {
 
 TEST_F(CatalogTest, AnOffsetRunNeedsStoredConstants) {
   record_dark_run();
+  settle({kOne, RangeKey::kConstants}, StorageSet::first(1));
   EXPECT_FALSE(run().finished());
   EXPECT_FALSE(start(kFirst + 1, kFirst + 1, offset_settings()));
   settle({kOne, RangeKey::kConstants});
