@@ -47,6 +47,8 @@ void Catalog::apply(std::string_view entry, const Observer& observer) {
   if (!decoded) invariant_broken("the log holds only entries", std::source_location::current());
   if (state_.index++ == 0) state_.identity = decoded->nonce | 1U;
   state_.history = state_.history * kHistoryMultiplier + decoded->nonce;
+  state_.writer = decoded->writer;
+  state_.last_index_by_writer[state_.writer] = state_.index;
   for (const Command& command : decoded->commands) {
     const bool took_effect = std::visit([&](const auto& it) { return execute(it); }, command);
     if (took_effect && observer) observer(command);
@@ -71,6 +73,11 @@ std::optional<Catalog> Catalog::from_snapshot(std::string_view snapshot) {
     if (!run.all_decided()) catalog.open_runs_.insert(id);
   }
   return catalog;
+}
+
+bool Catalog::continues(std::uint64_t writer, std::uint64_t index) const {
+  const auto found = state_.last_index_by_writer.find(writer);
+  return index == 0 || (found != state_.last_index_by_writer.end() && found->second >= index);
 }
 
 const Run* Catalog::find(RunId run) const {

@@ -21,6 +21,8 @@ class Catalog {
     std::uint64_t identity = 0;  // Differs if the log was lost and begun again.
     std::uint64_t index = 0;     // How many entries have been applied.
     std::uint64_t history = 0;   // A hash of those entries' nonces.
+    std::uint64_t writer = 0;    // Of the last entry.
+    std::map<std::uint64_t, std::uint64_t> last_index_by_writer;
     RunId newest_run{};
     std::map<RunId, Run> runs;
   };
@@ -36,6 +38,10 @@ class Catalog {
   [[nodiscard]] std::uint64_t identity() const { return state_.identity; }
   [[nodiscard]] std::uint64_t index() const { return state_.index; }
   [[nodiscard]] std::uint64_t history() const { return state_.history; }
+  [[nodiscard]] std::uint64_t writer() const { return state_.writer; }
+  // Whether this catalog continues one whose entry `index` was `writer`'s. A log that has gone back
+  // soon passes its old length again, but with other writers.
+  [[nodiscard]] bool continues(std::uint64_t writer, std::uint64_t index) const;
   [[nodiscard]] RunId newest_run() const { return state_.newest_run; }
   [[nodiscard]] const std::map<RunId, Run>& runs() const { return state_.runs; }
   // The runs that have a train without a verdict, or no last train yet.

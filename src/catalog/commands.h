@@ -70,6 +70,7 @@ using Command =
 struct LogEntry {
   std::uint64_t nonce = 0;  // The first entry's becomes the catalog's identity.
   std::vector<Command> commands;
+  std::uint64_t writer = 0;  // Drawn anew each time that a control node begins to read the log.
 };
 
 }  // namespace trainline

@@ -106,7 +106,8 @@ void CatalogKeeper::flush() {
 
   const auto end =
       queue_.begin() + static_cast<std::ptrdiff_t>(std::min(queue_.size(), kMostInEntry));
-  LogEntry entry{host_.random(), {std::move_iterator(queue_.begin()), std::move_iterator(end)}};
+  LogEntry entry{
+      host_.random(), {std::move_iterator(queue_.begin()), std::move_iterator(end)}, own_barrier_};
   queue_.erase(queue_.begin(), end);
   const WallTime wall = host_.wall();
   for (Command& command : entry.commands) {

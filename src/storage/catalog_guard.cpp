@@ -6,7 +6,7 @@ namespace trainline {
 namespace {
 
 constexpr Duration kWriteEvery = 1s;
-// No log gets this far, so the alarm outlasts a restart, when the older log may have caught up.
+// No log gets this far, so the alarm outlasts a restart even if the mark is older than the fork.
 constexpr std::uint64_t kForked = UINT64_MAX;
 
 }  // namespace
@@ -26,16 +26,16 @@ void CatalogGuard::on_tick() {
   }
   if (!mirror_.synced()) return;
   const Catalog& catalog = mirror_.catalog();
-  const bool same_log = mark_->identity == catalog.identity();
+  const bool continues = catalog.continues(mark_->writer, mark_->index);
   if (!compared_) {
     compared_ = true;
-    alarmed_ = mark_->identity != 0 && (!same_log || catalog.index() < mark_->index);
+    alarmed_ = !continues;
   }
   if (host_.now() - written_ < kWriteEvery) return;
   if (alarmed()) {
-    if (same_log && mark_->index != kForked) write({mark_->identity, kForked});
+    if (continues) write({mark_->writer, kForked});
   } else if (changed_) {
-    write({catalog.identity(), catalog.index()});
+    write({catalog.writer(), catalog.index()});
   }
 }
 

@@ -27,9 +27,9 @@ struct ShelfListing {
   std::vector<std::string> problems;  // Damage that was found, each naming its file.
 };
 
-// The newest catalog that this disk has acted on.
+// The newest catalog that this disk has acted on, by its last entry.
 struct CatalogMark {
-  std::uint64_t identity = 0;
+  std::uint64_t writer = 0;
   std::uint64_t index = 0;
 };
 
