@@ -14,6 +14,8 @@ constexpr Duration kTick = 20ms;
 constexpr Duration kIdleTick = 50ms;
 constexpr Duration kProposeAgainAfter = 300ms;
 constexpr Duration kStalledAfter = 3s;
+constexpr unsigned kStalledAfterTrains = 3;
+constexpr Duration kStalledFor = 10s;
 constexpr Duration kMostEarly = 5s;  // An offer from further ahead comes from a wrong clock.
 constexpr std::size_t kMostOpenTrains = 20'000;
 constexpr std::size_t kMostProposalsAtOnce = 500;
@@ -107,8 +109,9 @@ Duration Builder::on_tick() {
 
 void Builder::describe(nlohmann::json& status) {
   std::vector<std::string> warnings;
-  if (stalled())
-    warnings.emplace_back("its trains are waiting for storage or for the control nodes");
+  if (stalled()) {
+    warnings.emplace_back("it does not finish its trains: it, storage or control has stalled");
+  }
   status.update(
       {{"ready", mirror_.synced()},
        {"stalled", stalled()},
@@ -194,7 +197,14 @@ void Builder::review(Attempts::iterator open) {
 
 void Builder::drop(Attempts::iterator open) {
   if (open == attempts_.end()) return;
-  open->second.attempt.release();
+  Attempt& attempt = open->second.attempt;
+  if (!attempt.holds_memory()) {
+    overdue_in_a_row_ = 0;
+  } else if (attempt.stuck() || attempt.behind()) {
+    ++overdue_in_a_row_;
+    overdue_at_ = host_.now();
+  }
+  attempt.release();
   reserved_ -= open->second.reserved;
   attempts_.erase(open);
 }
@@ -241,7 +251,11 @@ std::uint64_t Builder::memory_for(const Run& run) const {
   return std::uint64_t{modules + rows} * max_piece_bytes(run.settings.shape);
 }
 
+// Others take over the trains of a builder that does no work, so that none of them waits for long.
 bool Builder::stalled() const {
+  if (overdue_in_a_row_ >= kStalledAfterTrains && host_.now() - overdue_at_ < kStalledFor) {
+    return true;
+  }
   return std::ranges::any_of(attempts_ | std::views::values, [](const Open& open) {
     return open.attempt.waited() > kStalledAfter;
   });

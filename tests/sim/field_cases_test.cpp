@@ -137,7 +137,8 @@ TEST_P(FieldCase, ABuilderThatAnswersButDoesNoWorkIsPassedOverAndNamed) {
   const auto& run = start(80);
   hall.machine(builder_node(1)).compute_delay = 30s;
   hall.wait(6s);
-  EXPECT_THAT(warnings(Role::control), HasSubstr("builder-1"));
+  EXPECT_EQ(hall.status(builder_node(1))["stalled"], true);
+  EXPECT_EQ(hall.status(builder_node(0))["stalled"], false);
   until([&] { return run.all_decided(); });
   hall.machine(builder_node(1)).compute_delay = {};
   rest();
@@ -155,15 +156,14 @@ TEST_P(FieldCase, TheLastTrainWaitsForNoNextOne) {
   EXPECT_EQ(run.tally.complete, 1U);
 }
 
-TEST_P(FieldCase, AClockThatIsOffBySecondsIsNamed) {
+// Naming the node is the client's job, and is tested there.
+TEST_P(FieldCase, AFrontendsWrongClockCostsOnlyItsModule) {
   Hall& hall = open();
-  const auto& run = start(60);
+  const auto& run = start(80);
   until_trigger(run.first + 3);
-  const Fault fault = skew_clock(hall, frontend_node(2), GetParam() % 2 == 0 ? 3s : -3s);
-  hall.wait(2s);
-  EXPECT_THAT(warnings(Role::control), HasSubstr("frontend-2"));
-  fault.heal();
+  suffer(skew_clock(hall, frontend_node(2), GetParam() % 2 == 0 ? 3s : -3s), 5s);
   rest();
+  EXPECT_EQ(run.tally.lost + run.missing_by_module[0] + run.missing_by_module[1], 0U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sim, FieldCase, kScriptSeeds);
