@@ -1,0 +1,43 @@
+# Placement and repair
+
+## The problem
+
+A saved train must survive the loss of a node and its disk, two copies do not fit the links, and
+readers need one file for each module with consecutive trains. Pieces land wherever a builder could
+put them at the time, and must end up in the right files without ever dipping below the redundancy.
+
+## Options for the record of where pieces are
+
+| | A record for each piece | A set of nodes for each range |
+|---|---|---|
+| Size for 256 trains | 4,864 entries | 8 bytes |
+| Parking | A committed change for each piece | None: nothing is recorded until the range is decided |
+| "May I delete this?" | A read for each piece | "Has every member confirmed this version?" |
+| Cost | | Readers must ask the nodes what they hold |
+
+The second was built. `lay_out(nodes, train)` is a pure function that builders, storage nodes and
+`verify` share. A builder uses the nodes that it can reach; the coordinator later names the set for
+the range; each member fetches or rebuilds what that layout gives it, seals, and says `Hold`. Extras
+are deleted only when all have. Sealing a healthy run, bringing a parked piece home, refilling an
+empty disk, taking over a dead node's share and scrubbing are then one pass, `RangeRepair`.
+
+## Smaller choices
+
+- **Parity can grow within an attempt.** Nine nodes need two rows and eight need three. A Cauchy
+  row does not depend on how many rows there are, so a builder that loses a node adds a row and
+  keeps what is acknowledged. The verdict therefore names no parity count.
+- **A piece is written whole.** Storage collects it in memory as it streams in, and appends one
+  record. Appending slices would save one piece's write time, and make every reader reassemble.
+- **Placement is sticky.** A range that has been rebuilt elsewhere stays there when its old node
+  returns. Moving it back would copy everything a second time, and move files under their readers.
+- **A node that is silent for under 5 s is waited for.** Leaving it out of a range makes the others
+  rebuild its share, which reads 16 pieces for every 2.4 that it writes.
+- **Ledgers and constants are pieces too.** Each member keeps a range's ledger block, and two keep
+  each module's constants, so they need no repair loop of their own.
+- **On a single node nothing is deleted.** With one of two nodes down, a range is sealed on the
+  survivor so that `run wait` ends, but its verdicts stay in etcd until there are two again.
+
+## What this leaves
+
+Until its range is decided, a train that has lost a piece with a node is not repaired. That is at
+most `trains_per_file` trains, or 26 s at the hall's rate.
