@@ -5,7 +5,7 @@ from dataclasses import dataclass, replace
 import pytest
 
 from trainline_check.bench.figures import Latency
-from trainline_check.history import Shape
+from trainline_check.history import OUTCOMES, Shape
 from trainline_check.rig import namespaces
 from trainline_check.rig.hall import OwnHall
 from trainline_check.rig.network import HOME, Network
@@ -74,11 +74,12 @@ class Rig:
 
     def summary(self):
         runs = [run for hall in self._halls for run in hall.cli.history.runs if not run.dark]
-        return "; ".join(f"{run.totals} {_latency(run)}" for run in runs[:4])
+        return "; ".join(_figures(run) for run in runs[:4])
 
 
-def _latency(run):
-    return Latency.of(row.latency_s for row in run.heard().values() if row.saved)
+def _figures(run):
+    counts = "/".join(str(len(run.with_outcome(outcome))) for outcome in OUTCOMES)
+    return f"{counts}, {Latency.of(row.latency_s for row in run.heard().values() if row.saved)}"
 
 
 def need_privileges():

@@ -20,7 +20,7 @@ from .figures import Figures, Latency
 from .usage import UsageMeter, role_of
 
 _PAUSE_S = 3
-_DARK_TRAINS = 10
+DARK_TRAINS = 32
 
 
 @dataclass(frozen=True)
@@ -37,14 +37,14 @@ class Workload:
         return f"{nodes}; {source} source; {self.seconds:g} s; fault: {self.fault or 'none'}"
 
 
-def measure(work: Workload) -> Figures:
+def measure_hall(work: Workload) -> Figures:
     with (
         tempfile.TemporaryDirectory(prefix="record-", dir=work.data_dir) as folder,
         own_ports() as base_port,
         closing(OwnHall(work.spec, Path(folder), base_port)) as hall,
     ):
         hall.start()
-        hall.take_dark(_DARK_TRAINS)
+        hall.take_dark(DARK_TRAINS)
         source_before = _source_cpu_s(hall)
         with UsageMeter(hall.pids) as meter:
             run = hall.record("--processing", "offset", seconds=work.seconds)

@@ -6,6 +6,7 @@ import shutil
 import signal
 import sys
 import tempfile
+from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 
@@ -14,7 +15,7 @@ from ..rig.client import CommandError
 from ..rig.replay_input import write_replay
 from ..rig.spec import HallSpec
 from .figures import Figures
-from .measure import Workload, measure
+from .measure import Workload, measure_hall
 from .search import highest_rate
 
 _FAULTS = [f"{a}-{role}" for a in ("kill", "pause") for role in ("builder", "storage", "control")]
@@ -22,10 +23,13 @@ _REPLAY_BLOCKS = 11
 _DISK_PER_INPUT = 1.4  # Stored and fetched copies, if pixels compress 1.6 times.
 
 
-def _parser() -> argparse.ArgumentParser:
+Measure = Callable[[Workload], Figures]
+
+
+def make_parser(prog: str, description: str, faults: list[str]) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
-        prog="bench/record",
-        description=__doc__,
+        prog=prog,
+        description=description,
         epilog="Exits 0 if every train was complete and right, 1 if not, and 2 if it cannot run.",
         formatter_class=argparse.ArgumentDefaultsHelpFormatter,
     )
@@ -42,14 +46,14 @@ def _parser() -> argparse.ArgumentParser:
     add("--trains-per-file", type=int, default=256, help="of each module")
     add("--builder-memory-gb", type=float, default=16, help="the most that one builder reserves")
     add("--source", choices=["synthetic", "replay"], default="synthetic", help="of frames")
-    add("--fault", choices=_FAULTS, help="strikes one node in mid-run; a pause lasts 3 s")
+    add("--fault", choices=faults, help="strikes one node in mid-run; a pause lasts 3 s")
     add("--search", action="store_true", help="find the highest --rate with no loss")
     add("--data-dir", type=Path, default=Path(tempfile.gettempdir()), help="the disk to write to")
     add("--json", action="store_true", help="print one JSON object")
     return parser
 
 
-def _search(work: Workload) -> Figures | None:
+def _search(work: Workload, measure: Measure) -> Figures | None:
     def attempt(rate: float) -> Figures | None:
         at_rate = replace(work, spec=replace(work.spec, rate_hz=rate))
         _require_room(at_rate)
@@ -75,7 +79,7 @@ def _require_room(work: Workload) -> None:
         )
 
 
-def _run(options: argparse.Namespace, folder: Path) -> Figures | None:
+def _run(options: argparse.Namespace, folder: Path, measure: Measure) -> Figures | None:
     shape = Shape(options.modules, options.frames, options.rows, options.cols)
     replay = options.source == "replay"
     spec = HallSpec(
@@ -90,21 +94,21 @@ def _run(options: argparse.Namespace, folder: Path) -> Figures | None:
     )
     work = Workload(spec, options.seconds, folder, options.fault)
     _require_room(work)
-    return _search(work) if options.search else measure(work)
+    return _search(work, measure) if options.search else measure(work)
 
 
-def main() -> int:
-    options = _parser().parse_args()
+def run_benchmark(options: argparse.Namespace, measure: Measure) -> int:
+    """Prints the figures, and returns the exit code."""
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the hall is removed.
     try:
         options.data_dir.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(prefix="trainline-", dir=options.data_dir) as folder:
-            figures = _run(options, Path(folder).resolve())
+            figures = _run(options, Path(folder).resolve(), measure)
     except (CommandError, OSError) as error:
-        print(f"bench/record: {error}", file=sys.stderr)
+        print(f"error: {error}", file=sys.stderr)
         return 2
     if figures is None:
-        print("bench/record: trains were lost at every rate that was tried", file=sys.stderr)
+        print("error: trains were lost at every rate that was tried", file=sys.stderr)
         return 1
     print(json.dumps(figures.as_json()) if options.json else figures)
     if options.search and not options.json:
@@ -113,4 +117,6 @@ def main() -> int:
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(
+        run_benchmark(make_parser("bench/record", __doc__, _FAULTS).parse_args(), measure_hall)
+    )
