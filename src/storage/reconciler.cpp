@@ -136,6 +136,8 @@ void Reconciler::collect_ended() {
       // The longer that it has failed, the less often it is tried.
       delayed_[range] = now + std::clamp<Duration>((now - obstacle.since) / 8, kRetryAfter, 10s);
     }
+    // It may have written the range's first file after the shelf was searched for such ranges.
+    if (!pass.discarded && is_discarded(context_.catalog, range)) queue(range);
     it = passes_.erase(it);
   }
 }
@@ -154,7 +156,7 @@ void Reconciler::start_from(std::set<RangeKey>& queue, bool urgent) {
 
 void Reconciler::start(RangeKey range, bool urgent, bool scrub) {
   const auto repair = std::make_shared<RangeRepair>(context_, range, scrub);
-  passes_[range] = {repair, urgent, scrub};
+  passes_[range] = {repair, urgent, scrub, is_discarded(context_.catalog, range)};
   repair->start();
 }
 

@@ -44,6 +44,7 @@ class Reconciler {
     std::shared_ptr<RangeRepair> repair;
     bool urgent = false;
     bool scrub = false;
+    bool discarded = false;  // When it began.
   };
   struct Obstacle {
     Instant since;
