@@ -10,6 +10,7 @@ namespace trainline {
 namespace {
 
 constexpr std::uint32_t kSnapshotVersion = 1;
+constexpr std::size_t kMostDeletedRequests = 256;
 constexpr std::uint64_t kHistoryMultiplier = 0x9e3779b97f4a7c15;
 
 bool is_usable(const RunSettings& settings) {
@@ -136,6 +137,7 @@ bool Catalog::execute(const StartRun& command) {
     return false;
   }
   if (started_by(command.request) != nullptr ||
+      std::ranges::count(state_.deleted_requests, command.request) != 0 ||
       triggering_at(settings.beat.trigger_of(command.first)) != nullptr) {
     return false;
   }
@@ -174,6 +176,9 @@ bool Catalog::execute(const StopRun& command) {
 bool Catalog::execute(const DeleteRun& command) {
   Run* run = live_run(command.run);
   if (run == nullptr || !run->all_decided()) return false;
+  std::vector<std::uint64_t>& requests = state_.deleted_requests;
+  if (requests.size() == kMostDeletedRequests) requests.erase(requests.begin());
+  requests.push_back(run->request);
   run->deleted = true;
   run->verdicts.clear();
   run->placements.erase(run->placements.begin(), run->placements.find(RangeKey::kConstants));

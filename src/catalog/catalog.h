@@ -25,6 +25,7 @@ class Catalog {
     std::map<std::uint64_t, std::uint64_t> last_index_by_writer;
     RunId newest_run{};
     std::map<RunId, Run> runs;
+    std::vector<std::uint64_t> deleted_requests;  // So that a late start cannot revive a run.
   };
   // Told of each command that took effect, and of each barrier.
   using Observer = std::function<void(const Command&)>;

@@ -175,9 +175,10 @@ TEST_F(CatalogTest, ConstantsOutliveTheirDarkRunForAsLongAsARunNeedsThem) {
 }
 
 TEST_F(CatalogTest, ADeletedRunKeepsItsNumberAndStaysClosed) {
-  start(kFirst, kFirst);
+  apply(StartRun{77, settings(), kFirst, kFirst});
   apply(Decide{kOne, saved(kFirst)});
   apply(DeleteRun{kOne});
+  EXPECT_FALSE(apply(StartRun{77, settings(), kFirst, kFirst})) << "a late repeat";
   EXPECT_TRUE(catalog.is_closed({kOne, kFirst}));
   EXPECT_FALSE(catalog.is_closed({kTwo, kFirst + 1}));
   start(kFirst + 1, kFirst + 1);
