@@ -21,3 +21,57 @@ foreach(first RANGE 1 3000 500)
   math(EXPR last "${first} + 499")
   add_test(NAME Simulate.Seeds${first}To${last} COMMAND simulate --seeds ${first}..${last})
 endforeach()
+
+# Builds the simulator with one wrong line in a copy of a production file, whose object takes the
+# place of the library's, and tests that some seed then fails with `symptom`.
+function(plant_bug name source right wrong symptom)
+  set(planted ${CMAKE_CURRENT_BINARY_DIR}/planted/${name}.cpp)
+  set(script ${CMAKE_CURRENT_SOURCE_DIR}/plant.cmake)
+  add_custom_command(
+    OUTPUT ${planted}
+    COMMAND ${CMAKE_COMMAND} -DSOURCE=${PROJECT_SOURCE_DIR}/src/${source} -DOUTPUT=${planted}
+            -DRIGHT=${right} -DWRONG=${wrong} -P ${script}
+    DEPENDS ${PROJECT_SOURCE_DIR}/src/${source} ${script}
+    VERBATIM)
+  add_executable(planted_${name} ${planted})
+  target_compile_options(planted_${name} PRIVATE -w)
+  target_link_libraries(planted_${name} PRIVATE sim_main)
+  set_target_properties(planted_${name} PROPERTIES EXPORT_COMPILE_COMMANDS OFF
+                        RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/planted)
+  add_test(NAME Simulate.Catches.${name} COMMAND planted_${name} --seeds 1..20000 --most-failures 3)
+  set_tests_properties(Simulate.Catches.${name} PROPERTIES
+                       PASS_REGULAR_EXPRESSION "FAILED: [^\n]*${symptom}")
+endfunction()
+
+plant_bug(ack_before_fsync storage/storage.cpp
+  "reconciler_.note_beam()"
+  "host_.send(builder, PieceAck{key, true}), reconciler_.note_beam()"
+  "called saved, but not durable")
+plant_bug(ack_of_failed_fsync storage/storage.cpp
+  "PieceAck{key, fsynced}"
+  "PieceAck{key, true}"
+  "called saved, but not durable")
+plant_bug(early_release frontend/frontend.cpp
+  "entry->second.pulled = end"
+  "if (end == fragment->slot.size()) buffer_.forget(pull.train)"
+  "one fault cost too much")
+plant_bug(no_compare_and_swap catalog/catalog.cpp
+  "if (run->has_verdict(verdict.train))"
+  "if (false)"
+  "has a second verdict")
+plant_bug(delete_before_add storage/range_repair.cpp
+  "extras_can_go_ = placement_.settled() &&"
+  "extras_can_go_ ="
+  "no longer durable")
+plant_bug(adopt_without_redundancy control/sweeper.cpp
+  "survives_any_node("
+  "can_rebuild("
+  "called saved, but not durable")
+plant_bug(unchecked_frames builder/assembly.cpp
+  "crc32c(frame) != frame_crcs.front()"
+  "false"
+  "wrong pixels")
+plant_bug(leaked_reservation builder/builder.cpp
+  "reserved_ -= open->second.reserved"
+  ""
+  "no progress after healing")

@@ -35,6 +35,7 @@ void Checker::on_command(const Command& command) {
           [&](const StartRun&) { on_start(*catalog_.find(catalog_.newest_run())); },
           [&](const Decide& decide) { on_verdict(*catalog_.find(decide.run), decide.verdict); },
           [&](const Hold& hold) { check_range(hold.range); },
+          [&](const RecordConstants& record) { on_constants(record); },
           [](const auto&) {},
       },
       command);
@@ -141,6 +142,21 @@ void Checker::check_parity(const Run& run, const Train& train) {
         return world_.fail("{} does not rebuild its train", show(parity->info.key));
       }
     }
+  }
+}
+
+// Whichever node computes them, and however often, constants follow from the dark run's verdicts.
+void Checker::on_constants(const RecordConstants& record) {
+  std::vector<Bytes> pieces;
+  for (const auto& [key, train] : trains_) {
+    if (key.run == record.run && train.verdict.present().contains(record.module) &&
+        pieces.size() < kMostDarkTrains) {
+      pieces.push_back(train.pieces.at(record.module));
+    }
+  }
+  const Shape& shape = catalog_.find(record.run)->settings.shape;
+  if (digest_of(compute_constants(shape, pieces)) != record.constants.digest) {
+    world_.fail("module {} of dark run {} has wrong constants", record.module, raw(record.run));
   }
 }
 

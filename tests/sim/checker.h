@@ -50,6 +50,7 @@ class Checker {
   void on_command(const Command& command);
   void on_start(const Run& run);
   void on_verdict(const Run& run, const Verdict& verdict);
+  void on_constants(const RecordConstants& record);
   void on_finished(const Run& run);
   void read_pieces(const Run& run, Train& train);
   void check_pixels(const Run& run, TrainId train, unsigned module, const Bytes& piece,

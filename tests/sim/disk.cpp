@@ -60,6 +60,7 @@ void Disk::write(bool needs_room, const Action& change) {
 }
 
 std::vector<RangeKey> Disk::ranges() {
+  between_calls();
   std::vector<RangeKey> found;
   for (const auto& [name, file] : image_.files) {
     if (found.empty() || found.back() != name.range) found.push_back(name.range);
@@ -68,6 +69,7 @@ std::vector<RangeKey> Disk::ranges() {
 }
 
 void Disk::store(std::span<const Piece> pieces) {
+  between_calls();
   if (pieces.empty()) return;
   const FileKey name = file_of(pieces.front().info.key);
   const bool fails = write_fails(true);
@@ -93,6 +95,7 @@ void Disk::store(std::span<const Piece> pieces) {
 }
 
 std::optional<Piece> Disk::read(const PieceKey& key) {
+  between_calls();
   if (const Piece* piece = intact(key)) {
     return Piece{piece->info, Bytes::copy_of(piece->bytes.span())};
   }
@@ -104,6 +107,7 @@ std::optional<Piece> Disk::read(const PieceKey& key) {
 }
 
 ShelfListing Disk::list(RangeKey range, bool audit) {
+  between_calls();
   ShelfListing listing;
   for (auto entry = image_.files.lower_bound({range, {}});
        entry != image_.files.end() && entry->first.range == range; ++entry) {
@@ -124,6 +128,7 @@ ShelfListing Disk::list(RangeKey range, bool audit) {
 
 void Disk::seal(FileKey name, std::span<const PieceKey> keep,
                 const std::optional<FileContents>& contents) {
+  between_calls();
   for (const PieceKey& key : keep) {
     const auto file = image_.files.find(name);
     if (file == image_.files.end() || !file->second.records.contains(key)) {
@@ -147,6 +152,7 @@ void Disk::seal(FileKey name, std::span<const PieceKey> keep,
 }
 
 void Disk::set_visible(FileKey name, bool visible) {
+  between_calls();
   const auto found = image_.files.find(name);
   if (found == image_.files.end() || found->second.state == State::open) {
     if (visible) throw std::runtime_error("the file is not sealed");
@@ -162,6 +168,7 @@ void Disk::set_visible(FileKey name, bool visible) {
 }
 
 void Disk::remove(FileKey name) {
+  between_calls();
   write(false, [&] {
     if (image_.files.erase(name) == 0) return;
     if (world_.traces(Trace::events)) world_.note("{} removes {}", name_, show(name));

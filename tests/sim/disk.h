@@ -42,6 +42,9 @@ class Disk final : public Shelf {
   void rot(const PieceKey& key);
   void lose(FileKey file);
 
+  // Lets another thread's calls come between two of this one's.
+  Action between_calls = [] {};
+
   // ---- For the checker
 
   [[nodiscard]] const Image& image() const { return image_; }

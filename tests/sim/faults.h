@@ -11,6 +11,7 @@ struct Fault {
   Action heal = [] {};
   ModuleSet may_miss;       // Trains may lack these modules, and no others.
   bool may_lose = false;    // Only safety is promised.
+  bool may_delay = true;    // Otherwise every train is decided within 2.5 s.
   Duration heals_within{};  // After the call of `heal`.
 };
 
@@ -33,27 +34,5 @@ Fault damage_disk(Hall& hall, unsigned node);
 // The same fault on every node of a role, or of the hall. They heal up to `spread` apart.
 Fault on_all(Hall& hall, std::optional<Role> role, Fault (*fault)(Hall&, NodeId),
              Duration spread = 0s);
-
-// Draws faults at random, within what the promises cover: it destroys data on one disk only.
-class FaultDraw {
- public:
-  explicit FaultDraw(Hall& hall);
-  // The caller heals the fault after about `lasts`.
-  Fault draw(Duration lasts);
-  // An old disk will be as it is now.
-  void remember_disk();
-
- private:
-  NodeId any(Role role);
-  Fault on_node(NodeId node, Duration lasts);
-  Fault on_disk();
-  Fault on_hall();
-
-  Hall& hall_;
-  Random& random_;
-  std::vector<NodeId> nodes_;  // Those that were up at the start.
-  unsigned doomed_disk_;
-  Disk::Image old_image_;
-};
 
 }  // namespace trainline::sim

@@ -1,6 +1,6 @@
 #include "sim/process.h"
 
-#include <stdexcept>
+#include <algorithm>
 #include <utility>
 
 namespace trainline::sim {
@@ -40,6 +40,13 @@ void Process::die(const Action& before_each) {
   node_.reset();
 }
 
+void Process::interleave() {
+  if (!world_.random.percent(20)) return;
+  Jobs& jobs = jobs_[raw(world_.random.pick({Pool::write, Pool::read}))];
+  const auto job = std::ranges::find_if(jobs, [](const Job& it) { return it.work != nullptr; });
+  if (job != jobs.end()) perform(*job);
+}
+
 void Process::offload(Pool pool, Action work, Done done) {
   Jobs& jobs = jobs_[raw(pool)];
   jobs.push_back({std::move(work), std::move(done), nullptr});
@@ -59,7 +66,7 @@ void Process::begin(Pool pool, Jobs::iterator job) {
   }
   const Duration until_work = random.between({}, time);
   after(until_work, [this, pool, job, rest = time - until_work] {
-    perform(*job);
+    if (job->work) perform(*job);
     after(rest, [this, pool, job] { finish(pool, job); });
   });
 }

@@ -27,6 +27,9 @@ class Process final : public Host {
   // Starts some of the disk jobs that are under way, calling `before_each` first, and then dies.
   void die(const Action& before_each);
 
+  // Now and then runs another disk job that is under way, in the middle of the present one.
+  void interleave();
+
   [[nodiscard]] bool alive() const { return node_ != nullptr; }
   [[nodiscard]] bool running() const { return alive() && !paused_; }
   [[nodiscard]] Node& node() const { return *node_; }

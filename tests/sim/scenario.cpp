@@ -1,7 +1,7 @@
 #include "sim/scenario.h"
 
 #include "processing/piece.h"
-#include "sim/faults.h"
+#include "sim/schedule.h"
 #include "sim/show.h"
 
 namespace trainline::sim {
@@ -46,7 +46,10 @@ Plan draw_plan(Random& random, Weather weather) {
   plan.log.latency = random.pick<Duration>({1ms, 5ms, 20ms});
   plan.log.compact_every = random.pick({0U, 0U, 3U, 10U});
   plan.job_time = random.pick<Duration>({200us, 2ms, 10ms});
-  plan.byte_time = random.pick<Duration>({0us, 1us, 10us});
+  // Up to where a train's pieces and parity fill one port for half of its period.
+  const Shape& shape = config.detector.shape;
+  plan.byte_time = config.detector.beat.period * random.pick({0, 1, 10, 50}) / 100 /
+                   static_cast<unsigned>(2 * shape.modules * max_piece_bytes(shape));
   if (weather == Weather::calm || weather == Weather::single) return plan;
 
   config.detector.buffer = random.pick<Duration>({500ms, 1s, 2s});
@@ -83,7 +86,7 @@ class Scenario {
     for (unsigned rounds = random_.pick({1, 1, 1, 2, 2, 3}); rounds > 0; --rounds) {
       if (!world_.failed()) play_round();
     }
-    Result result{world_.failure(), world_.fingerprint(), world_.now(), {}, faults_};
+    Result result{world_.failure(), world_.fingerprint(), world_.now(), {}, schedule_.count()};
     for (const auto& [key, train] : hall_.checker.trains()) count_in(result.trains, train.verdict);
     return result;
   }
@@ -108,44 +111,29 @@ class Scenario {
   void play_round() {
     world_.note("ROUND");
     const RunId before = hall_.catalog().newest_run();
-    allowed_ = {.may_lose = weather_ == Weather::storm || weather_ == Weather::overload};
-    const bool long_run = random_.percent(weather_ == Weather::overload ? 80 : 12);
-    const unsigned trains = long_run ? random_.between(15, 50) : random_.between(1, 8);
+    const bool long_run = random_.percent(weather_ == Weather::overload ? 80 : 20);
+    const unsigned trains = long_run ? random_.between(15, 60) : random_.between(1, 8);
     const Duration span = hall_.config.detector.beat.period * trains + 600ms;
 
-    FaultDraw draw(hall_);
-    world_.after(random_.between(0s, span / 2), [&] { draw.remember_disk(); });
-    ongoing_ = 0;
-    if (weather_ == Weather::single) schedule(draw, random_.between(0s, span));
+    schedule_.begin_round(span);
+    if (weather_ == Weather::single) schedule_.add(span);
     if (weather_ == Weather::overload) overload(span);
     if (weather_ == Weather::storm || (weather_ == Weather::overload && random_.percent(30))) {
-      for (unsigned faults = random_.between(2, 6); faults > 0; --faults) {
-        schedule(draw, random_.between(0s, span + random_.pick<Duration>({0s, 1s, 3s})));
-      }
+      storm(span);
     }
-    const Duration began = world_.now();
     record(trains);
     if (random_.percent(25)) record(random_.between(1, 3));
     if (random_.percent(10)) erase_a_run();
-    hall_.wait(began + span / 2 - world_.now());  // `draw` must outlast its actions.
-    hall_.await([&] { return ongoing_ == 0; }, kRestWithin);
     settle();
-    check_losses(before);
+    if (weather_ <= Weather::single) check_cost(before);
     if (weather_ != Weather::calm && random_.percent(12)) lose_a_storage_node();
     if (random_.percent(20)) read_back();
   }
 
-  void schedule(FaultDraw& draw, Duration delay) {
-    ++faults_;
-    ++ongoing_;
-    const Duration longest = random_.percent(3) ? 20s : random_.pick<Duration>({200ms, 1s, 4s});
-    world_.after(delay, [this, &draw, lasts = random_.between(0s, longest)] {
-      const Fault fault = draw.draw(lasts);
-      allowed_.may_miss = allowed_.may_miss | fault.may_miss;
-      allowed_.may_lose = allowed_.may_lose || fault.may_lose;
-      world_.after(lasts, fault.heal);
-      world_.after(lasts + fault.heals_within + 1ns, [this] { --ongoing_; });
-    });
+  void storm(Duration span) {
+    for (unsigned faults = random_.between(2, 7); faults > 0; --faults) {
+      schedule_.add(span + random_.pick<Duration>({0s, 1s, 3s, 8s}));
+    }
   }
 
   // Makes builders or storage too slow for the beam.
@@ -161,11 +149,7 @@ class Scenario {
       }
     };
     set(cost);
-    ++ongoing_;
-    world_.after(span + 1s, [this, set] {
-      set({});
-      --ongoing_;
-    });
+    world_.after(span + 1s, [set] { set({}); });
   }
 
   // A start may be refused while the hall is in trouble, but not for ever.
@@ -206,17 +190,25 @@ class Scenario {
   }
 
   void settle() {
+    hall_.await([&] { return schedule_.healed(); }, kRestWithin);
     if (hall_.catalog().triggering_at(WallTime::max()) != nullptr) stop();
     hall_.await_rest(kRestWithin);
   }
 
-  void check_losses(RunId after) {
-    if (allowed_.may_lose) return;
-    const ModuleSet due = ModuleSet::first(hall_.config.detector.shape.modules) - allowed_.may_miss;
+  void check_cost(RunId after) {
+    const Fault& allowed = schedule_.allowed();
+    if (allowed.may_lose) return;
+    const DetectorConfig& detector = hall_.config.detector;
+    const ModuleSet due = ModuleSet::first(detector.shape.modules) - allowed.may_miss;
     for (const auto& [key, train] : hall_.checker.trains()) {
-      if (key.run > after && !(due - train.verdict.present()).empty()) {
+      if (key.run <= after) continue;
+      if (!(due - train.verdict.present()).empty()) {
         world_.fail("one fault cost too much: {} is {}: {}", show(key),
                     outcome_name(train.verdict.outcome), explain(train.verdict.reason));
+      }
+      const Duration took = train.committed - detector.beat.trigger_of(key.train);
+      if (!allowed.may_delay && took > 2500ms) {
+        world_.fail("one fault held {} up for {:.1f} s", show(key), to_seconds(took));
       }
     }
     for (const auto& [id, run] : hall_.catalog().runs()) {
@@ -231,9 +223,14 @@ class Scenario {
   void lose_a_storage_node() {
     const StorageSet up = hall_.storage_up();
     if (up.size() < 3 || !hall_.config.hall.redundancy) return;
-    ++faults_;
-    const Fault fault = swap_disk(hall_, random_.pick(up.members()), {});
+    const unsigned node = random_.pick(up.members());
+    const Fault fault = swap_disk(hall_, node, {});
     if (random_.percent(50)) read_back();
+    if (weather_ == Weather::storm) {
+      schedule_.begin_round(0s);
+      schedule_.spare_disks();
+      storm(hall_.config.recovery.repair_after);
+    }
     settle();
     if (random_.percent(50)) return;
     fault.heal();
@@ -259,9 +256,7 @@ class Scenario {
   Random& random_;
   Weather weather_;
   Hall hall_;
-  Fault allowed_;
-  unsigned ongoing_ = 0;
-  unsigned faults_ = 0;
+  Schedule schedule_{hall_};
 };
 
 }  // namespace

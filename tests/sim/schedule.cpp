@@ -1,0 +1,152 @@
+#include "sim/schedule.h"
+
+#include <algorithm>
+
+namespace trainline::sim {
+namespace {
+
+template <class... Kinds>
+std::vector<std::size_t> indexes_of() {
+  return {Message(Kinds{}).index()...};
+}
+
+}  // namespace
+
+Schedule::Schedule(Hall& hall) : hall_(hall), random_(hall.world.random) {
+  hall.network.tap = [this](NodeId from, NodeId to, const Message& message) {
+    for (Ambush& ambush : ambushes_) {
+      if (ambush.sprung || ambush.kind != message.index() || ambush.let_pass-- > 0) continue;
+      spring(ambush, from == kClient || (to != kClient && random_.percent(50)) ? to : from);
+    }
+    return true;
+  };
+}
+
+void Schedule::begin_round(Duration span) {
+  nodes_ = hall_.config.nodes();
+  std::erase_if(nodes_, [&](NodeId node) { return !hall_.is_up(node); });
+  allowed_ = {.may_delay = false};
+  may_destroy_ = hall_.config.hall.redundancy;
+  doomed_disk_ = any(Role::storage).index;
+  const auto age = [this] { old_image_ = hall_.disks[doomed_disk_].image(); };
+  age();
+  hall_.world.after(random_.between(0s, span / 2), age);
+}
+
+void Schedule::add(Duration span) {
+  ++count_;
+  ++ongoing_;
+  if (random_.percent(50)) {
+    hall_.world.after(random_.between(0s, span), [this] { strike(std::nullopt); });
+    return;
+  }
+  static const auto kKinds = indexes_of<StartRequest, Offer, Claims, Pull, FragmentData, Lack,
+                                        Decline, PieceOffer, PiecePull, PieceData, PieceAck,
+                                        PieceAck, Propose, Propose, HoldingsReply, PieceRequest>();
+  const std::size_t kind = random_.pick(kKinds);
+  Ambush& ambush = ambushes_.emplace_back(Ambush{kind, random_.below(random_.pick({1, 8, 40}))});
+  hall_.world.after(span, [this, &ambush] { spring(ambush, std::nullopt); });
+}
+
+void Schedule::spring(Ambush& ambush, std::optional<NodeId> target) {
+  if (std::exchange(ambush.sprung, true)) return;
+  const Duration delay = random_.between(0s, hall_.plan.network.latency * 2);
+  hall_.world.after(delay, [this, target] { strike(target); });
+}
+
+void Schedule::strike(std::optional<NodeId> target) {
+  const Duration longest = random_.percent(4) ? 20s : random_.pick<Duration>({200ms, 1s, 4s, 7s});
+  const Duration lasts = random_.between(0s, longest);
+  if (target && std::ranges::count(nodes_, *target) == 0) target.reset();
+  const Fault fault = draw(target, lasts);
+  allowed_.may_miss = allowed_.may_miss | fault.may_miss;
+  allowed_.may_lose = allowed_.may_lose || fault.may_lose;
+  allowed_.may_delay = allowed_.may_delay || fault.may_delay;
+  hall_.world.after(lasts, fault.heal);
+  hall_.world.after(lasts + fault.heals_within + 1ns, [this] { --ongoing_; });
+}
+
+NodeId Schedule::any(Role role) {
+  std::vector<NodeId> candidates = nodes_;
+  std::erase_if(candidates, [&](NodeId node) { return node.role != role; });
+  return random_.pick(candidates);
+}
+
+Fault Schedule::draw(std::optional<NodeId> target, Duration lasts) {
+  const unsigned roll = random_.below(100);
+  if (roll < 10) return on_hall();
+  if (roll < 13) {
+    const auto kind = static_cast<Glitch::Kind>(random_.below(raw(Glitch::Kind::id_jump) + 1));
+    return glitch(hall_, any(Role::frontend).index, kind);
+  }
+  const NodeId node =
+      target ? *target
+             : any(random_.pick({Role::frontend, Role::builder, Role::builder, Role::storage,
+                                 Role::storage, Role::storage, Role::control}));
+  if (node.role == Role::storage && roll < 55) return on_disk(node.index);
+  Fault fault = on_node(node, lasts);
+  fault.may_delay = node.role != Role::builder;
+  return fault;
+}
+
+Fault Schedule::on_node(NodeId node, Duration lasts) {
+  const unsigned roll = random_.below(100);
+  const auto way = static_cast<Way>(random_.below(3));
+  std::vector<NodeId> peers = nodes_;
+  std::erase_if(peers, [&](NodeId peer) { return !dials(node, peer) && !dials(peer, node); });
+  const NodeId peer = random_.pick(peers);
+
+  if (roll < 20) return crash(hall_, node);
+  if (roll < 30) return power_off(hall_, node);
+  if (roll < 50) {
+    Fault fault = pause(hall_, node);
+    if (lasts <= hall_.config.detector.buffer / 2) fault.may_miss = {};
+    return fault;
+  }
+  if (roll < 56) return slow_down(hall_, node);
+  if (roll < 68) return isolate(hall_, node, way);
+  if (roll < 82) {
+    Fault fault = cut(hall_, node, {peer}, way);
+    fault.may_miss = {};
+    return fault;
+  }
+  if (roll < 88) {
+    std::erase_if(peers, [&](NodeId other) { return other.role != peer.role; });
+    return cut(hall_, node, peers, way);
+  }
+  if (roll < 94) {
+    hall_.world.note("FAULT {} resets its link to {}", node_name(node), node_name(peer));
+    hall_.network.reset(hall_.machine(node), hall_.machine(peer));
+    return {};
+  }
+  return skew_clock(hall_, node, random_.between(-4s, 4s));
+}
+
+Fault Schedule::on_disk(unsigned node) {
+  switch (random_.below(may_destroy_ ? 6 : 3)) {
+    case 0:
+      return spoil_disk(hall_, node, Disk::Health::full);
+    case 1:
+      return spoil_disk(hall_, node, Disk::Health::failing);
+    case 2:
+      return slow_disk(hall_, node, random_.pick<Duration>({200ms, 1s, 10s}));
+    case 3:
+      return swap_disk(hall_, doomed_disk_, {});
+    case 4:
+      return swap_disk(hall_, doomed_disk_, old_image_);
+    default:
+      return damage_disk(hall_, doomed_disk_);
+  }
+}
+
+Fault Schedule::on_hall() {
+  const unsigned roll = random_.below(6);
+  if (roll == 0) return on_all(hall_, Role::storage, pause);
+  if (roll == 1) return on_all(hall_, Role::control, crash, 500ms);
+  Fault fault = roll == 2 ? on_all(hall_, Role::builder, crash, 500ms)
+                          : on_all(hall_, std::nullopt, power_off, 1s);
+  fault.may_lose = true;
+  return fault;
+}
+
+}  // namespace trainline::sim

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <list>
+#include <optional>
+
+#include "sim/faults.h"
+
+namespace trainline::sim {
+
+// Draws faults at random, and begins and heals them. It keeps within what the promises cover, by
+// destroying data on one disk only. It must outlast the hall's simulation.
+class Schedule {
+ public:
+  explicit Schedule(Hall& hall);
+
+  // Call at rest. Forgets what earlier faults allowed, and picks another disk to destroy.
+  void begin_round(Duration span);
+  // One fault, some time in the next `span`. Half of them lie in wait for a message of one kind and
+  // strike its sender or receiver, since chance alone seldom hits the moments that matter.
+  void add(Duration span);
+  // For a round that begins with a disk already lost.
+  void spare_disks() { may_destroy_ = false; }
+
+  [[nodiscard]] bool healed() const { return ongoing_ == 0; }
+  [[nodiscard]] unsigned count() const { return count_; }
+  // What this round's faults may cost, if each came alone.
+  [[nodiscard]] const Fault& allowed() const { return allowed_; }
+
+ private:
+  struct Ambush {
+    std::size_t kind = 0;  // Of message.
+    unsigned let_pass = 0;
+    bool sprung = false;
+  };
+
+  void spring(Ambush& ambush, std::optional<NodeId> target);
+  void strike(std::optional<NodeId> target);
+  NodeId any(Role role);
+  Fault draw(std::optional<NodeId> target, Duration lasts);
+  Fault on_node(NodeId node, Duration lasts);
+  Fault on_disk(unsigned node);
+  Fault on_hall();
+
+  Hall& hall_;
+  Random& random_;
+  std::vector<NodeId> nodes_;  // Those that were up when the round began.
+  unsigned doomed_disk_ = 0;
+  bool may_destroy_ = false;
+  Disk::Image old_image_;
+  std::list<Ambush> ambushes_;
+  Fault allowed_;
+  unsigned ongoing_ = 0;
+  unsigned count_ = 0;
+};
+
+}  // namespace trainline::sim
