@@ -1,0 +1,200 @@
+"""Send bursts from 16 hosts through one 1 Gbit/s switch port with a 256 KiB queue.
+
+Each burst is a short run of a real hall. It is measured with grants, and then without.
+"""
+
+import argparse
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from dataclasses import asdict, dataclass, replace
+from itertools import pairwise
+from pathlib import Path
+
+from ..history import Shape
+from ..rig.client import CommandError
+from ..rig.hall import OwnHall
+from ..rig.namespaces import own_ports, privileged
+from ..rig.network import HOME, Network
+from ..rig.spec import HallSpec
+from .figures import Latency
+
+_LINK_BYTES_PER_S = 125_000_000
+_QUEUE_KIB = 256
+_SAMPLE_S = 0.001
+_BULK_BYTES = 8000  # In one sample. Heartbeats and claims are less.
+
+
+@dataclass(frozen=True)
+class Scene:
+    spec: HallSpec
+    sender_role: str
+    receiver: str
+    trains: int  # In one burst.
+
+
+_SCENES = {
+    # One train of sixteen 1 MiB fragments.
+    "builder": Scene(HallSpec(Shape(16, 8, 512, 128), 1, 2), "frontend", "builder-0", 1),
+    # Sixteen builders get a train each, far faster than the port passes their pieces.
+    "storage": Scene(HallSpec(Shape(2, 5, 512, 128), 16, 2, 3, 500), "builder", "storage-0", 16),
+}
+
+
+@dataclass(frozen=True)
+class Result:
+    port: str
+    grants: bool
+    drops: int
+    tcp_timeouts: int
+    link_used: float  # Between the first and the last bulk byte of each burst.
+    burst_mb: float
+    burst_s: Latency | None
+    trains: int
+    complete: int
+
+    @property
+    def holds(self) -> bool:
+        return self.drops == 0 and self.link_used >= 0.9 and self.complete == self.trains
+
+    def __str__(self) -> str:
+        return (
+            f"{self.port} port, grants {'on' if self.grants else 'off'}: {self.drops} drops,"
+            f" {self.tcp_timeouts} TCP timeouts, {self.link_used:.1%} of the link used,"
+            f" {self.complete} of {self.trains} trains complete;"
+            f" a burst of {self.burst_mb:.1f} MB took {self.burst_s}"
+        )
+
+
+class Port:
+    """The switch's port towards one host."""
+
+    def __init__(self, device: str) -> None:
+        self._device = device
+        self.bursts: list[tuple[float, int]] = []  # Seconds and bytes.
+        shaper = f"tbf rate {_LINK_BYTES_PER_S}bps burst 32kb limit {_QUEUE_KIB}kb"
+        subprocess.run(["tc", "qdisc", "add", "dev", device, "root", *shaper.split()], check=True)
+
+    def drops(self) -> int:
+        shown = subprocess.check_output(["tc", "-s", "-j", "qdisc", "show", "dev", self._device])
+        return int(json.loads(shown)[0]["drops"])
+
+    @contextmanager
+    def burst(self) -> Iterator[None]:
+        samples: list[tuple[float, int]] = []
+        over = threading.Event()
+
+        def sample() -> None:
+            while not over.wait(_SAMPLE_S):
+                samples.append((time.monotonic(), self._sent_bytes()))
+
+        thread = threading.Thread(target=sample)
+        thread.start()
+        try:
+            yield
+        finally:
+            over.set()
+            thread.join()
+        # Both ends are rounded outwards, so a late sample can only lower the figure.
+        if busy := [(a, b) for a, b in pairwise(samples) if b[1] - a[1] >= _BULK_BYTES]:
+            first, last = busy[0][0], busy[-1][1]
+            self.bursts.append((last[0] - first[0], last[1] - first[1]))
+
+    def _sent_bytes(self) -> int:
+        counters = Path("/proc/thread-self/net/dev").read_text().split(f"{self._device}:")[1]
+        return int(counters.split()[8])
+
+
+def _steer_packets(network: Network, hosts: list[str]) -> None:
+    """Keeps each flow on one CPU. Otherwise a veth reorders packets, which TCP takes for loss."""
+    mask = f"{(1 << min(os.cpu_count() or 1, 32)) - 1:x}"
+    script = (
+        "mount -t sysfs none /sys && for queue in /sys/class/net/*/queues/rx-*;"
+        f" do echo {mask} > $queue/rps_cpus; done"
+    )
+    for host in [None, *hosts]:
+        subprocess.run([*network.prefix(host), "unshare", "-m", "sh", "-c", script], check=True)
+
+
+def _tcp_timeouts(pid: int) -> int:
+    names, values = Path(f"/proc/{pid}/net/netstat").read_text().splitlines()[:2]
+    return int(values.split()[names.split().index("TCPTimeouts")])
+
+
+def _measure(name: str, grants: bool, bursts: int, folder: Path) -> Result:
+    scene = _SCENES[name]
+    senders = scene.spec.nodes(scene.sender_role)
+    hosts = [*senders, scene.receiver]
+    with own_ports() as base_port, closing(Network(hosts)) as network:
+        _steer_packets(network, hosts)
+        port = Port(scene.receiver)
+        spec = replace(
+            scene.spec,
+            hosts={node: network.addresses.get(node, HOME) for node in scene.spec.nodes()},
+            extra_toml=f"[network]\nport_queue_kib = {_QUEUE_KIB if grants else 0}\n",
+        )
+        with closing(OwnHall(spec, folder, base_port)) as hall:
+            hall.wrappers = {node: network.prefix(node) for node in hosts}
+            hall.start()
+            timeouts = -sum(_tcp_timeouts(hall.pids[node]) for node in senders)
+            complete = 0
+            for _ in range(bursts):
+                with port.burst():
+                    run = hall.cli("run", "start", "--trains", scene.trains, "--wait").lines()
+                complete += run[-1]["complete"]
+            timeouts += sum(_tcp_timeouts(hall.pids[node]) for node in senders)
+        seconds, sizes = zip(*port.bursts, strict=True)
+        return Result(
+            port=name,
+            grants=grants,
+            drops=port.drops(),
+            tcp_timeouts=timeouts,
+            link_used=sum(sizes) / sum(seconds) / _LINK_BYTES_PER_S,
+            burst_mb=sum(sizes) / bursts / 1e6,
+            burst_s=Latency.of(seconds),
+            trains=bursts * scene.trains,
+            complete=complete,
+        )
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(
+        prog="bench/incast",
+        description=__doc__,
+        epilog="Exits 0 if, with grants, nothing was dropped and 90% of the link was used;"
+        " 1 if not; and 2 if it cannot run.",
+    )
+    parser.add_argument("--port", choices=_SCENES, help="only this kind of node's")
+    parser.add_argument("--grants", choices=["on", "off"], help="only this way")
+    parser.add_argument("--bursts", type=int, default=30, help="for each figure (default: 30)")
+    parser.add_argument("--json", action="store_true", help="print one JSON object a line")
+    options = parser.parse_args()
+    if options.bursts < 1:
+        parser.error("--bursts must be at least 1")
+    if not privileged():
+        parser.error("making network namespaces needs root")
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the hall is removed.
+
+    holds = True
+    for name in [options.port] if options.port else _SCENES:
+        for grants in [options.grants == "on"] if options.grants else [True, False]:
+            try:
+                with tempfile.TemporaryDirectory(prefix="trainline-incast-") as folder:
+                    result = _measure(name, grants, options.bursts, Path(folder))
+            except (CommandError, OSError, subprocess.CalledProcessError) as error:
+                print(f"bench/incast: {error}", file=sys.stderr)
+                return 2
+            print(json.dumps(asdict(result)) if options.json else result, flush=True)
+            holds &= result.holds or not grants
+    return 0 if holds else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
