@@ -20,6 +20,8 @@ struct Shape {
   auto operator<=>(const Shape&) const = default;
 };
 
+inline constexpr std::uint32_t kMostTrainsPerFile = 16384;
+
 enum class Processing : std::uint8_t { raw, offset, photons };
 enum class Keep : std::uint8_t { all, hits };
 

@@ -14,9 +14,15 @@ constexpr std::size_t kMostDeletedRequests = 256;
 constexpr std::uint64_t kHistoryMultiplier = 0x9e3779b97f4a7c15;
 
 bool is_usable(const RunSettings& settings) {
-  return settings.trains_per_file > 0 && settings.beat.period > 0ns && settings.builders > 0 &&
-         settings.shape.modules > 0 && settings.shape.modules <= ModuleSet::kCapacity &&
-         settings.storage > 0 && settings.storage <= StorageSet::kCapacity;
+  return settings.trains_per_file > 0 && settings.trains_per_file <= kMostTrainsPerFile &&
+         settings.beat.period > 0ns && settings.builders > 0 && settings.shape.modules > 0 &&
+         settings.shape.modules <= ModuleSet::kCapacity && settings.storage > 0 &&
+         settings.storage <= StorageSet::kCapacity && settings.processing <= Processing::photons &&
+         settings.keep <= Keep::hits;
+}
+
+bool can_place_on(const RunSettings& settings, StorageSet nodes) {
+  return !nodes.empty() && (nodes - StorageSet::first(settings.storage)).empty();
 }
 
 bool is_well_formed(const Verdict& verdict, unsigned modules) {
@@ -70,6 +76,11 @@ std::optional<Catalog> Catalog::from_snapshot(std::string_view snapshot) {
     if (!is_usable(run.settings) || run.id != id || run.missing_by_module.size() != modules ||
         run.constants.size() != (run.settings.dark ? modules : 0)) {
       return std::nullopt;
+    }
+    for (const Placement& placement : run.placements | std::views::values) {
+      if (placement.version != 0 && !can_place_on(run.settings, placement.nodes)) {
+        return std::nullopt;
+      }
     }
     if (!run.all_decided()) catalog.open_runs_.insert(id);
   }
@@ -230,8 +241,7 @@ void Catalog::close_what_is_decided(Run& run, TrainId train) {
 bool Catalog::execute(const Place& command) {
   Placement* placement = find_placement(command.range);
   if (placement == nullptr || command.version != placement->version + 1) return false;
-  const StorageSet all = StorageSet::first(find(command.range.run)->settings.storage);
-  if (command.nodes.empty() || !(command.nodes - all).empty()) return false;
+  if (!can_place_on(find(command.range.run)->settings, command.nodes)) return false;
   placement->version = command.version;
   placement->nodes = command.nodes;
   placement->holding = {};
@@ -252,8 +262,9 @@ bool Catalog::execute(const Hold& command) {
   const bool redundant = placement->nodes.size() >= fewest_nodes(run.settings);
   if (redundant || !command.range.is_constants()) placement->sealed = true;
   if (redundant && !command.range.is_constants()) {
-    run.verdicts.erase(run.verdicts.lower_bound(run.range_first(command.range.index)),
-                       run.verdicts.upper_bound(run.range_last(command.range.index)));
+    const TrainId last = run.range_last(command.range.index);
+    auto next = run.verdicts.lower_bound(run.range_first(command.range.index));
+    while (next != run.verdicts.end() && next->first <= last) next = run.verdicts.erase(next);
   }
   return true;
 }

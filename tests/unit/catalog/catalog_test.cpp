@@ -58,6 +58,15 @@ class CatalogTest : public testing::Test {
   std::uint64_t nonce_ = 0;
 };
 
+TEST_F(CatalogTest, RefusesSettingsOutsideTheirLimits) {
+  RunSettings with = settings();
+  with.trains_per_file = kMostTrainsPerFile + 1;
+  EXPECT_FALSE(start(kFirst, kFirst, with));
+  with = settings();
+  with.keep = Keep{2};
+  EXPECT_FALSE(start(kFirst, kFirst, with));
+}
+
 TEST_F(CatalogTest, TheFirstVerdictWins) {
   start(kFirst, kFirst + 5);
   EXPECT_TRUE(apply(Decide{kOne, saved(kFirst + 1, 1)}));

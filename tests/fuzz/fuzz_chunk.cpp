@@ -1,0 +1,39 @@
+// The input as a chunk to decode, and as a frame to encode.
+
+#include <cstring>
+
+#include "harness.h"
+#include "processing/piece.h"
+
+namespace trainline::fuzz {
+
+std::vector<std::string> seeds() {
+  const Bytes piece = sample_piece();
+  const PieceIndex index = read_piece_index(piece.span(), piece.size()).value();
+  std::vector<std::string> chunks;
+  for (const Chunk& chunk : index.chunks) {
+    chunks.emplace_back(piece.text().substr(chunk.offset, chunk.size));
+  }
+  chunks.emplace_back(8192, '\0');
+  return chunks;
+}
+
+void run(std::string_view input) {
+  const auto bytes = std::as_bytes(std::span(input));
+  std::vector<std::uint16_t> pixels(32);
+  decode_chunk(bytes, pixels);
+
+  pixels.resize(input.size() / 2);
+  if (pixels.empty()) return;
+  const auto frame = bytes.last(pixels.size() * 2);
+  for (const std::size_t offset_count : {std::size_t{0}, pixels.size()}) {
+    const std::vector<std::uint16_t> offsets(offset_count, 3);
+    std::vector<std::byte> chunk(max_chunk_bytes(pixels.size()));
+    chunk.resize(encode_chunk(frame, offsets, chunk));
+    check(decode_chunk(chunk, pixels), "a chunk decodes");
+    for (std::size_t i = 0; i < offsets.size(); ++i) pixels[i] += offsets[i];
+    check(std::memcmp(pixels.data(), frame.data(), frame.size()) == 0, "coding loses nothing");
+  }
+}
+
+}  // namespace trainline::fuzz
