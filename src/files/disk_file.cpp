@@ -22,6 +22,11 @@ namespace {
                           fmt::format("cannot {} {}", action, path.string()));
 }
 
+Descriptor open_path(const std::filesystem::path& path, int flags) {
+  const std::string failure = "cannot open " + path.string();
+  return {::open(path.c_str(), flags | O_CLOEXEC, 0666), failure.c_str()};
+}
+
 FileStamp stamp_from(const struct stat& status) {
   return {status.st_dev, status.st_ino, static_cast<std::uint64_t>(status.st_size),
           status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec};
@@ -41,23 +46,14 @@ std::optional<FileStamp> stamp_of(const std::filesystem::path& path) {
 
 DiskFile::DiskFile(std::filesystem::path path, Mode mode)
     : path_(std::move(path)),
-      descriptor_(
-          ::open(path_.c_str(), O_RDWR | O_CLOEXEC | (mode == Mode::create ? O_CREAT : 0), 0666)) {
-  if (descriptor_ < 0) fail("open", path_);
+      descriptor_(open_path(path_, O_RDWR | (mode == Mode::create ? O_CREAT : 0))) {
   // A file system with no direct I/O (tmpfs before Linux 6.6) refuses this and works without it.
-  ::fcntl(descriptor_, F_SETFL, O_DIRECT);
-}
-
-DiskFile::DiskFile(DiskFile&& other) noexcept
-    : path_(std::move(other.path_)), descriptor_(std::exchange(other.descriptor_, -1)) {}
-
-DiskFile::~DiskFile() {
-  if (descriptor_ >= 0) ::close(descriptor_);
+  ::fcntl(descriptor_.get(), F_SETFL, O_DIRECT);
 }
 
 FileStamp DiskFile::stamp() const {
   struct stat status {};
-  if (::fstat(descriptor_, &status) != 0) fail("look up", path_);
+  if (::fstat(descriptor_.get(), &status) != 0) fail("look up", path_);
   return stamp_from(status);
 }
 
@@ -67,7 +63,7 @@ Bytes DiskFile::read(std::uint64_t offset, std::size_t size) const {
   const Bytes pages = Bytes::allocate(page_ceil(offset + size) - begin);
   std::size_t done = 0;
   while (done < pages.size() && done % kPage == 0) {
-    const ssize_t count = ::pread(descriptor_, pages.data() + done, pages.size() - done,
+    const ssize_t count = ::pread(descriptor_.get(), pages.data() + done, pages.size() - done,
                                   static_cast<off_t>(begin + done));
     if (count < 0 && errno == EINTR) continue;
     if (count < 0 && errno != EIO) fail("read", path_);
@@ -86,7 +82,8 @@ void DiskFile::write(std::uint64_t offset, std::span<const Bytes> parts) {
   std::span<iovec> left = vectors;
   while (!left.empty()) {
     const int count = static_cast<int>(std::min<std::size_t>(left.size(), IOV_MAX));
-    const ssize_t written = ::pwritev(descriptor_, left.data(), count, static_cast<off_t>(offset));
+    const ssize_t written =
+        ::pwritev(descriptor_.get(), left.data(), count, static_cast<off_t>(offset));
     if (written < 0 && errno == EINTR) continue;
     if (written <= 0) fail("write", path_, written == 0 ? ENOSPC : errno);
     offset += written;
@@ -101,22 +98,22 @@ void DiskFile::write(std::uint64_t offset, std::span<const Bytes> parts) {
 }
 
 void DiskFile::truncate(std::uint64_t size) {
-  if (::ftruncate(descriptor_, static_cast<off_t>(size)) != 0) fail("truncate", path_);
+  if (::ftruncate(descriptor_.get(), static_cast<off_t>(size)) != 0) fail("truncate", path_);
 }
 
 void DiskFile::punch(std::uint64_t begin, std::uint64_t end) {
-  if (::fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+  if (::fallocate(descriptor_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
                   static_cast<off_t>(begin), static_cast<off_t>(end - begin)) != 0) {
     fail("free space in", path_);
   }
 }
 
 void DiskFile::sync() {
-  if (::fdatasync(descriptor_) != 0) fail("fsync", path_);
+  if (::fdatasync(descriptor_.get()) != 0) fail("fsync", path_);
 }
 
 bool DiskFile::try_lock() {
-  return ::flock(descriptor_, LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK;
+  return ::flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK;
 }
 
 Bytes zeroed_pages(std::size_t size) {
@@ -126,11 +123,8 @@ Bytes zeroed_pages(std::size_t size) {
 }
 
 void sync_folder(const std::filesystem::path& folder) {
-  const int descriptor = ::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (descriptor < 0) fail("open", folder);
-  const int error = ::fsync(descriptor) == 0 ? 0 : errno;
-  ::close(descriptor);
-  if (error != 0) fail("fsync", folder, error);
+  const Descriptor opened = open_path(folder, O_RDONLY | O_DIRECTORY);
+  if (::fsync(opened.get()) != 0) fail("fsync", folder);
 }
 
 }  // namespace trainline

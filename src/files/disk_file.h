@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/bytes.h"
+#include "base/descriptor.h"
 
 namespace trainline {
 
@@ -30,9 +31,6 @@ class DiskFile {
  public:
   enum class Mode : std::uint8_t { existing, create };
   DiskFile(std::filesystem::path path, Mode mode);
-  DiskFile(DiskFile&& other) noexcept;
-  DiskFile& operator=(DiskFile&&) = delete;
-  ~DiskFile();
 
   // The name that it was opened by.
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
@@ -52,7 +50,7 @@ class DiskFile {
 
  private:
   std::filesystem::path path_;
-  int descriptor_;
+  Descriptor descriptor_;
 };
 
 // Page-aligned zeros, `size` rounded up to whole pages.

@@ -160,7 +160,7 @@ TEST_F(ShelfTest, NoticesAChangeToAFolderThatHadSettled) {
 }
 
 TEST_F(ShelfTest, KeepsTheMark) {
-  EXPECT_EQ(shelf->mark().identity, 0);
+  EXPECT_EQ(shelf->mark().index, 0);
   shelf->set_mark({7, 8});
   shelf->set_mark({7, 9});
   restart();
