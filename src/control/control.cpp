@@ -46,6 +46,7 @@ void Control::on_link(NodeId peer, bool up) {
 }
 
 Duration Control::on_tick() {
+  view_.watch_clock();
   if (host_.now() - reported_ >= kReportEvery) send_report();
   const bool coordinates = is_coordinator();
   if (coordinates) placer_.on_tick();

@@ -1,16 +1,18 @@
 #include "control/hall_view.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace trainline {
 namespace {
 
 constexpr Duration kUpWithin = 1s;
+constexpr Duration kReportsRenewedIn = 400ms;
 constexpr Duration kClockNoise = 250ms;  // Reports that are merely late look like this.
 
 }  // namespace
 
-HallView::HallView(Host& host, const Config& config) : host_(host) {
+HallView::HallView(Host& host, const Config& config) : host_(host), clock_offset_(clock_offset()) {
   for (const NodeId node : config.nodes()) {
     if (node.role != Role::device_server)
       peers_[node] = {.heard = host.now(), .working = host.now()};
@@ -55,6 +57,20 @@ WallTime HallView::hall_time() const {
   std::ranges::sort(ahead);
   const Duration median = ahead[ahead.size() / 2];
   return host_.wall() + (abs(median) > kClockNoise ? median : 0ns);
+}
+
+bool HallView::knows_the_time() const {
+  return abs(clock_offset() - clock_offset_) < kClockNoise &&
+         host_.now() - clock_jumped_ > kReportsRenewedIn;
+}
+
+void HallView::watch_clock() {
+  const Duration before = std::exchange(clock_offset_, clock_offset());
+  if (abs(clock_offset_ - before) >= kClockNoise) clock_jumped_ = host_.now();
+}
+
+Duration HallView::clock_offset() const {
+  return host_.wall().time_since_epoch() - host_.now().time_since_epoch();
 }
 
 }  // namespace trainline

@@ -38,9 +38,17 @@ class HallView {
 
   // The median of all clocks, so that one wrong clock shifts no run.
   [[nodiscard]] WallTime hall_time() const;
+  // False for a moment after this node's clock has stepped or it has been paused: until fresh
+  // reports are in, it compares the others' clocks with a reading that no longer holds.
+  [[nodiscard]] bool knows_the_time() const;
+  void watch_clock();
 
  private:
+  [[nodiscard]] Duration clock_offset() const;
+
   Host& host_;
+  Duration clock_offset_;  // At the last look.
+  Instant clock_jumped_{};
   std::map<NodeId, Peer> peers_;
 };
 

@@ -45,6 +45,7 @@ void RunDesk::on_command(const Command& command) {
 }
 
 void RunDesk::on_tick() {
+  if (!view_.knows_the_time()) return;
   for (auto it = requests_.begin(); it != requests_.end();) {
     auto& [id, request] = *it;
     std::optional<Reply> reply =

@@ -51,7 +51,7 @@ void Sweeper::on_tick(bool is_coordinator) {
   if (host_.now() - swept_ < kSweepEvery) return;
   swept_ = host_.now();
   const std::set<TrainKey> seen_before = std::exchange(seen_, {});
-  if (!is_coordinator || !has_heard_enough()) return;
+  if (!is_coordinator || !has_heard_enough() || !view_.knows_the_time()) return;
 
   std::map<RangeKey, std::vector<Orphan>> due;
   for (const RunId id : keeper_.catalog().open_runs()) {
