@@ -15,6 +15,15 @@ Trace level_of(const Message& message) {
   return routine ? Trace::all : Trace::messages;
 }
 
+// Ports are scaled down with the frames. Ledgers and snapshots are not, and in a real hall they are
+// tiny beside a train, so they travel free.
+std::int64_t bulk_bytes(const Message& message, const Bytes& payload) {
+  const auto* piece = std::get_if<PieceData>(&message);
+  const bool is_bulk = piece != nullptr ? piece->key.part.kind != Part::Kind::ledger
+                                        : std::holds_alternative<FragmentData>(message);
+  return is_bulk ? static_cast<std::int64_t>(payload.size()) : 0;
+}
+
 }  // namespace
 
 void Network::add(Machine& machine) {
@@ -101,7 +110,7 @@ void Network::transmit(Socket& from, Packet&& packet) {
   Machine& sender = from.process->machine();
   Machine& receiver = to.process->machine();
   packet.arrives = world_.now();
-  if (const auto size = static_cast<std::int64_t>(packet.payload.size()); size != 0) {
+  if (const auto size = bulk_bytes(packet.message, packet.payload); size != 0) {
     sender.sending_until =
         std::max(sender.sending_until, world_.now()) + sender.byte_time * size * sender.slowness();
     receiver.receiving_until = std::max(receiver.receiving_until, world_.now()) +

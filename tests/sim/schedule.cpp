@@ -14,6 +14,7 @@ std::vector<std::size_t> indexes_of() {
 
 Schedule::Schedule(Hall& hall) : hall_(hall), random_(hall.world.random) {
   hall.network.tap = [this](NodeId from, NodeId to, const Message& message) {
+    if (std::holds_alternative<StartRequest>(message)) start_requested_ = hall_.world.now();
     for (Ambush& ambush : ambushes_) {
       if (ambush.sprung || ambush.kind != message.index() || ambush.let_pass-- > 0) continue;
       spring(ambush, from == kClient || (to != kClient && random_.percent(50)) ? to : from);
@@ -142,7 +143,12 @@ Fault Schedule::on_disk(unsigned node) {
 Fault Schedule::on_hall() {
   const unsigned roll = random_.below(6);
   if (roll == 0) return on_all(hall_, Role::storage, pause);
-  if (roll == 1) return on_all(hall_, Role::control, crash, 500ms);
+  if (roll == 1) {
+    Fault fault = on_all(hall_, Role::control, crash, 500ms);
+    // Front-ends cannot record a run if every node that knows of it dies as it is being started.
+    fault.may_lose = hall_.world.now() - start_requested_ < 100ms;
+    return fault;
+  }
   Fault fault = roll == 2 ? on_all(hall_, Role::builder, crash, 500ms)
                           : on_all(hall_, std::nullopt, power_off, 1s);
   fault.may_lose = true;

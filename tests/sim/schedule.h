@@ -48,6 +48,7 @@ class Schedule {
   bool may_destroy_ = false;
   Disk::Image old_image_;
   std::list<Ambush> ambushes_;
+  Duration start_requested_{};
   Fault allowed_;
   unsigned ongoing_ = 0;
   unsigned count_ = 0;
