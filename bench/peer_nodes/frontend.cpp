@@ -1,0 +1,67 @@
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <thread>
+#include <vector>
+
+#include "base/bytes.h"
+#include "peer.h"
+#include "sources/source.h"
+
+namespace trainline::peer {
+namespace {
+
+struct Slot {
+  Bytes fragment;
+  std::atomic<int> unsent = 0;  // Messages that ZeroMQ still holds, without having copied them.
+};
+
+void send_fragment(const Setup& setup, Source& source, TrainId train, Slot& slot,
+                   zmq::socket_t& builder) {
+  const Shape& shape = setup.shape();
+  const auto release = [](void* /*data*/, void* owner) { --static_cast<Slot*>(owner)->unsent; };
+  for (unsigned first = 0; first < shape.frames; first += setup.frames_per_message()) {
+    const Header header{train, setup.index, first,
+                        std::min(setup.frames_per_message(), shape.frames - first)};
+    const auto frames = slot.fragment.span().subspan(first * shape.frame_bytes(),
+                                                     header.frames * shape.frame_bytes());
+    source.read(train, false, first, frames);
+    ++slot.unsent;
+    zmq::message_t body(frames.data(), frames.size(), release, &slot);
+    constexpr auto kNow = zmq::send_flags::dontwait;
+    if (builder.send(zmq::buffer(&header, sizeof header), kNow | zmq::send_flags::sndmore)) {
+      static_cast<void>(builder.send(body, kNow));  // It fails only if the builder has just died.
+    }
+  }
+}
+
+}  // namespace
+
+void run_frontend(const Setup& setup) {
+  const DetectorConfig& detector = setup.config.detector;
+  const auto source = open_source(detector, setup.index);
+  std::vector<Slot> slots(detector.slots());
+  for (Slot& slot : slots) slot.fragment = Bytes::allocate(detector.shape.fragment_bytes());
+  zmq::context_t context;
+  std::vector<zmq::socket_t> builders;
+  for (unsigned i = 0; i < setup.config.hall.builders; ++i) {
+    builders.push_back(connect_push(context, setup.builder_address(i), 0));
+  }
+
+  const TrainId first = await_start();
+  for (TrainId train = first; train < first + setup.trains; ++train) {
+    const WallTime trigger = detector.beat.trigger_of(train);
+    std::this_thread::sleep_until(trigger);
+    const auto slot = std::ranges::find_if(slots, [](const Slot& s) { return s.unsent == 0; });
+    // The trigger never waits.
+    if (slot == slots.end() || std::chrono::system_clock::now() > trigger + detector.buffer)
+      continue;
+    send_fragment(setup, *source, train, *slot, builders[raw(train) % builders.size()]);
+  }
+  report(fmt::format("done {}", source->cpu_seconds()));
+  pause();  // ZeroMQ goes on sending.
+}
+
+}  // namespace trainline::peer

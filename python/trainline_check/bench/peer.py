@@ -1,0 +1,149 @@
+"""Record a run with ZeroMQ, bitshuffle-LZ4 and libhdf5, check every pixel, and print the cost.
+
+It has no redundancy, checksums or control nodes, and ignores the options for them.
+"""
+
+import argparse
+import math
+import signal
+import sys
+import tempfile
+import time
+from collections import defaultdict
+from contextlib import closing
+from functools import partial
+from pathlib import Path
+
+from ..rig.namespaces import own_ports
+from ..rig.waiting import sleep_until
+from .figures import Figures, Latency
+from .measure import DARK_TRAINS, Workload
+from .peer_pipeline import Node, PeerProgram, Pipeline
+from .record import make_parser, run_benchmark
+from .usage import UsageMeter, role_of
+
+_PAUSE_S = 3
+_QUIET_S = 10  # With nothing saved for this long after the run, the rest is lost.
+
+SavedAt = dict[int, dict[int, float]]  # By train, then by module.
+
+
+def measure(program: PeerProgram, work: Workload) -> Figures:
+    spec, modules = work.spec, work.spec.shape.modules
+    count = round(work.seconds * spec.rate_hz)
+    period_s = round(1e9 / spec.rate_hz) / 1e9
+    with (
+        tempfile.TemporaryDirectory(prefix="peer-", dir=work.data_dir) as folder,
+        own_ports() as base_port,
+        closing(Pipeline(program, config := Path(folder, "hall.toml"))) as pipeline,
+    ):
+        spec.write(config, base_port)
+        Path(folder, "data").mkdir()
+        for node in pipeline.start("dark", modules, DARK_TRAINS):
+            node.finish()
+        writers = pipeline.start("storage", spec.storage, count)
+        builders = pipeline.start("builder", spec.builders, count)
+        frontends = pipeline.start("frontend", modules, count)
+        nodes = [*writers, *builders, *frontends]
+        for node in nodes:
+            node.await_word("ready")
+
+        with UsageMeter({node.name: node.process.pid for node in nodes}) as meter:
+            first = math.ceil((time.time() + 0.5) / period_s)
+            for node in nodes:
+                node.tell([first])
+            if work.fault:
+                middle = first + count // 2
+                sleep_until((middle + 0.1) * period_s)
+                _strike(builders[middle % len(builders)], work.fault)
+            source_cpu_s = sum(
+                float(node.await_word("done", work.seconds + 60)[0]) for node in frontends
+            )
+            saved_at = _await_saved(writers, count * modules)
+        roles = meter.totals(role_of)
+        roles["frontend"].cpu_s -= source_cpu_s
+        for node in [*frontends, *builders]:
+            node.kill()
+        for node in writers:
+            node.finish()
+
+        pixels, stored_bytes, violations = _check(
+            pipeline.start("check", modules, count), first, saved_at
+        )
+        whole = {train: at for train, at in saved_at.items() if len(at) == modules}
+        nodes_text = f"{spec.builders} builders, {spec.storage} writers"
+        return Figures(
+            shape=spec.shape,
+            rate_hz=spec.rate_hz,
+            setup=f"the peer: {nodes_text}; {work.seconds:g} s; fault: {work.fault or 'none'}",
+            complete=len(whole),
+            partial=len(saved_at) - len(whole),
+            lost=count - len(saved_at),
+            roles=roles,
+            source_cpu_s=source_cpu_s,
+            trigger_to_saved=Latency.of(
+                max(at.values()) - train * period_s for train, at in saved_at.items()
+            ),
+            pixels_checked=pixels,
+            violations=violations,
+            details={
+                "compressed_gb": stored_bytes / 1e9,
+                "raw_per_compressed": 2 * pixels / max(stored_bytes, 1),
+            },
+        )
+
+
+def _strike(builder: Node, fault: str) -> None:
+    if fault == "kill-builder":
+        builder.kill()
+    else:
+        builder.process.send_signal(signal.SIGSTOP)
+        time.sleep(_PAUSE_S)
+        builder.process.send_signal(signal.SIGCONT)
+
+
+def _await_saved(writers: list[Node], fragments: int) -> SavedAt:
+    lines: list[list[str]] = []
+    progress_at = time.monotonic()
+    while len(lines) < fragments and time.monotonic() < progress_at + _QUIET_S:
+        time.sleep(0.1)
+        before, lines = lines, [line for node in writers for line in node.said("saved")]
+        if len(lines) > len(before):
+            progress_at = time.monotonic()
+    saved_at: SavedAt = defaultdict(dict)
+    for train, module, at in lines:
+        saved_at[int(train)][int(module)] = float(at)
+    return saved_at
+
+
+def _check(checkers: list[Node], first: int, saved_at: SavedAt) -> tuple[int, int, list[str]]:
+    """Returns the pixels that were checked, the bytes that they took, and what was wrong."""
+    for module, node in enumerate(checkers):
+        node.tell([first, *sorted(train for train, at in saved_at.items() if module in at)])
+    pixels, stored_bytes, violations = 0, 0, []
+    for module, node in enumerate(checkers):
+        node.finish()
+        checked, wrong_frames, size = map(int, node.await_word("checked"))
+        pixels += checked
+        stored_bytes += size
+        if wrong_frames:
+            violations.append(f"module {module} has {wrong_frames} wrong frames")
+    return pixels, stored_bytes, violations
+
+
+def main() -> int:
+    parser = make_parser("bench/peer", __doc__, ["kill-builder", "pause-builder"])
+    add = parser.add_argument
+    add("--message-kib", type=int, default=1024, help="of raw frames in one ZeroMQ message")
+    add("--block-pixels", type=int, default=16384, help="that bitshuffle takes at a time")
+    add("--bitshuffle", type=Path, required=True, help="the HDF5 plugin that holds the library")
+    add("--program", type=Path, required=True, help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    program = PeerProgram(
+        options.program, options.bitshuffle, options.block_pixels, options.message_kib << 10
+    )
+    return run_benchmark(options, partial(measure, program))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
