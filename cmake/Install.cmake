@@ -27,12 +27,12 @@ set_target_properties(trainline_plugin PROPERTIES EXPORT_NAME plugin)
 target_compile_features(trainline_plugin INTERFACE cxx_std_20)
 target_include_directories(trainline_plugin INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>
                            $<INSTALL_INTERFACE:include/trainline>)
-target_link_libraries(trainline_plugin INTERFACE fmt::fmt nlohmann_json::nlohmann_json)
 install(TARGETS trainline_plugin EXPORT TrainlineTargets COMPONENT development)
 install(EXPORT TrainlineTargets NAMESPACE Trainline:: DESTINATION lib/cmake/Trainline
         COMPONENT development)
-install(DIRECTORY src/ DESTINATION include/trainline COMPONENT development
-        FILES_MATCHING PATTERN *.h PATTERN cli EXCLUDE PATTERN launch EXCLUDE)
+install(DIRECTORY src/device_sdk DESTINATION include/trainline COMPONENT development
+        FILES_MATCHING PATTERN *.h)
+install(FILES src/base/time.h DESTINATION include/trainline/base COMPONENT development)
 write_basic_package_version_file(TrainlineConfigVersion.cmake COMPATIBILITY SameMinorVersion)
 install(FILES cmake/TrainlineConfig.cmake ${PROJECT_BINARY_DIR}/TrainlineConfigVersion.cmake
         DESTINATION lib/cmake/Trainline COMPONENT development)
