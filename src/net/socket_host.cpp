@@ -48,6 +48,7 @@ class SocketHost::Loop final : public net::Link::Owner {
       if (options.on_dial_failed) hooks.on_failed = std::bind_front(options.on_dial_failed, peer);
       dialers_.try_emplace(peer, context_, config_, self, peer, std::move(hooks));
     }
+    spdlog::debug("{} will call {} peers", node_name(self), dialers_.size());
   }
 
   void run(Node& node) {
