@@ -45,6 +45,8 @@ void RunDesk::on_command(const Command& command) {
 }
 
 void RunDesk::on_tick() {
+  // A node that wakes from a pause must not start a run that its client has long given up on.
+  std::erase_if(requests_, [&](const auto& it) { return !host_.linked(it.second.client); });
   if (!view_.knows_the_time()) return;
   for (auto it = requests_.begin(); it != requests_.end();) {
     auto& [id, request] = *it;
