@@ -60,6 +60,7 @@ void Reconciler::advance() {
     if (entry.second <= now) queue(entry.first);
     return entry.second <= now;
   });
+  if (search_again_at_ && now >= *search_again_at_) queue_discarded();
   start_from(urgent_, true);
   start_from(routine_, false);
   if (beam_is_on()) next_scrub_ = std::max(next_scrub_, now + kScrubRest);
@@ -94,11 +95,15 @@ void Reconciler::queue(RangeKey range) {
 }
 
 void Reconciler::queue_discarded() {
+  search_again_at_.reset();
   const auto ranges = std::make_shared<std::vector<RangeKey>>();
   host_.offload(
       Host::Pool::read, [ranges, shelf = &context_.shelf] { *ranges = shelf->ranges(); },
       [this, ranges](const std::exception_ptr& error) {
-        if (error) context_.store.note_failure(error);
+        if (error) {
+          context_.store.note_failure(error);
+          search_again_at_ = host_.now() + kRetryAfter;
+        }
         for (const RangeKey range : *ranges) {
           if (is_discarded(context_.catalog, range)) {
             queue(range);

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -76,6 +77,7 @@ class Reconciler {
   std::map<RangeKey, Pass> passes_;
   std::map<RangeKey, Obstacle> obstacles_;
   std::map<RangeKey, Proposal> proposals_;
+  std::optional<Instant> search_again_at_;  // For discarded ranges, after the disk failed to say.
   RangeKey scrubbed_{};
   Instant next_scrub_;
   Instant beam_at_{};
