@@ -171,6 +171,13 @@ void Checker::on_finished(const Run& run) {
     count_in(tally, train.verdict);
     if (train.verdict.saved() && !world_.failed()) check_parity(run, train);
   }
+  // Files that have never moved must be there when `run wait` returns.
+  const bool undamaged = std::ranges::all_of(disks_, [](const Disk& it) { return !it.harmed; });
+  for (const auto& [range, placement] : run.placements) {
+    if (!undamaged || placement.version != 1 || range == RangeKey::kConstants) continue;
+    const std::string why = misfiled(run, range, placement.nodes);
+    if (!why.empty()) world_.fail("run {} has finished, but {}", raw(run.id), why);
+  }
   if (tally.total() != *run.last + 1 - run.first) {
     world_.fail("run {} has finished, but not every ID has a verdict", raw(run.id));
   }

@@ -17,6 +17,7 @@ void Disk::remount() {
 }
 
 void Disk::mourn(const File& file) {
+  harmed = true;
   for (const auto& [key, record] : file.records) {
     if (!record.damaged) destroyed[key] = record.piece;
   }
@@ -29,6 +30,7 @@ void Disk::replace(Image image) {
 
 void Disk::rot(const PieceKey& key) {
   if (intact(key) == nullptr) return;
+  harmed = true;
   destroyed[key] = *intact(key);
   image_.files[file_of(key)].records[key].damaged = true;
 }
@@ -59,8 +61,15 @@ void Disk::write(bool needs_room, const Action& change) {
   if (fails) throw std::runtime_error("input/output error");
 }
 
-std::vector<RangeKey> Disk::ranges() {
+void Disk::begin_read() {
   between_calls();
+  if (health == Health::failing && world_.random.percent(50)) {
+    throw std::runtime_error("input/output error");
+  }
+}
+
+std::vector<RangeKey> Disk::ranges() {
+  begin_read();
   std::vector<RangeKey> found;
   for (const auto& [name, file] : image_.files) {
     if (found.empty() || found.back() != name.range) found.push_back(name.range);
@@ -95,7 +104,7 @@ void Disk::store(std::span<const Piece> pieces) {
 }
 
 std::optional<Piece> Disk::read(const PieceKey& key) {
-  between_calls();
+  begin_read();
   if (const Piece* piece = intact(key)) {
     return Piece{piece->info, Bytes::copy_of(piece->bytes.span())};
   }
@@ -107,7 +116,7 @@ std::optional<Piece> Disk::read(const PieceKey& key) {
 }
 
 ShelfListing Disk::list(RangeKey range, bool audit) {
-  between_calls();
+  begin_read();
   ShelfListing listing;
   for (auto entry = image_.files.lower_bound({range, {}});
        entry != image_.files.end() && entry->first.range == range; ++entry) {
@@ -177,6 +186,11 @@ void Disk::remove(FileKey name) {
 }
 
 std::uint64_t Disk::free_bytes() { return health == Health::full ? 0 : 1ULL << 40U; }
+
+CatalogMark Disk::mark() {
+  begin_read();
+  return image_.mark;
+}
 
 void Disk::set_mark(CatalogMark mark) {
   write(false, [&] { image_.mark = mark; });

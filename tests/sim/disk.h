@@ -52,6 +52,7 @@ class Disk final : public Shelf {
   [[nodiscard]] const Piece* intact(const PieceKey& key) const;
   // Pieces that a fault destroyed and that have not been stored again.
   std::map<PieceKey, Piece> destroyed;
+  bool harmed = false;                       // Since the hall was last at rest.
   std::function<void(RangeKey)> on_dropped;  // The node has deleted pieces of this range.
   std::function<void(FileKey, const File&)> on_visible;
 
@@ -67,12 +68,13 @@ class Disk final : public Shelf {
   void remove(FileKey file) override;
   std::uint64_t free_bytes() override;
   std::uint64_t device() override { return std::hash<std::string>{}(name_); }
-  CatalogMark mark() override { return image_.mark; }
+  CatalogMark mark() override;
   void set_mark(CatalogMark mark) override;
 
  private:
   [[nodiscard]] bool write_fails(bool needs_room);
   void write(bool needs_room, const Action& change);
+  void begin_read();
   void mourn(const File& file);
 
   World& world_;

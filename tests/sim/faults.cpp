@@ -70,9 +70,9 @@ Fault isolate(Hall& hall, NodeId node, Way way) {
 }
 
 Fault skew_clock(Hall& hall, NodeId node, Duration error) {
-  return {.heal = set(hall, hall.machine(node).clock_error, error,
-                      fmt::format("{}'s clock is off by {} s", node_name(node), to_seconds(error))),
-          .may_lose = true};
+  return at(node,
+            set(hall, hall.machine(node).clock_error, error,
+                fmt::format("{}'s clock is off by {} s", node_name(node), to_seconds(error))));
 }
 
 Fault glitch(Hall& hall, unsigned module, Glitch::Kind kind) {

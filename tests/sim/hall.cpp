@@ -192,7 +192,10 @@ void Hall::await_rest(Duration limit) {
   if (!await([this] { return unrest().empty(); }, limit) && !world.failed()) {
     world.fail("no progress after healing: {}", unrest());
   }
-  for (Disk& disk : disks) disk.destroyed.clear();
+  for (Disk& disk : disks) {
+    disk.destroyed.clear();
+    disk.harmed = false;
+  }
 }
 
 }  // namespace trainline::sim

@@ -65,7 +65,9 @@ void Network::on_died(Process& process) {
     socket.incoming.clear();
     // What the process had queued but not yet written dies with it.
     auto& unsent = socket.peer->incoming;
-    unsent.resize(world_.random.below(unsent.size() + 1));
+    while (!unsent.empty() && unsent.back().arrives > world_.now() && world_.random.percent(70)) {
+      unsent.pop_back();
+    }
     if (machine.powered) transmit(socket, {Packet::Kind::close});
   }
   if (machine.powered) return;

@@ -222,6 +222,18 @@ TEST_P(Race, ARunClosesByItselfAfterAPowerCutDuringRecoveryFromAPowerCut) {
   EXPECT_TRUE(reads_back(run));
 }
 
+TEST_P(Race, AWokenControlNodeStartsNoRunForAClientThatHasLeft) {
+  Hall& hall = open();
+  const NodeId asked = hall.client().mirror().feed().value();
+  const Fault fault = pause(hall, asked);
+  hall.client().start({});
+  hall.wait(500ms);
+  hall.crash(kClient);
+  suffer(fault, 30s);
+  hall.wait(10s);
+  EXPECT_TRUE(hall.catalog().runs().empty());
+}
+
 INSTANTIATE_TEST_SUITE_P(Sim, Race, kScriptSeeds);
 
 }  // namespace

@@ -7,7 +7,7 @@
 namespace trainline::sim {
 namespace {
 
-constexpr Duration kRestWithin = 120s;
+constexpr Duration kRestWithin = 180s;
 
 enum class Weather : std::uint8_t {
   calm,      // No faults, so every train must be complete.
@@ -38,6 +38,16 @@ Plan draw_plan(Random& random, Weather weather) {
   config.hall.trains_per_file = random.pick({1U, 2U, 3U, 4U, 8U, 256U});
   config.network.port_queue_bytes = random.pick({0U, 256U, 256U << 10U, 256U << 10U, 256U << 10U});
   config.recovery.repair_after = random.pick<Duration>({1s, 1s, 2s, 10s});
+
+  if (random.percent(2)) config.hall.control = 5;
+  if (random.below(500) == 0) {  // As many modules and storage nodes as the real hall.
+    config.detector.shape.modules = 16;
+    config.hall.storage = 8;
+    config.hall.builders = 10;
+  } else if (random.below(500) == 0) {  // Pieces that go to storage while they are still growing.
+    config.detector.shape = {.modules = 2, .frames = 8, .rows = 64, .cols = 128};
+    config.network.port_queue_bytes = 256 << 10;
+  }
 
   plan.network.latency = random.pick<Duration>({100us, 500us, 2ms});
   plan.network.link_timeout = random.pick<Duration>({1s, 3s, 10s});

@@ -27,6 +27,7 @@ void Schedule::begin_round(Duration span) {
   nodes_ = hall_.config.nodes();
   std::erase_if(nodes_, [&](NodeId node) { return !hall_.is_up(node); });
   allowed_ = {.may_delay = false};
+  may_skew_far_ = true;
   may_destroy_ = hall_.config.hall.redundancy;
   doomed_disk_ = any(Role::storage).index;
   const auto age = [this] { old_image_ = hall_.disks[doomed_disk_].image(); };
@@ -56,12 +57,15 @@ void Schedule::spring(Ambush& ambush, std::optional<NodeId> target) {
 }
 
 void Schedule::strike(std::optional<NodeId> target) {
-  const Duration longest = random_.percent(4) ? 20s : random_.pick<Duration>({200ms, 1s, 4s, 7s});
+  Duration longest = random_.pick<Duration>({200ms, 1s, 4s, 7s});
+  if (random_.percent(4)) longest = random_.pick<Duration>({20s, 20s, 20s, 70s});
   const Duration lasts = random_.between(0s, longest);
   if (target && std::ranges::count(nodes_, *target) == 0) target.reset();
   const Fault fault = draw(target, lasts);
   allowed_.may_miss = allowed_.may_miss | fault.may_miss;
-  allowed_.may_lose = allowed_.may_lose || fault.may_lose;
+  // With no node to spare, trains wait for a fault to end, but only for so long.
+  const bool outlasts_patience = lasts > hall_.config.recovery.patience - 5s;
+  allowed_.may_lose = allowed_.may_lose || fault.may_lose || (outlasts_patience && fault.may_delay);
   allowed_.may_delay = allowed_.may_delay || fault.may_delay;
   hall_.world.after(lasts, fault.heal);
   hall_.world.after(lasts + fault.heals_within + 1ns, [this] { --ongoing_; });
@@ -120,7 +124,9 @@ Fault Schedule::on_node(NodeId node, Duration lasts) {
     hall_.network.reset(hall_.machine(node), hall_.machine(peer));
     return {};
   }
-  return skew_clock(hall_, node, random_.between(-4s, 4s));
+  // The hall goes by most clocks, so only one of a round is ever far out.
+  const Duration most = random_.percent(15) && std::exchange(may_skew_far_, false) ? 1h : 4s;
+  return skew_clock(hall_, node, random_.between(-most, most));
 }
 
 Fault Schedule::on_disk(unsigned node) {

@@ -46,6 +46,7 @@ class Schedule {
   std::vector<NodeId> nodes_;  // Those that were up when the round began.
   unsigned doomed_disk_ = 0;
   bool may_destroy_ = false;
+  bool may_skew_far_ = false;
   Disk::Image old_image_;
   std::list<Ambush> ambushes_;
   Duration start_requested_{};

@@ -1,0 +1,72 @@
+// 150% of what one stage's ports can carry, in simulated time.
+
+#include "sim/script.h"
+
+namespace trainline::sim {
+namespace {
+
+constexpr unsigned kTrains = 600;
+
+class Overload : public Script {
+ protected:
+  // As in the hall, fragments are several grants long, and builders outnumber a buffer's slots.
+  static Plan model() {
+    Plan plan = small_hall();
+    plan.config.detector.shape = {.modules = 4, .frames = 16, .rows = 4, .cols = 32};
+    plan.config.hall.builders = 24;
+    plan.config.hall.storage = 4;
+    plan.config.hall.trains_per_file = 64;
+    plan.config.network.port_queue_bytes = 2048;
+    plan.config.hall.builder_memory_bytes = 15 * plan.config.detector.shape.train_bytes();
+    plan.config.hall.storage_memory_bytes = 5 * plan.config.detector.shape.train_bytes();
+    plan.network.latency = 100us;
+    plan.job_time = 200us;
+    return plan;
+  }
+
+  void overload(Role role) {
+    Hall& hall = open(model());
+    const Duration period = hall.config.detector.beat.period;
+
+    // A run without limits tells how many bytes a train puts through the busiest direction.
+    std::map<NodeId, std::int64_t> sent;
+    std::map<NodeId, std::int64_t> received;
+    hall.network.tap = [&](NodeId from, NodeId to, const Message& message) {
+      std::int64_t size = 0;
+      if (const auto* pull = std::get_if<Pull>(&message)) size = pull->size;
+      if (const auto* pull = std::get_if<PiecePull>(&message)) size = pull->size;
+      received[from] += size;
+      sent[to] += size;
+      return true;
+    };
+    const auto& trial = start(24);
+    until([&] { return trial.all_decided(); });
+    hall.network.tap = nullptr;
+    rest();
+    std::int64_t bytes = 0;
+    for (const NodeId node : all(role)) bytes += std::max(sent[node], received[node]);
+    const Duration byte_time = period * 3 / 2 * 24 * std::ssize(all(role)) / bytes;
+
+    for (const NodeId node : all(role)) hall.machine(node).byte_time = byte_time;
+    const auto& run = start(kTrains + 60);
+    until_trigger(run.first + kTrains);
+    const Tally during = run.tally;
+    for (const NodeId node : all(role)) hall.machine(node).byte_time = {};
+    rest();
+
+    EXPECT_GE(during.complete, kTrains / 1.5 * 0.9);
+    EXPECT_LT(run.tally.partial, kTrains * 0.02);
+    for (TrainId train = run.first + kTrains + 30; train <= *run.last; ++train) {
+      EXPECT_EQ(verdict(run, train).outcome, Outcome::complete) << "3 s after the overload";
+    }
+  }
+};
+
+TEST_P(Overload, OfFrontendPortsShedsWholeTrains) { overload(Role::frontend); }
+TEST_P(Overload, OfBuilderPortsShedsWholeTrains) { overload(Role::builder); }
+TEST_P(Overload, OfStoragePortsShedsWholeTrains) { overload(Role::storage); }
+
+INSTANTIATE_TEST_SUITE_P(Sim, Overload, kScriptSeeds);
+
+}  // namespace
+}  // namespace trainline::sim
