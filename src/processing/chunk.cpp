@@ -20,10 +20,8 @@ std::uint8_t* scratch_planes(std::size_t size) {
   return planes.data();
 }
 
-[[gnu::target_clones("avx2", "default")]] void shuffle(const std::byte* __restrict frame,
-                                                       const std::uint16_t* __restrict offsets,
-                                                       std::size_t count,
-                                                       std::uint8_t* __restrict planes) {
+void shuffle(const std::byte* __restrict frame, const std::uint16_t* __restrict offsets,
+             std::size_t count, std::uint8_t* __restrict planes) {
   for (std::size_t i = 0; i < count; ++i) {
     std::uint16_t pixel = 0;
     std::memcpy(&pixel, frame + 2 * i, 2);
@@ -33,9 +31,8 @@ std::uint8_t* scratch_planes(std::size_t size) {
   }
 }
 
-[[gnu::target_clones("avx2", "default")]] void unshuffle(const std::uint8_t* __restrict planes,
-                                                         std::size_t count,
-                                                         std::uint16_t* __restrict pixels) {
+void unshuffle(const std::uint8_t* __restrict planes, std::size_t count,
+               std::uint16_t* __restrict pixels) {
   for (std::size_t i = 0; i < count; ++i) pixels[i] = planes[i] | planes[count + i] << 8U;
 }
 

@@ -12,9 +12,8 @@ namespace {
 constexpr std::size_t kTilePixels = 256;  // So that a tile of every train stays in L1 cache.
 
 // Explicit vectors, because GCC turns the plain loop into branches.
-[[gnu::target_clones("avx2", "default")]] void order_tiles(std::uint16_t* lower,
-                                                           std::uint16_t* upper) {
-  using Vector = std::uint16_t __attribute__((vector_size(32), aligned(2)));
+void order_tiles(std::uint16_t* lower, std::uint16_t* upper) {
+  using Vector = std::uint16_t __attribute__((vector_size(16), aligned(2)));
   auto* lowers = reinterpret_cast<Vector*>(lower);
   auto* uppers = reinterpret_cast<Vector*>(upper);
   for (std::size_t i = 0; i < kTilePixels * 2 / sizeof(Vector); ++i) {
