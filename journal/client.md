@@ -58,3 +58,25 @@ falls short while repair is moving it is surveyed once more.
 A node's clock is compared with the median, not with the client's. Its answer was written at some time
 between question and arrival, so only an offset outside that interval counts, and a slow node is not
 taken for a wrong clock.
+
+## Fetched files are reproducible
+
+The client's tests compare a fetch under faults with a healthy one, byte for byte, and failed whenever
+a second ticked between the two. Setting a file-space strategy makes libhdf5 add a superblock
+extension, which records the time whatever `H5Pset_obj_track_times` says. The strategy is now the
+default. No raw data is ever freed, so chunk allocations still reach the overlay's driver.
+
+## Measured
+
+On a 32-core machine that other work kept at a load of 30 to 60, so the spread is wide.
+
+| Case | Result |
+|---|---|
+| `ledger --json`, 432,000 rows from 1,688 archived ranges | 0.34 to 0.36 s, 20 MB |
+| `fetch` of full-size trains, 4.5 to 6.0 GB with the offsets, all 8 nodes up | 0.6, 0.7, 1.4, 1.4 and 2.1 GB/s; 2.0 GB of memory |
+| The same, rebuilding one node's share from parity | 0.7 and 1.5 GB/s |
+| `verify` of 5.25 GB | 1.6 and 2.1 s |
+| `fetch` of 432,000 trains of four 128-byte fragments, into 6,752 files | 57 s |
+
+The slow fetches spent 4 to 7 s in the kernel, against 1 to 3 s in the fast ones; the cause was not
+found. Tiny trains are slow because each piece is requested, offered and pulled on its own.

@@ -125,8 +125,8 @@ Handle create_file(Space* space) {
   const Handle access(H5Pcreate(H5P_FILE_ACCESS));
   checked(H5Pset_driver(access, kDriver, static_cast<const void*>(&space)));
   checked(H5Pset_libver_bounds(access, H5F_LIBVER_V110, H5F_LIBVER_V110));
+  // Any setting that needs a superblock extension would put the time of day into the file.
   const Handle creation = hdf5::timeless(H5P_FILE_CREATE);
-  checked(H5Pset_file_space_strategy(creation, H5F_FSPACE_STRATEGY_NONE, false, 1));
   return Handle(H5Fcreate("overlay", H5F_ACC_TRUNC, creation, access));
 }
 
