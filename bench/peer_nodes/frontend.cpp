@@ -1,8 +1,8 @@
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
+#include <iostream>
 #include <thread>
 #include <vector>
 
@@ -49,19 +49,20 @@ void run_frontend(const Setup& setup) {
   for (unsigned i = 0; i < setup.config.hall.builders; ++i) {
     builders.push_back(connect_push(context, setup.builder_address(i), 0));
   }
+  await_start();
 
-  const TrainId first = await_start();
-  for (TrainId train = first; train < first + setup.trains; ++train) {
-    const WallTime trigger = detector.beat.trigger_of(train);
-    std::this_thread::sleep_until(trigger);
-    const auto slot = std::ranges::find_if(slots, [](const Slot& s) { return s.unsent == 0; });
-    // The trigger never waits.
-    if (slot == slots.end() || std::chrono::system_clock::now() > trigger + detector.buffer)
-      continue;
-    send_fragment(setup, *source, train, *slot, builders[raw(train) % builders.size()]);
+  for (std::uint64_t first = 0, count = 0; std::cin >> first >> count;) {
+    const double cpu_before = source->cpu_seconds();
+    for (TrainId train{first}; raw(train) < first + count; ++train) {
+      const WallTime trigger = detector.beat.trigger_of(train);
+      std::this_thread::sleep_until(trigger);
+      const auto slot = std::ranges::find_if(slots, [](const Slot& s) { return s.unsent == 0; });
+      const bool overwritten = std::chrono::system_clock::now() > trigger + detector.buffer;
+      if (slot == slots.end() || overwritten) continue;  // The trigger never waits.
+      send_fragment(setup, *source, train, *slot, builders[raw(train) % builders.size()]);
+    }
+    report(fmt::format("sent-{} {}", first, source->cpu_seconds() - cpu_before));
   }
-  report(fmt::format("done {}", source->cpu_seconds()));
-  pause();  // ZeroMQ goes on sending.
 }
 
 }  // namespace trainline::peer

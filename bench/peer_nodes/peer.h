@@ -1,7 +1,7 @@
 #pragma once
 
 // The pipeline that facilities commonly run, which `bench/peer` measures. Each node is a process.
-// It prints "ready", reads the run's first train ID from stdin, and reports in lines on stdout.
+// It prints "ready", reads the files' first train ID from stdin, and reports in lines on stdout.
 
 #include <cstdint>
 #include <filesystem>
@@ -14,8 +14,8 @@ namespace trainline::peer {
 
 struct Setup {
   Config config;
-  unsigned index = 0;  // Among the nodes of its role.
-  std::uint64_t trains = 0;
+  unsigned index = 0;        // Among the nodes of its role.
+  std::uint64_t trains = 0;  // That the files have room for.
   std::filesystem::path bitshuffle_library;
   std::size_t block_pixels = 0;
   std::size_t message_bytes = 0;
@@ -45,11 +45,12 @@ zmq::socket_t bind_pull(zmq::context_t& context, const std::string& address, int
 // False if the socket's timeout passed first.
 bool receive(zmq::socket_t& socket, Header& header, zmq::message_t& frames);
 
-// Says "ready", and returns the first train of the run.
+// Says "ready", and returns the first train of the files.
 TrainId await_start();
 void report(const std::string& line);
 
 void take_dark(const Setup& setup);  // Of module `index`, over `trains` trains.
+// Then reads runs from stdin, each as its first train and its length.
 void run_frontend(const Setup& setup);
 void run_builder(const Setup& setup);
 void run_writer(const Setup& setup);

@@ -23,6 +23,7 @@ from .record import make_parser, run_benchmark
 from .usage import UsageMeter, role_of
 
 _PAUSE_S = 3
+_LONGEST_WARM_UP_S = 300
 _QUIET_S = 10  # With nothing saved for this long after the run, the rest is lost.
 
 SavedAt = dict[int, dict[int, float]]  # By train, then by module.
@@ -41,25 +42,25 @@ def measure(program: PeerProgram, work: Workload) -> Figures:
         Path(folder, "data").mkdir()
         for node in pipeline.start("dark", modules, DARK_TRAINS):
             node.finish()
-        writers = pipeline.start("storage", spec.storage, count)
-        builders = pipeline.start("builder", spec.builders, count)
-        frontends = pipeline.start("frontend", modules, count)
+        room = DARK_TRAINS + count + round(_LONGEST_WARM_UP_S * spec.rate_hz)
+        writers = pipeline.start("storage", spec.storage, room)
+        builders = pipeline.start("builder", spec.builders, room)
+        frontends = pipeline.start("frontend", modules, room)
         nodes = [*writers, *builders, *frontends]
         for node in nodes:
             node.await_word("ready")
 
+        # Trainline's dark run has touched its buffers, so the peer gets as many trains untimed.
+        origin = _trigger(nodes, frontends, DARK_TRAINS, period_s)
+        _await_saved(frontends, writers, origin, DARK_TRAINS, period_s)
         with UsageMeter({node.name: node.process.pid for node in nodes}) as meter:
-            first = math.ceil((time.time() + 0.5) / period_s)
-            for node in nodes:
-                node.tell([first])
+            first = _trigger([], frontends, count, period_s)
             if work.fault:
                 middle = first + count // 2
                 sleep_until((middle + 0.1) * period_s)
                 _strike(builders[middle % len(builders)], work.fault)
-            source_cpu_s = sum(
-                float(node.await_word("done", work.seconds + 60)[0]) for node in frontends
-            )
-            saved_at = _await_saved(writers, count * modules)
+            saved_at = _await_saved(frontends, writers, first, count, period_s)
+        source_cpu_s = sum(float(node.await_word(f"sent-{first}")[0]) for node in frontends)
         roles = meter.totals(role_of)
         roles["frontend"].cpu_s -= source_cpu_s
         for node in [*frontends, *builders]:
@@ -68,7 +69,7 @@ def measure(program: PeerProgram, work: Workload) -> Figures:
             node.finish()
 
         pixels, stored_bytes, violations = _check(
-            pipeline.start("check", modules, count), first, saved_at
+            pipeline.start("check", modules, room), origin, saved_at
         )
         whole = {train: at for train, at in saved_at.items() if len(at) == modules}
         nodes_text = f"{spec.builders} builders, {spec.storage} writers"
@@ -102,13 +103,28 @@ def _strike(builder: Node, fault: str) -> None:
         builder.process.send_signal(signal.SIGCONT)
 
 
-def _await_saved(writers: list[Node], fragments: int) -> SavedAt:
+def _trigger(unstarted: list[Node], frontends: list[Node], count: int, period_s: float) -> int:
+    """Starts a run, and returns its first train."""
+    first = math.ceil((time.time() + 0.5) / period_s)
+    for node in unstarted:
+        node.tell([first])
+    for node in frontends:
+        node.tell([first, count])
+    return first
+
+
+def _await_saved(
+    frontends: list[Node], writers: list[Node], first: int, count: int, period_s: float
+) -> SavedAt:
+    for node in frontends:
+        node.await_word(f"sent-{first}", count * period_s + 60)
     lines: list[list[str]] = []
     progress_at = time.monotonic()
-    while len(lines) < fragments and time.monotonic() < progress_at + _QUIET_S:
+    while len(lines) < count * len(frontends) and time.monotonic() < progress_at + _QUIET_S:
         time.sleep(0.1)
-        before, lines = lines, [line for node in writers for line in node.said("saved")]
-        if len(lines) > len(before):
+        before = len(lines)
+        lines = [line for node in writers for line in node.said("saved") if int(line[0]) >= first]
+        if len(lines) > before:
             progress_at = time.monotonic()
     saved_at: SavedAt = defaultdict(dict)
     for train, module, at in lines:
