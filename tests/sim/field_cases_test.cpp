@@ -166,6 +166,24 @@ TEST_P(FieldCase, AFrontendsWrongClockCostsOnlyItsModule) {
   EXPECT_EQ(run.tally.lost + run.missing_by_module[0] + run.missing_by_module[1], 0U);
 }
 
+TEST_P(FieldCase, AStartIsRefusedWithItsCause) {
+  Hall& hall = open();
+  const auto cause_under = [&](const std::vector<Fault>& faults) {
+    hall.wait(3s);
+    const Reply reply = hall.await(hall.client().start({.trains = 5}), kLimit).value();
+    EXPECT_EQ(reply.result, Reply::Result::refused);
+    for (const Fault& fault : faults) fault.heal();
+    rest();
+    hall.wait(1s);
+    return reply.cause;
+  };
+  EXPECT_THAT(cause_under({spoil_disk(hall, 1, Disk::Health::full)}), HasSubstr("room"));
+  EXPECT_THAT(cause_under({crash(hall, storage_node(0)), crash(hall, storage_node(2))}),
+              HasSubstr("redundancy"));
+  EXPECT_THAT(cause_under({on_all(hall, Role::builder, crash)}), HasSubstr("builder"));
+  EXPECT_TRUE(hall.catalog().runs().empty());
+}
+
 INSTANTIATE_TEST_SUITE_P(Sim, FieldCase, kScriptSeeds);
 
 }  // namespace

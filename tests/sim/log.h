@@ -29,7 +29,7 @@ class Log {
 
   // Nothing commits for this long, as during an election.
   void stall(Duration time) { stalled_until_ = std::max(stalled_until_, world_.now() + time); }
-  void calm() { options_.flaky_percent = 0; }
+  [[nodiscard]] bool compacted() const { return snapshot_index_ != 0; }
   // Commits an entry that no node sent just now, such as one that was long delayed.
   void commit(std::string entry);
   // Forgets all but the first entries, as if every member had been given an old disk.

@@ -5,7 +5,6 @@
 namespace trainline::sim {
 namespace {
 
-using testing::Each;
 using testing::HasSubstr;
 
 using Race = Script;
@@ -166,6 +165,37 @@ TEST_P(Race, StorageStopsDeletingWhenTheLogGoesBack) {
   hall.wait(60s);
   EXPECT_EQ(hall.checker.unrest(hall.storage_up()), "");
   EXPECT_THAT(warnings(Role::storage), HasSubstr("gone back in time"));
+}
+
+TEST_P(Race, StorageStopsDeletingWhenTheLogGoesBackUnderARunningHall) {
+  Hall& hall = open();
+  const std::size_t before_the_run = hall.catalog().index();
+  start(20);
+  rest();
+  hall.log.on_commit = [](std::string_view) {};
+  hall.log.roll_back(GetParam() % 2 == 0 ? 0 : before_the_run);
+  hall.wait(30s);
+  EXPECT_THAT(warnings(Role::storage), HasSubstr("gone back in time"));
+  suffer(on_all(hall, Role::storage, crash), 1s);
+  hall.wait(30s);
+  EXPECT_THAT(warnings(Role::storage), HasSubstr("gone back in time"));
+  EXPECT_EQ(hall.checker.unrest(hall.storage_up()), "");
+}
+
+TEST_P(Race, AControlNodeReturnsAfterTheOthersHaveCompactedTheLog) {
+  Hall& hall = open();
+  const auto& before = start(4);
+  rest();
+  const Fault fault = crash(hall, control_node(0));
+  ASSERT_TRUE(hall.await([&] { return hall.log.compacted(); }, 1h));
+  fault.heal();
+  rest();
+  suffer(on_all(hall, std::nullopt, power_off, 500ms), 1s);
+  rest();
+  const auto& after = start(4);
+  rest();
+  EXPECT_EQ(after.tally.complete, 4U);
+  EXPECT_TRUE(reads_back(before));
 }
 
 TEST_P(Race, ABuilderPausedBeyondTheBufferCostsNothing) {
