@@ -23,3 +23,6 @@ if(TRAINLINE_TESTS)
 endif()
 
 include(cmake/Install.cmake)
+if(TRAINLINE_TESTS)
+  add_subdirectory(examples/devices)
+endif()

@@ -115,7 +115,7 @@ devices::HistoryQuery plan(const Lookup& lookup, Beat beat) {
 
 Exit history(const Invocation& invocation, Client& client, const Lookup& lookup) {
   const Beat beat = invocation.config().detector.beat;
-  const devices::History found = client.history(plan(lookup, beat));
+  const devices::History found = client.whole_history(plan(lookup, beat));
   const auto print = [&](WallTime time, json fields, const std::string& text) {
     const auto train = raw(beat.train_at(time));
     fields.update({{"device", lookup.device}, {"time", to_seconds(time)}, {"train_id", train}});
@@ -135,7 +135,6 @@ Exit history(const Invocation& invocation, Client& client, const Lookup& lookup)
            {"cause", command.cause}},
           fmt::format("{}  {}  {}  {}", command.who, command.what, outcome, command.cause));
   }
-  if (found.truncated) return complain(Exit::failed, "there is more; ask for a shorter time");
   return Exit::done;
 }
 

@@ -17,6 +17,7 @@ namespace trainline::devices {
 namespace {
 
 constexpr std::size_t kMaxWildcardPatterns = 100;
+constexpr std::size_t kMaxHistoryRows = 5'000'000;
 constexpr std::size_t kMaxRequestBytes = 1 << 20;
 
 std::string user_at_host() {
@@ -104,8 +105,20 @@ Schema Client::describe(const std::string& device, Duration timeout) {
   return unwrap<Schema>(ask(Describe{device}, timeout));
 }
 
-History Client::history(const HistoryQuery& query, Duration timeout) {
-  return unwrap<History>(ask(query, timeout));
+History Client::whole_history(HistoryQuery query, Duration timeout) {
+  History whole = unwrap<History>(ask(query, timeout));
+  while (whole.truncated) {
+    if (whole.readings.size() + whole.commands.size() > kMaxHistoryRows) {
+      throw Error(Status::invalid, "that history is too long; ask for a shorter time");
+    }
+    query.from = query.property.empty() ? whole.commands.back().time + 1ns : whole.readings.back().time;
+    History part = unwrap<History>(ask(query, timeout));
+    std::erase_if(part.readings, [&](const Reading& reading) { return reading.time <= query.from; });
+    std::ranges::move(part.readings, std::back_inserter(whole.readings));
+    std::ranges::move(part.commands, std::back_inserter(whole.commands));
+    whole.truncated = part.truncated;
+  }
+  return whole;
 }
 
 Image Client::image(const std::string& device, Duration timeout) const {

@@ -63,8 +63,8 @@ class Client {
   Reading get(const std::string& device, const std::string& property,
               Duration timeout = kDefaultTimeout);
   Schema describe(const std::string& device, Duration timeout = kDefaultTimeout);
-  // A long history comes in parts: see History::truncated.
-  History history(const HistoryQuery& query, Duration timeout = kDefaultTimeout);
+  // Asks for one part after another, each within `timeout`. Refuses over five million changes.
+  History whole_history(HistoryQuery query, Duration timeout = kDefaultTimeout);
   // The device's newest image, straight from its server.
   [[nodiscard]] Image image(const std::string& device, Duration timeout = kDefaultTimeout) const;
   // The current values of all matching devices, by name.

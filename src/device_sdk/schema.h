@@ -24,11 +24,14 @@ enum class State : std::uint8_t {
   error
 };
 
+// Shown in place of the state while the driver is blocked.
+inline constexpr std::string_view kUnknownState = "UNKNOWN";
+
 inline std::string_view state_name(State state) {
   constexpr std::array kNames = {"INIT",   "ON",     "OFF",         "MOVING", "ACQUIRING",
                                  "OPENED", "CLOSED", "INTERLOCKED", "ERROR"};
   const auto index = static_cast<std::size_t>(state);
-  return index < kNames.size() ? kNames[index] : "UNKNOWN";
+  return index < kNames.size() ? kNames[index] : kUnknownState;
 }
 
 enum class Access : std::uint8_t {

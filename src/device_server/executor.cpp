@@ -132,6 +132,7 @@ std::vector<std::string> Executor::blocked_for(Duration span) {
       names.push_back(*worker.strand->name);
     }
   }
+  std::ranges::sort(names);
   return names;
 }
 

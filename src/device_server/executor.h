@@ -40,7 +40,7 @@ class Executor {
 
   // Begins no more jobs. False if some still run after `patience`.
   bool stop(Duration patience);
-  // The strands whose present job has run for this long.
+  // The strands whose present job has run for this long, sorted.
   [[nodiscard]] std::vector<std::string> blocked_for(Duration span);
 
  private:

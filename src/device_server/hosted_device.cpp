@@ -94,6 +94,15 @@ void HostedDevice::break_down(const std::string& cause) {
   interrupt("its driver failed: " + cause);
 }
 
+void HostedDevice::mark_blocked() {
+  if (blocked_.exchange(true)) return;
+  show(Common::state, kUnknownState);
+  services_.executor.post(strand_, [this] {
+    set_state(state_);
+    blocked_ = false;
+  });
+}
+
 void HostedDevice::submit(CommandGate::Ticket ticket, Command command) {
   try {
     check_form(group_, command);

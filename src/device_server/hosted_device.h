@@ -38,6 +38,9 @@ class HostedDevice final : public Context {
   // Settles the ticket, now or later.
   void submit(CommandGate::Ticket ticket, Command command);
 
+  // Shows the state UNKNOWN until the driver's present call has returned.
+  void mark_blocked();
+
   [[nodiscard]] const Group& group() const { return group_; }
   [[nodiscard]] Reading read(std::uint32_t property) const;
   [[nodiscard]] std::shared_ptr<const Image> image() const;
@@ -74,6 +77,7 @@ class HostedDevice final : public Context {
   std::uint32_t first_slot_ = 0;
   Executor::Strand strand_{&name_};
   std::atomic<unsigned> waiting_commands_ = 0;
+  std::atomic<bool> blocked_ = false;
   std::atomic<unsigned> generation_ = 0;  // Jobs of a driver that has thrown do not run.
 
   mutable std::mutex mutex_;  // For the image, and for working out the alarm.

@@ -164,7 +164,13 @@ bool Server::Parts::stop() {
 
 void Server::Parts::keep_house(const std::stop_token& stop) {
   std::optional<Duration> first_claim;
+  std::vector<std::string> blocked;
   for (Duration claim_at{}; !stop.stop_requested(); std::this_thread::sleep_for(kTick)) {
+    // Only if it was so a tick ago too: after a pause of the process, any call looks long.
+    const auto blocked_before = std::exchange(blocked, executor_.blocked_for(kBlocked));
+    for (const std::string& name : blocked) {
+      if (std::ranges::binary_search(blocked_before, name)) devices_.at(name)->mark_blocked();
+    }
     std::unique_lock lock(mutex_);
     gate_.on_tick(uptime());
     if (!conflict_.empty() || bus_->brokers_up() == 0) continue;

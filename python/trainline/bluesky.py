@@ -1,0 +1,191 @@
+"""Trainline's devices and detector for bluesky's RunEngine. It needs only bluesky's protocols."""
+
+import re
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import Future
+from typing import Any, Self
+
+from .device import Device
+from .errors import Failed
+from .hall import Hall
+from .records import LedgerRow
+from .run import Run
+
+Documents = dict[str, dict[str, Any]]
+
+_DTYPES = {"text": "string", "numbers": "array"}
+
+
+class Status:
+    """Runs `work` on a thread, and is done when it returns or raises."""
+
+    def __init__(self, work: Callable[[], object]) -> None:
+        self._future: Future[object] = Future()
+        threading.Thread(target=self._run, args=(work,), daemon=True).start()
+
+    def _run(self, work: Callable[[], object]) -> None:
+        try:
+            self._future.set_result(work())
+        except Exception as error:
+            self._future.set_exception(error)
+
+    def add_callback(self, callback: Callable[[Self], object]) -> None:
+        self._future.add_done_callback(lambda _: callback(self))
+
+    def exception(self, timeout: float | None = 0.0) -> BaseException | None:
+        return self._future.exception(timeout)
+
+    @property
+    def done(self) -> bool:
+        return self._future.done()
+
+    @property
+    def success(self) -> bool:
+        return self.done and self.exception() is None
+
+
+class Signal:
+    """One property, to read at each step or, if it is writable, to scan."""
+
+    parent = None
+
+    def __init__(self, device: Device, property: str, name: str | None = None) -> None:
+        self.device = device
+        self.property = property
+        self.name = name or re.sub(r"\W+", "_", f"{device.name}_{property}")
+        self.hints = {"fields": [self.name]}
+
+    def read(self) -> Documents:
+        value, changed = self.device.read(self.property)
+        return {self.name: {"value": value, "timestamp": changed}}
+
+    def describe(self) -> Documents:
+        value = self.device.get(self.property)
+        about = self.device.schema["properties"][self.property]
+        key = {
+            "source": f"trainline://{self.device.name}/{self.property}",
+            "dtype": _DTYPES.get(about["type"], about["type"]),
+            "shape": [len(value)] if isinstance(value, list) else [],
+            "units": about["unit"],
+        }
+        return {self.name: key}
+
+    def set(self, value: Any) -> Status:
+        return Status(self.device.set(self.property, value).wait)
+
+
+class Motor(Signal):
+    """A step succeeds only if the motor arrived."""
+
+    def __init__(self, device: Device, name: str | None = None) -> None:
+        super().__init__(device, "actualPosition", name or re.sub(r"\W+", "_", device.name))
+
+    def set(self, value: Any) -> Status:
+        return Status(self.device.set("targetPosition", value).wait)
+
+    def locate(self) -> dict[str, float]:
+        return {"setpoint": self.device.targetPosition, "readback": self.device.actualPosition}
+
+    def stop(self, success: bool = True) -> None:
+        self.device.call("stop")
+
+
+class Detector:
+    """Records one run for a whole scan. Each step names the `trains` trains that follow its trigger.
+
+    A step ends when they all have their verdicts. It fails if any was lost, unless `allow_lost`.
+    `run_options` are those of `Hall.start_run`.
+    """
+
+    parent = None
+
+    def __init__(
+        self,
+        hall: Hall,
+        trains: int = 1,
+        name: str = "detector",
+        *,
+        allow_lost: bool = False,
+        **run_options: Any,
+    ) -> None:
+        if trains < 1:
+            raise ValueError("a step needs at least one train")
+        self.name = name
+        self.hints = {"fields": [f"{name}_first_train"]}
+        self.run: Run | None = None  # The present scan's, or else the last one's.
+        self._hall = hall
+        self._trains = trains
+        self._allow_lost = allow_lost
+        self._run_options = run_options
+        self._staged = False
+        self._changed = threading.Condition()
+        self._verdicts: dict[int, LedgerRow] = {}
+        self._ended: Exception | None = None
+        self._step: dict[str, int] = {}
+        self._step_time = 0.0
+
+    def stage(self) -> list[Self]:
+        self.run = self._hall.start_run(**self._run_options)
+        self._staged = True
+        self._verdicts, self._ended = {}, None
+        self._follower = threading.Thread(target=self._follow, args=(self.run,), daemon=True)
+        self._follower.start()
+        return [self]
+
+    def unstage(self) -> list[Self]:
+        if self._staged and self.run:
+            self._staged = False
+            # Somebody may have stopped this run, and started another.
+            if self.run.refresh().last_train is None:
+                self._hall.stop_run()
+            self.run = self.run.wait()
+            self._follower.join()
+        return [self]
+
+    def _follow(self, run: Run) -> None:
+        ended: Exception = Failed(f"run {run.number} was stopped during the scan")
+        try:
+            for row in run.follow():
+                with self._changed:
+                    self._verdicts[row.train_id] = row
+                    self._changed.notify_all()
+        except Exception as error:
+            ended = error
+        with self._changed:
+            self._ended = ended
+            self._changed.notify_all()
+
+    def trigger(self) -> Status:
+        if not (self._staged and self.run):
+            raise RuntimeError(f"{self.name} is not staged")
+        first, number = max(self._hall.train_id() + 1, self.run.first_train), self.run.number
+        return Status(lambda: self._collect(number, range(first, first + self._trains)))
+
+    def _collect(self, run: int, trains: range) -> None:
+        def decided() -> bool:
+            return all(train in self._verdicts for train in reversed(trains))
+
+        with self._changed:
+            self._changed.wait_for(lambda: decided() or self._ended)
+            if self._ended and not decided():
+                raise self._ended
+            rows = [self._verdicts[train] for train in trains]
+            self._verdicts = {t: row for t, row in self._verdicts.items() if t > trains[-1]}
+        lost = [row for row in rows if row.outcome == "lost"]
+        if lost and not self._allow_lost:
+            raise Failed(f"train {lost[0].train_id} was lost: {lost[0].reason}")
+        complete = sum(row.outcome == "complete" for row in rows)
+        self._step = dict(zip(self._keys(), (run, trains[0], trains[-1], complete), strict=True))
+        self._step_time = time.time()
+
+    def _keys(self) -> list[str]:
+        return [f"{self.name}_{key}" for key in ("run", "first_train", "last_train", "complete")]
+
+    def read(self) -> Documents:
+        return {key: {"value": n, "timestamp": self._step_time} for key, n in self._step.items()}
+
+    def describe(self) -> Documents:
+        source = "trainline://ledger"
+        return {key: {"source": source, "dtype": "integer", "shape": []} for key in self._keys()}

@@ -1,0 +1,135 @@
+import time
+from collections.abc import Iterable, Mapping
+from os import PathLike
+from typing import Any, Literal
+
+from . import _core
+from .device import Action, Device, _plain
+from .errors import Invalid, TrainlineError, check
+from .records import Difference, Reading, Value
+from .run import Run
+from .subscription import Subscription
+
+Settings = Mapping[str, Mapping[str, Value]]  # By device and property.
+
+
+def connect(
+    config: str | PathLike[str] = "trainline.toml", *, timeout: float = 5, who: str = ""
+) -> "Hall":
+    """Connects to the hall that `config` describes. The connection mends itself.
+
+    `timeout` is each request's deadline in seconds. `who` is the name that the history shows for
+    commands, by default user@host.
+    """
+    return Hall(config, timeout, who)
+
+
+class Hall:
+    """A hall's devices and runs. Several threads may use it; a forked process may not."""
+
+    def __init__(self, config: str | PathLike[str], timeout: float, who: str) -> None:
+        self.timeout = timeout
+        self.who = who
+        self._file = config
+        self._config = _core.Config(config)
+        self._core = _core.Devices(self._config)
+        self._locks: dict[str, str] = {}
+
+    def __getitem__(self, name: str) -> Device:
+        return Device(self, name, self._core.class_of(name))
+
+    def __contains__(self, name: str) -> bool:
+        return "*" not in name and bool(self._core.find([name]))
+
+    def devices(self, *patterns: str) -> list[Device]:
+        """Those that match a pattern, in which `*` matches anything, or else all."""
+        return [Device(self, *found) for found in self._core.find(patterns or ["*"])]
+
+    def get(self, device: str, name: str) -> Any:
+        return self[device].get(name)
+
+    def set(self, device: str, name: str, value: Value, *, timeout: float | None = None) -> Action:
+        return self[device].set(name, value, timeout=timeout)
+
+    def call(
+        self, device: str, command: str, *arguments: Value, timeout: float | None = None
+    ) -> Action:
+        return self[device].call(command, *arguments, timeout=timeout)
+
+    def read(self, *patterns: str, properties: Iterable[str] = ()) -> dict[str, dict[str, Reading]]:
+        """Current values by device and property. A device that is out of reach has none."""
+        return {
+            device: {name: Reading(*reading) for name, reading in readings.items()}
+            for device, readings in self._core.read(patterns or ["*"], _names(properties)).items()
+        }
+
+    def subscribe(self, *patterns: str, properties: Iterable[str] = ()) -> Subscription:
+        patterns = patterns or ("*",)
+        return Subscription(self._core.watch(patterns, _names(properties)), patterns)
+
+    def save(self, *patterns: str) -> dict[str, dict[str, Value]]:
+        """Settings and positions. As JSON, this is what `trainline settings save` writes."""
+        return self._core.save(patterns or ["*"])
+
+    def compare(self, saved: Settings) -> list[Difference]:
+        return [Difference(*row) for row in self._core.compare(_plain_settings(saved))]
+
+    def restore(self, saved: Settings, *, move: bool = False) -> list[Difference]:
+        """Writes the settings that differ, and with `move` the positions, and returns them.
+
+        It tries them all, and then raises an ExceptionGroup if any was refused or did not finish.
+        """
+        options = _core.CommandOptions(self.timeout, "", self.who)
+        results = self._core.restore(_plain_settings(saved), move, options)
+        errors = []
+        for row, outcome in results:
+            try:
+                check(outcome)
+            except TrainlineError as error:
+                error.add_note(f"while restoring {row[1]} of {row[0]}")
+                errors.append(error)
+        if errors:
+            raise ExceptionGroup("some settings were not restored", errors)
+        return [Difference(*row) for row, _ in results]
+
+    def train_id(self, at: float | None = None) -> int:
+        """The newest train triggered at a Unix time, or now by this machine's clock."""
+        return (time.time_ns() if at is None else int(at * 1e9)) // self._config.train_period_ns
+
+    def start_run(
+        self,
+        trains: int | None = None,
+        *,
+        dark: bool = False,
+        processing: Literal["raw", "offset", "photons"] | None = None,
+        keep: Literal["all", "hits"] = "all",
+    ) -> Run:
+        """Without `trains`, the run lasts until `stop_run`."""
+        if trains is not None and not 1 <= trains <= 10**9:
+            raise Invalid("a run has from 1 to 1,000,000,000 trains")
+        return Run._of(self._config, _core.start_run(self._config, trains, dark, processing, keep))
+
+    def stop_run(self) -> Run | None:
+        """Stops the run that is recording, if there is one."""
+        run = _core.stop_run(self._config)
+        return Run._of(self._config, run) if run else None
+
+    def runs(self) -> list[Run]:
+        return [Run._of(self._config, run) for run in _core.runs(self._config)]
+
+    def run(self, number: int) -> Run:
+        return Run._of(self._config, _core.run(self._config, number))
+
+    def _ipython_key_completions_(self) -> list[str]:
+        return [name for name, _ in self._core.find(["*"])]
+
+    def __repr__(self) -> str:
+        return f"<Hall {self._file}: {len(self._core.find(['*']))} devices>"
+
+
+def _names(properties: Iterable[str]) -> list[str]:
+    return [properties] if isinstance(properties, str) else list(properties)
+
+
+def _plain_settings(saved: Settings) -> Settings:
+    return {device: {k: _plain(v) for k, v in values.items()} for device, values in saved.items()}

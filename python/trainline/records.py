@@ -1,0 +1,37 @@
+"""Plain data. Times are Unix seconds."""
+
+from collections.abc import Sequence
+from typing import Any, Literal, NamedTuple, TypeAlias
+
+Value: TypeAlias = bool | int | float | str | Sequence[float]
+
+
+class Reading(NamedTuple):
+    value: Any  # None if nobody knows it.
+    time: float  # When it changed.
+
+
+class CommandRecord(NamedTuple):
+    time: float
+    who: str
+    command: str
+    outcome: Literal["applied", "failed", "refused", "unknown"]
+    cause: str
+
+
+class Difference(NamedTuple):
+    device: str
+    property: str
+    saved: Any
+    was: Any
+    moves: bool  # Restoring it moves something.
+
+
+class LedgerRow(NamedTuple):
+    train_id: int
+    outcome: Literal["complete", "partial", "lost"]
+    missing_modules: tuple[int, ...]
+    reason: str
+    frames: int
+    triggered_at: float
+    decided_at: float

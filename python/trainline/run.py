@@ -1,0 +1,78 @@
+import threading
+from collections.abc import Generator
+from dataclasses import dataclass, field
+from os import PathLike
+from pathlib import Path
+from queue import SimpleQueue
+from typing import Any, Literal, Self
+
+from . import _core
+from .errors import Failed
+from .records import LedgerRow
+
+
+@dataclass(frozen=True)
+class Run:
+    """A run as it was when this object was made. `refresh` and `wait` return newer ones."""
+
+    _config: _core.Config = field(repr=False, compare=False)
+    number: int
+    first_train: int
+    last_train: int | None  # None while it is open-ended.
+    processing: str
+    dark: bool
+    state: Literal["recording", "draining", "finished"]
+    complete: int
+    partial: int
+    lost: int
+
+    @classmethod
+    def _of(cls, config: _core.Config, run: _core.Run) -> Self:
+        return cls(config, *run.fields())
+
+    def refresh(self) -> Self:
+        return self._of(self._config, _core.run(self._config, self.number))
+
+    def wait(self) -> Self:
+        """Returns when every train has its verdict and the files are sealed."""
+        return self._of(self._config, _core.wait(self._config, self.number))
+
+    def ledger(self) -> list[LedgerRow]:
+        """The verdicts so far, in train order."""
+        rows: list[tuple[Any, ...]] = []
+        _core.ledger(self._config, self.number, False, rows.extend, None)
+        return [LedgerRow(*row) for row in rows]
+
+    def follow(self) -> Generator[LedgerRow, None, None]:
+        """The verdicts so far, then the rest as they are decided, until the run has them all."""
+        pages: SimpleQueue[list[tuple[Any, ...]] | Exception | None] = SimpleQueue()
+        abandoned = threading.Event()
+
+        def cancelled() -> bool:
+            return abandoned.is_set() or not threading.main_thread().is_alive()
+
+        def read() -> None:
+            try:
+                _core.ledger(self._config, self.number, True, pages.put, cancelled)
+                pages.put(None)
+            except Exception as error:
+                pages.put(error)
+
+        threading.Thread(target=read, name=f"ledger of run {self.number}").start()
+        try:
+            while (page := pages.get()) is not None:
+                if isinstance(page, Exception):
+                    raise page
+                yield from (LedgerRow(*row) for row in page)
+        finally:
+            abandoned.set()
+
+    def fetch(self, folder: str | PathLike[str]) -> Path:
+        """Gathers the run's files, for `extra_data.RunDirectory`."""
+        if losses := _core.fetch(self._config, self.number, folder):
+            raise Failed("; ".join(losses))
+        return Path(folder)
+
+    def verify(self) -> list[str]:
+        """Reads all that is stored, and returns what is wrong with it."""
+        return _core.verify(self._config, self.number)

@@ -1,0 +1,44 @@
+#include <pybind11/stl/filesystem.h>
+
+#include "client/error.h"
+#include "config/load.h"
+#include "device_client/client.h"
+#include "python/bindings.h"
+
+namespace py = pybind11;
+
+namespace trainline::python {
+namespace {
+
+void raise(int exit_code, const std::string& cause) {
+  const py::object error =
+      py::module_::import("trainline.errors").attr("error_for")(exit_code, py::bytes(cause));
+  PyErr_SetObject(py::type::handle_of(error).ptr(), error.ptr());
+}
+
+void translate(std::exception_ptr thrown) {
+  try {
+    if (thrown) std::rethrow_exception(thrown);
+  } catch (const devices::Error& error) {
+    raise(raw(error.status), error.what());
+  } catch (const ClientError& error) {
+    // A signal's exception may be what cancelled the call.
+    if (PyErr_Occurred() == nullptr) raise(raw(error.kind()), error.what());
+  } catch (const ConfigError& error) {
+    raise(raw(devices::Status::invalid), error.what());
+  }
+}
+
+}  // namespace
+}  // namespace trainline::python
+
+PYBIND11_MODULE(_core, module) {
+  using namespace trainline;
+  py::register_exception_translator(python::translate);
+  py::class_<Config>(module, "Config")
+      .def(py::init(&load_config))
+      .def_property_readonly("train_period_ns",
+                             [](const Config& config) { return config.detector.beat.period.count(); });
+  python::bind_devices(module);
+  python::bind_runs(module);
+}

@@ -1,0 +1,102 @@
+#include <pybind11/functional.h>
+#include <pybind11/stl.h>
+#include <pybind11/stl/filesystem.h>
+
+#include "client/client.h"
+#include "client/run_facts.h"
+#include "python/bindings.h"
+
+namespace py = pybind11;
+
+namespace trainline::python {
+namespace {
+
+// A client whose long calls end on Ctrl-C, or when `cancelled` says so.
+Client interruptible(const Config& config, std::function<bool()> cancelled = {}) {
+  return Client(config, {.cancelled = [cancelled = std::move(cancelled)] {
+                  const py::gil_scoped_acquire acquire;
+                  return PyErr_Occurred() != nullptr || PyErr_CheckSignals() != 0 ||
+                         (cancelled && cancelled());
+                }});
+}
+
+template <class Enum>
+Enum named(const std::string& name, std::initializer_list<Enum> choices,
+           std::string_view (*name_of)(Enum)) {
+  for (const Enum choice : choices) {
+    if (name_of(choice) == name) return choice;
+  }
+  throw ClientError(ClientError::Kind::bad_request, "there is no mode named " + name);
+}
+
+Run start(const Config& config, std::optional<std::uint64_t> trains, bool dark,
+          const std::optional<std::string>& processing, const std::string& keep) {
+  RunRequest request{trains, dark, {}, named(keep, {Keep::all, Keep::hits}, keep_name)};
+  if (processing) {
+    request.processing = named(
+        *processing, {Processing::raw, Processing::offset, Processing::photons}, processing_name);
+  }
+  return interruptible(config).start_run(request);
+}
+
+void ledger(const Config& config, std::uint32_t run, bool follow,
+            const std::function<void(py::list)>& sink, std::function<bool()> cancelled) {
+  interruptible(config, std::move(cancelled))
+      .ledger(RunId{run}, follow, [&](const RunSettings& settings, std::span<const Verdict> found) {
+        const py::gil_scoped_acquire acquire;
+        py::list rows;
+        for (const Verdict& verdict : found) {
+          const ModuleSet missing = ModuleSet::first(settings.shape.modules) - verdict.present();
+          rows.append(py::make_tuple(raw(verdict.train), outcome_name(verdict.outcome),
+                                     py::tuple(py::cast(missing.members())), explain(verdict.reason),
+                                     verdict.frames,
+                                     to_seconds(settings.beat.trigger_of(verdict.train)),
+                                     to_seconds(verdict.decided_at)));
+        }
+        sink(rows);
+      });
+}
+
+py::tuple fields(const Run& run) {
+  return py::make_tuple(raw(run.id), raw(run.first),
+                        run.last ? py::cast(raw(*run.last)) : py::none(),
+                        processing_name(run.settings.processing), run.settings.dark,
+                        state_name(state_of(run, std::chrono::system_clock::now())),
+                        run.tally.complete, run.tally.partial, run.tally.lost);
+}
+
+}  // namespace
+
+void bind_runs(py::module_& module) {
+  const py::call_guard<py::gil_scoped_release> unlocked;
+  using Id = std::uint32_t;
+  py::class_<Run>(module, "Run").def("fields", fields);
+  module.def("start_run", start, unlocked)
+      .def("ledger", ledger, unlocked)
+      .def(
+          "stop_run", [](const Config& config) { return interruptible(config).stop_run(); }, unlocked)
+      .def(
+          "runs", [](const Config& config) { return interruptible(config).runs(); }, unlocked)
+      .def(
+          "run",
+          [](const Config& config, Id run) { return interruptible(config).summary(RunId{run}).run; },
+          unlocked)
+      .def(
+          "wait",
+          [](const Config& config, Id run) { return interruptible(config).wait(RunId{run}).run; },
+          unlocked)
+      .def(
+          "fetch",
+          [](const Config& config, Id run, const std::filesystem::path& folder) {
+            return interruptible(config).fetch(RunId{run}, folder).losses;
+          },
+          unlocked)
+      .def(
+          "verify",
+          [](const Config& config, Id run) {
+            return interruptible(config).verify(RunId{run}).problems;
+          },
+          unlocked);
+}
+
+}  // namespace trainline::python
