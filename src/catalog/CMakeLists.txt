@@ -1,1 +1,1 @@
-trainline_component(catalog trainline_base)
+trainline_component(catalog trainline_base trainline_device_sdk)

@@ -167,6 +167,7 @@ bool Catalog::execute(const StartRun& command) {
          .last = command.last,
          .undecided = command.first,
          .newest_decided = command.first - 1};
+  run.unread = command.first;
   run.missing_by_module.resize(settings.shape.modules);
   if (settings.dark) run.constants.resize(settings.shape.modules);
   open_runs_.insert(run.id);
@@ -192,6 +193,7 @@ bool Catalog::execute(const DeleteRun& command) {
   requests.push_back(run->request);
   run->deleted = true;
   run->verdicts.clear();
+  run->readings.clear();
   run->placements.erase(run->placements.begin(), run->placements.find(RangeKey::kConstants));
 
   std::set<RunId> needed;
@@ -227,7 +229,7 @@ void Catalog::close_what_is_decided(Run& run, TrainId train) {
     if (!run.placements.contains(range) && first != run.verdicts.end() &&
         last != run.verdicts.end() &&
         static_cast<std::uint64_t>(std::distance(first, last)) == last->first - first->first) {
-      run.placements[range].ledger = digest_of(encode_ledger(run.ledger_block(range)));
+      run.placements[range].ledger = digest_of(run.ledger_bytes(range));
     }
   }
   if (run.all_decided()) {
@@ -265,6 +267,25 @@ bool Catalog::execute(const Hold& command) {
     const TrainId last = run.range_last(command.range.index);
     auto next = run.verdicts.lower_bound(run.range_first(command.range.index));
     while (next != run.verdicts.end() && next->first <= last) next = run.verdicts.erase(next);
+    std::erase_if(run.readings, [&](const auto& entry) { return run.range_of(entry.first) == command.range; });
+  }
+  return true;
+}
+
+bool Catalog::execute(const RecordReadings& command) {
+  const Readings& readings = command.readings;
+  Run* run = live_run(command.run);
+  if (run == nullptr || readings.first < run->unread || readings.last < readings.first ||
+      !run->contains(readings.first) || !run->contains(readings.last)) {
+    return false;
+  }
+  const RangeKey range = run->range_of(readings.first);
+  if (range != run->range_of(readings.last) || run->is_placed(range.index)) return false;
+  run->unread = readings.last + 1;
+  run->readings.emplace(readings.first, readings);
+  for (const auto& [device, trains] : readings.silences) run->silent_devices[device] += trains;
+  if (Placement* placement = find_placement(range)) {
+    placement->ledger = digest_of(run->ledger_bytes(range.index));
   }
   return true;
 }

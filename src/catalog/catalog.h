@@ -67,6 +67,7 @@ class Catalog {
   bool execute(const Place& command);
   bool execute(const Hold& command);
   bool execute(const RecordConstants& command);
+  bool execute(const RecordReadings& command);
 
   Run* live_run(RunId run);
   Placement* find_placement(RangeKey range);

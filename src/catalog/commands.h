@@ -63,8 +63,14 @@ struct RecordConstants {
   ModuleConstants constants;
 };
 
+// Takes effect only for trains that have no readings yet, in a range that has not been placed.
+struct RecordReadings {
+  RunId run{};
+  Readings readings;
+};
+
 using Command =
-    std::variant<Barrier, StartRun, StopRun, DeleteRun, Decide, Place, Hold, RecordConstants>;
+    std::variant<Barrier, StartRun, StopRun, DeleteRun, Decide, Place, Hold, RecordConstants, RecordReadings>;
 
 // One append to the replicated log.
 struct LogEntry {

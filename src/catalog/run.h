@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/beat.h"
@@ -69,6 +70,10 @@ struct Run {
   std::map<std::uint32_t, Placement> placements;  // One for each range that is wholly decided.
   std::vector<ModuleConstants> constants;         // Dark runs only.
 
+  TrainId unread{};                                   // Devices' values are recorded up to it.
+  std::map<TrainId, Readings> readings;               // By first train. They leave with verdicts.
+  std::map<std::string, std::uint64_t> silent_devices;  // For how many trains.
+
   [[nodiscard]] bool contains(TrainId train) const {
     return train >= first && (!last || train <= *last);
   }
@@ -86,6 +91,14 @@ struct Run {
   [[nodiscard]] bool archived(std::uint32_t index) const;
   // The range's verdicts that are still in `verdicts`.
   [[nodiscard]] LedgerBlock ledger_block(std::uint32_t index) const;
+  [[nodiscard]] std::vector<Readings> readings_of(std::uint32_t index) const;
+  // Those two, as storage keeps them. They no longer change once the range is placed.
+  [[nodiscard]] Bytes ledger_bytes(std::uint32_t index) const {
+    return encode_ledger(ledger_block(index), readings_of(index));
+  }
+  [[nodiscard]] bool is_placed(std::uint32_t index) const {
+    return placement(index) != nullptr && placement(index)->version != 0;
+  }
 };
 
 }  // namespace trainline

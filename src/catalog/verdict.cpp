@@ -3,6 +3,14 @@
 #include "base/archive.h"
 
 namespace trainline {
+namespace {
+
+struct StoredLedger {
+  LedgerBlock verdicts;
+  std::string readings;  // Encoded, as most readers want only the verdicts.
+};
+
+}  // namespace
 
 std::string_view outcome_name(Outcome outcome) {
   switch (outcome) {
@@ -46,10 +54,18 @@ ModuleSet Verdict::present() const {
   return modules;
 }
 
-Bytes encode_ledger(const LedgerBlock& block) { return Bytes::copy_of(to_archive(block)); }
+Bytes encode_ledger(const LedgerBlock& block, const std::vector<Readings>& readings) {
+  return Bytes::copy_of(to_archive(StoredLedger{block, to_archive(readings)}));
+}
 
 std::optional<LedgerBlock> decode_ledger(const Bytes& bytes) {
-  return from_archive<LedgerBlock>(bytes.text());
+  auto stored = from_archive<StoredLedger>(bytes.text());
+  return stored ? std::optional(std::move(stored->verdicts)) : std::nullopt;
+}
+
+std::optional<std::vector<Readings>> decode_readings(const Bytes& ledger) {
+  const auto stored = from_archive<StoredLedger>(ledger.text());
+  return stored ? from_archive<std::vector<Readings>>(stored->readings) : std::nullopt;
 }
 
 }  // namespace trainline

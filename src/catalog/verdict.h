@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "catalog/keys.h"
+#include "catalog/readings.h"
 
 namespace trainline {
 
@@ -49,7 +50,8 @@ struct Verdict {
 
 // A range's verdicts in train order, as storage keeps them once the catalog lets go.
 using LedgerBlock = std::vector<Verdict>;
-Bytes encode_ledger(const LedgerBlock& block);
+Bytes encode_ledger(const LedgerBlock& block, const std::vector<Readings>& readings = {});
 std::optional<LedgerBlock> decode_ledger(const Bytes& bytes);
+std::optional<std::vector<Readings>> decode_readings(const Bytes& ledger);
 
 }  // namespace trainline

@@ -5,6 +5,7 @@
 #include "client/run_control.h"
 #include "client/run_facts.h"
 #include "client/run_wait.h"
+#include "client/tables_fetch.h"
 #include "client/verify.h"
 #include "net/socket_host.h"
 
@@ -139,7 +140,7 @@ FetchReport Client::fetch(RunId run, const std::filesystem::path& folder) const 
   call.perform({session.sync(kReadPatience), drain_step(session, run),
                 prepare_folder_step(session, run, folder), session.link_storage(kReadLinkPatience),
                 fetch_offsets_step(session, run, folder, report),
-                fetch_trains_step(session, run, folder, report)});
+                fetch_trains_step(session, run, folder, report), fetch_tables_step(session, run, folder, report)});
   return report;
 }
 

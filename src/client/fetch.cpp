@@ -9,6 +9,7 @@
 #include "client/range_fetch.h"
 #include "client/run_facts.h"
 #include "files/names.h"
+#include "files/run_tables.h"
 
 namespace trainline {
 namespace {
@@ -24,6 +25,7 @@ bool is_of_another_run(const std::string& name, const Run& run) {
   if (!name.ends_with(".h5") || !(name.starts_with("RAW-R") || name.starts_with("CORR-R"))) {
     return false;
   }
+  if (name == readings_file_name(run) || name == ledger_file_name(run)) return false;
   const std::optional<FileKey> key = parse_file_name(run.id, name);
   return !key || key->range.index >= decided_ranges(run) ||
          key->part.index >= run.settings.shape.modules ||

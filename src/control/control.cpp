@@ -11,7 +11,7 @@ constexpr Duration kReportEvery = 200ms;
 
 }  // namespace
 
-Control::Control(Host& host, const Config& config, ReplicatedLog& log)
+Control::Control(Host& host, const Config& config, ReplicatedLog& log, ReadingSource* devices)
     : host_(host),
       config_(config),
       view_(host, config),
@@ -21,7 +21,8 @@ Control::Control(Host& host, const Config& config, ReplicatedLog& log)
                 placer_.on_command(command);
               }),
       desk_(host, config, view_, keeper_),
-      placer_(host, config, view_, keeper_),
+      scribe_(host, keeper_, devices),
+      placer_(host, config, view_, keeper_, scribe_),
       sweeper_(host, config, view_, keeper_),
       born_(host.now()) {}
 
@@ -49,6 +50,7 @@ Duration Control::on_tick() {
   view_.watch_clock();
   if (host_.now() - reported_ >= kReportEvery) send_report();
   const bool coordinates = is_coordinator();
+  scribe_.on_tick(coordinates);
   if (coordinates) placer_.on_tick();
   sweeper_.on_tick(coordinates);
   desk_.on_tick();
@@ -61,6 +63,7 @@ void Control::describe(nlohmann::json& status) {
   std::vector<std::string> warnings;
   if (!keeper_.writable()) warnings.emplace_back("it cannot reach a quorum of control nodes");
   if (is_coordinator() && !catalog.open_runs().empty()) {
+    scribe_.add_warnings(warnings);
     for (unsigned module = 0; module < config_.detector.shape.modules; ++module) {
       if (view_.silence(frontend_node(module)) < config_.detector.buffer) continue;
       warnings.push_back(fmt::format("{} is silent, so trains lack module {}",

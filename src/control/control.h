@@ -12,7 +12,7 @@ namespace trainline {
 // good health is also the coordinator. Two at once do no harm, as the catalog takes one's commands.
 class Control : public Node {
  public:
-  Control(Host& host, const Config& config, ReplicatedLog& log);
+  Control(Host& host, const Config& config, ReplicatedLog& log, ReadingSource* devices = nullptr);
 
   void on_message(NodeId from, const Message& message, const Bytes& payload) override;
   void on_link(NodeId peer, bool up) override;
@@ -29,6 +29,7 @@ class Control : public Node {
   HallView view_;
   CatalogKeeper keeper_;
   RunDesk desk_;
+  Scribe scribe_;
   Placer placer_;
   Sweeper sweeper_;
   Instant born_;

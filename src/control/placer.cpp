@@ -22,6 +22,9 @@ void Placer::on_command(const Command& command) {
   } else if (const auto* decide = std::get_if<Decide>(&command)) {
     const Run& run = *keeper_.catalog().find(decide->run);
     changed_ |= run.placement(run.range_of(decide->verdict.train).index) != nullptr;
+  } else if (const auto* record = std::get_if<RecordReadings>(&command)) {
+    const Run& run = *keeper_.catalog().find(record->run);
+    changed_ |= run.placement(run.range_of(record->readings.last).index) != nullptr;
   } else if (const auto* hold = std::get_if<Hold>(&command)) {
     if (keeper_.catalog().placement(hold->range)->settled()) {
       placed_at_.erase(hold->range);
@@ -50,6 +53,7 @@ void Placer::on_tick() {
   for (const auto& [id, run] : keeper_.catalog().runs()) {
     for (const auto& [index, placement] : run.placements) {
       const RangeKey range{id, index};
+      if (placement.version == 0 && scribe_.holds_back(run, index)) continue;
       const StorageSet nodes = choose(range, run, placement, storages);
       if (nodes.empty() || nodes == placement.nodes || proposed_at_.contains(range)) continue;
       if (placement.sealed && placement.settled() && moving++ >= kMostMoving) continue;

@@ -4,6 +4,7 @@
 
 #include "control/catalog_keeper.h"
 #include "control/hall_view.h"
+#include "control/scribe.h"
 
 namespace trainline {
 
@@ -11,8 +12,8 @@ namespace trainline {
 // until one of its nodes is gone, so a node that comes back late moves no data.
 class Placer {
  public:
-  Placer(Host& host, const Config& config, const HallView& view, CatalogKeeper& keeper)
-      : host_(host), config_(config), view_(view), keeper_(keeper) {}
+  Placer(Host& host, const Config& config, const HallView& view, CatalogKeeper& keeper, Scribe& scribe)
+      : host_(host), config_(config), view_(view), keeper_(keeper), scribe_(scribe) {}
 
   void on_command(const Command& command);
   // Call only on the coordinator.
@@ -33,6 +34,7 @@ class Placer {
   const Config& config_;
   const HallView& view_;
   CatalogKeeper& keeper_;
+  Scribe& scribe_;
   std::map<RangeKey, Instant> placed_at_;  // For ranges that have not settled.
   std::map<RangeKey, Instant> proposed_at_;
   bool changed_ = false;

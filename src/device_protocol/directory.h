@@ -23,6 +23,9 @@ inline bool has_wildcard(std::string_view pattern) {
 // adds a table here, with the option `server`.
 std::vector<DeviceGroup> device_groups(const Config& config);
 
+// Whether runs store the values of the table's devices.
+bool is_recorded(const DeviceGroup& group);
+
 // Which server drives which device. Servers and clients work it out alike, from the configuration.
 class Directory {
  public:

@@ -22,6 +22,7 @@ namespace {
 using nlohmann::json;
 
 constexpr std::size_t kMaxNameBytes = 200;
+constexpr std::size_t kMaxRecorded = 250;
 constexpr std::uint64_t kMaxDevices = 2'000'000;
 
 // The library stays loaded, because drivers and their exceptions refer to its code.
@@ -64,6 +65,18 @@ void complete(Schema& schema) {
   }
 }
 
+void check_recorded(const json& record, const Group* group) {
+  if (record.is_null() || record.is_boolean()) return;
+  if (!record.is_array() || !std::ranges::all_of(record, &json::is_string)) {
+    throw std::invalid_argument("record must be true, false or a list of properties");
+  }
+  for (const std::string property : record) {
+    if (group != nullptr && !group->find(property)) {
+      throw std::invalid_argument("record names " + property + ", which its class lacks");
+    }
+  }
+}
+
 Group load(const Config& config, const DeviceGroup& table, Classes classes) {
   classes.merge(built_in_classes());
   Group group;
@@ -94,22 +107,11 @@ Group load(const Config& config, const DeviceGroup& table, Classes classes) {
                                             table.device_class, options.unread().begin()->first));
   }
   complete(group.blueprint.schema);
+  check_recorded(keys.value("record", json()), &group);
   return group;
 }
 
-void check_recorded(const json& record, const Group* group) {
-  if (record.is_null() || record.is_boolean()) return;
-  if (!record.is_array() || !std::ranges::all_of(record, &json::is_string)) {
-    throw std::invalid_argument("record must be true, false or a list of properties");
-  }
-  for (const std::string property : record) {
-    if (group != nullptr && !group->find(property)) {
-      throw std::invalid_argument("record names " + property + ", which its class lacks");
-    }
-  }
-}
-
-void check_table(const Config& config, const DeviceGroup& table) {
+void check_table(const DeviceGroup& table) {
   const bool plain = std::ranges::all_of(
       table.name, [](unsigned char c) { return c >= ' ' && c != 127 && c != '*'; });
   if (table.name.empty() || table.name.size() > kMaxNameBytes || !plain) {
@@ -118,15 +120,34 @@ void check_table(const Config& config, const DeviceGroup& table) {
   }
   json options = json::parse(table.options_json);
   const json server = options["server"];
-  if (server.is_null()) {
-    const Group group = load(config, table, {});
-    return check_recorded(options["record"], &group);
-  }
-  if (!server.is_string() || !is_endpoint_name(server.get<std::string>()) ||
-      server == kAllServers) {
+  if (!server.is_null() && (!server.is_string() || !is_endpoint_name(server.get<std::string>()) ||
+      server == kAllServers)) {
     throw std::invalid_argument("server must be a name of letters, digits, - and _");
   }
   check_recorded(options["record"], nullptr);
+}
+
+// A recorded device's name is a path in an HDF5 file, beside those of the others' properties.
+void check_recordable(const Config& config) {
+  std::vector<bool> recorded;
+  std::ranges::transform(device_groups(config), std::back_inserter(recorded), is_recorded);
+  std::set<std::string> paths;
+  Directory(config).for_each([&](const Directory::Entry& entry) {
+    if (recorded[entry.group]) paths.insert('/' + entry.name + '/');
+  });
+  if (paths.size() > kMaxRecorded) {
+    throw std::invalid_argument(
+        fmt::format("[[devices]]: at most {} can be recorded, not {}", kMaxRecorded, paths.size()));
+  }
+  std::string_view before = "*";
+  for (const std::string& path : paths) {
+    if (path.find("//") != std::string::npos || path.find("/./") != std::string::npos ||
+        path.starts_with(std::exchange(before, path))) {
+      throw std::invalid_argument(fmt::format(
+          "[[devices]]: \"{}\" cannot be recorded: a part of its name is empty or \".\", or it lies "
+          "under another recorded device", path.substr(1, path.size() - 2)));
+    }
+  }
 }
 
 [[noreturn]] void blame(const DeviceGroup& table, const std::exception& error) {
@@ -153,6 +174,12 @@ Group load_group(const Config& config, const DeviceGroup& table, const Classes& 
   }
 }
 
+void check_classes(const Config& config) {
+  for (const DeviceGroup& table : device_groups(config)) {
+    if (!json::parse(table.options_json).contains("server")) load_group(config, table);
+  }
+}
+
 void check_devices(const Config& config) {
   std::uint64_t total = 0;
   for (const DeviceGroup& table : device_groups(config)) {
@@ -160,7 +187,7 @@ void check_devices(const Config& config) {
       if ((total += table.count) > kMaxDevices) {
         throw std::invalid_argument(fmt::format("a hall has at most {} devices", kMaxDevices));
       }
-      check_table(config, table);
+      check_table(table);
     } catch (const std::exception& error) {
       blame(table, error);
     }
@@ -173,6 +200,7 @@ void check_devices(const Config& config) {
           entry.name));
     }
   });
+  check_recordable(config);
 }
 
 }  // namespace trainline::devices

@@ -32,7 +32,9 @@ struct Group {
 // Throws std::invalid_argument, naming the table and the cause.
 Group load_group(const Config& config, const DeviceGroup& table, const Classes& extra = {});
 
-// Checks every device's name, and every table that device servers host. Throws as above.
+// These throw as above. The first checks what clients rely on too: names, `server` and `record`.
 void check_devices(const Config& config);
+// Loads the class of every table that device servers host.
+void check_classes(const Config& config);
 
 }  // namespace trainline::devices

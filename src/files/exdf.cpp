@@ -5,6 +5,7 @@
 #include <array>
 #include <stdexcept>
 
+#include "files/exdf_index.h"
 #include "files/names.h"
 
 namespace trainline {
@@ -20,7 +21,7 @@ constexpr const char* kKeepNames[] = {"all", "hits"};
 
 struct Columns {
   // For each train.
-  std::vector<std::uint64_t> trains, timestamps, first, count;
+  std::vector<std::uint64_t> trains, first, count;
   // For each frame.
   std::vector<std::uint64_t> frame_trains, pulses, chunk_offsets;
   std::vector<std::uint16_t> cells;
@@ -50,8 +51,6 @@ Columns tabulate(FileKey key, const Log& log, const FileContents& contents) {
       throw refusal(train, "is out of order");
     }
     columns.trains.push_back(raw(train));
-    columns.timestamps.push_back(
-        contents.settings.beat.trigger_of(train).time_since_epoch().count());
     columns.first.push_back(columns.cells.size());
     if (next != log.records.end() && next->first.train == train) {
       const Record& record = (next++)->second;
@@ -72,29 +71,6 @@ void write_attributes(hid_t root, const FileContents& contents) {
   hdf5::set_attribute(root, "is_dark", run.dark ? 1U : 0U);
   hdf5::set_attribute(root, "dark_run", raw(run.dark_run));
   hdf5::set_attribute(root, "constants_crc32c", contents.constants_crc);
-}
-
-void write_metadata(hid_t root, FileKey key, const std::string& source) {
-  const Handle metadata = create_group(root, "METADATA");
-  hdf5::write_text(metadata, "dataFormatVersion", "1.2");
-  write_array(metadata, "runNumber", std::array{raw(key.range.run)});
-  write_array(metadata, "proposalNumber", std::array{0U});
-  write_array(metadata, "sequenceNumber", std::array{key.range.index});
-  const Handle sources = create_group(metadata, "dataSources");
-  hdf5::write_text(sources, "dataSourceId", "INSTRUMENT/" + source);
-  hdf5::write_text(sources, "root", "INSTRUMENT");
-  hdf5::write_text(sources, "deviceId", source);
-}
-
-void write_index(hid_t root, const std::string& source, const Columns& columns) {
-  const Handle index = create_group(root, "INDEX");
-  write_array(index, "trainId", columns.trains);
-  write_array(index, "timestamp", columns.timestamps);
-  write_array(index, "flag", std::vector<std::int32_t>(columns.trains.size(), 1));
-  write_array(index, "origin", std::vector<std::int32_t>(columns.trains.size(), -1));
-  const Handle image = create_group(index, source);
-  write_array(image, "first", columns.first);
-  write_array(image, "count", columns.count);
 }
 
 void write_images(OverlayFile& file, const std::string& source, const RunSettings& run,
@@ -128,8 +104,8 @@ Hdf5Overlay describe_as_exdf(FileKey key, const Log& log, std::uint64_t log_end,
   const auto lock = hdf5::lock();
   OverlayFile file(log_end);
   write_attributes(file.root(), contents);
-  write_metadata(file.root(), key, source);
-  write_index(file.root(), source, columns);
+  write_exdf_index(file.root(), key.range, contents.settings.beat, columns.trains,
+                   {{"INSTRUMENT", source, columns.first, columns.count}});
   write_images(file, source, contents.settings, columns);
   return file.finish();
 }

@@ -46,8 +46,10 @@ Handle timeless(hid_t property_class) {
 
 Handle create_group(hid_t parent, const std::string& path) {
   const std::size_t slash = path.find('/');
-  Handle group(H5Gcreate2(parent, path.substr(0, slash).c_str(), H5P_DEFAULT,
-                          timeless(H5P_GROUP_CREATE), H5P_DEFAULT));
+  const std::string name = path.substr(0, slash);
+  Handle group(checked(H5Lexists(parent, name.c_str(), H5P_DEFAULT)) != 0
+                   ? H5Gopen2(parent, name.c_str(), H5P_DEFAULT)
+                   : H5Gcreate2(parent, name.c_str(), H5P_DEFAULT, timeless(H5P_GROUP_CREATE), H5P_DEFAULT));
   if (slash == std::string::npos) return group;
   return create_group(group, path.substr(slash + 1));
 }
@@ -64,8 +66,12 @@ void write_array(hid_t group, const char* name, hid_t type, const void* values, 
   dataset.close();
 }
 
-void write_text(hid_t group, const char* name, const std::string& text) {
-  write_array(group, name, text_type(text.size() + 1), text.c_str(), 1);
+void write_texts(hid_t group, const char* name, const std::vector<std::string>& texts) {
+  std::size_t size = 1;
+  for (const std::string& text : texts) size = std::max(size, text.size() + 1);
+  std::string padded(texts.size() * size, '\0');
+  for (std::size_t at = 0; at < texts.size(); ++at) texts[at].copy(&padded[at * size], size);
+  write_array(group, name, text_type(size), padded.data(), texts.size());
 }
 
 void set_attribute(hid_t object, const char* name, std::uint32_t value) {

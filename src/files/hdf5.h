@@ -8,6 +8,7 @@
 #include <string>
 #include <type_traits>
 #include <utility>
+#include <vector>
 
 // The little of libhdf5 that the files need, with ownership and exceptions.
 namespace trainline::hdf5 {
@@ -36,7 +37,9 @@ class Handle {
 
 template <class T>
 hid_t type_of() {
-  if constexpr (std::is_same_v<T, std::uint16_t>) {
+  if constexpr (std::is_same_v<T, std::uint8_t>) {
+    return H5T_STD_U8LE;
+  } else if constexpr (std::is_same_v<T, std::uint16_t>) {
     return H5T_STD_U16LE;
   } else if constexpr (std::is_same_v<T, std::int32_t>) {
     return H5T_STD_I32LE;
@@ -51,6 +54,7 @@ hid_t type_of() {
 // Creation properties without timestamps, so that the same data gives the same bytes.
 Handle timeless(hid_t property_class);
 
+// Opens those parts of the path that exist.
 Handle create_group(hid_t parent, const std::string& path);
 Handle create_dataset(hid_t group, const char* name, hid_t type, std::span<const hsize_t> shape,
                       hid_t properties);
@@ -60,8 +64,8 @@ template <class Values>
 void write_array(hid_t group, const char* name, const Values& values) {
   write_array(group, name, type_of<typename Values::value_type>(), values.data(), values.size());
 }
-// A dataset of shape (1).
-void write_text(hid_t group, const char* name, const std::string& text);
+// Of fixed length.
+void write_texts(hid_t group, const char* name, const std::vector<std::string>& texts);
 
 void set_attribute(hid_t object, const char* name, std::uint32_t value);
 void set_attribute(hid_t object, const char* name, const char* text);

@@ -10,6 +10,7 @@
 #include "builder/builder.h"
 #include "config/load.h"
 #include "control/control.h"
+#include "device_recorder/recorder.h"
 #include "device_server/groups.h"
 #include "etcd/etcd_log.h"
 #include "etcd/etcd_member.h"
@@ -32,7 +33,8 @@ class ControlNode final : public Node {
       : member_(config, host.self(), bundled_program("etcd")),
         broker_(config, host.self()),
         log_(host.context(), address_of(config, host.self(), Service::etcd_client)),
-        control_(host, config, log_) {}
+        recorder_(devices::Recorder::open(config)),
+        control_(host, config, log_, recorder_.get()) {}
 
   void on_message(NodeId from, const Message& message, const Bytes& payload) override {
     logic().on_message(from, message, payload);
@@ -59,6 +61,7 @@ class ControlNode final : public Node {
   EtcdMember member_;
   Broker broker_;
   EtcdLog log_;
+  std::unique_ptr<devices::Recorder> recorder_;
   Control control_;
 };
 
@@ -77,9 +80,9 @@ void check_inputs(const Config& config, std::span<const NodeId> nodes) {
     for (const NodeId node : nodes) {
       if (node.role == Role::frontend) check_source(config.detector, node.index);
     }
-    if (std::ranges::count(nodes, Role::device_server, &NodeId::role) != 0) {
-      devices::check_devices(config);
-    }
+    const auto starts = [&](Role role) { return std::ranges::count(nodes, role, &NodeId::role) != 0; };
+    if (starts(Role::device_server) || starts(Role::control)) devices::check_devices(config);
+    if (starts(Role::device_server)) devices::check_classes(config);
   } catch (const std::exception& error) {
     throw ConfigError(fmt::format("{}: {}", config.file.string(), error.what()));
   }

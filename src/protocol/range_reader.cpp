@@ -200,6 +200,16 @@ void RangeReader::copy_from(PieceKey key, Digest digest, StorageSet likely, Stor
   });
 }
 
+void RangeReader::readings(const Run& run, std::uint32_t range,
+                           std::function<void(std::optional<std::vector<Readings>>)> done) {
+  if (!run.archived(range)) return done(run.readings_of(range));
+  const Placement& placement = run.placements.at(range);
+  copy(ledger_key({run.id, range}), placement.ledger, placement.nodes,
+       [done = std::move(done)](const std::optional<Piece>& piece) {
+         done(piece ? decode_readings(piece->bytes) : std::nullopt);
+       });
+}
+
 void RangeReader::ledger(const Run& run, std::uint32_t range,
                          std::function<void(std::optional<LedgerBlock>)> done) {
   if (!run.archived(range)) {

@@ -43,6 +43,9 @@ class RangeReader {
   // The verdicts so far of one range, from the catalog or else from storage.
   void ledger(const Run& run, std::uint32_t range,
               std::function<void(std::optional<LedgerBlock>)> done);
+  // Likewise, the recorded devices' values.
+  void readings(const Run& run, std::uint32_t range,
+                std::function<void(std::optional<std::vector<Readings>>)> done);
 
  private:
   class Gathering;

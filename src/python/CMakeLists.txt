@@ -1,3 +1,6 @@
+if(NOT SKBUILD)
+  set(Python_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "The Python of build/venv")
+endif()
 find_package(Python REQUIRED COMPONENTS Interpreter Development.Module)
 find_package(pybind11 CONFIG REQUIRED)
 

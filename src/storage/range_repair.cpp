@@ -43,7 +43,7 @@ void RangeRepair::get_ledger() {
   const PieceKey key = ledger_key(range_);
   if (!run()->archived(range_.index)) {
     return plan_trains(
-        {{key, placement_.ledger}, encode_ledger(run()->ledger_block(range_.index))});
+        {{key, placement_.ledger}, run()->ledger_bytes(range_.index)});
   }
   context_.reader.copy(key, placement_.ledger, placement_.nodes,
                        [self = shared_from_this()](const std::optional<Piece>& ledger) {

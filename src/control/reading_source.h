@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/beat.h"
+#include "catalog/readings.h"
+
+namespace trainline {
+
+// A control node's view of the recorded devices. No call blocks.
+class ReadingSource {
+ public:
+  virtual ~ReadingSource() = default;
+
+  // Takes in what has come. Returns the time up to which nothing more is worth waiting for.
+  virtual WallTime advance(WallTime now) = 0;
+  // For `first` to `last`, or only the first of those trains if the values are many.
+  [[nodiscard]] virtual Readings sample(const Beat& beat, TrainId first, TrainId last) const = 0;
+  // The devices whose values are unknown at present.
+  [[nodiscard]] virtual std::vector<std::string> silent() const = 0;
+};
+
+}  // namespace trainline

@@ -1,0 +1,70 @@
+#include "control/scribe.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+namespace trainline {
+namespace {
+
+constexpr Duration kRecordEvery = 500ms;
+constexpr Duration kProposeAgainAfter = 300ms;
+constexpr Duration kLongestHold = 1s;
+
+}  // namespace
+
+void Scribe::on_tick(bool coordinates) {
+  if (source_ == nullptr) return;
+  const WallTime horizon = source_->advance(host_.wall());
+  const Catalog& catalog = keeper_.catalog();
+  std::erase_if(held_since_, [&](const auto& held) {
+    const Placement* placement = catalog.placement(held.first);
+    return placement == nullptr || placement->version != 0;
+  });
+  std::erase_if(proposed_, [&](const auto& proposed) {
+    return host_.now() - proposed.second.second > kProposeAgainAfter;
+  });
+  if (!coordinates) return;
+  std::set<RunId> runs = catalog.open_runs();
+  for (const auto& [range, since] : held_since_) runs.insert(range.run);
+  for (const RunId run : runs) record(*catalog.find(run), horizon);
+}
+
+void Scribe::record(const Run& run, WallTime horizon) {
+  const Beat& beat = run.settings.beat;
+  TrainId first = run.unread;
+  while (run.contains(first) && run.is_placed(run.range_of(first).index)) {
+    first = run.range_last(run.range_of(first).index) + 1;
+  }
+  if (!run.contains(first)) return;
+  const TrainId end = run.range_last(run.range_of(first).index);
+  const TrainId last = std::min(end, beat.train_at(horizon));
+  if (last < first || (last < end && horizon - beat.trigger_of(first) < kRecordEvery)) return;
+  if (const auto found = proposed_.find(run.id);
+      found != proposed_.end() && found->second.first == first) {
+    return;
+  }
+  proposed_[run.id] = {first, host_.now()};
+  keeper_.propose({RecordReadings{run.id, source_->sample(beat, first, last)}});
+}
+
+bool Scribe::holds_back(const Run& run, std::uint32_t range) {
+  if (source_ == nullptr || range == RangeKey::kConstants || run.is_placed(range) ||
+      run.unread > run.range_last(range)) {
+    return false;
+  }
+  const Instant since = held_since_.try_emplace({run.id, range}, host_.now()).first->second;
+  return host_.now() - since < kLongestHold;
+}
+
+void Scribe::add_warnings(std::vector<std::string>& warnings) const {
+  if (source_ == nullptr) return;
+  const std::vector<std::string> silent = source_->silent();
+  if (silent.empty()) return;
+  warnings.push_back(fmt::format(
+      "the recorded device {} is silent{}, so its values are stored as unknown", silent.front(),
+      silent.size() > 1 ? fmt::format(" (and so are {} more)", silent.size() - 1) : ""));
+}
+
+}  // namespace trainline

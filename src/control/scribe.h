@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "control/catalog_keeper.h"
+#include "control/reading_source.h"
+
+namespace trainline {
+
+// Puts the recorded devices' values into the catalog, a few trains at a time. Every control node
+// watches the devices, so a new coordinator carries on where the last one stopped.
+class Scribe {
+ public:
+  // Without a source, no devices are recorded.
+  Scribe(Host& host, CatalogKeeper& keeper, ReadingSource* source)
+      : host_(host), keeper_(keeper), source_(source) {}
+
+  void on_tick(bool coordinates);
+  // Whether a decided range should not be placed yet. Never true for more than a second.
+  [[nodiscard]] bool holds_back(const Run& run, std::uint32_t range);
+  void add_warnings(std::vector<std::string>& warnings) const;
+
+ private:
+  void record(const Run& run, WallTime horizon);
+
+  Host& host_;
+  CatalogKeeper& keeper_;
+  ReadingSource* source_;
+  std::map<RangeKey, Instant> held_since_;
+  std::map<RunId, std::pair<TrainId, Instant>> proposed_;
+};
+
+}  // namespace trainline

@@ -1,0 +1,1 @@
+trainline_component(device_recorder trainline_control trainline_device_client)

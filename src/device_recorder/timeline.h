@@ -1,0 +1,56 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/beat.h"
+#include "catalog/readings.h"
+#include "device_client/event.h"
+
+namespace trainline::devices {
+
+// The recent past of some devices, from a subscription with horizons. A value counts as known at
+// a time only if its server has vouched for all changes up to then, none of them was skipped, and
+// the device's driver was working. Free of sockets and clocks.
+class Timeline {
+ public:
+  // Only the last change before each of the beat's triggers is kept.
+  explicit Timeline(Beat beat) : beat_(beat) {}
+
+  // The subscription must include the property `state` of each device.
+  void add_device(const std::string& name, const std::string& server);
+  void set_unit(const std::string& device, const std::string& property, std::string unit);
+  void on_event(const Event& event);
+  void forget_before(WallTime time);
+
+  // The least of the servers' horizons.
+  [[nodiscard]] WallTime horizon() const;
+  // Adds these devices to `readings`, for its trains.
+  void sample(const Beat& beat, Readings& readings) const;
+  [[nodiscard]] std::vector<std::string> silent_at(WallTime time) const;
+
+ private:
+  struct Track {
+    std::string unit;
+    std::deque<Reading> readings;  // Times rise.
+    WallTime newest{};             // The last reading's own time.
+    // Unknown if there is none so early.
+    [[nodiscard]] const Reading& at(WallTime time) const;
+  };
+  struct Device {
+    std::string server;
+    std::map<std::string, Track, std::less<>> tracks;
+  };
+
+  void append(Track& track, Reading reading) const;
+  [[nodiscard]] bool in_view(const Device& device, WallTime time) const;
+  [[nodiscard]] bool working(const Device& device, WallTime time) const;
+
+  Beat beat_;
+  std::map<std::string, Device, std::less<>> devices_;
+  std::map<std::string, WallTime, std::less<>> horizons_;
+};
+
+}  // namespace trainline::devices

@@ -1,0 +1,54 @@
+#include "files/exdf_index.h"
+
+#include <array>
+
+#include "files/hdf5.h"
+
+namespace trainline {
+namespace {
+
+using hdf5::create_group;
+using hdf5::Handle;
+using hdf5::write_array;
+
+void write_metadata(hid_t file, RangeKey sequence, const std::vector<ExdfSource>& sources) {
+  const Handle metadata = create_group(file, "METADATA");
+  hdf5::write_texts(metadata, "dataFormatVersion", {"1.2"});
+  write_array(metadata, "runNumber", std::array{raw(sequence.run)});
+  write_array(metadata, "proposalNumber", std::array{0U});
+  write_array(metadata, "sequenceNumber", std::array{sequence.index});
+  std::vector<std::string> ids, roots, names;
+  for (const ExdfSource& source : sources) {
+    ids.push_back(source.root + "/" + source.name);
+    roots.push_back(source.root);
+    names.push_back(source.name);
+  }
+  const Handle listed = create_group(metadata, "dataSources");
+  hdf5::write_texts(listed, "dataSourceId", ids);
+  hdf5::write_texts(listed, "root", roots);
+  hdf5::write_texts(listed, "deviceId", names);
+}
+
+}  // namespace
+
+void write_exdf_index(hid_t file, RangeKey sequence, const Beat& beat,
+                      const std::vector<std::uint64_t>& trains,
+                      const std::vector<ExdfSource>& sources) {
+  write_metadata(file, sequence, sources);
+  std::vector<std::uint64_t> timestamps;
+  for (const std::uint64_t train : trains) {
+    timestamps.push_back(beat.trigger_of(TrainId{train}).time_since_epoch().count());
+  }
+  const Handle index = create_group(file, "INDEX");
+  write_array(index, "trainId", trains);
+  write_array(index, "timestamp", timestamps);
+  write_array(index, "flag", std::vector<std::int32_t>(trains.size(), 1));
+  write_array(index, "origin", std::vector<std::int32_t>(trains.size(), -1));
+  for (const ExdfSource& source : sources) {
+    const Handle group = create_group(index, source.name);
+    write_array(group, "first", source.first);
+    write_array(group, "count", source.count);
+  }
+}
+
+}  // namespace trainline

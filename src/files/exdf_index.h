@@ -1,0 +1,28 @@
+#pragma once
+
+#include <hdf5.h>
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/beat.h"
+#include "catalog/keys.h"
+
+namespace trainline {
+
+// A source of an EXDF file, and where each train's entries lie in its datasets.
+struct ExdfSource {
+  std::string root;  // INSTRUMENT or CONTROL.
+  std::string name;
+  std::span<const std::uint64_t> first;
+  std::span<const std::uint64_t> count;
+};
+
+// Writes the groups METADATA and INDEX, which every EXDF file has.
+void write_exdf_index(hid_t file, RangeKey sequence, const Beat& beat,
+                      const std::vector<std::uint64_t>& trains,
+                      const std::vector<ExdfSource>& sources);
+
+}  // namespace trainline

@@ -1,0 +1,198 @@
+#include "files/run_tables.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <functional>
+#include <limits>
+#include <numeric>
+
+#include "base/overloaded.h"
+#include "files/exdf_index.h"
+#include "files/hdf5.h"
+#include "files/part_file.h"
+
+namespace trainline {
+namespace {
+
+namespace fs = std::filesystem;
+using devices::Reading;
+using devices::Type;
+using hdf5::checked;
+using hdf5::create_group;
+using hdf5::Handle;
+using hdf5::write_array;
+
+constexpr const char* kLedgerSource = "HLS_DAQ/LEDGER/0:output/ledger";
+constexpr double kUnknown = std::numeric_limits<double>::quiet_NaN();
+
+std::string table_name(const Run& run, const char* table) {
+  return fmt::format("{}-R{:04}-{}-S00000.h5",
+                     run.settings.processing == Processing::raw ? "RAW" : "CORR", raw(run.id), table);
+}
+
+std::uint64_t nanoseconds(WallTime time) { return time.time_since_epoch().count(); }
+
+std::vector<std::uint64_t> count_up(std::uint64_t from, std::size_t size) {
+  std::vector<std::uint64_t> numbers(size);
+  std::iota(numbers.begin(), numbers.end(), from);
+  return numbers;
+}
+
+// Writes a file whose sources each have one entry for every train of the run.
+fs::path write_table(const fs::path& path, const Run& run, std::vector<ExdfSource> sources,
+                     const std::function<void(hid_t file)>& write_data) {
+  const std::size_t size = *run.last + 1 - run.first;
+  const std::vector<std::uint64_t> first = count_up(0, size);
+  const std::vector<std::uint64_t> count(size, 1);
+  for (ExdfSource& source : sources) std::tie(source.first, source.count) = std::tie(first, count);
+  PartFile part(path);
+  {
+    const auto lock = hdf5::lock();
+    const Handle access(H5Pcreate(H5P_FILE_ACCESS));
+    checked(H5Pset_file_locking(access, false, true));  // The PartFile holds the lock.
+    Handle file(H5Fcreate(part.disk().path().c_str(), H5F_ACC_TRUNC, hdf5::timeless(H5P_FILE_CREATE), access));
+    write_exdf_index(file, {run.id, 0}, run.settings.beat, count_up(raw(run.first), size), sources);
+    write_data(file);
+    file.close();
+  }
+  return part.finish();
+}
+
+// One property for each train: null where it is unknown.
+using Column = std::vector<const Reading*>;
+
+struct Stretch {
+  const Series* series;
+  TrainId last;
+};
+
+Column spread(const Run& run, const std::vector<Stretch>& stretches) {
+  Column column(*run.last + 1 - run.first);
+  for (const auto& [series, last] : stretches) {
+    TrainId end = std::min(last, *run.last) + 1;
+    for (auto step = series->steps.rbegin(); step != series->steps.rend(); ++step) {
+      const bool known = devices::type_of(step->reading.value) != Type::unknown;
+      for (TrainId train = std::max(step->from, run.first); known && train < end; ++train) {
+        column[train - run.first] = &step->reading;
+      }
+      end = std::min(end, step->from);
+    }
+  }
+  return column;
+}
+
+// What the whole run's values of a property need.
+struct Form {
+  bool is_text = false;
+  std::size_t width = 0;  // Of its longest array.
+  WallTime first_time;
+};
+
+Form form_of(const Column& column, WallTime start) {
+  Form form{.first_time = start};
+  for (const Reading* reading : column) {
+    if (reading == nullptr) continue;
+    form.first_time = std::min(form.first_time, reading->time);
+    form.is_text |= devices::type_of(reading->value) == Type::text;
+    if (const auto* list = std::get_if<std::vector<double>>(&reading->value)) {
+      form.width = std::max(form.width, list->size());
+    }
+  }
+  return form;
+}
+
+// Integers and booleans are stored as floats too, so that an unknown one can be NaN.
+void write_numbers(hid_t group, std::span<const Reading* const> column, std::size_t width) {
+  const std::size_t stride = std::max<std::size_t>(width, 1);
+  std::vector<double> numbers(column.size() * stride, kUnknown);
+  for (std::size_t row = 0; row < column.size(); ++row) {
+    if (column[row] == nullptr) continue;
+    double* cell = &numbers[row * stride];
+    std::visit(Overloaded{[](std::monostate) {}, [](const std::string&) {},
+                          [&](const std::vector<double>& list) { std::ranges::copy(list, cell); },
+                          [&](auto number) { *cell = static_cast<double>(number); }},
+               column[row]->value);
+  }
+  const std::array<hsize_t, 2> shape = {column.size(), width};
+  Handle dataset = hdf5::create_dataset(group, "value", H5T_IEEE_F64LE, {shape.data(), width == 0 ? 1U : 2U},
+                                        hdf5::timeless(H5P_DATASET_CREATE));
+  checked(H5Dwrite(dataset, H5T_NATIVE_DOUBLE, H5S_ALL, H5S_ALL, H5P_DEFAULT, numbers.data()));
+  dataset.close();
+}
+
+void write_property(hid_t group, std::span<const Reading* const> column, const Form& form) {
+  std::vector<std::uint8_t> known;
+  std::vector<std::uint64_t> timestamps;
+  std::vector<std::string> texts;
+  WallTime time = form.first_time;  // Readers need times that never fall, also where unknown.
+  for (const Reading* reading : column) {
+    known.push_back(reading != nullptr ? 1 : 0);
+    if (reading != nullptr) time = std::max(time, reading->time);
+    timestamps.push_back(nanoseconds(time));
+    const auto* text = reading != nullptr ? std::get_if<std::string>(&reading->value) : nullptr;
+    if (form.is_text) texts.push_back(text != nullptr ? *text : "");
+  }
+  write_array(group, "known", known);
+  write_array(group, "timestamp", timestamps);
+  form.is_text ? hdf5::write_texts(group, "value", texts) : write_numbers(group, column, form.width);
+}
+
+}  // namespace
+
+std::string readings_file_name(const Run& run) { return table_name(run, "DA01"); }
+std::string ledger_file_name(const Run& run) { return table_name(run, "DA02"); }
+
+fs::path export_readings(const fs::path& folder, const Run& run,
+                         const std::vector<Readings>& readings) {
+  std::map<std::string, std::map<std::string, std::vector<Stretch>>> devices;
+  for (const Readings& part : readings) {
+    for (const Series& series : part.series) {
+      devices[series.device][series.property].push_back({&series, part.last});
+    }
+  }
+  std::vector<ExdfSource> sources;
+  for (const auto& [device, properties] : devices) sources.push_back({"CONTROL", device});
+  return write_table(folder / readings_file_name(run), run, sources, [&](hid_t file) {
+    for (const auto& [device, properties] : devices) {
+      for (const auto& [property, stretches] : properties) {
+        const Column column = spread(run, stretches);
+        const Form form = form_of(column, run.settings.beat.trigger_of(run.first));
+        for (const auto& [root, rows] : {std::pair("CONTROL", column.size()), {"RUN", 1}}) {
+          const Handle group = create_group(file, fmt::format("{}/{}/{}", root, device, property));
+          write_property(group, {column.data(), rows}, form);
+          if (const std::string& unit = stretches.back().series->unit; !unit.empty()) {
+            hdf5::set_attribute(group, "unitSymbol", unit.c_str());
+            hdf5::set_attribute(group, "metricPrefixSymbol", "");
+          }
+        }
+      }
+    }
+  });
+}
+
+fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerBlock& verdicts) {
+  std::vector<std::uint64_t> trains, missing, decided;
+  std::vector<std::uint32_t> frames;
+  std::vector<std::string> outcomes, reasons;
+  for (const Verdict& verdict : verdicts) {
+    trains.push_back(raw(verdict.train));
+    missing.push_back((ModuleSet::first(run.settings.shape.modules) - verdict.present()).bits);
+    decided.push_back(nanoseconds(verdict.decided_at));
+    frames.push_back(verdict.frames);
+    outcomes.emplace_back(outcome_name(verdict.outcome));
+    reasons.emplace_back(explain(verdict.reason));
+  }
+  return write_table(folder / ledger_file_name(run), run, {{"INSTRUMENT", kLedgerSource}}, [&](hid_t file) {
+    const Handle group = create_group(file, std::string("INSTRUMENT/") + kLedgerSource);
+    write_array(group, "trainId", trains);
+    write_array(group, "missingModules", missing);
+    write_array(group, "decidedAt", decided);
+    write_array(group, "frames", frames);
+    hdf5::write_texts(group, "outcome", outcomes);
+    hdf5::write_texts(group, "reason", reasons);
+  });
+}
+
+}  // namespace trainline

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "catalog/run.h"
+
+namespace trainline {
+
+// The two files of a fetched run that list every one of its trains, lost ones too (docs/files.md).
+
+std::string readings_file_name(const Run& run);  // RAW-R0001-DA01-S00000.h5
+std::string ledger_file_name(const Run& run);    // RAW-R0001-DA02-S00000.h5
+
+// `readings` are in train order. Trains that they do not cover get unknown values.
+std::filesystem::path export_readings(const std::filesystem::path& folder, const Run& run,
+                                      const std::vector<Readings>& readings);
+// `verdicts` has one for each train of the run, in order.
+std::filesystem::path export_ledger(const std::filesystem::path& folder, const Run& run,
+                                    const LedgerBlock& verdicts);
+
+}  // namespace trainline
