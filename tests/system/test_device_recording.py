@@ -1,0 +1,141 @@
+"""Devices' values and the ledger in a run's files, and scans from Python."""
+
+import numpy as np
+import pytest
+from bluesky import RunEngine
+from bluesky.plans import scan
+from bluesky.utils import FailedStatus
+from extra_data import RunDirectory
+from extra_data.components import AGIPD1M
+from extra_data.validation import RunValidator
+
+import device_halls
+import expect
+from device_halls import MOTOR, OTHER_MOTOR, SERVERS, VALVE, trainline
+from trainline_check.rig import faults
+
+LEDGER = "HLS_DAQ/LEDGER/0:output"
+
+
+def open_run(run, folder):
+    RunValidator(str(run.fetch(folder))).validate()
+    return RunDirectory(folder)
+
+
+def await_trains(run, hall, count):
+    """Until `count` more trains have been triggered and decided."""
+    last = hall.train_id() + count
+    next(row for row in run.follow() if row.train_id >= last)
+
+
+def values_by_history(device, name, ledger):
+    history = device.history(name)
+    times = [reading.time for reading in history]
+    return [history[np.searchsorted(times, row.triggered_at, "right") - 1].value for row in ledger]
+
+
+def test_each_train_has_the_values_at_its_trigger_despite_lost_nodes(rig, tmp_path):
+    hall, devices = device_halls.start(rig)
+    run = devices.start_run(50)
+    move = devices[MOTOR].set("targetPosition", 40)
+    await_trains(run, devices, 15)
+    devices[VALVE].open()
+    coordinator = next(name for name, node in hall.cli.status().items() if node.get("coordinator"))
+    faults.kill(hall, coordinator)
+    move.wait()
+    run = run.wait()
+    faults.kill(hall, "storage-1")
+
+    data, ledger = open_run(run, tmp_path / "fetched"), run.ledger()
+    assert data.train_ids == list(range(run.first_train, run.last_train + 1))
+    positions = data[MOTOR, "actualPosition"]
+    assert list(positions.ndarray()) == values_by_history(devices[MOTOR], "actualPosition", ledger)
+    assert len(set(positions.ndarray())) > 20 and positions.units == "mm"
+    assert data.get_run_value(MOTOR, "actualPosition") == positions.ndarray()[0]
+    assert list(data[VALVE, "isOpen"].ndarray()) == values_by_history(devices[VALVE], "isOpen", ledger)
+    assert data.control_sources == {MOTOR, OTHER_MOTOR, VALVE}
+    assert data[VALVE].keys(inc_timestamps=False) >= {"isOpen", "state"}
+    assert list(data[LEDGER, "ledger.outcome"].ndarray()) == [row.outcome.encode() for row in ledger]
+    assert AGIPD1M(data).train_ids == data.train_ids
+    run.fetch(tmp_path / "fetched")  # Again, into the same folder.
+
+
+def test_a_device_that_falls_silent_is_warned_of_and_its_values_are_marked_unknown(rig, tmp_path):
+    hall, devices = device_halls.start(rig)
+    devices[OTHER_MOTOR].move(1)
+    run = devices.start_run()
+    await_trains(run, devices, 10)
+    died = devices.train_id(faults.kill(hall, SERVERS[1]))
+    expect.warning(hall, OTHER_MOTOR, "silent")
+    before_restart = devices.train_id()
+    hall.revive(SERVERS[1])
+    await_trains(run, devices, 25)
+    devices.stop_run()
+    warnings = hall.cli("run", "wait", run.number).one()["warnings"]
+
+    data = open_run(run, tmp_path / "fetched")
+    known = data[OTHER_MOTOR, "actualPosition.known"].ndarray().astype(bool)
+    values = data[OTHER_MOTOR, "actualPosition"].ndarray()
+    assert known[0] and known[-1]
+    assert not known[died + 1 - run.first_train : before_restart + 1 - run.first_train].any()
+    assert np.isnan(values[~known]).all() and (values[known] == 1).all()
+    assert data[MOTOR, "actualPosition.known"].ndarray().all()
+    assert len(warnings) == 1 and f"{OTHER_MOTOR} was silent for {(~known).sum()} " in warnings[0]
+
+
+def test_the_ledger_file_lists_lost_and_partial_trains(rig, tmp_path):
+    hall = rig.start(dark=False)
+    runs = trainline.connect(hall.cli.config)
+    run = runs.start_run()
+    await_trains(run, runs, 5)
+    faults.kill(hall, "frontend-2")
+    await_trains(run, runs, 2)
+    faults.kill(hall, "frontend-0", "frontend-1", "frontend-3")
+    await_trains(run, runs, 2)
+    runs.stop_run()
+    run = run.wait()
+    data, rows = open_run(run, tmp_path / "fetched"), hall.cli("ledger", run.number).lines()
+    assert {"complete", "partial", "lost"} == {row["outcome"] for row in rows}
+    assert not data.control_sources
+    assert data.train_ids == [row["train_id"] for row in rows]
+    assert list(data[LEDGER, "ledger.missingModules"].ndarray()) == [
+        sum(1 << module for module in row["missing_modules"]) for row in rows
+    ]
+    assert [row.outcome for row in run.ledger()] == [row["outcome"] for row in rows]
+
+
+def test_bluesky_scans_a_motor_against_the_detector(rig, tmp_path):
+    from trainline.bluesky import Detector, Motor
+
+    hall, devices = device_halls.start(rig)
+    motor, detector, steps = Motor(devices[MOTOR], "x"), Detector(devices, trains=3), []
+    engine = RunEngine()
+    engine(scan([detector], motor, -1, 1, 5), {"event": lambda _, doc: steps.append(doc["data"])})
+
+    assert [step["x"] for step in steps] == [-1, -0.5, 0, 0.5, 1]
+    data = open_run(detector.run, tmp_path / "fetched")
+    positions = dict(zip(data.train_ids, data[MOTOR, "actualPosition"].ndarray(), strict=True))
+    for step in steps:
+        trains = range(step["detector_first_train"], step["detector_last_train"] + 1)
+        assert [positions[train] for train in trains] == [step["x"]] * 3
+        assert (step["detector_run"], step["detector_complete"]) == (detector.run.number, 3)
+
+    def stop_the_motor(message):
+        if message.command == "wait":
+            hall.cli("call", MOTOR, "stop").ok()
+
+    engine.msg_hook = stop_the_motor
+    with pytest.raises(FailedStatus):
+        engine(scan([detector], motor, 90, 100, 2))
+    assert [run.state for run in devices.runs()] == ["finished"] * 2
+
+
+def test_a_notebook_can_complete_names_and_show_devices(rig):
+    _, devices = device_halls.start(rig)
+    assert MOTOR in devices._ipython_key_completions_() and MOTOR in devices
+    assert {"targetPosition", "stop", "move"} <= set(dir(devices[MOTOR]))
+    assert repr(devices.devices("*/VALVE")) == "[<valve HLS/VALVE>]"
+    devices["AWKWARD/0"].label = "<script>"
+    assert "&lt;script&gt;" in devices["AWKWARD/0"]._repr_html_()
+    with pytest.raises(trainline.Invalid, match="no property"):
+        devices[MOTOR].sped = 1
