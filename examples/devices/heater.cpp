@@ -34,10 +34,15 @@ class Heater : public Driver {
 TRAINLINE_DEVICE_PLUGIN(classes) {
   classes["heater"] = [](Options& options) -> Blueprint {
     const Range safe{250, options.number("max_kelvin", 500)};
-    return {{.help = "A sample heater.",
-             .properties = {{.name = "temperature", .initial = 293.0, .unit = "K", .warning = {0, 400}},
-                            {.name = "target", .access = Access::target, .unit = "K", .limits = safe},
-                            {.name = "rate", .access = Access::setting, .initial = 5.0, .unit = "K/s", .limits = {0.01, 1000}}}},
-            [](Context& device) { return std::make_unique<Heater>(device); }};
+    return {
+        {.help = "A sample heater.",
+         .properties = {{.name = "temperature", .initial = 293.0, .unit = "K", .warning = {0, 400}},
+                        {.name = "target", .access = Access::target, .unit = "K", .limits = safe},
+                        {.name = "rate",
+                         .access = Access::setting,
+                         .initial = 5.0,
+                         .unit = "K/s",
+                         .limits = {0.01, 1000}}}},
+        [](Context& device) { return std::make_unique<Heater>(device); }};
   };
 }

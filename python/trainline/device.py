@@ -26,7 +26,9 @@ def _plain(value: Any) -> Any:
     """Without NumPy's types, and refusing what pybind11 would turn into a boolean."""
     if isinstance(value, np.generic | np.ndarray):
         value = value.tolist()
-    if isinstance(value, list | tuple) and all(isinstance(x, int | float | np.number) for x in value):
+    if isinstance(value, list | tuple) and all(
+        isinstance(x, int | float | np.number) for x in value
+    ):
         return [float(x) for x in value]
     if isinstance(value, int) and not -_LAST_NS <= value <= _LAST_NS:
         raise Invalid("an integer has at most 63 bits")
@@ -51,7 +53,9 @@ class Action:
     def wait(self, timeout: float = math.inf) -> None:
         """Returns only if the command finished. Raises Interrupted, Unknown or TimeoutError."""
         deadline = time.monotonic() + timeout
-        while not (outcome := self._receipt.ended(max(0, min(POLL_S, deadline - time.monotonic())))):
+        while not (
+            outcome := self._receipt.ended(max(0, min(POLL_S, deadline - time.monotonic())))
+        ):
             if time.monotonic() >= deadline:
                 raise TimeoutError(f"{self._what} is still underway")
         check(outcome)
@@ -79,7 +83,9 @@ class Device:
     @cached_property
     def schema(self) -> dict[str, Any]:
         """`help`, and `properties` and `commands` by name."""
-        schema: dict[str, Any] = json.loads(self._hall._core.describe(self.name, self._hall.timeout))
+        schema: dict[str, Any] = json.loads(
+            self._hall._core.describe(self.name, self._hall.timeout)
+        )
         for kind in ("properties", "commands"):
             schema[kind] = {entry["name"]: entry for entry in schema[kind]}
         return schema
@@ -157,11 +163,17 @@ class Device:
         self, name: str, start: float, end: float, trains: tuple[int, int] | None
     ) -> list[tuple[Any, ...]]:
         period = self._hall._config.train_period_ns
-        span = (trains[0] * period, (trains[1] + 1) * period - 1) if trains else (start * 1e9, end * 1e9)
+        span = (
+            (trains[0] * period, (trains[1] + 1) * period - 1)
+            if trains
+            else (start * 1e9, end * 1e9)
+        )
         first, last = (int(max(0, min(_LAST_NS, ns))) for ns in span)
         return self._hall._core.history(self.name, name, first, last, self._hall.timeout)
 
-    def _options(self, timeout: float | None = None, lock: str | None = None) -> _core.CommandOptions:
+    def _options(
+        self, timeout: float | None = None, lock: str | None = None
+    ) -> _core.CommandOptions:
         return _core.CommandOptions(
             self._hall.timeout if timeout is None else timeout,
             lock or self._hall._locks.get(self.name, ""),

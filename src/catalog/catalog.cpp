@@ -267,7 +267,8 @@ bool Catalog::execute(const Hold& command) {
     const TrainId last = run.range_last(command.range.index);
     auto next = run.verdicts.lower_bound(run.range_first(command.range.index));
     while (next != run.verdicts.end() && next->first <= last) next = run.verdicts.erase(next);
-    std::erase_if(run.readings, [&](const auto& entry) { return run.range_of(entry.first) == command.range; });
+    std::erase_if(run.readings,
+                  [&](const auto& entry) { return run.range_of(entry.first) == command.range; });
   }
   return true;
 }

@@ -69,8 +69,8 @@ struct RecordReadings {
   Readings readings;
 };
 
-using Command =
-    std::variant<Barrier, StartRun, StopRun, DeleteRun, Decide, Place, Hold, RecordConstants, RecordReadings>;
+using Command = std::variant<Barrier, StartRun, StopRun, DeleteRun, Decide, Place, Hold,
+                             RecordConstants, RecordReadings>;
 
 // One append to the replicated log.
 struct LogEntry {

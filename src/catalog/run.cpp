@@ -44,7 +44,8 @@ bool Run::archived(std::uint32_t index) const {
 std::vector<Readings> Run::readings_of(std::uint32_t index) const {
   std::vector<Readings> found;
   const TrainId end = range_last(index);
-  for (auto it = readings.lower_bound(range_first(index)); it != readings.end() && it->first <= end; ++it) {
+  for (auto it = readings.lower_bound(range_first(index)); it != readings.end() && it->first <= end;
+       ++it) {
     found.push_back(it->second);
   }
   return found;

@@ -70,8 +70,8 @@ struct Run {
   std::map<std::uint32_t, Placement> placements;  // One for each range that is wholly decided.
   std::vector<ModuleConstants> constants;         // Dark runs only.
 
-  TrainId unread{};                                   // Devices' values are recorded up to it.
-  std::map<TrainId, Readings> readings;               // By first train. They leave with verdicts.
+  TrainId unread{};                                     // Devices' values are recorded up to it.
+  std::map<TrainId, Readings> readings;                 // By first train. They leave with verdicts.
   std::map<std::string, std::uint64_t> silent_devices;  // For how many trains.
 
   [[nodiscard]] bool contains(TrainId train) const {

@@ -76,7 +76,7 @@ Exit fetch(const Invocation& invocation, RunId run, const fs::path& folder) {
                      {"ok", report.losses.empty()},
                      {"dir", folder},
                      {"files", report.files},
-{"tables", report.tables},
+                     {"tables", report.tables},
                      {"offsets", report.offsets ? nlohmann::json(*report.offsets) : nullptr},
                      {"trains", report.trains},
                      {"bytes", report.bytes},

@@ -73,7 +73,8 @@ std::vector<std::string> warnings(const RunSummary& summary) {
     lines.emplace_back("No train was saved, so this dark run gives no constants.");
   }
   for (const auto& [device, trains] : run.silent_devices) {
-    lines.push_back(fmt::format("{} was silent for {} train(s), so its values there are unknown.", device, trains));
+    lines.push_back(fmt::format("{} was silent for {} train(s), so its values there are unknown.",
+                                device, trains));
   }
   if (!summary.modules_without_dark.empty()) {
     lines.push_back(fmt::format("Dark run {} has no frames of {}, so the offsets there are zero.",

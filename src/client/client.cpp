@@ -140,7 +140,8 @@ FetchReport Client::fetch(RunId run, const std::filesystem::path& folder) const 
   call.perform({session.sync(kReadPatience), drain_step(session, run),
                 prepare_folder_step(session, run, folder), session.link_storage(kReadLinkPatience),
                 fetch_offsets_step(session, run, folder, report),
-                fetch_trains_step(session, run, folder, report), fetch_tables_step(session, run, folder, report)});
+                fetch_trains_step(session, run, folder, report),
+                fetch_tables_step(session, run, folder, report)});
   return report;
 }
 

@@ -17,7 +17,7 @@ struct RunSummary {
 };
 
 struct FetchReport {
-  std::vector<std::filesystem::path> files;  // The modules' files, in order of their names.
+  std::vector<std::filesystem::path> files;   // The modules' files, in order of their names.
   std::vector<std::filesystem::path> tables;  // DA01 and DA02.
   std::optional<std::filesystem::path> offsets;
   std::uint64_t trains = 0;

@@ -19,7 +19,8 @@ class TablesFetch {
   bool operator()() {
     if (write_.idle()) {
       if (!read()) return false;
-      if (unreadable_) report_.losses.push_back(*unreadable_ + ", so DA01 and DA02 are not written");
+      if (unreadable_)
+        report_.losses.push_back(*unreadable_ + ", so DA01 and DA02 are not written");
       if (unreadable_ || tables_->verdicts.empty()) return true;
       write();
     }

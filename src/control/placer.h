@@ -12,7 +12,8 @@ namespace trainline {
 // until one of its nodes is gone, so a node that comes back late moves no data.
 class Placer {
  public:
-  Placer(Host& host, const Config& config, const HallView& view, CatalogKeeper& keeper, Scribe& scribe)
+  Placer(Host& host, const Config& config, const HallView& view, CatalogKeeper& keeper,
+         Scribe& scribe)
       : host_(host), config_(config), view_(view), keeper_(keeper), scribe_(scribe) {}
 
   void on_command(const Command& command);

@@ -111,9 +111,11 @@ History Client::whole_history(HistoryQuery query, Duration timeout) {
     if (whole.readings.size() + whole.commands.size() > kMaxHistoryRows) {
       throw Error(Status::invalid, "that history is too long; ask for a shorter time");
     }
-    query.from = query.property.empty() ? whole.commands.back().time + 1ns : whole.readings.back().time;
+    query.from =
+        query.property.empty() ? whole.commands.back().time + 1ns : whole.readings.back().time;
     History part = unwrap<History>(ask(query, timeout));
-    std::erase_if(part.readings, [&](const Reading& reading) { return reading.time <= query.from; });
+    std::erase_if(part.readings,
+                  [&](const Reading& reading) { return reading.time <= query.from; });
     std::ranges::move(part.readings, std::back_inserter(whole.readings));
     std::ranges::move(part.commands, std::back_inserter(whole.commands));
     whole.truncated = part.truncated;

@@ -48,7 +48,8 @@ Recorder::Recorder(const Config& config) : client_(config) {
     Subscription subscription = client_.watch(devices, {properties, true});
     Timeline timeline(config.detector.beat);
     for (const auto& device : devices) timeline.add_device(device, client_.locate(device).server);
-    tables_.push_back({std::move(devices), std::move(properties), std::move(subscription), std::move(timeline)});
+    tables_.push_back(
+        {std::move(devices), std::move(properties), std::move(subscription), std::move(timeline)});
   }
 }
 
@@ -66,8 +67,10 @@ void Recorder::describe(Table& table) {
   if (schema == nullptr) return;
   table.described = true;
   for (const Property& property : schema->properties) {
-    if (!table.properties.empty() && std::ranges::count(table.properties, property.name) == 0) continue;
-    for (const auto& device : table.devices) table.timeline.set_unit(device, property.name, property.unit);
+    if (!table.properties.empty() && std::ranges::count(table.properties, property.name) == 0)
+      continue;
+    for (const auto& device : table.devices)
+      table.timeline.set_unit(device, property.name, property.unit);
   }
 }
 
@@ -96,7 +99,9 @@ Readings Recorder::sample(const Beat& beat, TrainId first, TrainId last) const {
   }
   // One train's values are too large: the largest are given up.
   while (size_of(readings) > kMaxReadingsBytes) {
-    const auto bytes = [](const Series& series) { return payload_bytes(series.steps[0].reading.value); };
+    const auto bytes = [](const Series& series) {
+      return payload_bytes(series.steps[0].reading.value);
+    };
     Series& largest = *std::ranges::max_element(readings.series, {}, bytes);
     if (bytes(largest) == 0) break;
     largest.steps[0].reading = {};

@@ -30,7 +30,8 @@ void Timeline::append(Track& track, Reading reading) const {
   if (!track.readings.empty()) {
     const WallTime before = track.readings.back().time;
     reading.time = std::max(reading.time, before);  // A restarted server's clock may be behind.
-    if (beat_.train_at(before - 1ns) == beat_.train_at(reading.time - 1ns)) track.readings.pop_back();
+    if (beat_.train_at(before - 1ns) == beat_.train_at(reading.time - 1ns))
+      track.readings.pop_back();
   }
   track.readings.push_back(std::move(reading));
 }
@@ -56,7 +57,8 @@ void Timeline::on_event(const Event& event) {
 void Timeline::forget_before(WallTime time) {
   for (Device& device : std::views::values(devices_)) {
     for (Track& track : std::views::values(device.tracks)) {
-      while (track.readings.size() > 1 && track.readings[1].time <= time) track.readings.pop_front();
+      while (track.readings.size() > 1 && track.readings[1].time <= time)
+        track.readings.pop_front();
     }
   }
 }

@@ -121,7 +121,7 @@ void check_table(const DeviceGroup& table) {
   json options = json::parse(table.options_json);
   const json server = options["server"];
   if (!server.is_null() && (!server.is_string() || !is_endpoint_name(server.get<std::string>()) ||
-      server == kAllServers)) {
+                            server == kAllServers)) {
     throw std::invalid_argument("server must be a name of letters, digits, - and _");
   }
   check_recorded(options["record"], nullptr);
@@ -143,9 +143,11 @@ void check_recordable(const Config& config) {
   for (const std::string& path : paths) {
     if (path.find("//") != std::string::npos || path.find("/./") != std::string::npos ||
         path.starts_with(std::exchange(before, path))) {
-      throw std::invalid_argument(fmt::format(
-          "[[devices]]: \"{}\" cannot be recorded: a part of its name is empty or \".\", or it lies "
-          "under another recorded device", path.substr(1, path.size() - 2)));
+      throw std::invalid_argument(
+          fmt::format("[[devices]]: \"{}\" cannot be recorded: a part of its name is empty or "
+                      "\".\", or it lies "
+                      "under another recorded device",
+                      path.substr(1, path.size() - 2)));
     }
   }
 }

@@ -47,9 +47,10 @@ Handle timeless(hid_t property_class) {
 Handle create_group(hid_t parent, const std::string& path) {
   const std::size_t slash = path.find('/');
   const std::string name = path.substr(0, slash);
-  Handle group(checked(H5Lexists(parent, name.c_str(), H5P_DEFAULT)) != 0
-                   ? H5Gopen2(parent, name.c_str(), H5P_DEFAULT)
-                   : H5Gcreate2(parent, name.c_str(), H5P_DEFAULT, timeless(H5P_GROUP_CREATE), H5P_DEFAULT));
+  Handle group(
+      checked(H5Lexists(parent, name.c_str(), H5P_DEFAULT)) != 0
+          ? H5Gopen2(parent, name.c_str(), H5P_DEFAULT)
+          : H5Gcreate2(parent, name.c_str(), H5P_DEFAULT, timeless(H5P_GROUP_CREATE), H5P_DEFAULT));
   if (slash == std::string::npos) return group;
   return create_group(group, path.substr(slash + 1));
 }

@@ -29,7 +29,8 @@ constexpr double kUnknown = std::numeric_limits<double>::quiet_NaN();
 
 std::string table_name(const Run& run, const char* table) {
   return fmt::format("{}-R{:04}-{}-S00000.h5",
-                     run.settings.processing == Processing::raw ? "RAW" : "CORR", raw(run.id), table);
+                     run.settings.processing == Processing::raw ? "RAW" : "CORR", raw(run.id),
+                     table);
 }
 
 std::uint64_t nanoseconds(WallTime time) { return time.time_since_epoch().count(); }
@@ -52,7 +53,8 @@ fs::path write_table(const fs::path& path, const Run& run, std::vector<ExdfSourc
     const auto lock = hdf5::lock();
     const Handle access(H5Pcreate(H5P_FILE_ACCESS));
     checked(H5Pset_file_locking(access, false, true));  // The PartFile holds the lock.
-    Handle file(H5Fcreate(part.disk().path().c_str(), H5F_ACC_TRUNC, hdf5::timeless(H5P_FILE_CREATE), access));
+    Handle file(H5Fcreate(part.disk().path().c_str(), H5F_ACC_TRUNC,
+                          hdf5::timeless(H5P_FILE_CREATE), access));
     write_exdf_index(file, {run.id, 0}, run.settings.beat, count_up(raw(run.first), size), sources);
     write_data(file);
     file.close();
@@ -116,8 +118,9 @@ void write_numbers(hid_t group, std::span<const Reading* const> column, std::siz
                column[row]->value);
   }
   const std::array<hsize_t, 2> shape = {column.size(), width};
-  Handle dataset = hdf5::create_dataset(group, "value", H5T_IEEE_F64LE, {shape.data(), width == 0 ? 1U : 2U},
-                                        hdf5::timeless(H5P_DATASET_CREATE));
+  Handle dataset =
+      hdf5::create_dataset(group, "value", H5T_IEEE_F64LE, {shape.data(), width == 0 ? 1U : 2U},
+                           hdf5::timeless(H5P_DATASET_CREATE));
   checked(H5Dwrite(dataset, H5T_NATIVE_DOUBLE, H5S_ALL, H5S_ALL, H5P_DEFAULT, numbers.data()));
   dataset.close();
 }
@@ -136,7 +139,8 @@ void write_property(hid_t group, std::span<const Reading* const> column, const F
   }
   write_array(group, "known", known);
   write_array(group, "timestamp", timestamps);
-  form.is_text ? hdf5::write_texts(group, "value", texts) : write_numbers(group, column, form.width);
+  form.is_text ? hdf5::write_texts(group, "value", texts)
+               : write_numbers(group, column, form.width);
 }
 
 }  // namespace
@@ -184,15 +188,16 @@ fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerBlock
     outcomes.emplace_back(outcome_name(verdict.outcome));
     reasons.emplace_back(explain(verdict.reason));
   }
-  return write_table(folder / ledger_file_name(run), run, {{"INSTRUMENT", kLedgerSource}}, [&](hid_t file) {
-    const Handle group = create_group(file, std::string("INSTRUMENT/") + kLedgerSource);
-    write_array(group, "trainId", trains);
-    write_array(group, "missingModules", missing);
-    write_array(group, "decidedAt", decided);
-    write_array(group, "frames", frames);
-    hdf5::write_texts(group, "outcome", outcomes);
-    hdf5::write_texts(group, "reason", reasons);
-  });
+  return write_table(
+      folder / ledger_file_name(run), run, {{"INSTRUMENT", kLedgerSource}}, [&](hid_t file) {
+        const Handle group = create_group(file, std::string("INSTRUMENT/") + kLedgerSource);
+        write_array(group, "trainId", trains);
+        write_array(group, "missingModules", missing);
+        write_array(group, "decidedAt", decided);
+        write_array(group, "frames", frames);
+        hdf5::write_texts(group, "outcome", outcomes);
+        hdf5::write_texts(group, "reason", reasons);
+      });
 }
 
 }  // namespace trainline

@@ -80,7 +80,9 @@ void check_inputs(const Config& config, std::span<const NodeId> nodes) {
     for (const NodeId node : nodes) {
       if (node.role == Role::frontend) check_source(config.detector, node.index);
     }
-    const auto starts = [&](Role role) { return std::ranges::count(nodes, role, &NodeId::role) != 0; };
+    const auto starts = [&](Role role) {
+      return std::ranges::count(nodes, role, &NodeId::role) != 0;
+    };
     if (starts(Role::device_server) || starts(Role::control)) devices::check_devices(config);
     if (starts(Role::device_server)) devices::check_classes(config);
   } catch (const std::exception& error) {

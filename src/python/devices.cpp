@@ -74,7 +74,7 @@ class Stream {
       std::array fields = {name(kKinds.at(raw(event.kind))), name(event.device),
                            name(event.property), to_python(event.reading.value),
                            py::cast(to_seconds(event.reading.time))};
-      for (Py_ssize_t field = 0; py::object& value : fields) {
+      for (Py_ssize_t field = 0; py::object & value : fields) {
         PyStructSequence_SetItem(made, field++, value.release().ptr());
       }
     }
@@ -95,12 +95,11 @@ class Stream {
 };
 
 void bind_stream(py::module_& module) {
-  static std::array<PyStructSequence_Field, 6> fields = {
-      {{"kind", "change, current, gap or stale"},
-       {"device", nullptr},
-       {"property", "Empty for gap and stale."},
-       {"value", nullptr},
-       {"time", "Unix seconds."}}};
+  static std::array<PyStructSequence_Field, 6> fields = {{{"kind", "change, current, gap or stale"},
+                                                          {"device", nullptr},
+                                                          {"property", "Empty for gap and stale."},
+                                                          {"value", nullptr},
+                                                          {"time", "Unix seconds."}}};
   static PyStructSequence_Desc description = {"trainline.Event", "What a subscriber is told.",
                                               fields.data(), fields.size() - 1};
   Stream::event_type = PyStructSequence_NewType(&description);
@@ -120,7 +119,8 @@ void bind_queries(py::class_<Client>& client) {
              }
              return found;
            })
-      .def("class_of", [](const Client& self, Text name) { return self.class_of(self.locate(name)); })
+      .def("class_of",
+           [](const Client& self, Text name) { return self.class_of(self.locate(name)); })
       .def("get",
            [](Client& self, Text device, Text property, double timeout) {
              return to_python(unlocked([&] { return self.get(device, property, span(timeout)); }));
@@ -145,7 +145,8 @@ void bind_queries(py::class_<Client>& client) {
               double timeout) {
              const HistoryQuery query{device, property, WallTime(Duration(from_ns)),
                                       WallTime(Duration(to_ns))};
-             const History history = unlocked([&] { return self.whole_history(query, span(timeout)); });
+             const History history =
+                 unlocked([&] { return self.whole_history(query, span(timeout)); });
              py::list rows;
              for (const Reading& reading : history.readings) rows.append(to_python(reading));
              for (const CommandRecord& each : history.commands) {
@@ -198,14 +199,15 @@ void bind_commands(py::module_& module, py::class_<Client>& client) {
              }
              return rows;
            })
-      .def("restore", [](Client& self, const SavedSettings& saved, bool move,
-                         const CommandOptions& options) {
-        py::list rows;
-        for (const auto& each : unlocked([&] { return restore_settings(self, saved, move, options); })) {
-          rows.append(py::make_tuple(to_python(each.difference), to_python(each.outcome)));
-        }
-        return rows;
-      });
+      .def("restore",
+           [](Client& self, const SavedSettings& saved, bool move, const CommandOptions& options) {
+             py::list rows;
+             for (const auto& each :
+                  unlocked([&] { return restore_settings(self, saved, move, options); })) {
+               rows.append(py::make_tuple(to_python(each.difference), to_python(each.outcome)));
+             }
+             return rows;
+           });
 }
 
 }  // namespace

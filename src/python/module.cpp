@@ -37,8 +37,9 @@ PYBIND11_MODULE(_core, module) {
   py::register_exception_translator(python::translate);
   py::class_<Config>(module, "Config")
       .def(py::init(&load_config))
-      .def_property_readonly("train_period_ns",
-                             [](const Config& config) { return config.detector.beat.period.count(); });
+      .def_property_readonly("train_period_ns", [](const Config& config) {
+        return config.detector.beat.period.count();
+      });
   python::bind_devices(module);
   python::bind_runs(module);
 }

@@ -47,11 +47,10 @@ void ledger(const Config& config, std::uint32_t run, bool follow,
         py::list rows;
         for (const Verdict& verdict : found) {
           const ModuleSet missing = ModuleSet::first(settings.shape.modules) - verdict.present();
-          rows.append(py::make_tuple(raw(verdict.train), outcome_name(verdict.outcome),
-                                     py::tuple(py::cast(missing.members())), explain(verdict.reason),
-                                     verdict.frames,
-                                     to_seconds(settings.beat.trigger_of(verdict.train)),
-                                     to_seconds(verdict.decided_at)));
+          rows.append(py::make_tuple(
+              raw(verdict.train), outcome_name(verdict.outcome),
+              py::tuple(py::cast(missing.members())), explain(verdict.reason), verdict.frames,
+              to_seconds(settings.beat.trigger_of(verdict.train)), to_seconds(verdict.decided_at)));
         }
         sink(rows);
       });
@@ -74,12 +73,15 @@ void bind_runs(py::module_& module) {
   module.def("start_run", start, unlocked)
       .def("ledger", ledger, unlocked)
       .def(
-          "stop_run", [](const Config& config) { return interruptible(config).stop_run(); }, unlocked)
+          "stop_run", [](const Config& config) { return interruptible(config).stop_run(); },
+          unlocked)
       .def(
           "runs", [](const Config& config) { return interruptible(config).runs(); }, unlocked)
       .def(
           "run",
-          [](const Config& config, Id run) { return interruptible(config).summary(RunId{run}).run; },
+          [](const Config& config, Id run) {
+            return interruptible(config).summary(RunId{run}).run;
+          },
           unlocked)
       .def(
           "wait",

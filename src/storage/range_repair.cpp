@@ -42,8 +42,7 @@ void RangeRepair::on_listed() {
 void RangeRepair::get_ledger() {
   const PieceKey key = ledger_key(range_);
   if (!run()->archived(range_.index)) {
-    return plan_trains(
-        {{key, placement_.ledger}, run()->ledger_bytes(range_.index)});
+    return plan_trains({{key, placement_.ledger}, run()->ledger_bytes(range_.index)});
   }
   context_.reader.copy(key, placement_.ledger, placement_.nodes,
                        [self = shared_from_this()](const std::optional<Piece>& ledger) {

@@ -4,11 +4,11 @@ import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 import device_halls
 import expect
+import pytest
 from device_halls import CAMERA, MOTOR, OTHER_MOTOR, SERVERS, VALVE, await_value, trainline
+
 from trainline_check.rig import faults
 
 
@@ -157,7 +157,9 @@ def test_settings_are_saved_compared_and_restored(rig, tmp_path):
     file = tmp_path / "my settings.json"
     hall.cli("settings", "save", file, "HLS/*").ok()
     assert json.loads(file.read_text()) == devices.save("HLS/*")
-    file.write_bytes(b"\xef\xbb\xbf" + file.read_bytes().replace(b"10.0", b"10").replace(b"\n", b"\r\n"))
+    file.write_bytes(
+        b"\xef\xbb\xbf" + file.read_bytes().replace(b"10.0", b"10").replace(b"\n", b"\r\n")
+    )
     assert hall.cli("settings", "compare", file).lines() == []
 
     devices[MOTOR].speed = 50

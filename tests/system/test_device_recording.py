@@ -1,17 +1,17 @@
 """Devices' values and the ledger in a run's files, and scans from Python."""
 
+import device_halls
+import expect
 import numpy as np
 import pytest
 from bluesky import RunEngine
 from bluesky.plans import scan
 from bluesky.utils import FailedStatus
+from device_halls import MOTOR, OTHER_MOTOR, SERVERS, VALVE, trainline
 from extra_data import RunDirectory
 from extra_data.components import AGIPD1M
 from extra_data.validation import RunValidator
 
-import device_halls
-import expect
-from device_halls import MOTOR, OTHER_MOTOR, SERVERS, VALVE, trainline
 from trainline_check.rig import faults
 
 LEDGER = "HLS_DAQ/LEDGER/0:output"
@@ -52,10 +52,14 @@ def test_each_train_has_the_values_at_its_trigger_despite_lost_nodes(rig, tmp_pa
     assert list(positions.ndarray()) == values_by_history(devices[MOTOR], "actualPosition", ledger)
     assert len(set(positions.ndarray())) > 20 and positions.units == "mm"
     assert data.get_run_value(MOTOR, "actualPosition") == positions.ndarray()[0]
-    assert list(data[VALVE, "isOpen"].ndarray()) == values_by_history(devices[VALVE], "isOpen", ledger)
+    assert list(data[VALVE, "isOpen"].ndarray()) == values_by_history(
+        devices[VALVE], "isOpen", ledger
+    )
     assert data.control_sources == {MOTOR, OTHER_MOTOR, VALVE}
     assert data[VALVE].keys(inc_timestamps=False) >= {"isOpen", "state"}
-    assert list(data[LEDGER, "ledger.outcome"].ndarray()) == [row.outcome.encode() for row in ledger]
+    assert list(data[LEDGER, "ledger.outcome"].ndarray()) == [
+        row.outcome.encode() for row in ledger
+    ]
     assert AGIPD1M(data).train_ids == data.train_ids
     run.fetch(tmp_path / "fetched")  # Again, into the same folder.
 

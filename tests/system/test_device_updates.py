@@ -5,10 +5,10 @@ import signal
 import subprocess
 from pathlib import Path
 
-import pytest
-
 import device_halls
+import pytest
 from device_halls import SERVERS, events_until
+
 from trainline_check.rig import faults
 from trainline_check.rig.waiting import wait_for
 
