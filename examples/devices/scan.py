@@ -6,7 +6,6 @@ Usage: scan.py CONFIG MOTOR
 import sys
 
 from bluesky import RunEngine
-from bluesky.callbacks import LiveTable
 from bluesky.plans import scan
 
 import trainline
@@ -15,5 +14,5 @@ from trainline.bluesky import Detector, Motor
 hall = trainline.connect(sys.argv[1])
 motor = Motor(hall[sys.argv[2]], name="x")
 detector = Detector(hall, trains=3)
-RunEngine()(scan([detector], motor, -1, 1, 5), LiveTable(["x", *detector.describe()], min_width=20))
+RunEngine()(scan([detector], motor, -1, 1, 5), {"event": [lambda _, event: print(event["data"])]})
 print(detector.run)

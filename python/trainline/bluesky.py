@@ -13,7 +13,7 @@ from .hall import Hall
 from .records import LedgerRow
 from .run import Run
 
-Documents = dict[str, dict[str, Any]]
+Documents = dict[str, Any]  # By data key.
 
 _DTYPES = {"text": "string", "numbers": "array"}
 
@@ -93,7 +93,7 @@ class Motor(Signal):
 
 
 class Detector:
-    """Records one run for a whole scan. Each step names the `trains` trains that follow its trigger.
+    """Records one run for a whole scan. Each step names the `trains` trains after its trigger.
 
     A step ends when they all have their verdicts. It fails if any was lost, unless `allow_lost`.
     `run_options` are those of `Hall.start_run`.

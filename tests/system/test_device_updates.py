@@ -129,7 +129,8 @@ def test_a_frozen_subscriber_delays_nobody_holds_little_and_is_told_of_its_gap(r
     for line in map(json.loads, frozen.stdout):
         if "event" in line:
             break
-        assert line["value"] == (count := count + 1)
+        count += 1
+        assert line["value"] == count
     assert line == {"device": "LOAD/0", "event": "gap"}
     assert json.loads(frozen.stdout.readline())["value"] > count + 1
     frozen.kill()
