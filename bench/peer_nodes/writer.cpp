@@ -32,7 +32,8 @@ class ModuleWriter {
       file_.write_chunk(row + i, {chunks + sizeof size, size});
       chunks += sizeof size + size;
     }
-    if ((frames_written_[header.train] += header.frames) < frames_per_train_) return;
+    frames_written_[header.train] += header.frames;
+    if (frames_written_[header.train] < frames_per_train_) return;
     frames_written_.erase(header.train);
     file_.flush();
     const std::scoped_lock lock(mutex_);

@@ -1,6 +1,7 @@
 #include "processing/constants.h"
 
 #include <algorithm>
+#include <cstring>
 #include <stdexcept>
 #include <vector>
 
@@ -13,14 +14,16 @@ constexpr std::size_t kTilePixels = 256;  // So that a tile of every train stays
 
 // Explicit vectors, because GCC turns the plain loop into branches.
 void order_tiles(std::uint16_t* lower, std::uint16_t* upper) {
-  using Vector = std::uint16_t __attribute__((vector_size(16), aligned(2)));
-  auto* lowers = reinterpret_cast<Vector*>(lower);
-  auto* uppers = reinterpret_cast<Vector*>(upper);
-  for (std::size_t i = 0; i < kTilePixels * 2 / sizeof(Vector); ++i) {
-    const Vector a = lowers[i];
-    const Vector b = uppers[i];
-    lowers[i] = a < b ? a : b;
-    uppers[i] = a < b ? b : a;
+  using Vector = std::uint16_t __attribute__((vector_size(16)));
+  for (std::size_t i = 0; i < kTilePixels; i += sizeof(Vector) / 2) {
+    Vector a;
+    Vector b;
+    std::memcpy(&a, lower + i, sizeof a);
+    std::memcpy(&b, upper + i, sizeof b);
+    const Vector least = a < b ? a : b;
+    const Vector most = a ^ b ^ least;
+    std::memcpy(lower + i, &least, sizeof least);
+    std::memcpy(upper + i, &most, sizeof most);
   }
 }
 
