@@ -29,8 +29,7 @@ void Attempt::on_offer(unsigned module, bool pressed) {
   if (!asking_.contains(module)) return;
   asking_.erase(module);
   pulling_.insert(module);
-  context_.grants.want(frontend_node(module), train_, assembly_->received(module),
-                       shape_.fragment_bytes());
+  if (admitted_) pull(module);
   advance();
 }
 
@@ -135,6 +134,21 @@ ModuleSet Attempt::silent_for(Duration span) const {
   return silent;
 }
 
+void Attempt::pull(unsigned module) {
+  context_.grants.want(frontend_node(module), train_, assembly_->received(module),
+                       shape_.fragment_bytes());
+}
+
+// When front-ends are short of room, no byte moves until all have said that they keep the train.
+void Attempt::admit_if_kept() {
+  const bool is_awaited = std::ranges::any_of(asking_.members(), [&](unsigned module) {
+    return now() - context_.heard[module] < kSilentAfter;
+  });
+  if (!pressed_.empty() && is_awaited && now() - started_ < kSilentAfter) return;
+  admitted_ = true;
+  for (const unsigned module : pulling_.members()) pull(module);
+}
+
 void Attempt::ask_again(unsigned module) {
   context_.grants.forget(frontend_node(module), train_);
   pulling_.erase(module);
@@ -155,7 +169,9 @@ void Attempt::advance() {
     // The shedding rule. When most front-ends are short of room, one that overflows sheds the
     // train for all of them. Otherwise each would drop other trains, and all would be partial.
     if (overflowed_ && pressed_.size() * 2 > shape_.modules) abandoned_ = Reason::overload;
-    if (!unsettled().empty() || abandoned_ != Reason::none) return;
+    if (abandoned_ != Reason::none) return;
+    if (!admitted_) admit_if_kept();
+    if (!unsettled().empty()) return;
     if (whole_.empty()) abandoned_ = why_lacking_;
     if (whole_.empty() || (!lacking_.empty() && outbid())) return;
     closed_at_ = now();

@@ -55,6 +55,8 @@ class Attempt {
   [[nodiscard]] ModuleSet unsettled() const { return asking_ | pulling_; }
   [[nodiscard]] ModuleSet silent_for(Duration span) const;
   [[nodiscard]] bool outbid() const { return now() < outbid_until_; }
+  void pull(unsigned module);
+  void admit_if_kept();
   void ask_again(unsigned module);
   void do_without(unsigned module, Reason reason);
   void advance();
@@ -73,6 +75,7 @@ class Attempt {
   ModuleSet whole_;
   ModuleSet lacking_;
   ModuleSet pressed_;
+  bool admitted_ = false;
   bool overflowed_ = false;  // A front-end could not keep its fragment.
   Reason why_lacking_ = Reason::none;
 

@@ -14,6 +14,7 @@ constexpr std::size_t kSteps = 16;
 constexpr std::size_t kSmallestStep = 64 << 10;
 // After this, any minority of nodes counts as lagging.
 constexpr Duration kLongWait = 2s;
+constexpr Duration kLongestLag = 10s;
 
 }  // namespace
 
@@ -124,7 +125,7 @@ void Delivery::park_laggards() {
   if (!parity_is_made || laggards.empty() || laggards.size() > std::max(1U, most)) return;
   if (!lagging_since_) lagging_since_ = now;
   const Duration allowed = std::clamp(*lagging_since_ - sending_since_, context_.takeover,
-                                      std::max(context_.takeover, kLongWait));
+                                      std::max(context_.takeover, kLongestLag));
   if (now - *lagging_since_ < allowed) return;
   StorageSet rest = context_.view.preferred(settings_) - laggards;
   if (rest.size() < fewest_nodes(settings_)) rest = context_.view.linked(settings_) - laggards;

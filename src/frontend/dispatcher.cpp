@@ -46,14 +46,15 @@ void Dispatcher::tend(TrainKey train, Fragment& fragment) {
   }
   if (search.offered_to) {
     if (host_.linked(builder_node(*search.offered_to))) {
-      if (now - search.offered_at < takeover_) return;
+      // Under pressure an offer queues behind this front-end's own data.
+      if (now - search.offered_at < takeover_ * (pressed_ ? kLapseAfterTakeovers : 1)) return;
       builders_[*search.offered_to].passed_over_until = now + kPassOver;
     }
     search.offered_to.reset();
   }
   // When many builders are late the hall is overloaded, and second attempts would add to it.
   if (!fragment.claimants.empty() &&
-      (fragment.claimants.size() >= kMostClaimants || !few_are_late(now))) {
+      (fragment.claimants.size() >= kMostClaimants || pressed_ || !few_are_late(now))) {
     return;
   }
   if (now >= search.resume_at) offer_to_next(train, fragment, now);
@@ -108,7 +109,7 @@ void Dispatcher::offer_to_next(TrainKey train, Fragment& fragment, Instant now) 
     if (!fragment.claimants.empty()) ++takeovers_;
     search.offered_to = builder;
     search.offered_at = now;
-    host_.send(builder_node(builder), Offer{train, search.insist, pressed_});
+    host_.send(builder_node(builder), Offer{train, search.insist || pressed_, pressed_});
     return;
   }
 }

@@ -16,7 +16,6 @@ struct Claimant {
   Claim claim;
   Instant since;  // When it could begin to pull.
   Instant heard;
-  Instant pulled_at{};
   std::uint32_t pulled = 0;
 };
 

@@ -3,7 +3,7 @@
 namespace trainline {
 
 FragmentBuffer::FragmentBuffer(Host& host, const Config& config)
-    : host_(host), takeover_(config.recovery.takeover), slots_(config.detector.slots()) {
+    : host_(host), slots_(config.detector.slots()) {
   constexpr std::size_t kCacheLine = 64;
   const std::size_t size = config.detector.shape.fragment_bytes();
   const std::size_t stride = (size + kCacheLine - 1) / kCacheLine * kCacheLine;
@@ -13,16 +13,13 @@ FragmentBuffer::FragmentBuffer(Host& host, const Config& config)
 
 std::optional<Bytes> FragmentBuffer::take_slot() {
   if (free_.empty()) {
-    const Instant now = host_.now();
     auto victim = std::ranges::find_if(
         present_, [](const auto& entry) { return entry.second->held_by_builder(); });
     if (victim == present_.end()) {
       ++overflows_;
-      last_overflow_ = now;
-      victim = std::ranges::find_if(present_, [&](const auto& entry) {
-        return std::ranges::none_of(entry.second->claimants, [&](const auto& claimant) {
-          return now - claimant.second.pulled_at < takeover_;
-        });
+      last_overflow_ = host_.now();
+      victim = std::ranges::find_if(present_, [](const auto& entry) {
+        return entry.second->claimants.empty() && !entry.second->search.offered_to;
       });
     }
     if (victim == present_.end()) return std::nullopt;

@@ -18,8 +18,8 @@ class FragmentBuffer {
 
   FragmentBuffer(Host& host, const Config& config);
 
-  // A slot for a new fragment, evicting an old one if need be. Nothing if every fragment is being
-  // pulled: finishing those is worth more than starting another.
+  // A slot for a new fragment, evicting an old one if need be. Nothing if builders are waiting for
+  // every fragment: other modules' bytes of those trains have been spent already.
   std::optional<Bytes> take_slot();
   void return_slot(Bytes slot) { free_.push_back(std::move(slot)); }
 
@@ -43,7 +43,6 @@ class FragmentBuffer {
   void vacate(TrainKey train, Fragment& fragment);
 
   Host& host_;
-  Duration takeover_;
   std::size_t slots_;
   std::vector<Bytes> free_;  // The last one freed, which may be in cache, is used first.
   Fragments fragments_;

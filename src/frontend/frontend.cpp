@@ -130,7 +130,7 @@ void Frontend::receive(unsigned builder, const Pull& pull) {
     sent_bytes_ += size;
   }
   if (const auto entry = fragment->claimants.find(builder); entry != fragment->claimants.end()) {
-    entry->second.heard = entry->second.pulled_at = host_.now();
+    entry->second.heard = host_.now();
     entry->second.pulled = end;
   }
 }

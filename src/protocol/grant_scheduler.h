@@ -52,7 +52,10 @@ class GrantScheduler {
     Sender& state = senders_.at(sender);
     state.streams.at(key).received += size;
     state.owed -= size;
-    state.heard = host_.now();
+    Window& window = state.near ? near_ : far_;
+    window.arrived += size;
+    window.active = host_.now();
+    state.stir(window.active, window);
   }
 
   void forget(NodeId sender, const Key& key) {
@@ -84,12 +87,13 @@ class GrantScheduler {
   // Within one machine there is no port to protect, and small grants only cost CPU.
   static constexpr std::size_t kNearWindow = 8 << 20;
   static constexpr std::size_t kNearGrant = 1 << 20;
-  // A sender that owes bytes for this long is taken to have none in flight, and gets no more.
   static constexpr Duration kWriteOff = 100ms;
 
   struct Window {
     std::uint64_t size = 0;
     std::uint32_t grant = 0;
+    std::uint64_t arrived = 0;
+    Instant active{};  // When bytes last arrived.
   };
   struct Stream {
     std::uint32_t received = 0;
@@ -103,8 +107,18 @@ class GrantScheduler {
     std::uint64_t turn = 0;
     Instant heard{};
 
-    [[nodiscard]] bool written_off(Instant now) const {
-      return owed > 0 && now - heard > kWriteOff;
+    std::uint64_t arrived_when_heard = 0;
+
+    void stir(Instant now, const Window& window) {
+      heard = now;
+      arrived_when_heard = window.arrived;
+    }
+    // A silent sender's bytes are not in the port's queue if that has been idle, or has turned over
+    // twice. They then stop counting, and the sender gets no more until it has sent them.
+    [[nodiscard]] bool written_off(Instant now, const Window& window) const {
+      return owed > 0 && now - heard > kWriteOff &&
+             ((window.arrived - arrived_when_heard) / 2 > window.size ||
+              now - std::max(heard, window.active) > 2 * kWriteOff);
     }
     auto first_wanted() {
       return std::ranges::find_if(
@@ -122,16 +136,16 @@ class GrantScheduler {
   void grant_within(const Window& window, bool near, Instant now, Send& send) {
     std::uint64_t in_flight = 0;
     for (const auto& [node, sender] : senders_) {
-      if (sender.near == near && !sender.written_off(now)) in_flight += sender.owed;
+      if (sender.near == near && !sender.written_off(now, window)) in_flight += sender.owed;
     }
     while (in_flight + window.grant <= window.size) {
-      const auto next = next_sender(near, now);
+      const auto next = next_sender(window, near, now);
       if (next == senders_.end()) return;
       Sender& sender = next->second;
       auto& [key, stream] = *sender.first_wanted();
       const std::uint32_t size = std::min(window.grant, stream.available - stream.granted);
       send(Grant{next->first, key, stream.granted, size});
-      if (sender.owed == 0) sender.heard = now;
+      if (sender.owed == 0) sender.stir(now, window);
       stream.granted += size;
       sender.owed += size;
       sender.turn = ++turns_;
@@ -140,11 +154,11 @@ class GrantScheduler {
   }
 
   // Whoever owes least goes first, so that a slow sender cannot soak up the window.
-  auto next_sender(bool near, Instant now) {
+  auto next_sender(const Window& window, bool near, Instant now) {
     auto best = senders_.end();
     for (auto it = senders_.begin(); it != senders_.end(); ++it) {
       Sender& sender = it->second;
-      if (sender.near != near || sender.written_off(now)) continue;
+      if (sender.near != near || sender.written_off(now, window)) continue;
       const bool ahead =
           best == senders_.end() ||
           std::pair(sender.owed, sender.turn) < std::pair(best->second.owed, best->second.turn);
