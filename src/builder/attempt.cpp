@@ -65,7 +65,13 @@ void Attempt::on_unlinked(unsigned module) {
   if (pulling_.contains(module)) ask_again(module);
 }
 
-void Attempt::on_outbid() { outbid_until_ = now() + kOutbidLease; }
+void Attempt::on_outbid(bool stand_down) {
+  if (!stand_down) {
+    outbid_until_ = now() + kOutbidLease;
+  } else if (whole_.empty()) {  // A whole fragment may be the only copy by now.
+    abandoned_ = Reason::overload;
+  }
+}
 
 void Attempt::on_transfer_ended(unsigned node, const PieceKey& key, bool accepted) {
   if (key.attempt != id_ || !delivery_) return;

@@ -28,7 +28,7 @@ class Attempt {
   void on_data(unsigned module, const FragmentData& data, const Bytes& payload);
   void on_lack(unsigned module, Reason reason);
   void on_unlinked(unsigned module);
-  void on_outbid();
+  void on_outbid(bool stand_down);
   void on_transfer_ended(unsigned node, const PieceKey& key, bool accepted);
   // Acts on timeouts.
   void tend();

@@ -132,18 +132,19 @@ void Builder::describe(nlohmann::json& status) {
 
 void Builder::from_frontend(unsigned module, const Message& message, const Bytes& payload) {
   std::visit(
-      Overloaded{
-          [&](const FragmentData& data) {
-            received_bytes_ += payload.size();
-            update(data.train, [&](Attempt& it) { it.on_data(module, data, payload); });
-          },
-          [&](const Offer& offer) { receive(module, offer); },
-          [&](const Lack& lack) {
-            update(lack.train, [&](Attempt& it) { it.on_lack(module, lack.reason); });
-          },
-          [&](const Outbid& outbid) { update(outbid.train, [](Attempt& it) { it.on_outbid(); }); },
-          [&](const Closed& closed) { drop(attempts_.find(closed.train)); },
-          [](const auto& /*other*/) {}},
+      Overloaded{[&](const FragmentData& data) {
+                   received_bytes_ += payload.size();
+                   update(data.train, [&](Attempt& it) { it.on_data(module, data, payload); });
+                 },
+                 [&](const Offer& offer) { receive(module, offer); },
+                 [&](const Lack& lack) {
+                   update(lack.train, [&](Attempt& it) { it.on_lack(module, lack.reason); });
+                 },
+                 [&](const Outbid& outbid) {
+                   update(outbid.train, [&](Attempt& it) { it.on_outbid(outbid.stand_down); });
+                 },
+                 [&](const Closed& closed) { drop(attempts_.find(closed.train)); },
+                 [](const auto& /*other*/) {}},
       message);
 }
 

@@ -75,6 +75,21 @@ void Dispatcher::declined(unsigned builder, TrainKey train, Fragment& fragment) 
   tend(train, fragment);
 }
 
+std::optional<unsigned> Dispatcher::surplus_claimant(TrainKey train,
+                                                     const Fragment& fragment) const {
+  if (!pressed_ || fragment.claimants.size() < 2) return std::nullopt;
+  const auto builders = static_cast<unsigned>(builders_.size());
+  const Claimant* first = nullptr;
+  for (unsigned rank = 0; rank < builders; ++rank) {
+    const auto found = fragment.claimants.find(candidate(train.train, builders, rank));
+    if (found == fragment.claimants.end()) continue;
+    const Claimant& claimant = found->second;
+    if (first != nullptr && first->claim.modules >= claimant.claim.modules) return found->first;
+    if (host_.now() - claimant.heard < takeover_ && !claimant.claim.stuck) first = &claimant;
+  }
+  return std::nullopt;
+}
+
 void Dispatcher::lapse_claims(Fragment& fragment, Instant now) {
   std::erase_if(fragment.claimants, [&](const auto& entry) {
     return !host_.linked(builder_node(entry.first)) ||

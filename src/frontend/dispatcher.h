@@ -20,6 +20,10 @@ class Dispatcher {
   void declined(unsigned builder, TrainKey train, Fragment& fragment);
   void heard_from(unsigned builder) { builders_[builder].passed_over_until = {}; }
 
+  // Under pressure, of two builders that are both making progress, the later candidate.
+  [[nodiscard]] std::optional<unsigned> surplus_claimant(TrainKey train,
+                                                         const Fragment& fragment) const;
+
   [[nodiscard]] bool pressed() const { return pressed_; }
   [[nodiscard]] std::uint64_t takeovers() const { return takeovers_; }
 

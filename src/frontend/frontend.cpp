@@ -95,6 +95,9 @@ void Frontend::receive(unsigned builder, const Claim& claim) {
       })) {
     host_.send(builder_node(builder), Outbid{claim.train});
   }
+  if (const std::optional<unsigned> rival = dispatcher_.surplus_claimant(claim.train, fragment)) {
+    host_.send(builder_node(*rival), Outbid{claim.train, true});
+  }
   // A first claim needs no answer if an offer is on its way, or will be after the readout.
   const bool will_hear = is_new && (fragment.state == Fragment::State::expected ||
                                     (fragment.state == Fragment::State::present && crossed_offer));

@@ -46,6 +46,7 @@ struct Later {
 // Another builder has more of this train, or the only copy of this fragment.
 struct Outbid {
   TrainKey train;
+  bool stand_down = false;  // Or is as far along, and the hall cannot afford two attempts.
 };
 
 // The train has a verdict. Either side may say it to the other.
