@@ -19,6 +19,18 @@ constexpr Duration kYieldAtBacklog = 500ms;
 constexpr Duration kScrubRest = 15s;  // After start-up, after the beam, and between rounds.
 constexpr Duration kWarnFor = 60s;
 
+// Constants are worth recording even if their range was placed anew while they were computed.
+bool is_moot(const Catalog& catalog, const Command& command) {
+  if (const auto* record = std::get_if<RecordConstants>(&command)) {
+    const Run* run = catalog.find(record->run);
+    return run == nullptr || run->deleted || run->constants[record->module].digest.size != 0;
+  }
+  const Hold& hold = std::get<Hold>(command);
+  const Placement* placement = catalog.placement(hold.range);
+  return placement == nullptr || placement->version != hold.version ||
+         placement->holding.contains(hold.node);
+}
+
 }  // namespace
 
 Reconciler::Reconciler(Host& host, const Config& config, CatalogMirror& mirror, Shelf& shelf,
@@ -182,13 +194,11 @@ void Reconciler::scrub_next() {
 }
 
 void Reconciler::repeat_proposals() {
-  std::erase_if(proposals_, [&](const auto& entry) {
-    const std::vector<Command>& commands = entry.second.commands;
-    const Hold* hold = commands.empty() ? nullptr : std::get_if<Hold>(&commands.back());
-    const Placement* placement = context_.catalog.placement(entry.first);
-    return hold == nullptr || placement == nullptr || placement->version != hold->version ||
-           placement->holding.contains(hold->node);
-  });
+  for (Proposal& proposal : proposals_ | std::views::values) {
+    std::erase_if(proposal.commands,
+                  [&](const Command& it) { return is_moot(context_.catalog, it); });
+  }
+  std::erase_if(proposals_, [](const auto& entry) { return entry.second.commands.empty(); });
   for (Proposal& proposal : proposals_ | std::views::values) {
     if (host_.now() - proposal.sent < kProposeAgainAfter) continue;
     proposal.sent = host_.now();
