@@ -53,7 +53,7 @@ std::uint64_t RangeFetch::held_bytes() const {
 
 bool RangeFetch::have_survey() {
   if (survey_.idle() && session_.host().now() >= survey_at_) {
-    session_.reader().survey(range_, /*audit=*/false, survey_.expect());
+    session_.reader().survey(range_, /*audit=*/false, survey_.expect(), saved_);
   }
   if (!survey_.ready()) return false;
   const StorageSet all = StorageSet::first(session_.config().hall.storage);

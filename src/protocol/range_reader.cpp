@@ -158,12 +158,15 @@ void RangeReader::on_tick() {
 }
 
 void RangeReader::survey(RangeKey range, bool audit,
-                         std::function<void(std::shared_ptr<Survey>)> done) {
-  surveyor_.survey(range, responsive(), audit, kSurveyPatience,
-                   [this, done = std::move(done)](std::shared_ptr<Survey> survey) {
-                     pass_over(survey->silent);
-                     done(std::move(survey));
-                   });
+                         std::function<void(std::shared_ptr<Survey>)> done,
+                         std::vector<Verdict> needed) {
+  surveyor_.survey(
+      range, responsive(), audit, kSurveyPatience,
+      [this, done = std::move(done)](std::shared_ptr<Survey> survey) {
+        pass_over(survey->silent);
+        done(std::move(survey));
+      },
+      std::move(needed));
 }
 
 void RangeReader::gather(const std::shared_ptr<Survey>& survey, const Verdict& verdict,

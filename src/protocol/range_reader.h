@@ -27,7 +27,9 @@ class RangeReader {
   void on_tick();
 
   // Asks every linked storage node what it holds of the range.
-  void survey(RangeKey range, bool audit, std::function<void(std::shared_ptr<Survey>)> done);
+  // A reader that names the trains that it needs is not held up by a slow node that it can spare.
+  void survey(RangeKey range, bool audit, std::function<void(std::shared_ptr<Survey>)> done,
+              std::vector<Verdict> needed = {});
 
   // Gets the wanted parts of a saved train, checked against its verdict, by copying them or by
   // rebuilding them from the others. Nothing if too little is left. Copies that turn out to be

@@ -20,10 +20,16 @@ Copies Survey::copies_of(const Verdict& verdict) const {
   return copies;
 }
 
-void Surveyor::survey(RangeKey range, StorageSet nodes, bool audit, Duration patience, Done done) {
+void Surveyor::survey(RangeKey range, StorageSet nodes, bool audit, Duration patience, Done done,
+                      std::vector<Verdict> needed) {
   const std::uint64_t token = host_.random();
   Pending& pending = pending_[token];
-  pending = {std::make_shared<Survey>(Survey{.range = range}), patience, {}, std::move(done)};
+  pending = {std::make_shared<Survey>(Survey{.range = range}),
+             patience,
+             {},
+             std::move(done),
+             std::move(needed),
+             host_.now()};
   for (const unsigned node : nodes.members()) {
     if (!host_.linked(storage_node(node))) continue;
     pending.waiting[node] = host_.now();
@@ -72,8 +78,16 @@ void Surveyor::on_tick() {
       pending.survey->silent.insert(node.first);
       return true;
     });
+    if (pending.can_do_without_the_rest(now)) pending.waiting.clear();
   }
   finish_answered();
+}
+
+bool Surveyor::Pending::can_do_without_the_rest(Instant now) const {
+  return !needed.empty() && now - began > patience &&
+         std::ranges::all_of(needed, [&](const Verdict& verdict) {
+           return can_rebuild(verdict.present(), survey->copies_of(verdict));
+         });
 }
 
 void Surveyor::finish_answered() {

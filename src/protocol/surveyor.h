@@ -34,7 +34,9 @@ class Surveyor {
   explicit Surveyor(Host& host) : host_(host) {}
 
   // Ends when each of `nodes` has answered, lost its link, or stayed silent for `patience`.
-  void survey(RangeKey range, StorageSet nodes, bool audit, Duration patience, Done done);
+  // Given `needed`, it waits longer for a node with a slow disk only if those trains depend on it.
+  void survey(RangeKey range, StorageSet nodes, bool audit, Duration patience, Done done,
+              std::vector<Verdict> needed = {});
 
   bool on_message(NodeId from, const Message& message);
   void on_link(NodeId peer, bool up);
@@ -46,6 +48,10 @@ class Surveyor {
     Duration patience;
     std::map<unsigned, Instant> waiting;  // By node: when it was last heard.
     Done done;
+    std::vector<Verdict> needed;
+    Instant began;
+
+    [[nodiscard]] bool can_do_without_the_rest(Instant now) const;
   };
   void finish_answered();
 

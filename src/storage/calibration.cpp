@@ -45,10 +45,13 @@ struct Job : std::enable_shared_from_this<Job> {
                     std::copy_if(
                         ledger->rbegin(), ledger->rend(), std::back_inserter(self->due),
                         [&](const Verdict& it) { return it.present().contains(self->module); });
-                    self->reader.survey(range, false, [self](std::shared_ptr<Survey> survey) {
-                      self->survey = std::move(survey);
-                      self->advance();
-                    });
+                    self->reader.survey(
+                        range, false,
+                        [self](std::shared_ptr<Survey> survey) {
+                          self->survey = std::move(survey);
+                          self->advance();
+                        },
+                        *ledger);
                   });
   }
 

@@ -75,12 +75,14 @@ void RangeRepair::plan_trains(const Piece& ledger) {
     filling_ = true;
     return resume();
   }
-  context_.reader.survey(range_, false,
-                         [self = shared_from_this()](std::shared_ptr<Survey> survey) {
-                           self->survey_ = std::move(survey);
-                           self->filling_ = true;
-                           self->resume();
-                         });
+  context_.reader.survey(
+      range_, false,
+      [self = shared_from_this()](std::shared_ptr<Survey> survey) {
+        self->survey_ = std::move(survey);
+        self->filling_ = true;
+        self->resume();
+      },
+      ledger_);
 }
 
 void RangeRepair::get_constants(const PieceInfo& wanted) {

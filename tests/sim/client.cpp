@@ -89,24 +89,29 @@ Client::Pending<bool> Client::read_back(RunId id) {
 
 void Client::read_range(RangeKey range, const LedgerBlock& block,
                         const std::shared_ptr<Reading>& reading) {
-  reader_.survey(range, false, [=, this](const std::shared_ptr<Survey>& survey) {
-    for (const Verdict& verdict : block) {
-      checker_.on_shown(range.run, verdict);
-      if (!verdict.saved()) continue;
-      std::vector<Part> wanted;
-      for (const unsigned module : verdict.present().members()) {
-        wanted.push_back(module_part(module));
-      }
-      const TrainKey key{range.run, verdict.train};
-      reader_.gather(survey, verdict, wanted, [=, this](std::optional<RangeReader::Pieces> pieces) {
-        if (!pieces) {
-          reading->whole = false;
-          return;
+  reader_.survey(
+      range, false,
+      [=, this](const std::shared_ptr<Survey>& survey) {
+        for (const Verdict& verdict : block) {
+          checker_.on_shown(range.run, verdict);
+          if (!verdict.saved()) continue;
+          std::vector<Part> wanted;
+          for (const unsigned module : verdict.present().members()) {
+            wanted.push_back(module_part(module));
+          }
+          const TrainKey key{range.run, verdict.train};
+          reader_.gather(survey, verdict, wanted,
+                         [=, this](std::optional<RangeReader::Pieces> pieces) {
+                           if (!pieces) {
+                             reading->whole = false;
+                             return;
+                           }
+                           for (const Part part : wanted)
+                             checker_.on_fetched(key, part.index, (*pieces)[part].bytes);
+                         });
         }
-        for (const Part part : wanted) checker_.on_fetched(key, part.index, (*pieces)[part].bytes);
-      });
-    }
-  });
+      },
+      block);
 }
 
 Client::Pending<std::size_t> Client::audit(RunId id) {
