@@ -1,5 +1,7 @@
 #include "sim/scenario.h"
 
+#include <algorithm>
+
 #include "processing/piece.h"
 #include "sim/schedule.h"
 #include "sim/show.h"
@@ -127,6 +129,9 @@ class Scenario {
 
     schedule_.begin_round(span);
     if (weather_ == Weather::single) schedule_.add(span);
+    if (weather_ == Weather::single && hall_.storage_up().size() > 2 && random_.percent(30)) {
+      schedule_.persist();
+    }
     if (weather_ == Weather::overload) overload(span);
     if (weather_ == Weather::storm || (weather_ == Weather::overload && random_.percent(30))) {
       storm(span);
@@ -134,6 +139,7 @@ class Scenario {
     record(trains);
     if (random_.percent(25)) record(random_.between(1, 3));
     if (random_.percent(10)) erase_a_run();
+    finish_despite_fault(trains);
     settle();
     if (weather_ <= Weather::single) check_cost(before);
     if (weather_ != Weather::calm && random_.percent(12)) lose_a_storage_node();
@@ -168,15 +174,16 @@ class Scenario {
     StartRequest request{.trains = trains, .dark = random_.percent(20)};
     if (stopped && random_.percent(60)) request.trains.reset();
     if (random_.percent(15)) request.processing = Processing::raw;
-    const Duration deadline = world_.now() + kRestWithin;
+    const Duration began = world_.now();
     while (!world_.failed()) {
       const auto reply = hall_.await(hall_.client().start(request), kRestWithin);
       if (reply && reply->result == Reply::Result::done) break;
-      if (!reply || reply->result != Reply::Result::refused || world_.now() > deadline) {
+      if (!reply || reply->result != Reply::Result::refused || world_.now() - began > kRestWithin) {
         return world_.fail("no run could be started: {}", reply ? reply->cause : "no answer");
       }
       // A refusal may be of a repeat, whose first try has since started a run.
       if (!request.trains && hall_.catalog().triggering_at(WallTime::max())) break;
+      if (world_.now() - began > 20s) schedule_.relent();  // Such as a full disk.
       hall_.wait(random_.between(20ms, 300ms));
     }
     if (!stopped) return;
@@ -197,6 +204,22 @@ class Scenario {
   void erase_a_run() {
     const unsigned newest = raw(hall_.catalog().newest_run());
     if (newest > 0) hall_.client().erase(RunId{random_.between(1, newest)});
+  }
+
+  // A hall with a node to spare does not wait for one fault to be mended.
+  void finish_despite_fault(unsigned trains) {
+    const auto finished = [&] {
+      return std::ranges::all_of(hall_.catalog().runs(), [](const auto& entry) {
+        return entry.second.deleted || entry.second.finished();
+      });
+    };
+    // A slow disk is not a dead one, and may take its time over each file.
+    const Duration limit = 60s + 5s * (trains / hall_.config.hall.trains_per_file);
+    hall_.await([&] { return finished() || !schedule_.persists(); }, limit);
+    if (schedule_.persists() && !finished()) {
+      world_.fail("one lasting fault keeps a run from finishing");
+    }
+    schedule_.relent();
   }
 
   void settle() {

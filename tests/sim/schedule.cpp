@@ -28,6 +28,7 @@ void Schedule::begin_round(Duration span) {
   std::erase_if(nodes_, [&](NodeId node) { return !hall_.is_up(node); });
   allowed_ = {.may_delay = false};
   may_skew_far_ = true;
+  persists_ = false;
   may_destroy_ = hall_.config.hall.redundancy;
   doomed_disk_ = any(Role::storage).index;
   const auto age = [this] { old_image_ = hall_.disks[doomed_disk_].image(); };
@@ -59,16 +60,28 @@ void Schedule::spring(Ambush& ambush, std::optional<NodeId> target) {
 void Schedule::strike(std::optional<NodeId> target) {
   Duration longest = random_.pick<Duration>({200ms, 1s, 4s, 7s});
   if (random_.percent(4)) longest = random_.pick<Duration>({20s, 20s, 20s, 70s});
-  const Duration lasts = random_.between(0s, longest);
+  const Duration lasts = persists_ ? Duration::max() : random_.between(0s, longest);
   if (target && std::ranges::count(nodes_, *target) == 0) target.reset();
   const Fault fault = draw(target, lasts);
-  allowed_.may_miss = allowed_.may_miss | fault.may_miss;
   // With no node to spare, trains wait for a fault to end, but only for so long.
-  const bool outlasts_patience = lasts > hall_.config.recovery.patience - 5s;
-  allowed_.may_lose = allowed_.may_lose || fault.may_lose || (outlasts_patience && fault.may_delay);
+  const bool too_long =
+      !persists_ && fault.may_delay && lasts > hall_.config.recovery.patience - 5s;
+  allowed_.may_miss = allowed_.may_miss | fault.may_miss;
+  allowed_.may_lose = allowed_.may_lose || fault.may_lose || too_long;
   allowed_.may_delay = allowed_.may_delay || fault.may_delay;
+  if (persists_) {
+    heal_lasting_ = fault.heal;
+    return;
+  }
   hall_.world.after(lasts, fault.heal);
   hall_.world.after(lasts + fault.heals_within + 1ns, [this] { --ongoing_; });
+}
+
+void Schedule::relent() {
+  persists_ = false;
+  if (!heal_lasting_) return;
+  std::exchange(heal_lasting_, nullptr)();
+  --ongoing_;
 }
 
 NodeId Schedule::any(Role role) {
@@ -79,7 +92,7 @@ NodeId Schedule::any(Role role) {
 
 Fault Schedule::draw(std::optional<NodeId> target, Duration lasts) {
   const unsigned roll = random_.below(100);
-  if (roll < 10) return on_hall();
+  if (roll < 10 && !persists_) return on_hall();
   if (roll < 13) {
     const auto kind = static_cast<Glitch::Kind>(random_.below(raw(Glitch::Kind::id_jump) + 1));
     return glitch(hall_, any(Role::frontend).index, kind);

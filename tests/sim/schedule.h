@@ -18,6 +18,10 @@ class Schedule {
   // One fault, some time in the next `span`. Half of them lie in wait for a message of one kind and
   // strike its sender or receiver, since chance alone seldom hits the moments that matter.
   void add(Duration span);
+  // This round's fault is of one node, and stays until `relent`.
+  void persist() { persists_ = true; }
+  void relent();
+  [[nodiscard]] bool persists() const { return persists_; }
   // For a round that begins with a disk already lost.
   void spare_disks() { may_destroy_ = false; }
 
@@ -47,6 +51,8 @@ class Schedule {
   unsigned doomed_disk_ = 0;
   bool may_destroy_ = false;
   bool may_skew_far_ = false;
+  bool persists_ = false;
+  Action heal_lasting_;
   Disk::Image old_image_;
   std::list<Ambush> ambushes_;
   Duration start_requested_{};
