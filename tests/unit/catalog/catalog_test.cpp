@@ -127,6 +127,27 @@ TEST_F(CatalogTest, ARunStoppedBeforeItsFirstTriggerFinishesEmpty) {
   EXPECT_TRUE(catalog.open_runs().empty());
 }
 
+TEST_F(CatalogTest, ReadingsJoinTheLedgerBlockOnlyUntilItIsPlaced) {
+  const auto record = [&](TrainId first, TrainId last) {
+    return apply(RecordReadings{kOne, {first, last, {}, {{"motor", 1}}}});
+  };
+  start(kFirst, kFirst + 3);
+  for (TrainId train = kFirst; train <= kFirst + 3; ++train) apply(Decide{kOne, saved(train)});
+  EXPECT_FALSE(record(kFirst, kFirst + 2)) << "it spans two ranges";
+  EXPECT_TRUE(record(kFirst, kFirst));
+  EXPECT_FALSE(record(kFirst, kFirst + 1)) << "a train has its readings";
+  const Bytes block = run().ledger_bytes(0);
+  EXPECT_EQ(catalog.placement({kOne, 0})->ledger, digest_of(block));
+  EXPECT_EQ(decode_readings(block).value().size(), 1);
+
+  EXPECT_TRUE(apply(Place{{kOne, 0}, 1, StorageSet::first(3)}));
+  EXPECT_FALSE(record(kFirst + 1, kFirst + 1));
+  EXPECT_TRUE(record(kFirst + 2, kFirst + 3));
+  settle({kOne, 0});
+  EXPECT_EQ(run().readings.size(), 1);
+  EXPECT_EQ(run().silent_devices.at("motor"), 2);
+}
+
 TEST_F(CatalogTest, VerdictsStayUntilEveryNodeHoldsTheCurrentPlacement) {
   const RangeKey range{kOne, 0};
   start(kFirst, kFirst + 1);

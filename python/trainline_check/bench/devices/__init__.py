@@ -1,0 +1,1 @@
+"""The device benchmarks, which bench/devices runs."""

@@ -1,0 +1,146 @@
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "device_client/requester.h"
+#include "device_server/command_gate.h"
+#include "wire.h"
+
+namespace trainline::devices {
+namespace {
+
+constexpr Duration kStep = 5ms;
+
+// One client, and one server whose clock shares no origin with the client's and runs 0.1% slow.
+class Commands : public testing::TestWithParam<int> {
+ protected:
+  struct Fate {
+    Instant deadline;
+    std::vector<Instant> applied;
+    std::vector<Outcome> told;
+  };
+
+  Commands() { restart(); }
+
+  void restart() {
+    incarnation_ = Incarnation{random() | 1U};
+    gate_.emplace(incarnation_);
+    born_ = now_;
+    waiting_.clear();
+  }
+
+  void submit(Duration timeout) {
+    Requester::Effects effects;
+    const std::size_t number = fates.size();
+    fates.push_back({now_ + timeout});
+    requester_.submit(
+        "server", Command{.name = std::to_string(number)}, timeout,
+        [this, number](const Outcome& outcome, const Body&) { fates[number].told.push_back(outcome); },
+        now_, effects);
+    perform(effects);
+  }
+
+  void run(Duration span) {
+    for (const Instant end = now_ + span; now_ < end; now_ += kStep) {
+      if (!server_paused) serve();
+      if (client_paused) continue;
+      Requester::Effects effects;
+      for (const Message& message : down.receive(now_)) {
+        requester_.on_answer(std::get<Answer>(message), now_, effects);
+      }
+      requester_.on_tick(now_, effects);
+      perform(effects);
+    }
+  }
+
+  std::mt19937_64 random{static_cast<std::uint64_t>(GetParam())};
+  Wire up{random};
+  Wire down{random};
+  bool server_paused = false;
+  bool client_paused = false;
+  std::vector<Fate> fates;
+
+ private:
+  void perform(const Requester::Effects& effects) {
+    up.send(effects.out, now_);
+    for (const auto& call : effects.calls) call();
+  }
+
+  // The driver takes one command a step, as HostedDevice gives them.
+  void serve() {
+    const Duration uptime = (now_ - born_) - (now_ - born_) / 1000;
+    Outbox out;
+    gate_->on_tick(uptime);
+    if (!waiting_.empty()) {
+      const Request request = waiting_.front();
+      waiting_.erase(waiting_.begin());
+      const auto& command = std::get<Command>(request.query);
+      const bool late = uptime >= command.deadline;
+      if (!late) fates[std::stoul(command.name)].applied.push_back(now_);
+      gate_->settle({"c", request.id}, {late ? Status::refused : Status::done}, uptime, out);
+    }
+    for (const Message& message : up.receive(now_)) {
+      const auto& request = std::get<Request>(message);
+      const auto* command = std::get_if<Command>(&request.query);
+      if (command == nullptr) {
+        out[{"c"}].emplace_back(Answer{request.id, {incarnation_, uptime}});
+      } else if (gate_->admit({"c"}, request.id, *command, uptime, out)) {
+        waiting_.push_back(request);
+      }
+    }
+    down.send(out, now_);
+  }
+
+  Instant now_{1000h};
+  Instant born_;
+  Incarnation incarnation_{};
+  std::optional<CommandGate> gate_;
+  std::vector<Request> waiting_;
+  Requester requester_;
+};
+
+TEST_P(Commands, EveryAnswerIsTrueAndNothingIsAppliedTwiceOrLate) {
+  for (int spell = 0; spell < 150; ++spell) {
+    for (Wire* wire : {&up, &down}) {
+      wire->loss = std::array{0.0, 0.0, 0.5, 1.0}[random() % 4];
+      wire->straggling = std::array{0.0, 0.3, 0.9}[random() % 3];
+    }
+    server_paused = up.chance(0.15);
+    client_paused = up.chance(0.1);
+    for (int burst = 0; burst < 10; ++burst) {
+      if (up.chance(0.02)) restart();
+      if (!client_paused) submit(std::array<Duration, 4>{20ms, 300ms, 2s, 20s}[random() % 4]);
+      run(Duration(random() % Duration(300ms).count()));
+    }
+  }
+  server_paused = client_paused = false;
+  run(60s);
+
+  std::set<Status> met;
+  for (const Fate& fate : fates) {
+    ASSERT_EQ(fate.told.size(), 1);
+    const Status status = *met.insert(fate.told[0].status).first;
+    ASSERT_LE(fate.applied.size(), 1);
+    if (status != Status::unknown) {
+      EXPECT_EQ(fate.applied.size(), status == Status::done ? 1 : 0);
+    }
+    for (const Instant time : fate.applied) EXPECT_LT(time, fate.deadline);
+  }
+  EXPECT_EQ(met, (std::set{Status::done, Status::refused, Status::unknown}));
+}
+
+TEST_P(Commands, ARestartThatEndedBeforeACommandWasSentCostsItNothing) {
+  submit(1s);
+  run(100ms);
+  restart();
+  run(100ms);
+  submit(1s);
+  run(100ms);
+  EXPECT_EQ(fates[1].told.at(0).status, Status::done);
+  EXPECT_EQ(fates[1].applied.size(), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Commands, testing::Range(0, 20));
+
+}  // namespace
+}  // namespace trainline::devices

@@ -1,0 +1,69 @@
+#include "device_recorder/timeline.h"
+
+#include <gtest/gtest.h>
+
+namespace trainline::devices {
+namespace {
+
+using Kind = Event::Kind;
+
+class OneDevice : public testing::Test {
+ protected:
+  OneDevice() {
+    timeline_.add_device("d", "server");
+    tell(Kind::current, 50ms, "state", "ON");
+    tell(Kind::current, 50ms, "x", "a");
+  }
+
+  void tell(Kind kind, Duration time, std::string_view property, const std::string& value) {
+    timeline_.on_event({kind, "d", property, {WallTime(time), value}});
+  }
+  void horizon(Duration time) { timeline_.on_event({Kind::horizon, "server", {}, {WallTime(time)}}); }
+
+  // A letter for each of the trains 0 to 7, which are 100 ms apart.
+  std::string x() {
+    Readings readings{TrainId{0}, TrainId{7}};
+    timeline_.sample({}, readings);
+    std::string letters(8, ' ');
+    for (const auto& [from, reading] : readings.series.at(1).steps) {
+      const auto* text = std::get_if<std::string>(&reading.value);
+      std::fill(letters.begin() + raw(from), letters.end(), text != nullptr ? text->at(0) : '?');
+    }
+    return letters;
+  }
+
+ private:
+  Timeline timeline_{Beat{}};
+};
+
+TEST_F(OneDevice, AValueCountsFromItsTimeToItsServersHorizon) {
+  tell(Kind::change, 210ms, "x", "b");
+  tell(Kind::change, 300ms, "x", "c");
+  tell(Kind::change, 301ms, "x", "d");
+  horizon(550ms);
+  EXPECT_EQ(x(), "?aacdd??");
+}
+
+TEST_F(OneDevice, SkippedChangesLeaveItUnknown) {
+  horizon(250ms);
+  tell(Kind::current, 550ms, "x", "z");
+  horizon(700ms);
+  EXPECT_EQ(x(), "?aa???zz");
+}
+
+TEST_F(OneDevice, AValueThatOutlastedAnOutageIsKnownThroughout) {
+  horizon(250ms);
+  tell(Kind::current, 50ms, "x", "a");
+  horizon(700ms);
+  EXPECT_EQ(x(), "?aaaaaaa");
+}
+
+TEST_F(OneDevice, ABrokenDriverVouchesForNothing) {
+  tell(Kind::change, 250ms, "state", "ERROR");
+  tell(Kind::change, 450ms, "state", "ON");
+  horizon(700ms);
+  EXPECT_EQ(x(), "?aa??aaa");
+}
+
+}  // namespace
+}  // namespace trainline::devices

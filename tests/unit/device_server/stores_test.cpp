@@ -1,0 +1,84 @@
+#include <gtest/gtest.h>
+
+#include "device_server/history_store.h"
+#include "device_server/tenure.h"
+
+namespace trainline::devices {
+namespace {
+
+namespace fs = std::filesystem;
+
+class HistoryOnDisk : public testing::Test {
+ protected:
+  HistoryOnDisk() {
+    std::string pattern = testing::TempDir() + "history-XXXXXX";
+    folder_ = mkdtemp(pattern.data());
+  }
+  ~HistoryOnDisk() override { fs::remove_all(folder_); }
+
+  HistoryStore open(std::uint64_t max_bytes = 1 << 30) {
+    return {folder_ / "history.sqlite", {{"a", "x"}, {"a", "y"}}, max_bytes};
+  }
+
+  // Each value is its own time.
+  static std::vector<Change> changes(std::uint32_t slot, std::int64_t first, std::int64_t last) {
+    std::vector<Change> made;
+    for (auto n = first; n <= last; ++n) made.push_back({0, slot, {WallTime(Duration(n)), n}});
+    return made;
+  }
+
+  static std::vector<std::int64_t> read(HistoryStore& store, std::int64_t from, std::int64_t to) {
+    std::vector<std::int64_t> values;
+    for (const Reading& reading :
+         store.read({"a", "x", WallTime(Duration(from)), WallTime(Duration(to))}).readings) {
+      values.push_back(std::get<std::int64_t>(reading.value));
+    }
+    return values;
+  }
+
+ private:
+  fs::path folder_;
+};
+
+TEST_F(HistoryOnDisk, GivesTheValueInForceAndThenEachChangeOnce) {
+  {
+    HistoryStore store = open();
+    store.append({changes(0, 10, 12)});
+    store.append({changes(1, 20, 30)});
+    store.append({changes(1, 31, 31), changes(0, 12, 12), changes(0, 40, 41)});
+  }
+  HistoryStore store = open();
+  using Values = std::vector<std::int64_t>;
+  EXPECT_EQ(read(store, 0, 9), Values{});
+  EXPECT_EQ(read(store, 0, 99), (Values{10, 11, 12, 40, 41}));
+  EXPECT_EQ(read(store, 11, 40), (Values{11, 12, 40}));
+  EXPECT_EQ(read(store, 22, 25), Values{12});
+  EXPECT_EQ(read(store, 90, 99), Values{41});
+}
+
+TEST_F(HistoryOnDisk, GivesUpTheOldestAtItsLimit) {
+  HistoryStore store = open(500'000);
+  for (int block = 0; block < 60; ++block) store.append({changes(0, block * 1000 + 1, block * 1000 + 1000)});
+  const auto values = read(store, 0, 60'000);
+  EXPECT_GT(values.front(), 30'000);
+  EXPECT_EQ(values.size(), 60'000 - values.front() + 1);
+}
+
+TEST(Tenure, OfTwoServersThatShareADeviceExactlyOneIsToldToStop) {
+  const Directory two({{"D/{n}", 6}}, 2);
+  const Directory three({{"D/{n}", 6}}, 3);
+  Tenure old("device-server-0", Incarnation{9}, two);
+  old.begin_driving(WallTime(1h));
+  EXPECT_FALSE(old.judge("device-server-1", Tenure("device-server-1", Incarnation{2}, two).claim()));
+  EXPECT_TRUE(old.judge("device-server-0", Tenure("device-server-0", Incarnation{2}, two).claim()));
+
+  Tenure added("device-server-2", Incarnation{1}, three);
+  for (const bool driving : {false, true}) {
+    if (driving) added.begin_driving(WallTime(2h));
+    EXPECT_EQ(old.judge("device-server-2", added.claim()).value().device, "D/2");
+    EXPECT_FALSE(added.judge("device-server-0", old.claim()));
+  }
+}
+
+}  // namespace
+}  // namespace trainline::devices
