@@ -36,9 +36,7 @@ class Histogram {
 class Tally {
  public:
   // Only updates made within the window count towards the rate and the delays.
-  void open_window(double from, double to) {
-    *this = Tally{std::move(counts_), from, to};
-  }
+  void open_window(double from, double to) { *this = Tally{std::move(counts_), from, to}; }
 
   void set_current(std::size_t device, std::int64_t count) {
     if (device >= counts_.size()) counts_.resize(device + 1, -1);

@@ -17,7 +17,8 @@ constexpr double kZipf = 1.1;
 
 class Counter : public TANGO_BASE_CLASS {
  public:
-  Counter(Tango::DeviceClass* device_class, const char* name) : TANGO_BASE_CLASS(device_class, name) {}
+  Counter(Tango::DeviceClass* device_class, const char* name)
+      : TANGO_BASE_CLASS(device_class, name) {}
   void init_device() override {}
 
   Tango::DevLong64 count = 0;
@@ -69,7 +70,8 @@ void push_events(const std::atomic<double>& rate_hz) {
     const auto now = Clock::now();
     const double seconds = std::chrono::duration<double>(now - std::exchange(last, now)).count();
     if (rate_hz == 0) continue;
-    for (int due = std::poisson_distribution(rate_hz * std::min(seconds, 0.25))(random); due > 0; --due) {
+    for (int due = std::poisson_distribution(rate_hz * std::min(seconds, 0.25))(random); due > 0;
+         --due) {
       Counter& counter = *counters[choose(random)];
       const Tango::AutoTangoMonitor lock(&counter);
       ++counter.count;

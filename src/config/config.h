@@ -24,6 +24,7 @@ struct HallConfig {
   std::uint64_t builder_memory_bytes = 16'000'000'000;
   std::uint64_t storage_memory_bytes = 4'000'000'000;  // For pieces on their way to disk.
   unsigned trains_per_file = 256;
+  std::uint64_t device_history_bytes = 2'000'000'000;  // On each device server.
 };
 
 // A readout fault that the source acts out on every train whose ID is a multiple of `every`.

@@ -3,13 +3,18 @@
 #include <fmt/format.h>
 #include <nats/nats.h>
 
+#include <atomic>
+#include <condition_variable>
+#include <future>
+#include <mutex>
 #include <shared_mutex>
 
 namespace trainline::devices {
 namespace {
 
 constexpr auto kRetry = 100ms;
-constexpr int kConnectTimeoutMs = 500;
+constexpr auto kClosingPatience = 50ms;
+constexpr int kConnectTimeoutMs = 2000;
 constexpr int kWriteDeadlineMs = 1000;
 constexpr int kPingIntervalMs = 500;  // The default takes minutes to notice a paused server.
 constexpr int kMaxPingsOut = 2;
@@ -22,12 +27,28 @@ struct Destroyer {
 template <class Handle, auto destroy>
 using Owned = std::unique_ptr<Handle, Destroyer<destroy>>;
 
+struct Letter {
+  std::string subject;
+  std::shared_ptr<const std::string> bytes;
+};
+
 }  // namespace
 
-// Outlives the link, because nats.c may be about to deliver when a subscription is destroyed.
-struct BrokerLink::Inbox {
-  std::shared_mutex mutex;
+// Outlives the link: nats.c may be about to deliver, and the thread may be stuck in a call of it.
+struct BrokerLink::Shared : std::enable_shared_from_this<Shared> {
+  void run(const std::string& url, const std::vector<std::string>& subjects);
+  void pump(Connection& connection);
+
+  std::shared_mutex delivering;
   Handler handler;
+  std::atomic<Health> health = Health::first_attempt;
+
+  std::mutex mutex;
+  std::condition_variable wake;
+  std::vector<Letter> queue;
+  std::size_t queued_bytes = 0;
+  bool stopping = false;
+  std::promise<void> ended;
 };
 
 class BrokerLink::Connection {
@@ -52,8 +73,8 @@ class BrokerLink::Connection {
     return status == NATS_OK;
   }
 
-  bool subscribe(const std::string& subject, const std::shared_ptr<Inbox>& inbox) {
-    auto held = std::make_unique<std::shared_ptr<Inbox>>(inbox);
+  bool subscribe(const std::string& subject, const std::shared_ptr<Shared>& shared) {
+    auto held = std::make_unique<std::shared_ptr<Shared>>(shared);
     natsSubscription* subscription = nullptr;
     if (natsConnection_Subscribe(&subscription, connection_.get(), subject.c_str(), deliver,
                                  held.get()) != NATS_OK) {
@@ -62,7 +83,7 @@ class BrokerLink::Connection {
     subscriptions_.emplace_back(subscription);
     natsSubscription_SetPendingLimits(subscription, -1, kMaxQueuedBytes);
     const auto release = [](void* closure) {
-      delete static_cast<std::shared_ptr<Inbox>*>(closure);
+      delete static_cast<std::shared_ptr<Shared>*>(closure);
     };
     return natsSubscription_SetOnCompleteCB(subscription, release, held.release()) == NATS_OK;
   }
@@ -80,12 +101,12 @@ class BrokerLink::Connection {
   static void deliver(natsConnection* /*connection*/, natsSubscription* /*subscription*/,
                       natsMsg* raw_message, void* closure) {
     const Owned<natsMsg, natsMsg_Destroy> message(raw_message);
-    Inbox& inbox = **static_cast<std::shared_ptr<Inbox>*>(closure);
-    const std::shared_lock lock(inbox.mutex);
-    if (!inbox.handler) return;
-    inbox.handler(natsMsg_GetSubject(raw_message),
-                  {natsMsg_GetData(raw_message),
-                   static_cast<std::size_t>(natsMsg_GetDataLength(raw_message))});
+    Shared& shared = **static_cast<std::shared_ptr<Shared>*>(closure);
+    const std::shared_lock lock(shared.delivering);
+    if (!shared.handler) return;
+    shared.handler(natsMsg_GetSubject(raw_message),
+                   {natsMsg_GetData(raw_message),
+                    static_cast<std::size_t>(natsMsg_GetDataLength(raw_message))});
   }
 
   std::vector<Owned<natsSubscription, natsSubscription_Destroy>> subscriptions_;
@@ -93,65 +114,68 @@ class BrokerLink::Connection {
 };
 
 BrokerLink::BrokerLink(const Address& broker, std::vector<std::string> subjects, Handler handler)
-    : url_(fmt::format("nats://{}:{}", broker.host, broker.port)),
-      subjects_(std::move(subjects)),
-      inbox_(std::make_shared<Inbox>()) {
+    : shared_(std::make_shared<Shared>()) {
   static std::once_flag opened;
   std::call_once(opened, [] { nats_Open(0); });  // 0: sleep on a busy lock rather than spin.
-  inbox_->handler = std::move(handler);
-  thread_ = std::thread([this] { run(); });
+  shared_->handler = std::move(handler);
+  thread_ = std::thread(&Shared::run, shared_,
+                        fmt::format("nats://{}:{}", broker.host, broker.port), std::move(subjects));
 }
 
 BrokerLink::~BrokerLink() {
   {
-    const std::lock_guard lock(inbox_->mutex);
-    inbox_->handler = nullptr;
+    const std::scoped_lock lock(shared_->delivering, shared_->mutex);
+    shared_->handler = nullptr;
+    shared_->stopping = true;
   }
-  {
-    const std::lock_guard lock(mutex_);
-    stopping_ = true;
-  }
-  wake_.notify_one();
-  thread_.join();
+  shared_->wake.notify_one();
+  const bool ended =
+      shared_->ended.get_future().wait_for(kClosingPatience) == std::future_status::ready;
+  ended ? thread_.join() : thread_.detach();
 }
+
+BrokerLink::Health BrokerLink::health() const { return shared_->health; }
 
 void BrokerLink::publish(std::string subject, std::shared_ptr<const std::string> bytes) {
   {
-    const std::lock_guard lock(mutex_);
-    if (health_ == Health::down || queued_bytes_ > kMaxQueuedBytes) return;
-    queued_bytes_ += bytes->size();
-    queue_.push_back({std::move(subject), std::move(bytes)});
+    const std::lock_guard lock(shared_->mutex);
+    if (health() == Health::down || shared_->queued_bytes > kMaxQueuedBytes) return;
+    shared_->queued_bytes += bytes->size();
+    shared_->queue.push_back({std::move(subject), std::move(bytes)});
   }
-  wake_.notify_one();
+  shared_->wake.notify_one();
 }
 
-void BrokerLink::run() {
+void BrokerLink::Shared::run(const std::string& url, const std::vector<std::string>& subjects) {
   while (true) {
     {
       Connection connection;
-      bool ready = connection.open(url_);
-      for (const auto& subject : subjects_) ready = ready && connection.subscribe(subject, inbox_);
+      bool ready = connection.open(url);
+      for (const auto& subject : subjects) {
+        ready = ready && connection.subscribe(subject, shared_from_this());
+      }
       if (ready) pump(connection);
-      health_ = Health::down;
+      health = Health::down;
     }
-    std::unique_lock lock(mutex_);
-    queue_.clear();
-    queued_bytes_ = 0;
-    if (wake_.wait_for(lock, kRetry, [this] { return stopping_; })) break;
+    std::unique_lock lock(mutex);
+    queue.clear();
+    queued_bytes = 0;
+    if (wake.wait_for(lock, kRetry, [this] { return stopping; })) break;
   }
   nats_ReleaseThreadMemory();
+  ended.set_value();
 }
 
-void BrokerLink::pump(Connection& connection) {
-  health_ = Health::up;
+void BrokerLink::Shared::pump(Connection& connection) {
+  health = Health::up;
   std::vector<Letter> letters;
   for (bool last = false; !last && !connection.closed(); letters.clear()) {
     {
-      std::unique_lock lock(mutex_);
-      wake_.wait_for(lock, kRetry, [this] { return stopping_ || !queue_.empty(); });
-      letters.swap(queue_);
-      queued_bytes_ = 0;
-      last = stopping_;
+      std::unique_lock lock(mutex);
+      wake.wait_for(lock, kRetry, [this] { return stopping || !queue.empty(); });
+      letters.swap(queue);
+      queued_bytes = 0;
+      last = stopping;
     }
     for (const Letter& letter : letters) {
       if (!connection.publish(letter)) return;

@@ -1,10 +1,7 @@
 #pragma once
 
-#include <atomic>
-#include <condition_variable>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <string_view>
 #include <thread>
@@ -23,34 +20,18 @@ class BrokerLink {
   enum class Health : std::uint8_t { first_attempt, up, down };
 
   BrokerLink(const Address& broker, std::vector<std::string> subjects, Handler handler);
-  // Tries to send what is queued first.
+  // Gives what is queued a moment to leave, but does not wait for a server that is stuck.
   ~BrokerLink();
 
   // Never blocks. Dropped while the link is down, or when too much is queued.
   void publish(std::string subject, std::shared_ptr<const std::string> bytes);
-  [[nodiscard]] Health health() const { return health_; }
+  [[nodiscard]] Health health() const;
 
  private:
-  struct Inbox;
+  struct Shared;
   class Connection;
-  struct Letter {
-    std::string subject;
-    std::shared_ptr<const std::string> bytes;
-  };
 
-  void run();
-  void pump(Connection& connection);
-
-  std::string url_;
-  std::vector<std::string> subjects_;
-  std::shared_ptr<Inbox> inbox_;
-  std::atomic<Health> health_ = Health::first_attempt;
-
-  std::mutex mutex_;
-  std::condition_variable wake_;
-  std::vector<Letter> queue_;
-  std::size_t queued_bytes_ = 0;
-  bool stopping_ = false;
+  std::shared_ptr<Shared> shared_;
   std::thread thread_;
 };
 

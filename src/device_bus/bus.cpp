@@ -1,7 +1,6 @@
 #include "device_bus/bus.h"
 
 #include <algorithm>
-#include <bit>
 #include <cctype>
 #include <ctime>
 #include <random>
@@ -74,12 +73,15 @@ void Bus::receive(std::string_view subject, std::string_view bytes) {
   handler_(envelope->from, std::move(envelope->messages));
 }
 
+// A link that is still connecting may never work, so it is used but not counted.
 Routes Bus::pick_two() const {
   const std::size_t first = std::hash<std::string>{}(name_);
   Routes routes = 0;
-  for (std::size_t step = 0; step < links_.size() && std::popcount(routes) < 2; ++step) {
+  for (std::size_t step = 0, up = 0; step < links_.size() && up < 2; ++step) {
     const std::size_t index = (first % links_.size() + step) % links_.size();
-    if (links_[index]->health() != BrokerLink::Health::down) routes |= 1U << index;
+    const BrokerLink::Health health = links_[index]->health();
+    if (health != BrokerLink::Health::down) routes |= 1U << index;
+    if (health == BrokerLink::Health::up) ++up;
   }
   return routes;
 }

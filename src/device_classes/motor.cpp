@@ -26,7 +26,7 @@ class Motor : public Driver {
     }
     if (device_.state() != State::moving) {
       device_.set_state(State::moving);
-      stepped_ = remembered_ = Clock::now();
+      stepped_ = Clock::now();
       schedule();
     }
     return Progress::underway;
@@ -41,11 +41,11 @@ class Motor : public Driver {
   }
 
  private:
-  static constexpr auto kStep = 20ms;
-  static constexpr auto kRememberEvery = 250ms;
+  static constexpr double kStepSeconds = 0.05;
 
   void schedule() {
-    device_.after(kStep, [this, move = move_] {
+    const double to_arrive = std::abs(target_ - position_) / device_.number("speed");
+    device_.after(from_seconds(std::min(kStepSeconds, to_arrive)), [this, move = move_] {
       if (move == move_) step();
     });
   }
@@ -55,21 +55,17 @@ class Motor : public Driver {
     const double reach = device_.number("speed") * to_seconds(now - std::exchange(stepped_, now));
     position_ = std::clamp(target_, position_ - reach, position_ + reach);
     device_.publish("actualPosition", position_);
+    device_.remember("actualPosition");
     if (position_ == target_) {
       halt();
       device_.finish();
       return;
-    }
-    if (now - remembered_ >= kRememberEvery) {
-      device_.remember("actualPosition");
-      remembered_ = now;
     }
     schedule();
   }
 
   void halt() {
     ++move_;
-    device_.remember("actualPosition");
     device_.set_state(State::on);
   }
 
@@ -78,7 +74,6 @@ class Motor : public Driver {
   double target_;
   std::uint64_t move_ = 0;  // Steps scheduled for an earlier move do nothing.
   Instant stepped_{};
-  Instant remembered_{};
 };
 
 }  // namespace

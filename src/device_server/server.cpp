@@ -23,7 +23,6 @@ constexpr Duration kTick = 50ms;
 constexpr Duration kClaimEvery = 1s;
 constexpr Duration kObjectionTime = 200ms;  // Between the first claim and the first driver.
 constexpr Duration kBlocked = 3s;
-constexpr std::uint64_t kHistoryBytes = 2'000'000'000;
 
 class FolderLock {
  public:
@@ -55,7 +54,7 @@ class Server::Parts {
         applied_log_(folder / "applied.jsonl"),
         tenure_(name, incarnation_, directory_) {
     HistoryStore history(folder / "history.sqlite", host_devices(config, name, classes),
-                         kHistoryBytes);
+                         config.hall.device_history_bytes);
     if (const auto node = parse_node_name(name); node && node->role == Role::device_server) {
       images_.emplace(
           Address{listen_host(config, *node), address_of(config, *node, Service::stream).port},

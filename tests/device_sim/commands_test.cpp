@@ -35,7 +35,9 @@ class Commands : public testing::TestWithParam<int> {
     fates.push_back({now_ + timeout});
     requester_.submit(
         "server", Command{.name = std::to_string(number)}, timeout,
-        [this, number](const Outcome& outcome, const Body&) { fates[number].told.push_back(outcome); },
+        [this, number](const Outcome& outcome, const Body&) {
+          fates[number].told.push_back(outcome);
+        },
         now_, effects);
     perform(effects);
   }

@@ -20,13 +20,15 @@ class Streams : public testing::TestWithParam<int> {
   Streams() {
     restart();
     Outbox out;
-    feed_.emplace(1, Feed::Plan{"server", {{"watched/*"}}, {kDevices.begin(), kDevices.end() - 1}}, now_, out);
+    feed_.emplace(1, Feed::Plan{"server", {{"watched/*"}}, {kDevices.begin(), kDevices.end() - 1}},
+                  now_, out);
     up.send(out, now_);
   }
 
   void restart() {
-    publisher_.emplace(Incarnation{random() | 1U},
-                       Publisher::Limits{.log_bytes = 1000 * sizeof(Change), .window_bytes = 256 << 10});
+    publisher_.emplace(
+        Incarnation{random() | 1U},
+        Publisher::Limits{.log_bytes = 1000 * sizeof(Change), .window_bytes = 256 << 10});
     for (std::size_t at = 0; at < kDevices.size(); ++at) {
       publisher_->add_device(kDevices[at], kProperties, {truth_[at]}, {});
     }
@@ -149,7 +151,8 @@ TEST(Publisher, SendsASilentSubscriberOneWindowAndThenForgetsIt) {
     ASSERT_LT(now, Instant{11s});
     for (int change = 0; change < 2000; ++change) publisher.publish(0, change, {});
     for (const auto& [peer, messages] : publisher.flush(now, {})) {
-      for (const Message& message : messages) sent += std::get<Batch>(message).changes.size() * weight({});
+      for (const Message& message : messages)
+        sent += std::get<Batch>(message).changes.size() * weight({});
     }
   }
   EXPECT_GE(sent, limits.window_bytes);

@@ -21,7 +21,8 @@ TEST(Directory, LocatesExactlyTheNamesThatItLists) {
   for (const auto& entry : all) EXPECT_EQ(directory.locate(entry.name).value().index, entry.index);
   EXPECT_EQ(directory.locate("A/117")->server, "device-server-2");
   EXPECT_EQ(directory.locate("C")->server, "guest");
-  for (const char* name : {"A/", "A/120", "A/01", "A/-1", "A/1 ", "A/4294967296", "B10/2", "A/{n}"}) {
+  for (const char* name :
+       {"A/", "A/120", "A/01", "A/-1", "A/1 ", "A/4294967296", "B10/2", "A/{n}"}) {
     EXPECT_FALSE(directory.locate(name)) << name;
   }
 }

@@ -18,7 +18,9 @@ class OneDevice : public testing::Test {
   void tell(Kind kind, Duration time, std::string_view property, const std::string& value) {
     timeline_.on_event({kind, "d", property, {WallTime(time), value}});
   }
-  void horizon(Duration time) { timeline_.on_event({Kind::horizon, "server", {}, {WallTime(time)}}); }
+  void horizon(Duration time) {
+    timeline_.on_event({Kind::horizon, "server", {}, {WallTime(time)}});
+  }
 
   // A letter for each of the trains 0 to 7, which are 100 ms apart.
   std::string x() {

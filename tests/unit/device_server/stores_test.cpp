@@ -58,7 +58,8 @@ TEST_F(HistoryOnDisk, GivesTheValueInForceAndThenEachChangeOnce) {
 
 TEST_F(HistoryOnDisk, GivesUpTheOldestAtItsLimit) {
   HistoryStore store = open(500'000);
-  for (int block = 0; block < 60; ++block) store.append({changes(0, block * 1000 + 1, block * 1000 + 1000)});
+  for (int block = 0; block < 60; ++block)
+    store.append({changes(0, block * 1000 + 1, block * 1000 + 1000)});
   const auto values = read(store, 0, 60'000);
   EXPECT_GT(values.front(), 30'000);
   EXPECT_EQ(values.size(), 60'000 - values.front() + 1);
@@ -69,7 +70,8 @@ TEST(Tenure, OfTwoServersThatShareADeviceExactlyOneIsToldToStop) {
   const Directory three({{"D/{n}", 6}}, 3);
   Tenure old("device-server-0", Incarnation{9}, two);
   old.begin_driving(WallTime(1h));
-  EXPECT_FALSE(old.judge("device-server-1", Tenure("device-server-1", Incarnation{2}, two).claim()));
+  EXPECT_FALSE(
+      old.judge("device-server-1", Tenure("device-server-1", Incarnation{2}, two).claim()));
   EXPECT_TRUE(old.judge("device-server-0", Tenure("device-server-0", Incarnation{2}, two).claim()));
 
   Tenure added("device-server-2", Incarnation{1}, three);
