@@ -14,9 +14,9 @@ void Link::start() {
   read();
 }
 
-void Link::send(std::string_view message, Bytes payload) {
+void Link::send(Outbox::Frame frame) {
   if (overflowed_) return;  // Nothing may follow a gap.
-  if (!outbox_.push(message, std::move(payload))) {
+  if (!outbox_.push(std::move(frame))) {
     overflowed_ = true;
     asio::post(socket_.get_executor(),
                [self = shared_from_this()] { self->fail("its send queue overflowed"); });

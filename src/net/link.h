@@ -26,7 +26,7 @@ class Link final : public std::enable_shared_from_this<Link>, private Inbox::Sin
 
   void start();
   // All that is sent in one turn of the loop goes out together.
-  void send(std::string_view message, Bytes payload);
+  void send(Outbox::Frame frame);
   [[nodiscard]] bool is_black_holed() { return net::is_black_holed(socket_.native_handle()); }
 
   // Both let go of every buffer. finish() first writes what the socket takes without waiting.

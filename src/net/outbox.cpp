@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <span>
 
+#include "net/splicer.h"
 #include "net/wire.h"
 
 namespace trainline::net {
@@ -19,7 +20,8 @@ constexpr std::size_t kSpansPerWrite = 64;
 
 }  // namespace
 
-bool Outbox::push(std::string_view message, Bytes payload) {
+bool Outbox::push(Frame frame) {
+  auto& [message, payload, checked] = frame;
   const FramePrefix prefix{static_cast<std::uint32_t>(message.size()),
                            static_cast<std::uint32_t>(payload.size())};
   const std::size_t head_bytes = sizeof prefix + message.size();
@@ -36,11 +38,28 @@ bool Outbox::push(std::string_view message, Bytes payload) {
   }
   Segment& segment = segments_.back();
   segment.heads.append(reinterpret_cast<const char*>(&prefix), sizeof prefix).append(message);
+  segment.spliced = checked && payload.size() >= Splicer::kWorthFrom;
   segment.payload = std::move(payload);
   return true;
 }
 
 std::error_code Outbox::write_some(int socket) {
+  for (std::size_t total = 0; !empty() && total < kBytesPerWrite;) {
+    const Segment& first = segments_.front();
+    const ssize_t sent =
+        first.spliced && written_ >= first.heads.size()
+            ? Splicer::of_this_thread().send(
+                  socket, first.payload.span().subspan(written_ - first.heads.size()))
+            : copy_some(socket);
+    if (sent < 0) return {errno, std::generic_category()};
+    consume(static_cast<std::size_t>(sent));
+    total += static_cast<std::size_t>(sent);
+  }
+  return {};
+}
+
+// Goes as far as the next spliced payload.
+ssize_t Outbox::copy_some(int socket) {
   boost::container::static_vector<iovec, kSpansPerWrite> spans;
   std::size_t skip = written_;
   std::size_t room = kBytesPerWrite;
@@ -51,17 +70,19 @@ std::error_code Outbox::write_some(int socket) {
     room -= size;
     if (size != 0) spans.push_back({bytes.data() + skipped, size});
   };
+  int flags = MSG_NOSIGNAL;
   for (Segment& segment : segments_) {
     if (room == 0 || spans.size() + 2 > kSpansPerWrite) break;
     add(std::as_writable_bytes(std::span(segment.heads)));
+    if (segment.spliced) {
+      flags |= MSG_MORE;
+      break;
+    }
     add(segment.payload.span());
   }
 
   const msghdr header{.msg_iov = spans.data(), .msg_iovlen = spans.size()};
-  const ssize_t sent = sendmsg(socket, &header, MSG_NOSIGNAL);
-  if (sent < 0) return {errno, std::generic_category()};
-  consume(static_cast<std::size_t>(sent));
-  return {};
+  return sendmsg(socket, &header, flags);
 }
 
 void Outbox::consume(std::size_t size) {

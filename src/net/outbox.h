@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstddef>
 #include <deque>
 #include <string>
@@ -17,8 +19,15 @@ class Outbox {
   static constexpr std::size_t kMaxMessageBytes = 64 << 20;
   static constexpr std::size_t kMaxPayloadBytes = std::size_t{2} << 30;
 
+  struct Frame {
+    std::string_view message;
+    Bytes payload;
+    // Its receiver would notice if the payload's memory were reused too early (splicer.h).
+    bool checked = false;
+  };
+
   // False, and nothing is queued, if that would pass a limit.
-  [[nodiscard]] bool push(std::string_view message, Bytes payload);
+  [[nodiscard]] bool push(Frame frame);
   [[nodiscard]] bool empty() const { return segments_.empty(); }
 
   // Writes some of the queue to a non-blocking socket. Fails with `operation_would_block` if the
@@ -30,8 +39,10 @@ class Outbox {
   struct Segment {
     std::string heads;
     Bytes payload;
+    bool spliced = false;
     [[nodiscard]] std::size_t size() const { return heads.size() + payload.size(); }
   };
+  ssize_t copy_some(int socket);
   void consume(std::size_t size);
 
   std::deque<Segment> segments_;

@@ -74,7 +74,9 @@ class SocketHost::Loop final : public net::Link::Owner {
     const std::string encoded = encode_message(message);
     check(encoded.size() <= kMaxMessageBytes && payload.size() <= kMaxPayloadBytes,
           "a frame is within the size limits");
-    peer->second.link->send(encoded, std::move(payload));
+    const bool checked =
+        std::holds_alternative<FragmentData>(message) || std::holds_alternative<PieceData>(message);
+    peer->second.link->send({encoded, std::move(payload), checked});
   }
 
   [[nodiscard]] bool linked(NodeId peer) const { return peer == self_ || peers_.contains(peer); }
