@@ -2,32 +2,47 @@
 
 #include <isa-l/igzip_lib.h>
 
-#include <cstring>
-#include <vector>
+#include <algorithm>
 
-#include "base/check.h"
+#include "base/bytes.h"
+#include "processing/blocks.h"
+#include "processing/frame_splitter.h"
 
 namespace trainline {
 namespace {
 
-constexpr std::size_t kLargestStoredBlock = 65535;
-constexpr std::size_t kStoredBlockHeader = 5;
-constexpr std::size_t kZlibWrapper = 2 + 4;
+constexpr Bits kZlibHeader{0x0178, 16};
+constexpr std::size_t kZlibWrapperBytes = 2 + 4;
 
 std::uint8_t* scratch_planes(std::size_t size) {
-  thread_local std::vector<std::uint8_t> planes;
-  if (planes.size() < size) planes.resize(size);
-  return planes.data();
+  thread_local Bytes planes;
+  if (planes.size() < size) planes = Bytes::allocate(size);
+  return reinterpret_cast<std::uint8_t*>(planes.data());
 }
 
-void shuffle(const std::byte* __restrict frame, const std::uint16_t* __restrict offsets,
-             std::size_t count, std::uint8_t* __restrict planes) {
-  for (std::size_t i = 0; i < count; ++i) {
-    std::uint16_t pixel = 0;
-    std::memcpy(&pixel, frame + 2 * i, 2);
-    if (offsets != nullptr) pixel -= offsets[i];
-    planes[i] = pixel & 0xFFU;
-    planes[count + i] = pixel >> 8U;
+// Writes `plane` as planned, or stored if that is no larger: a plan rests only on a sample.
+// What `frame` has yet to split is the rest of this plane.
+void put_plane(BitWriter& out, const Plan& plan, FrameSplitter& frame, Plane plane, bool last,
+               const Kernels& kernels) {
+  const BitWriter start = out;
+  if (plan.method == Plan::Method::literals) {
+    const auto& [code, header, table] = *plan.literals;
+    out.put({last, 1});
+    header.write(out);
+    if (frame.finished()) kernels.put_symbols(out, table, plane, {});
+    while (!frame.finished()) {
+      const Plane tile = frame.split_tile();
+      kernels.put_symbols(out, table, tile, frame.ahead());
+    }
+    out.put(code[kEndOfBlock]);
+  }
+  while (!frame.finished()) frame.split_tile();
+  if (plan.method == Plan::Method::runs) put_runs(out, plane, last);
+  if (plan.method == Plan::Method::signs) put_signs(out, plane, last, plan.commoner_sign, kernels);
+  if (plan.method == Plan::Method::stored ||
+      static_cast<std::size_t>(out.next - start.next) >= plane.size()) {
+    out = start;
+    put_stored(out, plane, last);
   }
 }
 
@@ -39,33 +54,34 @@ void unshuffle(const std::uint8_t* __restrict planes, std::size_t count,
 }  // namespace
 
 std::size_t max_chunk_bytes(std::size_t pixels) {
-  const std::size_t bytes = 2 * pixels;
-  return bytes + (bytes / kLargestStoredBlock + 1) * kStoredBlockHeader + kZlibWrapper;
+  return 2 * stored_bytes(pixels) + kZlibWrapperBytes;
 }
 
-std::size_t encode_chunk(std::span<const std::byte> frame, std::span<const std::uint16_t> offsets,
-                         std::span<std::byte> out) {
-  const std::size_t count = frame.size() / 2;
-  check(offsets.empty() || offsets.size() == count, "each pixel has an offset");
-  check(out.size() >= max_chunk_bytes(count), "a chunk has room");
-  std::uint8_t* planes = scratch_planes(frame.size());
-  shuffle(frame.data(), offsets.empty() ? nullptr : offsets.data(), count, planes);
+std::size_t ChunkEncoder::slack_bytes(std::size_t pixels) {
+  // No method spends more than two bytes on a byte.
+  return pixels + BlockHeader::kMostBytes + BitWriter::kOverrunBytes;
+}
 
-  thread_local std::vector<std::uint8_t> level_buffer(ISAL_DEF_LVL1_DEFAULT);
-  isal_zstream stream;
-  isal_deflate_stateless_init(&stream);
-  stream.level = 1;
-  stream.level_buf = level_buffer.data();
-  stream.level_buf_size = level_buffer.size();
-  stream.gzip_flag = IGZIP_ZLIB;
-  stream.end_of_stream = 1;
-  stream.next_in = planes;
-  stream.avail_in = frame.size();
-  stream.next_out = reinterpret_cast<std::uint8_t*>(out.data());
-  stream.avail_out = max_chunk_bytes(count);
-  // ISA-L falls back to stored blocks when the frame does not compress.
-  check(isal_deflate_stateless(&stream) == COMP_OK, "stored blocks fit a chunk's room");
-  return stream.total_out;
+std::size_t ChunkEncoder::encode(std::span<const std::byte> frame,
+                                 std::span<const std::uint16_t> offsets, std::span<std::byte> out) {
+  const std::size_t pixels = frame.size() / 2;
+  check(pixels > 0 && (offsets.empty() || offsets.size() == pixels), "each pixel has an offset");
+  check(out.size() >= max_chunk_bytes(pixels) + slack_bytes(pixels), "a chunk has room");
+  FrameSplitter splitter(*kernels_, frame, offsets, scratch_planes(frame.size()));
+  const auto quick = splitter.sample(std::clamp<std::size_t>(pixels / 16, 128, Sample::kQuickSize));
+  const Plan low =
+      low_planner_.plan(quick.low, [&](unsigned size) { return splitter.sample(size).low; });
+  const Plan high =
+      high_planner_.plan(quick.high, [&](unsigned size) { return splitter.sample(size).high; });
+
+  auto* const begin = reinterpret_cast<std::uint8_t*>(out.data());
+  BitWriter stream{begin};
+  stream.put(kZlibHeader);
+  put_plane(stream, low, splitter, splitter.low(), false, *kernels_);
+  put_plane(stream, high, splitter, splitter.high(), true, *kernels_);
+  stream.pad_to_byte();
+  stream.put({__builtin_bswap32(splitter.adler32()), 32});
+  return stream.next - begin;
 }
 
 bool decode_chunk(std::span<const std::byte> chunk, std::span<std::uint16_t> pixels) {

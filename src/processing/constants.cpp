@@ -1,7 +1,8 @@
 #include "processing/constants.h"
 
+#include <emmintrin.h>
+
 #include <algorithm>
-#include <cstring>
 #include <stdexcept>
 #include <vector>
 
@@ -12,18 +13,17 @@ namespace {
 
 constexpr std::size_t kTilePixels = 256;  // So that a tile of every train stays in L1 cache.
 
-// Explicit vectors, because GCC turns the plain loop into branches.
+// In SSE2, which every x86-64 CPU has, because GCC turns the plain loop into branches.
 void order_tiles(std::uint16_t* lower, std::uint16_t* upper) {
-  using Vector = std::uint16_t __attribute__((vector_size(16)));
-  for (std::size_t i = 0; i < kTilePixels; i += sizeof(Vector) / 2) {
-    Vector a;
-    Vector b;
-    std::memcpy(&a, lower + i, sizeof a);
-    std::memcpy(&b, upper + i, sizeof b);
-    const Vector least = a < b ? a : b;
-    const Vector most = a ^ b ^ least;
-    std::memcpy(lower + i, &least, sizeof least);
-    std::memcpy(upper + i, &most, sizeof most);
+#pragma GCC unroll 8
+  for (std::size_t i = 0; i < kTilePixels; i += sizeof(__m128i) / 2) {
+    auto* const lowers = reinterpret_cast<__m128i*>(lower + i);
+    auto* const uppers = reinterpret_cast<__m128i*>(upper + i);
+    const __m128i a = _mm_loadu_si128(lowers);
+    const __m128i b = _mm_loadu_si128(uppers);
+    const __m128i excess = _mm_subs_epu16(a, b);
+    _mm_storeu_si128(lowers, _mm_sub_epi16(a, excess));
+    _mm_storeu_si128(uppers, _mm_add_epi16(b, excess));
   }
 }
 

@@ -73,9 +73,11 @@ std::optional<PieceIndex> read_piece_index(std::span<const std::byte> tail,
 PieceWriter::PieceWriter(const Shape& shape, Bytes constants, std::uint32_t constants_crc)
     : shape_(shape),
       constants_(std::move(constants)),
-      buffer_(Bytes::allocate(max_piece_bytes(shape))),
+      buffer_(Bytes::allocate(max_piece_bytes(shape) +
+                              ChunkEncoder::slack_bytes(shape.frame_pixels()))),
       index_{.constants_crc = constants_.empty() ? 0 : constants_crc} {
-  check(buffer_.size() <= std::numeric_limits<std::uint32_t>::max(), "a piece is under 4 GiB");
+  check(max_piece_bytes(shape) <= std::numeric_limits<std::uint32_t>::max(),
+        "a piece is under 4 GiB");
   index_.chunks.reserve(shape.frames);
 }
 
@@ -88,7 +90,7 @@ void PieceWriter::add_frame(std::span<const std::byte> frame) {
     const std::size_t pixels = shape_.frame_pixels();
     offsets = offsets_in(shape_, constants_).subspan(position * pixels, pixels);
   }
-  const std::size_t size = encode_chunk(frame, offsets, buffer_.span().subspan(size_));
+  const std::size_t size = encoder_.encode(frame, offsets, buffer_.span().subspan(size_));
   index_.chunks.push_back(
       {static_cast<std::uint32_t>(size_), static_cast<std::uint32_t>(size), position});
   append(size);

@@ -55,6 +55,7 @@ class PieceWriter {
 
   Shape shape_;
   Bytes constants_;
+  ChunkEncoder encoder_;
   Bytes buffer_;
   std::size_t size_ = 0;
   std::uint32_t crc_ = 0;

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "processing/bit_writer.h"
+
+namespace trainline {
+
+// Deflate's first alphabet (RFC 1951): 256 literals, the end of a block, then lengths of copies.
+inline constexpr unsigned kEndOfBlock = 256;
+inline constexpr unsigned kAlphabet = 288;
+
+// A canonical Huffman code over at most kAlphabet symbols.
+class Huffman {
+ public:
+  using Lengths = std::array<std::uint8_t, kAlphabet>;
+
+  explicit Huffman(const Lengths& lengths);
+  // The best code, or close to it, with no code longer than `limit`. A symbol of weight zero gets
+  // none. At least two must have a weight.
+  static Huffman for_weights(std::span<const std::uint32_t> weights, unsigned limit);
+
+  Bits operator[](unsigned symbol) const { return {codes_[symbol], lengths_[symbol]}; }
+  [[nodiscard]] const Lengths& lengths() const { return lengths_; }
+
+ private:
+  Lengths lengths_;
+  std::array<std::uint16_t, kAlphabet> codes_{};
+};
+
+// What describes a dynamic block's code to the reader, and follows the block's BFINAL bit.
+// The only distances are 1 and 2, with the one-bit codes 0 and 1.
+class BlockHeader {
+ public:
+  explicit BlockHeader(const Huffman& code);
+
+  void write(BitWriter& out) const;
+  [[nodiscard]] unsigned bit_count() const { return bit_count_; }
+
+  static constexpr unsigned kMostBytes = 320;
+
+ private:
+  std::array<std::uint8_t, kMostBytes> bytes_{};
+  unsigned bit_count_ = 0;
+};
+
+}  // namespace trainline

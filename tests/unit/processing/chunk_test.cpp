@@ -1,0 +1,163 @@
+#include "processing/chunk.h"
+
+#include <gtest/gtest.h>
+#include <zlib.h>
+
+#include <algorithm>
+
+#include "processing/frame_splitter.h"
+#include "samples.h"
+
+namespace trainline {
+namespace {
+
+// By zlib itself, which is what HDF5 uses, and which is stricter than ISA-L.
+Pixels read_as_hdf5_does(const std::vector<std::byte>& chunk, std::size_t count) {
+  std::vector<Bytef> planes(2 * count);
+  uLongf size = planes.size();
+  uLong consumed = chunk.size();
+  EXPECT_EQ(
+      uncompress2(planes.data(), &size, reinterpret_cast<const Bytef*>(chunk.data()), &consumed),
+      Z_OK);
+  EXPECT_EQ(size, planes.size());
+  EXPECT_EQ(consumed, chunk.size());
+  Pixels pixels(count);
+  for (std::size_t i = 0; i < count; ++i) pixels[i] = planes[i] | planes[count + i] << 8U;
+  return pixels;
+}
+
+Pixels sprinkled(Pixels pixels, double share, unsigned seed) {
+  std::mt19937 random(seed);
+  for (auto left = std::lround(share * pixels.size()); left > 0; --left) {
+    pixels[random() % pixels.size()] = random();
+  }
+  return pixels;
+}
+
+// One kind of frame for each method, and for the edges between them.
+Pixels random_frame(std::size_t count, std::mt19937& random) {
+  constexpr std::array kMeans{0.0, 0.0, 0.0, -4.0, 25.0, -25.0, 128.0, 5200.0};
+  constexpr std::array kSigmas{0.01, 0.2, 0.5, 2.0, 10.0, 10.0, 18.0, 40.0, 90.0, 250.0, 1e5};
+  constexpr std::array kShares{0.0, 0.0, 0.001, 0.008, 0.05, 0.4};
+  const auto any = [&](const auto& choices) { return choices[random() % choices.size()]; };
+  const double mean = any(kMeans);
+  const double sigma = any(kSigmas);
+  const double share = any(kShares);
+  Pixels pixels = sprinkled(gaussian_pixels(count, mean, sigma, random()), share, count);
+  if (random() % 4 == 0) {
+    const std::size_t first = random() % count;
+    std::generate_n(&pixels[first], (count - first) / (1 + random() % 30), std::ref(random));
+  }
+  return pixels;
+}
+
+// The first pixel of each stretch of 16 that a quick sample sees.
+std::vector<std::size_t> sampled_stretches(std::size_t count) {
+  std::vector<std::size_t> firsts;
+  Pixels frame(count);
+  const FrameSplitter splitter(kPortableKernels, std::as_bytes(std::span(frame)), {}, nullptr);
+  for (std::size_t first = 0; first < count; first += 16) {
+    frame[first] = 1;
+    if (splitter.sample(Sample::kQuickSize).low.counts[1] != 0) firsts.push_back(first);
+    frame[first] = 0;
+  }
+  return firsts;
+}
+
+class Chunks : public testing::TestWithParam<SimdPath> {
+ protected:
+  // Also checks that the chunk decodes, and that nothing is written past the stated room.
+  static std::vector<std::byte> encode(ChunkEncoder& encoder, const Pixels& values,
+                                       const Pixels& offsets = {}) {
+    Pixels raw = values;
+    for (std::size_t i = 0; i < offsets.size(); ++i) raw[i] += offsets[i];
+    std::vector<std::byte> misaligned(1 + 2 * raw.size());
+    std::ranges::copy(std::as_bytes(std::span(raw)), misaligned.begin() + 1);
+    const std::size_t room = max_chunk_bytes(raw.size()) + ChunkEncoder::slack_bytes(raw.size());
+    constexpr std::size_t kFence = 128;
+    std::vector chunk(room + kFence, std::byte{0xA5});
+    const std::size_t size =
+        encoder.encode(std::span(misaligned).subspan(1), offsets, std::span(chunk).first(room));
+    EXPECT_EQ(std::ranges::count(std::span(chunk).last(kFence), std::byte{0xA5}), kFence);
+    EXPECT_LE(size, max_chunk_bytes(raw.size()));
+    chunk.resize(size);
+    EXPECT_TRUE(read_as_hdf5_does(chunk, raw.size()) == values);
+    Pixels decoded(raw.size());
+    EXPECT_TRUE(decode_chunk(chunk, decoded));
+    EXPECT_TRUE(decoded == values);
+    return chunk;
+  }
+
+  double ratio(const Pixels& values) {
+    return 2.0 * values.size() / encode(encoder_, values).size();
+  }
+
+  static constexpr std::size_t kFrame = 65536;
+  ChunkEncoder encoder_{GetParam()};
+};
+
+TEST_P(Chunks, AnyFramesComeBackAndEveryPathWritesTheSameBytes) {
+  std::mt19937 random(1);
+  std::vector<std::size_t> sizes{2047, 2048, 2049, 7168, 7169, 7170, 65535, 65536, 131071};
+  for (std::size_t size = 1; size < 400; ++size) sizes.push_back(size);
+  for (int i = 0; i < 40; ++i) sizes.push_back(1 + random() % 20000);
+  for (const std::size_t size : sizes) {
+    ChunkEncoder encoder(GetParam());
+    ChunkEncoder portable(SimdPath::portable);
+    const Pixels offsets = uniform_pixels(random() % 2 * size, 1);
+    for (int frame = 0; frame < 24; ++frame) {
+      const Pixels values = random_frame(size, random);
+      ASSERT_TRUE(encode(encoder, values, offsets) == encode(portable, values, offsets));
+      ASSERT_FALSE(HasFailure()) << "frame " << frame << " of " << size << " pixels";
+    }
+  }
+}
+
+TEST_P(Chunks, AFrameThatMisleadsTheSampleStaysWithinBounds) {
+  const auto sampled = sampled_stretches(kFrame);
+  ASSERT_EQ(sampled.size(), Sample::kQuickSize / 16);
+  for (const double sigma : {0.01, 0.5, 2.0, 10.0}) {
+    const Pixels quiet = gaussian_pixels(kFrame, 0, sigma, 1);
+    Pixels frame = uniform_pixels(kFrame, 2);
+    for (const std::size_t first : sampled) {
+      std::copy_n(&quiet[first], 16, &frame[first]);
+    }
+    ratio(quiet);
+    EXPECT_NEAR(ratio(frame), 1, 0.001);
+  }
+}
+
+TEST_P(Chunks, CompressionFollowsTheFramesAsTheyChange) {
+  for (unsigned round = 0; round < 2; ++round) {
+    EXPECT_GT(ratio(uniform_pixels(kFrame, round)), 0.999);
+    EXPECT_GT(ratio(gaussian_pixels(kFrame, 0, 10, round)), 2.33);
+    EXPECT_GT(ratio(gaussian_pixels(kFrame, 5200, 253, round)), 1.55);
+    EXPECT_GT(ratio(gaussian_pixels(kFrame, -3, 10, round)), 2.33);
+    EXPECT_GT(ratio(gaussian_pixels(kFrame, 50, 10, round)), 2.85);
+    EXPECT_GT(ratio(sprinkled(gaussian_pixels(kFrame, 0, 10, round), 0.002, round)), 2.3);
+    EXPECT_GT(ratio(sprinkled(Pixels(kFrame), 0.001, round)), 80);
+    EXPECT_GT(ratio(Pixels(kFrame, 1234)), 140);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Paths, Chunks, testing::ValuesIn(simd_paths()),
+                         [](const auto& info) { return std::string(simd_path_name(info.param)); });
+
+TEST(DecodeChunk, RefusesDamageAndWrongSizes) {
+  const Bytes piece = piece_of({1, 1, 32, 32}, gaussian_pixels(1024, 0, 10, 1));
+  const auto chunk =
+      piece.span().first(read_piece_index(piece.span(), piece.size())->chunks[0].size);
+  Pixels pixels(1025);
+  EXPECT_FALSE(decode_chunk(chunk, pixels));
+  EXPECT_FALSE(decode_chunk(chunk, std::span(pixels).first(1023)));
+  pixels.resize(1024);
+  for (std::size_t size = 0; size < chunk.size(); ++size) {
+    EXPECT_FALSE(decode_chunk(chunk.first(size), pixels)) << size;
+  }
+  EXPECT_TRUE(decode_chunk(chunk, pixels));
+  chunk[chunk.size() / 2] ^= std::byte{1};
+  EXPECT_FALSE(decode_chunk(chunk, pixels));
+}
+
+}  // namespace
+}  // namespace trainline
