@@ -22,6 +22,9 @@ struct Shape {
 
 inline constexpr std::uint32_t kMostTrainsPerFile = 16384;
 
+// Stands for a bad pixel in a corrected frame.
+inline constexpr std::int16_t kMaskedPixel = -32768;
+
 enum class Processing : std::uint8_t { raw, offset, photons };
 enum class Keep : std::uint8_t { all, hits };
 

@@ -9,6 +9,7 @@
 
 #include "catalog/commands.h"
 #include "catalog/keys.h"
+#include "protocol/live_messages.h"
 
 namespace trainline {
 
@@ -223,7 +224,8 @@ using Message =
                  PieceOffer, PiecePull, PieceData, PieceAck, PieceCancel, PieceRequest,
                  HoldingsRequest, HoldingsReply, Subscribe, Unsubscribe, CatalogEntry,
                  CatalogSnapshot, Propose, Report, ControlBeat, StartRequest, StopRequest,
-                 ConstantsRequest, Reply, StatusRequest, StatusReply>;
+                 ConstantsRequest, Reply, StatusRequest, StatusReply, Watch, FramesRequest,
+                 LiveTrain, FramesReply, Peek, PeekData>;
 
 std::string encode_message(const Message& message);
 std::optional<Message> decode_message(std::string_view bytes);

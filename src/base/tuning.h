@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/shape.h"
+
+namespace trainline {
+
+// A rectangle on one module, whose photons are summed for each train.
+struct Region {
+  std::string name;
+  std::uint32_t module = 0;
+  std::uint32_t row = 0;
+  std::uint32_t col = 0;
+  std::uint32_t rows = 0;
+  std::uint32_t cols = 0;
+  bool operator==(const Region&) const = default;
+};
+
+// What scientists may change at any time. It holds from one train until the next revision.
+struct Tuning {
+  static constexpr std::size_t kMostRegions = 8;
+
+  std::uint32_t revision = 0;
+  TrainId from{};
+  double lit_photons = 0.7;  // A pixel above this is lit.
+  double hit_percent = 1.3;  // A frame is a hit if more of its pixels than this are lit.
+  std::vector<Region> regions;
+
+  [[nodiscard]] bool is_hit(std::uint32_t lit, std::size_t pixels) const {
+    return 100.0 * lit > hit_percent * static_cast<double>(pixels);
+  }
+  bool operator==(const Tuning&) const = default;
+};
+
+// How ADU become photons. A run keeps the one that it started with.
+struct Conversion {
+  double adu_per_photon = 66;
+  bool common_mode = true;  // Only `photons` runs subtract it.
+  bool operator==(const Conversion&) const = default;
+};
+
+// What a user's processing stage made of one train.
+struct StageResult {
+  // Stored: add only at the end.
+  enum class State : std::uint8_t { done, threw, timed_out, crashed, skipped };
+  static constexpr std::size_t kMostValues = 512;
+
+  std::string name;
+  State state = State::skipped;
+  std::vector<float> values;  // Empty unless it is done.
+  bool operator==(const StageResult&) const = default;
+};
+
+// What a builder measured on one train, over all of its frames and the modules that are present.
+struct TrainResult {
+  RunId dark_run{};  // Whose constants were used.
+  std::uint32_t frames = 0;
+  std::uint32_t hits = 0;
+  double intensity = 0;         // Photons in lit pixels, as a mean over frames.
+  std::vector<double> regions;  // The same, for each of the tuning's regions.
+  std::uint64_t clipped = 0;    // Values that did not fit the stored type.
+  std::vector<StageResult> stages;
+
+  [[nodiscard]] double hit_rate() const { return frames == 0 ? 0 : 1.0 * hits / frames; }
+  bool operator==(const TrainResult&) const = default;
+};
+
+}  // namespace trainline

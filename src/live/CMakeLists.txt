@@ -1,0 +1,1 @@
+trainline_component(live trainline_protocol trainline_net)

@@ -1,0 +1,149 @@
+#include "live/live_feed.h"
+
+#include <algorithm>
+#include <limits>
+#include <numeric>
+
+namespace trainline {
+namespace {
+
+constexpr Duration kTick = 100ms;
+constexpr Duration kRenewEvery = 500ms;
+// After this, a wish also tries a newer train. The first answer is still welcome.
+constexpr Duration kAskAnotherAfter = 700ms;
+// After this much silence any train counts as the newest, as the clock may have stepped back.
+constexpr Duration kForgetNewestAfter = 3s;
+constexpr std::size_t kMostSeen = 8192;
+// Bounds what a builder queues for a viewer on a slow link.
+constexpr std::ptrdiff_t kMostQuestionsPerBuilder = 4;
+
+std::vector<std::uint32_t> choose(const FrameChoice& choice, const LiveTrain& train,
+                                  const Shape& shape) {
+  std::vector<std::uint32_t> positions(train.frames);
+  std::iota(positions.begin(), positions.end(), 0);
+  if (choice.kind == FrameChoice::Kind::hits) positions = train.hits;
+  if (choice.kind == FrameChoice::Kind::positions) {
+    std::erase_if(positions, [&](std::uint32_t position) {
+      return !choice.positions.empty() && std::ranges::count(choice.positions, position) == 0;
+    });
+  } else {
+    std::ranges::stable_sort(positions, std::greater{}, [&](std::uint32_t position) {
+      return position < train.lit.size() ? train.lit[position] : 0;
+    });
+  }
+  const std::size_t fit =
+      std::max<std::size_t>(1, kMostLiveBytes / (shape.modules * shape.frame_bytes()));
+  positions.resize(std::min({positions.size(), fit, std::size_t{choice.most}}));
+  std::ranges::sort(positions);
+  return positions;
+}
+
+}  // namespace
+
+void LiveFrames::to_floats(std::span<float> out) const {
+  check(out.size() * 2 == pixels.size(), "each pixel has a float");
+  const auto* values = reinterpret_cast<const std::int16_t*>(pixels.data());
+  const auto scale = static_cast<float>(train.result ? 1 / train.adu_per_photon : 1);
+  std::ranges::transform(values, values + out.size(), out.begin(), [scale](std::int16_t value) {
+    return value == kMaskedPixel ? std::numeric_limits<float>::quiet_NaN()
+                                 : static_cast<float>(value) * scale;
+  });
+}
+
+LiveFeed::LiveFeed(Host& host, const Config& config, Options options)
+    : host_(host), config_(config), options_(std::move(options)) {}
+
+void LiveFeed::set_wishes(bool frames, bool align) {
+  if (frames == options_.frames && align == options_.align) return;
+  options_.frames = frames;
+  options_.align = align;
+  renew();
+}
+
+std::uint64_t LiveFeed::next_frames(FrameChoice choice, TrainId after, FramesHandler handler) {
+  const std::uint64_t ticket = ++last_number_;
+  wishes_[ticket] = {std::move(choice), after, std::move(handler), std::nullopt};
+  ask();
+  return ticket;
+}
+
+void LiveFeed::on_message(NodeId from, const Message& message, const Bytes& payload) {
+  if (const auto* train = std::get_if<LiveTrain>(&message)) receive(from, *train);
+  if (const auto* reply = std::get_if<FramesReply>(&message)) receive(*reply, payload);
+  ask();
+}
+
+void LiveFeed::on_link(NodeId peer, bool up) {
+  if (!dials(peer)) return;
+  if (up) {
+    host_.send(peer, Watch{options_.frames, options_.align});
+  } else {
+    std::erase_if(questions_, [&](const auto& entry) { return entry.second.builder == peer; });
+  }
+}
+
+Duration LiveFeed::on_tick() {
+  if (host_.now() - renewed_ >= kRenewEvery) renew();
+  ask();
+  return kTick;
+}
+
+void LiveFeed::receive(NodeId from, const LiveTrain& train) {
+  if (!seen_.insert(train.train).second) return;
+  if (seen_.size() > kMostSeen) seen_.erase(seen_.begin());
+  const bool is_newest =
+      !newest_ || train.train > newest_->train || host_.now() - newest_at_ > kForgetNewestAfter;
+  if (is_newest) {
+    newest_ = train;
+    newest_holder_ = from;
+    newest_at_ = host_.now();
+  }
+  if (options_.on_train) options_.on_train(train, is_newest);
+}
+
+void LiveFeed::receive(const FramesReply& reply, const Bytes& payload) {
+  auto question = questions_.extract(reply.token);
+  if (question.empty()) return;
+  const auto wish = wishes_.find(question.mapped().ticket);
+  if (wish == wishes_.end()) return;
+  LiveFrames& frames = question.mapped().frames;
+  const Shape& shape = config_.detector.shape;
+  if (payload.size() != frames.positions.size() * shape.modules * shape.frame_bytes()) {
+    wish->second.asked.reset();
+    return;
+  }
+  // A small payload may lie anywhere in the link's buffer.
+  const bool aligned = reinterpret_cast<std::uintptr_t>(payload.data()) % 2 == 0;
+  frames.pixels = aligned ? payload : Bytes::copy_of(payload.span());
+  wishes_.extract(wish).mapped().handler(std::move(frames));
+}
+
+void LiveFeed::renew() {
+  renewed_ = host_.now();
+  for (unsigned builder = 0; builder < config_.hall.builders; ++builder) {
+    host_.send(builder_node(builder), Watch{options_.frames, options_.align});
+  }
+}
+
+void LiveFeed::ask() {
+  if (!newest_ || !host_.linked(newest_holder_)) return;
+  for (auto& [ticket, wish] : wishes_) {
+    if (newest_->train <= wish.after ||
+        (wish.asked && host_.now() - *wish.asked < kAskAnotherAfter)) {
+      continue;
+    }
+    if (std::ranges::count_if(questions_, [&](const auto& entry) {
+          return entry.second.builder == newest_holder_;
+        }) >= kMostQuestionsPerBuilder) {
+      return;
+    }
+    wish.after = newest_->train;
+    const auto positions = choose(wish.choice, *newest_, config_.detector.shape);
+    if (positions.empty()) continue;
+    wish.asked = host_.now();
+    questions_[++last_number_] = {ticket, newest_holder_, {*newest_, positions, {}}};
+    host_.send(newest_holder_, FramesRequest{last_number_, newest_->train, positions});
+  }
+}
+
+}  // namespace trainline

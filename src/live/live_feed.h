@@ -1,0 +1,105 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "config/config.h"
+#include "protocol/node.h"
+
+namespace trainline {
+
+// Which frames of a train a viewer wants.
+struct FrameChoice {
+  enum class Kind : std::uint8_t {
+    brightest,  // Those with the most lit pixels.
+    hits,       // The brightest hits. A train with none is passed over.
+    positions,  // Those listed, or if none is listed the first ones.
+  };
+  Kind kind = Kind::brightest;
+  std::uint32_t most = 1;  // Fewer come if they would exceed kMostLiveBytes.
+  std::vector<std::uint32_t> positions;
+};
+
+// Corrected frames of all modules.
+struct LiveFrames {
+  LiveTrain train;
+  std::vector<std::uint32_t> positions;  // Rising, and never empty.
+  // int16 (positions, modules, rows, cols) in ADU. Bad pixels and absent modules are kMaskedPixel.
+  Bytes pixels;
+
+  // Fills as many floats as there are pixels, with NaN where they are masked. They are photons, or
+  // raw ADU if the train has no result.
+  void to_floats(std::span<float> out) const;
+};
+
+// Live results and frames, straight from the builders. Run it on a host that dials them:
+//
+//   SocketHost host(config, SocketHost::new_client(), {.dial = LiveFeed::dials});
+//   LiveFeed feed(host, config, {.frames = true, .align = true, .on_train = ...});
+//   host.run(feed);
+//
+// Everything, callbacks included, runs on the host's thread; other threads use SocketHost::post.
+class LiveFeed final : public Node {
+ public:
+  struct Options {
+    bool frames = false;  // next_frames will be used.
+    bool align = false;   // Keep the detector sampled between runs.
+    // Called once for each train, however often it is retried. Builders finish slightly out of
+    // order; `newest` is false for a train that a later one has overtaken.
+    std::function<void(const LiveTrain&, bool newest)> on_train;
+  };
+  using FramesHandler = std::function<void(LiveFrames)>;
+
+  static bool dials(NodeId peer) { return peer.role == Role::builder; }
+
+  LiveFeed(Host& host, const Config& config, Options options);
+
+  // Turn these off while nobody looks, so that an idle hall stays idle.
+  void set_wishes(bool frames, bool align);
+  // Calls `handler` once, with frames of the newest train that is later than `after`, as soon as
+  // there is one. Nothing is queued for a caller that is slow to ask again. Returns a ticket.
+  std::uint64_t next_frames(FrameChoice choice, TrainId after, FramesHandler handler);
+  void cancel(std::uint64_t ticket) { wishes_.erase(ticket); }
+
+  [[nodiscard]] const LiveTrain* newest() const { return newest_ ? &*newest_ : nullptr; }
+
+  void on_message(NodeId from, const Message& message, const Bytes& payload) override;
+  void on_link(NodeId peer, bool up) override;
+  Duration on_tick() override;
+
+ private:
+  struct Wish {
+    FrameChoice choice;
+    TrainId after{};
+    FramesHandler handler;
+    std::optional<Instant> asked;
+  };
+  struct Question {
+    std::uint64_t ticket = 0;
+    NodeId builder;
+    LiveFrames frames;
+  };
+
+  void receive(NodeId from, const LiveTrain& train);
+  void receive(const FramesReply& reply, const Bytes& payload);
+  void renew();
+  void ask();
+
+  Host& host_;
+  const Config& config_;
+  Options options_;
+  Instant renewed_{};
+  std::set<TrainId> seen_;
+  std::optional<LiveTrain> newest_;
+  NodeId newest_holder_;
+  Instant newest_at_{};
+  std::map<std::uint64_t, Wish> wishes_;         // By ticket.
+  std::map<std::uint64_t, Question> questions_;  // By token, until they are answered.
+  std::uint64_t last_number_ = 0;
+};
+
+}  // namespace trainline

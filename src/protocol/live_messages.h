@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/tuning.h"
+
+namespace trainline {
+
+// The live path. Nothing here is repeated or acknowledged: what is missed is soon out of date.
+
+// ---- Viewer to builder
+
+// Asks for a LiveTrain of each train. It lapses unless it is renewed, so that little piles up for a
+// viewer that has frozen.
+struct Watch {
+  bool frames = false;  // The viewer may ask for frames, so keep the newest train for a moment.
+  bool align = false;   // Sample the detector while no run is open.
+};
+
+struct FramesRequest {
+  std::uint64_t token = 0;
+  TrainId train{};
+  std::vector<std::uint32_t> positions;
+};
+
+// ---- Builder to viewer
+
+// A train that has been assembled. It need not have been saved yet.
+struct LiveTrain {
+  RunId run{};  // None between runs, when only a train's first frames are read out.
+  TrainId train{};
+  ModuleSet modules;         // Those that are present.
+  std::uint32_t frames = 0;  // How many can be asked for.
+  Tuning tuning;
+  double adu_per_photon = 0;
+  // The rest is empty in a dark run, and until there has been one: the frames are then raw.
+  std::optional<TrainResult> result;
+  std::vector<std::uint32_t> lit;   // Lit pixels of each frame.
+  std::vector<std::uint32_t> hits;  // Positions.
+};
+
+// Has no payload if the builder no longer has the train.
+struct FramesReply {  // + payload
+  std::uint64_t token = 0;
+};
+
+// The most that one FramesReply carries, unless one frame of all modules is larger.
+inline constexpr std::size_t kMostLiveBytes = 128 << 20;
+
+// ---- Between a builder and the front-ends, while no run is open
+
+struct Peek {
+  TrainId train{};
+  std::uint32_t frames = 0;
+};
+
+struct PeekData {  // + payload
+  TrainId train{};
+  std::vector<std::uint32_t> frame_crcs;
+};
+
+}  // namespace trainline
