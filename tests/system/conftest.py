@@ -1,6 +1,7 @@
 import fcntl
 import os
 import shutil
+import signal
 import sys
 import tempfile
 from contextlib import ExitStack
@@ -21,6 +22,7 @@ def pytest_addoption(parser):
 
 
 def pytest_configure(config):
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that halls are stopped.
     config.addinivalue_line("markers", "hall_only: needs --profile hall")
 
 
