@@ -148,7 +148,7 @@ void Attempt::pull(unsigned module) {
 // When front-ends are short of room, no byte moves until all have said that they keep the train.
 void Attempt::admit_if_kept() {
   const bool is_awaited = std::ranges::any_of(asking_.members(), [&](unsigned module) {
-    return now() - context_.heard[module] < kSilentAfter;
+    return context_.delivery.host.linked(frontend_node(module));
   });
   if (!pressed_.empty() && is_awaited && now() - started_ < kSilentAfter) return;
   admitted_ = true;

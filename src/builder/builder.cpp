@@ -156,6 +156,7 @@ void Builder::receive(unsigned module, const Offer& offer) {
       host_.send(frontend_node(module), Closed{offer.train});
       return;
     }
+    if (offer.answer) return;
     const Run* run = mirror_.catalog().find(offer.train.run);
     const bool full = run == nullptr || !can_build(*run, offer.train.train);
     if (full || (!offer.insist && is_busy(*run))) {

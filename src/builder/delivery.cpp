@@ -122,11 +122,14 @@ void Delivery::park_laggards() {
   const StorageSet laggards = owing(layouts_.back());
   const unsigned most = now - sending_since_ > kLongWait ? nodes_.size() / 2 : nodes_.size() / 8;
   const bool parity_is_made = parity_rows_ == 0 || pieces_.contains(parity_part(parity_rows_ - 1));
-  if (!parity_is_made || laggards.empty() || laggards.size() > std::max(1U, most)) return;
+  if (!parity_is_made || laggards.empty()) return;
+  if (now - sending_since_ > context_.takeover) context_.view.note_late(laggards);
+  if (laggards.size() > std::max(1U, most)) return;
   if (!lagging_since_) lagging_since_ = now;
   const Duration allowed = std::clamp(*lagging_since_ - sending_since_, context_.takeover,
                                       std::max(context_.takeover, kLongestLag));
-  if (now - *lagging_since_ < allowed) return;
+  if (now - *lagging_since_ < allowed || context_.view.late(nodes_).size() > std::max(1U, most))
+    return;
   StorageSet rest = context_.view.preferred(settings_) - laggards;
   if (rest.size() < fewest_nodes(settings_)) rest = context_.view.linked(settings_) - laggards;
   if (rest.size() < fewest_nodes(settings_)) return;

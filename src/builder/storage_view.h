@@ -30,6 +30,17 @@ class StorageView {
     return quick.size() >= fewest_nodes(run) ? quick : all;
   }
 
+  void note_late(StorageSet nodes) {
+    for (const unsigned node : nodes.members()) late_at_[node] = host_.now();
+  }
+  // The nodes that have lately kept any of this builder's trains waiting.
+  [[nodiscard]] StorageSet late(StorageSet among) const {
+    for (const unsigned node : among.members()) {
+      if (host_.now() - late_at_[node] > kRememberLate) among.erase(node);
+    }
+    return among;
+  }
+
   void avoid(StorageSet nodes) {
     for (const unsigned node : nodes.members()) avoid_until_[node] = host_.now() + kAvoidFor;
     ++parkings_;
@@ -39,9 +50,11 @@ class StorageView {
 
  private:
   static constexpr Duration kAvoidFor = 2s;
+  static constexpr Duration kRememberLate = 1s;
 
   Host& host_;
   std::array<Instant, StorageSet::kCapacity> avoid_until_{};
+  std::array<Instant, StorageSet::kCapacity> late_at_{};
   std::uint64_t parkings_ = 0;
 };
 

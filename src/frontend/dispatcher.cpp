@@ -1,5 +1,7 @@
 #include "frontend/dispatcher.h"
 
+#include <ranges>
+
 #include "frontend/routing.h"
 
 namespace trainline {
@@ -111,9 +113,25 @@ bool Dispatcher::few_are_late(Instant now) const {
   return late <= 1 + builders_.size() / 16;
 }
 
+// Slots are too scarce to queue at one builder while another is idle. All front-ends see the same
+// claims, so they nearly always choose alike.
+unsigned Dispatcher::least_loaded_rank(TrainId train) {
+  std::vector<unsigned> loads(builders_.size());
+  for (const auto& [key, fragment] : buffer_.all()) {
+    for (const auto& [builder, claimant] : fragment.claimants) ++loads[builder];
+    if (fragment.search.offered_to) ++loads[*fragment.search.offered_to];
+  }
+  const auto builders = static_cast<unsigned>(loads.size());
+  return std::ranges::min(std::views::iota(0U, builders), {}, [&](unsigned rank) {
+    const unsigned builder = candidate(train, builders, rank);
+    return std::pair(!host_.linked(builder_node(builder)), loads[builder]);
+  });
+}
+
 void Dispatcher::offer_to_next(TrainKey train, Fragment& fragment, Instant now) {
   Search& search = fragment.search;
   const auto builders = static_cast<unsigned>(builders_.size());
+  if (pressed_ && search.rank == 0) search.rank = least_loaded_rank(train.train);
   // Silent builders get an offer only if there is nobody else.
   for (unsigned step = 0; step < 2 * builders; ++step) {
     const unsigned builder = candidate(train.train, builders, search.rank++ % builders);

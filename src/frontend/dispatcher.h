@@ -36,6 +36,7 @@ class Dispatcher {
   void lapse_claims(Fragment& fragment, Instant now);
   [[nodiscard]] bool is_late(const Claimant& claimant, Instant now) const;
   [[nodiscard]] bool few_are_late(Instant now) const;
+  [[nodiscard]] unsigned least_loaded_rank(TrainId train);
   void offer_to_next(TrainKey train, Fragment& fragment, Instant now);
 
   Host& host_;

@@ -47,6 +47,7 @@ void FragmentBuffer::drop(TrainKey train, Reason reason) {
   fragment.state = Fragment::State::gone;
   fragment.since = host_.now();
   fragment.why_gone = reason;
+  fragment.search = {};
 }
 
 void FragmentBuffer::forget(TrainKey train) {

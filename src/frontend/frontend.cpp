@@ -153,7 +153,7 @@ void Frontend::answer(unsigned builder, TrainKey train, const Fragment& fragment
       host_.send(to, Later{train});
       break;
     case Fragment::State::present:
-      host_.send(to, Offer{train, false, dispatcher_.pressed()});
+      host_.send(to, Offer{.train = train, .pressed = dispatcher_.pressed(), .answer = true});
       break;
     case Fragment::State::gone:
       if (fragment.held_by_builder()) host_.send(to, Outbid{train});

@@ -23,6 +23,7 @@ struct Offer {
   TrainKey train;
   bool insist = false;   // Others were busy too: accept if there is memory.
   bool pressed = false;  // Most of the front-end's buffer is waiting to be pulled.
+  bool answer = false;   // To a claim. It never starts an attempt, or the two could echo for ever.
 };
 
 struct FragmentData {  // + payload

@@ -25,7 +25,10 @@ class Overload : public Script {
   }
 
   void overload(Role role) {
-    Hall& hall = open(model());
+    Plan plan = model();
+    // With 24 slow builders the limit is storage's memory and window, and not the builders' ports.
+    if (role == Role::builder) plan.config.hall.builders = 4;
+    Hall& hall = open(plan);
     const Duration period = hall.config.detector.beat.period;
 
     // A run without limits tells how many bytes a train puts through the busiest direction.
