@@ -19,12 +19,14 @@ Control::Control(Host& host, const Config& config, ReplicatedLog& log, ReadingSo
               [this](const Command& command) {
                 desk_.on_command(command);
                 placer_.on_command(command);
+                count(command);
               }),
       desk_(host, config, view_, keeper_),
       scribe_(host, keeper_, devices),
       placer_(host, config, view_, keeper_, scribe_),
       sweeper_(host, config, view_, keeper_),
-      born_(host.now()) {}
+      born_(host.now()),
+      counting_since_(host.wall()) {}
 
 void Control::on_message(NodeId from, const Message& message, const Bytes& /*payload*/) {
   if (const auto* report = std::get_if<Report>(&message)) {
@@ -74,8 +76,21 @@ void Control::describe(nlohmann::json& status) {
                  {"warnings", warnings},
                  {"coordinator", is_coordinator()},
                  {"log_index", catalog.index()},
+                 {"complete_trains", counted_.complete},
+                 {"partial_trains", counted_.partial},
+                 {"lost_trains", counted_.lost},
                  {"runs", catalog.runs().size()},
                  {"open_runs", catalog.open_runs().size()}});
+}
+
+// Verdicts that the log replays after a restart are not news.
+void Control::count(const Command& command) {
+  const auto* decide = std::get_if<Decide>(&command);
+  if (decide == nullptr || decide->verdict.decided_at < counting_since_) return;
+  const Outcome outcome = decide->verdict.outcome;
+  if (outcome == Outcome::complete) ++counted_.complete;
+  if (outcome == Outcome::partial) ++counted_.partial;
+  if (outcome == Outcome::lost) ++counted_.lost;
 }
 
 void Control::send_report() {

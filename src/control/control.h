@@ -20,6 +20,7 @@ class Control : public Node {
   void describe(nlohmann::json& status) override;
 
  private:
+  void count(const Command& command);
   void send_report();
   [[nodiscard]] ControlBeat beat() const;
   [[nodiscard]] bool is_coordinator() const;
@@ -34,6 +35,8 @@ class Control : public Node {
   Sweeper sweeper_;
   Instant born_;
   Instant reported_{};
+  WallTime counting_since_;
+  Tally counted_;  // Only rises, unlike the sum over runs, which can be deleted.
 };
 
 }  // namespace trainline
