@@ -92,30 +92,6 @@ void add_field(std::string& text, std::string_view label, const std::vector<std:
 
 }  // namespace
 
-std::string_view reason_text(Reason reason) {
-  return reason == Reason::none ? "no reason was recorded" : explain(reason);
-}
-
-Json run_json(const Run& run) {
-  const RunSettings& settings = run.settings;
-  return {
-      {"run", raw(run.id)},
-      {"first_train", raw(run.first)},
-      {"last_train", run.last ? Json(raw(*run.last)) : Json()},
-      {"first_trigger_at", unix_seconds(first_trigger(run))},
-      {"processing", processing_name(settings.processing)},
-      {"keep", keep_name(settings.keep)},
-      {"dark", settings.dark},
-      {"dark_run", settings.processing == Processing::raw ? Json() : Json(raw(settings.dark_run))},
-      {"state", state_name(state_now(run))},
-      {"interrupted", run.interrupted},
-      {"complete", run.tally.complete},
-      {"partial", run.tally.partial},
-      {"lost", run.tally.lost},
-      {"stored_bytes", run.stored_bytes},
-  };
-}
-
 Json summary_json(const RunSummary& summary) {
   const Run& run = summary.run;
   Json object = run_json(run);

@@ -7,19 +7,16 @@
 #include <vector>
 
 #include "client/reports.h"
+#include "client/run_json.h"
 
 namespace trainline::cli {
 
 // How runs are shown, to scripts and to people.
 
-nlohmann::ordered_json run_json(const Run& run);
 nlohmann::ordered_json summary_json(const RunSummary& summary);
 
 std::string started_text(const Run& run);
 std::string summary_text(const RunSummary& summary);
 std::string run_table(const std::vector<Run>& runs);
-
-// Never empty.
-std::string_view reason_text(Reason reason);
 
 }  // namespace trainline::cli

@@ -79,10 +79,6 @@ void print_json_line(const nlohmann::ordered_json& object) {
   print_now(object.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
 }
 
-double unix_seconds(WallTime time) {
-  return static_cast<double>(time.time_since_epoch() / 1us) / 1e6;
-}
-
 std::string bytes_text(double bytes) {
   constexpr std::array kUnits{"bytes", "kB", "MB", "GB", "TB", "PB"};
   std::size_t unit = 0;

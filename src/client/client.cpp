@@ -133,6 +133,15 @@ void Client::ledger(RunId run, bool follow, LedgerSink sink) const {
                 Session::make_step<LedgerFeed>(session, run, follow, std::move(sink))});
 }
 
+LedgerBlock Client::ledger_before(RunId run, TrainId end, std::uint64_t most) const {
+  LedgerBlock verdicts;
+  Call call(config_, watcher_, Call::Reach::storage_too);
+  Session& session = call.session;
+  call.perform(
+      {session.sync(kReadPatience), ledger_before_step(session, run, end, most, verdicts)});
+  return verdicts;
+}
+
 FetchReport Client::fetch(RunId run, const std::filesystem::path& folder) const {
   FetchReport report;
   Call call(config_, watcher_, Call::Reach::storage_too);

@@ -47,6 +47,8 @@ class Client {
   // order of decision until the run has them all.
   void ledger(RunId run, bool follow,
               std::function<void(const RunSettings&, std::span<const Verdict>)> sink) const;
+  // The run's last verdicts before train `end`, in train order: those of up to `most` train IDs.
+  [[nodiscard]] LedgerBlock ledger_before(RunId run, TrainId end, std::uint64_t most) const;
 
   // These wait for a run that is draining, and refuse one that has triggers to come. Data that is
   // missing is in the report; it is not an error.

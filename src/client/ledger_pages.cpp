@@ -30,4 +30,28 @@ std::string describe_unreadable_ledger(const Run& run, std::uint32_t range) {
   return fmt::format("no storage node that answers has the ledger of {}", trains_of(run, range));
 }
 
+Session::Step ledger_before_step(Session& session, RunId id, TrainId end, std::uint64_t most,
+                                 LedgerBlock& verdicts) {
+  const auto pages = std::make_shared<std::optional<LedgerPages>>();
+  return [&session, &verdicts, id, end, most, pages, first = TrainId{}]() mutable {
+    const Run& run = session.run(id);
+    if (!*pages) {
+      end = std::min(end, run.newest_decided + 1);
+      if (end <= run.first || most == 0) return true;
+      first = end - std::min(most, end - run.first);
+      pages->emplace(session, id, run.range_of(first).index, run.range_of(end - 1).index + 1);
+    }
+    while (auto page = (*pages)->next()) {
+      if (!page->verdicts) {
+        throw ClientError(ClientError::Kind::failed,
+                          describe_unreadable_ledger(run, page->range.index));
+      }
+      for (Verdict& verdict : *page->verdicts) {
+        if (verdict.train >= first && verdict.train < end) verdicts.push_back(std::move(verdict));
+      }
+    }
+    return (*pages)->finished();
+  };
+}
+
 }  // namespace trainline

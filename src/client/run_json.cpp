@@ -1,0 +1,39 @@
+#include "client/run_json.h"
+
+#include <nlohmann/json.hpp>
+
+#include "client/run_facts.h"
+
+namespace trainline {
+
+using Json = nlohmann::ordered_json;
+
+double unix_seconds(WallTime time) {
+  return static_cast<double>(time.time_since_epoch() / 1us) / 1e6;
+}
+
+std::string_view reason_text(Reason reason) {
+  return reason == Reason::none ? "no reason was recorded" : explain(reason);
+}
+
+Json run_json(const Run& run) {
+  const RunSettings& settings = run.settings;
+  return {
+      {"run", raw(run.id)},
+      {"first_train", raw(run.first)},
+      {"last_train", run.last ? Json(raw(*run.last)) : Json()},
+      {"first_trigger_at", unix_seconds(settings.beat.trigger_of(run.first))},
+      {"processing", processing_name(settings.processing)},
+      {"keep", keep_name(settings.keep)},
+      {"dark", settings.dark},
+      {"dark_run", settings.processing == Processing::raw ? Json() : Json(raw(settings.dark_run))},
+      {"state", state_name(state_of(run, std::chrono::system_clock::now()))},
+      {"interrupted", run.interrupted},
+      {"complete", run.tally.complete},
+      {"partial", run.tally.partial},
+      {"lost", run.tally.lost},
+      {"stored_bytes", run.stored_bytes},
+  };
+}
+
+}  // namespace trainline

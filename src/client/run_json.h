@@ -1,0 +1,21 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include <string_view>
+
+#include "catalog/run.h"
+
+namespace trainline {
+
+// How runs are shown to programs.
+
+// Rounded down to microseconds, which a double holds exactly enough to print.
+double unix_seconds(WallTime time);
+
+// Never empty.
+std::string_view reason_text(Reason reason);
+
+nlohmann::ordered_json run_json(const Run& run);
+
+}  // namespace trainline
