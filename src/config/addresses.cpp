@@ -82,6 +82,10 @@ std::string listen_host(const Config& config, NodeId node) {
   return host == "localhost" ? kLoopback : host;
 }
 
+Address listen_address(const Config& config, NodeId node, Service service) {
+  return {listen_host(config, node), address_of(config, node, service).port};
+}
+
 bool same_host(const Config& config, NodeId a, NodeId b) {
   return host_of(config, a) == host_of(config, b);
 }

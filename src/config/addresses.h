@@ -31,6 +31,7 @@ bool is_loopback(const std::string& host);
 
 // The numeric address that `node` listens on: loopback unless the hall spans hosts.
 std::string listen_host(const Config& config, NodeId node);
+Address listen_address(const Config& config, NodeId node, Service service);
 
 // Whether traffic between the two stays inside one machine, and so crosses no switch port.
 bool same_host(const Config& config, NodeId a, NodeId b);

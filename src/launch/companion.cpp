@@ -1,4 +1,4 @@
-#include "launch/broker.h"
+#include "launch/companion.h"
 
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
@@ -8,7 +8,6 @@
 #include <fstream>
 
 #include "base/process.h"
-#include "config/addresses.h"
 #include "launch/backoff.h"
 #include "launch/machine.h"
 
@@ -40,24 +39,33 @@ bool rest(const std::stop_token& stop, Duration span) {
 
 }  // namespace
 
-Broker::Broker(const Config& config, NodeId self)
-    : host_(listen_host(config, self)),
-      port_(address_of(config, self, Service::nats).port),
-      log_(config.node_dir(self) / "nats.log"),
-      command_{bundled_program("nats-server"),
-               "--config",
-               write_settings(config, self),
-               "--name",
-               node_name(self),
-               "--addr",
-               host_,
-               "--port",
-               std::to_string(port_),
-               "--log",
-               log_},
+Companion Companion::broker(const Config& config, NodeId self) {
+  const Address address = listen_address(config, self, Service::nats);
+  const std::filesystem::path log = config.node_dir(self) / "nats.log";
+  return {"nats-server",
+          address,
+          log,
+          {bundled_program("nats-server"), "--config", write_settings(config, self), "--name",
+           node_name(self), "--addr", address.host, "--port", std::to_string(address.port), "--log",
+           log}};
+}
+
+Companion Companion::console(const Config& config, NodeId self) {
+  return {"the console",
+          listen_address(config, self, Service::console),
+          config.node_dir(self) / "console.log",
+          {this_program(), "console", "--config", config.file, "--serve", node_name(self)}};
+}
+
+Companion::Companion(std::string name, Address address, std::filesystem::path log,
+                     std::vector<std::string> command)
+    : name_(std::move(name)),
+      address_(std::move(address)),
+      log_(std::move(log)),
+      command_(std::move(command)),
       keeper_([this](const std::stop_token& stop) { keep(stop); }) {}
 
-void Broker::keep(const std::stop_token& stop) {
+void Companion::keep(const std::stop_token& stop) {
   Backoff backoff;
   Instant started;
   do {
@@ -65,16 +73,16 @@ void Broker::keep(const std::stop_token& stop) {
     try {
       serve(stop);
     } catch (const std::exception& error) {
-      spdlog::error("cannot start nats-server: {}", error.what());
+      spdlog::error("cannot start {}: {}", name_, error.what());
     }
   } while (rest(stop, backoff.after_life_of(std::chrono::steady_clock::now() - started)));
 }
 
-void Broker::serve(const std::stop_token& stop) {
+void Companion::serve(const std::stop_token& stop) {
   const pid_t pid = start_process(command_, log_, Bond::dependent);
   int status = 0;
   while (::waitpid(pid, &status, WNOHANG) == 0) {
-    if (!serving_) serving_ = accepts_connections(host_, port_);
+    if (!serving_) serving_ = accepts_connections(address_.host, address_.port);
     // It stores nothing, so it needs no orderly end.
     if (!rest(stop, serving_ ? 100ms : 20ms)) {
       ::kill(pid, SIGKILL);
@@ -83,7 +91,7 @@ void Broker::serve(const std::stop_token& stop) {
     }
   }
   serving_ = false;
-  spdlog::warn("nats-server {}; see {}", describe_end(status), log_.string());
+  spdlog::warn("{} {}; see {}", name_, describe_end(status), log_.string());
 }
 
 }  // namespace trainline

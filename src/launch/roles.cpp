@@ -17,8 +17,9 @@
 #include "files/disk_shelf.h"
 #include "files/mapped_constants_cache.h"
 #include "frontend/frontend.h"
-#include "launch/broker.h"
+#include "launch/companion.h"
 #include "launch/device_node.h"
+#include "metrics/metrics_server.h"
 #include "net/socket_host.h"
 #include "sources/source.h"
 #include "storage/storage.h"
@@ -31,7 +32,7 @@ class ControlNode final : public Node {
  public:
   ControlNode(SocketHost& host, const Config& config)
       : member_(config, host.self(), bundled_program("etcd")),
-        broker_(config, host.self()),
+        broker_(Companion::broker(config, host.self())),
         log_(host.context(), address_of(config, host.self(), Service::etcd_client)),
         recorder_(devices::Recorder::open(config)),
         control_(host, config, log_, recorder_.get()) {}
@@ -59,13 +60,14 @@ class ControlNode final : public Node {
   Node& logic() { return control_; }
 
   EtcdMember member_;
-  Broker broker_;
+  Companion broker_;
   EtcdLog log_;
   std::unique_ptr<devices::Recorder> recorder_;
   Control control_;
 };
 
-void serve(SocketHost& host, Node&& node) {
+void serve(const Config& config, SocketHost& host, Node&& node) {
+  const MetricsServer metrics(config, host, node);
   boost::asio::signal_set signals(host.context(), SIGTERM, SIGINT);
   signals.async_wait([&host](const boost::system::error_code& error, int /*number*/) {
     if (!error) host.stop();
@@ -96,30 +98,30 @@ void serve_role(const Config& config, NodeId self) {
     case Role::frontend: {
       const std::unique_ptr<Source> source = open_source(config.detector, self.index);
       SocketHost host(config, self);
-      serve(host, Frontend(host, config, *source));
+      serve(config, host, Frontend(host, config, *source));
       break;
     }
     case Role::builder: {
       MappedConstantsCache cache(config.hall.data_dir / ".cache");
       SocketHost host(config, self);
-      serve(host, Builder(host, config, cache));
+      serve(config, host, Builder(host, config, cache));
       break;
     }
     case Role::storage: {
       DiskShelf shelf(config.node_dir(self));
       SocketHost host(config, self);
-      serve(host, Storage(host, config, shelf));
+      serve(config, host, Storage(host, config, shelf));
       break;
     }
     case Role::control: {
       SocketHost host(config, self);
-      serve(host, ControlNode(host, config));
+      serve(config, host, ControlNode(host, config));
       break;
     }
     case Role::device_server: {
       DeviceNode node(config, self);
       SocketHost host(config, self, {.dial = [](NodeId) { return false; }});
-      serve(host, std::move(node));
+      serve(config, host, std::move(node));
       break;
     }
     case Role::client:

@@ -1,0 +1,1 @@
+trainline_component(http trainline_config Boost::headers Threads::Threads)

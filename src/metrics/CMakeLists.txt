@@ -1,0 +1,1 @@
+trainline_component(metrics trainline_http trainline_net)
