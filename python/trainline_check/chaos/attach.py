@@ -27,6 +27,15 @@ def attach(cli: Client) -> Hall:
     if remote := [name for name, node in status.items() if not _runs_here(name, node["pid"])]:
         raise UnfitError(f"the drill is for a hall on this machine, and {remote[0]} is elsewhere")
 
+    hall = describe(cli)
+    hall.await_up()
+    return hall
+
+
+def describe(cli: Client) -> Hall:
+    """The hall that the client's configuration names, on whichever machines it runs."""
+    settings, status = read_settings(cli.config), cli.status()
+
     def count(role: str) -> int:
         return sum(node["role"] == role for node in status.values())
 
@@ -42,9 +51,7 @@ def attach(cli: Client) -> Hall:
         detector.get("buffer_s", 2.0),
         replay_file=str(cli.config.parent / detector["replay_file"]) if replay else None,
     )
-    hall = Hall(spec, cli, detector.get("replay_dataset", "/data"))
-    hall.await_up()
-    return hall
+    return Hall(spec, cli, detector.get("replay_dataset", "/data"))
 
 
 def _runs_here(node: str, pid: int) -> bool:

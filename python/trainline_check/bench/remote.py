@@ -1,0 +1,99 @@
+"""Record a run in a hall that is already up, on any machines, and check every promise and pixel.
+
+Faults are yours to cause meanwhile. CPU time is what each node reports of its own process, so it
+leaves out etcd, NATS and any node that restarts.
+"""
+
+import argparse
+import sys
+import tempfile
+from collections import Counter, defaultdict
+from contextlib import closing
+from pathlib import Path
+
+from ..chaos.attach import describe
+from ..history import OUTCOMES, Json, Row
+from ..judge.run import judge_run
+from ..rig.client import Client
+from ..rig.hall import Hall
+from ..rig.recorder import Recording
+from ..rig.waiting import wait_for
+from .figures import Figures, Latency
+from .measure import DARK_TRAINS
+from .usage import Usage
+
+_WINDOW_S = 5
+_RECOVERY_S = 400
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="bench/remote", description=__doc__)
+    parser.add_argument("--config", type=Path, required=True, help="the hall's configuration")
+    parser.add_argument("--seconds", type=float, default=30, help="length of the run")
+    parser.add_argument("--dark", action="store_true", help="take a dark run first")
+    parser.add_argument("--data-dir", type=Path, help="where the run is fetched to")
+    options = parser.parse_args()
+
+    with (
+        closing(describe(Client(options.config))) as hall,
+        tempfile.TemporaryDirectory(dir=options.data_dir) as folder,
+    ):
+        if options.dark:
+            hall.take_dark(DARK_TRAINS)
+        figures = _measure(hall, options.seconds, Path(folder))
+        print(figures)
+        return 0 if figures.lossless else 1
+
+
+def _measure(hall: Hall, seconds: float, folder: Path) -> Figures:
+    before = hall.cli.status()
+    run = hall.record("--processing", "offset", seconds=seconds)
+    print(f"run {run.run}, first trigger at {run.trigger_of(run.first):.1f}", flush=True)
+    totals = run.wait(seconds + _RECOVERY_S)
+    roles, source_cpu_s = _usage(before, hall.cli.status())
+    _print_timeline(run)
+
+    judgement = judge_run(run.history, hall.truth, run.fetch(folder))
+    wait_for("`verify` to pass", lambda: run.verified() or None, _RECOVERY_S, 2)
+    saved = [row.latency_s for row in run.history.heard().values() if row.saved]
+    complete, partial, lost = (totals[outcome] for outcome in OUTCOMES)
+    return Figures(
+        shape=hall.spec.shape,
+        rate_hz=hall.spec.rate_hz,
+        setup=f"{hall.spec.builders} builders, {hall.spec.storage} storage; {seconds:g} s",
+        complete=complete,
+        partial=partial,
+        lost=lost,
+        roles=roles,
+        source_cpu_s=source_cpu_s,
+        trigger_to_saved=Latency.of(saved),
+        pixels_checked=judgement.pixels_checked,
+        violations=[str(violation) for violation in judgement.violations],
+    )
+
+
+def _usage(before: dict[str, Json], after: dict[str, Json]) -> tuple[dict[str, Usage], float]:
+    roles: dict[str, Usage] = defaultdict(Usage)
+    source_cpu_s = 0.0
+    for name, node in after.items():
+        first = before[name]
+        if "cpu_s" in node and "cpu_s" in first and node["pid"] == first["pid"]:
+            source = node.get("source_cpu_s", 0) - first.get("source_cpu_s", 0)
+            roles[node["role"]].cpu_s += node["cpu_s"] - first["cpu_s"] - source
+            source_cpu_s += source
+    return roles, source_cpu_s
+
+
+def _print_timeline(run: Recording) -> None:
+    windows: dict[int, list[Row]] = defaultdict(list)
+    for train, row in sorted(run.history.heard().items()):
+        windows[int((run.trigger_of(train) - run.trigger_of(run.first)) / _WINDOW_S)].append(row)
+    for window, rows in windows.items():
+        outcomes = Counter(row.outcome for row in rows)
+        counts = "/".join(str(outcomes[outcome]) for outcome in OUTCOMES)
+        latency = Latency.of(row.latency_s for row in rows if row.saved)
+        print(f"{window * _WINDOW_S:>4} s  {counts:<10} {latency or ''}")
+
+
+if __name__ == "__main__":
+    sys.exit(main())
