@@ -2,6 +2,7 @@
 
 import os
 import tempfile
+import time
 from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -29,6 +30,8 @@ class Workload:
     seconds: float
     data_dir: Path
     fault: str | None = None  # Such as "kill-builder" or "pause-storage".
+    dark_trains: int = DARK_TRAINS
+    fetch_dir: Path | None = None  # Or else data_dir.
 
     def __str__(self) -> str:
         spec = self.spec
@@ -40,11 +43,12 @@ class Workload:
 def measure_hall(work: Workload) -> Figures:
     with (
         tempfile.TemporaryDirectory(prefix="record-", dir=work.data_dir) as folder,
+        tempfile.TemporaryDirectory(prefix="fetch-", dir=work.fetch_dir or folder) as fetch_dir,
         own_ports() as base_port,
         closing(OwnHall(work.spec, Path(folder), base_port)) as hall,
     ):
         hall.start()
-        hall.take_dark(DARK_TRAINS)
+        hall.take_dark(work.dark_trains)
         source_before = _source_cpu_s(hall)
         with UsageMeter(hall.pids) as meter:
             run = hall.record("--processing", "offset", seconds=work.seconds)
@@ -56,9 +60,17 @@ def measure_hall(work: Workload) -> Figures:
         roles["frontend"].cpu_s -= source_cpu_s
 
         on_disk = _bytes_on_disk(hall, run)
-        fetched = run.fetch(hall.folder / "fetched")
+        began = time.monotonic()
+        verified = run.verified()
+        verify_s = time.monotonic() - began
+        fetched = run.fetch(Path(fetch_dir))
+        fetch_s = time.monotonic() - began - verify_s
         hall.kill_everything()  # The check gets all cores, and the memory.
         judgement = judge_run(run.history, hall.truth, fetched)
+        compressed = _compressed_bytes(fetched)
+        speeds = {"fetch_gb_per_s": compressed / 1e9 / fetch_s}
+        if verified:  # After a fault, repair may still be under way.
+            speeds["verify_gb_per_s"] = on_disk / 1e9 / verify_s
         saved = [row for row in run.history.heard().values() if row.saved]
         complete, partial, lost = (totals[outcome] for outcome in OUTCOMES)
         return Figures(
@@ -73,8 +85,9 @@ def measure_hall(work: Workload) -> Figures:
             trigger_to_saved=Latency.of(row.latency_s for row in saved),
             pixels_checked=judgement.pixels_checked,
             violations=[str(violation) for violation in judgement.violations],
-            details=_sizes(2 * judgement.pixels_checked, _compressed_bytes(fetched), on_disk)
-            | _times(run),
+            details=_sizes(2 * judgement.pixels_checked, compressed, on_disk)
+            | _times(run)
+            | speeds,
         )
 
 

@@ -17,7 +17,7 @@ from pathlib import Path
 from ..rig.namespaces import own_ports
 from ..rig.waiting import sleep_until
 from .figures import Figures, Latency
-from .measure import DARK_TRAINS, Workload
+from .measure import Workload
 from .peer_pipeline import Node, PeerProgram, Pipeline
 from .record import make_parser, run_benchmark
 from .usage import UsageMeter, role_of
@@ -40,9 +40,9 @@ def measure(program: PeerProgram, work: Workload) -> Figures:
     ):
         spec.write(config, base_port)
         Path(folder, "data").mkdir()
-        for node in pipeline.start("dark", modules, DARK_TRAINS):
+        for node in pipeline.start("dark", modules, work.dark_trains):
             node.finish()
-        room = DARK_TRAINS + count + round(_LONGEST_WARM_UP_S * spec.rate_hz)
+        room = work.dark_trains + count + round(_LONGEST_WARM_UP_S * spec.rate_hz)
         writers = pipeline.start("storage", spec.storage, room)
         builders = pipeline.start("builder", spec.builders, room)
         frontends = pipeline.start("frontend", modules, room)
@@ -51,8 +51,8 @@ def measure(program: PeerProgram, work: Workload) -> Figures:
             node.await_word("ready")
 
         # Trainline's dark run has touched its buffers, so the peer gets as many trains untimed.
-        origin = _trigger(nodes, frontends, DARK_TRAINS, period_s)
-        _await_saved(frontends, writers, origin, DARK_TRAINS, period_s)
+        origin = _trigger(nodes, frontends, work.dark_trains, period_s)
+        _await_saved(frontends, writers, origin, work.dark_trains, period_s)
         with UsageMeter({node.name: node.process.pid for node in nodes}) as meter:
             first = _trigger([], frontends, count, period_s)
             if work.fault:

@@ -15,12 +15,13 @@ from ..rig.client import CommandError
 from ..rig.replay_input import write_replay
 from ..rig.spec import HallSpec
 from .figures import Figures
-from .measure import Workload, measure_hall
+from .measure import DARK_TRAINS, Workload, measure_hall
 from .search import highest_rate
 
 _FAULTS = [f"{a}-{role}" for a in ("kill", "pause") for role in ("builder", "storage", "control")]
 _REPLAY_BLOCKS = 11
-_DISK_PER_INPUT = 1.4  # Stored and fetched copies, if pixels compress 1.6 times.
+_STORED_PER_INPUT = 0.55  # With parity.
+_FETCHED_PER_INPUT = 0.45
 
 
 Measure = Callable[[Workload], Figures]
@@ -49,6 +50,8 @@ def make_parser(prog: str, description: str, faults: list[str]) -> argparse.Argu
     add("--fault", choices=faults, help="strikes one node in mid-run; a pause lasts 3 s")
     add("--search", action="store_true", help="find the highest --rate with no loss")
     add("--data-dir", type=Path, default=Path(tempfile.gettempdir()), help="the disk to write to")
+    add("--fetch-dir", type=Path, help="another disk for the copy that is checked")
+    add("--dark-trains", type=int, default=DARK_TRAINS, help="length of the dark run")
     add("--json", action="store_true", help="print one JSON object")
     return parser
 
@@ -71,7 +74,9 @@ def _search(work: Workload, measure: Measure) -> Figures | None:
 
 
 def _require_room(work: Workload) -> None:
-    needed = work.spec.shape.train_bytes * work.spec.rate_hz * work.seconds * _DISK_PER_INPUT
+    share = _STORED_PER_INPUT + (0 if work.fetch_dir else _FETCHED_PER_INPUT)
+    trains = work.spec.rate_hz * work.seconds * share + work.dark_trains
+    needed = work.spec.shape.train_bytes * trains
     if needed > (free := shutil.disk_usage(work.data_dir).free):
         raise OSError(
             f"{work.spec.rate_hz:g} Hz needs about {needed / 1e9:.0f} GB in {work.data_dir}, which"
@@ -92,7 +97,9 @@ def _run(options: argparse.Namespace, folder: Path, measure: Measure) -> Figures
         replay_file=write_replay(folder, shape, _REPLAY_BLOCKS) if replay else None,
         hall_keys={"builder_memory_gb": options.builder_memory_gb},
     )
-    work = Workload(spec, options.seconds, folder, options.fault)
+    work = Workload(
+        spec, options.seconds, folder, options.fault, options.dark_trains, options.fetch_dir
+    )
     _require_room(work)
     return _search(work, measure) if options.search else measure(work)
 

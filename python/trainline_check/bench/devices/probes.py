@@ -49,7 +49,11 @@ class Probe:
     ) -> None:
         self.process = stack.enter_context(
             subprocess.Popen(
-                list(map(str, argv)), stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=env
+                list(map(str, argv)),
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                text=True,
+                env=env,
             )
         )
         stack.callback(self.process.kill)

@@ -42,7 +42,9 @@ def _shell(hall: OwnHall, devices: int, seconds: float) -> Measured:
     subscribe_s, currents = float("nan"), 0
     with tempfile.TemporaryFile() as copy:
         began = time.time()
-        with subprocess.Popen(hall.cli.argv("watch", "*"), stdout=subprocess.PIPE, pipesize=1 << 20) as watch:
+        with subprocess.Popen(
+            hall.cli.argv("watch", "*"), stdout=subprocess.PIPE, pipesize=1 << 20
+        ) as watch:
             assert watch.stdout
             opens = began + 1
             while (now := time.time()) < opens + seconds + 1:
@@ -57,7 +59,11 @@ def _shell(hall: OwnHall, devices: int, seconds: float) -> Measured:
         updates = marks = 0
         for line in copy:
             marks += b'"event"' in line
-            updates += line.endswith(b"}\n") and b"%d" % opens <= line[-22:-12] < b"%d" % (opens + seconds) and not line.endswith(b"true}\n")
+            updates += (
+                line.endswith(b"}\n")
+                and b"%d" % opens <= line[-22:-12] < b"%d" % (opens + seconds)
+                and not line.endswith(b"true}\n")
+            )
     return subscribe_s, {"updates": updates, "marks": marks, "delays": list(delays.items())}
 
 
