@@ -150,7 +150,7 @@ def _check(checkers: list[Node], first: int, saved_at: SavedAt) -> tuple[int, in
 def main() -> int:
     parser = make_parser("bench/peer", __doc__, ["kill-builder", "pause-builder"])
     add = parser.add_argument
-    add("--message-kib", type=int, default=1024, help="of raw frames in one ZeroMQ message")
+    add("--message-kib", type=int, default=4096, help="of raw frames in one ZeroMQ message")
     add("--block-pixels", type=int, default=16384, help="that bitshuffle takes at a time")
     add("--bitshuffle", type=Path, required=True, help="the HDF5 plugin that holds the library")
     add("--program", type=Path, required=True, help=argparse.SUPPRESS)

@@ -7,7 +7,7 @@
 
 namespace trainline {
 
-// ChunkEncoder's job done by ISA-L's deflate at level 1, for comparison.
+// ChunkEncoder's job done by ISA-L's deflate at level 1. bench/codec builds and measures it.
 class LibraryEncoder {
  public:
   LibraryEncoder();
