@@ -1,13 +1,20 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/shape.h"
 
 namespace trainline {
+
+// Names of regions and stages become names of datasets and properties.
+inline constexpr std::string_view kPlainNameRule =
+    "must start with a letter, and have at most 32 letters, digits and underscores";
+bool is_plain_name(std::string_view name);
 
 // A rectangle on one module, whose photons are summed for each train.
 struct Region {
@@ -17,6 +24,8 @@ struct Region {
   std::uint32_t col = 0;
   std::uint32_t rows = 0;
   std::uint32_t cols = 0;
+
+  [[nodiscard]] bool fits(const Shape& shape) const;
   bool operator==(const Region&) const = default;
 };
 
@@ -33,8 +42,21 @@ struct Tuning {
   [[nodiscard]] bool is_hit(std::uint32_t lit, std::size_t pixels) const {
     return 100.0 * lit > hit_percent * static_cast<double>(pixels);
   }
+  // Why it cannot be used. Empty if it can.
+  [[nodiscard]] std::string flaw() const;
   bool operator==(const Tuning&) const = default;
 };
+
+// `tunings` are oldest first. Before them, the defaults hold.
+const Tuning& tuning_at(std::span<const Tuning> tunings, TrainId train);
+
+// An attempt's ID names the tuning that it works with, so that every stored piece does too.
+inline AttemptId attempt_with(const Tuning& tuning, std::uint64_t random) {
+  return AttemptId{std::uint64_t{tuning.revision} << 48U | random >> 16U};
+}
+inline bool was_made_with(AttemptId attempt, const Tuning& tuning) {
+  return raw(attempt) >> 48U == (tuning.revision & 0xFFFFU);
+}
 
 // How ADU become photons. A run keeps the one that it started with.
 struct Conversion {
@@ -54,6 +76,8 @@ struct StageResult {
   std::vector<float> values;  // Empty unless it is done.
   bool operator==(const StageResult&) const = default;
 };
+
+std::string_view stage_state_name(StageResult::State state);
 
 // What a builder measured on one train, over all of its frames and the modules that are present.
 struct TrainResult {

@@ -1,17 +1,23 @@
 #include "builder/assembly.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "base/crc.h"
 
 namespace trainline {
 
-Assembly::Assembly(const RunSettings& settings, const std::vector<Piece>& constants)
-    : shape_(settings.shape) {
+Assembly::Assembly(Recipe recipe, Bytes corrected)
+    : recipe_(std::move(recipe)), shape_(recipe_.settings.shape), corrected_(std::move(corrected)) {
+  const Processing processing = recipe_.settings.processing;
+  if (processing == Processing::photons) photons_.resize(shape_.frame_pixels());
   modules_.reserve(shape_.modules);
   for (unsigned module = 0; module < shape_.modules; ++module) {
-    const Piece applied = constants.empty() ? Piece{} : constants[module];
-    modules_.push_back({PieceWriter(shape_, applied.bytes, applied.info.digest.crc), {}, 0});
+    const Piece applied = processing == Processing::raw ? Piece{} : recipe_.constants.at(module);
+    const Bytes offsets = processing == Processing::offset ? applied.bytes : Bytes{};
+    modules_.push_back({PieceWriter(shape_, offsets, applied.info.digest.crc)});
+    if (!photons_.empty()) modules_.back().writer.record_constants(applied.info.digest.crc);
+    if (!recipe_.constants.empty()) modules_.back().corrector = recipe_.corrector(module);
   }
 }
 
@@ -32,18 +38,79 @@ bool Assembly::add(unsigned module, std::span<const std::uint32_t> frame_crcs,
     }
     if (frame_crcs.empty() || crc32c(frame) != frame_crcs.front()) return false;
     frame_crcs = frame_crcs.subspan(1);
-    state.writer.add_frame(frame);
-    if (is_whole(module)) state.writer.finish();
+    add_frame(module, frame);
   }
   return true;
 }
 
 std::uint32_t Assembly::received(unsigned module) const {
-  return modules_[module].writer.frames() * shape_.frame_bytes() + modules_[module].partial_size;
+  return modules_[module].frames * shape_.frame_bytes() + modules_[module].partial_size;
 }
 
-bool Assembly::is_whole(unsigned module) const {
-  return modules_[module].writer.frames() == shape_.frames;
+bool Assembly::is_whole(unsigned module) const { return modules_[module].frames == recipe_.frames; }
+
+// The encoder goes first where it can, because it hides the wait for the offsets.
+void Assembly::add_frame(unsigned module, std::span<const std::byte> frame) {
+  Module& state = modules_[module];
+  if (photons_.empty()) state.writer.add_frame(frame);
+  if (state.corrector) {
+    std::span<std::int16_t> corrected;
+    if (!corrected_.empty()) {
+      const std::size_t index = std::size_t{module} * recipe_.frames + state.frames;
+      const Bytes place = corrected_.slice(index * frame.size(), frame.size());
+      corrected = {reinterpret_cast<std::int16_t*>(place.data()), shape_.frame_pixels()};
+    }
+    const FrameSums sums = state.corrector->correct(frame, state.frames, corrected, photons_);
+    state.lit.push_back(sums.lit);
+    state.clipped += sums.clipped;
+    state.adu += sums.adu;
+    for (std::size_t i = 0; i < sums.regions.size(); ++i) state.regions[i] += sums.regions[i];
+  }
+  if (!photons_.empty()) state.writer.add_frame(std::as_bytes(std::span(photons_)));
+  ++state.frames;
+  if (is_whole(module)) state.writer.finish();
+}
+
+LiveTrain Assembly::measure(ModuleSet present) const {
+  const Tuning& tuning = recipe_.tuning;
+  LiveTrain live{.run = recipe_.train.run,
+                 .train = recipe_.train.train,
+                 .modules = present,
+                 .frames = recipe_.frames,
+                 .tuning = tuning,
+                 .adu_per_photon = recipe_.settings.conversion.adu_per_photon};
+  if (recipe_.constants.empty()) return live;
+
+  TrainResult result{.dark_run = recipe_.constants.front().info.key.range.run,
+                     .frames = live.frames};
+  const auto mean_photons = [&](std::uint64_t adu) {
+    return static_cast<double>(adu) / live.adu_per_photon / live.frames;
+  };
+  live.lit.resize(live.frames);
+  for (const unsigned module : present.members()) {
+    const Module& state = modules_[module];
+    for (unsigned frame = 0; frame < live.frames; ++frame) live.lit[frame] += state.lit[frame];
+    result.clipped += state.clipped;
+    result.intensity += mean_photons(state.adu);
+  }
+  for (std::size_t i = 0; i < tuning.regions.size(); ++i) {
+    const Region& region = tuning.regions[i];
+    result.regions.push_back(region.fits(shape_) && present.contains(region.module)
+                                 ? mean_photons(modules_[region.module].regions[i])
+                                 : std::numeric_limits<double>::quiet_NaN());
+  }
+  for (unsigned frame = 0; frame < live.frames; ++frame) {
+    if (tuning.is_hit(live.lit[frame], present.size() * shape_.frame_pixels())) {
+      live.hits.push_back(frame);
+    }
+  }
+  result.hits = live.hits.size();
+  live.result = std::move(result);
+  return live;
+}
+
+void Assembly::keep_only(ModuleSet present, std::span<const std::uint32_t> positions) {
+  for (const unsigned module : present.members()) modules_[module].writer.keep_only(positions);
 }
 
 }  // namespace trainline

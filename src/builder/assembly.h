@@ -1,18 +1,35 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "catalog/run.h"
+#include "processing/corrector.h"
 #include "processing/piece.h"
 #include "protocol/messages.h"
 
 namespace trainline {
 
-// Turns one train's fragments into pieces as their bytes arrive, each module at its own pace.
+// How one train is processed.
+struct Recipe {
+  TrainKey train;
+  RunSettings settings;
+  Tuning tuning;
+  unsigned frames = 0;           // Fewer than a train has, between runs.
+  std::vector<Piece> constants;  // By module. With none, nothing is corrected or measured.
+
+  [[nodiscard]] Corrector corrector(unsigned module) const {
+    return {settings.shape,      module, constants[module].bytes, settings.processing,
+            settings.conversion, tuning};
+  }
+};
+
+// Turns one train's fragments into pieces as their bytes arrive, each module at its own pace, and
+// measures each frame while it is in cache.
 class Assembly {
  public:
-  // `constants` has one entry a module, or none for raw data.
-  Assembly(const RunSettings& settings, const std::vector<Piece>& constants);
+  // `corrected` is empty, or is filled with int16 (modules, frames, rows, cols).
+  explicit Assembly(Recipe recipe, Bytes corrected = {});
 
   // Takes a fragment's next bytes. False if a frame fails its checksum, as it does when the
   // front-end has reused the slot; the module is then back at the end of its last good frame.
@@ -22,15 +39,32 @@ class Assembly {
   [[nodiscard]] std::uint32_t received(unsigned module) const;
   [[nodiscard]] bool is_whole(unsigned module) const;
   [[nodiscard]] const PieceWriter& piece(unsigned module) const { return modules_[module].writer; }
+  [[nodiscard]] const Recipe& recipe() const { return recipe_; }
+
+  // What these modules, which are whole, show together.
+  [[nodiscard]] LiveTrain measure(ModuleSet present) const;
+  void keep_only(ModuleSet present, std::span<const std::uint32_t> positions);
+  Bytes take_corrected() { return std::exchange(corrected_, {}); }
 
  private:
   struct Module {
     PieceWriter writer;
+    std::optional<Corrector> corrector;
+    unsigned frames = 0;
+    std::vector<std::uint32_t> lit;  // By frame.
+    std::uint64_t clipped = 0;
+    std::uint64_t adu = 0;
+    std::array<std::uint64_t, Tuning::kMostRegions> regions{};
     Bytes partial_frame;  // For a frame that arrives in several messages.
     std::size_t partial_size = 0;
   };
 
+  void add_frame(unsigned module, std::span<const std::byte> frame);
+
+  Recipe recipe_;
   Shape shape_;
+  Bytes corrected_;
+  std::vector<std::uint16_t> photons_;  // Of one frame, if that is what is stored.
   std::vector<Module> modules_;
 };
 

@@ -12,16 +12,16 @@ constexpr unsigned kStuckAfterTakeovers = 3;
 
 }  // namespace
 
-Attempt::Attempt(const Context& context, const Run& run, TrainId train,
-                 const std::vector<Piece>& constants)
+Attempt::Attempt(const Context& context, const Run& run, TrainId train)
     : context_(context),
       train_{run.id, train},
-      id_(AttemptId{context.delivery.host.random()}),
+      id_(attempt_with(run.tuning_at(train), context.delivery.host.random())),
       shape_(run.settings.shape),
       started_(now()),
-      assembly_(std::make_unique<Assembly>(run.settings, constants)),
+      assembly_(context.analyst.begin(run, train)),
       delivery_(std::make_shared<Delivery>(context.delivery, run.settings,
                                            PieceKey{run.range_of(train), train, id_, {}})),
+      keeps_all_(run.settings.keep == Keep::all),
       asking_(ModuleSet::first(shape_.modules)) {}
 
 void Attempt::on_offer(unsigned module, bool pressed) {
@@ -44,7 +44,7 @@ void Attempt::on_data(unsigned module, const FragmentData& data, const Bytes& pa
   }
   const PieceWriter& piece = assembly_->piece(module);
   const bool whole = assembly_->is_whole(module);
-  delivery_->grow(module, piece.bytes(), piece.crc(), whole);
+  if (keeps_all_) delivery_->grow(module, piece.bytes(), piece.crc(), whole);
   if (whole) {
     context_.grants.forget(from, train_);
     pulling_.erase(module);
@@ -169,6 +169,21 @@ void Attempt::do_without(unsigned module, Reason reason) {
   delivery_->withdraw(module);
 }
 
+// Which frames are hits is known only now, so pieces of hits cannot have been streamed.
+void Attempt::close() {
+  closed_at_ = now();
+  findings_ = context_.analyst.conclude(*assembly_, whole_);
+  if (!keeps_all_) {
+    assembly_->keep_only(whole_, findings_->hits);
+    delivery_->set_frames(findings_->hits.size());
+    for (const unsigned module : whole_.members()) {
+      const PieceWriter& piece = assembly_->piece(module);
+      delivery_->grow(module, piece.bytes(), piece.crc(), true);
+    }
+  }
+  delivery_->close(whole_);
+}
+
 void Attempt::advance() {
   if (!delivery_) return;
   if (!closed_at_) {
@@ -180,17 +195,17 @@ void Attempt::advance() {
     if (!unsettled().empty()) return;
     if (whole_.empty()) abandoned_ = why_lacking_;
     if (whole_.empty() || (!lacking_.empty() && outbid())) return;
-    closed_at_ = now();
-    delivery_->close(whole_);
+    close();
   }
-  if (!delivery_->stored()) return;
+  if (findings_->pending || !delivery_->stored()) return;
 
   verdict_ = {.train = train_.train,
               .outcome = lacking_.empty() ? Outcome::complete : Outcome::partial,
               .reason = why_lacking_,
               .attempt = id_,
-              .frames = shape_.frames,
-              .pieces = std::vector<Digest>(shape_.modules)};
+              .frames = assembly_->piece(whole_.members().front()).frames(),
+              .pieces = std::vector<Digest>(shape_.modules),
+              .result = disowned_ ? std::nullopt : findings_->result};
   for (const unsigned module : whole_.members()) {
     const PieceWriter& piece = assembly_->piece(module);
     verdict_->pieces[module] = {static_cast<std::uint32_t>(piece.bytes().size()), piece.crc()};

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "builder/assembly.h"
+#include "builder/analyst.h"
 #include "builder/delivery.h"
 #include "protocol/grant_scheduler.h"
 
@@ -19,10 +19,10 @@ class Attempt {
     GrantScheduler<TrainKey>& grants;
     const std::vector<Instant>& heard;  // From each front-end, on any train.
     Delivery::Context delivery;
+    Analyst& analyst;
   };
 
-  Attempt(const Context& context, const Run& run, TrainId train,
-          const std::vector<Piece>& constants);
+  Attempt(const Context& context, const Run& run, TrainId train);
 
   void on_offer(unsigned module, bool pressed);
   void on_data(unsigned module, const FragmentData& data, const Bytes& payload);
@@ -35,6 +35,13 @@ class Attempt {
   // Withdraws its grants and transfers, and frees its memory.
   void release();
 
+  // Its verdict will carry no result, because the tuning has changed.
+  void disown_result() {
+    disowned_ = true;
+    if (verdict_) verdict_->result.reset();
+  }
+
+  [[nodiscard]] AttemptId id() const { return id_; }
   // Its claim on each module's fragment.
   [[nodiscard]] std::vector<Claim> claims() const;
   // Set once storage has everything, unless a builder with more modules should go first.
@@ -59,6 +66,7 @@ class Attempt {
   void admit_if_kept();
   void ask_again(unsigned module);
   void do_without(unsigned module, Reason reason);
+  void close();
   void advance();
 
   const Context& context_;
@@ -68,6 +76,9 @@ class Attempt {
   Instant started_;
   std::unique_ptr<Assembly> assembly_;
   std::shared_ptr<Delivery> delivery_;
+  bool keeps_all_;
+  std::shared_ptr<const Findings> findings_;
+  bool disowned_ = false;
 
   // Each module is in one of these four.
   ModuleSet asking_;

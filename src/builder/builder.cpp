@@ -22,7 +22,7 @@ constexpr std::size_t kMostProposalsAtOnce = 500;
 
 }  // namespace
 
-Builder::Builder(Host& host, const Config& config, ConstantsCache& cache)
+Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageRunner* stages)
     : host_(host),
       config_(config),
       mirror_(host, config.hall.control,
@@ -31,6 +31,7 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache)
                    [this] {
                      if (mirror_.forked()) constants_.forget_all();
                      drop_closed();
+                     follow_tuning();
                    },
                .report =
                    [this](Report& report) {
@@ -43,6 +44,9 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache)
       receiver_(host, config.network, 0),
       reader_(host, receiver_, config.hall.storage),
       constants_(host, mirror_.catalog(), reader_, cache, config.detector.shape),
+      desk_(host),
+      analyst_(config, mirror_.catalog(), constants_, desk_, stages),
+      sampler_(host, config, analyst_),
       sender_(host,
               [this](NodeId node, const PieceKey& key, bool accepted) {
                 update({key.range.run, key.train}, [&](Attempt& attempt) {
@@ -52,7 +56,8 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache)
       storage_(host),
       grants_(host, config.network, config.detector.shape.frame_bytes()),
       heard_(config.detector.shape.modules),
-      context_{config, grants_, heard_, {host, sender_, storage_, config.recovery.takeover}} {}
+      context_{
+          config, grants_, heard_, {host, sender_, storage_, config.recovery.takeover}, analyst_} {}
 
 template <class Event>
 void Builder::update(TrainKey train, Event&& event) {
@@ -71,6 +76,8 @@ void Builder::on_message(NodeId from, const Message& message, const Bytes& paylo
     if (!reader_.on_message(from, message) && !sender_.on_message(from, message)) {
       receiver_.on_message(from, message, payload);
     }
+  } else if (from.role == Role::client) {
+    desk_.on_message(from, message);
   } else {
     mirror_.on_message(from, message, payload);
   }
@@ -81,6 +88,7 @@ void Builder::on_link(NodeId peer, bool up) {
   receiver_.on_link(peer, up);
   reader_.on_link(peer, up);
   sender_.on_link(peer, up);
+  if (peer.role == Role::client && !up) desk_.on_unlinked(peer);
   if (peer.role != Role::frontend || up) return;
   for (auto& [train, open] : attempts_) open.attempt.on_unlinked(peer.index);
 }
@@ -90,6 +98,8 @@ Duration Builder::on_tick() {
   receiver_.on_tick();
   reader_.on_tick();
   constants_.on_tick();
+  desk_.on_tick();
+  sampler_.on_tick(desk_.wants_alignment() && mirror_.catalog().open_runs().empty());
   for (auto it = attempts_.begin(); it != attempts_.end();) {
     it->second.attempt.tend();
     review(it++);
@@ -127,6 +137,7 @@ void Builder::describe(nlohmann::json& status) {
        {"declined_offers", declined_},
        {"parkings", storage_.parkings()},
        {"received_bytes", received_bytes_},
+       {"viewers", desk_.viewers()},
        {"dark_run", raw(constants_.newest_loaded())}});
 }
 
@@ -144,6 +155,7 @@ void Builder::from_frontend(unsigned module, const Message& message, const Bytes
                    update(outbid.train, [&](Attempt& it) { it.on_outbid(outbid.stand_down); });
                  },
                  [&](const Closed& closed) { drop(attempts_.find(closed.train)); },
+                 [&](const PeekData& data) { sampler_.on_data(module, data, payload); },
                  [](const auto& /*other*/) {}},
       message);
 }
@@ -164,20 +176,21 @@ void Builder::receive(unsigned module, const Offer& offer) {
       host_.send(frontend_node(module), Decline{offer.train});
       return;
     }
-    const std::vector<Piece> none;
-    const bool is_raw = run->settings.processing == Processing::raw;
-    open = attempts_
-               .emplace(offer.train,
-                        Open{Attempt(context_, *run, offer.train.train,
-                                     is_raw ? none : *constants_.find(run->settings.dark_run)),
-                             memory_for(*run)})
-               .first;
-    reserved_ += open->second.reserved;
+    open = begin_attempt(*run, offer.train.train);
     ++accepted_;
   }
   open->second.attempt.on_offer(module, offer.pressed);
   if (is_new) send_claims(open, std::next(open));
   review(open);
+}
+
+Builder::Attempts::iterator Builder::begin_attempt(const Run& run, TrainId train) {
+  const auto open =
+      attempts_
+          .emplace(TrainKey{run.id, train}, Open{Attempt(context_, run, train), memory_for(run)})
+          .first;
+  reserved_ += open->second.reserved;
+  return open;
 }
 
 void Builder::review(Attempts::iterator open) {
@@ -216,6 +229,31 @@ void Builder::on_command(const Command& command) {
     drop(attempts_.find({decide->run, decide->verdict.train}));
   } else if (std::holds_alternative<StopRun>(command)) {
     drop_closed();
+  } else if (std::holds_alternative<Retune>(command)) {
+    follow_tuning();
+  }
+}
+
+// The catalog refuses what was made with an overtaken tuning, so such attempts start again. But
+// front-ends may have let go of an old train: if it keeps all frames, it is saved without a result.
+void Builder::follow_tuning() {
+  std::vector<TrainKey> again;
+  for (auto& [train, open] : attempts_) {
+    const Run* run = mirror_.catalog().find(train.run);
+    if (run == nullptr || was_made_with(open.attempt.id(), run->tuning_at(train.train))) continue;
+    const Duration age = host_.wall() - run->settings.beat.trigger_of(train.train);
+    if (run->settings.keep == Keep::all && age > config_.detector.buffer / 2) {
+      open.attempt.disown_result();
+    } else {
+      again.push_back(train);
+    }
+  }
+  for (const TrainKey train : again) {
+    drop(attempts_.find(train));
+    const Run& run = *mirror_.catalog().find(train.run);
+    if (!can_build(run, train.train)) continue;
+    const auto open = begin_attempt(run, train.train);
+    send_claims(open, std::next(open));
   }
 }
 
@@ -229,8 +267,7 @@ void Builder::drop_closed() {
 bool Builder::can_build(const Run& run, TrainId train) {
   const RunSettings& settings = run.settings;
   return settings.shape == config_.detector.shape &&
-         (settings.processing == Processing::raw ||
-          constants_.find(settings.dark_run) != nullptr) &&
+         (!settings.needs_constants() || constants_.find(settings.dark_run) != nullptr) &&
          train <= settings.beat.train_at(host_.wall() + kMostEarly) &&
          attempts_.size() < kMostOpenTrains &&
          (reserved_ == 0 || reserved_ + memory_for(run) <= config_.hall.builder_memory_bytes);
@@ -250,7 +287,8 @@ std::uint64_t Builder::memory_for(const Run& run) const {
   const unsigned modules = run.settings.shape.modules;
   const unsigned spare = std::max(3U, storage_.linked(run.settings).size()) - 2;
   const unsigned rows = run.settings.redundancy ? (modules + spare - 1) / spare : 0;
-  return std::uint64_t{modules + rows} * max_piece_bytes(run.settings.shape);
+  const unsigned copies = run.settings.keep == Keep::hits ? modules : 0;
+  return std::uint64_t{modules + copies + rows} * max_piece_bytes(run.settings.shape);
 }
 
 // Others take over the trains of a builder that does no work, so that none of them waits for long.

@@ -6,6 +6,7 @@
 
 #include "builder/attempt.h"
 #include "builder/constants_loader.h"
+#include "builder/sampler.h"
 #include "protocol/catalog_mirror.h"
 
 namespace trainline {
@@ -13,7 +14,7 @@ namespace trainline {
 // Accepts trains for which it has memory, runs an attempt at each, and proposes their verdicts.
 class Builder : public Node {
  public:
-  Builder(Host& host, const Config& config, ConstantsCache& cache);
+  Builder(Host& host, const Config& config, ConstantsCache& cache, StageRunner* stages = nullptr);
 
   void on_message(NodeId from, const Message& message, const Bytes& payload) override;
   void on_link(NodeId peer, bool up) override;
@@ -37,10 +38,12 @@ class Builder : public Node {
   // Hands an event to the train's attempt, if it has one, and acts on what comes of it.
   template <class Event>
   void update(TrainKey train, Event&& event);
+  Attempts::iterator begin_attempt(const Run& run, TrainId train);
   void review(Attempts::iterator open);
   void drop(Attempts::iterator open);
   void on_command(const Command& command);
   void drop_closed();
+  void follow_tuning();
 
   [[nodiscard]] bool can_build(const Run& run, TrainId train);
   [[nodiscard]] bool is_busy(const Run& run);
@@ -56,6 +59,9 @@ class Builder : public Node {
   PieceReceiver receiver_;
   RangeReader reader_;
   ConstantsLoader constants_;
+  LiveDesk desk_;
+  Analyst analyst_;
+  Sampler sampler_;
   PieceSender sender_;
   StorageView storage_;
   GrantScheduler<TrainKey> grants_;

@@ -15,7 +15,7 @@ void ConstantsLoader::on_tick() {
   if (const Run* dark = catalog_.newest_dark(shape_)) wanted.insert(dark->id);
   for (const RunId run : catalog_.open_runs()) {
     const RunSettings& settings = catalog_.find(run)->settings;
-    if (settings.processing != Processing::raw && settings.shape == shape_) {
+    if (settings.needs_constants() && settings.shape == shape_) {
       wanted.insert(settings.dark_run);
     }
   }

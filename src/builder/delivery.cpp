@@ -154,7 +154,7 @@ void Delivery::send_due(Part part, Outgoing& piece) {
 void Delivery::offer(unsigned node, Part part, const Outgoing& piece) {
   const PieceInfo info{.key = key(part),
                        .digest = {static_cast<std::uint32_t>(piece.bytes.size()), piece.crc},
-                       .frames = settings_.shape.frames,
+                       .frames = frames_,
                        .modules = part.kind == Part::Kind::parity ? present_.value() : ModuleSet{}};
   context_.sender.offer(storage_node(node), {info, max_piece_, piece.whole}, piece.bytes);
 }

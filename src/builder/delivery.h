@@ -27,6 +27,8 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
 
   // A module's piece has grown. `crc` counts once it is whole.
   void grow(unsigned module, Bytes so_far, std::uint32_t crc, bool whole);
+  // Before any piece is offered: they hold fewer frames than the train.
+  void set_frames(unsigned frames) { frames_ = frames; }
   void withdraw(unsigned module);
   // No other module will come, and these are whole.
   void close(ModuleSet present);
@@ -61,6 +63,7 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
   RunSettings settings_;
   PieceKey first_;
   std::uint32_t max_piece_;
+  std::uint32_t frames_ = settings_.shape.frames;
   StorageSet nodes_;
   std::vector<Layout> layouts_;  // The last is the current one, but any will do.
   std::map<Part, Outgoing> pieces_;

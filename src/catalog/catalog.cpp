@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::uint32_t kSnapshotVersion = 1;
 constexpr std::size_t kMostDeletedRequests = 256;
+constexpr std::size_t kMostTunings = 64;
 constexpr std::uint64_t kHistoryMultiplier = 0x9e3779b97f4a7c15;
 
 bool is_usable(const RunSettings& settings) {
@@ -18,7 +19,7 @@ bool is_usable(const RunSettings& settings) {
          settings.beat.period > 0ns && settings.builders > 0 && settings.shape.modules > 0 &&
          settings.shape.modules <= ModuleSet::kCapacity && settings.storage > 0 &&
          settings.storage <= StorageSet::kCapacity && settings.processing <= Processing::photons &&
-         settings.keep <= Keep::hits;
+         settings.keep <= Keep::hits && settings.conversion.adu_per_photon >= 1;
 }
 
 bool can_place_on(const RunSettings& settings, StorageSet nodes) {
@@ -42,6 +43,13 @@ void count(Run& run, const Verdict& verdict) {
   for (unsigned module = 0; module < verdict.pieces.size(); ++module) {
     run.stored_bytes += verdict.pieces[module].size;
     if (verdict.pieces[module].size == 0) ++run.missing_by_module[module];
+  }
+  if (!verdict.result) return;
+  run.harvest.frames += verdict.result->frames;
+  run.harvest.hits += verdict.result->hits;
+  run.harvest.clipped += verdict.result->clipped;
+  for (const StageResult& stage : verdict.result->stages) {
+    if (stage.state != StageResult::State::done) ++run.harvest.stage_misses[stage.name];
   }
 }
 
@@ -152,7 +160,7 @@ bool Catalog::execute(const StartRun& command) {
       triggering_at(settings.beat.trigger_of(command.first)) != nullptr) {
     return false;
   }
-  if (settings.processing != Processing::raw) {
+  if (settings.needs_constants()) {
     const Run* dark = live_run(settings.dark_run);
     if (dark == nullptr || !dark->has_constants() || dark->settings.shape != settings.shape) {
       return false;
@@ -168,6 +176,10 @@ bool Catalog::execute(const StartRun& command) {
          .undecided = command.first,
          .newest_decided = command.first - 1};
   run.unread = command.first;
+  run.tunings = {tuning_at(run.first)};
+  std::ranges::copy_if(state_.tunings, std::back_inserter(run.tunings), [&](const Tuning& it) {
+    return it.from > run.first && run.contains(it.from);
+  });
   run.missing_by_module.resize(settings.shape.modules);
   if (settings.dark) run.constants.resize(settings.shape.modules);
   open_runs_.insert(run.id);
@@ -211,7 +223,7 @@ bool Catalog::execute(const Decide& command) {
       !is_well_formed(verdict, run->settings.shape.modules)) {
     return false;
   }
-  if (run->has_verdict(verdict.train)) return false;
+  if (run->has_verdict(verdict.train) || !run->is_in_tune(verdict)) return false;
   run->verdicts[verdict.train] = verdict;
   count(*run, verdict);
   run->newest_decided = std::max(run->newest_decided, verdict.train);
@@ -287,6 +299,29 @@ bool Catalog::execute(const RecordReadings& command) {
   for (const auto& [device, trains] : readings.silences) run->silent_devices[device] += trains;
   if (Placement* placement = find_placement(range)) {
     placement->ledger = digest_of(run->ledger_bytes(range.index));
+  }
+  return true;
+}
+
+TrainId Catalog::retunable_from() const {
+  TrainId newest = newest_tuning().from;
+  for (const RunId run : open_runs_) {
+    if (find(run)->tally.total() != 0) newest = std::max(newest, find(run)->newest_decided);
+  }
+  return newest + 1;
+}
+
+bool Catalog::execute(const Retune& command) {
+  const Tuning& tuning = command.tuning;
+  if (tuning.revision != newest_tuning().revision + 1 || tuning.from < retunable_from() ||
+      !tuning.flaw().empty()) {
+    return false;
+  }
+  if (state_.tunings.size() == kMostTunings) state_.tunings.erase(state_.tunings.begin());
+  state_.tunings.push_back(tuning);
+  for (const RunId id : open_runs_) {
+    Run& run = state_.runs.at(id);
+    if (!run.last || tuning.from <= *run.last) run.tunings.push_back(tuning);
   }
   return true;
 }

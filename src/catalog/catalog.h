@@ -26,6 +26,7 @@ class Catalog {
     RunId newest_run{};
     std::map<RunId, Run> runs;
     std::vector<std::uint64_t> deleted_requests;  // So that a late start cannot revive a run.
+    std::vector<Tuning> tunings;                  // The last few, oldest first.
   };
   // Told of each command that took effect, and of each barrier.
   using Observer = std::function<void(const Command&)>;
@@ -48,6 +49,13 @@ class Catalog {
   // The runs that have a train without a verdict, or no last train yet.
   [[nodiscard]] const std::set<RunId>& open_runs() const { return open_runs_; }
 
+  [[nodiscard]] const Tuning& tuning_at(TrainId train) const {
+    return trainline::tuning_at(state_.tunings, train);
+  }
+  [[nodiscard]] const Tuning& newest_tuning() const { return tuning_at(TrainId{UINT64_MAX}); }
+  // The first train from which a Retune can still take effect.
+  [[nodiscard]] TrainId retunable_from() const;
+
   [[nodiscard]] const Run* find(RunId run) const;
   [[nodiscard]] const Run* started_by(std::uint64_t request) const;
   // A run that has triggers at or after `time`.
@@ -68,6 +76,7 @@ class Catalog {
   bool execute(const Hold& command);
   bool execute(const RecordConstants& command);
   bool execute(const RecordReadings& command);
+  bool execute(const Retune& command);
 
   Run* live_run(RunId run);
   Placement* find_placement(RangeKey range);

@@ -69,8 +69,14 @@ struct RecordReadings {
   Readings readings;
 };
 
+// Takes effect only as the next revision, from a later train than the last revision and than every
+// verdict.
+struct Retune {
+  Tuning tuning;
+};
+
 using Command = std::variant<Barrier, StartRun, StopRun, DeleteRun, Decide, Place, Hold,
-                             RecordConstants, RecordReadings>;
+                             RecordConstants, RecordReadings, Retune>;
 
 // One append to the replicated log.
 struct LogEntry {

@@ -26,6 +26,11 @@ struct RunSettings {
   std::uint32_t builders = 0;
   std::uint32_t storage = 0;
   bool redundancy = true;
+  Conversion conversion;
+
+  [[nodiscard]] bool needs_constants() const {
+    return processing != Processing::raw || keep == Keep::hits;
+  }
 };
 
 // Which storage nodes keep a range. With the layout (layout.h) that places each of its pieces.
@@ -44,6 +49,14 @@ struct Tally {
   std::uint64_t partial = 0;
   std::uint64_t lost = 0;
   [[nodiscard]] std::uint64_t total() const { return complete + partial + lost; }
+};
+
+// Of the saved trains that have a result.
+struct Harvest {
+  std::uint64_t frames = 0;
+  std::uint64_t hits = 0;
+  std::uint64_t clipped = 0;
+  std::map<std::string, std::uint64_t> stage_misses;  // Trains that were saved without the stage.
 };
 
 struct ModuleConstants {
@@ -74,6 +87,17 @@ struct Run {
   std::map<TrainId, Readings> readings;                 // By first train. They leave with verdicts.
   std::map<std::string, std::uint64_t> silent_devices;  // For how many trains.
 
+  std::vector<Tuning> tunings;  // Oldest first. The first may be from before the run.
+  Harvest harvest;
+
+  [[nodiscard]] const Tuning& tuning_at(TrainId train) const {
+    return trainline::tuning_at(tunings, train);
+  }
+  // Whether nothing in the verdict rests on another tuning than its train's.
+  [[nodiscard]] bool is_in_tune(const Verdict& verdict) const {
+    const bool matters = verdict.result || (verdict.saved() && settings.keep == Keep::hits);
+    return !matters || was_made_with(verdict.attempt, tuning_at(verdict.train));
+  }
   [[nodiscard]] bool contains(TrainId train) const {
     return train >= first && (!last || train <= *last);
   }

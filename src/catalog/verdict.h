@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/time.h"
+#include "base/tuning.h"
 #include "catalog/keys.h"
 #include "catalog/readings.h"
 
@@ -39,6 +40,7 @@ struct Verdict {
   std::uint32_t frames = 0;
   std::vector<Digest> pieces;  // By module, with size 0 if it is missing. Empty if lost.
   WallTime decided_at{};
+  std::optional<TrainResult> result;  // None if there were no constants, or its builder died.
 
   [[nodiscard]] bool saved() const { return outcome != Outcome::lost; }
   [[nodiscard]] ModuleSet present() const;

@@ -29,7 +29,7 @@ double raw_bytes(const Run& run) {
 std::string processing_text(const RunSettings& settings) {
   std::string text(processing_name(settings.processing));
   if (settings.dark) text += ", dark run";
-  if (settings.processing != Processing::raw) {
+  if (settings.needs_constants()) {
     text += fmt::format(", from dark run {}", raw(settings.dark_run));
   }
   if (settings.keep == Keep::hits) text += ", hits only";

@@ -55,7 +55,7 @@ RunSummary summarise(const Session& session, RunId id) {
   const RunSettings& settings = summary.run.settings;
   if (settings.dark) {
     summary.modules_without_dark = modules_without_dark(summary.run);
-  } else if (settings.processing != Processing::raw) {
+  } else if (settings.needs_constants()) {
     summary.modules_without_dark = modules_without_dark(*session.catalog().find(settings.dark_run));
   }
   return summary;

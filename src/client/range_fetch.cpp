@@ -21,8 +21,7 @@ RangeFetch::RangeFetch(Session& session, RangeKey range, LedgerBlock saved,
   const RunSettings& settings = session.run(range.run).settings;
   FileContents contents{.settings = settings};
   for (const Verdict& verdict : saved_) contents.trains.push_back(verdict.train);
-  const Run* dark =
-      settings.processing == Processing::raw ? nullptr : session.catalog().find(settings.dark_run);
+  const Run* dark = session.catalog().find(settings.dark_run);
   for (unsigned module = 0; module < settings.shape.modules; ++module) {
     if (dark != nullptr) contents.constants_crc = dark->constants.at(module).digest.crc;
     lanes_.try_emplace(module, session.host(), folder, FileKey{range, module_part(module)},

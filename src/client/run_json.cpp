@@ -26,7 +26,7 @@ Json run_json(const Run& run) {
       {"processing", processing_name(settings.processing)},
       {"keep", keep_name(settings.keep)},
       {"dark", settings.dark},
-      {"dark_run", settings.processing == Processing::raw ? Json() : Json(raw(settings.dark_run))},
+      {"dark_run", settings.needs_constants() ? Json(raw(settings.dark_run)) : Json()},
       {"state", state_name(state_of(run, std::chrono::system_clock::now()))},
       {"interrupted", run.interrupted},
       {"complete", run.tally.complete},

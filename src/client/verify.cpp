@@ -48,7 +48,7 @@ class Verification {
     report_.redundancy = run.settings.redundancy;
     pages_.emplace(session_, run_, 0, decided_ranges(run));
     if (run.has_constants()) start({run_, RangeKey::kConstants}, {});
-    if (run.settings.processing != Processing::raw) {
+    if (run.settings.needs_constants()) {
       start({run.settings.dark_run, RangeKey::kConstants}, {});
     }
   }

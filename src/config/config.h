@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "base/shape.h"
 #include "base/time.h"
+#include "base/tuning.h"
 
 namespace trainline {
 
@@ -45,9 +46,28 @@ struct DetectorConfig {
   std::string replay_dataset = "/data";
   std::uint64_t seed = 1;  // Of the synthetic detector.
   std::vector<Glitch> glitches;
+  // If a motor is named, synthetic hits are likeliest when it is at `sample_position`.
+  std::string sample_motor;
+  double sample_position = 0;
+  double sample_width = 1;  // The standard deviation of the peak.
 
   // How many fragments a front-end holds.
   [[nodiscard]] std::size_t slots() const;
+};
+
+struct StageConfig {
+  std::string name;
+  std::filesystem::path plugin;     // Absolute once loaded.
+  std::string options_json = "{}";  // The table's other keys, which the stage reads.
+};
+
+struct ProcessingConfig {
+  Conversion conversion;
+  std::filesystem::path gain_file;  // Absolute once loaded. Empty: every gain is 1.
+  std::string gain_dataset = "/gain";
+  std::vector<float> gain;  // (modules, rows, cols). Only storage nodes read it from the file.
+  Duration stage_deadline = 500ms;
+  std::vector<StageConfig> stages;
 };
 
 struct NetworkConfig {
@@ -74,6 +94,7 @@ struct Config {
   HallConfig hall;
   std::map<NodeId, std::string> hosts;
   DetectorConfig detector;
+  ProcessingConfig processing;
   NetworkConfig network;
   RecoveryConfig recovery;
   std::vector<DeviceGroup> devices;

@@ -16,6 +16,7 @@ namespace fs = std::filesystem;
 
 constexpr double kGiga = 1e9;
 constexpr double kMaxFragmentBytes = 1e9;
+constexpr unsigned kMaxStages = 4;
 constexpr unsigned kMaxSlots = 100'000;
 constexpr unsigned kMaxDevices = 1'000'000;
 
@@ -82,6 +83,9 @@ void read_detector(Section& section, const fs::path& folder, DetectorConfig& det
       (folder / section.text("replay_file").value_or("input/module{module}.h5")).lexically_normal();
   detector.replay_dataset = section.text("replay_dataset").value_or(detector.replay_dataset);
   section.read("seed", detector.seed, 0, 1'000'000'000'000'000);
+  detector.sample_motor = section.text("sample_motor").value_or("");
+  detector.sample_position = section.number("sample_position", -1e9, 1e9).value_or(0);
+  detector.sample_width = section.number("sample_width", 1e-9, 1e9).value_or(1);
   for (Section& glitch : section.tables("glitches")) {
     detector.glitches.push_back(read_glitch(glitch, shape.modules));
   }
@@ -99,6 +103,38 @@ void read_detector(Section& section, const fs::path& folder, DetectorConfig& det
                                          "but is {:g}",
                                          kMaxSlots, trains));
   }
+}
+
+void read_processing(Section& section, const fs::path& folder, Config& config) {
+  ProcessingConfig& processing = config.processing;
+  Conversion& conversion = processing.conversion;
+  conversion.adu_per_photon =
+      section.number("adu_per_photon", 1, 32767).value_or(conversion.adu_per_photon);
+  conversion.common_mode = section.flag("common_mode").value_or(conversion.common_mode);
+  if (const auto file = section.text("gain_file")) {
+    processing.gain_file = (folder / *file).lexically_normal();
+  }
+  processing.gain_dataset = section.text("gain_dataset").value_or(processing.gain_dataset);
+  // A train that waits three times takeover_s for its verdict is handed to another builder.
+  const Duration longest = 2 * config.recovery.takeover;
+  processing.stage_deadline = std::min(processing.stage_deadline, longest);
+  read_seconds(section, "stage_deadline_s", processing.stage_deadline, 0.001, to_seconds(longest));
+  for (Section& table : section.tables("stages")) {
+    StageConfig stage{table.text("name").value_or("")};
+    if (!is_plain_name(stage.name)) table.fail("name", kPlainNameRule);
+    if (std::ranges::count(processing.stages, stage.name, &StageConfig::name) != 0) {
+      table.fail("name", "another stage has this name");
+    }
+    const auto plugin = table.text("plugin");
+    if (!plugin) table.fail("plugin", "must name the stage's shared library");
+    stage.plugin = (folder / *plugin).lexically_normal();
+    stage.options_json = table.unread_as_json();
+    processing.stages.push_back(std::move(stage));
+  }
+  if (processing.stages.size() > kMaxStages) {
+    section.fail("stages", fmt::format("there may be at most {}", kMaxStages));
+  }
+  section.refuse_unread();
 }
 
 // With two storage nodes left, parity is as large as the train.
@@ -181,6 +217,7 @@ Config load_config(const fs::path& file) {
   Section hall = root.table("hall");
   Section hosts = root.table("hosts");
   Section detector = root.table("detector");
+  Section processing = root.table("processing");
   Section network = root.table("network");
   Section recovery = root.table("recovery");
   std::vector<Section> devices = root.tables("devices");
@@ -198,6 +235,7 @@ Config load_config(const fs::path& file) {
   read_seconds(recovery, "repair_after_s", config.recovery.repair_after, 0.1, 1e7);
   read_bytes(recovery, "scrub_mb_per_s", config.recovery.scrub_bytes_per_s, 1e6, 0, 1e5);
   recovery.refuse_unread();
+  read_processing(processing, folder, config);
 
   for (Section& group : devices) config.devices.push_back(read_device_group(group));
   if (!config.devices.empty() && config.hall.device_servers == 0) {

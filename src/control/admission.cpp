@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 
 #include "catalog/layout.h"
 #include "config/addresses.h"
@@ -13,8 +14,16 @@ namespace {
 // Typical for detector data, and a little cautious.
 constexpr double kRawCompression = 1.2;
 constexpr double kCorrectedCompression = 2.0;
+constexpr double kPhotonsCompression = 5.0;
+constexpr double kFramesPerHit = 4.0;
 constexpr Duration kOpenEndedRoom = 10s;
 constexpr std::uint64_t kMostTrains = 1'000'000'000;
+
+double expected_reduction(const RunSettings& settings) {
+  constexpr std::array kCompression{kRawCompression, kCorrectedCompression, kPhotonsCompression};
+  return kCompression.at(raw(settings.processing)) *
+         (settings.keep == Keep::hits ? kFramesPerHit : 1);
+}
 
 std::optional<Objection> lack_of_room(const Config& config, const HallView& view,
                                       const RunSettings& settings,
@@ -23,10 +32,8 @@ std::optional<Objection> lack_of_room(const Config& config, const HallView& view
   const double modules = settings.shape.modules;
   const double parity = static_cast<double>(lay_out(settings, working, {}).parity.size());
   const double count = static_cast<double>(trains.value_or(kOpenEndedRoom / settings.beat.period));
-  const double each =
-      count * static_cast<double>(settings.shape.fragment_bytes()) * (modules + parity) /
-      working.size() /
-      (settings.processing == Processing::raw ? kRawCompression : kCorrectedCompression);
+  const double each = count * static_cast<double>(settings.shape.fragment_bytes()) *
+                      (modules + parity) / working.size() / expected_reduction(settings);
   for (const unsigned index : working.members()) {
     const NodeId node = storage_node(index);
     const Report& report = view.peer(node).report;
@@ -54,16 +61,18 @@ RunSettings settings_for(const Config& config, const Catalog& catalog,
   const Run* dark = request.dark ? nullptr : catalog.newest_dark(config.detector.shape);
   const Processing processing =
       request.processing.value_or(dark == nullptr ? Processing::raw : Processing::offset);
-  return {.shape = config.detector.shape,
-          .beat = config.detector.beat,
-          .dark = request.dark,
-          .processing = processing,
-          .keep = request.keep,
-          .dark_run = dark == nullptr || processing == Processing::raw ? RunId{} : dark->id,
-          .trains_per_file = config.hall.trains_per_file,
-          .builders = config.hall.builders,
-          .storage = config.hall.storage,
-          .redundancy = config.hall.redundancy};
+  RunSettings settings{.shape = config.detector.shape,
+                       .beat = config.detector.beat,
+                       .dark = request.dark,
+                       .processing = processing,
+                       .keep = request.keep,
+                       .trains_per_file = config.hall.trains_per_file,
+                       .builders = config.hall.builders,
+                       .storage = config.hall.storage,
+                       .redundancy = config.hall.redundancy,
+                       .conversion = config.processing.conversion};
+  if (dark != nullptr && settings.needs_constants()) settings.dark_run = dark->id;
+  return settings;
 }
 
 std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
@@ -73,13 +82,10 @@ std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
   if (trains && (*trains == 0 || *trains > kMostTrains)) {
     return Objection{final, fmt::format("a run has from 1 to {} trains", kMostTrains)};
   }
-  if (settings.processing == Processing::photons || settings.keep == Keep::hits) {
-    return Objection{final, "this version stores raw or offset-corrected frames, and keeps all"};
-  }
   if (const Run* other = catalog.triggering_at(view.hall_time())) {
     return Objection{for_now, fmt::format("run {} still has triggers to come", raw(other->id))};
   }
-  if (settings.processing != Processing::raw && settings.dark_run == RunId{}) {
+  if (settings.needs_constants() && settings.dark_run == RunId{}) {
     return Objection{
         for_now, "this processing needs a dark run of this detector shape; take one with --dark"};
   }

@@ -13,7 +13,8 @@ constexpr std::size_t kMostOrphans = 10'000;  // In one sweep of one run.
 
 }  // namespace
 
-std::optional<Verdict> adopt(const RunSettings& settings, const Survey& survey, TrainId train) {
+std::optional<Verdict> adopt(const Run& run, const Survey& survey, TrainId train) {
+  const RunSettings& settings = run.settings;
   const unsigned modules = settings.shape.modules;
   std::map<AttemptId, Verdict> attempts;
   std::map<AttemptId, ModuleSet> covered;  // By parity.
@@ -41,7 +42,8 @@ std::optional<Verdict> adopt(const RunSettings& settings, const Survey& survey, 
                            ? !present.empty() && covered[attempt] == present &&
                                  survives_any_node(present, survey.copies_of(verdict))
                            : complete;
-    if (whole && (!best || present.size() > best->present().size())) best = verdict;
+    if (whole && run.is_in_tune(verdict) && (!best || present.size() > best->present().size()))
+      best = verdict;
   }
   return best;
 }
@@ -151,8 +153,7 @@ void Sweeper::decide(const Survey& survey, const std::vector<Orphan>& orphans) {
   for (const Orphan& orphan : orphans) {
     if (!seen_.contains({run->id, orphan.train})) continue;  // Someone has spoken up meanwhile.
     const Verdict lost{.train = orphan.train, .outcome = Outcome::lost, .reason = orphan.reason};
-    commands.emplace_back(
-        Decide{run->id, adopt(run->settings, survey, orphan.train).value_or(lost)});
+    commands.emplace_back(Decide{run->id, adopt(*run, survey, orphan.train).value_or(lost)});
   }
   keeper_.propose(std::move(commands));
 }

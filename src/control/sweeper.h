@@ -11,7 +11,7 @@
 namespace trainline {
 
 // A saved verdict for a train of which storage holds a whole attempt, if there is one.
-std::optional<Verdict> adopt(const RunSettings& settings, const Survey& survey, TrainId train);
+std::optional<Verdict> adopt(const Run& run, const Survey& survey, TrainId train);
 
 // The coordinator's verdicts on the trains that no front-end and no builder holds. They are the
 // only source of lost verdicts, and come only after storage has been asked for a whole attempt.

@@ -24,7 +24,8 @@ Frontend::Frontend(Host& host, const Config& config, Source& source)
       buffer_(host, config),
       digitizer_(host, config.detector, source, mirror_.catalog(), buffer_,
                  [this](TrainKey train) { on_readout(train); }),
-      dispatcher_(host, config, buffer_) {}
+      dispatcher_(host, config, buffer_),
+      peephole_(host, config.detector.shape, source) {}
 
 void Frontend::on_message(NodeId from, const Message& message, const Bytes& payload) {
   if (mirror_.on_message(from, message, payload)) return;
@@ -42,6 +43,9 @@ void Frontend::on_message(NodeId from, const Message& message, const Bytes& payl
                         },
                         [&](const Abandon& abandon) { receive(builder, abandon); },
                         [&](const Closed& closed) { buffer_.forget(closed.train); },
+                        [&](const Peek& peek) {
+                          peephole_.receive(from, peek, !mirror_.catalog().open_runs().empty());
+                        },
                         [](const auto& /*other*/) {}},
              message);
 }

@@ -3,6 +3,7 @@
 #include "frontend/digitizer.h"
 #include "frontend/dispatcher.h"
 #include "frontend/fragment_buffer.h"
+#include "frontend/peephole.h"
 #include "protocol/catalog_mirror.h"
 
 namespace trainline {
@@ -36,6 +37,7 @@ class Frontend : public Node {
   FragmentBuffer buffer_;
   Digitizer digitizer_;
   Dispatcher dispatcher_;
+  Peephole peephole_;
   Instant tended_{};
   std::uint64_t sent_bytes_ = 0;
 };

@@ -3,15 +3,20 @@
 #include <emmintrin.h>
 
 #include <algorithm>
+#include <cmath>
 #include <stdexcept>
 #include <vector>
 
+#include "processing/bad_pixels.h"
 #include "processing/piece.h"
 
 namespace trainline {
 namespace {
 
 constexpr std::size_t kTilePixels = 256;  // So that a tile of every train stays in L1 cache.
+// In ADU. Without these, a detector whose pixels are nearly all alike would lose the rest.
+constexpr double kLeastOffsetSigma = 10;
+constexpr double kLeastNoiseSigma = 0.25;
 
 // In SSE2, which every x86-64 CPU has, because GCC turns the plain loop into branches.
 void order_tiles(std::uint16_t* lower, std::uint16_t* upper) {
@@ -74,11 +79,65 @@ std::vector<std::vector<Bytes>> chunks_by_position(const Shape& shape,
   return chunks;
 }
 
+std::size_t maps_begin(const Shape& shape) { return (shape.fragment_bytes() + 63) / 64 * 64; }
+
+// Over all frame positions. They are integers, so that every machine gets the same.
+struct DarkSums {
+  explicit DarkSums(std::size_t pixels) : offsets(pixels), squares(pixels) {}
+
+  void add(const std::uint16_t* samples, std::size_t stride, std::size_t count,
+           const std::uint16_t* medians) {
+    const std::size_t pixels = offsets.size();
+    for (std::size_t i = 0; i < pixels; ++i) offsets[i] += medians[i];
+    for (std::size_t frame = 0; frame < count; ++frame) {
+      const std::uint16_t* values = samples + frame * stride;
+      for (std::size_t i = 0; i < pixels; ++i) {
+        const auto distance = static_cast<std::uint32_t>(values[i] - medians[i]);
+        squares[i] += static_cast<std::uint32_t>(distance * distance);
+      }
+    }
+    ++positions;
+    frames += count;
+  }
+
+  std::vector<std::uint32_t> offsets;
+  std::vector<std::uint64_t> squares;
+  unsigned positions = 0;
+  std::uint64_t frames = 0;
+};
+
+void write_pixel_maps(const DarkSums& sums, std::span<const float> given_gain, std::byte* out) {
+  const std::size_t pixels = sums.offsets.size();
+  const std::span gain(reinterpret_cast<float*>(out), pixels);
+  const std::span noise(gain.data() + pixels, pixels);
+  const std::span mask(reinterpret_cast<std::uint32_t*>(noise.data() + pixels), pixels);
+  std::ranges::fill(mask, sums.frames == 0 ? kNoDark : 0);
+  if (sums.frames != 0) {
+    std::vector<float> levels(pixels);
+    for (std::size_t i = 0; i < pixels; ++i) {
+      levels[i] = static_cast<float>(1.0 * sums.offsets[i] / sums.positions);
+      noise[i] = static_cast<float>(
+          std::sqrt(static_cast<double>(sums.squares[i]) / static_cast<double>(sums.frames)));
+    }
+    mask_outliers(levels, kLeastOffsetSigma, kBadOffset, mask);
+    mask_outliers(noise, kLeastNoiseSigma, kBadNoise, mask);
+  }
+  for (std::size_t i = 0; i < pixels; ++i) {
+    const float given = given_gain.empty() ? 1 : given_gain[i];
+    if (const bool usable = given > 0 && given <= kMostGain; !usable) mask[i] |= kBadGain;
+    gain[i] = mask[i] == 0 ? given : 0;
+  }
+}
+
 }  // namespace
 
-std::size_t constants_bytes(const Shape& shape) { return shape.fragment_bytes(); }
+std::size_t constants_bytes(const Shape& shape) {
+  return maps_begin(shape) + shape.frame_pixels() * 3 * sizeof(float);
+}
 
-Bytes compute_constants(const Shape& shape, std::span<const Bytes> dark_pieces) {
+Bytes compute_constants(const Shape& shape, std::span<const Bytes> dark_pieces,
+                        std::span<const float> gain) {
+  check(gain.empty() || gain.size() == shape.frame_pixels(), "each pixel has a gain");
   const auto chunks = chunks_by_position(shape, dark_pieces);
   const std::size_t pixels = shape.frame_pixels();
   // The padding completes the last tile, and keeps frames out of each other's cache sets.
@@ -86,6 +145,8 @@ Bytes compute_constants(const Shape& shape, std::span<const Bytes> dark_pieces) 
   std::vector<std::uint16_t> samples(dark_pieces.size() * stride);
   Bytes constants = Bytes::allocate(constants_bytes(shape));
   auto* offsets = reinterpret_cast<std::uint16_t*>(constants.data());
+  std::ranges::fill(constants.span().subspan(shape.fragment_bytes()), std::byte{});
+  DarkSums sums(pixels);
 
   for (const std::vector<Bytes>& frames : chunks) {
     for (std::size_t i = 0; i < frames.size(); ++i) {
@@ -97,9 +158,11 @@ Bytes compute_constants(const Shape& shape, std::span<const Bytes> dark_pieces) 
       std::fill_n(offsets, pixels, 0);
     } else {
       take_medians(samples.data(), stride, frames.size(), {offsets, pixels});
+      sums.add(samples.data(), stride, frames.size(), offsets);
     }
     offsets += pixels;
   }
+  write_pixel_maps(sums, gain, constants.data() + maps_begin(shape));
   return constants;
 }
 
@@ -107,6 +170,15 @@ std::span<const std::uint16_t> offsets_in(const Shape& shape, const Bytes& const
   check(constants.size() >= shape.fragment_bytes(), "constants hold every offset");
   return {reinterpret_cast<const std::uint16_t*>(constants.data()),
           shape.frames * shape.frame_pixels()};
+}
+
+PixelMaps pixel_maps_in(const Shape& shape, const Bytes& constants) {
+  check(constants.size() == constants_bytes(shape), "constants hold the pixel maps");
+  const std::size_t pixels = shape.frame_pixels();
+  const auto* first = reinterpret_cast<const float*>(constants.data() + maps_begin(shape));
+  return {{first, pixels},
+          {first + pixels, pixels},
+          {reinterpret_cast<const std::uint32_t*>(first + 2 * pixels), pixels}};
 }
 
 }  // namespace trainline

@@ -11,15 +11,32 @@ namespace trainline {
 // The most trains of a dark run that go into one module's constants.
 inline constexpr unsigned kMostDarkTrains = 32;
 
-// Constants start with the offsets. Whatever else a calibration needs follows them.
+// Bits of a pixel's mask. A good pixel has none.
+inline constexpr std::uint32_t kBadOffset = 1U << 0U;
+inline constexpr std::uint32_t kBadNoise = 1U << 1U;
+inline constexpr std::uint32_t kNoDark = 1U << 3U;
+inline constexpr std::uint32_t kBadGain = 1U << 4U;
+inline constexpr float kMostGain = 50;
+
+// Each is (rows, cols), and holds for every frame position.
+struct PixelMaps {
+  std::span<const float> gain;   // Relative, and 0 for a bad pixel.
+  std::span<const float> noise;  // The RMS of the dark frames about their offsets, in ADU.
+  std::span<const std::uint32_t> mask;
+};
+
+// Constants are the offsets, and then the pixel maps.
 std::size_t constants_bytes(const Shape& shape);
 
 // One module's calibration constants, from its raw pieces of a dark run. The same pieces give the
 // same bytes on every machine. With no pieces, the offsets are zero. Throws on a malformed piece.
-Bytes compute_constants(const Shape& shape, std::span<const Bytes> dark_pieces);
+// `gain` is the module's relative gain, or empty for 1.
+Bytes compute_constants(const Shape& shape, std::span<const Bytes> dark_pieces,
+                        std::span<const float> gain = {});
 
 // (frames, rows, cols): the dark median of each pixel at each frame position. A median that
 // falls between two integers is rounded to the even one.
 std::span<const std::uint16_t> offsets_in(const Shape& shape, const Bytes& constants);
+PixelMaps pixel_maps_in(const Shape& shape, const Bytes& constants);
 
 }  // namespace trainline

@@ -111,6 +111,22 @@ void PieceWriter::finish() {
   append(stored.size());
 }
 
+void PieceWriter::keep_only(std::span<const std::uint32_t> positions) {
+  check(std::exchange(finished_, false), "frames are chosen from a finished piece");
+  const std::vector<Chunk> all = std::exchange(index_.chunks, {});
+  std::size_t needed = index_bytes(positions.size());
+  for (const std::uint32_t position : positions) needed += all.at(position).size;
+  const Bytes whole = std::exchange(buffer_, Bytes::allocate(needed));
+  size_ = crc_ = 0;
+  for (const std::uint32_t position : positions) {
+    const Chunk& chunk = all[position];
+    std::memcpy(buffer_.data() + size_, whole.data() + chunk.offset, chunk.size);
+    index_.chunks.push_back({static_cast<std::uint32_t>(size_), chunk.size, position});
+    append(chunk.size);
+  }
+  finish();
+}
+
 void PieceWriter::append(std::size_t size) {
   crc_ = crc32c(buffer_.span().subspan(size_, size), crc_);
   size_ += size;

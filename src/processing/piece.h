@@ -37,13 +37,17 @@ std::optional<PieceIndex> read_piece_index(std::span<const std::byte> tail,
 // Calibrates, compresses and checksums frames as they arrive.
 class PieceWriter {
  public:
-  // `constants` are the module's (see constants.h), or empty to keep the frames raw.
+  // `constants` are the module's (see constants.h), or empty to keep the frames as they are given.
   PieceWriter(const Shape& shape, Bytes constants, std::uint32_t constants_crc);
 
+  // The frames that it is given have already been corrected, with these constants.
+  void record_constants(std::uint32_t crc) { index_.constants_crc = crc; }
   // Takes the train's next frame, at any alignment.
   void add_frame(std::span<const std::byte> frame);
   // Appends the index.
   void finish();
+  // Makes a finished piece anew, of only the frames at these rising positions.
+  void keep_only(std::span<const std::uint32_t> positions);
 
   // The piece so far. Bytes that have been returned never change or move.
   [[nodiscard]] Bytes bytes() const { return buffer_.slice(0, size_); }

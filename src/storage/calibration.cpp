@@ -16,6 +16,7 @@ struct Job : std::enable_shared_from_this<Job> {
   RangeReader& reader;
   RunId dark_run{};
   unsigned module = 0;
+  std::vector<float> gain;
   std::function<void(std::optional<Calibration>)> done;
 
   std::uint32_t next_range = 0;
@@ -71,7 +72,7 @@ struct Job : std::enable_shared_from_this<Job> {
     host.offload(
         Host::Pool::compute,
         [self, shape] {
-          const Bytes constants = compute_constants(shape, self->pieces);
+          const Bytes constants = compute_constants(shape, self->pieces, self->gain);
           const Digest digest = digest_of(constants);
           self->result = {{{constants_key(self->dark_run, self->module), digest}, constants},
                           {digest, static_cast<std::uint32_t>(self->pieces.size())}};
@@ -84,11 +85,18 @@ struct Job : std::enable_shared_from_this<Job> {
 
 }  // namespace
 
-void calibrate(Host& host, const Catalog& catalog, RangeReader& reader, RunId dark_run,
-               unsigned module, std::function<void(std::optional<Calibration>)> done) {
+void calibrate(Host& host, const Config& config, const Catalog& catalog, RangeReader& reader,
+               RunId dark_run, unsigned module,
+               std::function<void(std::optional<Calibration>)> done) {
   const auto job = std::make_shared<Job>(host, catalog, reader);
   job->dark_run = dark_run;
   job->module = module;
+  const Run* run = catalog.find(dark_run);
+  if (const std::span gain(config.processing.gain);
+      !gain.empty() && run != nullptr && run->settings.shape == config.detector.shape) {
+    const std::size_t pixels = config.detector.shape.frame_pixels();
+    std::ranges::copy(gain.subspan(module * pixels, pixels), std::back_inserter(job->gain));
+  }
   job->done = std::move(done);
   job->advance();
 }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "catalog/catalog.h"
+#include "config/config.h"
 #include "protocol/range_reader.h"
 
 namespace trainline {
@@ -15,7 +16,8 @@ struct Calibration {
 
 // Computes a module's constants from the first saved trains of a dark run that have the module.
 // Every node gets the same result, or nothing if one of those trains is out of reach.
-void calibrate(Host& host, const Catalog& catalog, RangeReader& reader, RunId dark_run,
-               unsigned module, std::function<void(std::optional<Calibration>)> done);
+void calibrate(Host& host, const Config& config, const Catalog& catalog, RangeReader& reader,
+               RunId dark_run, unsigned module,
+               std::function<void(std::optional<Calibration>)> done);
 
 }  // namespace trainline

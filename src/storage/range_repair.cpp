@@ -90,8 +90,8 @@ void RangeRepair::get_constants(const PieceInfo& wanted) {
   const auto self = shared_from_this();
   const auto compute = [self, module = wanted.key.part.index] {
     const Context& context = self->context_;
-    calibrate(context.host, context.catalog, context.reader, self->range_.run, module,
-              [self, module](const std::optional<Calibration>& made) {
+    calibrate(context.host, context.config, context.catalog, context.reader, self->range_.run,
+              module, [self, module](const std::optional<Calibration>& made) {
                 if (made) {
                   self->keep(made->piece);
                   self->result_.to_propose.emplace_back(

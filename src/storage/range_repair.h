@@ -19,6 +19,7 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
  public:
   struct Context {
     Host& host;
+    const Config& config;
     const Catalog& catalog;
     Shelf& shelf;
     PieceStore& store;

@@ -38,7 +38,13 @@ Reconciler::Reconciler(Host& host, const Config& config, CatalogMirror& mirror, 
     : host_(host),
       config_(config),
       mirror_(mirror),
-      context_{host, mirror.catalog(), shelf, store, reader, [this] { return trains_at_once(); }},
+      context_{host,
+               config,
+               mirror.catalog(),
+               shelf,
+               store,
+               reader,
+               [this] { return trains_at_once(); }},
       next_scrub_(host.now() + kScrubRest) {}
 
 void Reconciler::on_command(const Command& command) {

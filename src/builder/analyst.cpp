@@ -1,0 +1,50 @@
+#include "builder/analyst.h"
+
+namespace trainline {
+
+std::unique_ptr<Assembly> Analyst::begin(const Run& run, TrainId train) const {
+  return begin({{run.id, train}, run.settings, run.tuning_at(train), run.settings.shape.frames});
+}
+
+std::unique_ptr<Assembly> Analyst::begin_sample(TrainId train, unsigned frames) const {
+  const RunSettings settings{.shape = config_.detector.shape,
+                             .conversion = config_.processing.conversion};
+  return begin({{{}, train}, settings, catalog_.tuning_at(train), frames});
+}
+
+// Raw frames are stored without constants, but are measured with the newest ones at hand.
+std::unique_ptr<Assembly> Analyst::begin(Recipe recipe) const {
+  const RunSettings& settings = recipe.settings;
+  const RunId dark = settings.needs_constants() ? settings.dark_run : constants_.newest_loaded();
+  if (const auto* found = constants_.find(dark); found != nullptr && !settings.dark) {
+    recipe.constants = *found;
+  }
+  Bytes corrected = stages_ != nullptr && !recipe.constants.empty() ? stages_->lease() : Bytes{};
+  return std::make_unique<Assembly>(std::move(recipe), std::move(corrected));
+}
+
+std::shared_ptr<const Findings> Analyst::conclude(Assembly& assembly, ModuleSet present) {
+  const auto train =
+      std::make_shared<BuiltTrain>(BuiltTrain{assembly.recipe(), assembly.measure(present),
+                                              std::vector<Bytes>(config_.detector.shape.modules)});
+  for (const unsigned module : present.members()) {
+    train->pieces[module] = assembly.piece(module).bytes();
+  }
+  auto findings = std::make_shared<Findings>(Findings{true, {}, train->live.hits});
+  const auto finish = [this, train, findings](std::vector<StageResult> stages) {
+    if (train->live.result) train->live.result->stages = std::move(stages);
+    findings->pending = false;
+    findings->result = train->live.result;
+    desk_.publish(train);
+  };
+  if (Bytes corrected = assembly.take_corrected(); !corrected.empty()) {
+    stages_->run(train->live, std::move(corrected), finish);
+  } else {
+    std::vector<StageResult> skipped;
+    for (const StageConfig& stage : config_.processing.stages) skipped.push_back({stage.name});
+    finish(std::move(skipped));
+  }
+  return findings;
+}
+
+}  // namespace trainline

@@ -1,0 +1,143 @@
+#include "builder/live_desk.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+#include "processing/constants.h"
+
+namespace trainline {
+namespace {
+
+constexpr Duration kLease = 2s;
+constexpr Duration kKeepNewestFor = 1s;
+constexpr std::size_t kMostViewers = 256;
+constexpr std::size_t kMostQuestions = 256;
+constexpr int kLargest = 32767;
+
+// Turns a stored frame back into corrected ADU.
+void render_frame(const Recipe& recipe, unsigned module, unsigned position,
+                  std::span<std::uint16_t> stored, std::span<std::int16_t> out) {
+  const RunSettings& settings = recipe.settings;
+  if (recipe.constants.empty()) {
+    std::ranges::transform(stored, out.begin(), [](int raw) { return std::min(raw, kLargest); });
+    return;
+  }
+  const Bytes& constants = recipe.constants[module].bytes;
+  if (settings.processing == Processing::photons) {
+    const auto mask = pixel_maps_in(settings.shape, constants).mask;
+    for (std::size_t i = 0; i < out.size(); ++i) {
+      const double adu = std::min<double>(stored[i] * settings.conversion.adu_per_photon, kLargest);
+      out[i] = mask[i] != 0 ? kMaskedPixel : static_cast<std::int16_t>(std::lrint(adu));
+    }
+    return;
+  }
+  if (settings.processing == Processing::offset) {
+    const auto offsets = offsets_in(settings.shape, constants).subspan(position * out.size());
+    for (std::size_t i = 0; i < out.size(); ++i) stored[i] += offsets[i];
+  }
+  std::ignore = recipe.corrector(module).correct(std::as_bytes(stored), position, out);
+}
+
+Bytes render(const BuiltTrain& train, std::span<const std::uint32_t> positions) {
+  const Shape& shape = train.recipe.settings.shape;
+  const std::size_t pixels = shape.frame_pixels();
+  Bytes frames = Bytes::allocate(positions.size() * shape.modules * shape.frame_bytes());
+  std::vector<std::uint16_t> stored(pixels);
+  for (unsigned module = 0; module < shape.modules; ++module) {
+    const Bytes& piece = train.pieces[module];
+    const std::optional<PieceIndex> index = read_piece_index(piece.span(), piece.size());
+    for (std::size_t i = 0; i < positions.size(); ++i) {
+      const std::span out(
+          reinterpret_cast<std::int16_t*>(frames.data()) + (i * shape.modules + module) * pixels,
+          pixels);
+      const Chunk* chunk = index ? &index->chunks.at(positions[i]) : nullptr;
+      if (chunk != nullptr &&
+          decode_chunk(piece.span().subspan(chunk->offset, chunk->size), stored)) {
+        render_frame(train.recipe, module, positions[i], stored, out);
+      } else {
+        std::ranges::fill(out, kMaskedPixel);
+      }
+    }
+  }
+  return frames;
+}
+
+bool can_answer(const BuiltTrain& train, const FramesRequest& request) {
+  const Shape& shape = train.recipe.settings.shape;
+  const std::size_t count = request.positions.size();
+  const std::size_t bytes = count * shape.modules * shape.frame_bytes();
+  return request.train == train.live.train &&
+         bytes <= (count == 1 ? 4 * kMostLiveBytes : kMostLiveBytes) &&
+         std::ranges::all_of(request.positions, [&](auto it) { return it < train.live.frames; });
+}
+
+}  // namespace
+
+void LiveDesk::on_message(NodeId from, const Message& message) {
+  if (const auto* watch = std::get_if<Watch>(&message)) {
+    if (viewers_.size() < kMostViewers || viewers_.contains(from)) {
+      viewers_[from] = {*watch, host_.now()};
+    }
+  } else if (const auto* request = std::get_if<FramesRequest>(&message)) {
+    if (questions_.size() == kMostQuestions) return host_.send(from, FramesReply{request->token});
+    questions_.push_back({from, *request});
+    answer_next();
+  }
+}
+
+void LiveDesk::on_unlinked(NodeId viewer) {
+  viewers_.erase(viewer);
+  std::erase_if(questions_, [&](const Question& question) { return question.from == viewer; });
+}
+
+void LiveDesk::on_tick() {
+  const Instant now = host_.now();
+  std::erase_if(viewers_, [&](const auto& entry) { return now - entry.second.renewed > kLease; });
+  if (now - newest_at_ > kKeepNewestFor) newest_.reset();
+}
+
+void LiveDesk::publish(std::shared_ptr<const BuiltTrain> train) {
+  bool keep = false;
+  for (const auto& [id, viewer] : viewers_) {
+    host_.send(id, train->live);
+    keep |= viewer.watch.frames;
+  }
+  if (!keep || (newest_ && newest_->live.train > train->live.train)) return;
+  newest_ = std::move(train);
+  newest_at_ = host_.now();
+}
+
+bool LiveDesk::wants_alignment() const {
+  return std::ranges::any_of(viewers_ | std::views::values,
+                             [](const Viewer& viewer) { return viewer.watch.align; });
+}
+
+// One job at a time, whose frames go to all who have asked for the same ones by its end.
+void LiveDesk::answer_next() {
+  while (!rendering_ && !questions_.empty()) {
+    const FramesRequest request = questions_.front().request;
+    if (!newest_ || !can_answer(*newest_, request)) {
+      host_.send(questions_.front().from, FramesReply{request.token});
+      questions_.pop_front();
+      continue;
+    }
+    rendering_ = true;
+    const auto frames = std::make_shared<Bytes>();
+    host_.offload(
+        Host::Pool::read,
+        [frames, train = newest_, request] { *frames = render(*train, request.positions); },
+        [this, frames, request](const std::exception_ptr& /*error*/) {
+          std::erase_if(questions_, [&](const Question& it) {
+            const bool same =
+                it.request.train == request.train && it.request.positions == request.positions;
+            if (same) host_.send(it.from, FramesReply{it.request.token}, *frames);
+            return same;
+          });
+          rendering_ = false;
+          answer_next();
+        });
+  }
+}
+
+}  // namespace trainline

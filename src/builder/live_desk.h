@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "builder/assembly.h"
+#include "protocol/node.h"
+
+namespace trainline {
+
+// An assembled train with all of its frames, as viewers may ask for them.
+struct BuiltTrain {
+  Recipe recipe;
+  LiveTrain live;
+  std::vector<Bytes> pieces;  // By module, and empty if it is missing.
+};
+
+// Serves viewers. It holds at most one train for them, briefly, and decodes frames off the loop.
+class LiveDesk {
+ public:
+  explicit LiveDesk(Host& host) : host_(host) {}
+
+  void on_message(NodeId from, const Message& message);
+  void on_unlinked(NodeId viewer);
+  void on_tick();
+  void publish(std::shared_ptr<const BuiltTrain> train);
+
+  [[nodiscard]] bool wants_alignment() const;
+  [[nodiscard]] std::size_t viewers() const { return viewers_.size(); }
+
+ private:
+  struct Viewer {
+    Watch watch;
+    Instant renewed;
+  };
+  struct Question {
+    NodeId from;
+    FramesRequest request;
+  };
+
+  void answer_next();
+
+  Host& host_;
+  std::map<NodeId, Viewer> viewers_;
+  std::shared_ptr<const BuiltTrain> newest_;
+  Instant newest_at_{};
+  std::deque<Question> questions_;
+  bool rendering_ = false;
+};
+
+}  // namespace trainline

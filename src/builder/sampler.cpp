@@ -1,0 +1,54 @@
+#include "builder/sampler.h"
+
+#include <algorithm>
+
+namespace trainline {
+namespace {
+
+constexpr Duration kShortestGap = 100ms;
+constexpr Duration kPatience = 400ms;
+constexpr std::size_t kBytesPerModule = 2 << 20;
+
+}  // namespace
+
+void Sampler::on_tick(bool wanted) {
+  if (assembly_ && host_.now() - begun_ > kPatience) finish();
+  if (!wanted || assembly_) return;
+  const Beat& beat = config_.detector.beat;
+  const std::uint64_t stride = (kShortestGap + beat.period - 1ns) / beat.period;
+  const std::uint64_t turn = raw(beat.train_at(host_.wall())) / stride;
+  const TrainId train{turn * stride};
+  if (turn % config_.hall.builders == host_.self().index && train != last_) begin(train);
+}
+
+void Sampler::on_data(unsigned module, const PeekData& data, const Bytes& payload) {
+  if (!assembly_ || data.train != last_ || !awaited_.contains(module)) return;
+  awaited_.erase(module);
+  if (payload.size() == assembly_->recipe().frames * config_.detector.shape.frame_bytes() &&
+      assembly_->add(module, data.frame_crcs, payload.span())) {
+    whole_.insert(module);
+  }
+  if (awaited_.empty()) finish();
+}
+
+void Sampler::begin(TrainId train) {
+  const Shape& shape = config_.detector.shape;
+  const auto frames = static_cast<std::uint32_t>(
+      std::clamp<std::size_t>(kBytesPerModule / shape.frame_bytes(), 1, shape.frames));
+  last_ = train;
+  begun_ = host_.now();
+  assembly_ = analyst_.begin_sample(train, frames);
+  awaited_ = whole_ = {};
+  for (unsigned module = 0; module < shape.modules; ++module) {
+    if (!host_.linked(frontend_node(module))) continue;
+    awaited_.insert(module);
+    host_.send(frontend_node(module), Peek{train, frames});
+  }
+}
+
+void Sampler::finish() {
+  if (!whole_.empty()) analyst_.conclude(*assembly_, whole_);
+  assembly_.reset();
+}
+
+}  // namespace trainline

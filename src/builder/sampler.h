@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+
+#include "builder/analyst.h"
+
+namespace trainline {
+
+// For alignment: fetches and analyses the first frames of up to ten trains a second, with builders
+// taking turns. Nothing is stored, and a sample that is missed is not repeated.
+class Sampler {
+ public:
+  Sampler(Host& host, const Config& config, Analyst& analyst)
+      : host_(host), config_(config), analyst_(analyst) {}
+
+  void on_tick(bool wanted);
+  void on_data(unsigned module, const PeekData& data, const Bytes& payload);
+
+ private:
+  void begin(TrainId train);
+  void finish();
+
+  Host& host_;
+  const Config& config_;
+  Analyst& analyst_;
+  std::unique_ptr<Assembly> assembly_;
+  Instant begun_{};
+  ModuleSet awaited_;
+  ModuleSet whole_;
+  TrainId last_{};
+};
+
+}  // namespace trainline

@@ -1,0 +1,32 @@
+#include "processing/bad_pixels.h"
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+namespace trainline {
+namespace {
+
+constexpr double kSigmas = 6;
+constexpr double kSigmaPerMedianDeviation = 1.4826;  // For a normal distribution.
+
+double lower_median(std::vector<double> values) {
+  const auto middle = values.begin() + (std::ssize(values) - 1) / 2;
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
+
+}  // namespace
+
+void mask_outliers(std::span<const float> values, double least_sigma, std::uint32_t bit,
+                   std::span<std::uint32_t> mask) {
+  std::vector<double> deviations(values.begin(), values.end());
+  const double median = lower_median(deviations);
+  for (double& deviation : deviations) deviation = std::abs(deviation - median);
+  const double sigma = std::max(least_sigma, kSigmaPerMedianDeviation * lower_median(deviations));
+  for (std::size_t i = 0; i < values.size(); ++i) {
+    if (deviations[i] > kSigmas * sigma) mask[i] |= bit;
+  }
+}
+
+}  // namespace trainline

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/simd.h"
+#include "base/tuning.h"
+
+namespace trainline {
+
+struct FrameSums {
+  std::uint32_t lit = 0;
+  std::uint32_t clipped = 0;
+  std::uint64_t adu = 0;                                      // In lit pixels.
+  std::array<std::uint64_t, Tuning::kMostRegions> regions{};  // The same.
+};
+
+// Corrects and measures one module's frames (docs/processing.md has the arithmetic). It works on
+// one row of chips at a time, which stays in L1 cache. Every path gives the same results.
+class Corrector {
+ public:
+  // `stored` decides which values count as clipped, and whether common mode is subtracted.
+  Corrector(const Shape& shape, unsigned module, Bytes constants, Processing stored,
+            const Conversion& conversion, const Tuning& tuning, SimdPath path = best_simd_path());
+
+  // The frame may have any alignment. `corrected` (ADU, or kMaskedPixel) and `photons` are each
+  // filled, unless they are empty.
+  [[nodiscard]] FrameSums correct(std::span<const std::byte> frame, unsigned position,
+                                  std::span<std::int16_t> corrected = {},
+                                  std::span<std::uint16_t> photons = {}) const;
+
+  struct Plan {
+    Shape shape;
+    Bytes constants;
+    Processing stored{};
+    bool common_mode = false;
+    std::int16_t lit_above = 0;
+    float photons_per_adu = 0;
+    std::vector<Region> regions;
+  };
+
+ private:
+  Plan plan_;
+  SimdPath path_;
+};
+
+}  // namespace trainline
