@@ -21,7 +21,8 @@ constexpr std::size_t kSpansPerWrite = 64;
 }  // namespace
 
 bool Outbox::push(Frame frame) {
-  auto& [message, payload, checked] = frame;
+  const std::string_view message = frame.message;
+  Bytes payload = std::move(frame.payload);
   const FramePrefix prefix{static_cast<std::uint32_t>(message.size()),
                            static_cast<std::uint32_t>(payload.size())};
   const std::size_t head_bytes = sizeof prefix + message.size();
@@ -38,7 +39,7 @@ bool Outbox::push(Frame frame) {
   }
   Segment& segment = segments_.back();
   segment.heads.append(reinterpret_cast<const char*>(&prefix), sizeof prefix).append(message);
-  segment.spliced = checked && payload.size() >= Splicer::kWorthFrom;
+  segment.spliced = frame.checked && payload.size() >= Splicer::kWorthFrom;
   segment.payload = std::move(payload);
   return true;
 }
