@@ -25,6 +25,47 @@ written, then goes to the back of the loop's queue.
 So a message costs under 1 µs, and the rest is the price of waking a thread. The cost of a message
 falls as a node gets busier.
 
+## Copying against zero-copy sends
+
+All figures are from a 32-core VM that other work kept at a load of 40 to 90, so they are noisy.
+
+`build/bin/bench_links --bytes N --seconds 1`, CPU-s per GB of both ends, median and range of three:
+
+| Payload | `sendmsg` ([patch](alternatives/copying-sends.patch)) | `vmsplice` and `splice` | `MSG_ZEROCOPY` ([patch](alternatives/msg-zerocopy.patch)) |
+|---|---|---|---|
+| 32 KiB | 0.86 (0.82-0.88) | 0.88 (0.77-0.94) | 0.99 (0.90-1.11) |
+| 256 KiB | 0.32 (0.27-0.38) | 0.30 (0.23-0.30) | 0.45 (0.33-0.52) |
+
+In single runs of 1.5 s, splicing cost 8% and 13% more at 8 and 16 KiB, and 21%, 25% and 31% less at
+64 KiB, 256 KiB and 1 MiB. So it starts at 32 KiB, where the two are level.
+
+`bench/record --seconds 8 --rows 128 --cols 128` (67 nodes, 1.85 GB/s, every pixel right), CPU-s per GB:
+
+| | Front-ends | Builders | All |
+|---|---|---|---|
+| Copying, at e383251 (one run) | 0.42 | 0.92 | 1.85 |
+| Splicing, at e383251 (one run) | 0.30 | 0.84 | 1.63 |
+| Copying, with the slower library encoder (two runs) | 0.37, 0.41 | 3.59, 3.72 | 4.42, 4.67 |
+| Splicing, with the slower library encoder (two runs) | 0.28, 0.35 | 3.53, 3.91 | 4.28, 4.75 |
+
+Splicing won at the front-ends in every pair. With the slow encoder the total's noise hid it. In the
+profile the sender's copy (`_copy_from_iter`, 719 samples) is gone, and the receiver's (950 to 1,000)
+is what remains of the transport. Far above both, with 8,079 of 12,902 samples on the program's main
+threads, was the kernel zeroing pages at their first touch. That profile includes the start, the dark
+run and the fetch.
+
+`MSG_ZEROCOPY` copies after all over loopback. It was not tried on a real network card. `sendfile` was
+not built: it needs every buffer to lie in a memfd, and an earlier loopback trial gave 0.51 CPU-s per
+GB for it against 0.38 for `vmsplice`.
+
+**What splicing costs.** The kernel reads the pages after the call returns, and on loopback even after
+the acknowledgement. So only fragments and pieces are spliced, whose receivers check a checksum; a
+catalog snapshot is copied. One pipe serves all of a node's links, because a user's pipes are limited
+to 64 MiB by default. What a socket does not take is spliced to `/dev/null`, and offered again later.
+
+**A wrong guess.** I expected zero-copy to matter everywhere. With a 256 KiB switch queue, grants are
+32 KiB, and there it saves nothing: waking two threads for each grant costs more than the bytes do.
+
 ## Telling a dead machine from a paused process
 
 A link into a black hole must go down in about 3 s. A builder that is paused for 3 s or more should
