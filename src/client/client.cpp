@@ -2,6 +2,7 @@
 
 #include "client/fetch.h"
 #include "client/ledger_feed.h"
+#include "client/retune.h"
 #include "client/run_control.h"
 #include "client/run_facts.h"
 #include "client/run_wait.h"
@@ -95,6 +96,19 @@ std::optional<Run> Client::stop_run() const {
   call.perform({session.sync(kChangePatience), stop_step(session, stopped),
                 session.catch_up(kReadPatience)});
   return stopped == RunId{} ? std::nullopt : std::optional(session.run(stopped));
+}
+
+Tuning Client::tuning() const {
+  Call call(config_, watcher_);
+  call.perform({call.session.sync(kReadPatience)});
+  return call.session.catalog().newest_tuning();
+}
+
+Tuning Client::retune(const RetuneRequest& request) const {
+  Call call(config_, watcher_);
+  Tuning made;
+  call.perform({call.session.sync(kChangePatience), retune_step(call.session, request, made)});
+  return made;
 }
 
 std::vector<Run> Client::runs() const {

@@ -21,6 +21,15 @@ struct RunRequest {
   Keep keep = Keep::all;
 };
 
+// What it leaves out stays as it is.
+struct RetuneRequest {
+  std::optional<double> lit_photons;
+  std::optional<double> hit_percent;
+  std::vector<Region> regions;  // Each replaces the one of its name.
+  std::vector<std::string> dropped_regions;
+  std::optional<TrainId> from;  // Nothing: as soon as is safe.
+};
+
 // Runs and their data, for programs. (For the nodes' health, see status.h.)
 //
 // Calls block, print nothing, and throw ClientError when they cannot do what was asked. Each makes
@@ -42,6 +51,10 @@ class Client {
   [[nodiscard]] RunSummary wait(RunId run) const;
   // Refused until the run has finished. Constants stay for as long as another run needs them.
   void delete_run(RunId run) const;
+
+  // The newest, which may not have begun yet.
+  [[nodiscard]] Tuning tuning() const;
+  [[nodiscard]] Tuning retune(const RetuneRequest& request) const;
 
   // Gives `sink` each verdict once: those so far in train order, then with `follow` the rest in the
   // order of decision until the run has them all.

@@ -76,8 +76,10 @@ void LiveFeed::on_message(NodeId from, const Message& message, const Bytes& payl
 void LiveFeed::on_link(NodeId peer, bool up) {
   if (!dials(peer)) return;
   if (up) {
+    ++builders_;
     host_.send(peer, Watch{options_.frames, options_.align});
   } else {
+    --builders_;
     std::erase_if(questions_, [&](const auto& entry) { return entry.second.builder == peer; });
   }
 }
@@ -85,6 +87,7 @@ void LiveFeed::on_link(NodeId peer, bool up) {
 Duration LiveFeed::on_tick() {
   if (host_.now() - renewed_ >= kRenewEvery) renew();
   ask();
+  if (options_.on_tick) options_.on_tick(builders_);
   return kTick;
 }
 

@@ -51,6 +51,8 @@ class LiveFeed final : public Node {
     // Called once for each train, however often it is retried. Builders finish slightly out of
     // order; `newest` is false for a train that a later one has overtaken.
     std::function<void(const LiveTrain&, bool newest)> on_train;
+    // Called ten times a second, with the number of builders that are in reach.
+    std::function<void(unsigned builders)> on_tick;
   };
   using FramesHandler = std::function<void(LiveFrames)>;
 
@@ -93,6 +95,7 @@ class LiveFeed final : public Node {
   const Config& config_;
   Options options_;
   Instant renewed_{};
+  unsigned builders_ = 0;
   std::set<TrainId> seen_;
   std::optional<LiveTrain> newest_;
   NodeId newest_holder_;

@@ -1,0 +1,126 @@
+#include <fmt/format.h>
+
+#include <cstdio>
+#include <fstream>
+
+#include "cli/client_command.h"
+#include "client/tuning_json.h"
+#include "live/live_feed.h"
+#include "net/socket_host.h"
+
+namespace trainline::cli {
+namespace {
+
+constexpr Duration kPatience = 10s;
+
+struct Options {
+  std::string trains;
+  bool no_align = false;
+  std::filesystem::path image;
+};
+
+void print_json(const LiveTrain& train, const Config& config) {
+  nlohmann::ordered_json object{
+      {"train_id", raw(train.train)},
+      {"run",
+       train.run == RunId{} ? nlohmann::ordered_json() : nlohmann::ordered_json(raw(train.run))},
+      {"triggered_at", to_seconds(config.detector.beat.trigger_of(train.train))},
+      {"seen_at", to_seconds(WallTime{std::chrono::system_clock::now()})},
+      {"modules", train.modules.members()},
+      {"tuning", train.tuning.revision}};
+  if (train.result) {
+    object.update(result_json(*train.result, train.tuning));
+    object.update({{"lit", train.lit}, {"hit_frames", train.hits}});
+  }
+  fmt::print("{}\n", object.dump());
+}
+
+void print_text(const LiveTrain& train) {
+  std::string text =
+      fmt::format("{}  {:<8}", raw(train.train),
+                  train.run == RunId{} ? "no run" : fmt::format("run {}", raw(train.run)));
+  if (!train.result)
+    return fmt::print("{}  no results: hits are found only after a dark run\n", text);
+  const TrainResult& result = *train.result;
+  text += fmt::format("  {:3} of {} frames are hits ({:5.1f}%)  {:9.1f} photons a frame",
+                      result.hits, result.frames, 100 * result.hit_rate(), result.intensity);
+  for (std::size_t i = 0; i < std::min(result.regions.size(), train.tuning.regions.size()); ++i) {
+    text += fmt::format("  {} {:.1f}", train.tuning.regions[i].name, result.regions[i]);
+  }
+  for (const StageResult& stage : result.stages) {
+    text += fmt::format("  {}: {}", stage.name, stage_state_name(stage.state));
+  }
+  if (result.clipped != 0) text += fmt::format("  {} values clipped", result.clipped);
+  fmt::print("{}\n", text);
+}
+
+// In NumPy's format, version 1.0, whose header is padded to a multiple of 64 bytes.
+void save_image(const std::filesystem::path& path, const LiveFrames& frames, const Shape& shape) {
+  constexpr std::string_view kPrefix("\x93NUMPY\x01\x00\x76\x00", 10);
+  std::vector<float> pixels(frames.pixels.size() / 2);
+  frames.to_floats(pixels);
+  const std::string header =
+      fmt::format("{{'descr': '<f4', 'fortran_order': False, 'shape': ({}, {}, {})}}",
+                  shape.modules, shape.rows, shape.cols);
+  std::ofstream file(path, std::ios::binary);
+  file << kPrefix << fmt::format("{:<117}\n", header);
+  file.write(reinterpret_cast<const char*>(pixels.data()), std::ssize(pixels) * 4);
+  if (!file.flush()) throw std::runtime_error(fmt::format("cannot write {}", path.string()));
+}
+
+Exit live(const Invocation& in, const Options& options) {
+  const Config& config = in.config();
+  const bool wants_image = !options.image.empty();
+  std::uint64_t left =
+      options.trains.empty() ? UINT64_MAX : parse_number("--trains", options.trains, 1, UINT64_MAX);
+  SocketHost host(config, SocketHost::new_client(), {.dial = LiveFeed::dials});
+  const auto show = [&](const LiveTrain& train) {
+    in.json ? print_json(train, config) : print_text(train);
+    std::fflush(stdout);
+  };
+  std::string failure;
+  Instant heard = host.now();
+  const auto on_train = [&](const LiveTrain& train, bool /*newest*/) {
+    if (wants_image || left == 0) return;
+    show(train);
+    if (--left == 0) host.stop();
+  };
+  const auto on_tick = [&](unsigned builders) {
+    if (builders != 0) heard = host.now();
+    if (host.now() - heard < kPatience) return;
+    failure = "no builder answers; see `trainline status`";
+    host.stop();
+  };
+  LiveFeed feed(host, config,
+                {.frames = wants_image,
+                 .align = !options.no_align,
+                 .on_train = on_train,
+                 .on_tick = on_tick});
+  if (wants_image) {
+    feed.next_frames({}, {}, [&](const LiveFrames& frames) {
+      save_image(options.image, frames, config.detector.shape);
+      show(frames.train);
+      host.stop();
+    });
+  }
+  host.run(feed);
+  return failure.empty() ? Exit::done : complain(Exit::refused, failure);
+}
+
+const Registration kLive([](Commands& commands) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command =
+      add_client_command(commands, "live", "Print each train's hits and intensity as it is built",
+                         [options](const Invocation& in) { return live(in, *options); });
+  auto* trains = command.add_option("--trains", options->trains, "Stop after this many");
+  trains->type_name("N");
+  command.add_flag("--runs-only", options->no_align, "Do not sample the detector between runs");
+  command
+      .add_option("--image", options->image,
+                  "Save the next train's brightest frame, in photons, as a NumPy file")
+      ->type_name("FILE")
+      ->excludes(trains);
+});
+
+}  // namespace
+}  // namespace trainline::cli

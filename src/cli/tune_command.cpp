@@ -1,0 +1,87 @@
+#include <fmt/format.h>
+
+#include <regex>
+
+#include "cli/client_command.h"
+#include "client/client.h"
+#include "client/tuning_json.h"
+
+namespace trainline::cli {
+namespace {
+
+struct Options {
+  RetuneRequest request;
+  std::vector<std::string> regions;
+  std::string from;
+};
+
+Region parse_region(const std::string& text) {
+  constexpr std::size_t kLongest = 200;
+  static const std::regex kForm(
+      R"( *(.*?) *= *(\d{1,6}) *, *(\d{1,6}) *: *(\d{1,6}) *, *(\d{1,6}) *: *(\d{1,6}) *)");
+  std::smatch match;
+  if (text.size() > kLongest || !std::regex_match(text, match, kForm)) {
+    throw ClientError(ClientError::Kind::bad_request,
+                      fmt::format("--region {} is not NAME=MODULE,ROW:ROW,COL:COL, such as "
+                                  "beam=0,0:64,32:96",
+                                  text));
+  }
+  const auto at = [&](int index) { return static_cast<std::uint32_t>(std::stoul(match[index])); };
+  return {match[1],
+          at(2),
+          at(3),
+          at(5),
+          at(4) - std::min(at(3), at(4)),
+          at(6) - std::min(at(5), at(6))};
+}
+
+void print(const Tuning& tuning) {
+  if (tuning.revision == 0) {
+    fmt::print("The default tuning:\n");
+  } else {
+    fmt::print("Tuning {}, from train {}:\n", tuning.revision, raw(tuning.from));
+  }
+  fmt::print("  A pixel is lit above {:g} photons.\n", tuning.lit_photons);
+  fmt::print("  A frame is a hit if over {:g}% of its pixels are lit.\n", tuning.hit_percent);
+  for (const Region& region : tuning.regions) {
+    fmt::print("  Region {}={},{}:{},{}:{}\n", region.name, region.module, region.row,
+               region.row + region.rows, region.col, region.col + region.cols);
+  }
+}
+
+Exit tune(const Invocation& in, const Options& options) {
+  RetuneRequest request = options.request;
+  for (const std::string& text : options.regions) request.regions.push_back(parse_region(text));
+  const bool changes = request.lit_photons || request.hit_percent || !request.regions.empty() ||
+                       !request.dropped_regions.empty();
+  if (!options.from.empty()) {
+    if (!changes) return complain(Exit::usage, "--from needs something to change");
+    request.from = TrainId{parse_number("--from", options.from, 1, UINT64_MAX)};
+  }
+  const Client client(in.config());
+  const Tuning tuning = changes ? client.retune(request) : client.tuning();
+  in.json ? fmt::print("{}\n", tuning_json(tuning).dump()) : print(tuning);
+  return Exit::done;
+}
+
+const Registration kTune([](Commands& commands) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command =
+      add_client_command(commands, "tune", "Show or change hit thresholds and regions of interest",
+                         [options](const Invocation& in) { return tune(in, *options); });
+  RetuneRequest& request = options->request;
+  command.add_option("--lit", request.lit_photons, "A pixel is lit above this many photons")
+      ->type_name("PHOTONS");
+  command
+      .add_option("--hit", request.hit_percent, "A frame is a hit above this share of lit pixels")
+      ->type_name("PERCENT");
+  command.add_option("--region", options->regions, "Add or move a region; ends are exclusive")
+      ->type_name("NAME=MODULE,ROW:ROW,COL:COL");
+  command.add_option("--drop-region", request.dropped_regions, "Remove a region")
+      ->type_name("NAME");
+  command.add_option("--from", options->from, "The first train (default: in half a second)")
+      ->type_name("TRAIN");
+});
+
+}  // namespace
+}  // namespace trainline::cli

@@ -1,0 +1,104 @@
+#include "client/retune.h"
+
+#include <fmt/format.h>
+
+namespace trainline {
+namespace {
+
+using Kind = ClientError::Kind;
+
+// Builders usually hear of the change within this, and so repeat no work.
+constexpr Duration kNotice = 500ms;
+// Later changes must wait for one that is pending.
+constexpr Duration kFurthestAhead = 1h;
+constexpr Duration kRepeat = 300ms;
+constexpr Duration kPatience = 10s;
+
+void apply(const RetuneRequest& request, const Shape& shape, Tuning& tuning) {
+  tuning.lit_photons = request.lit_photons.value_or(tuning.lit_photons);
+  tuning.hit_percent = request.hit_percent.value_or(tuning.hit_percent);
+  for (const std::string& name : request.dropped_regions) {
+    if (std::erase_if(tuning.regions, [&](const Region& it) { return it.name == name; }) == 0) {
+      throw ClientError(Kind::bad_request, fmt::format("there is no region {}", name));
+    }
+  }
+  for (const Region& region : request.regions) {
+    if (!region.fits(shape)) {
+      throw ClientError(Kind::bad_request,
+                        fmt::format("the region {} is empty, or not within the detector's {} "
+                                    "modules of {} rows and {} columns",
+                                    region.name, shape.modules, shape.rows, shape.cols));
+    }
+    const auto old = std::ranges::find(tuning.regions, region.name, &Region::name);
+    (old == tuning.regions.end() ? tuning.regions.emplace_back() : *old) = region;
+  }
+  if (const std::string flaw = tuning.flaw(); !flaw.empty()) {
+    throw ClientError(Kind::bad_request, flaw);
+  }
+}
+
+class Retuning {
+ public:
+  Retuning(Session& session, RetuneRequest request, Tuning& made)
+      : session_(session), request_(std::move(request)), made_(made) {}
+
+  bool operator()() {
+    const Catalog& catalog = session_.catalog();
+    const Instant now = session_.host().now();
+    if (tries_ == 0) {
+      give_up_at_ = now + kPatience;
+    } else if (catalog.tuning_at(made_.from) == made_) {
+      return true;
+    }
+    // A proposal is replaced only once the catalog can no longer accept it.
+    if (tries_ == 0 || catalog.newest_tuning().revision >= made_.revision ||
+        made_.from < catalog.retunable_from()) {
+      draft(catalog);
+    }
+    if (now > give_up_at_) {
+      throw ClientError(Kind::unknown,
+                        "no control node confirmed the change in time, so it may or may not have "
+                        "been made; check with `trainline tune`");
+    }
+    if (now >= propose_at_) {
+      session_.mirror().propose({Retune{made_}}, tries_++);
+      propose_at_ = now + kRepeat;
+    }
+    return false;
+  }
+
+ private:
+  void draft(const Catalog& catalog) {
+    const DetectorConfig& detector = session_.config().detector;
+    const WallTime now = session_.host().wall();
+    const TrainId earliest = std::max(catalog.retunable_from(), detector.beat.train_at(now) + 1);
+    made_ = catalog.newest_tuning();
+    apply(request_, detector.shape, made_);
+    ++made_.revision;
+    made_.from = request_.from.value_or(std::max(earliest, detector.beat.train_at(now + kNotice)));
+    if (made_.from < earliest) {
+      throw ClientError(Kind::failed,
+                        fmt::format("it is too late for train {}; the earliest is now {}",
+                                    raw(made_.from), raw(earliest)));
+    }
+    if (request_.from && made_.from > detector.beat.train_at(now + kFurthestAhead)) {
+      throw ClientError(Kind::bad_request,
+                        fmt::format("train {} is more than an hour away", raw(made_.from)));
+    }
+  }
+
+  Session& session_;
+  RetuneRequest request_;
+  Tuning& made_;
+  unsigned tries_ = 0;
+  Instant propose_at_{};
+  Instant give_up_at_{};
+};
+
+}  // namespace
+
+Session::Step retune_step(Session& session, RetuneRequest request, Tuning& made) {
+  return Session::make_step<Retuning>(session, std::move(request), made);
+}
+
+}  // namespace trainline

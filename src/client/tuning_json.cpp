@@ -1,0 +1,40 @@
+#include "client/tuning_json.h"
+
+namespace trainline {
+
+using Json = nlohmann::ordered_json;
+
+Json tuning_json(const Tuning& tuning) {
+  Json regions = Json::object();
+  for (const Region& region : tuning.regions) {
+    regions[region.name] = {{"module", region.module},
+                            {"rows", {region.row, region.row + region.rows}},
+                            {"cols", {region.col, region.col + region.cols}}};
+  }
+  return {{"revision", tuning.revision},
+          {"from_train", raw(tuning.from)},
+          {"lit_photons", tuning.lit_photons},
+          {"hit_percent", tuning.hit_percent},
+          {"regions", regions}};
+}
+
+Json result_json(const TrainResult& result, const Tuning& tuning) {
+  Json regions = Json::object();
+  for (std::size_t i = 0; i < std::min(result.regions.size(), tuning.regions.size()); ++i) {
+    regions[tuning.regions[i].name] = result.regions[i];
+  }
+  Json stages = Json::object();
+  for (const StageResult& stage : result.stages) {
+    stages[stage.name] = {{"state", stage_state_name(stage.state)}, {"values", stage.values}};
+  }
+  return {{"dark_run", raw(result.dark_run)},
+          {"frames", result.frames},
+          {"hits", result.hits},
+          {"hit_rate", result.hit_rate()},
+          {"intensity", result.intensity},
+          {"regions", regions},
+          {"clipped", result.clipped},
+          {"stages", stages}};
+}
+
+}  // namespace trainline
