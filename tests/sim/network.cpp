@@ -8,6 +8,9 @@
 namespace trainline::sim {
 namespace {
 
+// Nodes that answer each other twice over would otherwise keep time from passing.
+constexpr std::size_t kMostQueued = 50'000;
+
 Trace level_of(const Message& message) {
   const bool routine = std::holds_alternative<Report>(message) ||
                        std::holds_alternative<ControlBeat>(message) ||
@@ -126,6 +129,9 @@ void Network::transmit(Socket& from, Packet&& packet) {
   if (spare_packets_.empty()) spare_packets_.emplace_back();
   to.incoming.splice(to.incoming.end(), spare_packets_, spare_packets_.begin());
   to.incoming.back() = std::move(packet);
+  if (to.incoming.size() > kMostQueued) {
+    world_.fail("a storm of messages from {} to {}", sender.name, receiver.name);
+  }
   wake(to);
 }
 

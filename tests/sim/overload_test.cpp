@@ -26,8 +26,9 @@ class Overload : public Script {
 
   void overload(Role role) {
     Plan plan = model();
-    // With 24 slow builders the limit is storage's memory and window, and not the builders' ports.
-    if (role == Role::builder) plan.config.hall.builders = 4;
+    // A train then needs 0.9 s to enter a builder, against the hall's 0.63 s. With 24 it would need
+    // longer than the buffer lasts, and the ports would not be the limit.
+    if (role == Role::builder) plan.config.hall.builders = 6;
     Hall& hall = open(plan);
     const Duration period = hall.config.detector.beat.period;
 
