@@ -99,8 +99,11 @@ StorageSet Placer::choose(RangeKey range, const Run& run, const Placement& place
     const StorageSet gone = (placement.nodes & storages.dead) | (owing - expected);
     if (gone.size() == 1 && working.size() >= fewest && working == expected) return working;
   }
-  // Nodes that have come back may hold just what the others are missing.
-  if (!placement.settled() && !(working - placement.nodes).empty() && working == expected) {
+  // Nodes that have come back may hold just what the others are missing. But one may still be slow,
+  // so a range that a run is waiting for goes to it only if the others are getting nowhere.
+  const bool is_moving_along = !placement.sealed && (owing & storages.blocked).empty();
+  if (!placement.settled() && !is_moving_along && !(working - placement.nodes).empty() &&
+      working == expected) {
     const Instant since = placed_at_.try_emplace(range, host_.now()).first->second;
     if (host_.now() - since > kWidenAfter) return working;
   }
