@@ -1,5 +1,7 @@
 #include "control/run_desk.h"
 
+#include <utility>
+
 #include "control/admission.h"
 
 namespace trainline {
@@ -47,7 +49,13 @@ void RunDesk::on_command(const Command& command) {
 void RunDesk::on_tick() {
   // A node that wakes from a pause must not start a run that its client has long given up on.
   std::erase_if(requests_, [&](const auto& it) { return !host_.linked(it.second.client); });
-  if (!view_.knows_the_time()) return;
+  if (!view_.knows_the_time()) {
+    // Nor one that another node has refused meanwhile. A client that still wants it asks again.
+    for (const auto& [id, request] : std::exchange(requests_, {})) {
+      host_.send(request.client, Reply{id, Result::unknown, {}, "this control node was paused"});
+    }
+    return;
+  }
   for (auto it = requests_.begin(); it != requests_.end();) {
     auto& [id, request] = *it;
     std::optional<Reply> reply =

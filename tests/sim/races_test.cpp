@@ -264,6 +264,16 @@ TEST_P(Race, AWokenControlNodeStartsNoRunForAClientThatHasLeft) {
   EXPECT_TRUE(hall.catalog().runs().empty());
 }
 
+TEST_P(Race, AWokenControlNodeStartsNoRunThatAnotherHasRefused) {
+  Hall& hall = open();
+  start(30);
+  const Fault fault = pause(hall, hall.client().mirror().feed().value());
+  EXPECT_EQ(hall.await(hall.client().start({}), kLimit).value().result, Reply::Result::refused);
+  suffer(fault, 10s);
+  hall.wait(10s);
+  EXPECT_EQ(hall.catalog().runs().size(), 1U);
+}
+
 INSTANTIATE_TEST_SUITE_P(Sim, Race, kScriptSeeds);
 
 }  // namespace
