@@ -107,9 +107,10 @@ void Attempt::release() {
 
 std::vector<Claim> Attempt::claims() const {
   const ModuleSet coming = whole_ | (unsettled() - silent_for(context_.config.recovery.takeover));
-  std::vector<Claim> all(
-      shape_.modules,
-      {.train = train_, .stuck = stuck(), .modules = static_cast<std::uint8_t>(coming.size())});
+  std::vector<Claim> all(shape_.modules, {.train = train_,
+                                          .stuck = stuck(),
+                                          .overloaded = most_are_pressed(),
+                                          .modules = static_cast<std::uint8_t>(coming.size())});
   for (const unsigned module : asking_.members()) all[module].asking = true;
   for (const unsigned module : whole_.members()) all[module].held = true;
   return all;
@@ -189,7 +190,7 @@ void Attempt::advance() {
   if (!closed_at_) {
     // The shedding rule. When most front-ends are short of room, one that overflows sheds the
     // train for all of them. Otherwise each would drop other trains, and all would be partial.
-    if (overflowed_ && pressed_.size() * 2 > shape_.modules) abandoned_ = Reason::overload;
+    if (overflowed_ && most_are_pressed()) abandoned_ = Reason::overload;
     if (abandoned_ != Reason::none) return;
     if (!admitted_) admit_if_kept();
     if (!unsettled().empty()) return;

@@ -62,6 +62,7 @@ class Attempt {
   [[nodiscard]] ModuleSet unsettled() const { return asking_ | pulling_; }
   [[nodiscard]] ModuleSet silent_for(Duration span) const;
   [[nodiscard]] bool outbid() const { return now() < outbid_until_; }
+  [[nodiscard]] bool most_are_pressed() const { return pressed_.size() * 2 > shape_.modules; }
   void pull(unsigned module);
   void admit_if_kept();
   void ask_again(unsigned module);

@@ -22,6 +22,7 @@ std::optional<Bytes> FragmentBuffer::take_slot() {
         return entry.second->claimants.empty() && !entry.second->search.offered_to;
       });
     }
+    if (victim == present_.end() && is_alone_in_falling_behind()) victim = present_.begin();
     if (victim == present_.end()) return std::nullopt;
     drop(victim->first, Reason::overload);
   }
@@ -70,6 +71,14 @@ bool FragmentBuffer::pressed() const {
   const std::size_t waiting = std::ranges::count_if(
       present_, [](const auto& entry) { return !entry.second->held_by_builder(); });
   return waiting > 1 && waiting * 5 > slots_ * 3;
+}
+
+// As after a pause. The oldest fragment then goes, so that the gap in this module is a single one.
+bool FragmentBuffer::is_alone_in_falling_behind() const {
+  return !present_.empty() && std::ranges::none_of(present_, [](const auto& entry) {
+    return std::ranges::any_of(entry.second->claimants,
+                               [](const auto& it) { return it.second.claim.overloaded; });
+  });
 }
 
 void FragmentBuffer::vacate(TrainKey train, Fragment& fragment) {

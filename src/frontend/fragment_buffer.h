@@ -18,8 +18,8 @@ class FragmentBuffer {
 
   FragmentBuffer(Host& host, const Config& config);
 
-  // A slot for a new fragment, evicting an old one if need be. Nothing if builders are waiting for
-  // every fragment: other modules' bytes of those trains have been spent already.
+  // A slot for a new fragment, evicting an old one if need be. Nothing if an overloaded hall is
+  // waiting for every fragment: other modules' bytes of those trains have been spent already.
   std::optional<Bytes> take_slot();
   void return_slot(Bytes slot) { free_.push_back(std::move(slot)); }
 
@@ -40,6 +40,7 @@ class FragmentBuffer {
   [[nodiscard]] Instant last_overflow() const { return last_overflow_; }
 
  private:
+  [[nodiscard]] bool is_alone_in_falling_behind() const;
   void vacate(TrainKey train, Fragment& fragment);
 
   Host& host_;

@@ -67,6 +67,7 @@ struct Claim {
   bool asking = false;       // The builder has had no answer on this fragment yet.
   bool held = false;         // It has all of this fragment.
   bool stuck = false;        // It has waited long for storage or for the verdict.
+  bool overloaded = false;   // Most front-ends have told it that they are short of room.
   std::uint8_t modules = 0;  // How many it has or is getting.
 };
 
