@@ -52,6 +52,9 @@ def test_150_percent_of_capacity_for_60_s(rig, role, record_property):
         assert hall.cli("run", "start").code == 3
         sleep_until(began + OVERLOAD_S)
     ended = time.time()
+    status = hall.cli.status().values()
+    for figure in ("parkings", "takeovers", "accepted_trains"):
+        record_property(figure, sum(node.get(figure, 0) for node in status))
     expect.reads_back(hall, run)
     expect.repaired(hall, run)
 

@@ -107,7 +107,7 @@ def _bytes_on_disk(hall: Hall, run: Recording) -> int:
 
 def _compressed_bytes(fetched: Path) -> int:
     total = 0
-    for path in fetched.glob("*-AGIPD*.h5"):
+    for path in fetched.glob("*.h5"):
         for index in read_index(path):
             with h5py.File(path, "r") as file:
                 total += file[index.dataset].id.get_storage_size()

@@ -26,6 +26,6 @@ def judge_run(
     run: RunHistory, truth: Truth, fetched: Path, paths: Iterable[Path] | None = None
 ) -> Judgement:
     """Judges the files in `fetched`, or else `paths` with the offsets in `fetched`."""
-    files, violations = judge_files(run, fetched.glob("*-AGIPD*.h5") if paths is None else paths)
+    files, violations = judge_files(run, fetched.glob("*.h5") if paths is None else paths)
     pixels, wrong = judge_pixels(run, files, truth, fetched / "calibration" / "offset.h5")
     return Judgement([*judge_ledger(run), *violations, *wrong], pixels)
