@@ -27,12 +27,13 @@
 namespace trainline {
 namespace {
 
-// A coordinator whose status also speaks for the two servers beside it.
+// A coordinator whose status also speaks for the servers beside it.
 class ControlNode final : public Node {
  public:
   ControlNode(SocketHost& host, const Config& config)
       : member_(config, host.self(), bundled_program("etcd")),
         broker_(Companion::broker(config, host.self())),
+        console_(Companion::console(config, host.self())),
         log_(host.context(), address_of(config, host.self(), Service::etcd_client)),
         recorder_(devices::Recorder::open(config)),
         control_(host, config, log_, recorder_.get()) {}
@@ -61,6 +62,7 @@ class ControlNode final : public Node {
 
   EtcdMember member_;
   Companion broker_;
+  Companion console_;
   EtcdLog log_;
   std::unique_ptr<devices::Recorder> recorder_;
   Control control_;

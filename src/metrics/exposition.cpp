@@ -22,7 +22,7 @@ std::string exposition(NodeId node, const nlohmann::json& status) {
   for (const auto& [key, figure] : status.items()) {
     std::string value;
     if (figure.is_boolean()) {
-      value = figure == true ? "1" : "0";
+      value = std::to_string(figure == true ? 1 : 0);
     } else if (figure.is_array()) {
       value = std::to_string(figure.size());
     } else if (figure.is_number_float()) {

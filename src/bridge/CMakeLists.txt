@@ -1,0 +1,3 @@
+find_package(cppzmq REQUIRED)
+
+trainline_component(bridge trainline_live trainline_net cppzmq)

@@ -1,0 +1,83 @@
+#include "bridge/karabo.h"
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+#include <algorithm>
+
+namespace trainline::bridge {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::string_view kDetector = "HLS_DET_AGIPD1M-1";
+const std::string kSource = fmt::format("{}/CAL/APPEND_CORRECTED", kDetector);
+
+zmq::message_t packed(const json& value) { return zmq::message_t(json::to_msgpack(value)); }
+
+json metadata(TrainId train, WallTime trigger) {
+  const Duration since_epoch = trigger.time_since_epoch();
+  return {{"source", kSource},
+          {"timestamp", to_seconds(trigger)},
+          {"timestamp.tid", raw(train)},
+          {"timestamp.sec", std::to_string(since_epoch / 1s)},
+          // Attoseconds.
+          {"timestamp.frac", fmt::format("{:09}000000000", (since_epoch % 1s).count())}};
+}
+
+json scalars(const Shape& shape, const LiveFrames& frames) {
+  const LiveTrain& train = frames.train;
+  json values{{"run", raw(train.run)}, {"image.unit", train.result ? "photons" : "raw ADU"}};
+  for (unsigned module = 0; module < shape.modules; ++module) {
+    values["modulesPresent"].push_back(train.modules.contains(module));
+    values["sources"].push_back(fmt::format("{}/DET/{}CH0:xtdf", kDetector, module));
+  }
+  if (train.result) {
+    values["hitRate"] = train.result->hit_rate();
+    for (const std::uint32_t position : frames.positions) {
+      values["image.isHit"].push_back(std::ranges::count(train.hits, position) != 0);
+    }
+  }
+  return values;
+}
+
+}  // namespace
+
+std::vector<zmq::message_t> encode_train(const DetectorConfig& detector, const LiveFrames& frames) {
+  const Shape& shape = detector.shape;
+  const TrainId train = frames.train.train;
+  const std::vector<std::uint32_t>& positions = frames.positions;
+  const std::size_t count = positions.size();
+
+  std::vector<zmq::message_t> parts;
+  parts.push_back(packed({{"source", kSource},
+                          {"content", "msgpack"},
+                          {"metadata", metadata(train, detector.beat.trigger_of(train))}}));
+  parts.push_back(packed(scalars(shape, frames)));
+  const auto add_array = [&](const char* path, const char* type,
+                             const std::vector<std::size_t>& sizes, zmq::message_t payload) {
+    parts.push_back(packed({{"source", kSource},
+                            {"content", "array"},
+                            {"path", path},
+                            {"dtype", type},
+                            {"shape", sizes}}));
+    parts.push_back(std::move(payload));
+  };
+
+  // ZeroMQ keeps a small message inside its handle, where floats need not be aligned.
+  const std::size_t pixels = frames.pixels.size() / sizeof(std::int16_t);
+  auto floats = std::make_unique_for_overwrite<float[]>(pixels);
+  frames.to_floats({floats.get(), pixels});
+  add_array("image.data", "float32", {count, shape.modules, shape.rows, shape.cols},
+            zmq::message_t(floats.release(), pixels * sizeof(float),
+                           [](void* data, void*) { delete[] static_cast<float*>(data); }));
+  add_array("image.cellId", "uint16", {count},
+            zmq::message_t(std::vector<std::uint16_t>(positions.begin(), positions.end())));
+  add_array("image.pulseId", "uint64", {count},
+            zmq::message_t(std::vector<std::uint64_t>(positions.begin(), positions.end())));
+  add_array("image.trainId", "uint64", {count},
+            zmq::message_t(std::vector<std::uint64_t>(count, raw(train))));
+  return parts;
+}
+
+}  // namespace trainline::bridge

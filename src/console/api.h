@@ -1,0 +1,28 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "console/device_watch.h"
+#include "console/json.h"
+
+namespace trainline::console {
+
+struct Call {
+  const Config& config;
+  DeviceWatch& devices;
+  Json arguments;  // An object. Those of a read are all texts.
+  std::string who;
+};
+
+// Blocks. It throws ClientError or devices::Error if the hall says no, and std::invalid_argument or
+// Json::exception for bad arguments.
+using Endpoint = Json (*)(const Call&);
+using Endpoints = std::map<std::string, Endpoint>;  // By path.
+
+// These change nothing, and answer GET.
+const Endpoints& reads();
+// All that changes the hall. These answer POST.
+const Endpoints& commands();
+
+}  // namespace trainline::console

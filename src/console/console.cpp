@@ -1,0 +1,181 @@
+#include "console/console.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/asio/ip/host_name.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+
+#include <csignal>
+
+#include "client/error.h"
+#include "console/api.h"
+#include "console/assets.h"
+#include "console/guard.h"
+#include "console/hall_watch.h"
+#include "device_protocol/values.h"
+
+namespace trainline::console {
+namespace {
+
+using devices::Status;
+
+constexpr int kNiceness = 5;
+constexpr unsigned kThreads = 8;  // For reads, and as many for commands.
+constexpr unsigned kMostReads = 128;
+
+http::Response json_response(unsigned status, const Json& body) {
+  return {.status = status, .content_type = "application/json", .body = text_of(body)};
+}
+
+// The outcomes are those of the command line: only after "unknown" may something have changed.
+http::Response failure(Status status, const std::string& cause) {
+  constexpr std::array kCodes{200U, 409U, 400U, 503U, 504U};
+  return json_response(kCodes.at(raw(status)),
+                       {{"outcome", devices::status_name(status)}, {"cause", cause}});
+}
+
+http::Response perform(Endpoint endpoint, const Call& call) {
+  try {
+    return json_response(200, endpoint(call));
+  } catch (const ClientError& error) {
+    return failure(static_cast<Status>(error.kind()), error.what());
+  } catch (const devices::Error& error) {
+    return failure(error.status, error.what());
+  } catch (const std::invalid_argument& error) {
+    return failure(Status::invalid, error.what());
+  } catch (const Json::exception& error) {
+    return failure(Status::invalid, error.what());
+  } catch (const std::exception& error) {
+    return failure(Status::unknown, error.what());
+  }
+}
+
+http::Response page(const std::string& path) {
+  static const std::map<std::filesystem::path, std::string> kTypes{
+      {".html", "text/html"},    {".css", "text/css"},  {".js", "text/javascript"},
+      {".svg", "image/svg+xml"}, {".txt", "text/plain"}};
+  const auto found = assets().find(path == "/" ? "/index.html" : path);
+  if (found == assets().end()) return {.status = 404, .body = "There is no such page.\n"};
+  return {.content_type =
+              kTypes.at(std::filesystem::path(found->first).extension()) + "; charset=utf-8",
+          .body = std::string(found->second)};
+}
+
+http::Respond with_browser_rules(http::Respond respond) {
+  return [respond = std::move(respond)](http::Response response) {
+    response.headers = {
+        {"Content-Security-Policy",
+         "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"},
+        {"Cross-Origin-Resource-Policy", "same-origin"},
+        {"X-Content-Type-Options", "nosniff"},
+        {"Cache-Control", "no-store"}};
+    respond(std::move(response));
+  };
+}
+
+// Threads for calls that block, with a limit on the calls that run or wait.
+class Lane {
+ public:
+  explicit Lane(unsigned most) : most_(most) {}
+
+  void add(std::function<http::Response()> work, const http::Respond& respond) {
+    if (taken_ >= most_) return respond(failure(Status::refused, "the console is busy"));
+    ++taken_;
+    boost::asio::post(pool_, [this, work = std::move(work), respond] {
+      http::Response response = work();
+      --taken_;
+      respond(std::move(response));
+    });
+  }
+
+ private:
+  unsigned most_;
+  std::atomic<unsigned> taken_ = 0;
+  boost::asio::thread_pool pool_{kThreads};
+};
+
+class Console {
+ public:
+  Console(const Config& config, NodeId control)
+      : config_(config),
+        devices_(config, bulletin_),
+        hall_([this](const Standby::Wanted& wanted) { watch_hall(config_, bulletin_, wanted); }) {
+    for (const std::string& name :
+         {address_of(config, control).host, boost::asio::ip::host_name(), {"localhost"}}) {
+      names_.push_back(boost::to_lower_copy(name));
+    }
+  }
+
+  void handle(const http::Request& request, const http::Respond& respond) {
+    if (const auto objection = objection_to(request, names_)) {
+      return respond(json_response(403, {{"outcome", "refused"}, {"cause", *objection}}));
+    }
+    const bool is_command = commands().contains(request.path);
+    if (is_command ? request.method != "POST" : request.method != "GET" && request.method != "HEAD") {
+      return respond({.status = 405, .body = is_command ? "Use POST.\n" : "Use GET.\n"});
+    }
+    if (is_command) return command(request, respond);
+    if (reads().contains(request.path)) return read(request, respond);
+    respond(request.path == "/api/live" ? http::Response{.dialogue = viewer()} : page(request.path));
+  }
+
+ private:
+  http::Dialogue viewer() {
+    return [this, dialogue = bulletin_.new_viewer()](http::Answer answer) {
+      hall_.want();
+      devices_.want();
+      dialogue(std::move(answer));
+    };
+  }
+
+  void read(const http::Request& request, const http::Respond& respond) {
+    const Call call{config_, devices_, request.query};
+    reads_.add([call, endpoint = reads().at(request.path)] { return perform(endpoint, call); },
+               respond);
+  }
+
+  void command(const http::Request& request, const http::Respond& respond) {
+    // Every command is a flat object, and copying a deeply nested one would overflow the stack.
+    const auto shallow = [](int depth, Json::parse_event_t, Json&) { return depth <= 2; };
+    const Call call{config_, devices_,
+                    Json::parse(request.body, shallow, /*allow_exceptions=*/false),
+                    "console@" + request.peer};
+    if (!call.arguments.is_object()) {
+      return respond(failure(Status::invalid, "the body must be a JSON object"));
+    }
+    commands_.add([call, endpoint = commands().at(request.path)] { return perform(endpoint, call); },
+                  respond);
+  }
+
+  const Config& config_;
+  std::vector<std::string> names_;
+  Bulletin bulletin_;
+  DeviceWatch devices_;
+  Standby hall_;
+  Lane reads_{kMostReads};
+  Lane commands_{kThreads};  // A command never waits its turn: one that came late would surprise.
+};
+
+}  // namespace
+
+std::string url_of(const Config& config, NodeId control) {
+  const Address address = address_of(config, control, Service::console);
+  return fmt::format("http://{}:{}/", address.host, address.port);
+}
+
+void serve(const Config& config, NodeId control) {
+  // Before any thread starts, since each inherits it.
+  std::ignore = ::nice(kNiceness);
+  std::signal(SIGPIPE, SIG_IGN);
+  spdlog::set_level(spdlog::level::warn);
+  Console console(config, control);
+  const http::Server server(listen_address(config, control, Service::console),
+                            [&](const http::Request& request, http::Respond respond) {
+                              console.handle(request, with_browser_rules(std::move(respond)));
+                            });
+  for (;;) ::pause();
+}
+
+}  // namespace trainline::console

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "config/config.h"
+
+namespace trainline::console {
+
+std::string url_of(const Config& config, NodeId control);
+
+// Serves the web console at a control node's console port, until a signal ends the process.
+// Throws if it cannot listen.
+[[noreturn]] void serve(const Config& config, NodeId control);
+
+}  // namespace trainline::console

@@ -1,0 +1,132 @@
+#include "console/device_watch.h"
+
+#include <boost/algorithm/string.hpp>
+
+#include <algorithm>
+
+namespace trainline::console {
+namespace {
+
+using devices::Event;
+
+constexpr std::size_t kMostListed = 100;
+constexpr Duration kPoll = 100ms;
+constexpr Duration kAlarmsEvery = 500ms;
+
+}  // namespace
+
+int DeviceWatch::Row::severity() const {
+  if (alarm == "alarm" || state == "ERROR") return 2;
+  return alarm == "warning" || state == "INTERLOCKED" || state == devices::kUnknownState ? 1 : 0;
+}
+
+Json DeviceWatch::Row::json() const {
+  return {{"device", name}, {"class", device_class},  {"state", state},
+          {"alarm", alarm}, {"status", status},       {"since", to_seconds(since)},
+          {"stale", stale}, {"severity", severity()}};
+}
+
+DeviceWatch::DeviceWatch(const Config& config, Bulletin& bulletin)
+    : config_(config),
+      bulletin_(bulletin),
+      standby_([this](const Standby::Wanted& wanted) { watch(wanted); }) {}
+
+std::shared_ptr<devices::Client> DeviceWatch::client() {
+  want();
+  const std::lock_guard lock(mutex_);
+  auto client = client_.lock();
+  if (!client) client_ = client = std::make_shared<devices::Client>(config_);
+  if (rows_.empty()) list_devices(*client);
+  return client;
+}
+
+void DeviceWatch::list_devices(const devices::Client& client) {
+  client.directory().for_each([&](const devices::Directory::Entry& entry) {
+    const std::string& device_class = client.class_of(entry);
+    rows_.push_back({entry.name, device_class, boost::to_lower_copy(entry.name + ' ' + device_class)});
+  });
+  for (Row& row : rows_) by_name_[row.name] = &row;
+}
+
+void DeviceWatch::watch(const Standby::Wanted& wanted) {
+  if (devices::device_groups(config_).empty()) {
+    for (; wanted(); std::this_thread::sleep_for(kAlarmsEvery)) {
+      bulletin_.publish(Topic::alarms, alarms());
+    }
+    return bulletin_.withdraw(Topic::alarms);
+  }
+  const auto connection = client();
+  auto subscription = connection->watch({"*"}, {.properties = {"state", "alarm", "status"}});
+  for (Instant published{}; wanted();) {
+    const std::vector<Event>& events = subscription.next(kPoll);
+    {
+      const std::lock_guard lock(mutex_);
+      for (const Event& event : events) apply(event);
+    }
+    if (const Instant now = std::chrono::steady_clock::now(); now - published >= kAlarmsEvery) {
+      published = now;
+      bulletin_.publish(Topic::alarms, alarms());
+    }
+  }
+  bulletin_.withdraw(Topic::alarms);
+  const std::lock_guard lock(mutex_);
+  by_name_.clear();
+  rows_.clear();
+}
+
+void DeviceWatch::apply(const Event& event) {
+  const auto found = by_name_.find(event.device);
+  if (found == by_name_.end()) return;
+  Row& row = *found->second;
+  if (event.kind == Event::Kind::stale) row.stale = true;
+  const auto* text = std::get_if<std::string>(&event.reading.value);
+  if (text == nullptr) return;
+  row.stale = false;
+  if (event.property == "status") {
+    row.status = *text;
+  } else {
+    (event.property == "state" ? row.state : row.alarm) = *text;
+    row.since = std::max(row.since, event.reading.time);
+  }
+}
+
+Json DeviceWatch::alarms() {
+  const std::lock_guard lock(mutex_);
+  std::vector<const Row*> raised;
+  for (const Row& row : rows_) {
+    if (row.severity() != 0) raised.push_back(&row);
+  }
+  std::ranges::stable_sort(raised, std::greater{},
+                           [](const Row* row) { return std::pair(row->severity(), row->since); });
+  Json listed = Json::array();
+  for (std::size_t i = 0; i < std::min(raised.size(), kMostListed); ++i) {
+    listed.push_back(raised[i]->json());
+  }
+  return {{"devices", rows_.size()},
+          {"stale", std::ranges::count(rows_, true, &Row::stale)},
+          {"unheard", std::ranges::count_if(
+                          rows_, [](const Row& row) { return row.state.empty() && !row.stale; })},
+          {"raised", raised.size()},
+          {"listed", listed}};
+}
+
+Json DeviceWatch::search(const std::string& words) {
+  if (!devices::device_groups(config_).empty()) client();
+  std::vector<std::string> patterns;
+  boost::split(patterns, boost::to_lower_copy(words), boost::is_space(), boost::token_compress_on);
+  for (std::string& pattern : patterns) pattern = '*' + pattern + '*';
+
+  const std::lock_guard lock(mutex_);
+  Json listed = Json::array();
+  std::size_t found = 0;
+  for (const Row& row : rows_) {
+    const auto fits = [&](const std::string& pattern) {
+      return devices::matches(pattern, row.folded) ||
+             devices::matches(pattern, boost::to_lower_copy(row.state));
+    };
+    if (std::ranges::all_of(patterns, fits) && ++found <= kMostListed) listed.push_back(row.json());
+  }
+  return {{"found", found}, {"listed", listed}};
+}
+
+}  // namespace trainline::console

@@ -1,0 +1,209 @@
+#include "console/hall_watch.h"
+
+#include <ranges>
+
+#include "client/run_json.h"
+#include "client/status_probe.h"
+#include "console/console.h"
+#include "console/picture.h"
+#include "console/pipeline.h"
+#include "console/timeline.h"
+#include "live/live_feed.h"
+#include "net/socket_host.h"
+#include "protocol/catalog_mirror.h"
+
+namespace trainline::console {
+namespace {
+
+constexpr Duration kTick = 20ms;
+constexpr Duration kTrainsEvery = 200ms;
+constexpr Duration kImageEvery = 200ms;
+constexpr Duration kStatusEvery = 1s;
+// Keeps an image near half a megabyte: viewers share the control node's link with etcd.
+constexpr unsigned kLongestSide = 560;
+
+Json live_json(const LiveTrain& train, Beat beat) {
+  Json live{{"train_id", raw(train.train)},
+            {"triggered_at", unix_seconds(beat.trigger_of(train.train))},
+            {"run", raw(train.run)},
+            {"modules", train.modules.size()},
+            {"corrected", train.result.has_value()}};
+  if (!train.result) return live;
+  const TrainResult& result = *train.result;
+  live.update({{"frames", result.frames},
+               {"hits", result.hits},
+               {"intensity", result.intensity},
+               {"regions", Json::array()},
+               {"stages", Json::array()}});
+  for (std::size_t i = 0; i < std::min(result.regions.size(), train.tuning.regions.size()); ++i) {
+    live["regions"].push_back({{"name", train.tuning.regions[i].name}, {"sum", result.regions[i]}});
+  }
+  for (const StageResult& stage : result.stages) {
+    live["stages"].push_back({{"name", stage.name},
+                              {"done", stage.state == StageResult::State::done},
+                              {"values", stage.values}});
+  }
+  return live;
+}
+
+class HallWatch final : public Node {
+ public:
+  HallWatch(const Config& config, Bulletin& bulletin, Standby::Wanted wanted)
+      : config_(config),
+        bulletin_(bulletin),
+        wanted_(std::move(wanted)),
+        host_(config, SocketHost::new_client(),
+              {.dial = [](NodeId) { return true; },
+               .on_dial_failed = std::bind_front(&HallWatch::on_dial_failed, this)}),
+        mirror_(host_, config.hall.control,
+                {.on_command = std::bind_front(&HallWatch::on_command, this),
+                 .on_replaced = [this] { on_replaced(); }}),
+        feed_(host_, config,
+              {.frames = true,
+               .align = true,
+               .on_train =
+                   [this](const LiveTrain& train, bool /*newest*/) {
+                     if (train.result) timeline_.add(train.train, *train.result);
+                   }}),
+        timeline_(config.detector.beat, host_.wall()),
+        pipeline_(config) {}
+
+  ~HallWatch() override {
+    for (const Topic topic : {Topic::nodes, Topic::trains, Topic::image}) bulletin_.withdraw(topic);
+  }
+
+  void run() {
+    ask_statuses();
+    host_.run(*this);
+  }
+
+  void on_message(NodeId from, const Message& message, const Bytes& payload) override {
+    if (mirror_.on_message(from, message, payload)) return;
+    probe_->on_message(from, message, payload);
+    feed_.on_message(from, message, payload);
+  }
+
+  void on_link(NodeId peer, bool up) override {
+    mirror_.on_link(peer, up);
+    probe_->on_link(peer, up);
+    feed_.on_link(peer, up);
+  }
+
+  Duration on_tick() override {
+    // After a fork, a new watch starts from the new catalog.
+    if (!wanted_() || mirror_.forked()) host_.stop();
+    mirror_.on_tick();
+    feed_.on_tick();
+    const Instant now = host_.now();
+    if (!probe_published_ && (all_heard_ || now - probed_ >= kStatusEvery)) publish_nodes();
+    if (now - probed_ >= kStatusEvery) ask_statuses();
+    if (now - trains_published_ >= kTrainsEvery) publish_trains();
+    if (!awaiting_image_ && now - image_published_ >= kImageEvery) ask_image();
+    return kTick;
+  }
+
+ private:
+  void on_dial_failed(NodeId peer, const std::string& cause) { probe_->on_dial_failed(peer, cause); }
+
+  void on_command(const Command& command) {
+    const auto* decide = std::get_if<Decide>(&command);
+    if (decide != nullptr) timeline_.add(config_.detector.shape, decide->verdict);
+  }
+
+  void on_replaced() {
+    timeline_.doubt_until(host_.wall());
+    for (const Run& run : mirror_.catalog().runs() | std::views::values) {
+      for (const auto& [train, verdict] : run.verdicts) timeline_.add(run.settings.shape, verdict);
+    }
+  }
+
+  void ask_statuses() {
+    probed_ = host_.now();
+    all_heard_ = probe_published_ = false;
+    probe_.emplace(host_, config_, StatusOptions{}, [this] { all_heard_ = true; });
+    for (const NodeId node : config_.nodes()) probe_->on_link(node, host_.linked(node));
+  }
+
+  void publish_nodes() {
+    probe_published_ = true;
+    Json fields = pipeline_json(pipeline_.measure(probe_->statuses()));
+    for (unsigned index = 0; index < config_.hall.control; ++index) {
+      const NodeId node = control_node(index);
+      fields["consoles"].push_back({{"name", node_name(node)}, {"url", url_of(config_, node)}});
+    }
+    bulletin_.publish(Topic::nodes, std::move(fields));
+  }
+
+  void publish_trains() {
+    trains_published_ = host_.now();
+    const WallTime now = host_.wall();
+    const Catalog& catalog = mirror_.catalog();
+    const bool in_contact = mirror_.synced() && mirror_.in_contact();
+    if (!in_contact) timeline_.doubt_until(now);
+    timeline_.forget_old(now);
+    const Run* run = catalog.find(catalog.newest_run());
+    const LiveTrain* live = feed_.newest();
+    bulletin_.publish(
+        Topic::trains,
+        {{"in_contact", in_contact},
+         {"period_s", to_seconds(config_.detector.beat.period)},
+         {"run", run == nullptr || run->deleted ? Json() : Json(run_json(*run))},
+         {"live", live == nullptr ? Json() : live_json(*live, config_.detector.beat)},
+         {"strip", timeline_.strip(catalog, now)},
+         {"series", timeline_.series(now)}});
+  }
+
+  void ask_image() {
+    const LiveTrain* newest = feed_.newest();
+    if (newest == nullptr || newest->train == shown_) return;
+    awaiting_image_ = true;
+    feed_.next_frames({}, newest->train - 1, [this](const LiveFrames& frames) { publish(frames); });
+  }
+
+  void publish(const LiveFrames& frames) {
+    awaiting_image_ = false;
+    image_published_ = host_.now();
+    const LiveTrain& train = frames.train;
+    shown_ = train.train;
+    const Picture picture = assemble(
+        config_.detector.shape,
+        {reinterpret_cast<const std::int16_t*>(frames.pixels.data()), frames.pixels.size() / 2},
+        kLongestSide);
+    bulletin_.publish(Topic::image,
+                      {{"train_id", raw(train.train)},
+                       {"triggered_at", unix_seconds(config_.detector.beat.trigger_of(train.train))},
+                       {"position", frames.positions.front()},
+                       {"hit", std::ranges::count(train.hits, frames.positions.front()) != 0},
+                       {"adu_per_photon", train.result ? Json(train.adu_per_photon) : Json()},
+                       {"width", picture.width},
+                       {"height", picture.height},
+                       {"bin", picture.bin}},
+                      std::as_bytes(std::span(picture.pixels)));
+  }
+
+  const Config& config_;
+  Bulletin& bulletin_;
+  Standby::Wanted wanted_;
+  SocketHost host_;
+  CatalogMirror mirror_;
+  LiveFeed feed_;
+  Timeline timeline_;
+  Pipeline pipeline_;
+
+  std::optional<StatusProbe> probe_;
+  Instant probed_{};
+  bool all_heard_ = false;
+  bool probe_published_ = false;
+  Instant trains_published_{};
+  Instant image_published_{};
+  bool awaiting_image_ = false;
+  TrainId shown_{};
+};
+
+}  // namespace
+
+void watch_hall(const Config& config, Bulletin& bulletin, const Standby::Wanted& wanted) {
+  HallWatch(config, bulletin, wanted).run();
+}
+
+}  // namespace trainline::console

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "config/config.h"
+#include "console/bulletin.h"
+#include "console/standby.h"
+
+namespace trainline::console {
+
+// Follows the hall as one client, and publishes its nodes, trains and images while `wanted`.
+// However many viewers there are, the hall sees only this one.
+void watch_hall(const Config& config, Bulletin& bulletin, const Standby::Wanted& wanted);
+
+}  // namespace trainline::console

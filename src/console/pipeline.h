@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "client/status.h"
+#include "console/json.h"
+
+namespace trainline::console {
+
+// How busy a node is, from two of its statuses.
+struct NodeLoad {
+  NodeId node;
+  NodeState state = NodeState::down;
+  double buffer = 0;  // The share of its slots or memory that is taken.
+  double credit = 0;  // The share of its switch queue that it has granted to senders.
+  double granted_bytes = 0;
+  double cores = 0;  // Without the time that a simulated detector takes.
+  double bytes_per_s = 0;
+  double backlog_s = 0;       // Storage: the age of its oldest write.
+  double assembling = 0;      // Builders: trains that are still coming in,
+  double delivering = 0;      // and those that wait for storage or their verdict.
+  bool overflowing = false;   // Front-ends.
+  std::vector<std::string> warnings;
+};
+
+struct Bottleneck {
+  std::string stage;  // A role's name. Empty if the pipeline keeps up.
+  std::vector<NodeId> nodes;
+  std::string text;
+};
+
+// Looks from the end of the pipeline backwards, since a slow stage fills all those before it.
+Bottleneck find_bottleneck(std::span<const NodeLoad> loads);
+
+// Turns each round of statuses into what the pipeline's panel shows.
+class Pipeline {
+ public:
+  explicit Pipeline(const Config& config) : config_(config) {}
+
+  std::vector<NodeLoad> measure(const std::vector<NodeStatus>& statuses);
+
+ private:
+  const Config& config_;
+  std::map<NodeId, Json> before_;
+};
+
+Json pipeline_json(std::span<const NodeLoad> loads);
+
+}  // namespace trainline::console

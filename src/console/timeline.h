@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+
+#include "base/tuning.h"
+#include "catalog/catalog.h"
+#include "console/json.h"
+
+namespace trainline::console {
+
+// What became of the last minute's trains, and the last five minutes' figures by the second.
+class Timeline {
+ public:
+  static constexpr unsigned kCells = 600;
+  static constexpr std::int64_t kSeconds = 300;
+
+  Timeline(Beat beat, WallTime began) : beat_(beat), began_(began) {}
+
+  // A verdict may be repeated.
+  void add(const Shape& shape, const Verdict& verdict);
+  void add(TrainId train, const TrainResult& result);
+  // Throughput from before `time` may be incomplete.
+  void doubt_until(WallTime time) { began_ = time; }
+  void forget_old(WallTime now);
+
+  // `cells` has a letter for each 0.1 s or each train, whichever is longer, up to `now`. It gives
+  // the worst of its trains: L lost, P partial, w waiting, C complete, ? decided unseen, . no run.
+  [[nodiscard]] Json strip(const Catalog& catalog, WallTime now) const;
+  // Columns of equal length, with null where nothing is known.
+  [[nodiscard]] Json series(WallTime now) const;
+
+ private:
+  struct Second {
+    bool counted = false;  // Every verdict of this second is in the bytes.
+    std::uint64_t raw_bytes = 0;
+    std::uint64_t stored_bytes = 0;
+    std::uint64_t frames = 0;
+    std::uint64_t hits = 0;
+  };
+
+  [[nodiscard]] std::uint64_t trains_per_cell() const;
+
+  Beat beat_;
+  WallTime began_;
+  std::map<TrainId, Outcome> outcomes_;
+  std::map<std::int64_t, Second> seconds_;
+};
+
+}  // namespace trainline::console

@@ -1,0 +1,53 @@
+import { live, staleness } from "./live.js";
+import { Panel, bytes, html } from "./ui.js";
+
+const STAGES = [
+  { role: "frontend", title: "Front-ends", bars: ["buffer"] },
+  { role: "builder", title: "Builders", bars: ["buffer", "credit"] },
+  { role: "storage", title: "Storage", bars: ["buffer", "credit"] },
+  { role: "control", title: "Control", bars: [] },
+  { role: "device-server", title: "Device servers", bars: [] },
+];
+const MARKS = { starting: "…", stalled: "‖", unresponsive: "?", down: "✕" };
+
+export const toneOf = (node) =>
+  node.state === "up" ? (node.warnings.length ? "warn" : "") : node.state === "starting" ? "warn" : "bad";
+
+function Tile({ node, bars }) {
+  const facts = [
+    `${node.name} is ${node.state}`,
+    bars.includes("buffer") && `buffer ${Math.round(100 * node.buffer)}% full, ${bytes(node.bytes_per_s)}/s`,
+    bars.includes("credit") && `${bytes(node.granted_bytes)} granted to senders`,
+    `${node.cores} cores busy`,
+    ...node.warnings,
+  ];
+  const mark = MARKS[node.state] ?? (node.warnings.length ? "!" : "");
+  return html`<div class="tile ${toneOf(node)} ${node.blamed ? "blamed" : ""}" data-node=${node.name}
+    data-state=${node.state} title=${facts.filter(Boolean).join("\n")}>
+    <span>${node.name.split("-").pop()} ${mark}</span>
+    ${bars.map((bar) => html`<div class="meter ${bar}"><i style=${{ width: `${100 * node[bar]}%` }}></i></div>`)}
+  </div>`;
+}
+
+function Stage({ role, title, bars }) {
+  const nodes = live.nodes.nodes.filter((node) => node.role === role);
+  if (nodes.length === 0) return null;
+  const up = nodes.filter((node) => node.state === "up").length;
+  const flow = nodes.reduce((sum, node) => sum + node.bytes_per_s, 0);
+  return html`<div class="stage ${live.nodes.bottleneck?.stage === role ? "blamed" : ""}"
+    style=${{ flexGrow: `${Math.max(nodes.length, 6)}` }}>
+    <h3>${title} <span class=${up < nodes.length ? "bad" : "muted"}>${up}/${nodes.length}</span></h3>
+    <p class="muted flow">${bars.length > 0 && `${bytes(flow)}/s`}</p>
+    <div class="tiles">${nodes.map((node) => html`<${Tile} key=${node.name} node=${node} bars=${bars} />`)}</div>
+  </div>`;
+}
+
+export function Pipeline() {
+  const bottleneck = live.nodes?.bottleneck;
+  const verdict = bottleneck ? `Bottleneck: ${bottleneck.text}` : "No bottleneck";
+  const note = html`<b id="bottleneck" class=${bottleneck ? "warn" : "good"}>${live.nodes && verdict}</b>
+    <span class="key"><i class="buffer"></i>buffer</span><span class="key"><i class="credit"></i>credit granted</span>`;
+  return html`<${Panel} id="pipeline" title="Pipeline" note=${note} stale=${staleness("nodes")}>
+    <div class="stages">${live.nodes && STAGES.map((stage) => html`<${Stage} ...${stage} />`)}</div>
+  <//>`;
+}

@@ -1,0 +1,58 @@
+import { hallNow, live, staleness } from "./live.js";
+import { Figure, Panel, bytes, count, html, span, useCommand, useState } from "./ui.js";
+
+export function catalogStaleness() {
+  return staleness("trains") || (live.trains?.in_contact === false ? "no quorum of control nodes" : "");
+}
+
+export const modeOf = (run) => (run.dark ? "dark" : run.processing + (run.keep === "hits" ? ", hits only" : ""));
+
+function start(event, send) {
+  event.preventDefault();
+  const form = new FormData(event.target);
+  const mode = form.get("mode");
+  const request = {
+    trains: form.get("trains") === "" ? null : Number(form.get("trains")),
+    dark: mode === "dark",
+    processing: mode === "dark" || mode === "" ? null : mode,
+    keep: form.has("hits") ? "hits" : "all",
+  };
+  send("run/start", request, (run) => `Run ${run.run} started.`);
+}
+
+export function RunControl() {
+  const run = live.trains?.run;
+  const recording = run?.state === "recording";
+  const [outcome, send] = useCommand();
+  // The run whose stop awaits a second click.
+  const [armed, setArmed] = useState(null);
+  const confirming = recording && armed === run.run;
+  function stop() {
+    setArmed(confirming ? null : run.run);
+    if (confirming) send("run/stop", {}, (it) => (it.run ? `Run ${it.run} stopped.` : "No run was recording."));
+  }
+
+  const total = run?.last_train != null ? ` of ${count(run.last_train - run.first_train + 1)}` : "";
+  const elapsed = recording ? ` for ${span(Math.max(0, hallNow() - run.first_trigger_at))}` : "";
+  const note = run ? `${modeOf(run)} · ${run.state}${elapsed}` : "none yet";
+  return html`<${Panel} id="run" title=${`Run ${run?.run ?? ""}`} note=${note} stale=${catalogStaleness()}>
+    <div class="figures">
+      <${Figure} label=${`complete${total}`} value=${count(run?.complete ?? 0)} />
+      <${Figure} label="partial" value=${count(run?.partial ?? 0)} tone=${run?.partial ? "warn" : ""} />
+      <${Figure} label="lost" value=${count(run?.lost ?? 0)} tone=${run?.lost ? "bad" : ""} />
+      <${Figure} label="stored" value=${bytes(run?.stored_bytes ?? 0)} />
+    </div>
+    <form class="controls" onSubmit=${(event) => start(event, send)}>
+      <input name="trains" type="number" min="1" step="1" placeholder="trains" aria-label="Trains; empty for a run until stopped" />
+      <select name="mode" aria-label="Processing">
+        <option value="">default</option>
+        ${["raw", "offset", "photons", "dark"].map((mode) => html`<option>${mode}</option>`)}
+      </select>
+      <label class="grow"><input name="hits" type="checkbox" /> hits only</label>
+      <button id="start" class="primary" disabled=${recording}>Start</button>
+      <button id="stop" type="button" class=${confirming ? "danger" : ""} disabled=${!recording}
+        onClick=${stop} onBlur=${() => setArmed(null)}>${confirming ? "Confirm" : "Stop"}</button>
+    </form>
+    ${outcome}
+  <//>`;
+}

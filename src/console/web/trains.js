@@ -1,0 +1,98 @@
+// What the trains showed, and what became of them.
+
+import { useLayoutEffect } from "./vendor/hooks.js";
+import { live, staleness, trainStaleness } from "./live.js";
+import { Legend, Plot } from "./plot.js";
+import { catalogStaleness } from "./run.js";
+import { Figure, Panel, bytes, html, rounded, span, useRef } from "./ui.js";
+
+// Each outcome has a height as well as a colour, for those who cannot tell the colours apart.
+const CELLS = {
+  C: { label: "complete", colour: "#3fb6a8", height: 0.5 },
+  P: { label: "partial", colour: "#f0b34b", height: 0.75 },
+  L: { label: "lost", colour: "#ff5d5d", height: 1 },
+  w: { label: "on its way", colour: "#8ea8ff", height: 0.3 },
+  "?": { label: "see the ledger", colour: "#6b7a8d", height: 0.5 },
+  ".": { label: "no run", colour: "#2c3848", height: 0.12 },
+};
+
+export function Strip() {
+  const strip = live.trains?.strip;
+  const canvas = useRef(null);
+  useLayoutEffect(() => {
+    if (!strip) return;
+    const width = (canvas.current.width = canvas.current.clientWidth);
+    const height = (canvas.current.height = canvas.current.clientHeight);
+    const context = canvas.current.getContext("2d");
+    const step = width / strip.cells.length;
+    // Losses go on top, so that a narrow screen cannot hide one.
+    for (const letter of ".?CwPL") {
+      const cell = CELLS[letter];
+      context.fillStyle = cell.colour;
+      for (let at = -1; (at = strip.cells.indexOf(letter, at + 1)) >= 0; ) {
+        context.fillRect(Math.floor(at * step), height * (1 - cell.height), Math.max(1, Math.floor(step) - 1), height);
+      }
+    }
+  }, [strip]);
+  const keys = Object.values(CELLS).map(
+    ({ label, colour }) => html`<span class="key"><i style=${{ background: colour }}></i>${label}</span>`,
+  );
+  const title = `Trains of the last ${span(strip?.seconds ?? 60)}`;
+  return html`<${Panel} id="strip" title=${title} note=${keys} stale=${catalogStaleness()}>
+    <canvas ref=${canvas} role="img" aria-label=${title} data-cells=${strip?.cells}></canvas>
+  <//>`;
+}
+
+// The plots start a minute wide, and widen to five as figures come in.
+function columns(...names) {
+  const series = live.trains?.series;
+  if (!series) return [[], ...names.map(() => [])];
+  const length = series.hit_rate.length;
+  const known = series.hit_rate.findIndex((rate, at) => rate != null || series.raw_bytes[at] != null);
+  const from = known < 0 ? length - 60 : Math.min(known, length - 60);
+  const times = series.hit_rate.map((_, at) => series.first_second + at);
+  return [times, ...names.map((name) => series[name])].map((column) => column.slice(from));
+}
+
+const latest = (column) => column.slice(-3).findLast((value) => value != null);
+const percent = (share) => (share == null ? "–" : `${rounded(100 * share)}%`);
+const rate = (number) => (number == null ? "–" : `${bytes(number)}/s`);
+const second = () => Math.floor(live.trains?.time ?? 0);
+
+export function HitRate() {
+  const data = columns("hit_rate");
+  const train = live.trains?.live;
+  const note = train?.corrected === false ? "needs a dark run" : html`<b>${percent(latest(data[1]))}</b>`;
+  return html`<${Panel} id="hits" title="Hit rate" note=${note} stale=${staleness("trains") || trainStaleness(train)}>
+    <${Plot} data=${data} version=${live.trains} labels=${["hit rate"]} format=${percent} fromZero=${0.01} />
+  <//>`;
+}
+
+export function Throughput() {
+  const data = columns("raw_bytes", "stored_bytes");
+  const labels = [html`read out <b>${rate(latest(data[1]))}</b>`, html`stored <b>${rate(latest(data[2]))}</b>`];
+  return html`<${Panel} id="throughput" title="Saved" note=${html`<${Legend} labels=${labels} />`} stale=${catalogStaleness()}>
+    <${Plot} data=${data} version=${second()} labels=${labels} format=${rate} fromZero=${1e6} />
+  <//>`;
+}
+
+export function Results() {
+  const train = live.trains?.live;
+  const stages = train?.stages ?? [];
+  const longest = Math.max(0, ...stages.map(({ values }) => values.length));
+  const places = Array.from({ length: longest }, (_, at) => at);
+  const curves = [places, ...stages.map(({ values }) => places.map((at) => values[at] ?? null))];
+  const names = stages.map(({ name, done }) => (done ? name : `${name} (no result)`));
+  const note = train && `${train.train_id}${train.run ? "" : " · not recorded"}`;
+  return html`<${Panel} id="results" title="Newest train" note=${note} stale=${trainStaleness(train)}>
+    <div class="figures">
+      <${Figure} label="modules" value=${train?.modules ?? "–"} />
+      <${Figure} label=${train?.corrected ? `hits in ${train.frames}` : "hits"} value=${train?.hits ?? "–"} />
+      <${Figure} label="photons a frame" value=${rounded(train?.intensity)} />
+      ${train?.regions?.map(({ name, sum }) => html`<${Figure} label=${name} value=${rounded(sum)} />`)}
+    </div>
+    ${stages.length > 0 &&
+    html`<div class="muted"><${Legend} labels=${names} /></div>
+      <${Plot} data=${curves} version=${train.train_id} labels=${names} time=${false} />`}
+  <//>`;
+}
