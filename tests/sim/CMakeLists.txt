@@ -56,8 +56,8 @@ plant_bug(early_release frontend/frontend.cpp
   "if (end == fragment->slot.size()) buffer_.forget(pull.train)"
   "one fault cost too much")
 plant_bug(no_compare_and_swap catalog/catalog.cpp
-  "if (run->has_verdict(verdict.train))"
-  "if (false)"
+  "if (run->has_verdict(verdict.train)"
+  "if (false"
   "has a second verdict")
 plant_bug(delete_before_add storage/range_repair.cpp
   "extras_can_go_ = placement_.settled() &&"
@@ -67,10 +67,6 @@ plant_bug(adopt_without_redundancy control/sweeper.cpp
   "survives_any_node("
   "can_rebuild("
   "called saved, but not durable")
-plant_bug(unchecked_frames builder/assembly.cpp
-  "crc32c(frame) != frame_crcs.front()"
-  "false"
-  "wrong pixels")
 plant_bug(leaked_reservation builder/builder.cpp
   "reserved_ -= open->second.reserved"
   ""

@@ -7,8 +7,6 @@
 #include "base/overloaded.h"
 #include "processing/constants.h"
 #include "processing/parity.h"
-#include "processing/piece.h"
-#include "sim/detector.h"
 #include "sim/show.h"
 
 namespace trainline::sim {
@@ -85,41 +83,8 @@ void Checker::read_pieces(const Run& run, Train& train) {
     const Piece* piece = any_copy(key, verdict.pieces[module]);
     if (piece == nullptr) return world_.fail("{} was never stored as its verdict says", show(key));
     train.pieces[module] = piece->bytes;
-    check_pixels(run, verdict.train, module, piece->bytes, verdict.frames);
   }
-}
-
-void Checker::check_pixels(const Run& run, TrainId train, unsigned module, const Bytes& piece,
-                           unsigned frames) {
-  const Shape& shape = run.settings.shape;
-  const auto wrong = [&](const char* what) {
-    world_.fail("module {} of {} has {}", module, show(TrainKey{run.id, train}), what);
-  };
-  const auto index = read_piece_index(piece.span(), piece.size());
-  if (!index) return wrong("no index");
-  if (index->chunks.size() != frames || frames != shape.frames) return wrong("too few frames");
-
-  std::span<const std::uint16_t> offsets;
-  if (run.settings.processing == Processing::offset) {
-    const Digest digest = catalog_.find(run.settings.dark_run)->constants[module].digest;
-    const Piece* constants = any_copy(constants_key(run.settings.dark_run, module), digest);
-    if (constants == nullptr || index->constants_crc != digest.crc) return wrong("wrong constants");
-    offsets = offsets_in(shape, constants->bytes);
-  }
-  std::vector<std::uint16_t> stored(shape.frame_pixels());
-  std::vector<std::uint16_t> truth(shape.frame_pixels());
-  for (unsigned position = 0; position < frames; ++position) {
-    const Chunk& chunk = index->chunks[position];
-    if (chunk.position != position) return wrong("frames out of order");
-    if (!decode_chunk(piece.span().subspan(chunk.offset, chunk.size), stored)) {
-      return wrong("a chunk that does not decode");
-    }
-    for (std::size_t i = 0; i < stored.size() && !offsets.empty(); ++i) {
-      stored[i] += offsets[position * stored.size() + i];
-    }
-    true_frame(train, module, position, run.settings.dark, truth);
-    if (stored != truth) return wrong("wrong pixels");
-  }
+  check_frames(run, train);
 }
 
 // Counting rows is enough only if they are the right rows, so this rebuilds a module from each.

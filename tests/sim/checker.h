@@ -53,8 +53,7 @@ class Checker {
   void on_constants(const RecordConstants& record);
   void on_finished(const Run& run);
   void read_pieces(const Run& run, Train& train);
-  void check_pixels(const Run& run, TrainId train, unsigned module, const Bytes& piece,
-                    unsigned frames);
+  void check_frames(const Run& run, const Train& train);
   void check_parity(const Run& run, const Train& train);
   void check_range(RangeKey range);
 

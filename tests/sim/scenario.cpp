@@ -170,10 +170,16 @@ class Scenario {
 
   // A start may be refused while the hall is in trouble, but not for ever.
   void record(unsigned trains) {
+    const bool first = hall_.catalog().newest_run() == RunId{};
     const bool stopped = random_.percent(20);
-    StartRequest request{.trains = trains, .dark = random_.percent(20)};
+    StartRequest request{.trains = trains, .dark = random_.percent(first ? 40 : 10)};
     if (stopped && random_.percent(60)) request.trains.reset();
     if (random_.percent(15)) request.processing = Processing::raw;
+    // These need a dark run, which a deletion that is still on its way may take.
+    const bool may_filter = !request.dark && !erased_ &&
+                            hall_.catalog().newest_dark(hall_.config.detector.shape) != nullptr;
+    if (may_filter && random_.percent(30)) request.processing = Processing::photons;
+    if (may_filter && random_.percent(50)) request.keep = Keep::hits;
     const Duration began = world_.now();
     while (!world_.failed()) {
       const auto reply = hall_.await(hall_.client().start(request), kRestWithin);
@@ -186,9 +192,20 @@ class Scenario {
       if (world_.now() - began > 20s) schedule_.relent();  // Such as a full disk.
       hall_.wait(random_.between(20ms, 300ms));
     }
+    if (request.keep == Keep::hits && random_.percent(60)) retune_during(trains);
     if (!stopped) return;
     hall_.wait(random_.between(0s, hall_.config.detector.beat.period * trains + 400ms));
     stop();
+  }
+
+  void retune_during(unsigned trains) {
+    const Duration delay = random_.between(0s, hall_.config.detector.beat.period * trains);
+    world_.after(delay, [this, percent = random_.between(0, 100)] {
+      CatalogMirror& mirror = hall_.client().mirror();
+      mirror.propose({Retune{{.revision = mirror.catalog().newest_tuning().revision + 1,
+                              .from = mirror.catalog().retunable_from() + random_.below(4),
+                              .hit_percent = static_cast<double>(percent)}}});
+    });
   }
 
   void stop() {
@@ -202,6 +219,7 @@ class Scenario {
   }
 
   void erase_a_run() {
+    erased_ = true;
     const unsigned newest = raw(hall_.catalog().newest_run());
     if (newest > 0) hall_.client().erase(RunId{random_.between(1, newest)});
   }
@@ -290,6 +308,7 @@ class Scenario {
   Weather weather_;
   Hall hall_;
   Schedule schedule_{hall_};
+  bool erased_ = false;
 };
 
 }  // namespace

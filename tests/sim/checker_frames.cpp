@@ -1,0 +1,96 @@
+// The check that a saved train holds the right frames. Lit pixels and photons are counted by the
+// production corrector, so for those it tests the constants and the tuning, and not the arithmetic.
+
+#include "processing/constants.h"
+#include "processing/corrector.h"
+#include "processing/piece.h"
+#include "sim/checker.h"
+#include "sim/detector.h"
+#include "sim/show.h"
+
+namespace trainline::sim {
+namespace {
+
+using Frame = std::vector<std::uint16_t>;
+
+// One module's frames as they should be stored. Adds its lit pixels to `lit`, by position.
+std::vector<Frame> expected_frames(const Run& run, TrainId train, unsigned module,
+                                   const Bytes& constants, std::vector<std::uint32_t>& lit) {
+  const RunSettings& settings = run.settings;
+  const Shape& shape = settings.shape;
+  std::vector<Frame> frames(shape.frames, Frame(shape.frame_pixels()));
+  for (unsigned position = 0; position < shape.frames; ++position) {
+    Frame& frame = frames[position];
+    true_frame(train, module, position, settings.dark, frame);
+    if (constants.empty()) continue;
+
+    Frame photons(settings.processing == Processing::photons ? frame.size() : 0);
+    const Corrector corrector(shape, module, constants, settings.processing, settings.conversion,
+                              run.tuning_at(train));
+    lit[position] += corrector.correct(std::as_bytes(std::span(frame)), position, {}, photons).lit;
+    if (settings.processing == Processing::photons) frame = photons;
+    if (settings.processing != Processing::offset) continue;
+    const auto offsets = offsets_in(shape, constants).subspan(position * frame.size());
+    for (std::size_t i = 0; i < frame.size(); ++i) frame[i] -= offsets[i];
+  }
+  return frames;
+}
+
+// What is wrong with the piece, or null.
+const char* flaw(const Bytes& piece, const std::vector<Frame>& frames,
+                 const std::vector<unsigned>& kept, std::uint32_t constants_crc) {
+  const auto index = read_piece_index(piece.span(), piece.size());
+  if (!index) return "no index";
+  if (index->constants_crc != constants_crc) return "wrong constants";
+  if (index->chunks.size() != kept.size()) return "a wrong number of frames";
+  Frame stored(frames.front().size());
+  for (std::size_t i = 0; i < kept.size(); ++i) {
+    const Chunk& chunk = index->chunks[i];
+    if (chunk.position != kept[i]) return "the wrong frames";
+    if (!decode_chunk(piece.span().subspan(chunk.offset, chunk.size), stored)) {
+      return "a chunk that does not decode";
+    }
+    if (stored != frames[kept[i]]) return "wrong pixels";
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+void Checker::check_frames(const Run& run, const Train& train) {
+  const RunSettings& settings = run.settings;
+  const Verdict& verdict = train.verdict;
+  const std::string name = show(TrainKey{run.id, verdict.train});
+  const std::vector<unsigned> present = verdict.present().members();
+
+  std::vector<std::vector<Frame>> frames(settings.shape.modules);
+  std::vector<std::uint32_t> applied(settings.shape.modules);
+  std::vector<std::uint32_t> lit(settings.shape.frames);
+  for (const unsigned module : present) {
+    Bytes constants;
+    if (const Run* dark = catalog_.find(settings.dark_run)) {
+      const Digest digest = dark->constants[module].digest;
+      const Piece* copy = any_copy(constants_key(dark->id, module), digest);
+      if (copy == nullptr) return world_.fail("no disk has the constants of {}", name);
+      constants = copy->bytes;
+      if (settings.processing != Processing::raw) applied[module] = digest.crc;
+    }
+    frames[module] = expected_frames(run, verdict.train, module, constants, lit);
+  }
+
+  std::vector<unsigned> kept;
+  const std::size_t pixels = present.size() * settings.shape.frame_pixels();
+  for (unsigned position = 0; position < settings.shape.frames; ++position) {
+    if (settings.keep == Keep::all || run.tuning_at(verdict.train).is_hit(lit[position], pixels)) {
+      kept.push_back(position);
+    }
+  }
+  if (verdict.frames != kept.size()) return world_.fail("{} names a wrong number of frames", name);
+  for (const unsigned module : present) {
+    if (const char* what = flaw(train.pieces[module], frames[module], kept, applied[module])) {
+      return world_.fail("module {} of {} has {}", module, name, what);
+    }
+  }
+}
+
+}  // namespace trainline::sim
