@@ -2,6 +2,8 @@
 // Usage: bench_tango_subscriber DEVICES SERVERS FIRST_PORT
 
 #include <tango.h>
+// After tango.h, which it needs.
+#include <eventconsumer.h>
 
 #include <chrono>
 #include <deque>
@@ -32,7 +34,10 @@ class Watcher : public Tango::CallBack {
   }
 
   void push_event(Tango::EventData* event) override {
-    if (event->err) return;  // Such as its notice of missed events, which the tally sees anyway.
+    if (event->err) {
+      if (number_ == 0) std::fprintf(stderr, "Tango says: %s\n", event->errors[0].desc.in());
+      return;
+    }
     Tango::DevLong64 count = 0;
     *event->attr_value >> count;
     const Tango::TimeVal& made = event->attr_value->get_date();
@@ -58,6 +63,9 @@ int main(int argc, char** argv) {
     for (int n = 0; n < devices; ++n) {
       watchers.emplace_back(n, "tango://127.0.0.1:" + std::to_string(first_port + n % servers) +
                                    "/bench/load/" + std::to_string(n) + "#dbase=no");
+      // With no database, Tango 9.3.4's watchdog takes live servers for dead after 10 s and cuts
+      // their events off. Stopping it only saves Tango work.
+      if (n == 0) Tango::ApiUtil::instance()->get_zmq_event_consumer()->shutdown_keep_alive_thread();
     }
   } catch (const Tango::DevFailed& error) {
     Tango::Except::print_exception(error);
