@@ -65,7 +65,8 @@ int main(int argc, char** argv) {
                                    "/bench/load/" + std::to_string(n) + "#dbase=no");
       // With no database, Tango 9.3.4's watchdog takes live servers for dead after 10 s and cuts
       // their events off. Stopping it only saves Tango work.
-      if (n == 0) Tango::ApiUtil::instance()->get_zmq_event_consumer()->shutdown_keep_alive_thread();
+      if (n == 0)
+        Tango::ApiUtil::instance()->get_zmq_event_consumer()->shutdown_keep_alive_thread();
     }
   } catch (const Tango::DevFailed& error) {
     Tango::Except::print_exception(error);

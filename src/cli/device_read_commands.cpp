@@ -53,7 +53,7 @@ Exit list(const Invocation& invocation, Client& client, const Patterns& argument
     if (text("alarm").is_string() && text("alarm") != "none") {
       notes += "  " + text("alarm").get<std::string>();
     }
-    if (text("lockedBy").is_string() && text("lockedBy") != "") {
+    if (text("lockedBy").is_string() && !text("lockedBy").get<std::string>().empty()) {
       notes += "  locked by " + json_text(text("lockedBy"));
     }
     fmt::print("{:{}}  {:8}  {}{}\n", device.name, width, client.class_of(device),

@@ -11,7 +11,7 @@ namespace {
 constexpr std::string_view kCommandPrefix = "trainline.command.";
 constexpr std::string_view kDataPrefix = "trainline.data.";
 constexpr std::string_view kEitherPrefix = "trainline.*.";
-constexpr std::size_t kMessagesPerEnvelope = 128;
+constexpr std::ptrdiff_t kMessagesPerEnvelope = 128;
 
 bool has_command(const Envelope& envelope) {
   return std::ranges::any_of(envelope.messages, [](const Message& message) {
@@ -43,13 +43,11 @@ Bus::Bus(const Config& config, Kind kind, std::string name, Handler handler)
     : name_(std::move(name)), handler_(std::move(handler)) {
   std::vector<std::string> subjects = {std::string(kEitherPrefix) + name_};
   if (kind == Kind::server) subjects.push_back(std::string(kDataPrefix).append(kAllServers));
-  const std::lock_guard lock(delivering_);
   for (unsigned index = 0; index < config.hall.control; ++index) {
     links_.push_back(std::make_unique<BrokerLink>(
         address_of(config, control_node(index), Service::nats), subjects,
         [this](std::string_view subject, std::string_view bytes) { receive(subject, bytes); }));
   }
-  listening_ = true;
 }
 
 // A handler may send on any link, so all must have returned before the first link goes.
@@ -86,15 +84,14 @@ Routes Bus::pick_two() const {
   return routes;
 }
 
-void Bus::send(Outbox outbox) {
+void Bus::send(Outbox&& outbox) {
   for (auto& [peer, messages] : outbox) {
     Envelope envelope{.from = {name_, peer.routes == kAnyTwoRoutes ? pick_two() : peer.routes}};
-    for (Message& message : messages) {
-      envelope.messages.push_back(std::move(message));
-      if (envelope.messages.size() == kMessagesPerEnvelope || &message == &messages.back()) {
-        send_envelope(peer.name, envelope);
-        envelope.messages.clear();
-      }
+    for (auto next = messages.begin(); next != messages.end();) {
+      const auto end = next + std::min(kMessagesPerEnvelope, messages.end() - next);
+      envelope.messages.assign(std::move_iterator(next), std::move_iterator(end));
+      send_envelope(peer.name, envelope);
+      next = end;
     }
   }
 }

@@ -33,8 +33,10 @@ class Bus {
   ~Bus();
 
   // Never blocks. Any thread may call it.
-  void send(Outbox outbox);
+  void send(Outbox&& outbox);
   [[nodiscard]] unsigned brokers_up() const;
+  // Until then, what arrives is dropped, so that the handler may rely on the bus being whole.
+  void listen() { listening_ = true; }
   // When it returns, the handler has run for the last time.
   void stop_listening();
 

@@ -23,7 +23,9 @@ Session::Session(const Config& config)
           std::unique_lock lock(mutex_);
           tick_wait_.wait_for(lock, stop, kTick, [] { return false; });
         }
-      }) {}
+      }) {
+  bus_.listen();
+}
 
 Session::~Session() {
   ticker_ = {};
@@ -107,7 +109,7 @@ void Session::submit(std::string server, Query query, Duration timeout, Requeste
   perform(lock, std::move(effects));
 }
 
-void Session::open(Mailbox& mailbox, std::vector<Feed::Plan> plans) {
+void Session::open(Mailbox& mailbox, std::vector<Feed::Plan>&& plans) {
   std::unique_lock lock(mutex_);
   Effects effects;
   for (Feed::Plan& plan : plans) {

@@ -37,7 +37,7 @@ class Session {
 
   void submit(std::string server, Query query, Duration timeout, Requester::Done done);
 
-  void open(Mailbox& mailbox, std::vector<Feed::Plan> plans);
+  void open(Mailbox& mailbox, std::vector<Feed::Plan>&& plans);
   void close(Mailbox& mailbox);
   void take(Mailbox& mailbox, std::vector<Event>& events, Duration timeout);
   void await_settled(Mailbox& mailbox);

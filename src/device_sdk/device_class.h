@@ -64,6 +64,8 @@ using Classes = std::map<std::string, DeviceClass>;
 }  // namespace trainline::devices
 
 // Begins the function with which a plugin adds its classes. The name carries the SDK's version.
+// NOLINTBEGIN(bugprone-macro-parentheses)
 #define TRAINLINE_DEVICE_PLUGIN(classes)                                            \
   extern "C" __attribute__((visibility("default"))) void trainline_device_plugin_1( \
       trainline::devices::Classes& classes)
+// NOLINTEND(bugprone-macro-parentheses)

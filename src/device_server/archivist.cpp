@@ -36,9 +36,9 @@ void Archivist::record(std::vector<Change> changes) {
   if (!changes.empty()) unwritten_.push_back(std::move(changes));
 }
 
-void Archivist::ask(const Peer& from, std::uint64_t id, HistoryQuery query) {
+void Archivist::ask(const Peer& from, std::uint64_t id, const HistoryQuery& query) {
   const std::lock_guard lock(mutex_);
-  if (queries_.size() < kMaxQueries) queries_.try_emplace({from.name, id}, from, std::move(query));
+  if (queries_.size() < kMaxQueries) queries_.try_emplace({from.name, id}, from, query);
   wake_.notify_one();
 }
 

@@ -23,7 +23,7 @@ class Archivist {
   // If the disk falls far behind, changes are dropped, and problem() says so.
   void record(std::vector<Change> changes);
   // Copies of a query that is waiting or being answered are ignored.
-  void ask(const Peer& from, std::uint64_t id, HistoryQuery query);
+  void ask(const Peer& from, std::uint64_t id, const HistoryQuery& query);
   // Empty if all is well.
   [[nodiscard]] std::string problem();
 

@@ -186,7 +186,8 @@ void check_devices(const Config& config) {
   std::uint64_t total = 0;
   for (const DeviceGroup& table : device_groups(config)) {
     try {
-      if ((total += table.count) > kMaxDevices) {
+      total += table.count;
+      if (total > kMaxDevices) {
         throw std::invalid_argument(fmt::format("a hall has at most {} devices", kMaxDevices));
       }
       check_table(table);

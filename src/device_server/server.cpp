@@ -64,10 +64,10 @@ class Server::Parts {
           });
     }
     archivist_.emplace(std::move(history), settings_, std::bind_front(&Parts::answer, this));
-    const std::lock_guard lock(mutex_);  // Handlers wait for bus_ to be set.
     bus_.emplace(config, Bus::Kind::server, name, std::bind_front(&Parts::on_messages, this));
     board_.start({[this](Outbox out) { bus_->send(std::move(out)); },
                   [this](std::vector<Change> changes) { archivist_->record(std::move(changes)); }});
+    bus_->listen();
     ticker_ = std::jthread([this](const std::stop_token& stop) { keep_house(stop); });
   }
 
@@ -234,7 +234,7 @@ void Server::Parts::on_request(const Peer& from, Request request) {
         const Group& group = require_device(query.device).group();
         if (!query.property.empty()) require_property(group, query.device, query.property);
         board_.record_now();
-        archivist_->ask(from, request.id, std::move(query));
+        archivist_->ask(from, request.id, query);
       },
       [&](Command& command) { on_command(from, request.id, std::move(command)); }};
   try {

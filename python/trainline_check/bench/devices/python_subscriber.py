@@ -34,10 +34,10 @@ def main() -> None:
                 marks += 1
     subscription.close()
 
-    device, took = hall["LOAD/5"], []
+    counter, took = hall["LOAD/5"], []
     for value in range(1000):
         began = time.time()
-        device.setpoint = value
+        counter.setpoint = value
         took.append(time.time() - began)
     result = {"updates": updates, "skipped": skipped, "marks": marks, "delays": [*delays.items()]}
     print(json.dumps({**result, "set_ms": statistics.median(took) * 1e3}))
