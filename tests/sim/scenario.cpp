@@ -202,8 +202,9 @@ class Scenario {
     const Duration delay = random_.between(0s, hall_.config.detector.beat.period * trains);
     world_.after(delay, [this, percent = random_.between(0, 100)] {
       CatalogMirror& mirror = hall_.client().mirror();
+      const unsigned ahead = random_.between(1, 4);  // As `trainline tune`, it never backdates.
       mirror.propose({Retune{{.revision = mirror.catalog().newest_tuning().revision + 1,
-                              .from = mirror.catalog().retunable_from() + random_.below(4),
+                              .from = hall_.config.detector.beat.train_at(world_.wall()) + ahead,
                               .hit_percent = static_cast<double>(percent)}}});
     });
   }
