@@ -6,6 +6,7 @@ import time
 from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from statistics import median
 
 import h5py
 
@@ -140,7 +141,10 @@ def _sizes(raw: int, compressed: int, on_disk: int) -> dict[str, float]:
 
 def _times(run: Recording) -> dict[str, float]:
     assert run.sealed_at is not None
+    latencies = [row.latency_s for _, row in sorted(run.history.heard().items())]
+    tenth = max(1, len(latencies) // 10)
     return {
+        "latency_growth_s": median(latencies[-tenth:]) - median(latencies[:tenth]),
         "run_start_to_first_trigger_s": run.trigger_of(run.first) - run.asked_at,
         "run_start_to_first_verdict_s": min(row.heard_at for row in run.history.heard().values())
         - run.asked_at,

@@ -48,7 +48,7 @@ def make_parser(prog: str, description: str, faults: list[str]) -> argparse.Argu
     add("--builder-memory-gb", type=float, default=16, help="the most that one builder reserves")
     add("--source", choices=["synthetic", "replay"], default="synthetic", help="of frames")
     add("--fault", choices=faults, help="strikes one node in mid-run; a pause lasts 3 s")
-    add("--search", action="store_true", help="find the highest --rate with no loss")
+    add("--search", action="store_true", help="find the highest --rate that it keeps up with")
     add("--data-dir", type=Path, default=Path(tempfile.gettempdir()), help="the disk to write to")
     add("--fetch-dir", type=Path, help="another disk for the copy that is checked")
     add("--dark-trains", type=int, default=DARK_TRAINS, help="length of the dark run")
@@ -67,10 +67,18 @@ def _search(work: Workload, measure: Measure) -> Figures | None:
             return None
         if figures.violations:
             sys.exit(f"{figures}\n\nAt {rate:g} Hz a promise was broken, so the search stops.")
-        print(f"{rate:g} Hz: {figures.complete} of {figures.trains} complete", file=sys.stderr)
-        return figures if figures.lossless else None
+        keeps_up = _keeps_up(figures, work.spec.buffer_s)
+        outcome = f"{figures.complete} of {figures.trains} complete"
+        print(f"{rate:g} Hz: {outcome}{'' if keeps_up else ', falling behind'}", file=sys.stderr)
+        return figures if figures.lossless and keeps_up else None
 
     return highest_rate(attempt, work.spec.rate_hz)
+
+
+def _keeps_up(figures: Figures, buffer_s: float) -> bool:
+    """Memory can hide a rate that is too high for the length of a run, but latency shows it."""
+    latency, growth_s = figures.trigger_to_saved, figures.details.get("latency_growth_s", 0)
+    return latency is not None and latency.p50 <= buffer_s and growth_s <= buffer_s / 4
 
 
 def _require_room(work: Workload) -> None:
