@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include <csignal>
 #include <memory>
 #include <string>
 
@@ -25,6 +26,13 @@ std::pair<CLI::App&, Arguments&> add_device_command(
       return handler(invocation, client, *arguments);
     } catch (const devices::Error& error) {
       return complain(static_cast<Exit>(error.status), error.what());
+    } catch (const std::system_error& error) {
+      // nats.c has SIGPIPE ignored, but `trainline devices | head` should end quietly.
+      if (error.code() == std::errc::broken_pipe) {
+        std::signal(SIGPIPE, SIG_DFL);
+        std::raise(SIGPIPE);
+      }
+      throw;
     }
   });
   return {command, *arguments};

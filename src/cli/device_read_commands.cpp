@@ -179,7 +179,7 @@ Exit watch(const Invocation& invocation, Client& client, const Patterns& argumen
   EventPrinter printer(invocation.json);
   while (printer.print(subscription.next(1s))) {
   }
-  return errno == EPIPE ? Exit::done : complain(Exit::failed, "cannot write the output");
+  throw std::system_error(errno, std::generic_category(), "cannot write the output");
 }
 
 std::pair<CLI::App&, Question&> add_question(Commands& commands, const std::string& name,
