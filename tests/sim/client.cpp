@@ -6,14 +6,16 @@ namespace trainline::sim {
 namespace {
 
 constexpr Duration kAskAgainAfter = 1s;
+constexpr unsigned kTrainsAtOnce = 256;  // Storage refuses what its queue cannot hold.
 
 }  // namespace
 
-// Each step of a reading holds a share in it, and the last to let go reports the result.
+// Each step of a reading holds a share in it.
 struct Client::Reading {
+  RunId run{};
+  std::uint32_t next_range = 0;
   Pending<bool> result = std::make_shared<std::optional<bool>>();
   bool whole = true;
-  ~Reading() { *result = whole; }
 };
 
 Client::Client(Host& host, const Config& config, World& world, Checker& checker)
@@ -70,21 +72,35 @@ void Client::receive(const Reply& reply) {
   }
 }
 
-Client::Pending<bool> Client::read_back(RunId id) {
-  const auto reading = std::make_shared<Reading>();
-  const Run& run = *mirror_.catalog().find(id);
-  for (const auto& [index, placement] : run.placements) {
-    const RangeKey range{id, index};
-    if (range.is_constants()) continue;
-    reader_.ledger(run, index, [this, range, reading](const std::optional<LedgerBlock>& block) {
-      if (block && block->size() == checker_.trains_of(range).size()) {
-        read_range(range, *block, reading);
-      } else {
-        reading->whole = false;
-      }
-    });
+Client::Pending<bool> Client::read_back(RunId run) {
+  reading_ = std::make_shared<Reading>(Reading{run});
+  Pending<bool> result = reading_->result;
+  read_on();
+  return result;
+}
+
+void Client::read_on() {
+  if (reading_.use_count() != 1) return;
+  const std::shared_ptr<Reading> reading = reading_;
+  const Run* run = mirror_.catalog().find(reading->run);
+  if (run == nullptr || run->placement(reading->next_range) == nullptr) {
+    *reading->result = reading->whole && run != nullptr;
+    reading_.reset();
+    return;
   }
-  return reading->result;
+  for (unsigned trains = 0;
+       trains < kTrainsAtOnce && run->placement(reading->next_range) != nullptr;
+       trains += run->settings.trains_per_file) {
+    const RangeKey range{run->id, reading->next_range++};
+    reader_.ledger(*run, range.index,
+                   [this, range, reading](const std::optional<LedgerBlock>& block) {
+                     if (block && block->size() == checker_.trains_of(range).size()) {
+                       read_range(range, *block, reading);
+                     } else {
+                       reading->whole = false;
+                     }
+                   });
+  }
 }
 
 void Client::read_range(RangeKey range, const LedgerBlock& block,
@@ -144,6 +160,7 @@ Duration Client::on_tick() {
   receiver_.on_tick();
   reader_.on_tick();
   send_requests();
+  read_on();
   return 50ms;
 }
 

@@ -50,6 +50,7 @@ class Client final : public Node {
   Pending<Reply> ask(std::uint64_t number, Message message);
   void send_requests();
   void receive(const Reply& reply);
+  void read_on();
   void read_range(RangeKey range, const LedgerBlock& block,
                   const std::shared_ptr<Reading>& reading);
 
@@ -60,6 +61,7 @@ class Client final : public Node {
   PieceReceiver receiver_;
   RangeReader reader_;
   std::map<std::uint64_t, Request> requests_;
+  std::shared_ptr<Reading> reading_;
 };
 
 }  // namespace trainline::sim
