@@ -111,7 +111,8 @@ def test_status_describes_each_node_and_its_process_group(rig):
         assert node["data_dir"] == str(hall.folder / "data" / name)
         assert os.getpgid(node["pid"]) == node["pid"]
         members = sorted(p.name for p in hall.processes() if p.group == node["pid"])
-        servers = ["etcd", "nats-server"] if node["role"] == "control" else []
+        # The other `trainline` of a control node serves the console.
+        servers = ["etcd", "nats-server", "trainline"] if node["role"] == "control" else []
         assert members == [*servers, "trainline"]
     ports = [port for node in status.values() for port in node["ports"]]
     assert len(set(ports)) == len(ports)
