@@ -33,6 +33,8 @@ class Bridge final : public Node {
     socket_.set(zmq::sockopt::linger, 0);
     socket_.set(zmq::sockopt::sndhwm, 1);
     socket_.set(zmq::sockopt::maxmsgsize, kMostRequestBytes);
+    // A reply that is dropped in silence would leave its client waiting for ever.
+    if (options.pattern == Pattern::rep) socket_.set(zmq::sockopt::router_mandatory, true);
     try {
       socket_.bind(options.endpoint);
     } catch (const zmq::error_t& error) {
@@ -126,7 +128,8 @@ class Bridge final : public Node {
       train_id_ = frames.train.train;
       fetched_at_ = host_.now();
       ++fetched_;
-      options_.pattern == Pattern::rep ? deliver() : send({});
+      if (options_.pattern == Pattern::rep) return deliver();
+      send({});
     });
   }
 
@@ -134,15 +137,23 @@ class Bridge final : public Node {
     if (train_.empty() || host_.now() - fetched_at_ > kFreshFor) return;
     for (auto& [name, client] : clients_) {
       if (client.envelope.empty() || client.had == fetched_) continue;
-      client.had = fetched_;
-      send(std::exchange(client.envelope, {}));
+      if (!send(client.envelope)) continue;
+      client = {.had = fetched_};
     }
   }
 
-  void send(Parts message) {
+  // False if the peer has no room for the train now.
+  bool send(std::span<zmq::message_t> envelope) {
+    Parts message;
     // A copy shares the bytes.
+    for (zmq::message_t& part : envelope) message.emplace_back().copy(part);
     for (zmq::message_t& part : train_) message.emplace_back().copy(part);
-    std::ignore = zmq::send_multipart(socket_, message, zmq::send_flags::dontwait);
+    try {
+      return zmq::send_multipart(socket_, message, zmq::send_flags::dontwait).has_value();
+    } catch (const zmq::error_t& error) {
+      if (error.num() != EHOSTUNREACH) throw;
+      return true;  // It has left.
+    }
   }
 
   SocketHost& host_;

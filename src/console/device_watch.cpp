@@ -36,13 +36,14 @@ std::shared_ptr<devices::Client> DeviceWatch::client() {
   const std::lock_guard lock(mutex_);
   auto client = client_.lock();
   if (!client) client_ = client = std::make_shared<devices::Client>(config_);
-  if (rows_.empty()) list_devices(*client);
   return client;
 }
 
-void DeviceWatch::list_devices(const devices::Client& client) {
-  client.directory().for_each([&](const devices::Directory::Entry& entry) {
-    const std::string& device_class = client.class_of(entry);
+void DeviceWatch::list_devices() {
+  if (!rows_.empty()) return;
+  const std::vector<DeviceGroup> groups = devices::device_groups(config_);
+  devices::Directory(config_).for_each([&](const devices::Directory::Entry& entry) {
+    const std::string& device_class = groups[entry.group].device_class;
     rows_.push_back({entry.name, device_class, boost::to_lower_copy(entry.name + ' ' + device_class)});
   });
   for (Row& row : rows_) by_name_[row.name] = &row;
@@ -61,6 +62,7 @@ void DeviceWatch::watch(const Standby::Wanted& wanted) {
     const std::vector<Event>& events = subscription.next(kPoll);
     {
       const std::lock_guard lock(mutex_);
+      list_devices();
       for (const Event& event : events) apply(event);
     }
     if (const Instant now = std::chrono::steady_clock::now(); now - published >= kAlarmsEvery) {
@@ -111,12 +113,13 @@ Json DeviceWatch::alarms() {
 }
 
 Json DeviceWatch::search(const std::string& words) {
-  if (!devices::device_groups(config_).empty()) client();
   std::vector<std::string> patterns;
   boost::split(patterns, boost::to_lower_copy(words), boost::is_space(), boost::token_compress_on);
   for (std::string& pattern : patterns) pattern = '*' + pattern + '*';
 
+  want();
   const std::lock_guard lock(mutex_);
+  list_devices();
   Json listed = Json::array();
   std::size_t found = 0;
   for (const Row& row : rows_) {

@@ -42,7 +42,7 @@ class DeviceWatch {
   };
 
   void watch(const Standby::Wanted& wanted);
-  void list_devices(const devices::Client& client);
+  void list_devices();
   void apply(const devices::Event& event);
   Json alarms();
 

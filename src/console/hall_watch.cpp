@@ -4,6 +4,7 @@
 
 #include "client/run_json.h"
 #include "client/status_probe.h"
+#include "client/tuning_json.h"
 #include "console/console.h"
 #include "console/picture.h"
 #include "console/pipeline.h"
@@ -28,21 +29,7 @@ Json live_json(const LiveTrain& train, Beat beat) {
             {"run", raw(train.run)},
             {"modules", train.modules.size()},
             {"corrected", train.result.has_value()}};
-  if (!train.result) return live;
-  const TrainResult& result = *train.result;
-  live.update({{"frames", result.frames},
-               {"hits", result.hits},
-               {"intensity", result.intensity},
-               {"regions", Json::array()},
-               {"stages", Json::array()}});
-  for (std::size_t i = 0; i < std::min(result.regions.size(), train.tuning.regions.size()); ++i) {
-    live["regions"].push_back({{"name", train.tuning.regions[i].name}, {"sum", result.regions[i]}});
-  }
-  for (const StageResult& stage : result.stages) {
-    live["stages"].push_back({{"name", stage.name},
-                              {"done", stage.state == StageResult::State::done},
-                              {"values", stage.values}});
-  }
+  if (train.result) live.update(Json(result_json(*train.result, train.tuning)));
   return live;
 }
 

@@ -52,6 +52,7 @@ class ControlNode final : public Node {
     const EtcdMember::Status member = member_.status();
     const bool broker_serving = broker_.serving();
     status["leader"] = member.leader;
+    status["console"] = console_.serving();
     status["ready"] = status.value("ready", false) && member.voting && broker_serving;
     if (!member.waiting_for.empty()) status["warnings"].push_back(member.waiting_for);
     if (!broker_serving) status["warnings"].push_back("Its NATS server is not running.");
@@ -69,7 +70,7 @@ class ControlNode final : public Node {
 };
 
 void serve(const Config& config, SocketHost& host, Node&& node) {
-  const MetricsServer metrics(config, host, node);
+  const MetricsServer metrics(config, host.self(), host, node);
   boost::asio::signal_set signals(host.context(), SIGTERM, SIGINT);
   signals.async_wait([&host](const boost::system::error_code& error, int /*number*/) {
     if (!error) host.stop();

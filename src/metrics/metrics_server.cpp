@@ -17,7 +17,7 @@ constexpr Duration kLoopPatience = 2s;
 
 class MetricsServer::Scraper {
  public:
-  Scraper(SocketHost& host, Node& node) : host_(host), node_(node), self_(host.self()) {}
+  Scraper(NodeId self, SocketHost& host, Node& node) : host_(host), node_(node), self_(self) {}
 
   void operator()(const http::Request& request, const http::Respond& respond) {
     if (request.path != "/metrics") return respond({.status = 404, .body = "Try /metrics.\n"});
@@ -50,7 +50,7 @@ class MetricsServer::Scraper {
   std::shared_future<json> answer_;
 };
 
-MetricsServer::MetricsServer(const Config& config, SocketHost& host, Node& node)
-    : server_(listen_address(config, host.self(), Service::metrics), Scraper(host, node)) {}
+MetricsServer::MetricsServer(const Config& config, NodeId self, SocketHost& host, Node& node)
+    : server_(listen_address(config, self, Service::metrics), Scraper(self, host, node)) {}
 
 }  // namespace trainline

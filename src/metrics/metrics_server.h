@@ -9,7 +9,7 @@ namespace trainline {
 // time; the sockets and the text are another thread's. Destroy it after the host has stopped.
 class MetricsServer {
  public:
-  MetricsServer(const Config& config, SocketHost& host, Node& node);
+  MetricsServer(const Config& config, NodeId self, SocketHost& host, Node& node);
 
  private:
   class Scraper;

@@ -17,7 +17,7 @@ const applied = (what) => (answer) => `${what}: applied${answer.completion === "
 
 // The stored history, and after it the values that this page has seen since it was read.
 function Trend({ device, property, readings }) {
-  const [seconds, setSeconds] = useState(600);
+  const [seconds, setSeconds] = useState(60);
   const { data: history, error } = useRead("device/trend", { device, property, seconds }, Math.max(10, seconds / 60));
   const seen = useRef([]);
   const reading = readings?.[property];

@@ -20,6 +20,7 @@ export function Plot({ data, version, labels, format = rounded, fromZero, steppe
       {
         width: 0,
         height: 0,
+        padding: [10, 28, 0, 0],
         legend: { show: false },
         cursor: { show: false },
         scales: { x: { time }, y: fromZero ? { range } : {} },

@@ -39,7 +39,7 @@ export function Strip() {
   );
   const title = `Trains of the last ${span(strip?.seconds ?? 60)}`;
   return html`<${Panel} id="strip" title=${title} note=${keys} stale=${catalogStaleness()}>
-    <canvas ref=${canvas} role="img" aria-label=${title} data-cells=${strip?.cells}></canvas>
+    <canvas ref=${canvas} role="img" aria-label=${title} data-first=${strip?.first_train} data-cells=${strip?.cells}></canvas>
   <//>`;
 }
 
@@ -71,25 +71,25 @@ export function HitRate() {
 export function Throughput() {
   const data = columns("raw_bytes", "stored_bytes");
   const labels = [html`read out <b>${rate(latest(data[1]))}</b>`, html`stored <b>${rate(latest(data[2]))}</b>`];
-  return html`<${Panel} id="throughput" title="Saved" note=${html`<${Legend} labels=${labels} />`} stale=${catalogStaleness()}>
+  return html`<${Panel} id="throughput" title="Throughput" note=${html`<${Legend} labels=${labels} />`} stale=${catalogStaleness()}>
     <${Plot} data=${data} version=${second()} labels=${labels} format=${rate} fromZero=${1e6} />
   <//>`;
 }
 
 export function Results() {
   const train = live.trains?.live;
-  const stages = train?.stages ?? [];
+  const stages = Object.entries(train?.stages ?? {}).map(([name, stage]) => ({ name, ...stage }));
   const longest = Math.max(0, ...stages.map(({ values }) => values.length));
   const places = Array.from({ length: longest }, (_, at) => at);
   const curves = [places, ...stages.map(({ values }) => places.map((at) => values[at] ?? null))];
-  const names = stages.map(({ name, done }) => (done ? name : `${name} (no result)`));
+  const names = stages.map(({ name, state }) => (state === "done" ? name : `${name} (${state})`));
   const note = train && `${train.train_id}${train.run ? "" : " · not recorded"}`;
   return html`<${Panel} id="results" title="Newest train" note=${note} stale=${trainStaleness(train)}>
     <div class="figures">
       <${Figure} label="modules" value=${train?.modules ?? "–"} />
       <${Figure} label=${train?.corrected ? `hits in ${train.frames}` : "hits"} value=${train?.hits ?? "–"} />
       <${Figure} label="photons a frame" value=${rounded(train?.intensity)} />
-      ${train?.regions?.map(({ name, sum }) => html`<${Figure} label=${name} value=${rounded(sum)} />`)}
+      ${Object.entries(train?.regions ?? {}).map(([name, sum]) => html`<${Figure} label=${name} value=${rounded(sum)} />`)}
     </div>
     ${stages.length > 0 &&
     html`<div class="muted"><${Legend} labels=${names} /></div>

@@ -1,0 +1,159 @@
+"""Record a run while Chromium shows the console and a Karabo client reads the bridge, and print
+how long each train took to become visible."""
+
+import argparse
+import json
+import signal
+import sys
+import tempfile
+import time
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from dataclasses import asdict
+from pathlib import Path
+
+import karabo_bridge
+
+from ..history import Shape
+from ..rig import faults, viewers
+from ..rig.hall import Hall, OwnHall
+from ..rig.namespaces import own_ports
+from ..rig.recorder import Recording
+from ..rig.spec import HallSpec
+from .figures import Latency
+
+Sighting = tuple[float, int]  # A time and a train.
+
+_GRACE_S = 5  # After the last trigger.
+_PAUSE_S = 3
+
+# The frame after the one in which a canvas changes begins once that one has been painted.
+_NOTE_SIGHTINGS = """() => {
+  window.seen = { image: [], outcome: [] };
+  const decided = new Set();
+  const note = (list, trains) => requestAnimationFrame(() => {
+    for (const train of trains) list.push([Date.now() / 1000, train]);
+  });
+  const image = document.querySelector("#image canvas");
+  const strip = document.querySelector("#strip canvas");
+  new MutationObserver(() => note(seen.image, [+image.dataset.train]))
+    .observe(image, { attributeFilter: ["data-train"] });
+  new MutationObserver(() => {
+    const cells = [...strip.dataset.cells];
+    const trains = cells.flatMap((cell, at) => "CPL".includes(cell) ? +strip.dataset.first + at : []);
+    note(seen.outcome, trains.filter((train) => !decided.has(train) && decided.add(train)));
+  }).observe(strip, { attributeFilter: ["data-cells"] });
+}"""
+
+
+def _parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        prog="bench/visible",
+        description=__doc__,
+        epilog="Exits 0 if every train was complete and became visible, and 1 if not.",
+        formatter_class=argparse.ArgumentDefaultsHelpFormatter,
+    )
+    add = parser.add_argument
+    add("--modules", type=int, default=16, help="one front-end each")
+    add("--frames", type=int, default=16, help="per train")
+    add("--rows", type=int, default=512, help="of a module")
+    add("--cols", type=int, default=128, help="of a module")
+    add("--seconds", type=float, default=30, help="length of the run")
+    add("--builders", type=int, default=40, help="nodes")
+    add("--storage", type=int, default=8, help="nodes")
+    add("--fault", choices=["kill-builder", "pause-builder"], help="in mid-train; a pause lasts 3 s")
+    add("--data-dir", type=Path, default=Path(tempfile.gettempdir()), help="the disk to write to")
+    add("--json", action="store_true", help="print one JSON object")
+    return parser
+
+
+def _read_bridge(endpoint: str, until: float) -> list[Sighting]:
+    sightings = []
+    with karabo_bridge.Client(endpoint, timeout=1) as client:
+        while time.time() < until:
+            with suppress(TimeoutError):
+                _, meta = client.next()
+                sightings.append((time.time(), meta[viewers.BRIDGE_SOURCE]["timestamp.tid"]))
+    return sightings
+
+
+def _strike(hall: Hall, run: Recording, fault: str) -> None:
+    run.await_trigger((run.first + run.last) // 2)
+    victim = faults.working_builder(hall)
+    if fault == "kill-builder":
+        faults.kill(hall, victim)
+    else:
+        faults.pause(hall, _PAUSE_S, victim)
+
+
+def _delays(run: Recording, sightings: Iterable[Sighting], or_later: bool) -> list[float]:
+    """For each train of the run, until it was seen. One that never was takes for ever."""
+    seen = list(sightings)
+    return [
+        min(
+            (at for at, shown in seen if shown == train or (or_later and shown > train)),
+            default=float("inf"),
+        )
+        - run.trigger_of(train)
+        for train in range(run.first, run.last + 1)
+    ]
+
+
+def _measure(hall: OwnHall, seconds: float, fault: str | None) -> tuple[Recording, dict]:
+    hall.start()
+    hall.take_dark()
+    with (
+        viewers.browser_page() as page,
+        viewers.bridge(hall) as bridge,
+        ThreadPoolExecutor() as threads,
+    ):
+        page.goto(viewers.console_url(hall))
+        page.wait_for_selector("#image canvas[data-train]")
+        page.evaluate(_NOTE_SIGHTINGS)
+        # The client is reading before the run starts, as the page is.
+        until = time.time() + 2 + seconds + _GRACE_S
+        read = threads.submit(_read_bridge, bridge.endpoint, until)
+        page.wait_for_timeout(1000)
+        run = hall.record(seconds=seconds)
+        if fault:
+            _strike(hall, run, fault)
+        bridged = read.result()
+        seen = page.evaluate("seen")
+    run.wait()
+    return run, {
+        "console_image": _delays(run, seen["image"], or_later=True),
+        "console_outcome": _delays(run, seen["outcome"], or_later=False),
+        "bridge": _delays(run, bridged, or_later=True),
+    }
+
+
+def main() -> int:
+    options = _parser().parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the hall is removed.
+    shape = Shape(options.modules, options.frames, options.rows, options.cols)
+    spec = HallSpec(shape, options.builders, options.storage)
+    with (
+        tempfile.TemporaryDirectory(prefix="visible-", dir=options.data_dir) as folder,
+        own_ports() as base_port,
+        closing(OwnHall(spec, Path(folder), base_port)) as hall,
+    ):
+        run, delays = _measure(hall, options.seconds, options.fault)
+
+    trains, complete = run.last - run.first + 1, len(run.history.with_outcome("complete"))
+    latencies = {name: it for name, each in delays.items() if (it := Latency.of(each))}
+    if options.json:
+        figures = {name: asdict(latency) for name, latency in latencies.items()}
+        print(json.dumps({"trains": trains, "complete": complete, **figures}))
+    else:
+        print(f"{shape.modules} modules of {shape.frames} x {shape.rows} x {shape.cols} at 10 Hz;")
+        print(f"{spec.builders} builders, {spec.storage} storage; fault: {options.fault or 'none'}")
+        print(f"{'trains:':<17}{complete} of {trains} complete")
+        for name, latency in latencies.items():
+            print(f"{name.replace('_', ' ') + ':':<17}{latency}")
+    all_seen = all(latency.max < float("inf") for latency in latencies.values())
+    return 0 if complete == trains and all_seen else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

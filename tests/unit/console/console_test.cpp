@@ -1,0 +1,121 @@
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "console/bulletin.h"
+#include "console/picture.h"
+#include "console/pipeline.h"
+#include "console/timeline.h"
+
+namespace trainline::console {
+namespace {
+
+using testing::ElementsAre;
+using testing::StartsWith;
+
+TEST(Bulletin, GivesASlowViewerOnlyTheNewestOfEachTopicInTurn) {
+  Bulletin bulletin;
+  std::vector<int> got;
+  const auto ask = [&, viewer = bulletin.new_viewer()] {
+    viewer([&](const http::Message& message) { got.push_back(Json::parse(*message)["n"]); });
+  };
+  for (int n = 1; n <= 100; ++n) bulletin.publish(Topic::trains, {{"n", n}});
+  bulletin.publish(Topic::image, {{"n", -1}});
+  ask();
+  bulletin.publish(Topic::trains, {{"n", 101}});
+  for (int i = 0; i < 3; ++i) ask();
+  EXPECT_THAT(got, ElementsAre(100, -1, 101));
+  bulletin.publish(Topic::nodes, {{"n", 7}});
+  bulletin.publish(Topic::nodes, {{"n", 8}});
+  EXPECT_THAT(got, ElementsAre(100, -1, 101, 7));
+}
+
+TEST(Picture, PutsRowZeroOfEachStacksFirstModuleAtTheBeam) {
+  const Shape shape{.modules = 16, .rows = 8, .cols = 2};
+  std::vector<std::int16_t> frame(shape.modules * shape.frame_pixels());
+  std::iota(frame.begin(), frame.end(), 0);
+  const Picture picture = assemble(shape, frame, 100);
+  ASSERT_EQ(picture.width, 19U);
+  ASSERT_EQ(picture.height, 37U);
+  const auto at = [&](unsigned x, unsigned y) { return picture.pixels[y * picture.width + x]; };
+  EXPECT_THAT((std::array{at(11, 16), at(7, 16), at(7, 20), at(11, 20)}),
+              ElementsAre(0, 4 * 16, 8 * 16, 12 * 16));
+
+  std::vector<std::int16_t> shown = picture.pixels;
+  std::erase(shown, kMaskedPixel);
+  std::ranges::sort(shown);
+  EXPECT_EQ(shown, frame);
+}
+
+TEST(Picture, BinsOverGoodPixelsOnly) {
+  constexpr std::int16_t kBad = kMaskedPixel;
+  const std::vector<std::int16_t> frame{10, kBad, 20, 60, kBad, kBad, kBad, kBad, -7, -9};
+  const Picture picture = assemble({.modules = 1, .rows = 5, .cols = 2}, frame, 3);
+  EXPECT_EQ(picture.bin, 2U);
+  EXPECT_THAT(picture.pixels, ElementsAre(30, kBad, -8));
+}
+
+TEST(Picture, FitsAnyNumberOfModules) {
+  for (unsigned modules = 1; modules <= 64; ++modules) {
+    const Shape shape{.modules = modules, .rows = 513, .cols = 37};
+    const Picture picture =
+        assemble(shape, std::vector<std::int16_t>(modules * shape.frame_pixels(), 5), 560);
+    EXPECT_LE(std::max(picture.width, picture.height), 560U);
+    const auto bins = [&](unsigned side) { return (side + picture.bin - 1) / picture.bin; };
+    EXPECT_EQ(std::ranges::count(picture.pixels, 5), modules * bins(513) * bins(37));
+  }
+}
+
+TEST(Timeline, CountsAVerdictOnceAndClaimsNothingOfSecondsThatItMissed) {
+  const WallTime start{1000s};
+  const Shape shape{.modules = 2, .frames = 1, .rows = 10, .cols = 10};
+  Timeline timeline(Beat{}, start + 500ms);
+  const Verdict verdict{.train = TrainId{10'010},
+                        .outcome = Outcome::partial,
+                        .pieces = {{.size = 70}, {}},
+                        .decided_at = start + 1200ms};
+  timeline.add(shape, verdict);
+  timeline.add(shape, verdict);
+  timeline.add(verdict.train, {.frames = 8, .hits = 2});
+  for (const auto later : {1s, 2s, 3s}) timeline.forget_old(start + later);
+
+  const Json series = timeline.series(start + 3s);
+  const auto tail = [&](const char* name) {
+    return Json(std::vector(series[name].end() - 4, series[name].end())).dump();
+  };
+  EXPECT_EQ(tail("raw_bytes"), "[null,200,0,null]");
+  EXPECT_EQ(tail("stored_bytes"), "[null,70,0,null]");
+  EXPECT_EQ(tail("hit_rate"), "[null,0.25,null,null]");
+}
+
+struct Bottlenecks : testing::Test {
+  Bottlenecks() {
+    for (const Role role : {Role::frontend, Role::builder, Role::storage, Role::control}) {
+      for (unsigned index = 0; index < 3; ++index) loads.push_back({{role, index}, NodeState::up});
+    }
+  }
+  NodeLoad& at(NodeId node) { return *std::ranges::find(loads, node, &NodeLoad::node); }
+  std::string text() { return find_bottleneck(loads).text; }
+  std::vector<NodeLoad> loads;
+};
+
+TEST_F(Bottlenecks, ThereIsNoneWhileTheOthersCoverForADeadNode) {
+  at(builder_node(1)).state = at(storage_node(1)).state = NodeState::down;
+  at(builder_node(0)).cores = at(builder_node(2)).cores = 0.95;
+  EXPECT_EQ(text(), "");
+}
+
+TEST_F(Bottlenecks, FullBuffersAreBlamedOnTheLastStageThatIsBehind) {
+  at(frontend_node(0)).overflowing = true;
+  at(builder_node(0)).assembling = 2;
+  EXPECT_THAT(text(), StartsWith("the links from front-ends"));
+  at(builder_node(1)).delivering = 9;
+  EXPECT_THAT(text(), StartsWith("the links into storage"));
+  at(builder_node(0)).cores = at(builder_node(2)).cores = 0.95;
+  EXPECT_THAT(text(), StartsWith("builder-0, builder-2: processing"));
+  at(storage_node(2)).backlog_s = 2;
+  EXPECT_EQ(text(), "storage-2: writing to disk");
+}
+
+}  // namespace
+}  // namespace trainline::console
