@@ -40,7 +40,8 @@ Exit list_targets(const Invocation& invocation) {
     const Address address = address_of(config, node, Service::metrics);
     const std::string target = fmt::format("{}:{}", address.host, address.port);
     groups.push_back({{"targets", {target}}, {"labels", {{"instance", node_name(node)}}}});
-    if (!invocation.json) print_now(fmt::format("{:<18}http://{}/metrics\n", node_name(node), target));
+    if (!invocation.json)
+      print_now(fmt::format("{:<18}http://{}/metrics\n", node_name(node), target));
   }
   if (invocation.json) print_json_line(groups);
   return Exit::done;
@@ -64,7 +65,8 @@ std::vector<std::uint32_t> parse_positions(const std::string& list, const Shape&
     const std::uint64_t first = number(item.substr(0, dash));
     const std::uint64_t last = dash == std::string::npos ? first : number(item.substr(dash + 1));
     if (last < first) throw CLI::ValidationError("--frames", item + " runs backwards");
-    for (std::uint64_t position = first; position <= last; ++position) positions.push_back(position);
+    for (std::uint64_t position = first; position <= last; ++position)
+      positions.push_back(position);
   }
   std::ranges::sort(positions);
   positions.erase(std::ranges::unique(positions).begin(), positions.end());
@@ -95,9 +97,11 @@ Exit run_bridge(const Invocation& invocation, const BridgeArguments& arguments) 
   const Config& config = invocation.config();
   bridge::Options options{.endpoint = arguments.endpoint};
   if (options.endpoint.empty()) {
-    options.endpoint = fmt::format("tcp://127.0.0.1:{}", config.hall.base_port + bridge::kPortOffset);
+    options.endpoint =
+        fmt::format("tcp://127.0.0.1:{}", config.hall.base_port + bridge::kPortOffset);
   }
-  if (arguments.pattern != "REP") options.pattern = arguments.pattern == "PUB" ? Pattern::pub : Pattern::push;
+  if (arguments.pattern != "REP")
+    options.pattern = arguments.pattern == "PUB" ? Pattern::pub : Pattern::push;
   try {
     options.frames = choose_frames(arguments, config.detector.shape);
   } catch (const CLI::ValidationError& error) {

@@ -12,8 +12,9 @@ namespace trainline::console {
 
 enum class Topic : std::uint8_t { nodes, trains, alarms, image };
 
-// The newest message of each topic, which all viewers share. A viewer that asks gets one that it has
-// not had, so a slow one skips messages and a frozen one holds at most one. Any thread may call it.
+// The newest message of each topic, which all viewers share. A viewer that asks gets one that it
+// has not had, so a slow one skips messages and a frozen one holds at most one. Any thread may call
+// it.
 class Bulletin {
  public:
   // The message is `fields` with the topic and the time, as one line of JSON, and then `payload`.

@@ -33,8 +33,8 @@ Json start_run(const Call& call) {
     } else if (name == "dark") {
       request.dark = value;
     } else if (name == "processing") {
-      request.processing =
-          choose(value, {Processing::raw, Processing::offset, Processing::photons}, processing_name);
+      request.processing = choose(value, {Processing::raw, Processing::offset, Processing::photons},
+                                  processing_name);
     } else if (name == "keep") {
       request.keep = choose(value, {Keep::all, Keep::hits}, keep_name);
     } else {
@@ -61,7 +61,8 @@ Json set(const Call& call) {
   const Json& given = call.arguments;
   return conclude(call.devices.client()
                       ->set(given.at("device"), given.at("property"),
-                            given.at("value").get<std::string>(), {.typed_in = true, .who = call.who})
+                            given.at("value").get<std::string>(),
+                            {.typed_in = true, .who = call.who})
                       .applied);
 }
 

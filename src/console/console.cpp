@@ -53,9 +53,11 @@ http::Response perform(Endpoint endpoint, const Call& call) {
 }
 
 http::Response page(const std::string& path) {
-  static const std::map<std::filesystem::path, std::string> kTypes{
-      {".html", "text/html"},    {".css", "text/css"},  {".js", "text/javascript"},
-      {".svg", "image/svg+xml"}, {".txt", "text/plain"}};
+  static const std::map<std::filesystem::path, std::string> kTypes{{".html", "text/html"},
+                                                                   {".css", "text/css"},
+                                                                   {".js", "text/javascript"},
+                                                                   {".svg", "image/svg+xml"},
+                                                                   {".txt", "text/plain"}};
   const auto found = assets().find(path == "/" ? "/index.html" : path);
   if (found == assets().end()) return {.status = 404, .body = "There is no such page.\n"};
   return {.content_type =
@@ -113,12 +115,14 @@ class Console {
       return respond(json_response(403, {{"outcome", "refused"}, {"cause", *objection}}));
     }
     const bool is_command = commands().contains(request.path);
-    if (is_command ? request.method != "POST" : request.method != "GET" && request.method != "HEAD") {
+    if (is_command ? request.method != "POST"
+                   : request.method != "GET" && request.method != "HEAD") {
       return respond({.status = 405, .body = is_command ? "Use POST.\n" : "Use GET.\n"});
     }
     if (is_command) return command(request, respond);
     if (reads().contains(request.path)) return read(request, respond);
-    respond(request.path == "/api/live" ? http::Response{.dialogue = viewer()} : page(request.path));
+    respond(request.path == "/api/live" ? http::Response{.dialogue = viewer()}
+                                        : page(request.path));
   }
 
  private:
@@ -145,8 +149,9 @@ class Console {
     if (!call.arguments.is_object()) {
       return respond(failure(Status::invalid, "the body must be a JSON object"));
     }
-    commands_.add([call, endpoint = commands().at(request.path)] { return perform(endpoint, call); },
-                  respond);
+    commands_.add(
+        [call, endpoint = commands().at(request.path)] { return perform(endpoint, call); },
+        respond);
   }
 
   const Config& config_;

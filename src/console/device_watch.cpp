@@ -21,8 +21,8 @@ int DeviceWatch::Row::severity() const {
 }
 
 Json DeviceWatch::Row::json() const {
-  return {{"device", name}, {"class", device_class},  {"state", state},
-          {"alarm", alarm}, {"status", status},       {"since", to_seconds(since)},
+  return {{"device", name}, {"class", device_class}, {"state", state},
+          {"alarm", alarm}, {"status", status},      {"since", to_seconds(since)},
           {"stale", stale}, {"severity", severity()}};
 }
 
@@ -44,7 +44,8 @@ void DeviceWatch::list_devices() {
   const std::vector<DeviceGroup> groups = devices::device_groups(config_);
   devices::Directory(config_).for_each([&](const devices::Directory::Entry& entry) {
     const std::string& device_class = groups[entry.group].device_class;
-    rows_.push_back({entry.name, device_class, boost::to_lower_copy(entry.name + ' ' + device_class)});
+    rows_.push_back(
+        {entry.name, device_class, boost::to_lower_copy(entry.name + ' ' + device_class)});
   });
   for (Row& row : rows_) by_name_[row.name] = &row;
 }

@@ -10,9 +10,8 @@ namespace trainline::console {
 namespace {
 
 bool is_ours(const std::string& authority, const std::vector<std::string>& names) {
-  const std::string host = authority.starts_with('[')
-                               ? authority.substr(1, authority.find(']') - 1)
-                               : authority.substr(0, authority.find(':'));
+  const std::string host = authority.starts_with('[') ? authority.substr(1, authority.find(']') - 1)
+                                                      : authority.substr(0, authority.find(':'));
   boost::system::error_code not_numeric;
   boost::asio::ip::make_address(host, not_numeric);
   return !not_numeric || std::ranges::count(names, host) != 0;
@@ -36,7 +35,8 @@ std::optional<std::string> objection_to(const http::Request& request,
       (!site.empty() && site != "same-origin" && site != "none")) {
     return "The console takes no requests from other web pages.";
   }
-  // No form can send this type, and no script elsewhere can without a permission that is never given.
+  // No form can send this type, and no script elsewhere can without a permission that is never
+  // given.
   if (request.method == "POST" && !request.header("content-type").starts_with("application/json")) {
     return "A command must have the content type application/json.";
   }

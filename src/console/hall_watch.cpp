@@ -90,7 +90,9 @@ class HallWatch final : public Node {
   }
 
  private:
-  void on_dial_failed(NodeId peer, const std::string& cause) { probe_->on_dial_failed(peer, cause); }
+  void on_dial_failed(NodeId peer, const std::string& cause) {
+    probe_->on_dial_failed(peer, cause);
+  }
 
   void on_command(const Command& command) {
     const auto* decide = std::get_if<Decide>(&command);
@@ -130,14 +132,13 @@ class HallWatch final : public Node {
     timeline_.forget_old(now);
     const Run* run = catalog.find(catalog.newest_run());
     const LiveTrain* live = feed_.newest();
-    bulletin_.publish(
-        Topic::trains,
-        {{"in_contact", in_contact},
-         {"period_s", to_seconds(config_.detector.beat.period)},
-         {"run", run == nullptr || run->deleted ? Json() : Json(run_json(*run))},
-         {"live", live == nullptr ? Json() : live_json(*live, config_.detector.beat)},
-         {"strip", timeline_.strip(catalog, now)},
-         {"series", timeline_.series(now)}});
+    bulletin_.publish(Topic::trains,
+                      {{"in_contact", in_contact},
+                       {"period_s", to_seconds(config_.detector.beat.period)},
+                       {"run", run == nullptr || run->deleted ? Json() : Json(run_json(*run))},
+                       {"live", live == nullptr ? Json() : live_json(*live, config_.detector.beat)},
+                       {"strip", timeline_.strip(catalog, now)},
+                       {"series", timeline_.series(now)}});
   }
 
   void ask_image() {
@@ -156,16 +157,17 @@ class HallWatch final : public Node {
         config_.detector.shape,
         {reinterpret_cast<const std::int16_t*>(frames.pixels.data()), frames.pixels.size() / 2},
         kLongestSide);
-    bulletin_.publish(Topic::image,
-                      {{"train_id", raw(train.train)},
-                       {"triggered_at", unix_seconds(config_.detector.beat.trigger_of(train.train))},
-                       {"position", frames.positions.front()},
-                       {"hit", std::ranges::count(train.hits, frames.positions.front()) != 0},
-                       {"adu_per_photon", train.result ? Json(train.adu_per_photon) : Json()},
-                       {"width", picture.width},
-                       {"height", picture.height},
-                       {"bin", picture.bin}},
-                      std::as_bytes(std::span(picture.pixels)));
+    bulletin_.publish(
+        Topic::image,
+        {{"train_id", raw(train.train)},
+         {"triggered_at", unix_seconds(config_.detector.beat.trigger_of(train.train))},
+         {"position", frames.positions.front()},
+         {"hit", std::ranges::count(train.hits, frames.positions.front()) != 0},
+         {"adu_per_photon", train.result ? Json(train.adu_per_photon) : Json()},
+         {"width", picture.width},
+         {"height", picture.height},
+         {"bin", picture.bin}},
+        std::as_bytes(std::span(picture.pixels)));
   }
 
   const Config& config_;

@@ -19,10 +19,10 @@ struct NodeLoad {
   double granted_bytes = 0;
   double cores = 0;  // Without the time that a simulated detector takes.
   double bytes_per_s = 0;
-  double backlog_s = 0;       // Storage: the age of its oldest write.
-  double assembling = 0;      // Builders: trains that are still coming in,
-  double delivering = 0;      // and those that wait for storage or their verdict.
-  bool overflowing = false;   // Front-ends.
+  double backlog_s = 0;      // Storage: the age of its oldest write.
+  double assembling = 0;     // Builders: trains that are still coming in,
+  double delivering = 0;     // and those that wait for storage or their verdict.
+  bool overflowing = false;  // Front-ends.
   std::vector<std::string> warnings;
 };
 

@@ -54,7 +54,8 @@ Json ledger(const Call& call) {
   if (call.arguments.contains("losses")) {
     client.ledger(run, false, [&](const RunSettings&, std::span<const Verdict> block) {
       for (const Verdict& verdict : block) {
-        if (verdict.outcome != Outcome::complete && verdict.train < end) verdicts.push_back(verdict);
+        if (verdict.outcome != Outcome::complete && verdict.train < end)
+          verdicts.push_back(verdict);
         if (verdicts.size() > kLedgerRows) verdicts.pop_front();
       }
     });
@@ -65,16 +66,15 @@ Json ledger(const Call& call) {
   Json rows = Json::array();
   for (auto verdict = verdicts.rbegin(); verdict != verdicts.rend(); ++verdict) {
     const bool complete = verdict->outcome == Outcome::complete;
-    rows.push_back(
-        {{"train_id", raw(verdict->train)},
-         {"outcome", outcome_name(verdict->outcome)},
-         {"missing_modules",
-          (ModuleSet::first(settings.shape.modules) - verdict->present()).members()},
-         {"reason", complete ? Json() : Json(reason_text(verdict->reason))},
-         {"frames", verdict->saved() ? verdict->frames : 0},
-         {"bytes", stored_bytes(*verdict)},
-         {"triggered_at", unix_seconds(settings.beat.trigger_of(verdict->train))},
-         {"decided_at", unix_seconds(verdict->decided_at)}});
+    rows.push_back({{"train_id", raw(verdict->train)},
+                    {"outcome", outcome_name(verdict->outcome)},
+                    {"missing_modules",
+                     (ModuleSet::first(settings.shape.modules) - verdict->present()).members()},
+                    {"reason", complete ? Json() : Json(reason_text(verdict->reason))},
+                    {"frames", verdict->saved() ? verdict->frames : 0},
+                    {"bytes", stored_bytes(*verdict)},
+                    {"triggered_at", unix_seconds(settings.beat.trigger_of(verdict->train))},
+                    {"decided_at", unix_seconds(verdict->decided_at)}});
   }
   return rows;
 }
@@ -107,7 +107,8 @@ devices::History history_of(const Call& call, const std::string& property, WallT
 
 // Each bin keeps its lowest, its highest and its last value, so that no spike is lost.
 Json trend(const Call& call) {
-  const Duration span = 1s * std::max<std::int64_t>(1, whole_number(call, "seconds", kLongestTrendS));
+  const Duration span =
+      1s * std::max<std::int64_t>(1, whole_number(call, "seconds", kLongestTrendS));
   const WallTime to = std::chrono::system_clock::now();
   const devices::History history = history_of(call, call.arguments.at("property"), to - span, to);
 

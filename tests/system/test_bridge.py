@@ -44,7 +44,10 @@ def test_listed_frames_arrive_corrected_with_their_metadata(rig, server, client)
     train, image = meta["timestamp.tid"], data["image.data"]
     assert meta["source"] == BRIDGE_SOURCE
     assert meta["timestamp"] == pytest.approx(run.trigger_of(train), abs=1e-3)
-    assert (meta["timestamp.sec"], meta["timestamp.frac"]) == (str(train // 10), f"{train % 10:0<18}")
+    assert (meta["timestamp.sec"], meta["timestamp.frac"]) == (
+        str(train // 10),
+        f"{train % 10:0<18}",
+    )
     assert data["modulesPresent"] == [True] * shape.modules
     assert data["sources"][3] == "HLS_DET_AGIPD1M-1/DET/3CH0:xtdf"
     for key, dtype, values in [

@@ -111,7 +111,9 @@ def test_the_image_holds_the_detectors_pixels(rig):
     hall = rig.start(dark=False)
     with closing(viewers.ConsoleSocket(viewers.console_url(hall))) as console:
         run = hall.record()
-        image = wait_for("a train", lambda: (it := console.next("image"))["train_id"] > run.first and it)
+        image = wait_for(
+            "a train", lambda: (it := console.next("image"))["train_id"] > run.first and it
+        )
     shape = hall.spec.shape
     pixels = np.frombuffer(image["payload"], "<i2").reshape(image["height"], image["width"])
     for module in range(4):

@@ -35,5 +35,7 @@ def test_outcome_counters_follow_the_ledger_and_outlast_a_deleted_run(rig):
     assert totals["partial"] == 5
     nodes = viewers.scrape(hall)
     for node in hall.spec.nodes("control"):
-        counts = [nodes[node][f"trainline_{it}_trains_total"] for it in ("complete", "partial", "lost")]
+        counts = [
+            nodes[node][f"trainline_{it}_trains_total"] for it in ("complete", "partial", "lost")
+        ]
         assert counts == [7, 5, 0]

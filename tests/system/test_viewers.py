@@ -22,7 +22,9 @@ ANY_PORT = ("--bind", "tcp://127.0.0.1:*")
 
 def console_process(hall, node):
     group = hall.pids[node]
-    return next(p for p in hall.processes() if (p.group, p.name) == (group, "trainline") and p.pid != group)
+    return next(
+        p for p in hall.processes() if (p.group, p.name) == (group, "trainline") and p.pid != group
+    )
 
 
 def process_of(hall, pid):
@@ -51,7 +53,10 @@ def watch_console(url, over):
 
 def watch_bridge(endpoint, kind, over):
     with karabo_bridge.Client(endpoint, sock=kind, timeout=30) as client:
-        return [client.next()[1][viewers.BRIDGE_SOURCE]["timestamp.tid"] for _ in iter(over.is_set, True)]
+        return [
+            client.next()[1][viewers.BRIDGE_SOURCE]["timestamp.tid"]
+            for _ in iter(over.is_set, True)
+        ]
 
 
 def test_twenty_viewers_of_which_ten_are_frozen_cost_no_train(rig):
@@ -84,7 +89,10 @@ def test_twenty_viewers_of_which_ten_are_frozen_cost_no_train(rig):
         os.kill(console_process(hall, "control-1").pid, signal.SIGSTOP)
 
         run.await_trigger(run.first + 80)
-        servers = [console_process(hall, "control-0"), *(process_of(hall, it.pid) for it in (rep, pub))]
+        servers = [
+            console_process(hall, "control-0"),
+            *(process_of(hall, it.pid) for it in (rep, pub)),
+        ]
         before = [server.peak_bytes() for server in servers]
         run.wait()
         growth = [server.peak_bytes() - then for server, then in zip(servers, before, strict=True)]

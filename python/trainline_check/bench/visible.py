@@ -62,7 +62,9 @@ def _parser() -> argparse.ArgumentParser:
     add("--seconds", type=float, default=30, help="length of the run")
     add("--builders", type=int, default=40, help="nodes")
     add("--storage", type=int, default=8, help="nodes")
-    add("--fault", choices=["kill-builder", "pause-builder"], help="in mid-train; a pause lasts 3 s")
+    add(
+        "--fault", choices=["kill-builder", "pause-builder"], help="in mid-train; a pause lasts 3 s"
+    )
     add("--data-dir", type=Path, default=Path(tempfile.gettempdir()), help="the disk to write to")
     add("--json", action="store_true", help="print one JSON object")
     return parser

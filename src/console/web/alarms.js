@@ -29,7 +29,11 @@ export function alarms() {
   if (stale) all.push({ tone: "bad", who: `${count(stale)} devices`, text: "out of reach" });
   for (const row of listed) {
     const text = `${conditionOf(row)} · since ${clock(row.since)}${row.stale ? " · stale" : ""}`;
-    all.push({ tone: deviceTone(row), who: html`<a href=${deviceLink(row.device)}>${row.device}</a>`, text });
+    all.push({
+      tone: deviceTone(row),
+      who: html`<a href=${deviceLink(row.device)}>${row.device}</a>`,
+      text,
+    });
   }
   all.sort((a, b) => (b.tone === "bad") - (a.tone === "bad"));
   return { all, total: all.length + raised - listed.length };

@@ -38,10 +38,16 @@ function Badges() {
   const run = live.trains?.run;
   const { all, total } = alarms();
   if (cutOff() || !live.trains) return null;
-  const state = catalogStaleness() ? "Run state unknown" : run && run.state !== "finished" ? `Run ${run.run} ${run.state}` : "Not recording";
+  const state = catalogStaleness()
+    ? "Run state unknown"
+    : run && run.state !== "finished"
+      ? `Run ${run.run} ${run.state}`
+      : "Not recording";
   return html`<span class="badge ${state.endsWith(` ${run?.run} recording`) ? "recording" : ""}">${state}</span>
-    ${(total > 0 || alarmsKnown()) &&
-    html`<a href="#overview" class="badge alarm-${all[0]?.tone}">${total ? count(total) : "No"} alarm${total === 1 ? "" : "s"}</a>`}`;
+    ${
+      (total > 0 || alarmsKnown()) &&
+      html`<a href="#overview" class="badge alarm-${all[0]?.tone}">${total ? count(total) : "No"} alarm${total === 1 ? "" : "s"}</a>`
+    }`;
 }
 
 function CutOff() {

@@ -13,12 +13,17 @@ function show(value) {
 }
 
 const canTrend = ({ type }) => ["number", "integer", "boolean"].includes(type);
-const applied = (what) => (answer) => `${what}: applied${answer.completion === "underway" ? ", and underway" : ""}.`;
+const applied = (what) => (answer) =>
+  `${what}: applied${answer.completion === "underway" ? ", and underway" : ""}.`;
 
 // The stored history, and after it the values that this page has seen since it was read.
 function Trend({ device, property, readings }) {
   const [seconds, setSeconds] = useState(60);
-  const { data: history, error } = useRead("device/trend", { device, property, seconds }, Math.max(10, seconds / 60));
+  const { data: history, error } = useRead(
+    "device/trend",
+    { device, property, seconds },
+    Math.max(10, seconds / 60),
+  );
   const seen = useRef([]);
   const reading = readings?.[property];
   const storedUntil = history?.times.at(-1) ?? 0;
@@ -26,12 +31,16 @@ function Trend({ device, property, readings }) {
   seen.current = seen.current.filter(({ time }) => time > storedUntil).slice(-2000);
 
   const now = hallNow();
-  const points = [...(history?.times.map((time, at) => ({ time, value: history.values[at] })) ?? []), ...seen.current];
+  const points = [
+    ...(history?.times.map((time, at) => ({ time, value: history.values[at] })) ?? []),
+    ...seen.current,
+  ];
   if (reading) points.push({ time: Math.max(now, reading.time), value: reading.value });
   const times = [now - seconds, ...points.map(({ time }) => Math.max(time, now - seconds))];
   const values = [null, ...points.map(({ value }) => (value == null ? null : Number(value)))];
   const buttons = Object.entries(WINDOWS).map(
-    ([label, length]) => html`<button class=${length === seconds ? "chosen" : ""} onClick=${() => setSeconds(length)}>${label}</button>`,
+    ([label, length]) =>
+      html`<button class=${length === seconds ? "chosen" : ""} onClick=${() => setSeconds(length)}>${label}</button>`,
   );
   return html`<${Panel} id="trend" title=${`Trend of ${property}`} note=${buttons} stale=${error}>
     <${Plot} data=${[times, values]} version=${`${now >> 0} ${seconds} ${points.length} ${reading?.time}`}
@@ -51,20 +60,33 @@ function Device({ device }) {
   const [outcome, send] = useCommand();
   const [chosen, setChosen] = useState(null);
   const numeric = schema?.properties.filter(canTrend) ?? [];
-  const trended = chosen ?? (numeric.find(({ access }) => access === "read_only") ?? numeric[0])?.name;
+  const trended =
+    chosen ?? (numeric.find(({ access }) => access === "read_only") ?? numeric[0])?.name;
 
-  const row = (property) => html`<tr key=${property.name} data-property=${property.name} title=${property.help}
+  const row = (
+    property,
+  ) => html`<tr key=${property.name} data-property=${property.name} title=${property.help}
     class=${property.name === trended ? "chosen" : ""}>
     <td>${canTrend(property) ? html`<button class="link" onClick=${() => setChosen(property.name)}>${property.name}</button>` : property.name}</td>
     <td class="wide"><span class="value">${readings && show(readings[property.name]?.value)}</span> <span class="muted">${property.unit}</span></td>
-    <td>${property.access !== "read_only" &&
-    html`<form class="controls" onSubmit=${(event) =>
-      send("device/set", { device, property: property.name, value: typed(event)[0] }, applied(property.name))}>
+    <td>${
+      property.access !== "read_only" &&
+      html`<form class="controls" onSubmit=${(event) =>
+        send(
+          "device/set",
+          { device, property: property.name, value: typed(event)[0] },
+          applied(property.name),
+        )}>
       <input name="value" class="long" autocomplete="off" required=${property.type !== "text"} aria-label="New ${property.name}" />
       <button>Set</button>
-    </form>`}</td>
+    </form>`
+    }</td>
   </tr>`;
-  const command = ({ name, arguments: wanted, help }) => html`<form key=${name} class="controls" data-command=${name} title=${help}
+  const command = ({
+    name,
+    arguments: wanted,
+    help,
+  }) => html`<form key=${name} class="controls" data-command=${name} title=${help}
     onSubmit=${(event) => send("device/call", { device, command: name, arguments: typed(event) }, applied(name))}>
     <button class=${name === "stop" ? "danger" : ""}>${name}</button>
     ${wanted.map((it) => html`<input name=${it.name} placeholder=${it.name} aria-label=${it.name} autocomplete="off" />`)}
@@ -79,8 +101,10 @@ function Device({ device }) {
     ${trended && html`<${Trend} key=${trended} device=${device} property=${trended} readings=${error ? null : readings} />`}
     <${Panel} id="log" title="Commands of the last day" stale=${logError}>
       <${Table} heads=${["Time", "Who", "Command", "Outcome"]}>
-        ${log?.map((it) => html`<tr><td>${dated(it.time)}</td><td>${it.who}</td>
-          <td class="wide">${show(it.command)}</td><td class="wide">${it.outcome} ${it.cause}</td></tr>`)}
+        ${log?.map(
+          (it) => html`<tr><td>${dated(it.time)}</td><td>${it.who}</td>
+          <td class="wide">${show(it.command)}</td><td class="wide">${it.outcome} ${it.cause}</td></tr>`,
+        )}
       <//>
     <//>
   </div>`;

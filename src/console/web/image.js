@@ -7,12 +7,21 @@ const MASK_COLOUR = 0xff3a2d23; // As ABGR.
 const LOG_DECADES = 2;
 
 // From dark to light, evenly spaced, so that it also reads in grey.
-const STOPS = [[2, 2, 12], [60, 16, 104], [140, 40, 112], [216, 78, 70], [250, 158, 30], [252, 252, 180]];
+const STOPS = [
+  [2, 2, 12],
+  [60, 16, 104],
+  [140, 40, 112],
+  [216, 78, 70],
+  [250, 158, 30],
+  [252, 252, 180],
+];
 const GRADIENT = `linear-gradient(to top, ${STOPS.map((stop) => `rgb(${stop})`)})`;
 const PALETTE = Uint32Array.from({ length: 256 }, (_, level) => {
   const place = (level / 255) * (STOPS.length - 1);
   const index = Math.min(Math.floor(place), STOPS.length - 2);
-  const [r, g, b] = STOPS[index].map((from, i) => from + (STOPS[index + 1][i] - from) * (place - index));
+  const [r, g, b] = STOPS[index].map(
+    (from, i) => from + (STOPS[index + 1][i] - from) * (place - index),
+  );
   return (255 << 24) | (b << 16) | (g << 8) | r;
 });
 
@@ -33,13 +42,15 @@ function autoRange(image, before) {
 function paint(canvas, image, { low, high }, log) {
   const colours = new Uint32Array(65536);
   for (let value = Math.max(Math.floor(low), MASKED); value < Math.min(high, -MASKED); value++) {
-    colours[value - MASKED] = PALETTE[Math.round(255 * shade(Math.max(0, value - low) / (high - low), log))];
+    colours[value - MASKED] =
+      PALETTE[Math.round(255 * shade(Math.max(0, value - low) / (high - low), log))];
   }
   const picture = new ImageData(image.width, image.height);
   const out = new Uint32Array(picture.data.buffer);
   image.pixels.forEach((value, at) => {
     if (value === MASKED) out[at] = MASK_COLOUR;
-    else out[at] = value >= high ? PALETTE[255] : value < low ? PALETTE[0] : colours[value - MASKED];
+    else
+      out[at] = value >= high ? PALETTE[255] : value < low ? PALETTE[0] : colours[value - MASKED];
   });
   canvas.width = image.width;
   canvas.height = image.height;

@@ -56,7 +56,9 @@ export function follow(draw) {
     if (document.hidden || (socket && !dead && !mute) || localNow() - openedAt < 1) return;
     socket?.close();
     openedAt = localNow();
-    const mine = (socket = new WebSocket(new URL("api/live", location.href).href.replace(/^http/, "ws")));
+    const mine = (socket = new WebSocket(
+      new URL("api/live", location.href).href.replace(/^http/, "ws"),
+    ));
     const ask = () => mine.readyState === WebSocket.OPEN && mine.send("next");
     mine.binaryType = "arraybuffer";
     mine.onopen = ask;

@@ -11,12 +11,19 @@ const STAGES = [
 const MARKS = { starting: "…", stalled: "‖", unresponsive: "?", down: "✕" };
 
 export const toneOf = (node) =>
-  node.state === "up" ? (node.warnings.length ? "warn" : "") : node.state === "starting" ? "warn" : "bad";
+  node.state === "up"
+    ? node.warnings.length
+      ? "warn"
+      : ""
+    : node.state === "starting"
+      ? "warn"
+      : "bad";
 
 function Tile({ node, bars }) {
   const facts = [
     `${node.name} is ${node.state}`,
-    bars.includes("buffer") && `buffer ${Math.round(100 * node.buffer)}% full, ${bytes(node.bytes_per_s)}/s`,
+    bars.includes("buffer") &&
+      `buffer ${Math.round(100 * node.buffer)}% full, ${bytes(node.bytes_per_s)}/s`,
     bars.includes("credit") && `${bytes(node.granted_bytes)} granted to senders`,
     `${node.cores} cores busy`,
     ...node.warnings,

@@ -2,10 +2,13 @@ import { hallNow, live, staleness } from "./live.js";
 import { Figure, Panel, bytes, count, html, span, useCommand, useState } from "./ui.js";
 
 export function catalogStaleness() {
-  return staleness("trains") || (live.trains?.in_contact === false ? "no quorum of control nodes" : "");
+  return (
+    staleness("trains") || (live.trains?.in_contact === false ? "no quorum of control nodes" : "")
+  );
 }
 
-export const modeOf = (run) => (run.dark ? "dark" : run.processing + (run.keep === "hits" ? ", hits only" : ""));
+export const modeOf = (run) =>
+  run.dark ? "dark" : run.processing + (run.keep === "hits" ? ", hits only" : "");
 
 function start(event, send) {
   event.preventDefault();
@@ -29,7 +32,8 @@ export function RunControl() {
   const confirming = recording && armed === run.run;
   function stop() {
     setArmed(confirming ? null : run.run);
-    if (confirming) send("run/stop", {}, (it) => (it.run ? `Run ${it.run} stopped.` : "No run was recording."));
+    if (confirming)
+      send("run/stop", {}, (it) => (it.run ? `Run ${it.run} stopped.` : "No run was recording."));
   }
 
   const total = run?.last_train != null ? ` of ${count(run.last_train - run.first_train + 1)}` : "";

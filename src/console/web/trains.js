@@ -29,13 +29,19 @@ export function Strip() {
     for (const letter of ".?CwPL") {
       const cell = CELLS[letter];
       context.fillStyle = cell.colour;
-      for (let at = -1; (at = strip.cells.indexOf(letter, at + 1)) >= 0; ) {
-        context.fillRect(Math.floor(at * step), height * (1 - cell.height), Math.max(1, Math.floor(step) - 1), height);
+      for (let at = -1; (at = strip.cells.indexOf(letter, at + 1)) >= 0;) {
+        context.fillRect(
+          Math.floor(at * step),
+          height * (1 - cell.height),
+          Math.max(1, Math.floor(step) - 1),
+          height,
+        );
       }
     }
   }, [strip]);
   const keys = Object.values(CELLS).map(
-    ({ label, colour }) => html`<span class="key"><i style=${{ background: colour }}></i>${label}</span>`,
+    ({ label, colour }) =>
+      html`<span class="key"><i style=${{ background: colour }}></i>${label}</span>`,
   );
   const title = `Trains of the last ${span(strip?.seconds ?? 60)}`;
   return html`<${Panel} id="strip" title=${title} note=${keys} stale=${catalogStaleness()}>
@@ -48,7 +54,9 @@ function columns(...names) {
   const series = live.trains?.series;
   if (!series) return [[], ...names.map(() => [])];
   const length = series.hit_rate.length;
-  const known = series.hit_rate.findIndex((rate, at) => rate != null || series.raw_bytes[at] != null);
+  const known = series.hit_rate.findIndex(
+    (rate, at) => rate != null || series.raw_bytes[at] != null,
+  );
   const from = known < 0 ? length - 60 : Math.min(known, length - 60);
   const times = series.hit_rate.map((_, at) => series.first_second + at);
   return [times, ...names.map((name) => series[name])].map((column) => column.slice(from));
@@ -62,7 +70,8 @@ const second = () => Math.floor(live.trains?.time ?? 0);
 export function HitRate() {
   const data = columns("hit_rate");
   const train = live.trains?.live;
-  const note = train?.corrected === false ? "needs a dark run" : html`<b>${percent(latest(data[1]))}</b>`;
+  const note =
+    train?.corrected === false ? "needs a dark run" : html`<b>${percent(latest(data[1]))}</b>`;
   return html`<${Panel} id="hits" title="Hit rate" note=${note} stale=${staleness("trains") || trainStaleness(train)}>
     <${Plot} data=${data} version=${live.trains} labels=${["hit rate"]} format=${percent} fromZero=${0.01} />
   <//>`;
@@ -70,7 +79,10 @@ export function HitRate() {
 
 export function Throughput() {
   const data = columns("raw_bytes", "stored_bytes");
-  const labels = [html`read out <b>${rate(latest(data[1]))}</b>`, html`stored <b>${rate(latest(data[2]))}</b>`];
+  const labels = [
+    html`read out <b>${rate(latest(data[1]))}</b>`,
+    html`stored <b>${rate(latest(data[2]))}</b>`,
+  ];
   return html`<${Panel} id="throughput" title="Throughput" note=${html`<${Legend} labels=${labels} />`} stale=${catalogStaleness()}>
     <${Plot} data=${data} version=${second()} labels=${labels} format=${rate} fromZero=${1e6} />
   <//>`;
@@ -91,8 +103,10 @@ export function Results() {
       <${Figure} label="photons a frame" value=${rounded(train?.intensity)} />
       ${Object.entries(train?.regions ?? {}).map(([name, sum]) => html`<${Figure} label=${name} value=${rounded(sum)} />`)}
     </div>
-    ${stages.length > 0 &&
-    html`<div class="muted"><${Legend} labels=${names} /></div>
-      <${Plot} data=${curves} version=${train.train_id} labels=${names} time=${false} />`}
+    ${
+      stages.length > 0 &&
+      html`<div class="muted"><${Legend} labels=${names} /></div>
+      <${Plot} data=${curves} version=${train.train_id} labels=${names} time=${false} />`
+    }
   <//>`;
 }

@@ -9,7 +9,11 @@ export const html = htm.bind(h);
 
 export const count = (number) => number.toLocaleString("en");
 export const rounded = (number) =>
-  number == null ? "–" : Math.abs(number) >= 1000 ? count(Math.round(number)) : `${+number.toPrecision(3)}`;
+  number == null
+    ? "–"
+    : Math.abs(number) >= 1000
+      ? count(Math.round(number))
+      : `${+number.toPrecision(3)}`;
 export const clock = (time) => new Date(time * 1000).toLocaleTimeString("en-GB");
 export const dated = (time) => `${new Date(time * 1000).toLocaleDateString("sv")} ${clock(time)}`;
 
@@ -99,7 +103,10 @@ export function useCommand() {
     const at = clock(Date.now() / 1000);
     if (ok) setLast({ tone: "good", text: `${at} ${describe(answer)}` });
     else if (answer.outcome === "unknown") {
-      setLast({ tone: "warn", text: `${at} Outcome unknown, it may have been applied: ${answer.cause}` });
+      setLast({
+        tone: "warn",
+        text: `${at} Outcome unknown, it may have been applied: ${answer.cause}`,
+      });
     } else setLast({ tone: "bad", text: `${at} Not applied: ${answer.cause}` });
   }
   return [html`<p class="outcome ${last?.tone ?? ""}" role="status">${last?.text}</p>`, send];
