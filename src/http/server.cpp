@@ -86,13 +86,13 @@ class Conversation : public std::enable_shared_from_this<Conversation> {
     ask_.clear();
     socket_.async_read(ask_, [self = shared_from_this()](Error error, std::size_t) {
       if (error) return;
-      self->dialogue_([self](Message message) {
+      self->dialogue_([self](const Message& message) {
         asio::post(self->socket_.get_executor(), [self, message] { self->say(message); });
       });
     });
   }
 
-  void say(Message message) {
+  void say(const Message& message) {
     socket_.async_write(asio::buffer(*message),
                         [self = shared_from_this(), message](Error error, std::size_t) {
                           if (!error) self->listen();

@@ -31,7 +31,7 @@ class MetricsServer::Scraper {
  private:
   // A loop that is stuck gets no second question, and delays only the first scrape.
   json ask_loop() {
-    const json stuck{{"responsive", false}};
+    json stuck{{"responsive", false}};
     if (answer_.valid() && answer_.wait_for(0s) != std::future_status::ready) return stuck;
     const auto promise = std::make_shared<std::promise<json>>();
     answer_ = promise->get_future().share();

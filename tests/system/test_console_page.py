@@ -175,8 +175,8 @@ def test_another_page_in_the_same_browser_starts_no_run(rig, page):
           fetch(url + "api/run/start", { method: "POST", mode: "no-cors", body: "{}" }),
           fetch(url + "api/run/start", {
             method: "POST", headers: { "Content-Type": "application/json" }, body: "{}" }),
-          new Promise((onopen, onerror) =>
-            Object.assign(new WebSocket(url.replace("http", "ws") + "api/live"), { onopen, onerror })),
+          new Promise((onopen, onerror) => Object.assign(
+            new WebSocket(url.replace("http", "ws") + "api/live"), { onopen, onerror })),
         ])).map(({ status }) => status)""",
         viewers.console_url(hall),
     )

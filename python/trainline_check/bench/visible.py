@@ -41,7 +41,8 @@ _NOTE_SIGHTINGS = """() => {
     .observe(image, { attributeFilter: ["data-train"] });
   new MutationObserver(() => {
     const cells = [...strip.dataset.cells];
-    const trains = cells.flatMap((cell, at) => "CPL".includes(cell) ? +strip.dataset.first + at : []);
+    const first = +strip.dataset.first;
+    const trains = cells.flatMap((cell, at) => ("CPL".includes(cell) ? first + at : []));
     note(seen.outcome, trains.filter((train) => !decided.has(train) && decided.add(train)));
   }).observe(strip, { attributeFilter: ["data-cells"] });
 }"""
