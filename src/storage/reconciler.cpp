@@ -191,6 +191,7 @@ void Reconciler::scrub_next() {
     const auto next =
         run->first == scrubbed_.run ? placements.upper_bound(scrubbed_.index) : placements.begin();
     if (next == placements.end()) continue;
+    if (context_.store.is_writing({run->first, next->first})) return;  // Every pass waits.
     scrubbed_ = {run->first, next->first};
     start(scrubbed_, false, true);
     return;
