@@ -3,6 +3,7 @@
 #include "client/client.h"
 #include "client/run_facts.h"
 #include "client/run_json.h"
+#include "client/tuning_json.h"
 #include "console/api.h"
 #include "device_protocol/values.h"
 
@@ -49,6 +50,18 @@ Json stop_run(const Call& call) {
   return run ? Json(run_json(*run)) : Json{{"run", nullptr}};
 }
 
+Json tune(const Call& call) {
+  RetuneRequest request;
+  for (const auto& [name, value] : call.arguments.items()) {
+    if (name != "lit_photons" && name != "hit_percent") {
+      throw std::invalid_argument(fmt::format("there is no threshold \"{:.40}\"", name));
+    }
+    (name == "lit_photons" ? request.lit_photons : request.hit_percent) = value.get<double>();
+  }
+  if (call.arguments.empty()) throw std::invalid_argument("give a threshold to change");
+  return tuning_json(Client(call.config).retune(request));
+}
+
 Json conclude(const devices::Outcome& outcome) {
   if (outcome.status != devices::Status::done) throw devices::Error(outcome.status, outcome.cause);
   return {{"outcome", devices::status_name(outcome.status)},
@@ -80,6 +93,7 @@ Json call_device(const Call& call) {
 const Endpoints& commands() {
   static const Endpoints kCommands{{"/api/run/start", start_run},
                                    {"/api/run/stop", stop_run},
+                                   {"/api/tune", tune},
                                    {"/api/device/set", set},
                                    {"/api/device/call", call_device}};
   return kCommands;

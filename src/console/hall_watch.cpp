@@ -28,6 +28,7 @@ Json live_json(const LiveTrain& train, Beat beat) {
             {"triggered_at", unix_seconds(beat.trigger_of(train.train))},
             {"run", raw(train.run)},
             {"modules", train.modules.size()},
+            {"tuning", Json(tuning_json(train.tuning))},
             {"corrected", train.result.has_value()}};
   if (train.result) live.update(Json(result_json(*train.result, train.tuning)));
   return live;

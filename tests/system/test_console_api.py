@@ -72,6 +72,7 @@ def test_bad_requests_change_nothing_and_say_why(rig):
         ("run/start", {"dark": True, "keep": "hits"}),
         ("run/start", b"{"),
         ("run/start", b'{"trains":' + b"[" * 100_000 + b"]" * 100_000 + b"}"),
+        *(("tune", it) for it in ({}, {"hit_percent": -1}, {"lit_photons": "1"}, {"hit": 1})),
         ("device/set", move),
         ("device/set", {**move, "value": "far"}),
         ("device/set", {**move, "device": "NOBODY", "value": "1"}),

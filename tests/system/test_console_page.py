@@ -65,6 +65,11 @@ def test_an_operator_takes_a_dark_run_and_a_run_and_finds_its_losses(rig, page):
     expect(page.locator("#bottleneck")).to_have_text("No bottleneck")
     assert colours(page, "#image canvas") > 20
 
+    page.fill("[name=hit_percent]", "2.5")
+    page.click("#tune")
+    expect(page.locator("[name=hit_percent]")).to_have_attribute("placeholder", "2.5")
+    assert hall.cli("tune").one()["hit_percent"] == 2.5
+
     faults.kill(hall, "frontend-1")
     expect(page.locator("[data-node=frontend-1]")).to_have_attribute("data-state", "down")
     expect(page.locator("#alarms")).to_contain_text("frontend-1 down")

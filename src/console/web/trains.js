@@ -4,7 +4,7 @@ import { useLayoutEffect } from "./vendor/hooks.js";
 import { live, staleness, trainStaleness } from "./live.js";
 import { Legend, Plot } from "./plot.js";
 import { catalogStaleness } from "./run.js";
-import { Figure, Panel, bytes, html, rounded, span, useRef } from "./ui.js";
+import { Figure, Panel, bytes, html, rounded, span, useCommand, useRef } from "./ui.js";
 
 // Each outcome has a height as well as a colour, for those who cannot tell the colours apart.
 const CELLS = {
@@ -88,6 +88,26 @@ export function Throughput() {
   <//>`;
 }
 
+// An empty field shows the threshold that the newest train had, and leaves it as it is.
+function Thresholds({ tuning }) {
+  const [outcome, send] = useCommand();
+  function apply(event) {
+    event.preventDefault();
+    const given = [...new FormData(event.target)].filter(([, text]) => text !== "");
+    const request = Object.fromEntries(given.map(([name, text]) => [name, Number(text)]));
+    send("tune", request, (it) => `In force from train ${it.from_train}.`);
+    event.target.reset();
+  }
+  const field = (name) =>
+    html`<input name=${name} class="short" type="number" step="any" placeholder=${tuning?.[name]} />`;
+  return html`<form class="controls" onSubmit=${apply}>
+      <label title="A pixel is lit above this">lit ${field("lit_photons")} photons</label>
+      <label class="grow" title="A frame is a hit if more of its pixels are lit">hit ${field("hit_percent")} %</label>
+      <button id="tune">Tune</button>
+    </form>
+    ${outcome}`;
+}
+
 export function Results() {
   const train = live.trains?.live;
   const stages = Object.entries(train?.stages ?? {}).map(([name, stage]) => ({ name, ...stage }));
@@ -103,6 +123,7 @@ export function Results() {
       <${Figure} label="photons a frame" value=${rounded(train?.intensity)} />
       ${Object.entries(train?.regions ?? {}).map(([name, sum]) => html`<${Figure} label=${name} value=${rounded(sum)} />`)}
     </div>
+    <${Thresholds} tuning=${train?.tuning} />
     ${
       stages.length > 0 &&
       html`<div class="muted"><${Legend} labels=${names} /></div>
