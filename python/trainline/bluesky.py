@@ -92,6 +92,22 @@ class Motor(Signal):
         self.device.call("stop")
 
 
+class Live(Signal):
+    """A `detector` device's hit rate or intensity, over the `trains` trains after each trigger.
+
+    It records nothing, and also works between runs.
+    """
+
+    def __init__(
+        self, device: Device, property: str = "meanHitRate", trains: int = 5, name: str | None = None
+    ) -> None:
+        super().__init__(device, property, name)
+        self._trains = trains
+
+    def trigger(self) -> Status:
+        return Status(self.device.call("measure", self._trains).wait)
+
+
 class Detector:
     """Records one run for a whole scan. Each step names the `trains` trains after its trigger.
 

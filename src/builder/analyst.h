@@ -32,6 +32,10 @@ class Analyst {
   // These modules are whole, and no other will come.
   std::shared_ptr<const Findings> conclude(Assembly& assembly, ModuleSet present);
 
+  [[nodiscard]] std::vector<std::string> warnings() const {
+    return stages_ == nullptr ? std::vector<std::string>{} : stages_->warnings();
+  }
+
  private:
   [[nodiscard]] std::unique_ptr<Assembly> begin(Recipe recipe) const;
 

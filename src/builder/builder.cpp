@@ -118,7 +118,7 @@ Duration Builder::on_tick() {
 }
 
 void Builder::describe(nlohmann::json& status) {
-  std::vector<std::string> warnings;
+  std::vector<std::string> warnings = analyst_.warnings();
   if (stalled()) {
     warnings.emplace_back("it does not finish its trains: it, storage or control has stalled");
   }

@@ -19,6 +19,8 @@ class StageRunner {
   virtual Bytes lease() = 0;
   // Calls `done` on the node's thread, later and within the stages' deadline.
   virtual void run(const LiveTrain& train, Bytes leased, Done done) = 0;
+  // Sentences on what has lately gone wrong.
+  virtual std::vector<std::string> warnings() = 0;
 };
 
 }  // namespace trainline

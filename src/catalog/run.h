@@ -28,6 +28,9 @@ struct RunSettings {
   bool redundancy = true;
   Conversion conversion;
 
+  [[nodiscard]] bool subtracts_common_mode() const {
+    return processing == Processing::photons && conversion.common_mode;
+  }
   [[nodiscard]] bool needs_constants() const {
     return processing != Processing::raw || keep == Keep::hits;
   }

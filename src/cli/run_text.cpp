@@ -8,6 +8,7 @@
 
 #include "cli/terminal.h"
 #include "client/run_facts.h"
+#include "client/tuning_json.h"
 
 namespace trainline::cli {
 namespace {
@@ -65,6 +66,28 @@ std::vector<std::string> reason_lines(const Run& run) {
   return lines;
 }
 
+// A stop may have cut off the trains of the last ones.
+std::vector<Tuning> tunings_used(const Run& run) {
+  std::vector<Tuning> used = run.tunings;
+  std::erase_if(used,
+                [&](const Tuning& it) { return it.from > run.first && !run.contains(it.from); });
+  return used;
+}
+
+std::vector<std::string> hit_lines(const Run& run) {
+  const Harvest& harvest = run.harvest;
+  if (harvest.frames == 0) return {};
+  std::vector lines{
+      fmt::format("{} of {} frames ({:.1f}%)", harvest.hits, harvest.frames,
+                  100 * static_cast<double>(harvest.hits) / static_cast<double>(harvest.frames))};
+  for (const Tuning& tuning : tunings_used(run)) {
+    lines.push_back(fmt::format("from train {}: over {:g}% of pixels above {:g} photons",
+                                raw(std::max(tuning.from, run.first)), tuning.hit_percent,
+                                tuning.lit_photons));
+  }
+  return lines;
+}
+
 std::vector<std::string> warnings(const RunSummary& summary) {
   const Run& run = summary.run;
   std::vector<std::string> lines;
@@ -75,6 +98,17 @@ std::vector<std::string> warnings(const RunSummary& summary) {
   for (const auto& [device, trains] : run.silent_devices) {
     lines.push_back(fmt::format("{} was silent for {} train(s), so its values there are unknown.",
                                 device, trains));
+  }
+  if (run.harvest.clipped != 0) {
+    lines.push_back(fmt::format("{} did not fit the stored type, and {}.",
+                                count_text(run.harvest.clipped, "value"),
+                                run.settings.processing == Processing::offset
+                                    ? "wrapped around, which adding the offset undoes"
+                                    : "saturated"));
+  }
+  for (const auto& [stage, trains] : run.harvest.stage_misses) {
+    lines.push_back(
+        fmt::format("Stage {} has no result for {}.", stage, count_text(trains, "train")));
   }
   if (!summary.modules_without_dark.empty()) {
     lines.push_back(fmt::format("Dark run {} has no frames of {}, so the offsets there are zero.",
@@ -98,6 +132,10 @@ Json summary_json(const RunSummary& summary) {
   object["raw_bytes"] = static_cast<std::uint64_t>(raw_bytes(run));
   object["reasons"] = Json::object();
   for (const auto& [reason, count] : run.by_reason) object["reasons"][reason_text(reason)] = count;
+  object["adu_per_photon"] = run.settings.conversion.adu_per_photon;
+  object["common_mode"] = run.settings.subtracts_common_mode();
+  object["stage_misses"] = run.harvest.stage_misses;
+  for (const Tuning& tuning : tunings_used(run)) object["tunings"].push_back(tuning_json(tuning));
   object["missing_by_module"] = run.missing_by_module;
   object["modules_without_dark"] = summary.modules_without_dark.members();
   object["warnings"] = warnings(summary);
@@ -120,6 +158,7 @@ std::string summary_text(const RunSummary& summary) {
   add_field(text, "Reasons", reason_lines(run));
   add_field(text, "Missing", missing_lines(run));
   add_field(text, "Processing", {processing_text(run.settings)});
+  add_field(text, "Hits", hit_lines(run));
   if (run.stored_bytes != 0) {
     const auto stored = static_cast<double>(run.stored_bytes);
     add_field(text, "Stored",

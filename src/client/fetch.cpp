@@ -39,7 +39,7 @@ class OffsetsFetch {
 
   bool operator()() {
     const RunSettings& settings = session_.run(run_).settings;
-    if (settings.processing != Processing::offset) return true;
+    if (!settings.needs_constants()) return true;
     if (write_.idle()) {
       if (!read(settings)) return false;
       if (!write(settings)) return true;
@@ -88,6 +88,7 @@ class OffsetsFetch {
         [path = path_, folder = folder_, settings, constants = std::move(constants)] {
           *path = export_offsets(folder, settings.shape, settings.dark_run,
                                  [&](unsigned module) { return constants[module]; });
+          export_pixel_maps(folder, settings, constants);
         },
         write_.expect());
     return true;

@@ -33,6 +33,9 @@ Json run_json(const Run& run) {
       {"partial", run.tally.partial},
       {"lost", run.tally.lost},
       {"stored_bytes", run.stored_bytes},
+      {"measured_frames", run.harvest.frames},
+      {"hits", run.harvest.hits},
+      {"clipped", run.harvest.clipped},
   };
 }
 

@@ -15,6 +15,7 @@
 #include "device_classes/classes.h"
 #include "device_protocol/directory.h"
 #include "device_protocol/values.h"
+#include "live/detector_device.h"
 
 namespace trainline::devices {
 namespace {
@@ -79,6 +80,7 @@ void check_recorded(const json& record, const Group* group) {
 
 Group load(const Config& config, const DeviceGroup& table, Classes classes) {
   classes.merge(built_in_classes());
+  classes.emplace("detector", detector_class(config));
   Group group;
   std::map<std::string, Value> values;
   const json keys = json::parse(table.options_json);

@@ -71,6 +71,8 @@ void write_attributes(hid_t root, const FileContents& contents) {
   hdf5::set_attribute(root, "is_dark", run.dark ? 1U : 0U);
   hdf5::set_attribute(root, "dark_run", raw(run.dark_run));
   hdf5::set_attribute(root, "constants_crc32c", contents.constants_crc);
+  hdf5::set_attribute(root, "common_mode", run.subtracts_common_mode() ? 1U : 0U);
+  hdf5::set_attribute(root, "adu_per_photon", run.conversion.adu_per_photon);
 }
 
 void write_images(OverlayFile& file, const std::string& source, const RunSettings& run,

@@ -79,6 +79,10 @@ void set_attribute(hid_t object, const char* name, std::uint32_t value) {
   write_attribute(object, name, type_of<std::uint32_t>(), &value);
 }
 
+void set_attribute(hid_t object, const char* name, double value) {
+  write_attribute(object, name, type_of<double>(), &value);
+}
+
 // h5py gives a variable-length attribute as str, and a fixed-length one as bytes.
 void set_attribute(hid_t object, const char* name, const char* text) {
   write_attribute(object, name, text_type(H5T_VARIABLE), static_cast<const void*>(&text));

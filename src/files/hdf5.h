@@ -45,6 +45,10 @@ hid_t type_of() {
     return H5T_STD_I32LE;
   } else if constexpr (std::is_same_v<T, std::uint32_t>) {
     return H5T_STD_U32LE;
+  } else if constexpr (std::is_same_v<T, float>) {
+    return H5T_IEEE_F32LE;
+  } else if constexpr (std::is_same_v<T, double>) {
+    return H5T_IEEE_F64LE;
   } else {
     static_assert(std::is_same_v<T, std::uint64_t>);
     return H5T_STD_U64LE;
@@ -64,10 +68,18 @@ template <class Values>
 void write_array(hid_t group, const char* name, const Values& values) {
   write_array(group, name, type_of<typename Values::value_type>(), values.data(), values.size());
 }
+template <class T>
+void write_shaped(hid_t group, const char* name, const std::vector<T>& values,
+                  const std::vector<hsize_t>& shape) {
+  Handle dataset = create_dataset(group, name, type_of<T>(), shape, timeless(H5P_DATASET_CREATE));
+  checked(H5Dwrite(dataset, type_of<T>(), H5S_ALL, H5S_ALL, H5P_DEFAULT, values.data()));
+  dataset.close();
+}
 // Of fixed length.
 void write_texts(hid_t group, const char* name, const std::vector<std::string>& texts);
 
 void set_attribute(hid_t object, const char* name, std::uint32_t value);
+void set_attribute(hid_t object, const char* name, double value);
 void set_attribute(hid_t object, const char* name, const char* text);
 
 }  // namespace trainline::hdf5

@@ -12,6 +12,8 @@
 #include "files/exdf_index.h"
 #include "files/hdf5.h"
 #include "files/part_file.h"
+#include "files/result_table.h"
+#include "processing/constants.h"
 
 namespace trainline {
 namespace {
@@ -25,6 +27,7 @@ using hdf5::Handle;
 using hdf5::write_array;
 
 constexpr const char* kLedgerSource = "HLS_DAQ/LEDGER/0:output/ledger";
+constexpr const char* kResultsSource = "HLS_DAQ/RESULTS/0:output/results";
 constexpr double kUnknown = std::numeric_limits<double>::quiet_NaN();
 
 std::string table_name(const Run& run, const char* table) {
@@ -41,13 +44,7 @@ std::vector<std::uint64_t> count_up(std::uint64_t from, std::size_t size) {
   return numbers;
 }
 
-// Writes a file whose sources each have one entry for every train of the run.
-fs::path write_table(const fs::path& path, const Run& run, std::vector<ExdfSource> sources,
-                     const std::function<void(hid_t file)>& write_data) {
-  const std::size_t size = *run.last + 1 - run.first;
-  const std::vector<std::uint64_t> first = count_up(0, size);
-  const std::vector<std::uint64_t> count(size, 1);
-  for (ExdfSource& source : sources) std::tie(source.first, source.count) = std::tie(first, count);
+fs::path write_file(const fs::path& path, const std::function<void(hid_t file)>& fill) {
   PartFile part(path);
   {
     const auto lock = hdf5::lock();
@@ -55,11 +52,23 @@ fs::path write_table(const fs::path& path, const Run& run, std::vector<ExdfSourc
     checked(H5Pset_file_locking(access, false, true));  // The PartFile holds the lock.
     Handle file(H5Fcreate(part.disk().path().c_str(), H5F_ACC_TRUNC,
                           hdf5::timeless(H5P_FILE_CREATE), access));
-    write_exdf_index(file, {run.id, 0}, run.settings.beat, count_up(raw(run.first), size), sources);
-    write_data(file);
+    fill(file);
     file.close();
   }
   return part.finish();
+}
+
+// Writes a file whose sources each have one entry for every train of the run.
+fs::path write_table(const fs::path& path, const Run& run, std::vector<ExdfSource> sources,
+                     const std::function<void(hid_t file)>& write_data) {
+  const std::size_t size = *run.last + 1 - run.first;
+  const std::vector<std::uint64_t> first = count_up(0, size);
+  const std::vector<std::uint64_t> count(size, 1);
+  for (ExdfSource& source : sources) std::tie(source.first, source.count) = std::tie(first, count);
+  return write_file(path, [&](hid_t file) {
+    write_exdf_index(file, {run.id, 0}, run.settings.beat, count_up(raw(run.first), size), sources);
+    write_data(file);
+  });
 }
 
 // One property for each train: null where it is unknown.
@@ -189,7 +198,8 @@ fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerBlock
     reasons.emplace_back(explain(verdict.reason));
   }
   return write_table(
-      folder / ledger_file_name(run), run, {{"INSTRUMENT", kLedgerSource}}, [&](hid_t file) {
+      folder / ledger_file_name(run), run,
+      {{"INSTRUMENT", kLedgerSource}, {"INSTRUMENT", kResultsSource}}, [&](hid_t file) {
         const Handle group = create_group(file, std::string("INSTRUMENT/") + kLedgerSource);
         write_array(group, "trainId", trains);
         write_array(group, "missingModules", missing);
@@ -197,7 +207,29 @@ fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerBlock
         write_array(group, "frames", frames);
         hdf5::write_texts(group, "outcome", outcomes);
         hdf5::write_texts(group, "reason", reasons);
+        write_results(create_group(file, std::string("INSTRUMENT/") + kResultsSource), run,
+                      verdicts);
       });
+}
+
+fs::path export_pixel_maps(const fs::path& folder, const RunSettings& settings,
+                           const std::vector<Bytes>& constants) {
+  const Shape& shape = settings.shape;
+  std::vector<float> gain, noise;
+  std::vector<std::uint32_t> mask;
+  for (const Bytes& module : constants) {
+    const PixelMaps maps = pixel_maps_in(shape, module);
+    gain.insert(gain.end(), maps.gain.begin(), maps.gain.end());
+    noise.insert(noise.end(), maps.noise.begin(), maps.noise.end());
+    mask.insert(mask.end(), maps.mask.begin(), maps.mask.end());
+  }
+  return write_file(folder / "calibration" / "pixels.h5", [&](hid_t file) {
+    const std::vector<hsize_t> extent{shape.modules, shape.rows, shape.cols};
+    hdf5::set_attribute(file, "dark_run", raw(settings.dark_run));
+    hdf5::write_shaped(file, "gain", gain, extent);
+    hdf5::write_shaped(file, "noise", noise, extent);
+    hdf5::write_shaped(file, "mask", mask, extent);
+  });
 }
 
 }  // namespace trainline

@@ -20,4 +20,9 @@ std::filesystem::path export_readings(const std::filesystem::path& folder, const
 std::filesystem::path export_ledger(const std::filesystem::path& folder, const Run& run,
                                     const LedgerBlock& verdicts);
 
+// Writes folder/calibration/pixels.h5, from each module's constants.
+std::filesystem::path export_pixel_maps(const std::filesystem::path& folder,
+                                        const RunSettings& settings,
+                                        const std::vector<Bytes>& constants);
+
 }  // namespace trainline

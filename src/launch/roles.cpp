@@ -15,13 +15,16 @@
 #include "etcd/etcd_log.h"
 #include "etcd/etcd_member.h"
 #include "files/disk_shelf.h"
+#include "files/gain_file.h"
 #include "files/mapped_constants_cache.h"
 #include "frontend/frontend.h"
 #include "launch/companion.h"
 #include "launch/device_node.h"
+#include "launch/sample_motor.h"
 #include "metrics/metrics_server.h"
 #include "net/socket_host.h"
 #include "sources/source.h"
+#include "stages/child_stages.h"
 #include "storage/storage.h"
 
 namespace trainline {
@@ -78,6 +81,20 @@ void serve(const Config& config, SocketHost& host, Node&& node) {
   host.run(node);
 }
 
+void check_stages(const Config& config) {
+  for (const StageConfig& stage : config.processing.stages) {
+    if (std::filesystem::is_regular_file(stage.plugin)) continue;
+    throw std::runtime_error(fmt::format("processing.stages: the plugin of {}, {}, is not a file",
+                                         stage.name, stage.plugin.string()));
+  }
+}
+
+void check_sample_motor(const Config& config) {
+  const std::string& name = config.detector.sample_motor;
+  if (name.empty() || devices::Directory(config).locate(name)) return;
+  throw std::runtime_error(fmt::format("detector.sample_motor: there is no device {}", name));
+}
+
 }  // namespace
 
 void check_inputs(const Config& config, std::span<const NodeId> nodes) {
@@ -90,6 +107,9 @@ void check_inputs(const Config& config, std::span<const NodeId> nodes) {
     };
     if (starts(Role::device_server) || starts(Role::control)) devices::check_devices(config);
     if (starts(Role::device_server)) devices::check_classes(config);
+    if (starts(Role::frontend)) check_sample_motor(config);
+    if (starts(Role::builder)) check_stages(config);
+    if (starts(Role::storage)) read_gain_file(config);
   } catch (const std::exception& error) {
     throw ConfigError(fmt::format("{}: {}", config.file.string(), error.what()));
   }
@@ -99,21 +119,31 @@ void check_inputs(const Config& config, std::span<const NodeId> nodes) {
 void serve_role(const Config& config, NodeId self) {
   switch (self.role) {
     case Role::frontend: {
-      const std::unique_ptr<Source> source = open_source(config.detector, self.index);
+      Overlap overlap;
+      if (!config.detector.sample_motor.empty()) {
+        overlap = [motor = std::make_shared<SampleMotor>(config)] { return motor->overlap(); };
+      }
+      const std::unique_ptr<Source> source = open_source(config.detector, self.index, overlap);
       SocketHost host(config, self);
       serve(config, host, Frontend(host, config, *source));
       break;
     }
     case Role::builder: {
       MappedConstantsCache cache(config.hall.data_dir / ".cache");
+      std::optional<stages::SharedFrames> frames;
+      if (!config.processing.stages.empty()) frames.emplace(config);
       SocketHost host(config, self);
-      serve(config, host, Builder(host, config, cache));
+      const auto runner =
+          frames ? std::make_unique<stages::ChildStages>(host, config, *frames) : nullptr;
+      serve(config, host, Builder(host, config, cache, runner.get()));
       break;
     }
     case Role::storage: {
       DiskShelf shelf(config.node_dir(self));
+      Config with_gain = config;
+      with_gain.processing.gain = read_gain_file(config);
       SocketHost host(config, self);
-      serve(config, host, Storage(host, config, shelf));
+      serve(config, host, Storage(host, with_gain, shelf));
       break;
     }
     case Role::control: {

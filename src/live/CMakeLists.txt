@@ -1,1 +1,1 @@
-trainline_component(live trainline_protocol trainline_net)
+trainline_component(live trainline_protocol trainline_net trainline_device_sdk)

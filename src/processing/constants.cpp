@@ -124,7 +124,7 @@ void write_pixel_maps(const DarkSums& sums, std::span<const float> given_gain, s
   }
   for (std::size_t i = 0; i < pixels; ++i) {
     const float given = given_gain.empty() ? 1 : given_gain[i];
-    if (const bool usable = given > 0 && given <= kMostGain; !usable) mask[i] |= kBadGain;
+    if (!is_usable_gain(given)) mask[i] |= kBadGain;
     gain[i] = mask[i] == 0 ? given : 0;
   }
 }

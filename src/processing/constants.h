@@ -16,7 +16,9 @@ inline constexpr std::uint32_t kBadOffset = 1U << 0U;
 inline constexpr std::uint32_t kBadNoise = 1U << 1U;
 inline constexpr std::uint32_t kNoDark = 1U << 3U;
 inline constexpr std::uint32_t kBadGain = 1U << 4U;
+
 inline constexpr float kMostGain = 50;
+inline bool is_usable_gain(float gain) { return gain > 0 && gain <= kMostGain; }
 
 // Each is (rows, cols), and holds for every frame position.
 struct PixelMaps {

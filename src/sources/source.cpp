@@ -50,12 +50,15 @@ unsigned frames_to_read(const Shape& shape, unsigned first_frame,
   return count;
 }
 
-std::unique_ptr<Source> open_source(const DetectorConfig& detector, unsigned module) {
+std::unique_ptr<Source> open_source(const DetectorConfig& detector, unsigned module,
+                                    Overlap overlap) {
   std::unique_ptr<Source> source;
   if (detector.source == DetectorConfig::Source::replay) {
     source = std::make_unique<ReplaySource>(detector, module);
   } else {
-    source = std::make_unique<SyntheticSource>(detector.shape, detector.seed, module);
+    auto synthetic = std::make_unique<SyntheticSource>(detector.shape, detector.seed, module);
+    synthetic->follow(std::move(overlap));
+    source = std::move(synthetic);
   }
   std::vector<Glitch> glitches;
   std::ranges::copy_if(detector.glitches, std::back_inserter(glitches),

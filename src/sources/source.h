@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 
@@ -31,8 +32,12 @@ class Source {
 unsigned frames_to_read(const Shape& shape, unsigned first_frame,
                         std::span<const std::byte> frames);
 
+// How much of the synthetic sample is in the beam now, from 0 to 1.
+using Overlap = std::function<double()>;
+
 // Throws std::runtime_error, naming the key and the cause, if the source cannot be opened.
-std::unique_ptr<Source> open_source(const DetectorConfig& detector, unsigned module);
+std::unique_ptr<Source> open_source(const DetectorConfig& detector, unsigned module,
+                                    Overlap overlap = {});
 // The same checks, without loading any data.
 void check_source(const DetectorConfig& detector, unsigned module);
 

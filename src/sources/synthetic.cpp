@@ -32,6 +32,7 @@ constexpr unsigned kBurstTrains = 8;
 constexpr unsigned kBurstPercent = 20;  // Of the time.
 constexpr unsigned kHitPercentInBurst = 20;
 constexpr unsigned kHitPercentOtherwise = 2;
+constexpr unsigned kHitPercentOnSample = 80;
 
 // Keeps the random streams apart.
 enum Stream : std::uint64_t { pixels, cells, burst, hit, brightness, darkness, photons };
@@ -42,12 +43,19 @@ std::uint64_t draw_photon_count(Dice& dice, std::uint64_t per_million, std::uint
   return (millionths + dice.below(1'000'000)) / 1'000'000;
 }
 
+unsigned hit_percent_of(std::uint64_t seed, TrainId train) {
+  const bool in_burst = Dice{seed, burst, raw(train) / kBurstTrains}.below(100) < kBurstPercent;
+  return in_burst ? kHitPercentInBurst : kHitPercentOtherwise;
+}
+
+bool is_hit(std::uint64_t seed, TrainId train, unsigned position, unsigned percent) {
+  return Dice{seed, hit, raw(train), position}.below(100) < percent;
+}
+
 }  // namespace
 
 bool is_synthetic_hit(std::uint64_t seed, TrainId train, unsigned position) {
-  const bool in_burst = Dice{seed, burst, raw(train) / kBurstTrains}.below(100) < kBurstPercent;
-  return Dice{seed, hit, raw(train), position}.below(100) <
-         (in_burst ? kHitPercentInBurst : kHitPercentOtherwise);
+  return is_hit(seed, train, position, hit_percent_of(seed, train));
 }
 
 SyntheticSource::SyntheticSource(const Shape& shape, std::uint64_t seed, unsigned module,
@@ -83,6 +91,11 @@ SyntheticSource::SyntheticSource(const Shape& shape, std::uint64_t seed, unsigne
 Readout SyntheticSource::read(TrainId train, bool shutter_closed, unsigned first_frame,
                               std::span<std::byte> frames) {
   const unsigned count = frames_to_read(shape_, first_frame, frames);
+  if (!overlap_) {
+    hit_percent_ = hit_percent_of(seed_, train);
+  } else if (first_frame == 0) {
+    hit_percent_ = static_cast<unsigned>(overlap_() * kHitPercentOnSample);
+  }
   for (unsigned i = 0; i < count; ++i) {
     std::byte* frame = frames.data() + i * shape_.frame_bytes();
     write_dark(train, first_frame + i, frame);
@@ -135,7 +148,7 @@ void SyntheticSource::add_photons(TrainId train, unsigned position, std::byte* f
   for (auto left = draw_photon_count(dice, kBackground >> dimming, size); left > 0; --left) {
     land(dice.next() >> 32U);
   }
-  if (!is_synthetic_hit(seed_, train, position)) return;
+  if (!is_hit(seed_, train, position, hit_percent_)) return;
   const std::uint64_t strength = kWeakestHit
                                  << Dice{seed_, brightness, raw(train), position}.below(4);
   for (auto left = draw_photon_count(dice, strength >> dimming, size); left > 0; --left) {

@@ -19,6 +19,9 @@ class SyntheticSource final : public Source {
   SyntheticSource(const Shape& shape, std::uint64_t seed, unsigned module,
                   SimdPath path = best_simd_path());
 
+  // From now on, hits come as often as the sample is in the beam when a train is first read.
+  void follow(Overlap overlap) { overlap_ = std::move(overlap); }
+
   Readout read(TrainId train, bool shutter_closed, unsigned first_frame,
                std::span<std::byte> frames) override;
 
@@ -30,6 +33,8 @@ class SyntheticSource final : public Source {
   std::uint64_t seed_;
   unsigned module_;
   SimdPath path_;
+  Overlap overlap_;
+  unsigned hit_percent_ = 0;  // Of the train being read.
   std::vector<std::int16_t> pedestal_;
   std::vector<std::int16_t> noise_;
   std::vector<std::uint8_t> gain_;

@@ -1,0 +1,5 @@
+find_package(benchmark REQUIRED)
+
+add_executable(bench_processing processing_bench.cpp)
+target_link_libraries(bench_processing PRIVATE trainline_builder trainline_sources
+                                               benchmark::benchmark)

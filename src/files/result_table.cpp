@@ -1,0 +1,103 @@
+#include "files/result_table.h"
+
+#include <algorithm>
+#include <array>
+#include <functional>
+#include <limits>
+#include <map>
+
+#include "files/hdf5.h"
+
+namespace trainline {
+namespace {
+
+using hdf5::create_group;
+using hdf5::write_array;
+
+constexpr double kUnknown = std::numeric_limits<double>::quiet_NaN();
+
+template <class Pick>
+void write_column(hid_t group, const char* name, const LedgerBlock& verdicts, Pick pick) {
+  std::vector<std::invoke_result_t<Pick, const Verdict&>> column;
+  std::ranges::transform(verdicts, std::back_inserter(column), pick);
+  write_array(group, name, column);
+}
+
+void write_regions(hid_t group, const Run& run, const LedgerBlock& verdicts) {
+  constexpr std::size_t kBounds = 5;
+  struct Columns {
+    std::vector<double> intensity;
+    std::vector<std::uint32_t> bounds;
+  };
+  std::map<std::string, Columns> regions;
+  for (std::size_t row = 0; row < verdicts.size(); ++row) {
+    const std::optional<TrainResult>& result = verdicts[row].result;
+    const Tuning& tuning = run.tuning_at(verdicts[row].train);
+    for (std::size_t i = 0; i < tuning.regions.size(); ++i) {
+      const Region& it = tuning.regions[i];
+      auto& [intensity, bounds] = regions[it.name];
+      intensity.resize(verdicts.size(), kUnknown);
+      bounds.resize(verdicts.size() * kBounds);
+      if (result && i < result->regions.size()) intensity[row] = result->regions[i];
+      std::ranges::copy(std::array{it.module, it.row, it.row + it.rows, it.col, it.col + it.cols},
+                        &bounds[row * kBounds]);
+    }
+  }
+  for (const auto& [name, columns] : regions) {
+    const hdf5::Handle region = create_group(group, "regions/" + name);
+    write_array(region, "intensity", columns.intensity);
+    hdf5::write_shaped(region, "bounds", columns.bounds, {verdicts.size(), kBounds});
+  }
+}
+
+void write_stages(hid_t group, const LedgerBlock& verdicts) {
+  std::map<std::string, std::map<std::size_t, const StageResult*>> stages;  // By name and row.
+  for (std::size_t row = 0; row < verdicts.size(); ++row) {
+    if (!verdicts[row].result) continue;
+    for (const StageResult& stage : verdicts[row].result->stages) stages[stage.name][row] = &stage;
+  }
+  for (const auto& [name, rows] : stages) {
+    std::size_t width = 1;
+    for (const auto& [row, stage] : rows) width = std::max(width, stage->values.size());
+    std::vector<float> values(verdicts.size() * width, static_cast<float>(kUnknown));
+    std::vector<std::string> states(verdicts.size(),
+                                    std::string(stage_state_name(StageResult::State::skipped)));
+    for (const auto& [row, stage] : rows) {
+      std::ranges::copy(stage->values, &values[row * width]);
+      states[row] = stage_state_name(stage->state);
+    }
+    const hdf5::Handle stage = create_group(group, "stages/" + name);
+    hdf5::write_shaped(stage, "values", values, {verdicts.size(), width});
+    hdf5::write_texts(stage, "state", states);
+  }
+}
+
+}  // namespace
+
+void write_results(hid_t group, const Run& run, const LedgerBlock& verdicts) {
+  const auto column = [&](const char* name, auto pick) {
+    write_column(group, name, verdicts, pick);
+  };
+  const auto measured = [&](const char* name, auto field, auto unknown) {
+    column(name,
+           [&](const Verdict& it) { return it.result ? std::invoke(field, *it.result) : unknown; });
+  };
+  const auto tuned = [&](const char* name, auto field) {
+    column(name, [&](const Verdict& it) { return run.tuning_at(it.train).*field; });
+  };
+  column("trainId", [](const Verdict& it) { return raw(it.train); });
+  column("known", [](const Verdict& it) -> std::uint8_t { return it.result ? 1 : 0; });
+  measured(
+      "darkRun", [](const TrainResult& it) { return raw(it.dark_run); }, 0U);
+  measured("hits", &TrainResult::hits, 0U);
+  measured("hitRate", &TrainResult::hit_rate, kUnknown);
+  measured("intensity", &TrainResult::intensity, kUnknown);
+  measured("clipped", &TrainResult::clipped, std::uint64_t{0});
+  tuned("tuning", &Tuning::revision);
+  tuned("litPhotons", &Tuning::lit_photons);
+  tuned("hitPercent", &Tuning::hit_percent);
+  write_regions(group, run, verdicts);
+  write_stages(group, verdicts);
+}
+
+}  // namespace trainline
