@@ -1,6 +1,7 @@
 trainline_component(processing trainline_base)
-# Fusing would make photon counts depend on the CPU.
-set_source_files_properties(corrector.cpp PROPERTIES COMPILE_OPTIONS -ffp-contract=off)
+# Fusing would make photon counts depend on the CPU. Trapping keeps GCC from vectorising.
+set_source_files_properties(corrector.cpp PROPERTIES COMPILE_OPTIONS
+                                                     "-O3;-ffp-contract=off;-fno-trapping-math")
 
 if(TARGET test_processing)
   find_package(ZLIB REQUIRED)
