@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <cmath>
 #include <cstring>
+#include <optional>
 
 #include "processing/constants.h"
+#include "processing/glance.h"
 
 // The loops are plain C++ that the compiler vectorises, once for each path. Their sums are of
 // integers, and no multiply is fused with an add, so the vector width changes no result.
@@ -114,11 +116,6 @@ TRAINLINE_INLINE unsigned subtract(const Chip& chip, int level) {
   return total;
 }
 
-struct Light {
-  std::uint32_t lit = 0;
-  std::uint64_t adu = 0;
-};
-
 TRAINLINE_INLINE Light measure(const std::int16_t* values, std::size_t count, std::int16_t above) {
   Light light;
   for (std::size_t first = 0; first < count; first += kBlock) {
@@ -191,6 +188,23 @@ TRAINLINE_INLINE FrameSums correct_frame(const Task& task) {
   return sums;
 }
 
+// Nothing if some values may have to be counted as clipped.
+std::optional<FrameSums> glance_at_frame(SimdPath path, const Task& task) {
+  const Corrector::Plan& plan = task.plan;
+  const Stretch frame{task.raw, task.offsets, task.gains, plan.shape.frame_pixels()};
+  const Light light = glance(path, frame, plan.lit_above);
+  if (light.extreme && plan.stored != Processing::raw) return std::nullopt;
+  FrameSums sums{.lit = static_cast<std::uint32_t>(light.lit), .adu = light.adu};
+  for (std::size_t index = 0; index < plan.regions.size(); ++index) {
+    const Region& region = plan.regions[index];
+    for (std::size_t row = region.row; row < region.row + region.rows; ++row) {
+      const Stretch stretch = frame.part(row * plan.shape.cols + region.col, region.cols);
+      sums.regions[index] += glance(path, stretch, plan.lit_above).adu;
+    }
+  }
+  return sums;
+}
+
 FrameSums correct_portably(const Task& task) { return correct_frame(task); }
 [[TRAINLINE_AVX2]] FrameSums correct_with_avx2(const Task& task) { return correct_frame(task); }
 [[TRAINLINE_AVX512]] FrameSums correct_with_avx512(const Task& task) { return correct_frame(task); }
@@ -235,6 +249,9 @@ FrameSums Corrector::correct(std::span<const std::byte> frame, unsigned position
                   reinterpret_cast<std::int16_t*>(stripe.data()),
                   corrected.empty() ? nullptr : corrected.data(),
                   photons.empty() ? nullptr : photons.data()};
+  if (corrected.empty() && photons.empty() && plan_.stored != Processing::photons) {
+    if (const auto sums = glance_at_frame(path_, task)) return *sums;
+  }
   if (path_ == SimdPath::avx512) return correct_with_avx512(task);
   return path_ == SimdPath::avx2 ? correct_with_avx2(task) : correct_portably(task);
 }

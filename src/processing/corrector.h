@@ -16,6 +16,8 @@ struct FrameSums {
   std::uint32_t clipped = 0;
   std::uint64_t adu = 0;                                      // In lit pixels.
   std::array<std::uint64_t, Tuning::kMostRegions> regions{};  // The same.
+
+  bool operator==(const FrameSums&) const = default;
 };
 
 // Corrects and measures one module's frames (docs/processing.md has the arithmetic). It works on

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/simd.h"
+
+namespace trainline {
+
+// A stretch of a frame, at any alignment, and its constants.
+struct Stretch {
+  const std::byte* raw = nullptr;
+  const std::uint16_t* offsets = nullptr;
+  const float* gains = nullptr;
+  std::size_t count = 0;
+
+  [[nodiscard]] Stretch part(std::size_t first, std::size_t size) const {
+    return {raw + 2 * first, offsets + first, gains + first, size};
+  }
+};
+
+struct Light {
+  std::uint64_t lit = 0;
+  std::uint64_t adu = 0;  // In the lit pixels.
+  bool extreme = false;   // A pixel is more than 32767 from its offset.
+};
+
+// Measures pixels without keeping their corrected values or subtracting common mode, which is all
+// that a default run needs. `above` is not negative.
+Light glance(SimdPath path, const Stretch& stretch, std::int16_t above);
+
+}  // namespace trainline

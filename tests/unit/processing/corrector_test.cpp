@@ -1,0 +1,71 @@
+// The values themselves are checked against NumPy, in tests/system/test_processing.py.
+
+#include "processing/corrector.h"
+
+#include <gtest/gtest.h>
+
+#include "processing/constants.h"
+#include "samples.h"
+
+namespace trainline {
+namespace {
+
+struct Output {
+  FrameSums sums;
+  std::vector<std::int16_t> corrected;
+  Pixels photons;
+  bool operator==(const Output&) const = default;
+};
+
+Bytes constants_for(const Shape& shape, double pedestal) {
+  std::vector<Bytes> darks;
+  for (unsigned seed = 0; seed < 8; ++seed) {
+    darks.push_back(piece_of(shape, gaussian_pixels(shape.frame_pixels(), pedestal, 10, seed)));
+  }
+  std::vector<float> gain;
+  for (const unsigned bits : uniform_pixels(shape.frame_pixels(), 9)) {
+    gain.push_back(static_cast<float>(bits % 64) / 32);  // Some are 0, and many give ties.
+  }
+  return compute_constants(shape, darks, gain);
+}
+
+TEST(Corrector, GivesTheSameOnEveryPathWithOrWithoutOutput) {
+  for (const Shape shape : {Shape{1, 1, 512, 128}, Shape{1, 1, 67, 131}, Shape{1, 1, 1, 1}}) {
+    const std::size_t count = shape.frame_pixels();
+    const Tuning tuning{.regions = {{"a", 0, shape.rows / 2, shape.cols / 3, (shape.rows + 1) / 2,
+                                     (shape.cols + 1) / 2}}};
+    for (const double pedestal : {5000, 40000}) {
+      const Bytes constants = constants_for(shape, pedestal);
+      for (const Pixels& frame :
+           {gaussian_pixels(count, pedestal + 7, 40, 20), uniform_pixels(count, 21),
+            Pixels(count, 37000), Pixels(count, 0)}) {
+        for (const auto stored : {Processing::raw, Processing::offset, Processing::photons}) {
+          std::optional<Output> first;
+          for (const SimdPath path : simd_paths()) {
+            const Corrector corrector(shape, 0, constants, stored, {}, tuning, path);
+            const auto bytes = std::as_bytes(std::span(frame));
+            Output out{{}, std::vector<std::int16_t>(count), Pixels(count)};
+            out.sums = corrector.correct(bytes, 0, out.corrected, out.photons);
+            if (!first) first = out;
+            ASSERT_TRUE(out == first) << simd_path_name(path);
+            ASSERT_TRUE(corrector.correct(bytes, 0) == out.sums) << simd_path_name(path);
+          }
+        }
+      }
+    }
+  }
+}
+
+TEST(Corrector, AModuleThatTheDarkRunLacksIsNeverLit) {
+  const Shape shape{1, 1, 8, 8};
+  const Bytes constants = compute_constants(shape, {});
+  const Pixels frame(64, 5000);
+  EXPECT_EQ(pixel_maps_in(shape, constants).mask[0], kNoDark);
+  EXPECT_EQ(Corrector(shape, 0, constants, Processing::offset, {}, {})
+                .correct(std::as_bytes(std::span(frame)), 0)
+                .lit,
+            0U);
+}
+
+}  // namespace
+}  // namespace trainline
