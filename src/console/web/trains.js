@@ -62,7 +62,7 @@ function columns(...names) {
   return [times, ...names.map((name) => series[name])].map((column) => column.slice(from));
 }
 
-const latest = (column) => column.slice(-3).findLast((value) => value != null);
+const latest = (column) => column.slice(-5).findLast((value) => value != null);
 const percent = (share) => (share == null ? "–" : `${rounded(100 * share)}%`);
 const rate = (number) => (number == null ? "–" : `${bytes(number)}/s`);
 const second = () => Math.floor(live.trains?.time ?? 0);
@@ -120,7 +120,7 @@ export function Results() {
     <div class="figures">
       <${Figure} label="modules" value=${train?.modules ?? "–"} />
       <${Figure} label=${train?.corrected ? `hits in ${train.frames}` : "hits"} value=${train?.hits ?? "–"} />
-      <${Figure} label="photons a frame" value=${rounded(train?.intensity)} />
+      <${Figure} label="photons/frame" value=${rounded(train?.intensity)} />
       ${Object.entries(train?.regions ?? {}).map(([name, sum]) => html`<${Figure} label=${name} value=${rounded(sum)} />`)}
     </div>
     <${Thresholds} tuning=${train?.tuning} />
