@@ -47,7 +47,11 @@ source = "synthetic"
 # replay_file = "input/module{{module}}.h5"
 # replay_dataset = "/data"
 
-# A group of devices. The classes are "motor", "valve", "camera" and "counter".
+[processing]
+adu_per_photon = 66
+# gain_file = "gain.h5"
+
+# A group of devices. The classes are "motor", "valve", "camera", "counter" and "detector".
 # [[devices]]
 # name = "HLS_EXP/MOTOR/{{n}}"
 # class = "motor"
