@@ -28,8 +28,9 @@ void run(std::string_view input) {
   const auto frame = bytes.last(pixels.size() * 2);
   for (const std::size_t offset_count : {std::size_t{0}, pixels.size()}) {
     const std::vector<std::uint16_t> offsets(offset_count, 3);
-    std::vector<std::byte> chunk(max_chunk_bytes(pixels.size()));
-    chunk.resize(encode_chunk(frame, offsets, chunk));
+    std::vector<std::byte> chunk(max_chunk_bytes(pixels.size()) +
+                                 ChunkEncoder::slack_bytes(pixels.size()));
+    chunk.resize(ChunkEncoder().encode(frame, offsets, chunk));
     check(decode_chunk(chunk, pixels), "a chunk decodes");
     for (std::size_t i = 0; i < offsets.size(); ++i) pixels[i] += offsets[i];
     check(std::memcmp(pixels.data(), frame.data(), frame.size()) == 0, "coding loses nothing");
