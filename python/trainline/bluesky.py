@@ -99,7 +99,11 @@ class Live(Signal):
     """
 
     def __init__(
-        self, device: Device, property: str = "meanHitRate", trains: int = 5, name: str | None = None
+        self,
+        device: Device,
+        property: str = "meanHitRate",
+        trains: int = 5,
+        name: str | None = None,
     ) -> None:
         super().__init__(device, property, name)
         self._trains = trains

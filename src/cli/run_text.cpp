@@ -111,9 +111,11 @@ std::vector<std::string> warnings(const RunSummary& summary) {
         fmt::format("Stage {} has no result for {}.", stage, count_text(trains, "train")));
   }
   if (!summary.modules_without_dark.empty()) {
-    lines.push_back(fmt::format("Dark run {} has no frames of {}, so the offsets there are zero, and no pixel counts as good.",
-                                raw(run.settings.dark ? run.id : run.settings.dark_run),
-                                modules_text(summary.modules_without_dark)));
+    lines.push_back(
+        fmt::format("Dark run {} has no frames of {}, so the offsets there are zero, and no pixel "
+                    "counts as good.",
+                    raw(run.settings.dark ? run.id : run.settings.dark_run),
+                    modules_text(summary.modules_without_dark)));
   }
   return lines;
 }

@@ -28,8 +28,9 @@ std::vector<float> read(const ProcessingConfig& processing, const Shape& shape) 
   std::vector<float> gain(shape.modules * shape.frame_pixels());
   hdf5::checked(H5Dread(dataset, H5T_NATIVE_FLOAT, H5S_ALL, H5S_ALL, H5P_DEFAULT, gain.data()));
   if (2 * std::ranges::count_if(gain, is_usable_gain) < std::ssize(gain)) {
-    throw std::runtime_error(fmt::format(
-        "most of its values are not above 0 and at most {}; a relative gain is about 1", kMostGain));
+    throw std::runtime_error(
+        fmt::format("most of its values are not above 0 and at most {}; a relative gain is about 1",
+                    kMostGain));
   }
   return gain;
 }

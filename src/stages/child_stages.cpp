@@ -15,7 +15,8 @@ constexpr Duration kIdlePoll = 100ms;
 // memory allows.
 std::size_t slots_for(const Config& config) {
   const std::size_t wanted = config.detector.slots() / config.hall.builders + 2;
-  const std::size_t fit = config.hall.builder_memory_bytes / 4 / config.detector.shape.train_bytes();
+  const std::size_t fit =
+      config.hall.builder_memory_bytes / 4 / config.detector.shape.train_bytes();
   return std::max<std::size_t>(1, std::min(wanted, fit));
 }
 
@@ -53,7 +54,8 @@ ChildStages::ChildStages(SocketHost& host, const Config& config, SharedFrames& f
       timer_(host.context()) {
   for (const StageConfig& stage : config.processing.stages) {
     lanes_.emplace_back(
-        stage, Briefing{stage.plugin, stage.options_json, config.detector.shape, frames.all().size()},
+        stage,
+        Briefing{stage.plugin, stage.options_json, config.detector.shape, frames.all().size()},
         frames.descriptor());
   }
   poll_after(0ms);
@@ -66,7 +68,11 @@ void ChildStages::run(const LiveTrain& train, Bytes leased, Done done) {
     std::vector<StageResult> results;
     std::size_t missing;
   };
-  const Job job{{train.run, train.train}, train.frames, train.adu_per_photon, train.modules, train.hits,
+  const Job job{{train.run, train.train},
+                train.frames,
+                train.adu_per_photon,
+                train.modules,
+                train.hits,
                 static_cast<std::uint64_t>(leased.data() - frames_.all().data())};
   const auto all = std::make_shared<Collection>(Collection{
       std::move(leased), std::move(done), std::vector<StageResult>(lanes_.size()), lanes_.size()});

@@ -29,7 +29,8 @@ std::optional<T> receive() {
   ssize_t size = 0;
   do size = ::recv(kSocket, packet.data(), packet.size(), 0);
   while (size < 0 && errno == EINTR);
-  return size <= 0 ? std::nullopt : from_archive<T>({packet.data(), static_cast<std::size_t>(size)});
+  return size <= 0 ? std::nullopt
+                   : from_archive<T>({packet.data(), static_cast<std::size_t>(size)});
 }
 
 // Sends what `work` returns or throws. False if it threw.
@@ -38,8 +39,9 @@ bool answer(const std::function<std::vector<float>()>& work) {
   try {
     answer.values = work();
     if (answer.values.size() > kMostValues) {
-      answer = {{}, fmt::format("it returned {} values, and at most {} fit", answer.values.size(),
-                                kMostValues)};
+      answer = {{},
+                fmt::format("it returned {} values, and at most {} fit", answer.values.size(),
+                            kMostValues)};
     }
   } catch (const std::exception& error) {
     answer.error = fmt::format("it threw: {:.{}}", error.what(), kLongestError);

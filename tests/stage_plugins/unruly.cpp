@@ -1,4 +1,5 @@
-// A stage that misbehaves on the trains whose ID is a multiple of `every`, in the way `fault` names.
+// A stage that misbehaves on the trains whose ID is a multiple of `every`, in the way `fault`
+// names.
 
 #include <unistd.h>
 

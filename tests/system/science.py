@@ -56,4 +56,6 @@ def result(data, key):
 def stored(data, module, key):
     """One array for each train of the run."""
     values = data[f"HLS_DET_AGIPD1M-1/DET/{module}CH0:xtdf", f"image.{key}"]
-    return np.split(values.ndarray(), np.cumsum(values.data_counts(labelled=False))[:-1].astype(int))
+    return np.split(
+        values.ndarray(), np.cumsum(values.data_counts(labelled=False))[:-1].astype(int)
+    )

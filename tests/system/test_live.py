@@ -58,7 +58,9 @@ def test_the_preview_is_the_brightest_corrected_frame(rig, tmp_path, processing)
     assert seen["run"] == (2 if processing else None)
 
     span = {"first_train": seen["train_id"], "last_train": seen["train_id"], "dark": False}
-    adu, _ = reference.correct(science.true_frames(hall, span)[0], constants, processing == "photons")
+    adu, _ = reference.correct(
+        science.true_frames(hall, span)[0], constants, processing == "photons"
+    )
     lit = reference.lit(adu, ADU_PER_PHOTON).sum(axis=(0, 2, 3))
     assert seen["lit"] == list(lit)
     image = adu[:, lit.argmax()] / ADU_PER_PHOTON
@@ -104,7 +106,9 @@ def test_the_example_finds_the_peak_and_the_run_shows_why(rig, tmp_path):
     data = science.fetch(hall, {"run": 2}, tmp_path / "run")
     position, rate = data[MOTOR, "actualPosition"].ndarray(), result(data, "hitRate")
     for x in range(-3, 6):
-        assert rate[position == x].mean() == pytest.approx(0.8 * np.exp(-((x - 2) ** 2) / 2), abs=0.15)
+        assert rate[position == x].mean() == pytest.approx(
+            0.8 * np.exp(-((x - 2) ** 2) / 2), abs=0.15
+        )
 
 
 def test_the_detector_device_measures_between_runs(rig):
@@ -117,7 +121,10 @@ def test_the_detector_device_measures_between_runs(rig):
     devices[MOTOR].move(2)
 
     events = []
-    RunEngine()(count([Live(detector, trains=10, name="rate")]), {"event": [lambda _, it: events.append(it)]})
+    RunEngine()(
+        count([Live(detector, trains=10, name="rate")]),
+        {"event": [lambda _, it: events.append(it)]},
+    )
     assert events[0]["data"]["rate"] == pytest.approx(0.8, abs=0.2)
     assert (detector.runNumber, detector.outcome_radial) == (0, "done")
     assert len(detector.stage_radial) == 16

@@ -49,7 +49,9 @@ def test_photons_with_a_gain_file_match_the_reference(rig, tmp_path):
         edge = np.s_[1:2, :, 50:70, 3:77]
         assert np.array_equal(frames[:, index], reference.photons(adu, 64.5))
         assert result(data, "hits")[index] == len(reference.hits(lit))
-        assert result(data, "intensity")[index] == pytest.approx(reference.intensity(adu, lit, 64.5))
+        assert result(data, "intensity")[index] == pytest.approx(
+            reference.intensity(adu, lit, 64.5)
+        )
         assert result(data, "regions.edge.intensity")[index] == pytest.approx(
             reference.intensity(adu[edge], lit[edge], 64.5)
         )
@@ -105,7 +107,9 @@ def test_only_hits_are_kept(rig, tmp_path, processing, record_property):
         }[processing]
         assert np.array_equal(frames, truth[2, positions])
 
-    listing = hall.cli("frames", "--module", 0, "--first-train", run["first_train"], "--trains", 100)
+    listing = hall.cli(
+        "frames", "--module", 0, "--first-train", run["first_train"], "--trains", 100
+    )
     known = {(i, hit) for i, train in enumerate(listing.ok().lines()) for hit in train["hits"]}
     found = {(i, hit) for i, positions in enumerate(kept) for hit in positions}
     record_property("hits", f"{len(found & known)} of {len(known)}, {len(found - known)} blanks")
