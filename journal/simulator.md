@@ -1,0 +1,117 @@
+# The simulator
+
+## The problem
+
+The promises concern moments that a test of real processes hits by luck: between an fsync and its
+acknowledgement, or between two versions of a placement. Such a test takes seconds, and does not
+repeat. The role classes know no sockets, clocks or disks, so they can run on simulated ones.
+[tests/sim/README.md](../tests/sim/README.md) says how to use it and what it checks.
+
+## Choices
+
+None of the other options here was built; the reasons are argued, and only the figures measured.
+
+- **Connections, not packets.** The nodes speak TCP, so a partition holds messages up and then breaks
+  the link, at each end at another time. Dropping single messages would find bugs that cannot happen.
+- **etcd is a linearizable log, not a Raft.** What the nodes can see of it is modelled: it needs a
+  majority, stalls for elections, and commits some appends after they have timed out.
+- **A disk holds only what is durable.** A store is one step inside a job that takes time. A crash
+  runs the jobs under way against a disk that fails after a few writes, leaving each piece absent,
+  torn or whole. Fibers would interleave jobs more finely, but the shelf locks each file anyway, so
+  one job now and then runs between two calls of another.
+- **Destroyed pieces count as their node's one failure.** A node cannot know at once that its disk
+  has rotted, so the checker credits it with those pieces and still takes any one node away. At rest
+  only intact pieces count.
+- **Half of the faults wait for a message** of one kind and strike its sender or receiver. With tiny
+  frames a train is in flight for about a millisecond, which a random moment seldom hits.
+- **Bugs are planted by replacing text** in a copy of a source file. Production code has no hook, and
+  a replacement that no longer applies fails its test without breaking the build.
+- **Seeds run in forked workers**, so that a broken invariant, which aborts, is reported with its seed.
+
+## Bugs that it found
+
+A seed tells its story only on the code and scenario of its day.
+
+| Seed or script | Bug | Fix |
+|---|---|---|
+| 488 | With one storage node in reach, constants on that node alone counted as stored | They count only on two |
+| `StorageStopsDeletingWhenTheLogGoesBack` | Keep-alive entries carried a rolled-back log past a storage node's mark, and the node trusted it | The mark names its entry's writer |
+| `ABuilderThatAnswersButDoesNoWork…` | Its trains were taken over so quickly that its status stayed green | Three overdue attempts in a row mean stalled |
+| 2557, 4492, 25208 | A late repeat of a start revived a deleted run | The catalog remembers deleted requests |
+| 9939 | A repair wrote a file just after its run was deleted, and it stayed | The range gets another pass |
+| 48396 | Just after a control node's clock stepped, it started a run 2.5 s in the past | It waits for fresh reports |
+| 6931 | A failed search for deleted runs' files was never repeated | It is |
+| `AWokenControlNodeStartsNoRun…`, 121554 | A woken control node started a run whose client had left, or had been refused by another | It drops requests that may have waited |
+| 1759, 4746 | One disk that takes 10 s held up every survey, so runs did not finish | A survey does without a node that it can spare |
+| 19815 | Constants were computed again for ever if their range moved meanwhile | They are recorded whatever the placement |
+| 45465 | A range went back to the slow node that it had been taken from | Only if the others are stuck |
+| 613450 | The scrub sealed a file while a losing piece was being written to it, so the file was hidden as its run finished | It waits for writes |
+| `Overload` | It reproduced the collapse of [overload.md](overload.md), and hung on a storm of offers in the first fix | See there |
+
+Two cases are known and open. A retune of trains that are older than the buffer makes a run that keeps
+hits start them again, and lose those that front-ends have dropped (seed 12122). `trainline tune`
+never asks for that, and the scenario no longer does, but the catalog accepts it, so a change that
+commits seconds late could do the same.
+
+The other concerns starts. A start that is held up on its way to one control node by a partition,
+and is then refused by another, can still take effect if the link recovers while the client is
+connected. The checker therefore trusts a refusal only of a request that was sent once.
+
+## Where the simulator itself was wrong
+
+- It gave every reader a snapshot at each compaction, so control nodes never saw their own barrier
+  (50 of the first 200 seeds). A watch that keeps up gets every entry.
+- It charged ledgers and snapshots at the port speed that suits 50-byte pieces, so that one took
+  seconds (seeds 2177 and 37145). They now travel free.
+- It demanded no loss when all three control nodes died within milliseconds of a start, before any
+  front-end knew of the run (seeds 42945 and 80930). That is excused for 100 ms after a request.
+- It gave a run 60 s to finish on a slow disk, however many files it had (seed 32169). Each file now
+  adds 5 s.
+- Its client asked for 2,600 trains at once, and overran storage's bounded queue of reads (seed
+  445713). It now reads in batches.
+- Its first overload script had 6 builders and passed, while real processes collapsed. The collapse
+  needs more builders than a buffer has slots. But with 24 slow builders a train needs 3.6 s to
+  enter one, which a 2 s buffer cannot cover, so that case has 6 again. The share of capacity saved
+  is 95% with 4 or 6 builders, 90% with 8, 88% with 10, 81% with 12 and 73% with 16.
+
+## How much it sees
+
+Seeds of 1..2000 that fail with each planted bug, at 141f5d9:
+
+| Bug | Seeds |
+|---|---|
+| Acknowledging before the fsync | 921 |
+| Acknowledging a failed fsync | 105 |
+| Releasing a fragment once it has been sent | 117 |
+| Skipping the compare-and-swap | 250 |
+| Deleting before a placement has settled | 530 |
+| Adopting an attempt that lacks its redundancy | 7 |
+| Leaking a builder's reservation | 358 |
+
+An eighth, not checking frames against their checksums, was caught by 3 seeds in 10,808. That is too
+rare for every test run, so it is not kept.
+
+4,000 seeds ran 2,896 of the 2,969 lines (97%) in the `.cpp` files of `catalog`, `protocol` and the four
+roles, by gcov, before the overload fixes. 5,000 seeds gave the same totals with GCC and with Clang
+under the address and undefined-behaviour sanitizers.
+
+## A million seeds
+
+Each ran as `nice -n 19 simulate --seeds A..B --jobs 16`, in slices, on a busy 32-core AMD EPYC.
+
+| Commit | Seeds | Time | Failed |
+|---|---|---|---|
+| 3420757 | 1..1,000,000 | 12 min | 2: 445713 and 613450 |
+| dc5e344 | 1..750,000 | 7 min | 1: 441307 |
+
+The million had 4.06 million faults in 3,215 simulated hours, and 18.2 million complete, 1.1 million
+partial and 1.8 million lost trains. Losses are allowed in storms and overloads, which are 45% of the
+seeds, and after faults of the whole hall. The second run has both fixes, and adds photon runs, hit
+filtering and retuning. No seed of either found a saved train that was not durable, wrong bytes or a
+second verdict.
+
+- 445713 was the simulated client's fault, and 613450 the scrub's (both above). Each passes at 3420757
+  with its fix applied.
+- **441307 is open.** One of two builders had its clock 400 s behind, and a train took 2.9 s to be
+  saved, against the limit of 2.5 s. Nothing was lost. Such a builder declines every train as too
+  early, so the other probably just queued, but that has not been confirmed.
