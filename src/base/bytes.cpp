@@ -1,10 +1,12 @@
 #include "base/bytes.h"
 
 #include <sys/mman.h>
+#include <sys/sysinfo.h>
 
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <chrono>
 #include <cstdint>
 #include <cstdlib>
 #include <mutex>
@@ -44,12 +46,18 @@ class Recycler {
     list_for(size).buffers.push_back(buffer);
   }
 
+  void keep(std::size_t count, std::size_t size) {
+    const std::scoped_lock lock(mutex_);
+    list_for(size).kept += count;
+  }
+
   void trim() {
     std::vector<std::span<std::byte>> idle;
     {
       const std::scoped_lock lock(mutex_);
       for (std::size_t power = 0; power < lists_.size(); ++power) {
-        auto& [buffers, unneeded] = lists_[power];
+        auto& [buffers, unneeded, kept] = lists_[power];
+        unneeded = std::min(unneeded, buffers.size() - std::min(buffers.size(), kept));
         for (std::size_t i = 0; i < unneeded; ++i) idle.emplace_back(buffers[i], 1ULL << power);
         buffers.erase(buffers.begin(), buffers.begin() + static_cast<std::ptrdiff_t>(unneeded));
         unneeded = buffers.size();
@@ -62,6 +70,7 @@ class Recycler {
   struct FreeList {
     std::vector<std::byte*> buffers;
     std::size_t unneeded = 0;  // The shortest that the list has been since the last trim.
+    std::size_t kept = 0;
   };
   FreeList& list_for(std::size_t size) { return lists_[std::countr_zero(size)]; }
 
@@ -94,6 +103,25 @@ Bytes Bytes::copy_of(std::span<const std::byte> bytes) {
   Bytes copy = allocate(bytes.size());
   std::ranges::copy(bytes, copy.data());
   return copy;
+}
+
+void keep_buffers_ready(std::size_t count, std::size_t size, std::size_t used) {
+  constexpr std::size_t kStep = 16 * kHugePage;
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(5);
+  const auto may_go_on = [deadline] {
+    struct sysinfo machine {};
+    return std::chrono::steady_clock::now() < deadline && sysinfo(&machine) == 0 &&
+           machine.freeram > machine.totalram / 4;
+  };
+  if (size < kRecycleFrom) return;
+  std::vector<Bytes> buffers;
+  while (buffers.size() < count && may_go_on()) {
+    std::byte* data = buffers.emplace_back(Bytes::allocate(size)).data();
+    for (std::size_t done = 0; done < used && may_go_on(); done += kStep) {
+      madvise(data + done, std::min(kStep, used - done), MADV_POPULATE_WRITE);
+    }
+  }
+  recycler().keep(count, std::bit_ceil(size));
 }
 
 void trim_recycled_buffers() { recycler().trim(); }

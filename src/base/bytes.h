@@ -40,6 +40,11 @@ class Bytes {
   std::size_t size_ = 0;
 };
 
+// Has `count` buffers of `size` waiting, with their first `used` bytes already in memory, and never
+// trims them. A page's first touch costs up to ten times as much as building a train in it. Stops
+// early if that takes long, or if the machine is short of memory.
+void keep_buffers_ready(std::size_t count, std::size_t size, std::size_t used);
+
 // Gives back to the system the recycled buffers that nobody has needed since the last call.
 void trim_recycled_buffers();
 

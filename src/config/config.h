@@ -23,7 +23,7 @@ struct HallConfig {
   unsigned device_servers = 12;
   bool redundancy = true;
   std::uint64_t builder_memory_bytes = 16'000'000'000;
-  std::uint64_t storage_memory_bytes = 4'000'000'000;  // For pieces on their way to disk.
+  std::uint64_t storage_memory_bytes = 2'000'000'000;  // For pieces on their way to disk.
   unsigned trains_per_file = 256;
   std::uint64_t device_history_bytes = 2'000'000'000;  // On each device server.
 };

@@ -99,7 +99,8 @@ void PieceReceiver::receive(NodeId from, const PieceData& data, const Bytes& pay
 
 void PieceReceiver::admit(const Id& id, Transfer& transfer) {
   const PieceOffer& offer = transfer.offer;
-  const std::size_t size = offer.whole ? offer.info.digest.size : offer.max_size;
+  const std::size_t size =
+      offer.max_size;  // One size, so that any freed buffer fits the next piece.
   transfer.buffer = Bytes::allocate(size);
   if (id.second.role == Role::builder) {
     *reserved_ += size;

@@ -1,0 +1,35 @@
+#include "launch/working_memory.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+#include "catalog/layout.h"
+#include "processing/piece.h"
+
+namespace trainline {
+namespace {
+
+constexpr std::size_t kPiecesInStorage = 32;
+
+}  // namespace
+
+void ready_working_memory(const Config& config, Role role) {
+  const Shape& shape = config.detector.shape;
+  const std::size_t largest = max_piece_bytes(shape);
+  const std::size_t usual = shape.fragment_bytes() * 15 / 32;  // Corrected frames, and a margin.
+  if (role == Role::frontend) {
+    const std::size_t buffer = config.detector.slots() * shape.fragment_bytes();
+    keep_buffers_ready(1, buffer, buffer);
+  } else if (role == Role::builder) {
+    const RunSettings run{
+        .shape = shape, .storage = config.hall.storage, .redundancy = config.hall.redundancy};
+    keep_buffers_ready(shape.modules, largest, usual);
+    keep_buffers_ready(lay_out(run, StorageSet::first(run.storage), {}).parity.size(), usual,
+                       usual);
+  } else if (role == Role::storage) {
+    keep_buffers_ready(std::min(kPiecesInStorage, config.hall.storage_memory_bytes / largest),
+                       largest, usual);
+  }
+}
+
+}  // namespace trainline

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "config/config.h"
+
+namespace trainline {
+
+// Brings into memory the buffers that a node needs at the beam's pace, before the first trigger.
+void ready_working_memory(const Config& config, Role role);
+
+}  // namespace trainline
