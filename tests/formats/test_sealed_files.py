@@ -67,6 +67,8 @@ def test_names_and_attributes(run_folder):
                 "processing": processing,
                 "keep": "all",
                 "is_dark": 0,
+                "adu_per_photon": 66,
+                "common_mode": 0,
                 "dark_run": run - 1,
                 "constants_crc32c": crc,
             }
