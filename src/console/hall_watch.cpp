@@ -18,7 +18,9 @@ namespace {
 
 constexpr Duration kTick = 20ms;
 constexpr Duration kTrainsEvery = 200ms;
-constexpr Duration kImageEvery = 200ms;
+// An image is fetched as its train is announced, at 10 Hz for every other one.
+constexpr Duration kLeastImageGap = 170ms;
+constexpr Duration kMostImageGap = 300ms;
 constexpr Duration kStatusEvery = 1s;
 // Keeps an image near half a megabyte: viewers share the control node's link with etcd.
 constexpr unsigned kLongestSide = 560;
@@ -50,8 +52,9 @@ class HallWatch final : public Node {
               {.frames = true,
                .align = true,
                .on_train =
-                   [this](const LiveTrain& train, bool /*newest*/) {
+                   [this](const LiveTrain& train, bool newest) {
                      if (train.result) timeline_.add(train.train, *train.result);
+                     if (newest) ask_image(kLeastImageGap);
                    }}),
         timeline_(config.detector.beat, host_.wall()),
         pipeline_(config) {}
@@ -86,7 +89,7 @@ class HallWatch final : public Node {
     if (!probe_published_ && (all_heard_ || now - probed_ >= kStatusEvery)) publish_nodes();
     if (now - probed_ >= kStatusEvery) ask_statuses();
     if (now - trains_published_ >= kTrainsEvery) publish_trains();
-    if (!awaiting_image_ && now - image_published_ >= kImageEvery) ask_image();
+    ask_image(kMostImageGap);
     return kTick;
   }
 
@@ -142,16 +145,17 @@ class HallWatch final : public Node {
                        {"series", timeline_.series(now)}});
   }
 
-  void ask_image() {
+  void ask_image(Duration gap) {
+    if (awaiting_image_ || host_.now() - image_asked_ < gap) return;
     const LiveTrain* newest = feed_.newest();
     if (newest == nullptr || newest->train == shown_) return;
     awaiting_image_ = true;
+    image_asked_ = host_.now();
     feed_.next_frames({}, newest->train - 1, [this](const LiveFrames& frames) { publish(frames); });
   }
 
   void publish(const LiveFrames& frames) {
     awaiting_image_ = false;
-    image_published_ = host_.now();
     const LiveTrain& train = frames.train;
     shown_ = train.train;
     const Picture picture = assemble(
@@ -185,7 +189,7 @@ class HallWatch final : public Node {
   bool all_heard_ = false;
   bool probe_published_ = false;
   Instant trains_published_{};
-  Instant image_published_{};
+  Instant image_asked_{};
   bool awaiting_image_ = false;
   TrainId shown_{};
 };

@@ -10,6 +10,7 @@ import device_halls
 import pytest
 from device_halls import BUILD, MOTOR
 from playwright.sync_api import expect
+from science import RADIAL
 
 from trainline_check.rig import faults, viewers
 
@@ -45,7 +46,9 @@ def colours(page, selector):
 
 
 def test_an_operator_takes_a_dark_run_and_a_run_and_finds_its_losses(rig, page):
-    hall = rig.start(rig.spec(synthetic=True, rows=128, cols=64, frames=8), dark=False)
+    spec = rig.spec(synthetic=True, rows=128, cols=64, frames=8, extra_toml=RADIAL)
+    hall = rig.start(spec, dark=False)
+    hall.cli("tune", "--region", "inner=0,0:32,0:32").ok()
     page.goto(viewers.console_url(hall))
     expect(page.locator("#image")).to_contain_text("raw ADU")
     expect(page.locator(".tile[data-state=up]")).to_have_count(len(hall.spec.nodes()))
@@ -64,6 +67,9 @@ def test_an_operator_takes_a_dark_run_and_a_run_and_finds_its_losses(rig, page):
     expect(page.locator("#throughput .note")).to_contain_text(re.compile(r"read out [\d.]+ MB/s"))
     expect(page.locator("#bottleneck")).to_have_text("No bottleneck")
     assert colours(page, "#image canvas") > 20
+    expect(page.locator("#results .figure").last).to_have_text(re.compile(r"^[\d.,]+inner$"))
+    expect(page.locator("#results .key")).to_have_text("radial")
+    expect(page.locator("#results canvas")).to_be_visible()
 
     page.fill("[name=hit_percent]", "2.5")
     page.click("#tune")

@@ -9,8 +9,8 @@ import tempfile
 import time
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
-from dataclasses import asdict
+from contextlib import ExitStack, closing, suppress
+from dataclasses import asdict, replace
 from pathlib import Path
 
 import karabo_bridge
@@ -19,6 +19,7 @@ from ..history import Shape
 from ..rig import faults, viewers
 from ..rig.hall import Hall, OwnHall
 from ..rig.namespaces import own_ports
+from ..rig.network import HOME, Network
 from ..rig.recorder import Recording
 from ..rig.spec import HallSpec
 from .figures import Latency
@@ -66,6 +67,7 @@ def _parser() -> argparse.ArgumentParser:
     add(
         "--fault", choices=["kill-builder", "pause-builder"], help="in mid-train; a pause lasts 3 s"
     )
+    add("--entry-s", type=float, help="caps builders' links so that a train takes this long (root)")
     add("--data-dir", type=Path, default=Path(tempfile.gettempdir()), help="the disk to write to")
     add("--json", action="store_true", help="print one JSON object")
     return parser
@@ -103,7 +105,9 @@ def _delays(run: Recording, sightings: Iterable[Sighting], or_later: bool) -> li
     ]
 
 
-def _measure(hall: OwnHall, seconds: float, fault: str | None) -> tuple[Recording, dict]:
+def _measure(
+    hall: OwnHall, seconds: float, fault: str | None
+) -> tuple[Recording, dict[str, list[float]]]:
     hall.start()
     hall.take_dark()
     with (
@@ -131,16 +135,28 @@ def _measure(hall: OwnHall, seconds: float, fault: str | None) -> tuple[Recordin
     }
 
 
+def _make_hall(stack: ExitStack, spec: HallSpec, data_dir: Path, entry_s: float | None) -> OwnHall:
+    folder = stack.enter_context(tempfile.TemporaryDirectory(prefix="visible-", dir=data_dir))
+    base_port = stack.enter_context(own_ports())
+    wrappers = {}
+    if entry_s:
+        network = stack.enter_context(closing(Network(builders := spec.nodes("builder"))))
+        spec = replace(spec, hosts=dict.fromkeys(spec.nodes(), HOME) | network.addresses)
+        for node in builders:
+            stack.enter_context(network.capped(node, spec.shape.train_bytes / entry_s))
+            wrappers[node] = network.prefix(node)
+    hall = stack.enter_context(closing(OwnHall(spec, Path(folder), base_port)))
+    hall.wrappers = wrappers
+    return hall
+
+
 def main() -> int:
     options = _parser().parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the hall is removed.
     shape = Shape(options.modules, options.frames, options.rows, options.cols)
     spec = HallSpec(shape, options.builders, options.storage)
-    with (
-        tempfile.TemporaryDirectory(prefix="visible-", dir=options.data_dir) as folder,
-        own_ports() as base_port,
-        closing(OwnHall(spec, Path(folder), base_port)) as hall,
-    ):
+    with ExitStack() as stack:
+        hall = _make_hall(stack, spec, options.data_dir, options.entry_s)
         run, delays = _measure(hall, options.seconds, options.fault)
 
     trains, complete = run.last - run.first + 1, len(run.history.with_outcome("complete"))
@@ -151,6 +167,8 @@ def main() -> int:
     else:
         print(f"{shape.modules} modules of {shape.frames} x {shape.rows} x {shape.cols} at 10 Hz;")
         print(f"{spec.builders} builders, {spec.storage} storage; fault: {options.fault or 'none'}")
+        if options.entry_s:
+            print(f"a train takes {options.entry_s:g} s to enter a builder")
         print(f"{'trains:':<17}{complete} of {trains} complete")
         for name, latency in latencies.items():
             print(f"{name.replace('_', ' ') + ':':<17}{latency}")
