@@ -83,9 +83,15 @@ def _read_bridge(endpoint: str, until: float) -> list[Sighting]:
     return sightings
 
 
-def _strike(hall: Hall, run: Recording, fault: str) -> None:
-    run.await_trigger((run.first + run.last) // 2)
-    victim = faults.working_builder(hall)
+def _strike(hall: Hall, run: Recording, fault: str, entry_s: float | None) -> None:
+    train = (run.first + run.last) // 2
+    if entry_s:
+        # The worst moment: its owner has most of the train, and another must begin again.
+        run.await_trigger(train, plus_s=0.9 * entry_s)
+        victim = f"builder-{train % hall.spec.builders}"
+    else:
+        run.await_trigger(train)
+        victim = faults.working_builder(hall)
     if fault == "kill-builder":
         faults.kill(hall, victim)
     else:
@@ -106,7 +112,7 @@ def _delays(run: Recording, sightings: Iterable[Sighting], or_later: bool) -> li
 
 
 def _measure(
-    hall: OwnHall, seconds: float, fault: str | None
+    hall: OwnHall, options: argparse.Namespace
 ) -> tuple[Recording, dict[str, list[float]]]:
     hall.start()
     hall.take_dark()
@@ -119,12 +125,12 @@ def _measure(
         page.wait_for_selector("#image canvas[data-train]")
         page.evaluate(_NOTE_SIGHTINGS)
         # The client is reading before the run starts, as the page is.
-        until = time.time() + 2 + seconds + _GRACE_S
+        until = time.time() + 2 + options.seconds + _GRACE_S
         read = threads.submit(_read_bridge, bridge.endpoint, until)
         page.wait_for_timeout(1000)
-        run = hall.record(seconds=seconds)
-        if fault:
-            _strike(hall, run, fault)
+        run = hall.record(seconds=options.seconds)
+        if options.fault:
+            _strike(hall, run, options.fault, options.entry_s)
         bridged = read.result()
         seen = page.evaluate("seen")
     run.wait()
@@ -157,7 +163,7 @@ def main() -> int:
     spec = HallSpec(shape, options.builders, options.storage)
     with ExitStack() as stack:
         hall = _make_hall(stack, spec, options.data_dir, options.entry_s)
-        run, delays = _measure(hall, options.seconds, options.fault)
+        run, delays = _measure(hall, options)
 
     trains, complete = run.last - run.first + 1, len(run.history.with_outcome("complete"))
     latencies = {name: it for name, each in delays.items() if (it := Latency.of(each))}
