@@ -15,6 +15,7 @@ differed between rows, so each has its own baseline.
 | Plain loops, as first written | 34 | 246 | 1.15 | 87 |
 | The same with `-fno-trapping-math` (`alternatives/no-fused-kernel.patch`) | 48 | 71 | 0.12 | 74 |
 | One fused pass in intrinsics (`glance.cpp`) | 38 | 43 | 0.025 | 27 |
+| The same, as the median of three | 33 | 42 | 0.044 | 57 |
 
 I guessed that the compiler would vectorise the plain loops, and shipped them before I had a
 benchmark. GCC 12 vectorised the `photons` variant of one template and not the `offset` variant, where

@@ -27,10 +27,10 @@ int main() {
     touch();
     for (const bool forks : {false, true, false, true}) {
       const auto start = Clock::now();
-      pid_t child = 0;
+      pid_t child = forks ? fork() : 0;
       if (!forks) {
         posix_spawn(&child, program.c_str(), nullptr, nullptr, arguments.data(), environ);
-      } else if ((child = fork()) == 0) {
+      } else if (child == 0) {
         execv(program.c_str(), arguments.data());
         _exit(127);
       }
