@@ -8,6 +8,7 @@
 #include "config/addresses.h"
 #include "config/starter.h"
 #include "launch/doctor.h"
+#include "security/credentials.h"
 
 namespace trainline::cli {
 namespace {
@@ -16,13 +17,34 @@ struct InitArguments {
   std::string data_dir = "data";
   std::vector<std::string> hosts;
   bool force = false;
+  bool secrets = false;
 };
 
 void print_json(const nlohmann::json& value) {
   fmt::print("{}\n", value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
 }
 
+// Secrets that exist are kept: new ones would cut this machine off from the others.
+void add_secrets(const Invocation& invocation) {
+  const Config& config = invocation.config();
+  const bool made = security::make_secrets(config);
+  if (invocation.json) return;
+  fmt::print(
+      "{0} the hall's secrets in {1}. With the configuration, copy\n"
+      "  {1}/node to every host,\n"
+      "  {1}/operator to those who may start runs and move devices,\n"
+      "  {1}/observer to those who may only look.\n",
+      made ? "Made" : "Kept", config.hall.secrets_dir.string());
+}
+
+Exit init_secrets(const Invocation& invocation) {
+  add_secrets(invocation);
+  if (invocation.json) print_json({{"secrets", invocation.config().hall.secrets_dir.string()}});
+  return Exit::done;
+}
+
 Exit init(const Invocation& invocation, const InitArguments& arguments) {
+  if (arguments.secrets) return init_secrets(invocation);
   const std::filesystem::path& file = invocation.config_file;
   if (!arguments.force && std::filesystem::exists(file)) {
     return complain(Exit::usage, file.string() + " exists; --force replaces it");
@@ -39,12 +61,13 @@ Exit init(const Invocation& invocation, const InitArguments& arguments) {
   }
 
   const Config& config = invocation.config();
+  if (security::needs_credentials(config)) add_secrets(invocation);
   if (invocation.json) {
     print_json({{"config", config.file.string()}, {"nodes", config.nodes().size()}});
   } else {
     fmt::print("Wrote {}, with {} nodes.\n{} `trainline doctor`, then `trainline up --detach`.\n",
                file.string(), config.nodes().size(),
-               arguments.hosts.empty() ? "Run" : "Copy it to every host. On each, run");
+               arguments.hosts.empty() ? "Run" : "On each host, run");
   }
   return Exit::done;
 }
@@ -71,13 +94,15 @@ Exit doctor(const Invocation& invocation) {
 const Registration kSetup([](Commands& commands) {
   const auto arguments = std::make_shared<InitArguments>();
   CLI::App& command = commands.add(
-      "init", "Write a commented configuration",
+      "init", "Write a commented configuration, and the hall's secrets",
       [arguments](const Invocation& invocation) { return init(invocation, *arguments); });
   command.add_option("--hosts", arguments->hosts, "Spread the full hall over these machines")
       ->delimiter(',')
       ->type_name("HOST");
   command.add_option("--data-dir", arguments->data_dir, "Where nodes store")->type_name("DIR");
   command.add_flag("--force", arguments->force, "Replace an existing file");
+  command.add_flag("--secrets", arguments->secrets, "Only make secrets, for an existing file")
+      ->excludes("--hosts", "--data-dir", "--force");
 
   commands.add("doctor", "Check that this machine can run its nodes", doctor);
 });

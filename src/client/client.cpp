@@ -9,6 +9,7 @@
 #include "client/tables_fetch.h"
 #include "client/verify.h"
 #include "net/socket_host.h"
+#include "security/credentials.h"
 
 namespace trainline {
 namespace {
@@ -34,8 +35,8 @@ class Call {
                             (peer.role == Role::storage && reach == Reach::storage_too);
                    },
                .on_dial_failed =
-                   [this](NodeId peer, const std::string& /*cause*/) {
-                     session.on_dial_failed(peer);
+                   [this](NodeId peer, const std::string& cause) {
+                     session.on_dial_failed(peer, cause);
                    }}),
         session(host_, config, watcher) {}
 
@@ -60,6 +61,12 @@ RunSummary summarise(const Session& session, RunId id) {
     summary.modules_without_dark = modules_without_dark(*session.catalog().find(settings.dark_run));
   }
   return summary;
+}
+
+// The control nodes would drop an observer's proposal without a word.
+void require_operator(const Config& config) {
+  if (security::own_rank(config) >= security::Rank::operator_) return;
+  throw ClientError(ClientError::Kind::failed, security::kOnlyOperators);
 }
 
 void require_sense(const RunRequest& request) {
@@ -105,6 +112,7 @@ Tuning Client::tuning() const {
 }
 
 Tuning Client::retune(const RetuneRequest& request) const {
+  require_operator(config_);
   Call call(config_, watcher_);
   Tuning made;
   call.perform({call.session.sync(kChangePatience), retune_step(call.session, request, made)});
@@ -136,6 +144,7 @@ RunSummary Client::wait(RunId run) const {
 }
 
 void Client::delete_run(RunId run) const {
+  require_operator(config_);
   Call call(config_, watcher_);
   call.perform({call.session.sync(kChangePatience), delete_step(call.session, run)});
 }

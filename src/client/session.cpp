@@ -121,7 +121,8 @@ Session::Step Session::link_storage(Duration patience) {
   };
 }
 
-void Session::on_dial_failed(NodeId peer) {
+void Session::on_dial_failed(NodeId peer, const std::string& cause) {
+  if (peer == control_node(0)) first_control_refusal_ = ": " + cause;
   if (peer.role == Role::storage) refused_.insert(peer.index);
 }
 
@@ -145,8 +146,8 @@ std::string Session::why_cut_off() const {
   }
   if (linked == 0) {
     const Address first = address_of(config_, control_node(0));
-    return fmt::format("no control node answers (control-0 is at {}:{}); is the hall up?",
-                       first.host, first.port);
+    return fmt::format("no control node answers (control-0 is at {}:{}{}); is the hall up?",
+                       first.host, first.port, first_control_refusal_);
   }
   return fmt::format(
       "the control nodes have no working majority ({} of {} can be reached); see `trainline "

@@ -46,7 +46,7 @@ class Session final : public Node {
   Step catch_up(Duration patience);
   // Ends when every storage node is linked or has refused, or once the session is `patience` old.
   Step link_storage(Duration patience);
-  void on_dial_failed(NodeId peer);
+  void on_dial_failed(NodeId peer, const std::string& cause);
 
   Host& host() { return host_; }
   CatalogMirror& mirror() { return mirror_; }
@@ -91,6 +91,7 @@ class Session final : public Node {
   std::map<std::uint64_t, Reply> replies_;
   std::optional<std::uint64_t> barrier_;  // Proposed, and not seen yet.
   StorageSet refused_;
+  std::string first_control_refusal_;
   Instant born_;
   Instant in_contact_at_;
   std::optional<Instant> failing_since_;

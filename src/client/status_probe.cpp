@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "config/addresses.h"
+#include "net/socket_host.h"
 
 namespace trainline {
 namespace {
@@ -82,6 +83,9 @@ NodeStatus StatusProbe::judge(NodeId node) const {
     if (exchange.refusal) {
       status.state = pid ? NodeState::starting : NodeState::down;
       fields["cause"] = *exchange.refusal;
+      if (exchange.refusal->starts_with(SocketHost::kSecretsDiffer)) {
+        fields["warnings"].push_back("It cannot be asked, because " + *exchange.refusal + ".");
+      }
     } else {
       status.state = NodeState::unresponsive;
     }

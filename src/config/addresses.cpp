@@ -73,7 +73,8 @@ bool is_host_name(std::string_view host) {
 }
 
 bool is_loopback(const std::string& host) {
-  return host == "localhost" || host.starts_with("127.");
+  return host == "localhost" ||
+         (host.starts_with("127.") && host.find_first_not_of("0123456789.") == std::string::npos);
 }
 
 std::string listen_host(const Config& config, NodeId node) {

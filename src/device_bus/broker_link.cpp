@@ -27,6 +27,16 @@ struct Destroyer {
 template <class Handle, auto destroy>
 using Owned = std::unique_ptr<Handle, Destroyer<destroy>>;
 
+bool secure(natsOptions* options, const security::Credentials& own) {
+  using security::to_pem;
+  const std::string authority = to_pem(own.certificate(security::Rank::node));
+  return natsOptions_SetSecure(options, true) == NATS_OK &&
+         natsOptions_SetCATrustedCertificates(options, authority.c_str()) == NATS_OK &&
+         natsOptions_SetExpectedHostname(options, security::kServerName) == NATS_OK &&
+         natsOptions_SetCertificatesChain(options, to_pem(own.certificate(own.rank)).c_str(),
+                                          to_pem(own.key).c_str()) == NATS_OK;
+}
+
 struct Letter {
   std::string subject;
   std::shared_ptr<const std::string> bytes;
@@ -39,6 +49,7 @@ struct BrokerLink::Shared : std::enable_shared_from_this<Shared> {
   void run(const std::string& url, const std::vector<std::string>& subjects);
   void pump(Connection& connection);
 
+  std::shared_ptr<const security::Credentials> credentials;
   std::shared_mutex delivering;
   Handler handler;
   std::atomic<Health> health = Health::first_attempt;
@@ -53,10 +64,11 @@ struct BrokerLink::Shared : std::enable_shared_from_this<Shared> {
 
 class BrokerLink::Connection {
  public:
-  bool open(const std::string& url) {
+  bool open(const std::string& url, const security::Credentials* credentials) {
     natsOptions* raw_options = nullptr;
     if (natsOptions_Create(&raw_options) != NATS_OK) return false;
     const Owned<natsOptions, natsOptions_Destroy> options(raw_options);
+    if (credentials != nullptr && !secure(raw_options, *credentials)) return false;
     natsOptions_SetURL(raw_options, url.c_str());
     natsOptions_SetAllowReconnect(raw_options, false);
     natsOptions_SetSendAsap(raw_options, true);
@@ -113,10 +125,11 @@ class BrokerLink::Connection {
   Owned<natsConnection, natsConnection_Destroy> connection_;
 };
 
-BrokerLink::BrokerLink(const Address& broker, std::vector<std::string> subjects, Handler handler)
+BrokerLink::BrokerLink(const Address& broker, std::shared_ptr<const security::Credentials> credentials, std::vector<std::string> subjects, Handler handler)
     : shared_(std::make_shared<Shared>()) {
   static std::once_flag opened;
   std::call_once(opened, [] { nats_Open(0); });  // 0: sleep on a busy lock rather than spin.
+  shared_->credentials = std::move(credentials);
   shared_->handler = std::move(handler);
   thread_ = std::thread(&Shared::run, shared_,
                         fmt::format("nats://{}:{}", broker.host, broker.port), std::move(subjects));
@@ -150,7 +163,7 @@ void BrokerLink::Shared::run(const std::string& url, const std::vector<std::stri
   while (true) {
     {
       Connection connection;
-      bool ready = connection.open(url);
+      bool ready = connection.open(url, credentials.get());
       for (const auto& subject : subjects) {
         ready = ready && connection.subscribe(subject, shared_from_this());
       }

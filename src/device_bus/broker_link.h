@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "config/addresses.h"
+#include "security/credentials.h"
 
 namespace trainline::devices {
 
@@ -19,7 +20,8 @@ class BrokerLink {
   using Handler = std::function<void(std::string_view subject, std::string_view bytes)>;
   enum class Health : std::uint8_t { first_attempt, up, down };
 
-  BrokerLink(const Address& broker, std::vector<std::string> subjects, Handler handler);
+  // Without credentials the connection is plain.
+  BrokerLink(const Address& broker, std::shared_ptr<const security::Credentials> credentials, std::vector<std::string> subjects, Handler handler);
   // Gives what is queued a moment to leave, but does not wait for a server that is stuck.
   ~BrokerLink();
 

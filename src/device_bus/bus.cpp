@@ -5,20 +5,12 @@
 #include <ctime>
 #include <random>
 
+#include "device_bus/subjects.h"
+
 namespace trainline::devices {
 namespace {
 
-constexpr std::string_view kCommandPrefix = "trainline.command.";
-constexpr std::string_view kDataPrefix = "trainline.data.";
-constexpr std::string_view kEitherPrefix = "trainline.*.";
 constexpr std::ptrdiff_t kMessagesPerEnvelope = 128;
-
-bool has_command(const Envelope& envelope) {
-  return std::ranges::any_of(envelope.messages, [](const Message& message) {
-    const auto* request = std::get_if<Request>(&message);
-    return request != nullptr && std::holds_alternative<Command>(request->query);
-  });
-}
 
 }  // namespace
 
@@ -41,11 +33,12 @@ bool is_endpoint_name(std::string_view name) {
 
 Bus::Bus(const Config& config, Kind kind, std::string name, Handler handler)
     : name_(std::move(name)), handler_(std::move(handler)) {
-  std::vector<std::string> subjects = {std::string(kEitherPrefix) + name_};
-  if (kind == Kind::server) subjects.push_back(std::string(kDataPrefix).append(kAllServers));
+  const auto credentials = security::credentials_of(config);
+  const std::vector<std::string> subjects =
+      kind == Kind::server ? server_subjects(name_) : std::vector{client_subject(name_)};
   for (unsigned index = 0; index < config.hall.control; ++index) {
     links_.push_back(std::make_unique<BrokerLink>(
-        address_of(config, control_node(index), Service::nats), subjects,
+        address_of(config, control_node(index), Service::nats), credentials, subjects,
         [this](std::string_view subject, std::string_view bytes) { receive(subject, bytes); }));
   }
 }
@@ -66,8 +59,8 @@ void Bus::receive(std::string_view subject, std::string_view bytes) {
   if (!listening_) return;
   auto envelope = decode_envelope(bytes);
   if (!envelope || !is_endpoint_name(envelope->from.name)) return;
-  // So that a broker's permissions on subjects decide who may command.
-  if (has_command(*envelope) && !subject.starts_with(kCommandPrefix)) return;
+  // So that a broker's permissions on subjects decide who may say what.
+  if (subject != subject_of(*envelope, subject.substr(subject.rfind('.') + 1))) return;
   handler_(envelope->from, std::move(envelope->messages));
 }
 
@@ -98,8 +91,7 @@ void Bus::send(Outbox&& outbox) {
 
 void Bus::send_envelope(const std::string& to, const Envelope& envelope) {
   const auto bytes = std::make_shared<const std::string>(encode_envelope(envelope));
-  const std::string subject =
-      std::string(has_command(envelope) ? kCommandPrefix : kDataPrefix) + to;
+  const std::string subject = subject_of(envelope, to);
   for (std::size_t index = 0; index < links_.size(); ++index) {
     if ((envelope.from.routes >> index & 1U) != 0) links_[index]->publish(subject, bytes);
   }

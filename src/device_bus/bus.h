@@ -21,8 +21,7 @@ Instant boot_clock();
 std::uint64_t random_id();
 
 // One endpoint's connections to the control nodes' brokers, which know nothing of each other.
-// Subjects are "trainline.command.NAME" for envelopes with a command and "trainline.data.NAME" for
-// the rest, where NAME is an endpoint's. Device names never appear in them.
+// subjects.h says how envelopes are addressed.
 class Bus {
  public:
   // Runs on several threads at once.

@@ -77,6 +77,10 @@ void Client::submit(Query query, Duration timeout, Callback done) {
                                                to_seconds(Requester::kLongestTimeout)));
     }
     if (auto* command = std::get_if<Command>(&query)) {
+      // The brokers would drop it, and its outcome would seem unknown.
+      if (security::own_rank(config_) < security::Rank::operator_) {
+        throw Error(Status::failed, security::kOnlyOperators);
+      }
       if (size_of(*command) > kMaxRequestBytes) throw Error(Status::invalid, "it is too large");
       if (command->who.empty()) command->who = user_;
     }

@@ -1,10 +1,9 @@
 #include "device_client/session.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 
 #include "base/overloaded.h"
+#include "device_bus/subjects.h"
 
 namespace trainline::devices {
 namespace {
@@ -15,7 +14,7 @@ constexpr Duration kTick = 20ms;
 
 Session::Session(const Config& config)
     : bus_(
-          config, Bus::Kind::client, fmt::format("client-{:016x}", random_id()),
+          config, Bus::Kind::client, client_name(security::own_rank(config), random_id()),
           [this](const Peer&, std::vector<Message> messages) { on_messages(std::move(messages)); }),
       ticker_([this](const std::stop_token& stop) {
         while (!stop.stop_requested()) {

@@ -39,8 +39,8 @@ Json watch_request(std::uint64_t from) {
 // Each task keeps the session alive, since it may outlast the EtcdLog.
 class EtcdLog::Session : public std::enable_shared_from_this<Session> {
  public:
-  Session(asio::io_context& context, const Address& member)
-      : context_(context), gateway_(context, member) {}
+  Session(asio::io_context& context, const Address& member, security::Tls tls)
+      : context_(context), gateway_(context, member, std::move(tls)) {}
 
   void start(Reader& reader) {
     reader_ = &reader;
@@ -200,8 +200,8 @@ class EtcdLog::Session : public std::enable_shared_from_this<Session> {
   bool compacting_ = false;
 };
 
-EtcdLog::EtcdLog(asio::io_context& context, const Address& member)
-    : session_(std::make_shared<Session>(context, member)) {}
+EtcdLog::EtcdLog(asio::io_context& context, const Address& member, security::Tls tls)
+    : session_(std::make_shared<Session>(context, member, std::move(tls))) {}
 EtcdLog::~EtcdLog() { session_->close(); }
 
 void EtcdLog::start(Reader& reader) { session_->start(reader); }

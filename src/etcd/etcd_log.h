@@ -4,6 +4,7 @@
 
 #include "config/addresses.h"
 #include "control/replicated_log.h"
+#include "security/tls.h"
 
 namespace boost::asio {
 class io_context;
@@ -15,7 +16,7 @@ namespace trainline {
 // The member may be down, or come and go.
 class EtcdLog final : public ReplicatedLog {
  public:
-  EtcdLog(boost::asio::io_context& context, const Address& member);
+  EtcdLog(boost::asio::io_context& context, const Address& member, security::Tls tls = {});
   ~EtcdLog() override;
 
   void start(Reader& reader) override;

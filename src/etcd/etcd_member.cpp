@@ -43,6 +43,20 @@ std::vector<std::string> arguments_for(const Entry& entry) {
                                            : "--initial-cluster-state=existing"};
 }
 
+std::vector<std::string> tls_arguments(const Config& config, NodeId self) {
+  const auto files = security::write_server_files(config, self, security::Admit::nodes, "etcd");
+  if (!files) return {};
+  // A host with several addresses may call from one that its certificate does not name.
+  std::vector<std::string> arguments{"--experimental-peer-skip-client-san-verification"};
+  for (const std::string prefix : {"--", "--peer-"}) {
+    arguments.insert(arguments.end(), {prefix + "client-cert-auth",
+                                       prefix + "cert-file=" + files->certificate.string(),
+                                       prefix + "key-file=" + files->key.string(),
+                                       prefix + "trusted-ca-file=" + files->trusted.string()});
+  }
+  return arguments;
+}
+
 std::string_view describe(Entry::Way way) {
   constexpr std::array<std::string_view, 4> kWays{"as a founder of a new cluster", "as a learner",
                                                   "from its disk", "as the sole survivor"};
@@ -60,7 +74,7 @@ class EtcdMember::Keeper {
         log_(config_.node_dir(self) / "etcd.log"),
         disk_(config_.node_dir(self) / "etcd"),
         admission_(context_, config_, self, disk_),
-        local_(context_, address_of(config_, self, Service::etcd_client)),
+        local_(context_, address_of(config_, self, Service::etcd_client), security::client_tls(config_)),
         thread_([this] {
           pthread_setname_np(pthread_self(), "etcd-keeper");
           spawn(context_, keep());
@@ -93,8 +107,7 @@ class EtcdMember::Keeper {
   void start(const Entry& entry) {
     spdlog::info("etcd: starting {}", describe(entry.way));
     const auto listen = [this](Service service) {
-      return fmt::format("http://{}:{}", listen_host(config_, self_),
-                         address_of(config_, self_, service).port);
+      return url_of(config_, listen_address(config_, self_, service));
     };
     std::vector<std::string> arguments{
         "--name=" + admission_.name(),
@@ -118,6 +131,7 @@ class EtcdMember::Keeper {
         "--log-level=error",
     };
     std::ranges::copy(arguments_for(entry), std::back_inserter(arguments));
+    std::ranges::copy(tls_arguments(config_, self_), std::back_inserter(arguments));
     process_.emplace(program_, std::move(arguments), log_);
     std::ofstream(config_.node_dir(self_) / "etcd.pid") << process_->pid() << '\n';
   }

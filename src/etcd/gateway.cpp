@@ -11,6 +11,8 @@
 #include <boost/beast/http.hpp>
 #include <charconv>
 
+#include "security/stream.h"
+
 namespace trainline::etcd {
 namespace {
 
@@ -42,13 +44,16 @@ Json parse(std::string_view body) {
 }  // namespace
 
 struct Gateway::Connection {
-  explicit Connection(asio::io_context& context) : stream(context) { buffer.reserve(kReadBytes); }
-  beast::tcp_stream stream;
+  Connection(asio::io_context& context, const security::Tls& tls)
+      : stream(asio::ip::tcp::socket(context), tls) {
+    buffer.reserve(kReadBytes);
+  }
+  security::Stream stream;
   beast::flat_buffer buffer;
 };
 
-Gateway::Gateway(asio::io_context& context, Address address)
-    : context_(context), address_(std::move(address)) {}
+Gateway::Gateway(asio::io_context& context, Address address, security::Tls tls)
+    : context_(context), address_(std::move(address)), tls_(std::move(tls)) {}
 Gateway::Gateway(Gateway&&) noexcept = default;
 Gateway::~Gateway() = default;
 
@@ -75,7 +80,7 @@ Task<Gateway::Response> Gateway::exchange(std::string path, Json request, Durati
       connection = std::move(idle_.back());
       idle_.pop_back();
     }
-    connection->stream.expires_at(deadline);
+    connection->stream.next_layer().expires_at(deadline);
     const auto message = make_request(address_, path, request);
     co_await http::async_write(connection->stream, message, use_awaitable);
     co_await http::async_read(connection->stream, connection->buffer, parser, use_awaitable);
@@ -99,7 +104,7 @@ Task<> Gateway::stream(std::string path, Json request, std::function<bool(const 
     const auto message = make_request(address_, path, request);
     co_await http::async_write(connection->stream, message, use_awaitable);
     co_await http::async_read_header(connection->stream, connection->buffer, parser, use_awaitable);
-    connection->stream.expires_never();
+    connection->stream.next_layer().expires_never();
     while (!parser.is_done() && unread.size() < kMaxResponseBytes) {
       std::size_t searched = unread.size();
       co_await http::async_read_some(connection->stream, connection->buffer, parser, use_awaitable);
@@ -127,13 +132,14 @@ Task<std::unique_ptr<Gateway::Connection>> Gateway::connect(Instant deadline) {
     const auto found = co_await resolver.async_resolve(tcp::v4(), address_.host, "", use_awaitable);
     endpoint.address(found.begin()->endpoint().address());
   }
-  auto connection = std::make_unique<Connection>(context_);
-  tcp::socket& socket = connection->stream.socket();
+  auto connection = std::make_unique<Connection>(context_, tls_);
+  tcp::socket& socket = connection->stream.next_layer().socket();
   socket.open(endpoint.protocol());
   socket.set_option(tcp::no_delay(true));
   socket.set_option(tcp::socket::reuse_address(true));  // So that its port blocks no listener.
-  connection->stream.expires_at(deadline);
-  co_await connection->stream.async_connect(endpoint, use_awaitable);
+  connection->stream.next_layer().expires_at(deadline);
+  co_await connection->stream.next_layer().async_connect(endpoint, use_awaitable);
+  co_await connection->stream.async_handshake(security::Stream::Side::client, use_awaitable);
   co_return connection;
 }
 

@@ -13,6 +13,7 @@
 
 #include "base/time.h"
 #include "config/addresses.h"
+#include "security/tls.h"
 
 namespace trainline::etcd {
 
@@ -30,7 +31,7 @@ class Error : public std::runtime_error {
 // JSON over HTTP to one port of one etcd member. Calls may overlap, and they throw Error.
 class Gateway {
  public:
-  Gateway(asio::io_context& context, Address address);
+  Gateway(asio::io_context& context, Address address, security::Tls tls = {});
   Gateway(Gateway&&) noexcept;
   ~Gateway();
 
@@ -51,6 +52,7 @@ class Gateway {
 
   asio::io_context& context_;
   Address address_;
+  security::Tls tls_;
   std::vector<std::unique_ptr<Connection>> idle_;
 };
 

@@ -10,6 +10,9 @@
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
 
+#include "security/credentials.h"
+#include "security/stream.h"
+
 namespace trainline::etcd {
 namespace {
 
@@ -21,8 +24,9 @@ using asio::ip::tcp;
 // A running member that is taken for absent may lead this node to vote from its disk.
 constexpr Duration kAnswerWithin = 1s;
 
-Task<> answer(beast::tcp_stream stream, std::string body) {
-  stream.expires_after(kAnswerWithin);
+Task<> answer(security::Stream stream, std::string body) {
+  stream.next_layer().expires_after(kAnswerWithin);
+  co_await stream.async_handshake(security::Stream::Side::server, use_awaitable);
   beast::flat_buffer buffer;
   http::request_parser<http::empty_body> request;
   co_await http::async_read_header(stream, buffer, request, use_awaitable);
@@ -33,10 +37,10 @@ Task<> answer(beast::tcp_stream stream, std::string body) {
   co_await http::async_write(stream, response, use_awaitable);
 }
 
-Task<> answer_all(std::shared_ptr<tcp::acceptor> acceptor, std::string body) {
+Task<> answer_all(std::shared_ptr<tcp::acceptor> acceptor, security::Tls tls, std::string body) {
   while (true) {
     tcp::socket socket = co_await acceptor->async_accept(use_awaitable);
-    asio::co_spawn(acceptor->get_executor(), answer(beast::tcp_stream(std::move(socket)), body),
+    asio::co_spawn(acceptor->get_executor(), answer(security::Stream(std::move(socket), tls), body),
                    asio::detached);
   }
 }
@@ -58,9 +62,12 @@ Members parse_members(const Json& list) {
   return members;
 }
 
+std::string url_of(const Config& config, const Address& address) {
+  return fmt::format("{}://{}:{}", security::needs_credentials(config) ? "https" : "http", address.host, address.port);
+}
+
 std::string url_of(const Config& config, NodeId node, Service service) {
-  const Address address = address_of(config, node, service);
-  return fmt::format("http://{}:{}", address.host, address.port);
+  return url_of(config, address_of(config, node, service));
 }
 
 bool RollCall::could_elect(const Config& config) const {
@@ -85,7 +92,7 @@ std::optional<Members> RollCall::invitation(const std::string& name) const {
 }
 
 Task<Json> ask_peer_port(asio::io_context& context, const Config& config, NodeId node) {
-  Gateway gateway(context, address_of(config, node, Service::etcd_peer));
+  Gateway gateway(context, address_of(config, node, Service::etcd_peer), security::client_tls(config));
   try {
     co_return co_await gateway.get("/members", kAnswerWithin);
   } catch (const Error&) {
@@ -110,7 +117,8 @@ BlankNotice::BlankNotice(asio::io_context& context, const Config& config, NodeId
   const tcp::endpoint endpoint(asio::ip::make_address(listen_host(config, self)),
                                address_of(config, self, Service::etcd_peer).port);
   acceptor_ = std::make_shared<tcp::acceptor>(context, endpoint);
-  asio::co_spawn(context, answer_all(acceptor_, Json{{"blank", name}}.dump()), asio::detached);
+  const security::Tls tls = security::server_tls(config, self, security::Admit::nodes);
+  asio::co_spawn(context, answer_all(acceptor_, tls, Json{{"blank", name}}.dump()), asio::detached);
 }
 
 BlankNotice::~BlankNotice() {

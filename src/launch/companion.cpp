@@ -1,15 +1,21 @@
 #include "launch/companion.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
 #include <condition_variable>
 #include <csignal>
 #include <fstream>
+#include <iomanip>
+#include <sstream>
 
 #include "base/process.h"
+#include "device_bus/subjects.h"
 #include "launch/backoff.h"
 #include "launch/machine.h"
+#include "security/pki.h"
+#include "security/tls.h"
 
 namespace trainline {
 namespace {
@@ -18,12 +24,31 @@ namespace {
 constexpr const char* kSettings = R"(max_payload: 64MB
 max_pending: 256MB
 write_deadline: "2s"
+max_connections: 4096
 logfile_size_limit: 10MB
 )";
 
+// A user is whoever shows that rank's certificate, so the file holds no secret.
+std::string access_settings(const Config& config, NodeId self) {
+  const auto files = security::write_server_files(config, self, security::Admit::any_rank, "nats");
+  if (!files) return {};
+  std::ostringstream out;
+  out << "tls {\n  cert_file: " << std::quoted(files->certificate.string())
+      << "\n  key_file: " << std::quoted(files->key.string())
+      << "\n  ca_file: " << std::quoted(files->trusted.string())
+      << "\n  verify_and_map: true\n  timeout: 2\n}\nauthorization {\n  timeout: 3\n  users: [\n";
+  for (const security::Rank rank : security::kRanks) {
+    const auto [publish, subscribe] = devices::subjects_allowed_to(rank);
+    out << fmt::format(R"(    {{user: "{}", permissions: {{publish: "{}", subscribe: "{}"}}}})",
+                       security::user_name(rank), publish, subscribe)
+        << '\n';
+  }
+  return out.str() + "  ]\n}\n";
+}
+
 std::filesystem::path write_settings(const Config& config, NodeId self) {
   std::filesystem::path file = config.node_dir(self) / "nats.conf";
-  if (!(std::ofstream(file) << kSettings << std::flush)) {
+  if (!(std::ofstream(file) << kSettings << access_settings(config, self) << std::flush)) {
     throw std::system_error(errno, std::generic_category(), file);
   }
   return file;

@@ -16,6 +16,7 @@
 #include "launch/lock.h"
 #include "launch/machine.h"
 #include "launch/roles.h"
+#include "security/credentials.h"
 
 namespace trainline {
 namespace {
@@ -34,7 +35,8 @@ class Doctor {
 
   std::vector<Finding> examine() {
     for (const auto& [name, check] : {std::pair{"hosts", &Doctor::hosts},
-                                      {"programs", &Doctor::programs},
+                                      {"secrets", &Doctor::secrets},
+{"programs", &Doctor::programs},
                                       {"inputs", &Doctor::inputs},
                                       {"ports", &Doctor::ports},
                                       {"clock", &Doctor::clock},
@@ -75,6 +77,23 @@ class Doctor {
            "Give each storage node, and each control node, a different machine.");
     }
     return fmt::format("{} of {} nodes run on this machine", local_.size(), config_.nodes().size());
+  }
+
+  std::string secrets() {
+    if (!security::needs_credentials(config_)) return "none are needed on loopback";
+    if (!fs::exists(config_.hall.secrets_dir)) {
+      note(warning, config_.hall.secrets_dir.string() + " does not exist",
+           "If the hall has no secrets yet, run `trainline init --secrets` on one machine. " +
+               security::how_to_copy(config_, security::Rank::node));
+      return {};
+    }
+    const auto own = security::credentials_of(
+        config_, local_.empty() ? security::Rank::observer : security::Rank::node);
+    if ((fs::status(own->folder).permissions() & fs::perms::others_all) != fs::perms::none) {
+      note(warning, "every user can look into " + own->folder.string(), "Run `chmod 700` on it.");
+    }
+    return fmt::format("{} credentials of {:08x}, which must be the same on every machine",
+                       security::rank_name(own->rank), own->hall);
   }
 
   std::string programs() {

@@ -34,14 +34,21 @@ std::error_code try_address(decltype(::connect)* call, const std::string& host,
   return {errno, std::generic_category()};
 }
 
+using Addresses = std::unique_ptr<addrinfo, decltype(&::freeaddrinfo)>;
+
+// Null if the name does not resolve.
+Addresses resolve(const std::string& host, const char* port) {
+  const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  return {::getaddrinfo(host.c_str(), port, &hints, &found) == 0 ? found : nullptr, ::freeaddrinfo};
+}
+
 }  // namespace
 
 Whereabouts whereabouts_of(const std::string& host) {
-  const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  if (::getaddrinfo(host.c_str(), nullptr, &hints, &found) != 0) return Whereabouts::unknown;
-  const std::unique_ptr<addrinfo, decltype(&::freeaddrinfo)> owner(found, ::freeaddrinfo);
-  for (; found != nullptr; found = found->ai_next) {
+  const Addresses addresses = resolve(host, nullptr);
+  if (!addresses) return Whereabouts::unknown;
+  for (const addrinfo* found = addresses.get(); found != nullptr; found = found->ai_next) {
     if (::bind(tcp_socket().get(), found->ai_addr, found->ai_addrlen) == 0) {
       return Whereabouts::here;
     }
@@ -81,6 +88,24 @@ std::optional<std::string> busy_port(const Config& config, NodeId node) {
           "{} cannot listen on port {}: {}; stop what uses it, or change hall.base_port in {}",
           node_name(node), port, error.message(), config.file.string());
     }
+  }
+  return std::nullopt;
+}
+
+std::optional<NodeId> any_listening_node(const Config& config) {
+  const auto listens = [](const Address& address) {
+    const Addresses found = resolve(address.host, std::to_string(address.port).c_str());
+    const Descriptor socket = tcp_socket();
+    const timeval patience{.tv_usec = 500'000};
+    ::setsockopt(socket.get(), SOL_SOCKET, SO_SNDTIMEO, &patience, sizeof patience);
+    return found && ::connect(socket.get(), found->ai_addr, found->ai_addrlen) == 0;
+  };
+  std::map<NodeId, std::future<bool>> calls;
+  for (const NodeId node : config.nodes()) {
+    calls[node] = std::async(std::launch::async, listens, address_of(config, node));
+  }
+  for (auto& [node, call] : calls) {
+    if (call.get()) return node;
   }
   return std::nullopt;
 }

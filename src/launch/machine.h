@@ -20,6 +20,9 @@ std::optional<std::string> unreachable_nodes(const Config& config);
 // A sentence, if one of the node's ports cannot be listened on.
 std::optional<std::string> busy_port(const Config& config, NodeId node);
 
+// A node, on any machine, that accepts a connection within half a second.
+std::optional<NodeId> any_listening_node(const Config& config);
+
 // `host` is a numeric address of this machine.
 bool accepts_connections(const std::string& host, std::uint16_t port);
 

@@ -10,6 +10,7 @@
 #include "launch/lock.h"
 #include "launch/machine.h"
 #include "launch/roles.h"
+#include "launch/secrets.h"
 
 namespace trainline {
 namespace {
@@ -37,6 +38,7 @@ void prepare_to_start(const Config& config, std::span<const NodeId> nodes) {
   std::vector<NodeId> starting(nodes.begin(), nodes.end());
   std::erase_if(starting, runs_elsewhere);
   check_inputs(config, starting);
+  if (!starting.empty()) prepare_secrets(config);
 
   const Instant deadline = std::chrono::steady_clock::now() + kPortPatience;
   for (const NodeId node : starting) {

@@ -1,1 +1,1 @@
-trainline_component(net trainline_protocol trainline_config)
+trainline_component(net trainline_protocol trainline_security)

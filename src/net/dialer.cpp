@@ -28,10 +28,10 @@ Dialer::Dialer(asio::io_context& context, const Config& config, NodeId self, Nod
     : self_(self),
       peer_(peer),
       hooks_(std::move(hooks)),
+      credentials_(security::credentials_of(config)),
       address_(address_of(config, peer)),
       resolver_(context),
-      socket_(context),
-      hello_(Hello::between(self, peer)) {
+      socket_(context) {
   if (const auto address = numeric(address_.host)) {
     endpoint_.emplace(*address, address_.port);
   } else {
@@ -98,15 +98,44 @@ void Dialer::greet() {
     return fail(ErrorCode(asio::error::connection_refused).message());
   }
   state_ = State::greeting;
-  asio::async_write(socket_, asio::buffer(&hello_, sizeof hello_), then([] {}));
-  asio::async_read(socket_, asio::buffer(&answer_, sizeof answer_), then([this] {
-                     const std::string objection = objection_to_answer(answer_, self_, peer_);
-                     if (!objection.empty()) return fail(objection);
-                     ++attempt_;
-                     state_ = State::idle;
-                     logged_cause_.clear();
-                     hooks_.on_connected(std::move(socket_));
-                   }));
+  handshake_.caller = greeting_between(self_, peer_, credentials_.get());
+  asio::async_write(socket_, asio::buffer(&handshake_.caller, handshake_.caller.size()), then([] {}));
+  asio::async_read(socket_, asio::buffer(&handshake_.listener.hello, sizeof(Hello)),
+                   then([this] { on_hello(); }));
+}
+
+void Dialer::on_hello() {
+  const std::string objection =
+      objection_to_answer(handshake_.listener.hello, handshake_.caller.hello);
+  if (!objection.empty()) return fail(objection);
+  if (!credentials_) return succeed();
+  asio::async_read(socket_, asio::buffer(&handshake_.listener.challenge, sizeof(Challenge)),
+                   then([this] { on_challenge(); }));
+}
+
+void Dialer::on_challenge() {
+  const std::string objection = objection_to_challenge(handshake_.listener, *credentials_);
+  if (!objection.empty()) {
+    fail(objection);
+    if (handshake_.listener.challenge.hall != credentials_->hall) split_ = objection;
+    return;
+  }
+  own_proof_ = handshake_.prove(Handshake::End::caller, *credentials_);
+  asio::async_write(socket_, asio::buffer(&own_proof_, sizeof(Proof)), then([] {}));
+  asio::async_read(socket_, asio::buffer(&their_proof_, sizeof(Proof)), then([this] { on_proof(); }));
+}
+
+void Dialer::on_proof() {
+  if (handshake_.is_proven(Handshake::End::listener, their_proof_, *credentials_)) return succeed();
+  fail(kUnproven);
+}
+
+void Dialer::succeed() {
+  ++attempt_;
+  state_ = State::idle;
+  logged_cause_.clear();
+  split_.clear();
+  hooks_.on_connected(std::move(socket_));
 }
 
 void Dialer::fail(const std::string& cause) {
@@ -116,6 +145,7 @@ void Dialer::fail(const std::string& cause) {
                 "cannot reach {} at {}:{}: {}", node_name(peer_), address_.host, address_.port,
                 cause);
   }
+  split_.clear();
   ++attempt_;
   state_ = State::idle;
   reset(socket_);

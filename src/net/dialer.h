@@ -6,12 +6,12 @@
 
 #include "base/time.h"
 #include "config/addresses.h"
+#include "net/handshake.h"
 #include "net/sockets.h"
-#include "net/wire.h"
 
 namespace trainline::net {
 
-// Calls one peer until it has a connection that has exchanged its hellos. It must last for as long
+// Calls one peer until it has a connection that has shaken hands. It must last for as long
 // as the loop runs.
 class Dialer {
  public:
@@ -24,6 +24,8 @@ class Dialer {
 
   // Call it often for as long as there is no link to the peer.
   void poll(Instant now);
+  // Why the last call failed, if the peer has other secrets.
+  [[nodiscard]] const std::string& split() const { return split_; }
 
  private:
   enum class State : std::uint8_t { idle, connecting, greeting };
@@ -31,6 +33,10 @@ class Dialer {
   void look_up();
   void connect();
   void greet();
+  void on_hello();
+  void on_challenge();
+  void on_proof();
+  void succeed();
   void fail(const std::string& cause);
   template <class Step>
   auto then(Step step);
@@ -38,6 +44,7 @@ class Dialer {
   NodeId self_;
   NodeId peer_;
   Hooks hooks_;
+  std::shared_ptr<const security::Credentials> credentials_;
   Address address_;
   std::optional<asio::ip::address> source_;
   std::optional<Endpoint> endpoint_;
@@ -50,8 +57,10 @@ class Dialer {
   unsigned attempt_ = 0;
   Instant now_{};
   Instant began_{};
-  Hello hello_;
-  Hello answer_;
+  Handshake handshake_;
+  Proof own_proof_;
+  Proof their_proof_;
+  std::string split_;
   std::string logged_cause_;
 };
 

@@ -11,7 +11,7 @@ namespace trainline::net {
 
 Listener::Listener(asio::io_context& context, const Config& config, NodeId self,
                    OnConnected on_connected)
-    : config_(config), self_(self), on_connected_(std::move(on_connected)), acceptor_(context) {
+    : config_(config), self_(self), credentials_(security::credentials_of(config, security::Rank::node)), on_connected_(std::move(on_connected)), acceptor_(context) {
   const std::string host = listen_host(config, self);
   const std::uint16_t port = address_of(config, self).port;
   try {
@@ -38,6 +38,8 @@ void Listener::close() {
   while (!strangers_.empty()) drop_oldest();
 }
 
+std::string Listener::split() const { return now_ < split_until_ ? split_ : ""; }
+
 void Listener::accept() {
   accepting_ = true;
   acceptor_.async_accept([this](ErrorCode error, Socket socket) {
@@ -51,30 +53,78 @@ void Listener::accept() {
 
 void Listener::await_hello(Socket socket) {
   if (strangers_.size() == kMaxStrangers) drop_oldest();
-  const auto stranger = std::make_shared<Stranger>(Stranger{std::move(socket), now_, ++accepted_});
-  strangers_.push_back(stranger);
-  asio::async_read(stranger->socket, asio::buffer(&stranger->hello, sizeof(Hello)),
-                   [this, stranger](ErrorCode error, std::size_t /*size*/) {
-                     if (strangers_.remove(stranger) != 0 && !error) answer(*stranger);
+  const auto call = std::make_shared<Stranger>(Stranger{std::move(socket), now_, ++accepted_});
+  strangers_.push_back(call);
+  await(call, call->handshake.caller.hello, &Listener::on_hello);
+}
+
+template <class Part>
+void Listener::await(const Call& call, Part& part, void (Listener::*next)(const Call&)) {
+  asio::async_read(call->socket, asio::buffer(&part, sizeof part),
+                   [this, call, next](ErrorCode error, std::size_t /*size*/) {
+                     if (error || !call->socket.is_open()) {
+                       strangers_.remove(call);
+                     } else {
+                       (this->*next)(call);
+                     }
                    });
 }
 
-void Listener::answer(Stranger& stranger) {
-  const NodeId caller = stranger.hello.sender();
-  const std::string objection = objection_to_caller(stranger.hello, config_, self_);
-  ErrorCode error;
-  if (stranger.hello.magic == Hello::kMagic) {
-    // An answer that is not addressed to the caller is a refusal. A new socket has room for it.
-    const Hello hello = Hello::between(self_, objection.empty() ? caller : self_);
-    stranger.socket.send(asio::buffer(&hello, sizeof hello), 0, error);
+void Listener::on_hello(const Call& call) {
+  const Hello& hello = call->handshake.caller.hello;
+  const std::string objection = objection_to_caller(hello, config_, self_);
+  if (!objection.empty()) {
+    // An answer that is not addressed to the caller is a refusal.
+    if (hello.is_trainline()) answer(call, self_);
+    return refuse(call, objection);
   }
-  if (objection.empty()) {
-    if (!error) on_connected_(caller, std::move(stranger.socket), stranger.order);
-  } else if (now_ >= quiet_until_) {
-    quiet_until_ = now_ + 10s;
-    spdlog::warn("refused a connection from {}: {}",
-                 stranger.socket.remote_endpoint(error).address().to_string(), objection);
+  answer(call, hello.sender());
+  if (credentials_) return await(call, call->handshake.caller.challenge, &Listener::on_challenge);
+  admit(call, security::Rank::node);
+}
+
+void Listener::on_challenge(const Call& call) {
+  const Greeting& theirs = call->handshake.caller;
+  const std::string objection = objection_to_challenge(theirs, *credentials_);
+  if (objection.empty()) return await(call, call->proof, &Listener::on_proof);
+  if (theirs.challenge.hall != credentials_->hall && theirs.hello.sender().role != Role::client) {
+    split_ = fmt::format("at {}, {}", address_of(config_, theirs.hello.sender()).host, objection);
+    split_until_ = now_ + kHelloWithin;
   }
+  refuse(call, objection);
+}
+
+void Listener::on_proof(const Call& call) {
+  const Handshake& handshake = call->handshake;
+  if (!handshake.is_proven(Handshake::End::caller, call->proof, *credentials_)) {
+    return refuse(call, kUnproven);
+  }
+  const Proof own = handshake.prove(Handshake::End::listener, *credentials_);
+  ErrorCode ignored;
+  call->socket.send(asio::buffer(&own, sizeof own), 0, ignored);
+  admit(call, handshake.caller.rank());
+}
+
+// A new socket has room for the whole handshake. If it is broken, the next read says so.
+void Listener::answer(const Call& call, NodeId addressee) {
+  Greeting& own = call->handshake.listener;
+  own = greeting_between(self_, addressee, credentials_.get());
+  ErrorCode ignored;
+  call->socket.send(asio::buffer(&own, own.size()), 0, ignored);
+}
+
+void Listener::admit(const Call& call, security::Rank rank) {
+  strangers_.remove(call);
+  on_connected_(call->handshake.caller.hello.sender(), std::move(call->socket), call->order, rank);
+}
+
+void Listener::refuse(const Call& call, const std::string& objection) {
+  strangers_.remove(call);
+  if (now_ < quiet_until_) return;
+  quiet_until_ = now_ + 10s;
+  ErrorCode ignored;
+  spdlog::warn("refused a connection from {}: {}",
+               call->socket.remote_endpoint(ignored).address().to_string(), objection);
 }
 
 void Listener::drop_oldest() {

@@ -6,19 +6,19 @@
 #include <string>
 
 #include "base/time.h"
+#include "net/handshake.h"
 #include "net/sockets.h"
-#include "net/wire.h"
 
 namespace trainline::net {
 
-// Accepts connections and exchanges their hellos. It must last for as long as the loop runs.
+// Accepts connections and shakes hands. It must last for as long as the loop runs.
 class Listener {
  public:
   static constexpr std::size_t kMaxStrangers = 256;  // Past this, the oldest is dropped.
   static constexpr Duration kHelloWithin = 2s;
 
   // `order` rises with each connection that is accepted.
-  using OnConnected = std::function<void(NodeId peer, Socket, std::uint64_t order)>;
+  using OnConnected = std::function<void(NodeId peer, Socket, std::uint64_t order, security::Rank)>;
 
   // Throws std::runtime_error if the port cannot be had.
   Listener(asio::io_context& context, const Config& config, NodeId self, OnConnected on_connected);
@@ -26,30 +26,44 @@ class Listener {
   // Call it often.
   void poll(Instant now);
   void close();
+  // Why a node with other secrets was refused just now, if one was.
+  [[nodiscard]] std::string split() const;
 
  private:
-  // A connection that has not said hello yet.
+  // A connection that has not finished its handshake.
   struct Stranger {
     Socket socket;
     Instant since;
     std::uint64_t order = 0;
-    Hello hello;
+    Handshake handshake;
+    Proof proof;
   };
+  using Call = std::shared_ptr<Stranger>;
 
   void accept();
   void await_hello(Socket socket);
-  void answer(Stranger& stranger);
+  template <class Part>
+  void await(const Call& call, Part& part, void (Listener::*next)(const Call&));
+  void on_hello(const Call& call);
+  void on_challenge(const Call& call);
+  void on_proof(const Call& call);
+  void answer(const Call& call, NodeId addressee);
+  void admit(const Call& call, security::Rank rank);
+  void refuse(const Call& call, const std::string& objection);
   void drop_oldest();
 
   const Config& config_;
   NodeId self_;
+  std::shared_ptr<const security::Credentials> credentials_;
   OnConnected on_connected_;
   asio::basic_socket_acceptor<asio::ip::tcp, asio::io_context::executor_type> acceptor_;
   bool accepting_ = false;
-  std::list<std::shared_ptr<Stranger>> strangers_;  // Oldest first.
+  std::list<Call> strangers_;  // Oldest first.
   std::uint64_t accepted_ = 0;
   Instant now_{};
   Instant quiet_until_{};  // A refused node calls ten times a second.
+  std::string split_;
+  Instant split_until_{};
 };
 
 }  // namespace trainline::net

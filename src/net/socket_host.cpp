@@ -15,6 +15,7 @@
 #include "net/dialer.h"
 #include "net/link.h"
 #include "net/listener.h"
+#include "net/permissions.h"
 #include "net/workers.h"
 #include "protocol/awake_clock.h"
 
@@ -43,7 +44,7 @@ class SocketHost::Loop final : public net::Link::Owner {
       if (peer == self || !(options.dial ? options.dial(peer) : dials(self, peer))) continue;
       net::Dialer::Hooks hooks;
       hooks.on_connected = [this, peer](net::Socket socket) {
-        on_connected(peer, std::move(socket), 0);
+        on_connected(peer, std::move(socket), 0, security::Rank::node);
       };
       if (options.on_dial_failed) hooks.on_failed = std::bind_front(options.on_dial_failed, peer);
       dialers_.try_emplace(peer, context_, config_, self, peer, std::move(hooks));
@@ -99,6 +100,7 @@ class SocketHost::Loop final : public net::Link::Owner {
     std::shared_ptr<net::Link> link;
     std::uint64_t order = 0;  // Among accepted connections.
     bool near = false;
+    security::Rank rank{};
   };
 
   void tick() {
@@ -132,7 +134,7 @@ class SocketHost::Loop final : public net::Link::Owner {
     for (const NodeId peer : silent) on_broken(peer, "its machine does not answer");
   }
 
-  void on_connected(NodeId peer, net::Socket socket, std::uint64_t order) {
+  void on_connected(NodeId peer, net::Socket socket, std::uint64_t order, security::Rank rank) {
     if (const auto old = peers_.find(peer); old != peers_.end()) {
       // After a pause, calls that the peer has given up are still waiting to be read.
       if (order < old->second.order) return;
@@ -143,7 +145,7 @@ class SocketHost::Loop final : public net::Link::Owner {
                           : same_host(config_, self_, peer);
     const auto link = std::make_shared<net::Link>(
         *this, peer, std::move(socket), peer.role == Role::client ? kFromClients : kFromNodes);
-    peers_.emplace(peer, Peer{link, order, near});
+    peers_.emplace(peer, Peer{link, order, near, rank});
     link->start();
     spdlog::debug("link to {} is up", node_name(peer));
     node_->on_link(peer, true);
@@ -158,12 +160,19 @@ class SocketHost::Loop final : public net::Link::Owner {
     node_->on_link(peer, false);
   }
 
+  [[nodiscard]] bool may_send(NodeId from, const Message& message) const {
+    return from.role != Role::client || from == self_ ||
+           peers_.at(from).rank >= net::rank_needed_for(message);
+  }
+
   Bytes landing(NodeId from, const Message& message, std::size_t size) override {
-    return node_->landing(from, message, size);
+    return may_send(from, message) ? node_->landing(from, message, size) : Bytes{};
   }
 
   void deliver(NodeId from, const Message& message, const Bytes& payload) override {
-    if (std::holds_alternative<StatusRequest>(message)) {
+    if (!may_send(from, message)) {
+      if (const auto refusal = net::refusal_of(message)) send(from, *refusal, {});
+    } else if (std::holds_alternative<StatusRequest>(message)) {
       send(from, StatusReply{status()}, {});
     } else {
       node_->on_message(from, message, payload);
@@ -195,8 +204,18 @@ class SocketHost::Loop final : public net::Link::Owner {
         {"cpu_s", static_cast<double>(std::clock()) / CLOCKS_PER_SEC},
     };
     node_->describe(status);
+    if (const std::string split = find_split(); !split.empty()) {
+      status["warnings"].push_back("The hall is split: " + split + ".");
+    }
     // A warning may quote a path that is not UTF-8.
     return status.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  }
+
+  [[nodiscard]] std::string find_split() const {
+    for (const auto& [peer, dialer] : dialers_) {
+      if (!dialer.split().empty()) return fmt::format("at {}, {}", address_of(config_, peer).host, dialer.split());
+    }
+    return listener_ ? listener_->split() : "";
   }
 
   // Lets go of all that belongs to the node, which is destroyed before the host is.

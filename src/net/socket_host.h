@@ -23,6 +23,9 @@ class SocketHost final : public Host {
   static constexpr std::size_t kMaxPayloadBytes = 1 << 30;
   static constexpr std::size_t kMaxClientBytes = 1 << 20;  // For either, from a client.
 
+  // How the cause of a failed dial begins if the peer belongs to another set of secrets.
+  static constexpr std::string_view kSecretsDiffer = "the secrets differ";
+
   struct Options {
     // The peers to keep a link to. By default, those that dials() names.
     std::function<bool(NodeId peer)> dial;

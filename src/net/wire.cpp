@@ -3,15 +3,20 @@
 #include <fmt/core.h>
 
 #include "protocol/messages.h"
+#include "security/credentials.h"
 
 namespace trainline::net {
 namespace {
 
-std::string objection_to_dialect(const Hello& hello) {
-  if (hello.magic != Hello::kMagic) return "it is not a Trainline node";
+std::string objection_to_dialect(const Hello& hello, bool secured) {
+  if (!hello.is_trainline()) return "it is not a Trainline node";
   if (hello.version != kProtocolVersion) {
     return fmt::format("it speaks protocol version {}, and this program speaks {}", hello.version,
                        kProtocolVersion);
+  }
+  if (hello.secured() != secured) {
+    return secured ? "it has no credentials: its configuration is of a hall on one machine"
+                   : "it wants credentials: its configuration is of a hall of several hosts";
   }
   return {};
 }
@@ -24,7 +29,8 @@ Hello Hello::between(NodeId sender, NodeId receiver) {
 }
 
 std::string objection_to_caller(const Hello& hello, const Config& config, NodeId self) {
-  if (std::string objection = objection_to_dialect(hello); !objection.empty()) return objection;
+  std::string objection = objection_to_dialect(hello, security::needs_credentials(config));
+  if (!objection.empty()) return objection;
   const NodeId caller = hello.sender();
   if (hello.receiver() != self) {
     return fmt::format("{} wants {}, but this is {}", node_name(caller),
@@ -38,8 +44,11 @@ std::string objection_to_caller(const Hello& hello, const Config& config, NodeId
   return {};
 }
 
-std::string objection_to_answer(const Hello& hello, NodeId self, NodeId peer) {
-  if (std::string objection = objection_to_dialect(hello); !objection.empty()) return objection;
+std::string objection_to_answer(const Hello& hello, const Hello& call) {
+  std::string objection = objection_to_dialect(hello, call.secured());
+  if (!objection.empty()) return objection;
+  const NodeId self = call.sender();
+  const NodeId peer = call.receiver();
   if (hello.sender() != peer) return fmt::format("{} answers there", node_name(hello.sender()));
   if (hello.receiver() != self) {
     return fmt::format("its configuration has no {}", node_name(self));

@@ -14,6 +14,8 @@ namespace trainline::net {
 // that any two versions can tell each other why they will not talk.
 struct Hello {
   static constexpr std::array<char, 8> kMagic{'T', 'R', 'A', 'I', 'N', 'L', 'N', '\n'};
+  // In a hall with credentials, where a handshake follows (handshake.h).
+  static constexpr std::array<char, 8> kSecuredMagic{'T', 'R', 'A', 'I', 'N', 'L', 'S', '\n'};
 
   std::array<char, 8> magic{};
   std::uint32_t version = 0;
@@ -23,6 +25,8 @@ struct Hello {
   std::uint32_t receiver_index = 0;
 
   static Hello between(NodeId sender, NodeId receiver);
+  [[nodiscard]] bool secured() const { return magic == kSecuredMagic; }
+  [[nodiscard]] bool is_trainline() const { return magic == kMagic || secured(); }
   [[nodiscard]] NodeId sender() const { return {static_cast<Role>(sender_role), sender_index}; }
   [[nodiscard]] NodeId receiver() const {
     return {static_cast<Role>(receiver_role), receiver_index};
@@ -32,8 +36,8 @@ static_assert(sizeof(Hello) == 28);
 
 // Why `self` refuses a hello that it was dialled with. Empty if it does not.
 std::string objection_to_caller(const Hello& hello, const Config& config, NodeId self);
-// Why `self` refuses the answer that it got from dialling `peer`. Empty if it does not.
-std::string objection_to_answer(const Hello& hello, NodeId self, NodeId peer);
+// Why the sender of `call` refuses the answer to it. Empty if it does not.
+std::string objection_to_answer(const Hello& hello, const Hello& call);
 
 // After the hellos come frames: this prefix, the encoded message, the payload.
 struct FramePrefix {

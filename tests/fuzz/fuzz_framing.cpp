@@ -63,7 +63,7 @@ void run(std::string_view input) {
   if (input.size() < sizeof hello) return;
   std::memcpy(&hello, input.data(), sizeof hello);
   net::objection_to_caller(hello, Config{}, builder_node(0));
-  net::objection_to_answer(hello, builder_node(0), frontend_node(1));
+  net::objection_to_answer(hello, net::Hello::between(builder_node(0), frontend_node(1)));
   input.remove_prefix(sizeof hello);
   check(receive(input, 1 + hello.sender_index % 5000) == receive(input, input.size()),
         "frames do not depend on how the bytes were cut up");

@@ -1,0 +1,36 @@
+#include "launch/secrets.h"
+
+#include <fmt/core.h>
+
+#include "config/addresses.h"
+#include "config/load.h"
+#include "launch/machine.h"
+#include "security/credentials.h"
+
+namespace trainline {
+
+void prepare_secrets(const Config& config) {
+  if (!security::needs_credentials(config)) return;
+  const std::filesystem::path& folder = config.hall.secrets_dir;
+  const auto is_absent = [&] {
+    return !std::filesystem::exists(folder) || std::filesystem::is_empty(folder);
+  };
+  if (is_absent()) {
+    const std::optional<NodeId> running = any_listening_node(config);
+    // A node that shares the folder may have made it meanwhile.
+    if (running && is_absent()) {
+      throw ConfigError(fmt::format(
+          "{} is running on {}, but this machine lacks the hall's secrets. {}", node_name(*running),
+          address_of(config, *running).host, security::how_to_copy(config, security::Rank::node)));
+    }
+    if (security::make_secrets(config) && local_nodes(config).size() < config.nodes().size()) {
+      fmt::print(stderr,
+                 "trainline: made the hall's secrets. Copy {}/node to each host that does not share "
+                 "that folder, before you start its nodes.\n",
+                 folder.string());
+    }
+  }
+  security::credentials_of(config, security::Rank::node);
+}
+
+}  // namespace trainline

@@ -1,0 +1,62 @@
+#include "net/handshake.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "net/socket_host.h"
+
+namespace trainline::net {
+namespace {
+
+using security::Rank;
+
+// The same keys sign certificates and tickets, none of which begins like this.
+std::string signed_text(const Handshake& handshake, Handshake::End end) {
+  static_assert(std::has_unique_object_representations_v<Handshake>);
+  return fmt::format("trainline link {}\n", raw(end))
+      .append(reinterpret_cast<const char*>(&handshake), sizeof handshake);
+}
+
+}  // namespace
+
+Greeting greeting_between(NodeId sender, NodeId receiver, const security::Credentials* own) {
+  Greeting greeting{.hello = Hello::between(sender, receiver)};
+  if (own == nullptr) return greeting;
+  greeting.hello.magic = Hello::kSecuredMagic;
+  greeting.challenge = {.hall = own->hall, .rank = raw(own->rank)};
+  auto& nonce = greeting.challenge.nonce;
+  std::ranges::copy(security::random_bytes(nonce.size()), nonce.begin());
+  return greeting;
+}
+
+std::string objection_to_challenge(const Greeting& theirs, const security::Credentials& own) {
+  const NodeId peer = theirs.hello.sender();
+  if (theirs.challenge.hall != own.hall) {
+    return fmt::format(
+        "{}: theirs are {:08x}, and those in {} are {:08x}; all machines need copies of one "
+        "secrets folder",
+        SocketHost::kSecretsDiffer, theirs.challenge.hall, own.folder.string(), own.hall);
+  }
+  if (theirs.challenge.rank > raw(Rank::node) ||
+      (peer.role != Role::client && theirs.rank() != Rank::node)) {
+    return fmt::format("it says that it is {}, without a node's credentials", node_name(peer));
+  }
+  return {};
+}
+
+Proof Handshake::prove(End end, const security::Credentials& own) const {
+  const std::string signature = security::sign(own.key, signed_text(*this, end));
+  Proof proof{.size = static_cast<std::uint32_t>(signature.size())};
+  std::ranges::copy(signature, proof.signature.begin());
+  return proof;
+}
+
+bool Handshake::is_proven(End end, const Proof& proof, const security::Credentials& own) const {
+  const Rank claimed = (end == End::caller ? caller : listener).rank();
+  return proof.size <= proof.signature.size() &&
+         security::is_signed_by(own.certificate(claimed), signed_text(*this, end),
+                                {proof.signature.data(), proof.size});
+}
+
+}  // namespace trainline::net

@@ -1,0 +1,45 @@
+#include "net/permissions.h"
+
+namespace trainline::net {
+namespace {
+
+using security::Rank;
+
+template <class... Kinds>
+bool is_any_of(const auto& variant) {
+  return (std::holds_alternative<Kinds>(variant) || ...);
+}
+
+// A client proposes one command at a time, so no message of its own can crowd verdicts out.
+Rank rank_needed_to_propose(const std::vector<Command>& commands) {
+  if (commands.size() != 1) return Rank::node;
+  if (is_any_of<Barrier>(commands.front())) return Rank::observer;
+  return is_any_of<DeleteRun, Retune>(commands.front()) ? Rank::operator_ : Rank::node;
+}
+
+}  // namespace
+
+Rank rank_needed_for(const Message& message) {
+  if (const auto* propose = std::get_if<Propose>(&message)) {
+    return rank_needed_to_propose(propose->commands);
+  }
+  if (is_any_of<StartRequest, StopRequest>(message)) return Rank::operator_;
+  const bool looks =
+      is_any_of<StatusRequest, Subscribe, Unsubscribe, ConstantsRequest, HoldingsRequest,
+                PieceRequest, PiecePull, PieceAck, Watch, FramesRequest>(message);
+  return looks ? Rank::observer : Rank::node;
+}
+
+std::optional<Reply> refusal_of(const Message& message) {
+  Reply reply{.result = Reply::Result::failed, .cause = security::kOnlyOperators};
+  if (const auto* start = std::get_if<StartRequest>(&message)) {
+    reply.request = start->request;
+  } else if (const auto* stop = std::get_if<StopRequest>(&message)) {
+    reply.request = stop->request;
+  } else {
+    return std::nullopt;
+  }
+  return reply;
+}
+
+}  // namespace trainline::net

@@ -1,0 +1,2 @@
+find_package(OpenSSL 3 REQUIRED GLOBAL)
+trainline_component(security trainline_config OpenSSL::SSL)

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+
+#include "config/addresses.h"
+
+namespace boost::asio::ssl {
+class context;
+}
+
+namespace trainline::security {
+
+// How to shake hands. Null in a hall that needs no credentials, where connections are plain.
+using Tls = std::shared_ptr<boost::asio::ssl::context>;
+
+// Shows this process's certificate, and trusts only the hall's nodes.
+Tls client_tls(const Config& config);
+
+enum class Admit : std::uint8_t { anyone, any_rank, nodes };
+// A node certifies its servers anew as it starts, so the secrets do not depend on the hosts.
+Tls server_tls(const Config& config, NodeId self, Admit admit);
+
+// The same, for a server that is another program.
+struct ServerFiles {
+  std::filesystem::path certificate;
+  std::filesystem::path key;
+  std::filesystem::path trusted;
+};
+// Writes them in the node's folder, under names that begin with `program`.
+std::optional<ServerFiles> write_server_files(const Config& config, NodeId self, Admit admit,
+                                              const std::string& program);
+
+}  // namespace trainline::security
