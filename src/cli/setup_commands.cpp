@@ -61,7 +61,7 @@ Exit init(const Invocation& invocation, const InitArguments& arguments) {
   }
 
   const Config& config = invocation.config();
-  if (security::needs_credentials(config)) add_secrets(invocation);
+  if (spans_hosts(config)) add_secrets(invocation);
   if (invocation.json) {
     print_json({{"config", config.file.string()}, {"nodes", config.nodes().size()}});
   } else {

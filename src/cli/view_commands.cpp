@@ -10,6 +10,7 @@
 #include "config/addresses.h"
 #include "console/console.h"
 #include "launch/node.h"
+#include "security/tls.h"
 
 namespace trainline::cli {
 namespace {
@@ -23,10 +24,12 @@ Exit run_console(const Invocation& invocation, const std::string& serve) {
   }
   for (unsigned index = 0; index < config.hall.control; ++index) {
     const std::string url = console::url_of(config, control_node(index));
+    const std::string login_url = console::login_url_of(config, control_node(index));
     if (invocation.json) {
-      print_json_line({{"node", node_name(control_node(index))}, {"url", url}});
+      print_json_line(
+          {{"node", node_name(control_node(index))}, {"url", url}, {"login_url", login_url}});
     } else {
-      print_now(url + '\n');
+      print_now(login_url + '\n');
     }
   }
   return Exit::done;
@@ -41,7 +44,8 @@ Exit list_targets(const Invocation& invocation) {
     const std::string target = fmt::format("{}:{}", address.host, address.port);
     groups.push_back({{"targets", {target}}, {"labels", {{"instance", node_name(node)}}}});
     if (!invocation.json)
-      print_now(fmt::format("{:<18}http://{}/metrics\n", node_name(node), target));
+      print_now(
+          fmt::format("{:<18}{}/metrics\n", node_name(node), security::url_of(config, address)));
   }
   if (invocation.json) print_json_line(groups);
   return Exit::done;

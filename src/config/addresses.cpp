@@ -22,7 +22,8 @@ struct Block {
 Block block_of(Role role) {
   using enum Service;
   static constexpr Service kPlain[] = {node, metrics};
-  static constexpr Service kControl[] = {node, metrics, etcd_client, etcd_peer, nats, console};
+  static constexpr Service kControl[] = {node, metrics, etcd_client, etcd_peer,
+                                         nats, console, etcd_relay};
   static constexpr Service kDevices[] = {node, metrics, stream};
   switch (role) {
     case Role::control:
@@ -54,12 +55,14 @@ Address address_of(const Config& config, NodeId node, Service service) {
   check(found != block.services.end(), "the node offers this service");
   const auto port = config.hall.base_port + block.offset + node.index * block.stride +
                     static_cast<unsigned>(found - block.services.begin());
-  return {host_of(config, node), static_cast<std::uint16_t>(port)};
+  const bool is_local = service == Service::etcd_client && spans_hosts(config);
+  return {is_local ? kLoopback : host_of(config, node), static_cast<std::uint16_t>(port)};
 }
 
 std::vector<std::uint16_t> ports_of(const Config& config, NodeId node) {
   std::vector<std::uint16_t> ports;
   for (const Service service : block_of(node.role).services) {
+    if (service == Service::etcd_relay && !spans_hosts(config)) continue;
     ports.push_back(address_of(config, node, service).port);
   }
   return ports;
@@ -77,6 +80,11 @@ bool is_loopback(const std::string& host) {
          (host.starts_with("127.") && host.find_first_not_of("0123456789.") == std::string::npos);
 }
 
+bool spans_hosts(const Config& config) {
+  return !std::ranges::all_of(config.hosts,
+                              [](const auto& entry) { return is_loopback(entry.second); });
+}
+
 std::string listen_host(const Config& config, NodeId node) {
   const std::string host = host_of(config, node);
   if (!is_loopback(host)) return "0.0.0.0";
@@ -84,7 +92,10 @@ std::string listen_host(const Config& config, NodeId node) {
 }
 
 Address listen_address(const Config& config, NodeId node, Service service) {
-  return {listen_host(config, node), address_of(config, node, service).port};
+  Address address = address_of(config, node, service);
+  if (service != Service::etcd_client || !spans_hosts(config))
+    address.host = listen_host(config, node);
+  return address;
 }
 
 bool same_host(const Config& config, NodeId a, NodeId b) {

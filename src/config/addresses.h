@@ -9,7 +9,17 @@
 namespace trainline {
 
 // Every node has `node`. Control nodes add etcd, NATS and the console; device servers add `stream`.
-enum class Service : std::uint8_t { node, metrics, etcd_client, etcd_peer, nats, console, stream };
+// In a hall that spans hosts, `etcd_client` is on loopback, and other hosts call `etcd_relay`.
+enum class Service : std::uint8_t {
+  node,
+  metrics,
+  etcd_client,
+  etcd_peer,
+  nats,
+  console,
+  etcd_relay,
+  stream
+};
 
 // A hall's ports lie in [base_port, base_port + kHallPorts), which bounds its node counts.
 inline constexpr unsigned kHallPorts = 2000;
@@ -28,6 +38,8 @@ std::vector<std::uint16_t> ports_of(const Config& config, NodeId node);
 // Whether it is spelt as a host name or an IPv4 address.
 bool is_host_name(std::string_view host);
 bool is_loopback(const std::string& host);
+// Whether any node can be reached from another machine. Such a hall needs credentials.
+bool spans_hosts(const Config& config);
 
 // The numeric address that `node` listens on: loopback unless the hall spans hosts.
 std::string listen_host(const Config& config, NodeId node);

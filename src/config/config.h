@@ -15,7 +15,7 @@
 namespace trainline {
 
 struct HallConfig {
-  std::filesystem::path data_dir = "data";  // Absolute once loaded.
+  std::filesystem::path data_dir = "data";        // Absolute once loaded.
   std::filesystem::path secrets_dir = "secrets";  // Absolute once loaded.
   unsigned base_port = 7400;
   unsigned builders = 40;

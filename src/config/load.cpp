@@ -33,8 +33,9 @@ void read_bytes(Section& section, std::string_view key, Size& into, double unit,
 
 void read_hall(Section& section, const fs::path& folder, HallConfig& hall) {
   hall.data_dir = (folder / section.text("data_dir").value_or(hall.data_dir)).lexically_normal();
-  hall.secrets_dir =
-      (folder / section.text("secrets_dir").value_or(hall.secrets_dir) / "").lexically_normal().parent_path();
+  hall.secrets_dir = (folder / section.text("secrets_dir").value_or(hall.secrets_dir) / "")
+                         .lexically_normal()
+                         .parent_path();
   section.read("base_port", hall.base_port, 1024, 65536 - kHallPorts);
   section.read("builders", hall.builders, 1, kMaxBuilders);
   section.read("storage", hall.storage, 1, StorageSet::kCapacity);

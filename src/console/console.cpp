@@ -14,7 +14,9 @@
 #include "console/assets.h"
 #include "console/guard.h"
 #include "console/hall_watch.h"
+#include "console/login.h"
 #include "device_protocol/values.h"
+#include "security/ticket.h"
 
 namespace trainline::console {
 namespace {
@@ -67,12 +69,12 @@ http::Response page(const std::string& path) {
 
 http::Respond with_browser_rules(http::Respond respond) {
   return [respond = std::move(respond)](http::Response response) {
-    response.headers = {
-        {"Content-Security-Policy",
-         "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"},
-        {"Cross-Origin-Resource-Policy", "same-origin"},
-        {"X-Content-Type-Options", "nosniff"},
-        {"Cache-Control", "no-store"}};
+    response.headers.insert(
+        {{"Content-Security-Policy",
+          "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"},
+         {"Cross-Origin-Resource-Policy", "same-origin"},
+         {"X-Content-Type-Options", "nosniff"},
+         {"Cache-Control", "no-store"}});
     respond(std::move(response));
   };
 }
@@ -102,6 +104,7 @@ class Console {
  public:
   Console(const Config& config, NodeId control)
       : config_(config),
+        credentials_(security::credentials_of(config)),
         devices_(config, bulletin_),
         hall_([this](const Standby::Wanted& wanted) { watch_hall(config_, bulletin_, wanted); }) {
     for (const std::string& name :
@@ -115,6 +118,15 @@ class Console {
       return respond(json_response(403, {{"outcome", "refused"}, {"cause", *objection}}));
     }
     const bool is_command = commands().contains(request.path);
+    if (credentials_) {
+      if (request.path == kLoginPath) return respond(log_in(request, *credentials_));
+      const auto rank = rank_of(request, *credentials_);
+      if (!rank) return respond(ask_to_log_in(request));
+      if (is_command && *rank < security::Rank::operator_) {
+        return respond(
+            json_response(403, {{"outcome", "refused"}, {"cause", security::kOnlyOperators}}));
+      }
+    }
     if (is_command ? request.method != "POST"
                    : request.method != "GET" && request.method != "HEAD") {
       return respond({.status = 405, .body = is_command ? "Use POST.\n" : "Use GET.\n"});
@@ -155,6 +167,7 @@ class Console {
   }
 
   const Config& config_;
+  std::shared_ptr<const security::Credentials> credentials_;
   std::vector<std::string> names_;
   Bulletin bulletin_;
   DeviceWatch devices_;
@@ -167,7 +180,15 @@ class Console {
 
 std::string url_of(const Config& config, NodeId control) {
   const Address address = address_of(config, control, Service::console);
-  return fmt::format("http://{}:{}/", address.host, address.port);
+  return security::url_of(config, address) + "/";
+}
+
+std::string login_url_of(const Config& config, NodeId control) {
+  const auto own = security::credentials_of(config);
+  if (!own) return url_of(config, control);
+  return fmt::format("{}{}?ticket={}",
+                     security::url_of(config, address_of(config, control, Service::console)),
+                     kLoginPath, security::make_ticket(*own, std::chrono::system_clock::now()));
 }
 
 void serve(const Config& config, NodeId control) {
@@ -177,6 +198,7 @@ void serve(const Config& config, NodeId control) {
   spdlog::set_level(spdlog::level::warn);
   Console console(config, control);
   const http::Server server(listen_address(config, control, Service::console),
+                            security::server_tls(config, control, security::Admit::anyone),
                             [&](const http::Request& request, http::Respond respond) {
                               console.handle(request, with_browser_rules(std::move(respond)));
                             });

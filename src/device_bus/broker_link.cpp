@@ -125,7 +125,9 @@ class BrokerLink::Connection {
   Owned<natsConnection, natsConnection_Destroy> connection_;
 };
 
-BrokerLink::BrokerLink(const Address& broker, std::shared_ptr<const security::Credentials> credentials, std::vector<std::string> subjects, Handler handler)
+BrokerLink::BrokerLink(const Address& broker,
+                       std::shared_ptr<const security::Credentials> credentials,
+                       std::vector<std::string> subjects, Handler handler)
     : shared_(std::make_shared<Shared>()) {
   static std::once_flag opened;
   std::call_once(opened, [] { nats_Open(0); });  // 0: sleep on a busy lock rather than spin.

@@ -21,7 +21,8 @@ class BrokerLink {
   enum class Health : std::uint8_t { first_attempt, up, down };
 
   // Without credentials the connection is plain.
-  BrokerLink(const Address& broker, std::shared_ptr<const security::Credentials> credentials, std::vector<std::string> subjects, Handler handler);
+  BrokerLink(const Address& broker, std::shared_ptr<const security::Credentials> credentials,
+             std::vector<std::string> subjects, Handler handler);
   // Gives what is queued a moment to leave, but does not wait for a server that is stuck.
   ~BrokerLink();
 

@@ -3,14 +3,13 @@
 #include <fmt/format.h>
 #include <pwd.h>
 #include <boost/asio/ip/host_name.hpp>
-#include <boost/asio/ip/tcp.hpp>
 
 #include <algorithm>
 #include <set>
-#include <sstream>
 
 #include "base/overloaded.h"
 #include "config/addresses.h"
+#include "device_client/download.h"
 #include "device_client/session.h"
 
 namespace trainline::devices {
@@ -131,16 +130,12 @@ Image Client::image(const std::string& device, Duration timeout) const {
   const std::string server = locate(device).server;
   const auto node = parse_node_name(server);
   if (!node) throw Error(Status::invalid, "only devices on a device server have images");
-  const Address address = address_of(config_, *node, Service::stream);
-  boost::asio::ip::tcp::iostream stream;
-  stream.expires_after(timeout);
-  stream.connect(address.host, std::to_string(address.port));
-  std::ostringstream bytes;
-  if (stream << device << '\n' << std::flush) bytes << stream.rdbuf();
-  if (stream.error() != boost::asio::error::eof) {
-    throw Error(Status::refused, server + " did not answer: " + stream.error().message());
-  }
-  auto image = decode_image(bytes.str());
+  std::string bytes;
+  const std::error_code error =
+      download(address_of(config_, *node, Service::stream), security::client_tls(config_),
+               device + '\n', timeout, bytes);
+  if (error) throw Error(Status::refused, server + " did not answer: " + error.message());
+  auto image = decode_image(bytes);
   if (!image) throw Error(Status::failed, device + " has no image");
   return std::move(*image);
 }

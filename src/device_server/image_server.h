@@ -6,6 +6,7 @@
 
 #include "config/addresses.h"
 #include "device_sdk/value.h"
+#include "security/tls.h"
 
 namespace trainline::devices {
 
@@ -18,7 +19,7 @@ class ImageServer {
   using Lookup = std::function<std::shared_ptr<const Image>(const std::string& device)>;
 
   // Throws std::runtime_error if it cannot listen.
-  ImageServer(const Address& address, Lookup lookup);
+  ImageServer(const Address& address, security::Tls tls, Lookup lookup);
   ~ImageServer();
 
  private:

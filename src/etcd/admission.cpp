@@ -159,7 +159,8 @@ Task<> Admission::ask_for_promotion(std::uint64_t member) {
 }
 
 Task<Json> Admission::ask(NodeId node, std::string path, Json request) {
-  Gateway gateway(context_, address_of(config_, node, Service::etcd_client), security::client_tls(config_));
+  const Service service = spans_hosts(config_) ? Service::etcd_relay : Service::etcd_client;
+  Gateway gateway(context_, address_of(config_, node, service), security::client_tls(config_));
   co_return co_await gateway.post(std::move(path), std::move(request), kTimeout);
 }
 

@@ -12,6 +12,7 @@
 
 #include "etcd/admission.h"
 #include "etcd/etcd_process.h"
+#include "etcd/relay.h"
 
 namespace trainline {
 
@@ -74,14 +75,20 @@ class EtcdMember::Keeper {
         log_(config_.node_dir(self) / "etcd.log"),
         disk_(config_.node_dir(self) / "etcd"),
         admission_(context_, config_, self, disk_),
-        local_(context_, address_of(config_, self, Service::etcd_client), security::client_tls(config_)),
-        thread_([this] {
-          pthread_setname_np(pthread_self(), "etcd-keeper");
-          spawn(context_, keep());
-          context_.run();
-          process_.reset();
-        }) {}
-  ~Keeper() { context_.stop(); }
+        local_(context_, address_of(config_, self, Service::etcd_client),
+               security::client_tls(config_)) {
+    if (spans_hosts(config_)) relay_.emplace(context_, local_, config_, self);
+    thread_ = std::jthread([this] {
+      pthread_setname_np(pthread_self(), "etcd-keeper");
+      spawn(context_, keep());
+      context_.run();
+      process_.reset();
+    });
+  }
+  ~Keeper() {
+    if (relay_) relay_->stop();
+    context_.stop();
+  }
 
   [[nodiscard]] Status status() const {
     const std::scoped_lock lock(mutex_);
@@ -107,7 +114,7 @@ class EtcdMember::Keeper {
   void start(const Entry& entry) {
     spdlog::info("etcd: starting {}", describe(entry.way));
     const auto listen = [this](Service service) {
-      return url_of(config_, listen_address(config_, self_, service));
+      return security::url_of(config_, listen_address(config_, self_, service));
     };
     std::vector<std::string> arguments{
         "--name=" + admission_.name(),
@@ -215,6 +222,7 @@ class EtcdMember::Keeper {
   const NodeId self_;
   const std::filesystem::path program_;
   const std::filesystem::path log_;
+  std::optional<Relay> relay_;
   asio::io_context context_{1};
   MemberDisk disk_;
   Admission admission_;

@@ -1,7 +1,5 @@
 #include "etcd/roll_call.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
@@ -10,7 +8,6 @@
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
 
-#include "security/credentials.h"
 #include "security/stream.h"
 
 namespace trainline::etcd {
@@ -62,12 +59,8 @@ Members parse_members(const Json& list) {
   return members;
 }
 
-std::string url_of(const Config& config, const Address& address) {
-  return fmt::format("{}://{}:{}", security::needs_credentials(config) ? "https" : "http", address.host, address.port);
-}
-
 std::string url_of(const Config& config, NodeId node, Service service) {
-  return url_of(config, address_of(config, node, service));
+  return security::url_of(config, address_of(config, node, service));
 }
 
 bool RollCall::could_elect(const Config& config) const {
@@ -92,7 +85,8 @@ std::optional<Members> RollCall::invitation(const std::string& name) const {
 }
 
 Task<Json> ask_peer_port(asio::io_context& context, const Config& config, NodeId node) {
-  Gateway gateway(context, address_of(config, node, Service::etcd_peer), security::client_tls(config));
+  Gateway gateway(context, address_of(config, node, Service::etcd_peer),
+                  security::client_tls(config));
   try {
     co_return co_await gateway.get("/members", kAnswerWithin);
   } catch (const Error&) {

@@ -24,7 +24,6 @@ struct Member {
 using Members = std::vector<Member>;
 
 Members parse_members(const Json& list);
-std::string url_of(const Config& config, const Address& address);
 std::string url_of(const Config& config, NodeId node, Service service);
 
 // What the other control nodes say on their peer ports, where etcd answers even without a quorum.

@@ -10,6 +10,8 @@
 #include <optional>
 #include <thread>
 
+#include "security/stream.h"
+
 namespace trainline::http {
 namespace {
 
@@ -22,6 +24,7 @@ using Wire = beast::http::request<beast::http::string_body>;
 constexpr long kMostConnections = 512;
 constexpr std::size_t kMostBodyBytes = 256 << 10;
 constexpr std::size_t kMostAskBytes = 64;
+constexpr Duration kFirstRequestWithin = 5s;
 constexpr Duration kIdleLimit = 30s;
 constexpr Duration kAcceptPause = 100ms;
 
@@ -68,10 +71,11 @@ Request translate(const Wire& wire, std::string peer) {
 
 class Conversation : public std::enable_shared_from_this<Conversation> {
  public:
-  Conversation(tcp::socket socket, Dialogue dialogue, SharedHandler seat)
+  Conversation(security::Stream socket, Dialogue dialogue, SharedHandler seat)
       : socket_(std::move(socket)), dialogue_(std::move(dialogue)), seat_(std::move(seat)) {}
 
   void accept(const Wire& upgrade) {
+    beast::get_lowest_layer(socket_).expires_never();
     socket_.set_option(beast::websocket::stream_base::timeout{kIdleLimit, kIdleLimit, false});
     socket_.read_message_max(kMostAskBytes);
     socket_.binary(true);
@@ -99,7 +103,7 @@ class Conversation : public std::enable_shared_from_this<Conversation> {
                         });
   }
 
-  beast::websocket::stream<tcp::socket> socket_;
+  beast::websocket::stream<security::Stream> socket_;
   beast::flat_buffer ask_;
   Dialogue dialogue_;
   SharedHandler seat_;
@@ -107,24 +111,31 @@ class Conversation : public std::enable_shared_from_this<Conversation> {
 
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Connection(tcp::socket socket, SharedHandler handler)
-      : stream_(std::move(socket)), handler_(std::move(handler)) {}
+  Connection(tcp::socket socket, const security::Tls& tls, SharedHandler handler)
+      : stream_(std::move(socket), tls), handler_(std::move(handler)) {}
 
+  void start() {
+    stream_.next_layer().expires_after(kFirstRequestWithin);
+    stream_.async_handshake(security::Stream::Side::server,
+                            [self = shared_from_this()](Error error) {
+                              if (!error) self->read();
+                            });
+  }
+
+ private:
   void read() {
     parser_.emplace().body_limit(kMostBodyBytes);
-    stream_.expires_after(kIdleLimit);
     beast::http::async_read(
         stream_, buffer_, *parser_,
         [self = shared_from_this()](Error error, std::size_t) { self->on_read(error); });
   }
 
- private:
   void on_read(Error error) {
     if (error == beast::http::error::body_limit || error == beast::http::error::header_limit) {
       return write({.status = 413, .body = "The request is too large.\n"});
     }
     if (error) return;
-    const tcp::endpoint peer = stream_.socket().remote_endpoint(error);
+    const tcp::endpoint peer = stream_.next_layer().socket().remote_endpoint(error);
     const Respond respond = [self = shared_from_this()](Response response) {
       asio::post(self->stream_.get_executor(), [self, response = std::move(response)]() mutable {
         self->write(std::move(response));
@@ -139,7 +150,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void write(Response response) {
     if (response.dialogue) {
-      return std::make_shared<Conversation>(stream_.release_socket(), std::move(response.dialogue),
+      return std::make_shared<Conversation>(std::move(stream_), std::move(response.dialogue),
                                             handler_)
           ->accept(parser_->get());
     }
@@ -151,14 +162,16 @@ class Connection : public std::enable_shared_from_this<Connection> {
     response_.body() = std::move(response.body);
     response_.prepare_payload();
     if (parser_->get().method() == beast::http::verb::head) response_.body().clear();
-    stream_.expires_after(kIdleLimit);
+    stream_.next_layer().expires_after(kIdleLimit);
     beast::http::async_write(stream_, response_,
                              [self = shared_from_this()](Error error, std::size_t) {
-                               if (!error && self->response_.keep_alive()) self->read();
+                               if (error || !self->response_.keep_alive()) return;
+                               self->stream_.next_layer().expires_after(kIdleLimit);
+                               self->read();
                              });
   }
 
-  beast::tcp_stream stream_;
+  security::Stream stream_;
   beast::flat_buffer buffer_;
   std::optional<beast::http::request_parser<beast::http::string_body>> parser_;
   beast::http::response<beast::http::string_body> response_;
@@ -169,8 +182,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
 class Server::Loop {
  public:
-  Loop(const Address& address, Handler handler)
-      : handler_(std::make_shared<const Handler>(std::move(handler))),
+  Loop(const Address& address, security::Tls tls, Handler handler)
+      : tls_(std::move(tls)),
+        handler_(std::make_shared<const Handler>(std::move(handler))),
         acceptor_(context_, {asio::ip::make_address(address.host), address.port}) {
     accept();
     thread_ = std::thread([this] { context_.run(); });
@@ -191,12 +205,13 @@ class Server::Loop {
       }
       if (handler_.use_count() <= kMostConnections) {
         socket.set_option(tcp::no_delay(true), error);
-        std::make_shared<Connection>(std::move(socket), handler_)->read();
+        std::make_shared<Connection>(std::move(socket), tls_, handler_)->start();
       }
       accept();
     });
   }
 
+  security::Tls tls_;
   SharedHandler handler_;
   asio::io_context context_{1};
   tcp::acceptor acceptor_;
@@ -204,9 +219,9 @@ class Server::Loop {
   std::thread thread_;
 };
 
-Server::Server(const Address& address, Handler handler) {
+Server::Server(const Address& address, security::Tls tls, Handler handler) {
   try {
-    loop_ = std::make_unique<Loop>(address, std::move(handler));
+    loop_ = std::make_unique<Loop>(address, std::move(tls), std::move(handler));
   } catch (const boost::system::system_error& error) {
     throw std::runtime_error(fmt::format("cannot listen on {}:{}: {}", address.host, address.port,
                                          error.code().message()));

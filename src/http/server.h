@@ -6,6 +6,7 @@
 #include <string>
 
 #include "config/addresses.h"
+#include "security/tls.h"
 
 namespace trainline::http {
 
@@ -45,7 +46,7 @@ class Server {
   using Handler = std::function<void(Request, Respond)>;
 
   // `address` is numeric. Throws std::runtime_error if it cannot listen there.
-  Server(const Address& address, Handler handler);
+  Server(const Address& address, security::Tls tls, Handler handler);
   ~Server();
 
   // No handler runs once this has returned.

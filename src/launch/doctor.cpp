@@ -36,7 +36,7 @@ class Doctor {
   std::vector<Finding> examine() {
     for (const auto& [name, check] : {std::pair{"hosts", &Doctor::hosts},
                                       {"secrets", &Doctor::secrets},
-{"programs", &Doctor::programs},
+                                      {"programs", &Doctor::programs},
                                       {"inputs", &Doctor::inputs},
                                       {"ports", &Doctor::ports},
                                       {"clock", &Doctor::clock},
@@ -80,7 +80,7 @@ class Doctor {
   }
 
   std::string secrets() {
-    if (!security::needs_credentials(config_)) return "none are needed on loopback";
+    if (!spans_hosts(config_)) return "none are needed on loopback";
     if (!fs::exists(config_.hall.secrets_dir)) {
       note(warning, config_.hall.secrets_dir.string() + " does not exist",
            "If the hall has no secrets yet, run `trainline init --secrets` on one machine. " +

@@ -38,7 +38,8 @@ class ControlNode final : public Node {
       : member_(config, host.self(), bundled_program("etcd")),
         broker_(Companion::broker(config, host.self())),
         console_(Companion::console(config, host.self())),
-        log_(host.context(), address_of(config, host.self(), Service::etcd_client), security::client_tls(config)),
+        log_(host.context(), address_of(config, host.self(), Service::etcd_client),
+             security::client_tls(config)),
         recorder_(devices::Recorder::open(config)),
         control_(host, config, log_, recorder_.get()) {}
 

@@ -10,7 +10,7 @@
 namespace trainline {
 
 void prepare_secrets(const Config& config) {
-  if (!security::needs_credentials(config)) return;
+  if (!spans_hosts(config)) return;
   const std::filesystem::path& folder = config.hall.secrets_dir;
   const auto is_absent = [&] {
     return !std::filesystem::exists(folder) || std::filesystem::is_empty(folder);
@@ -24,10 +24,11 @@ void prepare_secrets(const Config& config) {
           address_of(config, *running).host, security::how_to_copy(config, security::Rank::node)));
     }
     if (security::make_secrets(config) && local_nodes(config).size() < config.nodes().size()) {
-      fmt::print(stderr,
-                 "trainline: made the hall's secrets. Copy {}/node to each host that does not share "
-                 "that folder, before you start its nodes.\n",
-                 folder.string());
+      fmt::print(
+          stderr,
+          "trainline: made the hall's secrets. Copy {}/node to each host that does not share "
+          "that folder, before you start its nodes.\n",
+          folder.string());
     }
   }
   security::credentials_of(config, security::Rank::node);

@@ -51,6 +51,8 @@ class MetricsServer::Scraper {
 };
 
 MetricsServer::MetricsServer(const Config& config, NodeId self, SocketHost& host, Node& node)
-    : server_(listen_address(config, self, Service::metrics), Scraper(self, host, node)) {}
+    : server_(listen_address(config, self, Service::metrics),
+              security::server_tls(config, self, security::Admit::any_rank),
+              Scraper(self, host, node)) {}
 
 }  // namespace trainline

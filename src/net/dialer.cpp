@@ -99,7 +99,8 @@ void Dialer::greet() {
   }
   state_ = State::greeting;
   handshake_.caller = greeting_between(self_, peer_, credentials_.get());
-  asio::async_write(socket_, asio::buffer(&handshake_.caller, handshake_.caller.size()), then([] {}));
+  asio::async_write(socket_, asio::buffer(&handshake_.caller, handshake_.caller.size()),
+                    then([] {}));
   asio::async_read(socket_, asio::buffer(&handshake_.listener.hello, sizeof(Hello)),
                    then([this] { on_hello(); }));
 }
@@ -122,7 +123,8 @@ void Dialer::on_challenge() {
   }
   own_proof_ = handshake_.prove(Handshake::End::caller, *credentials_);
   asio::async_write(socket_, asio::buffer(&own_proof_, sizeof(Proof)), then([] {}));
-  asio::async_read(socket_, asio::buffer(&their_proof_, sizeof(Proof)), then([this] { on_proof(); }));
+  asio::async_read(socket_, asio::buffer(&their_proof_, sizeof(Proof)),
+                   then([this] { on_proof(); }));
 }
 
 void Dialer::on_proof() {

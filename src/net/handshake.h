@@ -9,13 +9,12 @@
 
 namespace trainline::net {
 
-// In a hall with credentials a challenge follows each hello. Then the caller sends its proof and, if
-// that holds, the listener its own. What comes after is neither encrypted nor signed.
+// In a hall with credentials a challenge follows each hello. Then the caller sends its proof and,
+// if that holds, the listener its own. What comes after is neither encrypted nor signed.
 struct Challenge {
   std::uint32_t hall = 0;
   std::uint32_t rank = 0;
   std::array<char, 32> nonce{};
-
 };
 
 // A signature of both hellos and both challenges, and of which end made it.

@@ -11,7 +11,11 @@ namespace trainline::net {
 
 Listener::Listener(asio::io_context& context, const Config& config, NodeId self,
                    OnConnected on_connected)
-    : config_(config), self_(self), credentials_(security::credentials_of(config, security::Rank::node)), on_connected_(std::move(on_connected)), acceptor_(context) {
+    : config_(config),
+      self_(self),
+      credentials_(security::credentials_of(config, security::Rank::node)),
+      on_connected_(std::move(on_connected)),
+      acceptor_(context) {
   const std::string host = listen_host(config, self);
   const std::uint16_t port = address_of(config, self).port;
   try {

@@ -24,8 +24,9 @@ Rank rank_needed_for(const Message& message) {
     return rank_needed_to_propose(propose->commands);
   }
   if (is_any_of<StartRequest, StopRequest>(message)) return Rank::operator_;
+  // A client's report only draws a ControlBeat.
   const bool looks =
-      is_any_of<StatusRequest, Subscribe, Unsubscribe, ConstantsRequest, HoldingsRequest,
+      is_any_of<StatusRequest, Report, Subscribe, Unsubscribe, ConstantsRequest, HoldingsRequest,
                 PieceRequest, PiecePull, PieceAck, Watch, FramesRequest>(message);
   return looks ? Rank::observer : Rank::node;
 }

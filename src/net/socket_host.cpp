@@ -213,7 +213,8 @@ class SocketHost::Loop final : public net::Link::Owner {
 
   [[nodiscard]] std::string find_split() const {
     for (const auto& [peer, dialer] : dialers_) {
-      if (!dialer.split().empty()) return fmt::format("at {}, {}", address_of(config_, peer).host, dialer.split());
+      if (!dialer.split().empty())
+        return fmt::format("at {}, {}", address_of(config_, peer).host, dialer.split());
     }
     return listener_ ? listener_->split() : "";
   }

@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "config/addresses.h"
 #include "protocol/messages.h"
-#include "security/credentials.h"
 
 namespace trainline::net {
 namespace {
@@ -29,7 +29,7 @@ Hello Hello::between(NodeId sender, NodeId receiver) {
 }
 
 std::string objection_to_caller(const Hello& hello, const Config& config, NodeId self) {
-  std::string objection = objection_to_dialect(hello, security::needs_credentials(config));
+  std::string objection = objection_to_dialect(hello, spans_hosts(config));
   if (!objection.empty()) return objection;
   const NodeId caller = hello.sender();
   if (hello.receiver() != self) {

@@ -26,8 +26,8 @@ std::string certificate_file(Rank rank) { return fmt::format("{}.crt", rank_name
 Credentials read_folder(const Config& config, Rank rank) {
   Credentials read{.folder = config.hall.secrets_dir / rank_name(rank), .rank = rank};
   const auto fail = [&](const std::string& file, std::string_view problem) {
-    throw ConfigError(
-        fmt::format("{} {}. {}", (read.folder / file).string(), problem, how_to_copy(config, rank)));
+    throw ConfigError(fmt::format("{} {}. {}", (read.folder / file).string(), problem,
+                                  how_to_copy(config, rank)));
   };
   const auto text_of = [&](const std::string& file) {
     std::ostringstream text;
@@ -69,13 +69,8 @@ void sync_folder(const fs::path& folder) {
 
 }  // namespace
 
-bool needs_credentials(const Config& config) {
-  return !std::ranges::all_of(config.hosts,
-                              [](const auto& entry) { return is_loopback(entry.second); });
-}
-
 std::shared_ptr<const Credentials> credentials_of(const Config& config, Rank least) {
-  if (!needs_credentials(config)) return nullptr;
+  if (!spans_hosts(config)) return nullptr;
   static std::mutex mutex;
   static std::map<fs::path, std::weak_ptr<const Credentials>> in_use;
   const std::scoped_lock lock(mutex);
@@ -129,7 +124,8 @@ bool make_secrets(const Config& config) {
 
 std::string how_to_copy(const Config& config, Rank rank) {
   return fmt::format(
-      "Copy the folder {} from the machine where the hall's secrets were made into {}/ on this one, "
+      "Copy the folder {} from the machine where the hall's secrets were made into {}/ on this "
+      "one, "
       "and let this user own it.",
       rank == Rank::node ? "`node`" : "`operator` or `observer`", config.hall.secrets_dir.string());
 }

@@ -23,19 +23,17 @@ struct Credentials {
   [[nodiscard]] Identity identity() const { return {key, certificate(rank)}; }
 };
 
-// Whether any node can be reached from another machine.
-bool needs_credentials(const Config& config);
-
 // Those of the highest rank that this process can read, or null if the hall needs none. While any
-// part of the process holds them, it is given the same again. Throws ConfigError, which says what to
-// copy, if there are none of rank `least`.
+// part of the process holds them, it is given the same again. Throws ConfigError, which says what
+// to copy, if there are none of rank `least`.
 std::shared_ptr<const Credentials> credentials_of(const Config& config,
                                                   Rank least = Rank::observer);
 
 // The rank that this process has. A hall without credentials lets anyone do anything.
 Rank own_rank(const Config& config);
 
-// Makes `hall.secrets_dir`, whole or not at all. False if it was there, or another process was first.
+// Makes `hall.secrets_dir`, whole or not at all. False if it was there, or another process was
+// first.
 bool make_secrets(const Config& config);
 
 // A sentence that says what to copy where.

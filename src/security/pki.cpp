@@ -91,11 +91,12 @@ std::string user_name(Rank rank) { return fmt::format("{}@trainline.invalid", ra
 
 Identity new_identity(Rank rank) {
   const bool issues = rank == Rank::node;
-  return issue(rank_name(rank),
-               {{NID_basic_constraints, issues ? "critical,CA:TRUE,pathlen:0" : "critical,CA:FALSE"},
-                {NID_key_usage, issues ? "digitalSignature,keyCertSign" : "digitalSignature"},
-                {NID_subject_alt_name, "email:" + user_name(rank)}},
-               nullptr);
+  return issue(
+      rank_name(rank),
+      {{NID_basic_constraints, issues ? "critical,CA:TRUE,pathlen:0" : "critical,CA:FALSE"},
+       {NID_key_usage, issues ? "digitalSignature,keyCertSign" : "digitalSignature"},
+       {NID_subject_alt_name, "email:" + user_name(rank)}},
+      nullptr);
 }
 
 Identity new_server_identity(const Identity& authority, const std::vector<std::string>& hosts) {

@@ -1,5 +1,7 @@
 #include "security/tls.h"
 
+#include <fmt/core.h>
+
 #include <boost/asio/ip/host_name.hpp>
 #include <boost/asio/ssl/context.hpp>
 
@@ -15,8 +17,8 @@ namespace ssl = asio::ssl;
 Tls showing(const Identity& identity) {
   auto tls = std::make_shared<ssl::context>(ssl::context::tlsv13);
   SSL_CTX* native = tls->native_handle();
-  check(SSL_CTX_use_cert_and_key(native, identity.certificate.get(), identity.key.get(), nullptr, 1) ==
-            1,
+  check(SSL_CTX_use_cert_and_key(native, identity.certificate.get(), identity.key.get(), nullptr,
+                                 1) == 1,
         "a key fits its certificate");
   // Nothing is resumed, so nothing is remembered of a peer that has gone.
   SSL_CTX_set_session_cache_mode(native, SSL_SESS_CACHE_OFF);
@@ -51,6 +53,11 @@ Tls client_tls(const Config& config) {
   Tls tls = showing(credentials->identity());
   demand_certificate(*tls, *credentials, Admit::nodes);
   return tls;
+}
+
+std::string url_of(const Config& config, const Address& address) {
+  return fmt::format("{}://{}:{}", spans_hosts(config) ? "https" : "http", address.host,
+                     address.port);
 }
 
 Tls server_tls(const Config& config, NodeId self, Admit admit) {

@@ -18,6 +18,9 @@ using Tls = std::shared_ptr<boost::asio::ssl::context>;
 // Shows this process's certificate, and trusts only the hall's nodes.
 Tls client_tls(const Config& config);
 
+// "https://HOST:PORT", or "http://…" in a hall that needs no credentials.
+std::string url_of(const Config& config, const Address& address);
+
 enum class Admit : std::uint8_t { anyone, any_rank, nodes };
 // A node certifies its servers anew as it starts, so the secrets do not depend on the hosts.
 Tls server_tls(const Config& config, NodeId self, Admit admit);

@@ -140,7 +140,8 @@ TEST_F(SocketHostTest, ACallerLearnsThatItIsNotInTheHall) {
 TEST_F(SocketHostTest, AWrongVersionOrReceiverIsRefused) {
   Hello newer = Hello::between(kBuilder, kFrontend);
   ++newer.version;
-  EXPECT_THAT(net::objection_to_answer(newer, net::Hello::between(kFrontend, kBuilder)), HasSubstr("protocol version"));
+  EXPECT_THAT(net::objection_to_answer(newer, net::Hello::between(kFrontend, kBuilder)),
+              HasSubstr("protocol version"));
   for (const Hello& hello : {newer, Hello::between(kBuilder, frontend_node(1)),
                              Hello::between(NodeId{Role{77}, 0}, kFrontend)}) {
     net::Socket socket = greet_frontend(hello);

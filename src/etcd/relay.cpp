@@ -1,0 +1,30 @@
+#include "etcd/relay.h"
+
+namespace trainline::etcd {
+namespace {
+
+constexpr Duration kTimeout = 2s;
+
+Task<> forward(Gateway& local, http::Request request, http::Respond respond) {
+  http::Response response{.content_type = "application/json"};
+  try {
+    const Json answer = co_await local.post(request.path, Json::parse(request.body), kTimeout);
+    response.body = answer.dump();
+  } catch (const std::exception& error) {
+    response.status = 503;
+    response.body =
+        Json{{"error", error.what()}}.dump(-1, ' ', false, Json::error_handler_t::replace);
+  }
+  respond(std::move(response));
+}
+
+}  // namespace
+
+Relay::Relay(asio::io_context& context, Gateway& local, const Config& config, NodeId self)
+    : server_(listen_address(config, self, Service::etcd_relay),
+              security::server_tls(config, self, security::Admit::nodes),
+              [&context, &local](http::Request request, http::Respond respond) {
+                spawn(context, forward(local, std::move(request), std::move(respond)));
+              }) {}
+
+}  // namespace trainline::etcd
