@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <openssl/ssl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -20,6 +21,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kKeyFile = "key.pem";
+
+// A broker link's thread may be in a handshake as the process exits, so OpenSSL must outlast it.
+void start_openssl() { OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr); }
 
 std::string certificate_file(Rank rank) { return fmt::format("{}.crt", rank_name(rank)); }
 
@@ -71,6 +75,7 @@ void sync_folder(const fs::path& folder) {
 
 std::shared_ptr<const Credentials> credentials_of(const Config& config, Rank least) {
   if (!spans_hosts(config)) return nullptr;
+  start_openssl();
   static std::mutex mutex;
   static std::map<fs::path, std::weak_ptr<const Credentials>> in_use;
   const std::scoped_lock lock(mutex);
@@ -97,6 +102,7 @@ bool make_secrets(const Config& config) {
                                   folder.string(), std::generic_category().message(errno)));
   }
 
+  start_openssl();
   std::map<Rank, Identity> identities;
   for (const Rank rank : kRanks) identities[rank] = new_identity(rank);
   for (const Rank rank : kRanks) {
