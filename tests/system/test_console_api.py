@@ -124,7 +124,7 @@ def test_the_image_holds_the_detectors_pixels(rig):
 
 
 def await_bottleneck(hall, wanted):
-    with closing(viewers.ConsoleSocket(viewers.console_url(hall))) as console:
+    with closing(viewers.ConsoleSocket.of(hall)) as console:
         heard = []
 
         def named():

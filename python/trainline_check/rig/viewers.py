@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import ssl
 import subprocess
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
@@ -47,12 +48,29 @@ def browser_page(width: int = 1920, height: int = 1080) -> Iterator[Page]:
 class ConsoleSocket:
     """Asks for messages as the console's page does."""
 
-    def __init__(self, url: str) -> None:
+    def __init__(self, url: str, tls: ssl.SSLContext | None = None, ticket: str = "") -> None:
         address = url.replace("http", "ws", 1) + "api/live"
+        login = {"Authorization": f"Bearer {ticket}"} if ticket else None
         self._stack = ExitStack()
         self._socket = self._stack.enter_context(
-            connect(address, max_size=None, proxy=None, ping_interval=None)
+            connect(
+                address,
+                ssl=tls,
+                additional_headers=login,
+                max_size=None,
+                proxy=None,
+                ping_interval=None,
+            )
         )
+
+    @classmethod
+    def of(cls, hall: Hall) -> "ConsoleSocket":
+        """Logs in, if the hall has credentials."""
+        console = hall.cli("console").lines()[0]
+        if not (ticket := console["login_url"].partition("?ticket=")[2]):
+            return cls(console["url"])
+        authority = hall.cli.config.parent / "secrets" / "node" / "node.crt"
+        return cls(console["url"], ssl.create_default_context(cafile=authority), ticket)
 
     def next(self, topic: str) -> Json:
         """The topic's next message, with what follows its first line as `payload`."""
