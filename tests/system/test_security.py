@@ -155,7 +155,8 @@ def test_an_observer_only_looks_and_an_operator_acts(rig):
             assert "value" in json.loads(watch.stdout.readline())
         finally:
             watch.kill()
-    observer("image", CAMERA, rig.folder / "image.pgm").ok()
+    operator("call", CAMERA, "start").ok()
+    wait_for("an image", lambda: observer("image", CAMERA, rig.folder / "a.pgm").code == 0 or None)
     observer("live", "--trains", 1).ok()
 
     operator("tune", "--hit", 7).ok()
