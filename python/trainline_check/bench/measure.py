@@ -53,14 +53,16 @@ def measure_hall(work: Workload) -> Figures:
         source_before = _source_cpu_s(hall)
         with UsageMeter(hall.pids) as meter:
             run = hall.record("--processing", "offset", seconds=work.seconds)
-            if work.fault:
-                _strike(hall, run, work.fault)
+            victim = _strike(hall, run, work.fault) if work.fault else None
             totals = run.wait(work.seconds + 300)
         source_cpu_s = _source_cpu_s(hall) - source_before
         roles = meter.totals(role_of)
         roles["frontend"].cpu_s -= source_cpu_s
 
         on_disk = _bytes_on_disk(hall, run)
+        # A fetch to tmpfs needs their memory.
+        idle = hall.spec.nodes("frontend", "builder")
+        faults.kill(hall, *(node for node in idle if node != victim))
         began = time.monotonic()
         verified = run.verified()
         verify_s = time.monotonic() - began
@@ -92,7 +94,7 @@ def measure_hall(work: Workload) -> Figures:
         )
 
 
-def _strike(hall: Hall, run: Recording, fault: str) -> None:
+def _strike(hall: Hall, run: Recording, fault: str) -> str:
     action, role = fault.split("-")
     leader = hall.leader() if role == "control" else None
     run.await_trigger((run.first + run.last) // 2)
@@ -101,6 +103,7 @@ def _strike(hall: Hall, run: Recording, fault: str) -> None:
         faults.kill(hall, victim)
     else:
         faults.pause(hall, _PAUSE_S, victim)
+    return victim
 
 
 def _source_cpu_s(hall: Hall) -> float:
