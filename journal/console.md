@@ -78,5 +78,18 @@ hides a late train, so the time until its own outcome is in the strip is there t
 | A builder killed | 0.50 / 0.52 | 0.36 / 0.38 | 0.35 / 0.36 |
 | A builder paused for 3 s | 0.35 / 0.41 | 0.30 / 0.51 | 0.17 / 0.20 |
 
-Up to 0.2 s of the console's figures is its own pacing. These runs are on loopback: over 10 GbE a
-full train needs 0.63 s to enter a builder, which would bring the image's p99 close to 1 s.
+Those runs are on loopback, and over 10 GbE a full train needs 0.63 s to enter a builder. Added to
+0.36 s, that leaves no margin. The console was fetching an image 0.2 s after the last one, at any
+phase of the beam. It now fetches as a train is announced, for every other one. With `--entry-s 0.63`,
+which caps the builders' links, and 352 frames of 32 x 32, at a load of 40 to 170:
+
+| p99 / max, s | Image | Outcome | Bridge |
+|---|---|---|---|
+| No fault | 0.79 / 0.87 | 0.94 / 0.97 | 0.69 / 0.69 |
+| A builder killed with 90% of a train | 0.79 / 0.86 | 1.22 / 1.40 | 0.78 / 0.78 |
+| A builder paused with 90% of a train | 0.80 / 0.84 | 0.98 / 1.63 | 0.70 / 0.78 |
+
+The first version of this benchmark struck whichever builder was busy. On capped links that is one of
+seven, at any point of its train, and the kill showed a maximum of only 0.95 s.
+
+Neither table has full-size trains, and the small frames of the second are quicker to draw.
