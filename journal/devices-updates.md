@@ -1,0 +1,67 @@
+# Device updates
+
+## The problem
+
+100,000 updates a second go to 100 subscribers, most of which want 1% of the devices. None may be lost, repeated or late when a broker is
+killed or paused, and a frozen subscriber must cost the others nothing. nats.c blocks its caller when a broker stops reading, and a
+broker holds what a subscriber does not read.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A subject for each device, a message for each update | Not built. Earlier trials of NATS gave 421,000 messages a second, under the million needed, and two brokers double the messages |
+| One numbered broadcast for each server, filtered by the client | Not built. Each of 100 subscribers would decode all 100,000 updates twice. Nothing would limit what a broker holds for a frozen one |
+| **A stream for each subscriber: a cursor over the server's log, with a window** | Chosen. Filtering, repair and flow control are all the same cursor. It costs a scan of the log for each stream |
+| One broker at a time, moving on after a silence (`alternatives/devices_one_broker.patch`) | Saves about a quarter of the brokers' CPU (3.4 cores against 4.5). With that broker paused, updates took up to 545 ms and commands 224 ms; with two brokers, 7 to 23 ms and 2 to 11 ms |
+
+Holes are repaired by going back, not by holding later batches: each broker keeps order, so the slower one soon delivers the same
+batches in order, and a real hole needs both to lose one.
+
+How often to send, with 12,000 devices and no fault (one 3 s run each; change `kBatchEvery` to repeat them):
+
+| At most every | Updates p50 / p99 ms | Cores: control nodes + device servers |
+|---|---|---|
+| 0.1 ms | 3.0 / 24 | 5.3 + 4.2 |
+| **2 ms** | 2.4 / 7.3 | 4.5 + 2.7 |
+| 5 ms | 3.7 / 7.1 | 3.7 + 2.3 |
+
+5 ms is cheaper, but uses half of the 10 ms target before any network. `GOMAXPROCS` of 2 and 4 for the brokers gave 3.2 and 4.2 cores,
+under too uneven a load to justify a setting.
+
+## Figures
+
+One 32-core AMD EPYC VM, Debian 12, on loopback. **Other builds and tests shared the machine** (load average 30 to 85), so tails are
+pessimistic, and each figure is from one run of 3 to 4 s. With a load average over 200, updates took up to 680 ms even with no fault.
+
+`bench/devices latency --seconds 4 [--devices 100000]`: 100,000 updates a second, 100 subscribers, 200 commands a second, and a run of a
+small detector. No update was skipped, disordered or marked, and no train was lost.
+
+| | 12,000 devices | 100,000 devices |
+|---|---|---|
+| `up` | 0.48 s | 0.92 s |
+| Updates, no fault: p50 / p99 / max ms | 1.8 / 4.1 / 12 | 1.8 / 4.8 / 13 |
+| Commands, no fault: p50 / p99 ms | 1.0 / 2.7 (4.6 in another run) | 1.1 / 3.4 |
+| Slowest update, each broker paused and then killed | 49 ms | 25 ms |
+| Slowest update, a subscriber frozen | 9 ms | 29 ms |
+
+`bench/devices throughput --seconds 3` and `bench/devices tango --seconds 4`: one subscriber to 12,000 devices on 12 servers. A rate
+counts if nothing was skipped and no update took 500 ms.
+
+| | Highest rate that counted | Next rate tried, and what came | All current values | One `set`, median |
+|---|---|---|---|---|
+| C++ | 4,000,000 | 8,000,000: 7,430,000 | 0.055 s | |
+| Python | 2,000,000 | 4,000,000: 1,980,000 | 0.065 s | 0.67 ms |
+| `trainline watch --json` | 2,000,000 | 4,000,000: 2,950,000 | 0.069 s | 24 ms |
+| Tango 9.3.4 | 100,000 | 150,000: 130,000 | 85 s | |
+
+Tango sends each event at once, so at low rates its median delay is the better one: 0.3 ms against 1.4.
+
+## What went wrong
+
+- Tango first seemed to deliver nothing at 50,000 a second. The rate was not the cause: without a database, its client's watchdog
+  missed the servers' heartbeats and cut events off after 10 s. Naming the host differently did not help. The benchmark stops that
+  watchdog, and raises Tango's queue limits from 1,000.
+- A command-line client joined its broker threads on exit, so a paused broker would have held it for a connect timeout. They are now
+  left behind after 50 ms; `set` then took 82 ms with one broker paused.
+- ThreadSanitizer found that the bus and the server took their locks in opposite orders during start-up. The bus now listens only when told.
