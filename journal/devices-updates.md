@@ -32,7 +32,8 @@ under too uneven a load to justify a setting.
 ## Figures
 
 One 32-core AMD EPYC VM, Debian 12, on loopback. **Other builds and tests shared the machine** (load average 30 to 85), so tails are
-pessimistic, and each figure is from one run of 3 to 4 s. With a load average over 200, updates took up to 680 ms even with no fault.
+pessimistic, and each figure is from one run of 3 to 4 s. With a load average over 200, updates took up to 680 ms even with no fault. At about 200, a
+second run of the first column gave p99s of 25 ms (updates) and 10 ms (commands), and 86 ms at most with a broker fault.
 
 `bench/devices latency --seconds 4 [--devices 100000]`: 100,000 updates a second, 100 subscribers, 200 commands a second, and a run of a
 small detector. No update was skipped, disordered or marked, and no train was lost.
@@ -64,4 +65,8 @@ Tango sends each event at once, so at low rates its median delay is the better o
   watchdog, and raises Tango's queue limits from 1,000.
 - A command-line client joined its broker threads on exit, so a paused broker would have held it for a connect timeout. They are now
   left behind after 50 ms; `set` then took 82 ms with one broker paused.
+- A subscriber crashed in `pthread_mutex_lock` during a trial with no window (`alternatives/devices_no_window.patch`) at a million
+  updates a second on an overloaded machine, so that trial gave no figure. The likely cause is in nats.c 3.4.1: its reading thread uses
+  a subscription without holding it, and a connection that its ping timer has closed says so before that thread has ended.
+  Subscriptions are now destroyed only after the closed callback.
 - ThreadSanitizer found that the bus and the server took their locks in opposite orders during start-up. The bus now listens only when told.

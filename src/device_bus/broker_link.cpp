@@ -79,9 +79,15 @@ class BrokerLink::Connection {
     // The protocol repairs what is dropped; the default handler would print to stderr.
     natsOptions_SetErrorHandler(
         raw_options, [](natsConnection*, natsSubscription*, natsStatus, void*) {}, nullptr);
+    auto held = std::make_unique<std::shared_ptr<Subscriptions>>(subscriptions_);
+    const auto release = [](natsConnection* /*connection*/, void* closure) {
+      delete static_cast<std::shared_ptr<Subscriptions>*>(closure);
+    };
+    natsOptions_SetClosedCB(raw_options, release, held.get());
     natsConnection* connection = nullptr;
     const natsStatus status = natsConnection_Connect(&connection, raw_options);
     connection_.reset(connection);
+    if (status == NATS_OK) std::ignore = held.release();
     return status == NATS_OK;
   }
 
@@ -92,7 +98,7 @@ class BrokerLink::Connection {
                                  held.get()) != NATS_OK) {
       return false;
     }
-    subscriptions_.emplace_back(subscription);
+    subscriptions_->emplace_back(subscription);
     natsSubscription_SetPendingLimits(subscription, -1, kMaxQueuedBytes);
     const auto release = [](void* closure) {
       delete static_cast<std::shared_ptr<Shared>*>(closure);
@@ -121,7 +127,10 @@ class BrokerLink::Connection {
                     static_cast<std::size_t>(natsMsg_GetDataLength(raw_message))});
   }
 
-  std::vector<Owned<natsSubscription, natsSubscription_Destroy>> subscriptions_;
+  // Shared with the closed callback. nats.c 3.4 calls a connection closed while its reading thread
+  // and error callbacks may still use a subscription, but runs that callback after both.
+  using Subscriptions = std::vector<Owned<natsSubscription, natsSubscription_Destroy>>;
+  std::shared_ptr<Subscriptions> subscriptions_ = std::make_shared<Subscriptions>();
   Owned<natsConnection, natsConnection_Destroy> connection_;
 };
 
