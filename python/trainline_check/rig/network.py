@@ -11,13 +11,13 @@ from contextlib import contextmanager
 
 from .waiting import wait_for
 
-HOME = "10.77.0.1"
+HOME = "198.18.0.1"
 MTU = 9000
 
 
 class Network:
     def __init__(self, nodes: Sequence[str]) -> None:
-        self.addresses = {node: f"10.77.0.{2 + index}" for index, node in enumerate(nodes)}
+        self.addresses = {node: f"198.18.0.{2 + index}" for index, node in enumerate(nodes)}
         self._holders: dict[str, subprocess.Popen[bytes]] = {}
         self._run(None, f"ip link add switch mtu {MTU} type bridge")
         # A bridge with no address of its own changes it as ports are added.
