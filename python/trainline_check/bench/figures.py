@@ -77,7 +77,7 @@ class Figures:
         lines += [f"{name:<34}{value:>10.3f}" for name, value in self.details.items()]
         lines += ["", f"{'role':<14}{'CPU-s per GB':>14}{'peak memory GB':>16}"]
         for role, usage in sorted(self.roles.items()):
-            lines.append(f"{role:<14}{usage.cpu_s / gb:>14.3f}{usage.peak_bytes / 1e9:>16.2f}")
+            lines.append(f"{role:<14}{usage.cpu_s / gb:>14.3f}{_peak_gb(usage.peak_bytes):>16}")
         lines += [f"{'(source)':<14}{self.source_cpu_s / gb:>14.3f}", "", *self.violations[:5]]
         checked = f"{self.pixels_checked:,} checked, {len(self.violations)} violations"
         return "\n".join(
@@ -87,8 +87,13 @@ class Figures:
                 f"trains:           {self.complete} complete, {self.partial} partial,"
                 f" {self.lost} lost",
                 f"input:            {self.input_gb_per_s:.3f} GB/s",
-                f"peak memory:      {self.peak_bytes / 1e9:.2f} GB",
+                f"peak memory:      {_peak_gb(self.peak_bytes)} GB",
                 f"trigger to saved: {self.trigger_to_saved or 'nothing was saved'}",
                 f"cost:             {self.cpu_s_per_gb:.3f} CPU-s per GB, without the source",
             ]
         )
+
+
+def _peak_gb(peak_bytes: int) -> str:
+    """Memory is not measured on other machines."""
+    return f"{peak_bytes / 1e9:.2f}" if peak_bytes else "?"

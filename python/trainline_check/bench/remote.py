@@ -7,6 +7,7 @@ leaves out etcd, NATS and any node that restarts.
 import argparse
 import sys
 import tempfile
+import time
 from collections import Counter, defaultdict
 from contextlib import closing
 from pathlib import Path
@@ -14,7 +15,7 @@ from pathlib import Path
 from ..chaos.attach import describe
 from ..history import OUTCOMES, Json, Row
 from ..judge.run import judge_run
-from ..rig.client import Client
+from ..rig.client import Client, CommandError
 from ..rig.hall import Hall
 from ..rig.recorder import Recording
 from ..rig.waiting import wait_for
@@ -32,6 +33,7 @@ def main() -> int:
     parser.add_argument("--seconds", type=float, default=30, help="length of the run")
     parser.add_argument("--dark", action="store_true", help="take a dark run first")
     parser.add_argument("--data-dir", type=Path, help="where the run is fetched to")
+    parser.add_argument("--history", type=Path, help="keep all that clients were told, as JSON")
     options = parser.parse_args()
 
     with (
@@ -40,7 +42,11 @@ def main() -> int:
     ):
         if options.dark:
             hall.take_dark(DARK_TRAINS)
-        figures = _measure(hall, options.seconds, Path(folder))
+        try:
+            figures = _measure(hall, options.seconds, Path(folder))
+        finally:
+            if options.history:
+                hall.cli.history.save(options.history)
         print(figures)
         return 0 if figures.lossless else 1
 
@@ -49,11 +55,15 @@ def _measure(hall: Hall, seconds: float, folder: Path) -> Figures:
     before = hall.cli.status()
     run = hall.record("--processing", "offset", seconds=seconds)
     print(f"run {run.run}, first trigger at {run.trigger_of(run.first):.1f}", flush=True)
-    totals = run.wait(seconds + _RECOVERY_S)
+    limit_s = seconds + _RECOVERY_S
+    totals = wait_for("the run to close", lambda: _totals(run, limit_s), limit_s)
     roles, source_cpu_s = _usage(before, hall.cli.status())
     _print_timeline(run)
 
-    judgement = judge_run(run.history, hall.truth, run.fetch(folder))
+    began = time.monotonic()
+    run.fetch(folder)
+    fetch_s = time.monotonic() - began
+    judgement = judge_run(run.history, hall.truth, folder)
     wait_for("`verify` to pass", lambda: run.verified() or None, _RECOVERY_S, 2)
     saved = [row.latency_s for row in run.history.heard().values() if row.saved]
     complete, partial, lost = (totals[outcome] for outcome in OUTCOMES)
@@ -69,7 +79,17 @@ def _measure(hall: Hall, seconds: float, folder: Path) -> Figures:
         trigger_to_saved=Latency.of(saved),
         pixels_checked=judgement.pixels_checked,
         violations=[str(violation) for violation in judgement.violations],
+        details={"fetch_s": fetch_s},
     )
+
+
+def _totals(run: Recording, limit_s: float) -> Json | None:
+    """None if `run wait` lost touch with the hall, as it does when every control node is down."""
+    try:
+        return run.wait(limit_s)
+    except CommandError as error:
+        print(error, flush=True)
+        return None
 
 
 def _usage(before: dict[str, Json], after: dict[str, Json]) -> tuple[dict[str, Usage], float]:
@@ -93,6 +113,12 @@ def _print_timeline(run: Recording) -> None:
         counts = "/".join(str(outcomes[outcome]) for outcome in OUTCOMES)
         latency = Latency.of(row.latency_s for row in rows if row.saved)
         print(f"{window * _WINDOW_S:>4} s  {counts:<10} {latency or ''}")
+    flawed = run.history.with_outcome("partial", "lost")
+    flaws = Counter(f"{row.outcome}, {row.reason}" for row in flawed)
+    for flaw, count in flaws.items():
+        print(f"{count} {flaw}")
+    latency = Latency.of(row.latency_s for row in run.history.heard().values() if row.saved)
+    print(f"closed at {run.sealed_at:.1f}; {latency}", flush=True)
 
 
 if __name__ == "__main__":
