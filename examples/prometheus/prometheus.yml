@@ -10,3 +10,9 @@ scrape_configs:
   - job_name: trainline
     file_sd_configs:
       - files: [targets.json]
+    # In a hall of several hosts:
+    # scheme: https
+    # tls_config:
+    #   ca_file: secrets/observer/node.crt
+    #   cert_file: secrets/observer/observer.crt
+    #   key_file: secrets/observer/key.pem

@@ -58,6 +58,7 @@ adu_per_photon = 66
 # count = 4
 
 # Where each node runs. Without entries, all run on this machine, on loopback.
+# With entries, every host needs a copy of secrets/node, which `trainline init --secrets` makes.
 [hosts]
 )";
 

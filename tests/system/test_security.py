@@ -16,9 +16,9 @@ from urllib.parse import urlsplit
 
 import device_halls
 import expect
-import pytest
 from device_halls import CAMERA, MOTOR, SERVERS
 
+from trainline_check.rig import viewers
 from trainline_check.rig.client import Client
 from trainline_check.rig.network import HOME
 from trainline_check.rig.waiting import wait_for
@@ -206,6 +206,20 @@ def test_a_hall_that_is_split_by_its_secrets_says_so(rig):
     assert hall.cli("run", "list").lines() == []
 
 
+def test_runs_outlast_a_change_of_secrets_and_old_ones_are_refused(rig):
+    hall = start(rig)
+    run = hall.record("--trains", 5)
+    run.wait()
+    former = machine(hall, "former", "operator")
+    hall.kill_everything()
+    shutil.rmtree(hall.folder / "secrets")
+    hall.cli("init", "--secrets").ok()
+    hall.start()
+    expect.flawless(hall, run)
+    reply = former("run", "delete", run.run, "--yes")
+    assert reply.code == 3 and "secrets differ" in reply.err
+
+
 def test_etcd_admits_only_nodes_and_metrics_any_rank(rig):
     hall = start(rig)
     ports = hall.cli.status()["control-0"]["ports"]
@@ -289,6 +303,19 @@ def test_the_console_needs_a_ticket_and_obeys_only_operators(rig):
     said = [log.read_text() for log in hall.folder.rglob("*.log")]
     said += [Path(f"/proc/{process.pid}/cmdline").read_text() for process in hall.processes()]
     assert not [secret for secret in secrets for text in said if secret in text]
+
+
+def test_a_browser_logs_in_and_gets_live_figures(rig):
+    hall = start(rig)
+    wait_for("the console", lambda: ask(port(hall, "control-0", CONSOLE), "/", tls(hall)))
+    console = machine(hall, "guest", "observer")("console").lines()[0]
+    with viewers.browser_page(ignore_https_errors=True) as page:
+        assert page.goto(console["url"]).status == 401
+        frames = []
+        page.on("websocket", lambda live: live.on("framereceived", lambda it: frames.append(it)))
+        assert page.goto(console["login_url"]).status == 200
+        assert page.url == console["url"]
+        wait_for("a message", lambda: page.wait_for_timeout(50) or frames or None)
 
 
 def resident_bytes(hall):

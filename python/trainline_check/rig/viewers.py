@@ -34,7 +34,9 @@ def console_url(hall: Hall, control: int = 0) -> str:
 
 
 @contextmanager
-def browser_page(width: int = 1920, height: int = 1080) -> Iterator[Page]:
+def browser_page(
+    width: int = 1920, height: int = 1080, ignore_https_errors: bool = False
+) -> Iterator[Page]:
     """An empty page in the headless `chromium` that is on the PATH."""
     if not (program := shutil.which("chromium")):
         raise FileNotFoundError("chromium is not on the PATH")
@@ -42,7 +44,9 @@ def browser_page(width: int = 1920, height: int = 1080) -> Iterator[Page]:
         sync_playwright() as driver,
         closing(driver.chromium.launch(executable_path=program, args=_CHROMIUM_OPTIONS)) as browser,
     ):
-        yield browser.new_page(viewport={"width": width, "height": height})
+        yield browser.new_page(
+            viewport={"width": width, "height": height}, ignore_https_errors=ignore_https_errors
+        )
 
 
 class ConsoleSocket:
