@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include <csignal>
+#include <cstdlib>
 #include <memory>
 #include <string>
 
@@ -21,6 +22,8 @@ std::pair<CLI::App&, Arguments&> add_device_command(
     Exit (*handler)(const Invocation&, devices::Client&, const Arguments&)) {
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& command = commands.add(name, help, [arguments, handler](const Invocation& invocation) {
+    // Only the hall's own authority is needed, and nats.c would take 0.1 s to read the system's.
+    ::setenv("SSL_CERT_FILE", "/dev/null", 1);
     devices::Client client(invocation.config());
     try {
       return handler(invocation, client, *arguments);

@@ -9,6 +9,8 @@
 #include <mutex>
 #include <shared_mutex>
 
+#include "base/check.h"
+
 namespace trainline::devices {
 namespace {
 
@@ -35,6 +37,26 @@ bool secure(natsOptions* options, const security::Credentials& own) {
          natsOptions_SetExpectedHostname(options, security::kServerName) == NATS_OK &&
          natsOptions_SetCertificatesChain(options, to_pem(own.certificate(own.rank)).c_str(),
                                           to_pem(own.key).c_str()) == NATS_OK;
+}
+
+using Options = Owned<natsOptions, natsOptions_Destroy>;
+
+// With TLS, nats.c first parses all of the system's authorities: too slow to repeat for each retry.
+Options make_options(const std::string& url, const security::Credentials* credentials) {
+  natsOptions* options = nullptr;
+  check(natsOptions_Create(&options) == NATS_OK, "there is memory for options");
+  check(credentials == nullptr || secure(options, *credentials), "nats.c takes the credentials");
+  natsOptions_SetURL(options, url.c_str());
+  natsOptions_SetAllowReconnect(options, false);
+  natsOptions_SetSendAsap(options, true);
+  natsOptions_SetTimeout(options, kConnectTimeoutMs);
+  natsOptions_SetWriteDeadline(options, kWriteDeadlineMs);
+  natsOptions_SetPingInterval(options, kPingIntervalMs);
+  natsOptions_SetMaxPingsOut(options, kMaxPingsOut);
+  // The protocol repairs what is dropped; the default handler would print to stderr.
+  natsOptions_SetErrorHandler(
+      options, [](natsConnection*, natsSubscription*, natsStatus, void*) {}, nullptr);
+  return Options(options);
 }
 
 struct Letter {
@@ -64,28 +86,14 @@ struct BrokerLink::Shared : std::enable_shared_from_this<Shared> {
 
 class BrokerLink::Connection {
  public:
-  bool open(const std::string& url, const security::Credentials* credentials) {
-    natsOptions* raw_options = nullptr;
-    if (natsOptions_Create(&raw_options) != NATS_OK) return false;
-    const Owned<natsOptions, natsOptions_Destroy> options(raw_options);
-    if (credentials != nullptr && !secure(raw_options, *credentials)) return false;
-    natsOptions_SetURL(raw_options, url.c_str());
-    natsOptions_SetAllowReconnect(raw_options, false);
-    natsOptions_SetSendAsap(raw_options, true);
-    natsOptions_SetTimeout(raw_options, kConnectTimeoutMs);
-    natsOptions_SetWriteDeadline(raw_options, kWriteDeadlineMs);
-    natsOptions_SetPingInterval(raw_options, kPingIntervalMs);
-    natsOptions_SetMaxPingsOut(raw_options, kMaxPingsOut);
-    // The protocol repairs what is dropped; the default handler would print to stderr.
-    natsOptions_SetErrorHandler(
-        raw_options, [](natsConnection*, natsSubscription*, natsStatus, void*) {}, nullptr);
+  bool open(natsOptions* options) {
     auto held = std::make_unique<std::shared_ptr<Subscriptions>>(subscriptions_);
     const auto release = [](natsConnection* /*connection*/, void* closure) {
       delete static_cast<std::shared_ptr<Subscriptions>*>(closure);
     };
-    natsOptions_SetClosedCB(raw_options, release, held.get());
+    natsOptions_SetClosedCB(options, release, held.get());
     natsConnection* connection = nullptr;
-    const natsStatus status = natsConnection_Connect(&connection, raw_options);
+    const natsStatus status = natsConnection_Connect(&connection, options);
     connection_.reset(connection);
     if (status == NATS_OK) std::ignore = held.release();
     return status == NATS_OK;
@@ -171,10 +179,11 @@ void BrokerLink::publish(std::string subject, std::shared_ptr<const std::string>
 }
 
 void BrokerLink::Shared::run(const std::string& url, const std::vector<std::string>& subjects) {
+  const Options options = make_options(url, credentials.get());
   while (true) {
     {
       Connection connection;
-      bool ready = connection.open(url, credentials.get());
+      bool ready = connection.open(options.get());
       for (const auto& subject : subjects) {
         ready = ready && connection.subscribe(subject, shared_from_this());
       }
