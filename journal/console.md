@@ -63,6 +63,8 @@ hall with a dead front-end and paused storage.
   asks again. The socket now reports a full queue, and the request waits.
 - In the first screenshots at 1366 x 768 the Stop button lay outside its panel, and the last time on
   each plot was cut off.
+- The hit rate included the second that had just begun, so one train made the readout jump from 10%
+  to 50%. A second now appears with its last train.
 - The hit rate's readout looked back 3 s. With a front-end dead, every train waits out `buffer_s`
   before it is assembled, so the readout was often blank.
 

@@ -25,6 +25,7 @@ void Timeline::add(TrainId train, const TrainResult& result) {
   Second& second = seconds_[second_of(beat_.trigger_of(train))];
   second.frames += result.frames;
   second.hits += result.hits;
+  filling_ = std::max(filling_, second_of(beat_.trigger_of(train + 1)));
 }
 
 void Timeline::forget_old(WallTime now) {
@@ -70,7 +71,8 @@ Json Timeline::series(WallTime now) const {
   for (std::int64_t at = first; at < first + kSeconds; ++at) {
     const auto found = seconds_.find(at);
     const Second second = found == seconds_.end() ? Second{} : found->second;
-    hit_rate.push_back(second.frames == 0 ? Json() : Json(1.0 * second.hits / second.frames));
+    const bool measured = second.frames != 0 && at != filling_;
+    hit_rate.push_back(measured ? Json(1.0 * second.hits / second.frames) : Json());
     raw_rate.push_back(second.counted ? Json(second.raw_bytes) : Json());
     stored_rate.push_back(second.counted ? Json(second.stored_bytes) : Json());
   }

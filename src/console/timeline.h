@@ -42,6 +42,7 @@ class Timeline {
 
   Beat beat_;
   WallTime began_;
+  std::int64_t filling_ = 0;  // The next result's second. Its first few trains would mislead.
   std::map<TrainId, Outcome> outcomes_;
   std::map<std::int64_t, Second> seconds_;
 };

@@ -7,11 +7,11 @@ import karabo_bridge
 import numpy as np
 import pytest
 import zmq
+from reference import LARGEST
+from science import ADU_PER_PHOTON
 
 from trainline_check.rig import faults, viewers
 from trainline_check.rig.viewers import BRIDGE_SOURCE
-
-ADU_PER_PHOTON = 66
 
 
 def read(client, wanted=lambda data: True):
@@ -60,7 +60,8 @@ def test_listed_frames_arrive_corrected_with_their_metadata(rig, server, client)
     run.wait()
     with h5py.File(run.fetch(rig.folder / "run") / "calibration/offset.h5") as file:
         offsets = file["offset"][:, positions].swapaxes(0, 1)
-    photons = (raw_frames(hall, train, positions).astype(int) - offsets) / ADU_PER_PHOTON
+    adu = raw_frames(hall, train, positions).astype(int) - offsets
+    photons = adu.clip(-LARGEST, LARGEST) / ADU_PER_PHOTON
     good = ~np.isnan(image)
     assert (image.dtype, image.shape) == ("f4", photons.shape)
     assert good.mean() > 0.9
@@ -75,7 +76,8 @@ def test_between_runs_and_with_no_dark_run_frames_are_raw_and_say_so(rig):
     ):
         data, meta = read(reader, lambda data: all(data["modulesPresent"]))
     assert (data["run"], data["image.unit"]) == (0, "raw ADU")
-    assert np.array_equal(data["image.data"], raw_frames(hall, meta["timestamp.tid"], [0, 1]))
+    raw = raw_frames(hall, meta["timestamp.tid"], [0, 1])
+    assert np.array_equal(data["image.data"], raw.clip(0, LARGEST))
 
 
 def test_hits_are_the_sources_own_and_a_missing_module_is_nan(rig):

@@ -9,6 +9,7 @@ import device_halls
 import numpy as np
 import pytest
 from device_halls import MOTOR
+from reference import LARGEST
 from websockets.exceptions import InvalidStatus
 from websockets.sync.client import connect
 
@@ -120,7 +121,7 @@ def test_the_image_holds_the_detectors_pixels(rig):
     for module in range(4):
         frame = hall.truth.frames(module, [image["train_id"]], False)[0][image["position"]]
         bottom_up = pixels[::-1][module * (shape.cols + 3) :]
-        assert np.array_equal(bottom_up[: shape.cols], frame.T)
+        assert np.array_equal(bottom_up[: shape.cols], frame.T.clip(0, LARGEST))
 
 
 def await_bottleneck(hall, wanted):

@@ -77,6 +77,7 @@ TEST(Timeline, CountsAVerdictOnceAndClaimsNothingOfSecondsThatItMissed) {
   timeline.add(shape, verdict);
   timeline.add(shape, verdict);
   timeline.add(verdict.train, {.frames = 8, .hits = 2});
+  timeline.add(verdict.train + 10, {.frames = 8, .hits = 8});  // Its second has only begun.
   for (const auto later : {1s, 2s, 3s}) timeline.forget_old(start + later);
 
   const Json series = timeline.series(start + 3s);
