@@ -117,11 +117,12 @@ def _measure(
     hall.start()
     hall.take_dark()
     with (
-        viewers.browser_page() as page,
+        # With capped links the hall has credentials, and signs its own certificate.
+        viewers.browser_page(ignore_https_errors=bool(options.entry_s)) as page,
         viewers.bridge(hall) as bridge,
         ThreadPoolExecutor() as threads,
     ):
-        page.goto(viewers.console_url(hall))
+        page.goto(hall.cli("console").lines()[0]["login_url"])
         page.wait_for_selector("#image canvas[data-train]")
         page.evaluate(_NOTE_SIGHTINGS)
         # The client is reading before the run starts, as the page is.
