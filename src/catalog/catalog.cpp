@@ -10,7 +10,7 @@ namespace trainline {
 namespace {
 
 constexpr std::uint32_t kSnapshotVersion = 1;
-constexpr std::size_t kMostDeletedRequests = 256;
+constexpr std::size_t kMostRemembered = 1024;  // Deleted requests, and withdrawn ones.
 constexpr std::size_t kMostTunings = 64;
 constexpr std::uint64_t kHistoryMultiplier = 0x9e3779b97f4a7c15;
 
@@ -31,6 +31,11 @@ bool is_well_formed(const Verdict& verdict, unsigned modules) {
   const unsigned present = verdict.present().size();
   return verdict.pieces.size() == modules && present > 0 &&
          verdict.outcome == (present == modules ? Outcome::complete : Outcome::partial);
+}
+
+void remember(std::vector<std::uint64_t>& requests, std::uint64_t request) {
+  if (requests.size() >= kMostRemembered) requests.erase(requests.begin());
+  requests.push_back(request);
 }
 
 void count(Run& run, const Verdict& verdict) {
@@ -112,6 +117,15 @@ const Run* Catalog::started_by(std::uint64_t request) const {
   return nullptr;
 }
 
+bool Catalog::is_withdrawn(std::uint64_t request) const {
+  return std::ranges::count(state_.withdrawn_requests, request) != 0;
+}
+
+bool Catalog::is_spent(std::uint64_t request) const {
+  return started_by(request) != nullptr || is_withdrawn(request) ||
+         std::ranges::count(state_.deleted_requests, request) != 0;
+}
+
 const Run* Catalog::triggering_at(WallTime time) const {
   for (const Run& run : state_.runs | std::views::reverse | std::views::values) {
     if (!run.last) return &run;
@@ -155,8 +169,7 @@ bool Catalog::execute(const StartRun& command) {
       (command.last && *command.last < command.first)) {
     return false;
   }
-  if (started_by(command.request) != nullptr ||
-      std::ranges::count(state_.deleted_requests, command.request) != 0 ||
+  if (is_spent(command.request) ||
       triggering_at(settings.beat.trigger_of(command.first)) != nullptr) {
     return false;
   }
@@ -186,6 +199,12 @@ bool Catalog::execute(const StartRun& command) {
   return true;
 }
 
+bool Catalog::execute(const WithdrawStart& command) {
+  if (is_spent(command.request)) return false;
+  remember(state_.withdrawn_requests, command.request);
+  return true;
+}
+
 bool Catalog::execute(const StopRun& command) {
   Run* run = live_run(command.run);
   if (run == nullptr) return false;
@@ -200,9 +219,7 @@ bool Catalog::execute(const StopRun& command) {
 bool Catalog::execute(const DeleteRun& command) {
   Run* run = live_run(command.run);
   if (run == nullptr || !run->all_decided()) return false;
-  std::vector<std::uint64_t>& requests = state_.deleted_requests;
-  if (requests.size() == kMostDeletedRequests) requests.erase(requests.begin());
-  requests.push_back(run->request);
+  remember(state_.deleted_requests, run->request);
   run->deleted = true;
   run->verdicts.clear();
   run->readings.clear();

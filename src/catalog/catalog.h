@@ -26,7 +26,8 @@ class Catalog {
     RunId newest_run{};
     std::map<RunId, Run> runs;
     std::vector<std::uint64_t> deleted_requests;  // So that a late start cannot revive a run.
-    std::vector<Tuning> tunings;                  // The last few, oldest first.
+    std::vector<std::uint64_t> withdrawn_requests;
+    std::vector<Tuning> tunings;  // The last few, oldest first.
   };
   // Told of each command that took effect, and of each barrier.
   using Observer = std::function<void(const Command&)>;
@@ -58,6 +59,7 @@ class Catalog {
 
   [[nodiscard]] const Run* find(RunId run) const;
   [[nodiscard]] const Run* started_by(std::uint64_t request) const;
+  [[nodiscard]] bool is_withdrawn(std::uint64_t request) const;
   // A run that has triggers at or after `time`.
   [[nodiscard]] const Run* triggering_at(WallTime time) const;
   [[nodiscard]] const Placement* placement(RangeKey range) const;
@@ -77,7 +79,9 @@ class Catalog {
   bool execute(const RecordConstants& command);
   bool execute(const RecordReadings& command);
   bool execute(const Retune& command);
+  bool execute(const WithdrawStart& command);
 
+  [[nodiscard]] bool is_spent(std::uint64_t request) const;
   Run* live_run(RunId run);
   Placement* find_placement(RangeKey range);
   void close_what_is_decided(Run& run, TrainId train);

@@ -75,8 +75,13 @@ struct Retune {
   Tuning tuning;
 };
 
+// Takes effect only if the request has started no run. From then on it never will.
+struct WithdrawStart {
+  std::uint64_t request = 0;
+};
+
 using Command = std::variant<Barrier, StartRun, StopRun, DeleteRun, Decide, Place, Hold,
-                             RecordConstants, RecordReadings, Retune>;
+                             RecordConstants, RecordReadings, Retune, WithdrawStart>;
 
 // One append to the replicated log.
 struct LogEntry {

@@ -2,12 +2,13 @@
 
 #include <fmt/format.h>
 
+#include "protocol/petition.h"
+
 namespace trainline {
 namespace {
 
 using Kind = ClientError::Kind;
 
-constexpr Duration kSilence = 700ms;  // Then another control node is asked.
 constexpr Duration kRepeat = 300ms;
 constexpr Duration kPatience = 10s;  // Then the outcome is unknown.
 
@@ -41,52 +42,26 @@ std::optional<RunId> granted(const std::optional<Reply>& reply) {
 
 }  // namespace
 
-std::optional<Reply> Petition::poll(Duration pause) {
-  const Instant now = session_.host().now();
-  if (auto reply = session_.take_reply(id_)) {
-    silent_.reset();
-    send_at_ = now + pause;
-    return reply;
-  }
-  if (now < send_at_) return std::nullopt;
-  if (const auto control = next_control()) {
-    session_.host().send(*control, request_);
-    silent_ = control;
-    send_at_ = now + kSilence;
-  }
-  return std::nullopt;
-}
-
-std::optional<NodeId> Petition::next_control() {
-  if (!silent_) return session_.mirror().feed();
-  const unsigned controls = session_.config().hall.control;
-  for (unsigned hop = 1; hop <= controls; ++hop) {
-    const NodeId control = control_node((silent_->index + hop) % controls);
-    if (session_.host().linked(control)) return control;
-  }
-  return std::nullopt;
-}
-
 Session::Step start_step(Session& session, StartRequest request, RunId& started) {
   request.request = session.host().random();
   return [&session, &started, id = request.request,
-          petition = Petition(session, request.request, request),
+          petition = StartPetition(session.host(), session.mirror(), request),
           deadline = Deadline(session, "the run may or may not have started")]() mutable {
-    if (const Run* run = session.catalog().started_by(id)) {
-      started = run->id;
-      return true;
-    }
-    deadline.enforce();
-    granted(petition.poll(kSilence));  // A yes shows in the catalog as well.
-    return false;
+    const std::optional<RunId> run = granted(petition.pursue(session.take_reply(id)));
+    if (!run) deadline.enforce();
+    started = run.value_or(RunId{});
+    return run.has_value();
   };
 }
 
 Session::Step stop_step(Session& session, RunId& stopped) {
   const std::uint64_t id = session.host().random();
-  return [&stopped, petition = Petition(session, id, StopRequest{id}),
+  return [&session, &stopped, id,
+          petition = Petition(session.host(), session.mirror(), StopRequest{id}),
           deadline = Deadline(session, "the run may or may not have stopped")]() mutable {
-    const std::optional<RunId> run = granted(petition.poll(kRepeat));
+    const std::optional<Reply> reply = session.take_reply(id);
+    petition.pursue(reply.has_value(), kRepeat);
+    const std::optional<RunId> run = granted(reply);
     if (!run) deadline.enforce();
     stopped = run.value_or(RunId{});
     return run.has_value();

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "client/run_control.h"
 #include "client/run_facts.h"
+#include "protocol/petition.h"
 
 namespace trainline {
 namespace {
@@ -68,11 +68,14 @@ Session::Step drain_step(Session& session, RunId id) {
 
 Session::Step constants_in_use_step(Session& session, RunId id) {
   const std::uint64_t request = session.host().random();
-  return [&session, id,
-          petition = Petition(session, request, ConstantsRequest{request, id})]() mutable {
+  return [&session, id, request,
+          petition =
+              Petition(session.host(), session.mirror(), ConstantsRequest{request, id})]() mutable {
     const Run& run = session.run(id);
     if (!run.settings.dark || !run.has_constants()) return true;
-    if (const auto reply = petition.poll(kAskBuildersEvery)) {
+    const std::optional<Reply> reply = session.take_reply(request);
+    petition.pursue(reply.has_value(), kAskBuildersEvery);
+    if (reply) {
       if (reply->result == Kind::done) return true;
       if (reply->result == Kind::failed || reply->result == Kind::bad_request) {
         throw ClientError(reply->result, reply->cause);

@@ -80,6 +80,7 @@ void RunDesk::accept(NodeId client, std::uint64_t id, std::optional<StartRequest
 std::optional<Reply> RunDesk::pursue_start(std::uint64_t id, Request& request) {
   const Catalog& catalog = keeper_.catalog();
   if (const Run* run = catalog.started_by(id)) return Reply{id, Result::done, run->id, {}};
+  if (catalog.is_withdrawn(id)) return Reply{id, Result::refused, {}, "it has been withdrawn"};
   const StartRequest& start = request.start.value();
   const bool waited = host_.now() - request.received > kWaitFor;
   const RunSettings settings = settings_for(config_, catalog, start);

@@ -35,6 +35,7 @@ class CatalogMirror {
   [[nodiscard]] bool forked() const { return forked_; }
   // A control node that can write to the log has answered lately.
   [[nodiscard]] bool in_contact();
+  [[nodiscard]] unsigned control_nodes() const { return controls_.size(); }
   // The control node that requests should go to.
   [[nodiscard]] std::optional<NodeId> feed() const { return feed_; }
 

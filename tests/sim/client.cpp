@@ -5,7 +5,7 @@
 namespace trainline::sim {
 namespace {
 
-constexpr Duration kAskAgainAfter = 1s;
+constexpr Duration kAskAgainAfter = 300ms;
 constexpr unsigned kTrainsAtOnce = 256;  // Storage refuses what its queue cannot hold.
 
 }  // namespace
@@ -34,42 +34,42 @@ Client::Client(Host& host, const Config& config, World& world, Checker& checker)
 
 Client::Pending<Reply> Client::start(StartRequest request) {
   request.request = host_.random();
-  return ask(request.request, request);
+  const auto added = starts_.emplace(request.request, Start{{host_, mirror_, request}}).first;
+  Pending<Reply> reply = added->second.reply;
+  pursue_requests();
+  return reply;
 }
 
 Client::Pending<Reply> Client::stop() {
   const StopRequest request{host_.random()};
-  return ask(request.request, request);
-}
-
-Client::Pending<Reply> Client::ask(std::uint64_t number, Message message) {
-  auto reply = std::make_shared<std::optional<Reply>>();
-  requests_[number] = {std::move(message), reply};
-  send_requests();
+  const auto added = stops_.emplace(request.request, Stop{{host_, mirror_, request}}).first;
+  Pending<Reply> reply = added->second.reply;
+  pursue_requests();
   return reply;
 }
 
-void Client::send_requests() {
-  for (auto& [number, request] : requests_) {
-    if (!mirror_.feed() || host_.now() - request.sent < kAskAgainAfter) continue;
-    request.sent = host_.now();
-    ++request.tries;
-    host_.send(*mirror_.feed(), request.message);
+void Client::pursue_requests(const Reply* heard) {
+  const auto reply_to = [&](std::uint64_t id) {
+    return heard != nullptr && heard->request == id ? std::optional(*heard) : std::nullopt;
+  };
+  for (auto& [id, start] : starts_) {
+    const std::optional<Reply> reply = *start.reply = start.petition.pursue(reply_to(id));
+    if (!reply) continue;
+    world_.note("the client concludes {}", show(Message{*reply}));
+    if (reply->result == Reply::Result::done) {
+      checker_.on_started(id, reply->run);
+    } else {
+      checker_.on_refused(id);
+    }
   }
-}
-
-void Client::receive(const Reply& reply) {
-  const auto found = requests_.find(reply.request);
-  if (found == requests_.end() || reply.result == Reply::Result::unknown) return;
-  const Request request = std::move(requests_.extract(found).mapped());
-  world_.note("the client hears {}", show(Message{reply}));
-  *request.reply = reply;
-  if (!std::holds_alternative<StartRequest>(request.message)) return;
-  if (reply.result == Reply::Result::done) {
-    checker_.on_started(reply.request, reply.run);
-  } else if (request.tries == 1) {  // Otherwise an earlier try may yet take effect.
-    checker_.on_refused(reply.request);
+  for (auto& [id, stop] : stops_) {
+    const std::optional<Reply> reply = reply_to(id);
+    stop.petition.pursue(reply.has_value(), kAskAgainAfter);
+    if (reply && reply->result != Reply::Result::unknown) *stop.reply = reply;
   }
+  const auto is_answered = [](const auto& entry) { return entry.second.reply->has_value(); };
+  std::erase_if(starts_, is_answered);
+  std::erase_if(stops_, is_answered);
 }
 
 Client::Pending<bool> Client::read_back(RunId run) {
@@ -144,9 +144,10 @@ Client::Pending<std::size_t> Client::audit(RunId id) {
 }
 
 void Client::on_message(NodeId from, const Message& message, const Bytes& payload) {
-  if (const auto* reply = std::get_if<Reply>(&message)) return receive(*reply);
-  if (mirror_.on_message(from, message, payload) || reader_.on_message(from, message)) return;
-  receiver_.on_message(from, message, payload);
+  if (!mirror_.on_message(from, message, payload) && !reader_.on_message(from, message)) {
+    receiver_.on_message(from, message, payload);
+  }
+  pursue_requests(std::get_if<Reply>(&message));
 }
 
 void Client::on_link(NodeId peer, bool up) {
@@ -159,7 +160,7 @@ Duration Client::on_tick() {
   mirror_.on_tick();
   receiver_.on_tick();
   reader_.on_tick();
-  send_requests();
+  pursue_requests();
   read_on();
   return 50ms;
 }

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "protocol/catalog_mirror.h"
+#include "protocol/petition.h"
 #include "protocol/range_reader.h"
 #include "sim/checker.h"
 
@@ -39,17 +40,17 @@ class Client final : public Node {
   }
 
  private:
-  struct Request {
-    Message message;
-    Pending<Reply> reply;
-    Instant sent{};
-    unsigned tries = 0;
+  struct Start {
+    StartPetition petition;
+    Pending<Reply> reply = std::make_shared<std::optional<Reply>>();
+  };
+  struct Stop {
+    Petition petition;
+    Pending<Reply> reply = std::make_shared<std::optional<Reply>>();
   };
   struct Reading;
 
-  Pending<Reply> ask(std::uint64_t number, Message message);
-  void send_requests();
-  void receive(const Reply& reply);
+  void pursue_requests(const Reply* heard = nullptr);
   void read_on();
   void read_range(RangeKey range, const LedgerBlock& block,
                   const std::shared_ptr<Reading>& reading);
@@ -60,7 +61,8 @@ class Client final : public Node {
   CatalogMirror mirror_;
   PieceReceiver receiver_;
   RangeReader reader_;
-  std::map<std::uint64_t, Request> requests_;
+  std::map<std::uint64_t, Start> starts_;
+  std::map<std::uint64_t, Stop> stops_;
   std::shared_ptr<Reading> reading_;
 };
 

@@ -187,8 +187,6 @@ class Scenario {
       if (!reply || reply->result != Reply::Result::refused || world_.now() - began > kRestWithin) {
         return world_.fail("no run could be started: {}", reply ? reply->cause : "no answer");
       }
-      // A refusal may be of a repeat, whose first try has since started a run.
-      if (!request.trains && hall_.catalog().triggering_at(WallTime::max())) break;
       if (world_.now() - began > 20s) schedule_.relent();  // Such as a full disk.
       hall_.wait(random_.between(20ms, 300ms));
     }

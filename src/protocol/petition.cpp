@@ -1,0 +1,57 @@
+#include "protocol/petition.h"
+
+namespace trainline {
+namespace {
+
+using Result = Reply::Result;
+
+constexpr Duration kSilence = 700ms;  // Then another control node is asked.
+constexpr Duration kWithdrawAgainAfter = 300ms;
+
+}  // namespace
+
+void Petition::pursue(bool answered, Duration pause) {
+  const Instant now = host_.now();
+  if (answered) {
+    silent_.reset();
+    send_at_ = now + pause;
+    return;
+  }
+  if (now < send_at_) return;
+  if (const auto control = next_control()) {
+    host_.send(*control, request_);
+    ++copies_sent_;
+    silent_ = control;
+    send_at_ = now + kSilence;
+  }
+}
+
+std::optional<NodeId> Petition::next_control() {
+  if (!silent_) return mirror_.feed();
+  const unsigned controls = mirror_.control_nodes();
+  for (unsigned hop = 1; hop <= controls; ++hop) {
+    const NodeId control = control_node((silent_->index + hop) % controls);
+    if (host_.linked(control)) return control;
+  }
+  return std::nullopt;
+}
+
+std::optional<Reply> StartPetition::pursue(const std::optional<Reply>& heard) {
+  const Catalog& catalog = mirror_.catalog();
+  if (const Run* run = catalog.started_by(id_)) return Reply{id_, Result::done, run->id, {}};
+  if (!refusal_ && heard && heard->result != Result::done && heard->result != Result::unknown) {
+    refusal_ = heard;
+  }
+  if (!refusal_) {
+    petition_.pursue(heard.has_value(), kSilence);
+    return std::nullopt;
+  }
+  if (petition_.copies_sent() == 1 || catalog.is_withdrawn(id_)) return refusal_;
+  if (host_.now() >= withdraw_at_) {
+    mirror_.propose({WithdrawStart{id_}}, withdrawals_++);
+    withdraw_at_ = host_.now() + kWithdrawAgainAfter;
+  }
+  return std::nullopt;
+}
+
+}  // namespace trainline
