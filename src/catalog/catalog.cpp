@@ -4,12 +4,12 @@
 #include <ranges>
 
 #include "base/archive.h"
+#include "catalog/format.h"
 #include "catalog/layout.h"
 
 namespace trainline {
 namespace {
 
-constexpr std::uint32_t kSnapshotVersion = 1;
 constexpr std::size_t kMostRemembered = 1024;  // Deleted requests, and withdrawn ones.
 constexpr std::size_t kMostTunings = 64;
 constexpr std::uint64_t kHistoryMultiplier = 0x9e3779b97f4a7c15;
@@ -60,10 +60,11 @@ void count(Run& run, const Verdict& verdict) {
 
 }  // namespace
 
-std::string encode_entry(const LogEntry& entry) { return to_archive(entry); }
+std::string encode_entry(const LogEntry& entry) { return with_format_mark(to_archive(entry)); }
 
 void Catalog::apply(std::string_view entry, const Observer& observer) {
-  const std::optional<LogEntry> decoded = from_archive<LogEntry>(entry);
+  const std::optional<std::string_view> body = without_format_mark(entry);
+  const std::optional<LogEntry> decoded = body ? from_archive<LogEntry>(*body) : std::nullopt;
   if (!decoded) invariant_broken("the log holds only entries", std::source_location::current());
   if (state_.index++ == 0) state_.identity = decoded->nonce | 1U;
   state_.history = state_.history * kHistoryMultiplier + decoded->nonce;
@@ -75,12 +76,11 @@ void Catalog::apply(std::string_view entry, const Observer& observer) {
   }
 }
 
-std::string Catalog::snapshot() const { return to_archive(kSnapshotVersion) + to_archive(state_); }
+std::string Catalog::snapshot() const { return with_format_mark(to_archive(state_)); }
 
 std::optional<Catalog> Catalog::from_snapshot(std::string_view snapshot) {
-  const std::string version = to_archive(kSnapshotVersion);
-  if (!snapshot.starts_with(version)) return std::nullopt;
-  std::optional<State> state = from_archive<State>(snapshot.substr(version.size()));
+  const std::optional<std::string_view> body = without_format_mark(snapshot);
+  std::optional<State> state = body ? from_archive<State>(*body) : std::nullopt;
   if (!state) return std::nullopt;
   Catalog catalog;
   catalog.state_ = std::move(*state);

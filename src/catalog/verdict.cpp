@@ -1,6 +1,7 @@
 #include "catalog/verdict.h"
 
 #include "base/archive.h"
+#include "catalog/format.h"
 
 namespace trainline {
 namespace {
@@ -9,6 +10,11 @@ struct StoredLedger {
   LedgerBlock verdicts;
   std::string readings;  // Encoded, as most readers want only the verdicts.
 };
+
+std::optional<StoredLedger> read_stored(const Bytes& bytes) {
+  const std::optional<std::string_view> body = without_format_mark(bytes.text());
+  return body ? from_archive<StoredLedger>(*body) : std::nullopt;
+}
 
 }  // namespace
 
@@ -55,16 +61,16 @@ ModuleSet Verdict::present() const {
 }
 
 Bytes encode_ledger(const LedgerBlock& block, const std::vector<Readings>& readings) {
-  return Bytes::copy_of(to_archive(StoredLedger{block, to_archive(readings)}));
+  return Bytes::copy_of(with_format_mark(to_archive(StoredLedger{block, to_archive(readings)})));
 }
 
 std::optional<LedgerBlock> decode_ledger(const Bytes& bytes) {
-  auto stored = from_archive<StoredLedger>(bytes.text());
+  auto stored = read_stored(bytes);
   return stored ? std::optional(std::move(stored->verdicts)) : std::nullopt;
 }
 
 std::optional<std::vector<Readings>> decode_readings(const Bytes& ledger) {
-  const auto stored = from_archive<StoredLedger>(ledger.text());
+  const auto stored = read_stored(ledger);
   return stored ? from_archive<std::vector<Readings>>(stored->readings) : std::nullopt;
 }
 

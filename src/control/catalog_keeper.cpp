@@ -1,6 +1,11 @@
 #include "control/catalog_keeper.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
+#include <stdexcept>
+
+#include "catalog/format.h"
 
 namespace trainline {
 namespace {
@@ -16,6 +21,14 @@ constexpr Duration kUnwritableAfter = 1500ms;
 constexpr std::size_t kRecentBytes = 1 << 20;
 constexpr std::size_t kEntryOverhead = 256;
 constexpr std::size_t kCompactFrom = 512 << 10;
+
+void require_own_format(std::string_view what, std::uint64_t index, std::string_view stored) {
+  if (without_format_mark(stored)) return;
+  throw std::runtime_error(
+      fmt::format("{} {} of the catalog was written by another version of Trainline (this one "
+                  "reads format {}). Run that version, or give the hall an empty hall.data_dir",
+                  what, index, kFormatMark));
+}
 
 }  // namespace
 
@@ -58,6 +71,7 @@ void CatalogKeeper::on_tick(bool may_compact) {
 
 void CatalogKeeper::on_entry(std::uint64_t index, std::string_view entry) {
   check(index == catalog_.index() + 1, "the log has no gaps");
+  require_own_format("log entry", index, entry);
   applied_ = host_.now();
   recent_.push_back({catalog_.history(), index, std::string(entry)});
   const Message message = recent_.back();
@@ -77,7 +91,12 @@ void CatalogKeeper::on_entry(std::uint64_t index, std::string_view entry) {
 }
 
 void CatalogKeeper::on_snapshot(std::uint64_t index, std::string_view snapshot) {
-  catalog_ = index == 0 ? Catalog{} : Catalog::from_snapshot(snapshot).value();
+  if (index != 0) require_own_format("snapshot", index, snapshot);
+  std::optional<Catalog> stored = index == 0 ? Catalog{} : Catalog::from_snapshot(snapshot);
+  if (!stored) {
+    throw std::runtime_error(fmt::format("snapshot {} of the catalog is damaged", index));
+  }
+  catalog_ = std::move(*stored);
   check(catalog_.index() == index, "a snapshot is stored under its own index");
   recent_.clear();
   recent_bytes_ = 0;

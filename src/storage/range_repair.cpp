@@ -55,7 +55,12 @@ void RangeRepair::get_ledger() {
 void RangeRepair::plan_trains(const Piece& ledger) {
   if (is_discarded(context_.catalog, range_)) return end();  // The next pass removes its files.
   check(digest_of(ledger.bytes) == placement_.ledger, "a ledger block is the catalog's");
-  ledger_ = decode_ledger(ledger.bytes).value();
+  std::optional<LedgerBlock> block = decode_ledger(ledger.bytes);
+  if (!block) {
+    result_.obstacle = "its ledger was written by another version of Trainline";
+    return end();
+  }
+  ledger_ = std::move(*block);
   share_ =
       share_of_trains(context_.catalog, range_, placement_, ledger_, context_.host.self().index);
   if (!holds(ledger.info)) keep(ledger);

@@ -184,6 +184,21 @@ TEST_P(FieldCase, AStartIsRefusedWithItsCause) {
   EXPECT_TRUE(hall.catalog().runs().empty());
 }
 
+TEST_P(FieldCase, AControlNodeNamesAStoredFormatThatItCannotRead) {
+  Hall& hall = open();
+  hall.log.on_commit = [](std::string_view) {};
+  std::string foreign = GetParam() % 2 == 0 ? encode_entry({}) : hall.catalog().snapshot();
+  foreign.front() = 'x';
+  if (GetParam() % 2 == 0) {
+    hall.log.commit(foreign);
+  } else {
+    suffer(on_all(hall, Role::control, crash), 0s);
+    hall.log.compact(hall.catalog().index(), foreign);
+  }
+  EXPECT_THAT([&] { hall.wait(5s); },
+              testing::ThrowsMessage<std::exception>(HasSubstr("another version of Trainline")));
+}
+
 INSTANTIATE_TEST_SUITE_P(Sim, FieldCase, kScriptSeeds);
 
 }  // namespace

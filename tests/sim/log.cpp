@@ -25,8 +25,7 @@ void Log::commit(std::string entry) {
   world_.witness(crc32c(std::as_bytes(std::span(entry))));
   on_commit(entries_.emplace_back(std::move(entry)));
   if (options_.compact_every != 0 && entries_.size() % options_.compact_every == 0) {
-    snapshot_index_ = entries_.size();
-    snapshot_ = take_snapshot();
+    compact(entries_.size(), take_snapshot());
   }
   for (Member& member : members_) member.wake();
 }
@@ -81,8 +80,7 @@ void Log::Member::give_up(Append append) {
 void Log::Member::compact(std::uint64_t index, std::string snapshot) {
   if (index <= log_.snapshot_index_ || index > log_.entries_.size()) return;
   if (!log_.has_majority(process_.machine())) return;
-  log_.snapshot_index_ = index;
-  log_.snapshot_ = std::move(snapshot);
+  log_.compact(index, std::move(snapshot));
 }
 
 void Log::Member::wake() {

@@ -32,6 +32,10 @@ class Log {
   [[nodiscard]] bool compacted() const { return snapshot_index_ != 0; }
   // Commits an entry that no node sent just now, such as one that was long delayed.
   void commit(std::string entry);
+  void compact(std::uint64_t index, std::string snapshot) {
+    snapshot_index_ = index;
+    snapshot_ = std::move(snapshot);
+  }
   // Forgets all but the first entries, as if every member had been given an old disk.
   void roll_back(std::size_t keep);
 

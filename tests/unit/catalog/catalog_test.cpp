@@ -139,6 +139,7 @@ TEST_F(CatalogTest, ReadingsJoinTheLedgerBlockOnlyUntilItIsPlaced) {
   const Bytes block = run().ledger_bytes(0);
   EXPECT_EQ(catalog.placement({kOne, 0})->ledger, digest_of(block));
   EXPECT_EQ(decode_readings(block).value().size(), 1);
+  EXPECT_FALSE(decode_ledger(Bytes::copy_of("TLCAT001" + std::string(block.text().substr(8)))));
 
   EXPECT_TRUE(apply(Place{{kOne, 0}, 1, StorageSet::first(3)}));
   EXPECT_FALSE(record(kFirst + 1, kFirst + 1));
