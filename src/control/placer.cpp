@@ -12,6 +12,8 @@ constexpr Duration kProposeAgainAfter = 500ms;
 constexpr std::size_t kMostMoving = 8;  // Sealed ranges that are being rebuilt at once.
 constexpr Duration kMoveCountsFor = 60s;
 constexpr Duration kWidenAfter = 15s;
+// A range is widened at once only from these versions, so a node that keeps leaving cannot hold it.
+constexpr std::uint32_t kEarlyVersions = 2;
 
 }  // namespace
 
@@ -64,14 +66,18 @@ void Placer::on_tick() {
   keeper_.propose(std::move(commands));
 }
 
-Placer::Storages Placer::classify() const {
+Placer::Storages Placer::classify() {
   Storages storages{.working = view_.working_storage()};
   const Duration wait = std::min(HallView::kGrace, config_.recovery.repair_after);
   for (unsigned index = 0; index < config_.hall.storage; ++index) {
     const NodeId node = storage_node(index);
     if (host_.now() - view_.peer(node).working < wait) storages.expected.insert(index);
     if (view_.silence(node) > config_.recovery.repair_after) storages.dead.insert(index);
-    if (view_.is_up(node) && view_.peer(node).report.blocked) storages.blocked.insert(index);
+    if (!view_.is_up(node)) continue;
+    const Report& report = view_.peer(node).report;
+    if (report.blocked) storages.blocked.insert(index);
+    if (report.blocked || report.stalled) doubted_until_[index] = host_.now() + kWidenAfter;
+    if (host_.now() >= doubted_until_[index]) storages.sound.insert(index);
   }
   return storages;
 }
@@ -93,6 +99,13 @@ StorageSet Placer::choose(RangeKey range, const Run& run, const Placement& place
     if (owing.size() == 1 && (owing - storages.blocked).empty() &&
         (working - owing).size() >= fewest && (working - placement.nodes).empty()) {
       return working - owing;
+    }
+    // A node that was only out of reach still has its share, which the others would have to
+    // rebuild.
+    const StorageSet returned = (storages.sound & all) - placement.nodes;
+    if (!returned.empty() && placement.version <= kEarlyVersions &&
+        (placement.nodes - working).empty()) {
+      return placement.nodes | returned;
     }
   } else {
     // With two nodes gone, too little is left to rebuild from, so they are waited for.

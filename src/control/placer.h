@@ -8,8 +8,8 @@
 
 namespace trainline {
 
-// The coordinator's choice of storage nodes for each decided range. A range stays where it is
-// until one of its nodes is gone, so a node that comes back late moves no data.
+// The coordinator's choice of storage nodes for each decided range. A sealed range stays where it
+// is until one of its nodes is gone, so a node that comes back late moves no data.
 class Placer {
  public:
   Placer(Host& host, const Config& config, const HallView& view, CatalogKeeper& keeper,
@@ -26,8 +26,9 @@ class Placer {
     StorageSet expected;  // Working, or not for so short a time that they are waited for.
     StorageSet dead;
     StorageSet blocked;
+    StorageSet sound;  // Working, and neither stalled nor blocked of late.
   };
-  [[nodiscard]] Storages classify() const;
+  [[nodiscard]] Storages classify();
   [[nodiscard]] StorageSet choose(RangeKey range, const Run& run, const Placement& placement,
                                   const Storages& storages);
 
@@ -38,6 +39,7 @@ class Placer {
   Scribe& scribe_;
   std::map<RangeKey, Instant> placed_at_;  // For ranges that have not settled.
   std::map<RangeKey, Instant> proposed_at_;
+  std::map<unsigned, Instant> doubted_until_;  // By storage node.
   bool changed_ = false;
   Instant scanned_{};
 };

@@ -26,6 +26,9 @@ class RangeReader {
   void on_link(NodeId peer, bool up);
   void on_tick();
 
+  // The storage nodes that are linked, and have left no question unanswered.
+  [[nodiscard]] StorageSet responsive();
+
   // Asks every linked storage node what it holds of the range.
   // A reader that names the trains that it needs is not held up by a slow node that it can spare.
   void survey(RangeKey range, bool audit, std::function<void(std::shared_ptr<Survey>)> done,
@@ -52,7 +55,6 @@ class RangeReader {
  private:
   class Gathering;
 
-  [[nodiscard]] StorageSet responsive();
   // This node itself if it can be, or else any responsive one.
   std::optional<unsigned> choose(StorageSet nodes);
   void pass_over(StorageSet silent);

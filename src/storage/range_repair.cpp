@@ -80,6 +80,7 @@ void RangeRepair::plan_trains(const Piece& ledger) {
     filling_ = true;
     return resume();
   }
+  absent_ = StorageSet::first(context_.config.hall.storage) - context_.reader.responsive();
   context_.reader.survey(
       range_, false,
       [self = shared_from_this()](std::shared_ptr<Survey> survey) {
@@ -125,6 +126,7 @@ void RangeRepair::resume() {
     errands_.clear();
     result_.obstacle = "it has been placed anew";
   }
+  if (!errands_.empty()) survey_returned_nodes();
   filling_ = false;  // A gathering may fail at once, and call back.
   const std::size_t most = context_.trains_at_once();
   while (!errands_.empty() && gathering_ < most && storing_ < most * 8) {
@@ -134,6 +136,20 @@ void RangeRepair::resume() {
   }
   filling_ = !errands_.empty() || gathering_ + storing_ != 0;
   if (!filling_) finish_files();
+}
+
+// Copying a piece from a node that is back costs a fraction of rebuilding it.
+void RangeRepair::survey_returned_nodes() {
+  const StorageSet responsive = context_.reader.responsive();
+  const bool any_returned = !(absent_ & responsive).empty();
+  absent_ = StorageSet::first(context_.config.hall.storage) - responsive;
+  if (!any_returned) return;
+  context_.reader.survey(
+      range_, false,
+      [self = shared_from_this()](std::shared_ptr<Survey> survey) {
+        if ((self->survey_->answered - survey->answered).empty()) self->survey_ = std::move(survey);
+      },
+      ledger_);
 }
 
 void RangeRepair::gather(const Errand& errand) {

@@ -53,6 +53,7 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   void get_ledger();
   void plan_trains(const Piece& ledger);
   void get_constants(const PieceInfo& wanted);
+  void survey_returned_nodes();
   void gather(const Errand& errand);
   void keep(const Piece& piece);
   void finish_files();
@@ -74,6 +75,7 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   LedgerBlock ledger_;
   Share share_;
   std::shared_ptr<Survey> survey_;
+  StorageSet absent_;
   std::deque<Errand> errands_;
   std::size_t gathering_ = 0;
   std::size_t storing_ = 0;
