@@ -49,6 +49,9 @@ void count(Run& run, const Verdict& verdict) {
     run.stored_bytes += verdict.pieces[module].size;
     if (verdict.pieces[module].size == 0) ++run.missing_by_module[module];
   }
+  if (run.tuning_of(verdict).revision != run.tuning_at(verdict.train).revision) {
+    ++run.filtered_by_older_tuning;
+  }
   if (!verdict.result) return;
   run.harvest.frames += verdict.result->frames;
   run.harvest.hits += verdict.result->hits;

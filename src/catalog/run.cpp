@@ -9,6 +9,21 @@ bool Run::has_verdict(TrainId train) const {
                              placements.contains(range_of(train).index));
 }
 
+const Tuning& Run::tuning_of(const Verdict& verdict) const {
+  const Tuning& due = tuning_at(verdict.train);
+  if (!verdict.saved() || settings.keep != Keep::hits) return due;
+  const auto used = std::ranges::find_if(tunings, [&](const Tuning& it) {
+    return it.revision < due.revision && was_made_with(verdict.attempt, it);
+  });
+  return used == tunings.end() ? due : *used;
+}
+
+bool Run::is_in_tune(const Verdict& verdict) const {
+  if (verdict.result) return was_made_with(verdict.attempt, tuning_at(verdict.train));
+  return !verdict.saved() || settings.keep != Keep::hits ||
+         was_made_with(verdict.attempt, tuning_of(verdict));
+}
+
 bool Run::finished() const {
   return all_decided() &&
          std::ranges::all_of(placements, [](const auto& entry) { return entry.second.sealed; });

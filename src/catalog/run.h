@@ -92,15 +92,16 @@ struct Run {
 
   std::vector<Tuning> tunings;  // Oldest first. The first may be from before the run.
   Harvest harvest;
+  std::uint64_t filtered_by_older_tuning = 0;  // Trains that a late retuning came too late for.
 
   [[nodiscard]] const Tuning& tuning_at(TrainId train) const {
     return trainline::tuning_at(tunings, train);
   }
-  // Whether nothing in the verdict rests on another tuning than its train's.
-  [[nodiscard]] bool is_in_tune(const Verdict& verdict) const {
-    const bool matters = verdict.result || (verdict.saved() && settings.keep == Keep::hits);
-    return !matters || was_made_with(verdict.attempt, tuning_at(verdict.train));
-  }
+  // The train's tuning, or else the older one that chose its stored frames.
+  [[nodiscard]] const Tuning& tuning_of(const Verdict& verdict) const;
+  // A result must come from its train's tuning. Frames that an older one chose are accepted
+  // without a result, because their builder may have the only copy.
+  [[nodiscard]] bool is_in_tune(const Verdict& verdict) const;
   [[nodiscard]] bool contains(TrainId train) const {
     return train >= first && (!last || train <= *last);
   }

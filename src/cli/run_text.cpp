@@ -106,6 +106,11 @@ std::vector<std::string> warnings(const RunSummary& summary) {
                                     ? "wrapped around, which adding the offset undoes"
                                     : "saturated"));
   }
+  if (run.filtered_by_older_tuning != 0) {
+    lines.push_back(
+        fmt::format("A retuning came too late for {}, whose hits an older tuning chose.",
+                    count_text(run.filtered_by_older_tuning, "train")));
+  }
   for (const auto& [stage, trains] : run.harvest.stage_misses) {
     lines.push_back(
         fmt::format("Stage {} has no result for {}.", stage, count_text(trains, "train")));

@@ -36,6 +36,7 @@ Json run_json(const Run& run) {
       {"measured_frames", run.harvest.frames},
       {"hits", run.harvest.hits},
       {"clipped", run.harvest.clipped},
+      {"filtered_by_older_tuning", run.filtered_by_older_tuning},
   };
 }
 

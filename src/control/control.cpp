@@ -33,7 +33,9 @@ void Control::on_message(NodeId from, const Message& message, const Bytes& /*pay
     view_.note(from, *report);
     if (from.role != Role::control) host_.send(from, beat());
   } else if (const auto* propose = std::get_if<Propose>(&message)) {
-    keeper_.propose(propose->commands);
+    std::vector<Command> commands = propose->commands;
+    std::erase_if(commands, [this](const Command& command) { return comes_too_late(command); });
+    keeper_.propose(std::move(commands));
   } else if (const auto* subscribe = std::get_if<Subscribe>(&message)) {
     keeper_.subscribe(from, *subscribe);
   } else if (std::holds_alternative<Unsubscribe>(message)) {
@@ -81,6 +83,14 @@ void Control::describe(nlohmann::json& status) {
                  {"lost_trains", counted_.lost},
                  {"runs", catalog.runs().size()},
                  {"open_runs", catalog.open_runs().size()}});
+}
+
+// A retuning of trains that front-ends may have let go could not be applied to them.
+bool Control::comes_too_late(const Command& command) const {
+  const auto* retune = std::get_if<Retune>(&command);
+  const DetectorConfig& detector = config_.detector;
+  return retune != nullptr && !keeper_.catalog().open_runs().empty() &&
+         retune->tuning.from < detector.beat.train_at(view_.hall_time() - detector.buffer / 2);
 }
 
 // Verdicts that the log replays after a restart are not news.

@@ -20,6 +20,7 @@ class Control : public Node {
   void describe(nlohmann::json& status) override;
 
  private:
+  [[nodiscard]] bool comes_too_late(const Command& command) const;
   void count(const Command& command);
   void send_report();
   [[nodiscard]] ControlBeat beat() const;

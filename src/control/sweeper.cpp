@@ -42,8 +42,10 @@ std::optional<Verdict> adopt(const Run& run, const Survey& survey, TrainId train
                            ? !present.empty() && covered[attempt] == present &&
                                  survives_any_node(present, survey.copies_of(verdict))
                            : complete;
-    if (whole && run.is_in_tune(verdict) && (!best || present.size() > best->present().size()))
+    // Of equals the last wins, which has the newest tuning.
+    if (whole && run.is_in_tune(verdict) && (!best || present.size() >= best->present().size())) {
       best = verdict;
+    }
   }
   return best;
 }

@@ -32,7 +32,7 @@ void write_regions(hid_t group, const Run& run, const LedgerBlock& verdicts) {
   std::map<std::string, Columns> regions;
   for (std::size_t row = 0; row < verdicts.size(); ++row) {
     const std::optional<TrainResult>& result = verdicts[row].result;
-    const Tuning& tuning = run.tuning_at(verdicts[row].train);
+    const Tuning& tuning = run.tuning_of(verdicts[row]);
     for (std::size_t i = 0; i < tuning.regions.size(); ++i) {
       const Region& it = tuning.regions[i];
       auto& [intensity, bounds] = regions[it.name];
@@ -83,7 +83,7 @@ void write_results(hid_t group, const Run& run, const LedgerBlock& verdicts) {
            [&](const Verdict& it) { return it.result ? std::invoke(field, *it.result) : unknown; });
   };
   const auto tuned = [&](const char* name, auto field) {
-    column(name, [&](const Verdict& it) { return run.tuning_at(it.train).*field; });
+    column(name, [&](const Verdict& it) { return run.tuning_of(it).*field; });
   };
   column("trainId", [](const Verdict& it) { return raw(it.train); });
   column("known", [](const Verdict& it) -> std::uint8_t { return it.result ? 1 : 0; });

@@ -14,19 +14,19 @@ namespace {
 using Frame = std::vector<std::uint16_t>;
 
 // One module's frames as they should be stored. Adds its lit pixels to `lit`, by position.
-std::vector<Frame> expected_frames(const Run& run, TrainId train, unsigned module,
+std::vector<Frame> expected_frames(const Run& run, const Verdict& verdict, unsigned module,
                                    const Bytes& constants, std::vector<std::uint32_t>& lit) {
   const RunSettings& settings = run.settings;
   const Shape& shape = settings.shape;
   std::vector<Frame> frames(shape.frames, Frame(shape.frame_pixels()));
   for (unsigned position = 0; position < shape.frames; ++position) {
     Frame& frame = frames[position];
-    true_frame(train, module, position, settings.dark, frame);
+    true_frame(verdict.train, module, position, settings.dark, frame);
     if (constants.empty()) continue;
 
     Frame photons(settings.processing == Processing::photons ? frame.size() : 0);
     const Corrector corrector(shape, module, constants, settings.processing, settings.conversion,
-                              run.tuning_at(train));
+                              run.tuning_of(verdict));
     lit[position] += corrector.correct(std::as_bytes(std::span(frame)), position, {}, photons).lit;
     if (settings.processing == Processing::photons) frame = photons;
     if (settings.processing != Processing::offset) continue;
@@ -63,6 +63,10 @@ void Checker::check_frames(const Run& run, const Train& train) {
   const std::string name = show(TrainKey{run.id, verdict.train});
   const std::vector<unsigned> present = verdict.present().members();
 
+  if (verdict.result && !was_made_with(verdict.attempt, run.tuning_at(verdict.train))) {
+    return world_.fail("{} has a result from another tuning than its own", name);
+  }
+
   std::vector<std::vector<Frame>> frames(settings.shape.modules);
   std::vector<std::uint32_t> applied(settings.shape.modules);
   std::vector<std::uint32_t> lit(settings.shape.frames);
@@ -75,13 +79,13 @@ void Checker::check_frames(const Run& run, const Train& train) {
       constants = copy->bytes;
       if (settings.processing != Processing::raw) applied[module] = digest.crc;
     }
-    frames[module] = expected_frames(run, verdict.train, module, constants, lit);
+    frames[module] = expected_frames(run, verdict, module, constants, lit);
   }
 
   std::vector<unsigned> kept;
   const std::size_t pixels = present.size() * settings.shape.frame_pixels();
   for (unsigned position = 0; position < settings.shape.frames; ++position) {
-    if (settings.keep == Keep::all || run.tuning_at(verdict.train).is_hit(lit[position], pixels)) {
+    if (settings.keep == Keep::all || run.tuning_of(verdict).is_hit(lit[position], pixels)) {
       kept.push_back(position);
     }
   }
