@@ -274,6 +274,19 @@ TEST_P(Race, AWokenControlNodeStartsNoRunThatAnotherHasRefused) {
   EXPECT_EQ(hall.catalog().runs().size(), 1U);
 }
 
+TEST_P(Race, AStartThatWasHeldUpStartsNoRunAfterItsRepeatWasRefused) {
+  Plan plan = small_hall();
+  plan.network.link_timeout = 30s;
+  Hall& hall = open(plan);
+  const auto& run = start(30);
+  const Fault fault = cut(hall, kClient, {hall.client().mirror().feed().value()}, Way::both);
+  EXPECT_EQ(hall.await(hall.client().start({}), kLimit).value().result, Reply::Result::refused);
+  until([&] { return run.finished(); });
+  suffer(fault, 1s);
+  hall.wait(10s);
+  EXPECT_EQ(hall.catalog().runs().size(), 1U);
+}
+
 INSTANTIATE_TEST_SUITE_P(Sim, Race, kScriptSeeds);
 
 }  // namespace

@@ -7,10 +7,10 @@ namespace {
 
 class Retuning : public Script {
  protected:
-  const trainline::Run& start_calibrated(Keep keep) {
+  const trainline::Run& start_calibrated(Keep keep, unsigned trains = 30) {
     start({.trains = 5, .dark = true});
     rest();
-    return start({.trains = 30, .keep = keep});
+    return start({.trains = trains, .keep = keep});
   }
 
   // Holds back the proposals for one train until `held` is false, and returns the first.
@@ -46,6 +46,7 @@ TEST_P(Retuning, AVerdictFromTheOldTuningIsRefusedAndItsTrainIsBuiltAgain) {
   EXPECT_EQ(run.tuning_at(train).revision, 1U);
   EXPECT_EQ(run.tuning_at(train - 1).revision, 0U);
   EXPECT_NE(verdict(run, train).attempt, stale.verdict.attempt);
+  EXPECT_EQ(run.filtered_by_older_tuning, 0U);
   EXPECT_EQ(run.tally.complete, 30U);
   EXPECT_TRUE(reads_back(run));
 }
@@ -62,6 +63,20 @@ TEST_P(Retuning, ALateOneCostsNoTrainThatOnlyABuilderHolds) {
   EXPECT_EQ(run.tally.complete, 30U);
   EXPECT_FALSE(verdict(run, train).result);
   EXPECT_TRUE(verdict(run, run.last.value()).result);
+}
+
+TEST_P(Retuning, OneThatReachesAControlNodeLateIsDropped) {
+  Hall& hall = open();
+  const auto& run = start_calibrated(Keep::hits, 60);
+  const TrainId train = run.first + 2;
+  intercept(hall, train);
+  until_trigger(train + 40);
+  hall.client().mirror().propose({all_hits_from(train)});
+  hall.wait(100ms);
+  held = false;
+  rest();
+  EXPECT_EQ(hall.catalog().newest_tuning().revision, 0U);
+  EXPECT_EQ(run.tally.complete, 60U);
 }
 
 TEST_P(Retuning, CannotReachBackPastAVerdict) {
