@@ -11,6 +11,7 @@ struct Fault {
   Action heal = [] {};
   ModuleSet may_miss;       // Trains may lack these modules, and no others.
   bool may_lose = false;    // Only safety is promised.
+  RunId may_lose_run{};     // Or only safety for this run.
   bool may_delay = true;    // Otherwise every train is decided within 2.5 s.
   Duration heals_within{};  // After the call of `heal`.
 };

@@ -184,6 +184,19 @@ TEST_P(FieldCase, AStartIsRefusedWithItsCause) {
   EXPECT_TRUE(hall.catalog().runs().empty());
 }
 
+// The checker compares every saved pixel with the detector's.
+TEST_P(FieldCase, AFrameThatChangesAfterItsReadoutIsPulledAgain) {
+  Hall& hall = open();
+  unsigned flipped = 0;
+  hall.network.corrupts = [&](const Message& message) {
+    return std::holds_alternative<FragmentData>(message) && flipped < 4 && ++flipped != 0;
+  };
+  const auto& run = start(12);
+  rest();
+  EXPECT_EQ(flipped, 4U);
+  EXPECT_EQ(run.tally.complete, 12U);
+}
+
 TEST_P(FieldCase, AControlNodeNamesAStoredFormatThatItCannotRead) {
   Hall& hall = open();
   hall.log.on_commit = [](std::string_view) {};

@@ -177,6 +177,9 @@ void Network::deliver(Socket& socket, const Packet& packet) {
   const Machine& receiver = socket.process->machine();
   // Only now are the sender's bytes read, as a zero-copy send may do.
   std::ranges::copy(packet.payload.span(), packet.landing.data());
+  if (corrupts && !packet.payload.empty() && corrupts(packet.message)) {
+    packet.landing.data()[world_.random.below(packet.landing.size())] ^= std::byte{1};
+  }
   world_.witness(sender.slot | receiver.slot << 8U | packet.message.index() << 16U |
                  packet.payload.size() << 24U);
   if (world_.traces(Trace::messages) && world_.traces(level_of(packet.message))) {

@@ -45,6 +45,8 @@ class Network {
   void reset(const Machine& a, const Machine& b);
 
   Tap tap;
+  // Sees each message that arrives with a payload. Returning true flips a bit of that.
+  std::function<bool(const Message& message)> corrupts;
 
  private:
   static constexpr unsigned kMostMachines = 48;

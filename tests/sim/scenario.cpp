@@ -230,9 +230,14 @@ class Scenario {
         return entry.second.deleted || entry.second.finished();
       });
     };
+    const auto is_over = [&] { return finished() || !schedule_.persists(); };
+    hall_.await(is_over, 60s);
     // A slow disk is not a dead one, and may take its time over each file.
-    const Duration limit = 60s + 5s * (trains / hall_.config.hall.trains_per_file);
-    hall_.await([&] { return finished() || !schedule_.persists(); }, limit);
+    if (std::ranges::any_of(hall_.storage_up().members(), [&](unsigned node) {
+          return hall_.machine(storage_node(node)).disk_delay > 0s;
+        })) {
+      hall_.await(is_over, 5s * (trains / hall_.config.hall.trains_per_file));
+    }
     if (schedule_.persists() && !finished()) {
       world_.fail("one lasting fault keeps a run from finishing");
     }
@@ -251,7 +256,7 @@ class Scenario {
     const DetectorConfig& detector = hall_.config.detector;
     const ModuleSet due = ModuleSet::first(detector.shape.modules) - allowed.may_miss;
     for (const auto& [key, train] : hall_.checker.trains()) {
-      if (key.run <= after) continue;
+      if (key.run <= after || key.run == allowed.may_lose_run) continue;
       if (!(due - train.verdict.present()).empty()) {
         world_.fail("one fault cost too much: {} is {}: {}", show(key),
                     outcome_name(train.verdict.outcome), explain(train.verdict.reason));
@@ -262,7 +267,7 @@ class Scenario {
       }
     }
     for (const auto& [id, run] : hall_.catalog().runs()) {
-      if (id > after && run.interrupted && !due.empty()) {
+      if (id > after && id != allowed.may_lose_run && run.interrupted && !due.empty()) {
         world_.fail("one fault interrupted run {}", raw(id));
       }
     }

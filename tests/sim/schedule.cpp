@@ -14,7 +14,10 @@ std::vector<std::size_t> indexes_of() {
 
 Schedule::Schedule(Hall& hall) : hall_(hall), random_(hall.world.random) {
   hall.network.tap = [this](NodeId from, NodeId to, const Message& message) {
-    if (std::holds_alternative<StartRequest>(message)) start_requested_ = hall_.world.now();
+    if (const auto* start = std::get_if<StartRequest>(&message)) {
+      start_request_ = start->request;
+      start_requested_ = hall_.world.now();
+    }
     for (Ambush& ambush : ambushes_) {
       if (ambush.sprung || ambush.kind != message.index() || ambush.let_pass-- > 0) continue;
       spring(ambush, from == kClient || (to != kClient && random_.percent(50)) ? to : from);
@@ -68,6 +71,7 @@ void Schedule::strike(std::optional<NodeId> target) {
       !persists_ && fault.may_delay && lasts > hall_.config.recovery.patience - 5s;
   allowed_.may_miss = allowed_.may_miss | fault.may_miss;
   allowed_.may_lose = allowed_.may_lose || fault.may_lose || too_long;
+  allowed_.may_lose_run = std::max(allowed_.may_lose_run, fault.may_lose_run);
   allowed_.may_delay = allowed_.may_delay || fault.may_delay;
   if (persists_) {
     heal_lasting_ = fault.heal;
@@ -165,7 +169,10 @@ Fault Schedule::on_hall() {
   if (roll == 1) {
     Fault fault = on_all(hall_, Role::control, crash, 500ms);
     // Front-ends cannot record a run if every node that knows of it dies as it is being started.
-    fault.may_lose = hall_.world.now() - start_requested_ < 100ms;
+    if (hall_.world.now() - start_requested_ < 100ms) {
+      const Run* run = hall_.catalog().started_by(start_request_);
+      fault.may_lose_run = run != nullptr ? run->id : RunId{raw(hall_.catalog().newest_run()) + 1};
+    }
     return fault;
   }
   Fault fault = roll == 2 ? on_all(hall_, Role::builder, crash, 500ms)

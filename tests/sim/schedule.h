@@ -55,6 +55,7 @@ class Schedule {
   Action heal_lasting_;
   Disk::Image old_image_;
   std::list<Ambush> ambushes_;
+  std::uint64_t start_request_ = 0;
   Duration start_requested_{};
   Fault allowed_;
   unsigned ongoing_ = 0;
