@@ -6,6 +6,7 @@
 #include "cli/terminal.h"
 #include "client/status.h"
 #include "launch/lock.h"
+#include "launch/secrets.h"
 
 namespace trainline::cli {
 namespace {
@@ -77,7 +78,8 @@ std::string node_table(const std::vector<NodeStatus>& statuses) {
 Exit status(const Invocation& invocation, bool each_node) {
   const Config& config = invocation.config();
   const std::vector<NodeStatus> statuses =
-      query_status(config, {.local_pid = [&](NodeId node) { return running_pid(config, node); }});
+      query_status(config, {.none_listens = is_yet_to_start(config),
+                            .local_pid = [&](NodeId node) { return running_pid(config, node); }});
   if (invocation.json) {
     nlohmann::json nodes = nlohmann::json::array();
     for (const NodeStatus& status : statuses) nodes.push_back(status.fields);

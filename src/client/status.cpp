@@ -13,13 +13,18 @@ std::vector<NodeStatus> query_status(const Config& config, const StatusOptions& 
       config, SocketHost::new_client(),
       {.dial =
            [&](NodeId peer) {
+             if (options.none_listens) return false;
              return options.nodes.empty() || std::ranges::count(options.nodes, peer) != 0;
            },
        .on_dial_failed = [&](NodeId peer,
                              const std::string& cause) { listener->on_dial_failed(peer, cause); }});
   StatusProbe probe(host, config, options, [&] { host.stop(); });
   listener = &probe;
-  host.run(probe);
+  if (options.none_listens) {
+    for (const NodeId node : config.nodes()) probe.on_dial_failed(node, "it does not listen");
+  } else {
+    host.run(probe);
+  }
   return probe.statuses();
 }
 

@@ -31,6 +31,7 @@ struct NodeStatus {
 struct StatusOptions {
   std::vector<NodeId> nodes;  // Empty for all.
   Duration patience = 1s;
+  bool none_listens = false;  // Known already, so nobody is called and no credentials are needed.
   // The process of a node on this machine, for nodes that do not answer.
   std::function<std::optional<int>(NodeId)> local_pid;
 };

@@ -16,6 +16,7 @@
 #include "launch/lock.h"
 #include "launch/machine.h"
 #include "launch/roles.h"
+#include "launch/secrets.h"
 #include "security/credentials.h"
 
 namespace trainline {
@@ -132,7 +133,8 @@ class Doctor {
     constexpr const char* kFix = "Run chrony or systemd-timesyncd on every host, from one source.";
     timex state{};
     if (::ntp_adjtime(&state) == TIME_ERROR) note(warning, "it is not synchronised", kFix);
-    for (const NodeStatus& status : query_status(config_)) {
+    for (const NodeStatus& status :
+         query_status(config_, {.none_listens = is_yet_to_start(config_)})) {
       if (!status.fields.contains("clock_offset_s")) continue;
       note(problem,
            fmt::format("{} is {:+.1f} s off the others", node_name(status.node),

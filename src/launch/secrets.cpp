@@ -8,17 +8,25 @@
 #include "security/credentials.h"
 
 namespace trainline {
+namespace {
+
+bool lacks_secrets(const Config& config) {
+  const std::filesystem::path& folder = config.hall.secrets_dir;
+  return spans_hosts(config) &&
+         (!std::filesystem::exists(folder) || std::filesystem::is_empty(folder));
+}
+
+}  // namespace
+
+bool is_yet_to_start(const Config& config) {
+  return lacks_secrets(config) && !any_listening_node(config);
+}
 
 void prepare_secrets(const Config& config) {
-  if (!spans_hosts(config)) return;
-  const std::filesystem::path& folder = config.hall.secrets_dir;
-  const auto is_absent = [&] {
-    return !std::filesystem::exists(folder) || std::filesystem::is_empty(folder);
-  };
-  if (is_absent()) {
+  if (lacks_secrets(config)) {
     const std::optional<NodeId> running = any_listening_node(config);
     // A node that shares the folder may have made it meanwhile.
-    if (running && is_absent()) {
+    if (running && lacks_secrets(config)) {
       throw ConfigError(fmt::format(
           "{} is running on {}, but this machine lacks the hall's secrets. {}", node_name(*running),
           address_of(config, *running).host, security::how_to_copy(config, security::Rank::node)));
@@ -28,7 +36,7 @@ void prepare_secrets(const Config& config) {
           stderr,
           "trainline: made the hall's secrets. Copy {}/node to each host that does not share "
           "that folder, before you start its nodes.\n",
-          folder.string());
+          config.hall.secrets_dir.string());
     }
   }
   security::credentials_of(config, security::Rank::node);

@@ -9,4 +9,7 @@ namespace trainline {
 // a shared folder need. Once a node runs elsewhere, new ones would split the hall.
 void prepare_secrets(const Config& config);
 
+// Whether the hall needs secrets that this machine lacks, and none of its nodes listens.
+bool is_yet_to_start(const Config& config);
+
 }  // namespace trainline

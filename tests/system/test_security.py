@@ -178,8 +178,8 @@ def test_a_machine_without_secrets_is_told_what_to_copy(rig):
 
 def test_nodes_that_start_at_once_in_a_shared_folder_agree_on_secrets(rig):
     hall = configure(rig)
+    assert {node["state"] for node in hall.cli.status().values()} == {"down"}
     hall.launch(*hall.spec.nodes())
-    wait_for("the secrets", lambda: (hall.folder / "secrets").exists() or None)
     hall.await_up()
     assert [folder.name for folder in hall.folder.glob("secrets*")] == ["secrets"]
 
