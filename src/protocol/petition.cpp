@@ -46,7 +46,10 @@ std::optional<Reply> StartPetition::pursue(const std::optional<Reply>& heard) {
     petition_.pursue(heard.has_value(), kSilence);
     return std::nullopt;
   }
-  if (petition_.copies_sent() == 1 || catalog.is_withdrawn(id_)) return refusal_;
+  // A bad request, or one from a client without the right, is so at every node.
+  if (refusal_->result != Result::refused || petition_.copies_sent() == 1 ||
+      catalog.is_withdrawn(id_))
+    return refusal_;
   if (host_.now() >= withdraw_at_) {
     mirror_.propose({WithdrawStart{id_}}, withdrawals_++);
     withdraw_at_ = host_.now() + kWithdrawAgainAfter;

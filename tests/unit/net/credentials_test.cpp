@@ -143,7 +143,8 @@ TEST_F(CredentialsTest, AListenerMustProveThatItIsANode) {
 TEST_F(CredentialsTest, ANodeTakesFromAClientOnlyWhatItsRankAllows) {
   const std::vector<Message> looks{Subscribe{}, Propose{{Barrier{}}}, PieceRequest{}, Watch{}};
   const std::vector<Message> acts{Propose{{DeleteRun{}}}, Propose{{Retune{}}},
-                                  StartRequest{.request = 7}, StopRequest{}};
+                                  Propose{{WithdrawStart{}}}, StartRequest{.request = 7},
+                                  StopRequest{}};
   const std::vector<Message> of_nodes{Propose{{Decide{}}},
                                       Propose{{Barrier{}, Hold{}}},
                                       Propose{{StartRun{}}},
