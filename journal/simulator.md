@@ -46,16 +46,17 @@ A seed tells its story only on the code and scenario of its day.
 | 19815 | Constants were computed again for ever if their range moved meanwhile | They are recorded whatever the placement |
 | 45465 | A range went back to the slow node that it had been taken from | Only if the others are stuck |
 | 613450 | The scrub sealed a file while a losing piece was being written to it, so the file was hidden as its run finished | It waits for writes |
+| `AStartThatWasHeldUp…` | A start that a partition held up took effect after another control node had refused its repeat | The client withdraws the request before it says "refused" |
+| `AStorageNodeCutOffAsARangeCloses…` | The others rebuilt the share of a node that was back, and the run finished 20 s after its return | It is placed there again at once |
 | `Overload` | It reproduced the collapse of [overload.md](overload.md), and hung on a storm of offers in the first fix | See there |
 
-Two cases are known and open. A retune of trains that are older than the buffer makes a run that keeps
-hits start them again, and lose those that front-ends have dropped (seed 12122). `trainline tune`
-never asks for that, and the scenario no longer does, but the catalog accepts it, so a change that
-commits seconds late could do the same.
+Two cases are known and open.
 
-The other concerns starts. A start that is held up on its way to one control node by a partition,
-and is then refused by another, can still take effect if the link recovers while the client is
-connected. The checker therefore trusts a refusal only of a request that was sent once.
+- A retune that a builder hears of late makes a run that keeps hits start old trains again, and lose
+  those that front-ends have dropped (seed 12122). Control nodes drop a retune that reaches them late,
+  but one can still commit late.
+- Front-ends pass over a silent builder for 5 s, even if it has restarted. If the others decline,
+  nothing is built meanwhile (seed 441307).
 
 ## Where the simulator itself was wrong
 
@@ -64,9 +65,10 @@ connected. The checker therefore trusts a refusal only of a request that was sen
 - It charged ledgers and snapshots at the port speed that suits 50-byte pieces, so that one took
   seconds (seeds 2177 and 37145). They now travel free.
 - It demanded no loss when all three control nodes died within milliseconds of a start, before any
-  front-end knew of the run (seeds 42945 and 80930). That is excused for 100 ms after a request.
+  front-end knew of the run (seeds 42945 and 80930). That is excused for 100 ms after a request, in
+  that run alone.
 - It gave a run 60 s to finish on a slow disk, however many files it had (seed 32169). Each file now
-  adds 5 s.
+  adds 5 s, if the fault is a slow disk.
 - Its client asked for 2,600 trains at once, and overran storage's bounded queue of reads (seed
   445713). It now reads in batches.
 - Its first overload script had 6 builders and passed, while real processes collapsed. The collapse
@@ -89,7 +91,7 @@ Seeds of 1..2000 that fail with each planted bug, at 141f5d9:
 | Leaking a builder's reservation | 358 |
 
 An eighth, not checking frames against their checksums, was caught by 3 seeds in 10,808. That is too
-rare for every test run, so it is not kept.
+rare for every test run, so a script flips bits in frames instead.
 
 4,000 seeds ran 2,896 of the 2,969 lines (97%) in the `.cpp` files of `catalog`, `protocol` and the four
 roles, by gcov, before the overload fixes. 5,000 seeds gave the same totals with GCC and with Clang
@@ -112,6 +114,5 @@ second verdict.
 
 - 445713 was the simulated client's fault, and 613450 the scrub's (both above). Each passes at 3420757
   with its fix applied.
-- **441307 is open.** One of two builders had its clock 400 s behind, and a train took 2.9 s to be
-  saved, against the limit of 2.5 s. Nothing was lost. Such a builder declines every train as too
-  early, so the other probably just queued, but that has not been confirmed.
+- In 441307 one of two builders had its clock 400 s behind, and a train took 2.9 s to be saved. We
+  guessed that the other just queued. In fact it had restarted, and got no offers (above).
