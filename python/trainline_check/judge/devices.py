@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from .promises import Promise, Violation
 
-_DEADLINE_S = 0.5
+DEADLINE_S = 0.5
 
 
 @dataclass(frozen=True)
@@ -23,7 +23,7 @@ def judge_counters(changes: Iterable[Change], since: float) -> Iterator[Violatio
         if change.count != latest.get(change.device, change.count - 1) + 1:
             evidence = f"{change.device} went from {latest[change.device]} to {change.count}"
             yield Violation(Promise.DEVICES, evidence)
-        if change.changed_at > since and change.heard_at - change.changed_at > _DEADLINE_S:
+        if change.changed_at > since and change.heard_at - change.changed_at > DEADLINE_S:
             delay_s = change.heard_at - change.changed_at
             yield Violation(Promise.DEVICES, f"{change.device}: a change took {delay_s:.2f} s")
         latest[change.device] = change.count
