@@ -23,7 +23,14 @@ from trainline_check.judge.subscribers import (
     read_tap,
     server_of,
 )
-from trainline_check.rig.device_users import REFUSER, Commander, Shell, Watcher, current_counts, whole_lines
+from trainline_check.rig.device_users import (
+    REFUSER,
+    Commander,
+    Shell,
+    Watcher,
+    current_counts,
+    whole_lines,
+)
 from trainline_check.rig.network import HOME, Network
 from trainline_check.rig.waiting import sleep_until, wait_for
 
@@ -53,9 +60,10 @@ class Trial:
 
     def __init__(self, rig, size, apart):
         self.size = size
+        self._stack = rig.stack
         self.phases = []
         self._outages = defaultdict(list)  # By user; None has those of all.
-        self._killed = set()
+        self._killed, self._latecomers = set(), set()
         self._start_hall(rig, apart)
         self.run = self.hall.record()
 
@@ -128,6 +136,19 @@ class Trial:
         if user in self.commanders:
             user.pauses.append((began, time.time()))
 
+    @contextmanager
+    def frozen_subscriber(self, recovery_s):
+        """One more subscriber of everything, whose output nobody reads meanwhile."""
+        watcher = Watcher(self.hall, "frozen", ["*"])
+        self._stack.callback(watcher.stop)
+        self.watchers.append(watcher)
+        self._latecomers.add(watcher)
+        with self.outage(recovery_s, user=watcher):
+            self._await_output([watcher])
+            watcher.tap.send_signal(signal.SIGSTOP)
+            yield watcher
+            watcher.tap.send_signal(signal.SIGCONT)
+
     def kill(self, user):
         self._killed.add(user)
         user.stop()
@@ -163,7 +184,7 @@ class Trial:
             expected = [self._expectation(watcher, counts) for watcher in self.watchers]
             hearings = list(pool.map(_hear, [w.file for w in self.watchers], expected))
         for watcher, hearing in zip(self.watchers, hearings, strict=True):
-            violations += [f"{watcher.name}: {found}" for found in hearing.violations[:3]]
+            violations += [f"{watcher.name}: {found}" for found in hearing.violations]
         self.marks = sum((Counter(hearing.marks) for hearing in hearings), Counter())
         self.codes = Counter(command.code for command in self.commands)
         self._report(hearings)
@@ -187,6 +208,8 @@ class Trial:
         if watcher.patterns != ["*"]:
             counts = {name: counts[name] for name in watcher.patterns}
         commands = [command for command in self.commands if command.device in counts]
+        if watcher in self._latecomers:
+            commands = [command for command in commands if command.given_at > outages[-1].end]
         return Expectation(self.size.servers, self._since, outages, counts, commands)
 
     def _report(self, hearings):

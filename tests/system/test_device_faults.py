@@ -10,12 +10,15 @@ from trainline_check.rig import faults
 FAULT_S = 2.5  # Past a command's deadline, the stale mark, and a broker's patience with a reader.
 RESUME_S = 2  # For updates to be on time again after a pause or restart.
 RECONNECT_S = 5  # After a cut, which TCP probes at doubling intervals.
+PAST_THE_LOG_S = 42  # Servers keep 30 s of changes, and the subscriber queues a few more.
+CATCH_UP_S = 5
 
+HALL = Size(12_000, 100_000, 12, 100)
 sizes = pytest.mark.parametrize(
     "size",
     [
         pytest.param(Size(600, 3_000, 3, 6), id="600"),
-        pytest.param(Size(12_000, 100_000, 12, 100), id="12k", marks=pytest.mark.hall_only),
+        pytest.param(HALL, id="12k", marks=pytest.mark.hall_only),
         pytest.param(Size(100_000, 100_000, 12, 100), id="100k", marks=pytest.mark.hall_only),
     ],
 )
@@ -45,6 +48,18 @@ def test_no_update_is_late_and_no_command_fails_while_one_broker_is_paused_or_ki
     assert_held(trial)
 
 
+@pytest.mark.hall_only
+def test_a_frozen_subscriber_of_a_busy_hall_delays_nobody_and_is_told_of_its_gap(rig):
+    trial = Trial(rig, HALL, apart=False)
+    with trial.phase("a subscriber frozen"), trial.frozen_subscriber(CATCH_UP_S) as frozen:
+        time.sleep(PAST_THE_LOG_S)
+        peak_mb = frozen.peak_bytes() / 1e6
+    print(f"the frozen subscriber held at most {peak_mb:.0f} MB")
+    assert_held(trial)
+    assert trial.marks["gap"]
+    assert peak_mb < 150
+
+
 @sizes
 def test_commands_and_updates_keep_their_promises_through_every_kind_of_fault(rig, size):
     trial = Trial(rig, size, apart=True)
@@ -64,7 +79,7 @@ def test_commands_and_updates_keep_their_promises_through_every_kind_of_fault(ri
         faults.paused(hall, trial.servers[0]),
     ):
         time.sleep(0.5)
-        with trial.paused(commander):
+        with trial.outage(0, user=commander), trial.paused(commander):
             time.sleep(FAULT_S)
     with trial.phase("a server killed"), trial.outage(RESUME_S, trial.servers[1]):
         faults.kill(hall, trial.servers[1])

@@ -85,6 +85,7 @@ class _Listener:
         self._devices: dict[str, _Device] = {}
         self._setpoints: set[float] = set()
         self._faults: list[str] = []
+        self._needless_marks: list[str] = []
         self._marks = {"stale": 0, "gap": 0}
         self._changes = array("d")  # The time, the time heard and the server of each.
 
@@ -109,7 +110,7 @@ class _Listener:
         else:
             device.stale = True
         if not any(o.covers(device.server, heard_at, heard_at) for o in self._expected.outages):
-            self._faults.append(f"{line} at {heard_at:.3f}, with no outage")
+            self._needless_marks.append(f"{line} at {heard_at:.3f}")
 
     def _count(self, device: _Device, line: Json) -> None:
         count, last = line["value"], device.count
@@ -154,6 +155,8 @@ class _Listener:
             due &= ~(hit if outage.server is None else hit & (server == outage.server))
         changed_at, delay_s = changed_at[due], (heard_at - changed_at)[due]
         faults = [*self._faults, *self._omissions()]
+        if marks := self._needless_marks:
+            faults.append(f"{len(marks)} marks with no outage, from {marks[0]} to {marks[-1]}")
         if len(late := changed_at[delay_s > DEADLINE_S]):
             faults.append(
                 f"{len(late)} changes from {late.min():.3f} to {late.max():.3f} "

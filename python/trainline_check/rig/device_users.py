@@ -4,21 +4,26 @@ import fcntl
 import itertools
 import json
 import random
+import signal
 import subprocess
 import sys
 import threading
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 from ..history import Json
 from ..judge.commands import Command
 from .hall import OwnHall
+from .processes import processes
 
 TIMEOUT_S = 1.0
 REFUSER = "AWKWARD/0"  # Its driver turns down the command `refuse`.
 _HERE = Path(__file__).parent
+# Linux shares the processor out by session, so in one session all users would get one node's share.
+_launch = partial(subprocess.Popen[bytes], start_new_session=True)
 
 
 class User:
@@ -42,16 +47,20 @@ class Watcher(User):
         super().__init__(hall, name)
         self.patterns = patterns
         argv = [*prefix, *hall.cli.argv("watch", *patterns)]
-        self.process = subprocess.Popen(argv, stdout=subprocess.PIPE, env=hall.cli.env)
+        self.process = _launch(argv, stdout=subprocess.PIPE, env=hall.cli.env)
         assert self.process.stdout
         with self.process.stdout as pipe, open(self.file, "wb") as out:
             fcntl.fcntl(pipe, fcntl.F_SETPIPE_SZ, 1 << 18)
             tap = [sys.executable, "-IS", str(_HERE / "tap.py")]
-            self._tap = subprocess.Popen(tap, stdin=pipe, stdout=out)
+            self.tap = _launch(tap, stdin=pipe, stdout=out)
 
     def stop(self) -> None:
         super().stop()
-        self._tap.wait()
+        self.tap.send_signal(signal.SIGCONT)
+        self.tap.wait()
+
+    def peak_bytes(self) -> int:
+        return next(p for p in processes() if p.pid == self.process.pid).peak_bytes()
 
 
 class Commander(User):
@@ -68,7 +77,7 @@ class Commander(User):
         argv = [*prefix, *map(str, [*script, devices, number * 10**6, TIMEOUT_S])]
         env = hall.cli.env | {"PYTHONPATH": str(hall.cli.program.parents[1] / "python")}
         with open(self.file, "ab") as out:
-            self.process = subprocess.Popen(argv, stdout=out, env=env)
+            self.process = _launch(argv, stdout=out, env=env)
 
     def commands(self) -> Iterator[Command]:
         records: dict[int, Json] = {}
