@@ -76,7 +76,7 @@ OUTAGE = Outage(20, 22, server=1)
         ([change(2, at=19.6, delay_s=3)], {}, None),
         ([change(3)], {}, "out of sequence"),
         ([change(2), change(2)], {}, "out of sequence"),
-        ([change(2), change(1)], {}, "out of sequence"),
+        ([change(2), change(1, at=11)], {}, "out of sequence"),
         ([change(2, at=9)], {}, "out of sequence"),
         ([current(1)], {}, "out of sequence"),
         ([current(5)], {}, "out of sequence"),

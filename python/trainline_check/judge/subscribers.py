@@ -72,7 +72,6 @@ class _Device:
     server: int
     count: int | None = None
     counted_at: float = 0
-    set_at: float = 0
     # The marks since its last count.
     stale: bool = False
     gap: bool = False
@@ -83,6 +82,7 @@ class _Listener:
     def __init__(self, expected: Expectation) -> None:
         self._expected = expected
         self._devices: dict[str, _Device] = {}
+        self._newest = [0.0] * expected.servers
         self._setpoints: set[float] = set()
         self._faults: list[str] = []
         self._needless_marks: list[str] = []
@@ -101,6 +101,9 @@ class _Listener:
         elif line["property"] == "setpoint":
             self._setpoint(device, line)
         if "current" not in line:
+            if line["time"] < self._newest[device.server]:
+                self._faults.append(f"{line} is out of sequence among its server's changes")
+            self._newest[device.server] = line["time"]
             self._changes.extend((line["time"], heard_at, device.server))
 
     def _mark(self, device: _Device, line: Json, heard_at: float) -> None:
@@ -128,11 +131,9 @@ class _Listener:
         device.stale = device.gap = False
 
     def _setpoint(self, device: _Device, line: Json) -> None:
-        repeated = line["value"] in self._setpoints
-        if "current" not in line and (repeated or line["time"] < device.set_at):
+        if "current" not in line and line["value"] in self._setpoints:
             self._faults.append(f"{line} is out of sequence after {device}")
         self._setpoints.add(line["value"])
-        device.set_at = line["time"]
 
     def _omissions(self) -> Iterator[str]:
         for name, count in self._expected.counts.items():

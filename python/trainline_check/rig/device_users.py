@@ -11,8 +11,8 @@ import threading
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack
-from functools import partial
 from pathlib import Path
+from typing import Any
 
 from ..history import Json
 from ..judge.commands import Command
@@ -22,8 +22,11 @@ from .processes import processes
 TIMEOUT_S = 1.0
 REFUSER = "AWKWARD/0"  # Its driver turns down the command `refuse`.
 _HERE = Path(__file__).parent
-# Linux shares the processor out by session, so in one session all users would get one node's share.
-_launch = partial(subprocess.Popen[bytes], start_new_session=True)
+
+
+def _launch(argv: Sequence[str], **options: Any) -> subprocess.Popen[bytes]:
+    """Linux shares the processor by session, so in one session all users would get one share."""
+    return subprocess.Popen(argv, start_new_session=True, **options)
 
 
 class User:
