@@ -56,10 +56,13 @@ TEST_F(SocketHostTest, FramesOfEverySizeArriveWholeAndInOrder) {
   ASSERT_TRUE(frontend->sees_links(kBuilder, {true}));
   const std::vector<std::size_t> sizes{0, 1, 0, 4095, 4096, 70'001, 0, 512 << 10, 9'000'001, 3};
   constexpr unsigned kCount = 100;
+  // Held until they have arrived, as a front-end holds its slots (Host::send).
+  std::vector<Bytes> payloads;
+  for (unsigned i = 0; i < kCount; ++i) payloads.push_back(patterned(sizes[i % sizes.size()], i));
   frontend->on_loop([&] {
     for (unsigned i = 0; i < kCount; ++i) {
       frontend->host.send(kBuilder, FragmentData{.offset = i, .frame_crcs = std::vector(i * i, i)},
-                          patterned(sizes[i % sizes.size()], i));
+                          payloads[i]);
     }
   });
   ASSERT_TRUE(builder.sees_messages(kCount));
