@@ -1,3 +1,4 @@
+#include "base/archive.h"
 #include "catalog/verdict.h"
 #include "harness.h"
 
@@ -12,7 +13,9 @@ std::vector<std::string> seeds() {
 void run(std::string_view input) {
   const auto block = decode_ledger(Bytes::copy_of(input));
   if (!block) return;
-  check(decode_ledger(encode_ledger(*block)) == block, "a ledger survives storage");
+  // Bit for bit, since a result may be NaN, which equals nothing.
+  const auto again = decode_ledger(encode_ledger(*block));
+  check(again && to_archive(*again) == to_archive(*block), "a ledger survives storage");
   for (const Verdict& verdict : *block) {
     check(verdict.present().size() <= verdict.pieces.size(), "only its modules are present");
     check(!outcome_name(verdict.outcome).empty(), "each outcome has a name");
