@@ -31,7 +31,9 @@ coordinator also adopts attempts from what storage holds, and there is no result
 tuning's revision is the top 16 bits of the attempt's ID, which every piece already carries.
 
 Refusal alone would lose a train that only its builder still holds. If the run keeps all frames, the
-pieces do not depend on the tuning, so the builder drops the result and keeps the train. If it keeps
-hits, the train is lost. That takes a retuning that is held up in the log for about `buffer_s`. Letting
-a stale verdict postpone the retuning would close the gap, but the train that the user was told would
+pieces do not depend on the tuning, so the builder drops the result and keeps the train. A run that
+keeps hits at first lost the train. Refusing late retunings cannot prevent that: the catalog has no
+clock, an append can commit at any time, and a builder can hear of a timely one late. So the catalog
+accepts the older tuning's frames without a result, and the run says so. Letting
+a stale verdict postpone the retuning would also close the gap, but the train that the user was told would
 then no longer be the one where the change takes effect.

@@ -235,14 +235,14 @@ void Builder::on_command(const Command& command) {
 }
 
 // The catalog refuses what was made with an overtaken tuning, so such attempts start again. But
-// front-ends may have let go of an old train: if it keeps all frames, it is saved without a result.
+// front-ends may have let go of an old train, so that is saved as it is, without a result.
 void Builder::follow_tuning() {
   std::vector<TrainKey> again;
   for (auto& [train, open] : attempts_) {
     const Run* run = mirror_.catalog().find(train.run);
     if (run == nullptr || was_made_with(open.attempt.id(), run->tuning_at(train.train))) continue;
     const Duration age = host_.wall() - run->settings.beat.trigger_of(train.train);
-    if (run->settings.keep == Keep::all && age > config_.detector.buffer / 2) {
+    if (age > config_.detector.buffer / 2) {
       open.attempt.disown_result();
     } else {
       again.push_back(train);

@@ -197,13 +197,16 @@ class Scenario {
   }
 
   void retune_during(unsigned trains) {
-    const Duration delay = random_.between(0s, hall_.config.detector.beat.period * trains);
-    world_.after(delay, [this, percent = random_.between(0, 100)] {
+    const Beat& beat = hall_.config.detector.beat;
+    const Duration late = random_.percent(50) ? 0s : random_.between(0s, 5s);
+    world_.after(random_.between(0s, beat.period * trains) + late, [this, &beat, late] {
       CatalogMirror& mirror = hall_.client().mirror();
-      const unsigned ahead = random_.between(1, 4);  // As `trainline tune`, it never backdates.
-      mirror.propose({Retune{{.revision = mirror.catalog().newest_tuning().revision + 1,
-                              .from = hall_.config.detector.beat.train_at(world_.wall()) + ahead,
-                              .hit_percent = static_cast<double>(percent)}}});
+      const Retune retune{{.revision = mirror.catalog().newest_tuning().revision + 1,
+                           .from = beat.train_at(world_.wall() - late) + random_.between(1, 4),
+                           .hit_percent = static_cast<double>(random_.between(0, 100))}};
+      // It was held up on its way to a control node, or else on its way into the log.
+      if (late == 0s || random_.percent(50)) return mirror.propose({retune});
+      hall_.log.commit(encode_entry({1, {retune}}));
     });
   }
 
@@ -267,6 +270,9 @@ class Scenario {
       }
     }
     for (const auto& [id, run] : hall_.catalog().runs()) {
+      if (weather_ == Weather::calm && run.filtered_by_older_tuning != 0) {
+        world_.fail("run {} has trains that their tuning did not filter", raw(id));
+      }
       if (id > after && id != allowed.may_lose_run && run.interrupted && !due.empty()) {
         world_.fail("one fault interrupted run {}", raw(id));
       }

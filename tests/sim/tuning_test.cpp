@@ -65,6 +65,23 @@ TEST_P(Retuning, ALateOneCostsNoTrainThatOnlyABuilderHolds) {
   EXPECT_TRUE(verdict(run, run.last.value()).result);
 }
 
+TEST_P(Retuning, ALateOneCostsNoTrainOfARunThatKeepsHits) {
+  Hall& hall = open();
+  const auto& run = start_calibrated(Keep::hits, 60);
+  const TrainId train = run.first + 2;
+  intercept(hall, train);
+  until_trigger(train + 40);
+  hall.log.commit(encode_entry({1, {all_hits_from(train)}}));
+  held = false;
+  rest();
+  EXPECT_EQ(run.tally.complete, 60U);
+  EXPECT_FALSE(verdict(run, train).result);
+  EXPECT_EQ(run.tuning_of(verdict(run, train)).revision, 0U);
+  EXPECT_TRUE(verdict(run, train + 35).result);
+  EXPECT_THAT(run.filtered_by_older_tuning, testing::AllOf(testing::Ge(30U), testing::Le(31U)));
+  EXPECT_TRUE(reads_back(run));
+}
+
 TEST_P(Retuning, OneThatReachesAControlNodeLateIsDropped) {
   Hall& hall = open();
   const auto& run = start_calibrated(Keep::hits, 60);
