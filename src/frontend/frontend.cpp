@@ -50,6 +50,14 @@ void Frontend::on_message(NodeId from, const Message& message, const Bytes& payl
              message);
 }
 
+void Frontend::on_link(NodeId peer, bool up) {
+  mirror_.on_link(peer, up);
+  // A builder that has restarted says nothing until it gets an offer.
+  if (up && peer.role == Role::builder && peer.index < config_.hall.builders) {
+    dispatcher_.heard_from(peer.index);
+  }
+}
+
 Duration Frontend::on_tick() {
   const Duration until_trigger = digitizer_.advance();
   if (host_.now() - tended_ >= kTick / 2) {

@@ -14,7 +14,7 @@ class Frontend : public Node {
   Frontend(Host& host, const Config& config, Source& source);
 
   void on_message(NodeId from, const Message& message, const Bytes& payload) override;
-  void on_link(NodeId peer, bool up) override { mirror_.on_link(peer, up); }
+  void on_link(NodeId peer, bool up) override;
   Duration on_tick() override;
   void describe(nlohmann::json& status) override;
 

@@ -287,6 +287,22 @@ TEST_P(Race, AStartThatWasHeldUpStartsNoRunAfterItsRepeatWasRefused) {
   EXPECT_EQ(hall.catalog().runs().size(), 1U);
 }
 
+TEST_P(Race, ARestartedBuilderIsOfferedWhatTheOtherDeclines) {
+  Plan plan = small_hall();
+  plan.config.hall.builders = 2;
+  Hall& hall = open(plan);
+  const auto& run = start(100);
+  until_trigger(run.first + 3);
+  suffer(power_off(hall, builder_node(0)), 1500ms);
+  hall.wait(200ms);
+  const Fault fault = skew_clock(hall, builder_node(1), -400s);
+  until([&] { return run.all_decided(); });
+  fault.heal();
+  rest();
+  EXPECT_EQ(run.tally.complete, 100U);
+  EXPECT_LT(longest_wait(run), 2500ms);
+}
+
 INSTANTIATE_TEST_SUITE_P(Sim, Race, kScriptSeeds);
 
 }  // namespace
