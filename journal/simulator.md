@@ -48,15 +48,9 @@ A seed tells its story only on the code and scenario of its day.
 | 613450 | The scrub sealed a file while a losing piece was being written to it, so the file was hidden as its run finished | It waits for writes |
 | `AStartThatWasHeldUp…` | A start that a partition held up took effect after another control node had refused its repeat | The client withdraws the request before it says "refused" |
 | `AStorageNodeCutOffAsARangeCloses…` | The others rebuilt the share of a node that was back, and the run finished 20 s after its return | It is placed there again at once |
+| 12122, `ALateOneCostsNoTrainOfARunThatKeepsHits` | A late retune made builders start trains again that front-ends had let go | See [calibration.md](calibration.md) |
+| 441307, `ARestartedBuilderIsOffered…` | Front-ends passed over a silent builder for 5 s, even after it had restarted | A new link counts as speaking |
 | `Overload` | It reproduced the collapse of [overload.md](overload.md), and hung on a storm of offers in the first fix | See there |
-
-Two cases are known and open.
-
-- A retune that a builder hears of late makes a run that keeps hits start old trains again, and lose
-  those that front-ends have dropped (seed 12122). Control nodes drop a retune that reaches them late,
-  but one can still commit late.
-- Front-ends pass over a silent builder for 5 s, even if it has restarted. If the others decline,
-  nothing is built meanwhile (seed 441307).
 
 ## Where the simulator itself was wrong
 
