@@ -20,11 +20,16 @@ class Network:
         self.addresses = {node: f"198.18.0.{2 + index}" for index, node in enumerate(nodes)}
         self._holders: dict[str, subprocess.Popen[bytes]] = {}
         self._run(None, f"ip link add switch mtu {MTU} type bridge")
+        self._run(None, "ip link set switch addrgenmode none")
         # A bridge with no address of its own changes it as ports are added.
         self._run(None, "ip link set switch address 02:00:00:00:00:01 up")
         self._run(None, f"ip address add {HOME}/24 dev switch")
         for node in nodes:
             self._add_host(node)
+        # A browser drops its requests when a link or an address changes. So no device here makes
+        # itself an IPv6 address, which takes 2 s, and the bridge has settled before it is used.
+        show = ["ip", "link", "show", "switch"]
+        wait_for("the bridge", lambda: b"state UP" in subprocess.check_output(show))
 
     def prefix(self, node: str | None) -> list[str]:
         """Put before a command to run it on the node's host."""
@@ -74,6 +79,7 @@ class Network:
         wait_for("a namespace", lambda: os.readlink(f"/proc/{holder.pid}/ns/net") != home, 10, 0.01)
         peer = f"peer name eth0 mtu {MTU} netns {holder.pid}"
         self._run(None, f"ip link add name {node} mtu {MTU} type veth {peer}")
+        self._run(None, f"ip link set dev {node} addrgenmode none")
         self._run(None, f"ip link set dev {node} master switch up")
         self._run(node, f"ip address add {self.addresses[node]}/24 dev eth0")
         self._run(node, "ip link set eth0 gso_max_segs 1 up")
