@@ -55,7 +55,9 @@ def rig(request, tmp_path, inputs, record_property):
     profile = PROFILES[request.config.getoption("profile", "small")]
     with ExitStack() as stack:
         if profile.needs_whole_machine:
-            lock = stack.enter_context(open(Path(tempfile.gettempdir(), "machine.lock"), "a"))
+            lock = stack.enter_context(
+                open(Path(tempfile.gettempdir(), "trainline-hall.lock"), "a")
+            )
             fcntl.flock(lock, fcntl.LOCK_EX)
         stack.callback(_tidy, tmp_path, request.node)
         yield (rig := Rig(profile, tmp_path, inputs, stack))
