@@ -1,0 +1,55 @@
+"""Small halls that releases have left behind, and that every later release must open.
+
+Before a release, `PYTHONPATH=python build/venv/bin/python tests/system/stored_halls.py VERSION`
+stores one. A released archive is never made again.
+"""
+
+import json
+import sys
+import tarfile
+import tempfile
+from contextlib import closing
+from pathlib import Path
+
+from trainline_check.history import Shape
+from trainline_check.rig.hall import OwnHall
+from trainline_check.rig.namespaces import own_ports
+from trainline_check.rig.replay_input import write_replay
+from trainline_check.rig.spec import HallSpec
+
+ARCHIVES = Path(__file__).with_name("stored")
+SHAPE = Shape(2, 4, 16, 16)
+RUN, TRAINS = 2, 20  # An offset run of three ranges. Run 1 is its dark run.
+
+
+def spec_in(folder):
+    replay_file = str(folder / "input" / "module{module}.h5")
+    return HallSpec(SHAPE, builders=2, storage=3, trains_per_file=8, replay_file=replay_file)
+
+
+def account(hall):
+    """What the hall says of its runs."""
+    return {"runs": hall.cli("run", "list").lines(), "ledger": hall.cli("ledger", RUN).lines()}
+
+
+def store(version, folder, base_port):
+    write_replay(folder / "input", SHAPE, blocks=5, seed=1)
+    with closing(OwnHall(spec_in(folder), folder, base_port)) as hall:
+        hall.start()
+        hall.take_dark()
+        assert hall.record("--trains", TRAINS).wait()["complete"] == TRAINS
+        (folder / "account.json").write_text(json.dumps(account(hall)))
+        hall.cli("down").ok()
+
+    # The other control nodes copy this one, so the hall may come back on any ports.
+    (folder / "data/control-0/etcd/sole-survivor").touch()
+    kept = ["input", "account.json", "data/control-0/etcd", "data/storage-*/runs"]
+    ARCHIVES.mkdir(exist_ok=True)
+    with tarfile.open(ARCHIVES / f"{version}.tar.xz", "w:xz") as archive:
+        for path in (path for pattern in kept for path in sorted(folder.glob(pattern))):
+            archive.add(path, path.relative_to(folder))
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as scratch, own_ports() as port:
+        store(sys.argv[1], Path(scratch), port)

@@ -1,0 +1,38 @@
+"""This release opens what earlier ones stored."""
+
+import json
+import shutil
+
+import expect
+import pytest
+from stored_halls import ARCHIVES, RUN, SHAPE, TRAINS, account, spec_in
+
+from trainline_check.history import RunHistory
+from trainline_check.judge.pixels import judge_pixels
+from trainline_check.judge.run_file import read_index
+
+
+@pytest.mark.parametrize("version", ["0.1.0"])
+def test_a_stored_hall_gives_its_run_back_and_records_on(rig, version):
+    folder = rig.folder / "hall"
+    shutil.unpack_archive(ARCHIVES / f"{version}.tar.xz", folder)
+    then = json.loads((folder / "account.json").read_text())
+    hall = rig.start(spec_in(folder), dark=False)
+
+    # A release may add fields.
+    for name, lines in account(hall).items():
+        for old, new in zip(then[name], lines, strict=True):
+            assert old.items() <= new.items()
+    hall.cli("verify", RUN).ok()
+
+    fetched = rig.folder / "fetched"
+    hall.cli("fetch", RUN, fetched).ok()
+    files = [index for path in sorted(fetched.glob("*.h5")) for index in read_index(path)]
+    history = RunHistory(SHAPE, then["runs"][RUN - 1])
+    pixels, wrong = judge_pixels(history, files, hall.truth, fetched / "calibration/offset.h5")
+    assert not wrong
+    assert 2 * pixels == TRAINS * SHAPE.train_bytes
+
+    run = hall.record("--trains", 10)
+    assert (run.run, run.history.started["dark_run"]) == (RUN + 1, 1)
+    expect.flawless(hall, run)
