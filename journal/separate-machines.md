@@ -1,0 +1,134 @@
+# The hall on separate machines
+
+## The question
+
+Every other test shares one kernel, one clock and one page cache. Do the promises hold with real
+links, real round trips and real loss of power?
+
+## The model
+
+Two-core cloud VMs (AMD EPYC, 8 GB) with tunnelled links, a round trip of 2 ms or more and an MTU of
+60,000. The tunnels use the VMs' own cores, and processors differ by up to a factor of 2 between
+VMs. Each figure is from one run.
+
+The hall is scaled by 1/32: fragments of 352 × 64 × 32 at 10 Hz, and every link capped at 310 Mbit/s.
+Times are not scaled. Four of the VMs asked for did not start, so it has **36 builders, not 40**, with
+16 front-ends, 8 storage and 3 control nodes, each on a machine of its own. The cap has no 256 KiB
+queue, so this says nothing about incast.
+
+`bench/remote` ran on a further machine. It judges the ledger, the files and every pixel, and waits
+for `verify`. Latency is from the trigger until that client heard the verdict, by clocks that agree
+within tens of milliseconds. CPU time leaves out the source, etcd, NATS and the tunnels.
+
+## No faults
+
+| Commit | `port_queue_kib` | Complete | p50 / p99 / max s | CPU-s per GB: builder, front-end, storage, control | Sum |
+|---|---|---|---|---|---|
+| 9cdf380 | 256 | 200 of 200 | 0.82 / 0.96 / 0.99 | 6.07, 3.08, 2.05, 0.45 | 11.6 |
+| 9cdf380 | 1024 | 300 of 300 | 0.67 / 0.80 / 0.81 | 5.42, 2.12, 2.05, 0.45 | 10.0 |
+| 56d0827 | 256 | 400 of 400 | 0.79 / **1.04** / 1.09 | 5.12, 3.47, 2.32, 0.58 | 11.5 |
+| cdeb869 | 1024 | 400 of 400 | 0.68 / 0.73 / 0.78 | 3.82, 2.12, 1.78, 0.49 | 8.2 |
+
+The last two rows had credentials on, and 12,000 counters making 24,000 updates a second on two more
+machines. Their servers' CPU time is not in the sum. Every pixel was right in all four.
+
+The link alone needs 0.60 s for a train. The default window is small for this round trip, and adds
+0.1 to 0.15 s to the median. **With it the aim of p99 within 1.0 s was met once and missed once.** I did
+not find out what slows the slowest trains of the third row. With 1024 the aim was met both times.
+
+## One fault at a time
+
+Two runs at 9cdf380 with the default queue: 1,650 of 1,650 and 1,250 of 1,250 trains complete, and
+3.3 × 10¹⁰ pixels right. Builders were killed and paused in the middle of a train. Cuts lasted 6 s,
+and began at no particular point of a train. The aim is 2.5 s.
+
+| Fault | Slowest train, s |
+|---|---|
+| Builder killed | 1.22 |
+| Builder paused for 3 s | 1.62 |
+| Builder paused for 30 s | 1.75 |
+| Builder cut off both ways | 1.14 |
+| Builder cannot send | 0.85 |
+| Builder cannot receive | 2.05 |
+| Builder cut off from one front-end | 1.16 |
+| Builder cut off from one storage node | 0.83 |
+| Front-end paused for 1 s | 1.77 |
+| etcd's leader cut off | 1.50 |
+| etcd's leader killed | 1.18 |
+| etcd's leader paused for 4 s | 1.21 |
+| etcd's leader's machine replaced by an empty one | 1.13 |
+| Storage node killed | 0.88 |
+| Storage node paused for 4 s | 1.21 |
+| Storage node cut off | 1.21 |
+| Storage node loses power, and with it all that was not fsynced | 1.35 |
+
+## Losing a disk
+
+With credentials on, as in all that follows.
+
+| Commit | Fault | Complete | Max s | Beam stored | From the loss until `verify` passes for every run |
+|---|---|---|---|---|---|
+| d22ad07 | The machine is destroyed; an empty one joins 82 s later | 300 of 300 | 1.21 | 47 s | 134 s |
+| 56d0827 | The node is back in 2 s with an empty disk | 150 of 150 | 1.26 | 18 s | 47 s |
+
+After each repair a second node lost its disk, and `fetch` succeeded. The second run's 1.7 × 10⁹
+pixels were right. The first run's were not compared: I rewrote the client's configuration under the
+judge.
+
+**Repair takes about three times as long as the recording did.** A node that rebuilds one module
+reads all 16 pieces of each train through its own link. The empty node wrote 240 MB in 45 s. That ratio
+does not depend on the scale, so a full-size hall that loses a disk with an hour of beam on it lacks
+redundancy for hours. In the
+first run the surviving nodes rebuilt 0.7 GB, and the empty node, which joined before they had finished,
+another 0.4 GB.
+
+A short outage can cost the same. On one machine with 67 capped network namespaces, a storage node
+was cut off for 6 s just as a range closed, and `run wait` returned 55 s after the last trigger. That
+fits a rebuild of the range without it; the logs do not show placements. No train was lost.
+
+## Losing power everywhere
+
+At d22ad07 all 63 machines lost power 14 s into a run, and again 3 s after they were restarted, before
+the run had closed. It closed by itself 2 s after the second restart. All 137 trains that had been
+reported saved were bit-exact, the other 66 IDs were lost with "the hall was down", no verdict
+changed, and `verify` passed.
+
+## All of it in one run
+
+At cdeb869, with the default queue, credentials, the busy counters, a `watch` of all of them and a
+`live` viewer. In turn: a builder was killed, one paused for 3 s, and one could not receive; a storage
+node was cut off; a front-end paused for 1 s; a storage node lost power; etcd's leader was killed, and
+the next one paused. After 94 s all 65 machines lost power, and again 2.5 s after they were restarted.
+
+| | |
+|---|---|
+| Up to the power cut | 938 trains complete and none partial; p50 0.79, p99 1.61, max 1.87 s |
+| After it | 55 IDs lost with "the hall was down". The run closed 2 s after the second restart |
+| Files | 1.1 × 10¹⁰ pixels right; `verify` passed |
+| `watch` | 2.8 million counts, each one more than the last except after a `stale` or `gap`. Of those there were two a device, as there were two power cuts. Its delay was not measured |
+| `live` | 938 trains, each once; from the trigger p50 0.69, p99 1.37, max 1.68 s |
+
+## Four times the nodes
+
+64 front-ends, 160 builders, 32 storage and 3 control nodes at d22ad07, with fragments of
+352 × 32 × 32 and `port_queue_kib = 1024`. With 63 machines for 259 nodes, front-ends
+and builders ran eight to a machine, and **links were not capped**. This tests the node counts, and is no model of
+25 GbE.
+
+| Hall | Complete | p50 / p99 / max s | CPU-s per GB: builder, front-end, storage, control | Sum |
+|---|---|---|---|---|
+| 64/160/32, builders 0 to 7 on one machine, and so on | **180 of 200** | 1.82 / 3.21 / 3.37 | 5.75, 3.72, 3.09, 0.56 | 13.1 |
+| 64/160/32, builders dealt out in turn | 200 of 200 | 0.42 / 0.55 / 0.58 | 5.03, 2.80, 3.01, 0.53 | 11.4 |
+| The same; a storage machine, then a machine of 8 builders, loses power | 200 of 200 | 0.37 / 0.63 / 0.70 | | |
+| 16/40/8, packed in the same way | 200 of 200 | 0.12 / 0.29 / 0.35 | 4.31, 2.09, 2.86, 1.07 | 10.3 |
+
+The larger hall costs 10% more for each GB; without the control nodes, 17%. Every saved pixel was right.
+
+The first row is my mistake, and one that an operator can make. Consecutive builders own consecutive
+trains, so one machine took the whole detector's rate for 0.8 s at a time. The hall shed 20 trains as
+overload, and 9 of the dark run's 32.
+
+## Fetching
+
+A client obeys `port_queue_kib` too. With the default, `fetch` ran at about 30 MB/s over these links;
+with 8192 in the client's copy of the file, at 220 to 250 MB/s.
