@@ -76,11 +76,10 @@ pixels were right. The first run's were not compared: I rewrote the client's con
 judge.
 
 **Repair takes about three times as long as the recording did.** A node that rebuilds one module
-reads all 16 pieces of each train through its own link. The empty node wrote 240 MB in 45 s. That ratio
-does not depend on the scale, so a full-size hall that loses a disk with an hour of beam on it lacks
-redundancy for hours. In the
-first run the surviving nodes rebuilt 0.7 GB, and the empty node, which joined before they had finished,
-another 0.4 GB.
+reads all 16 pieces of each train through its own link. The empty node wrote 240 MB in 45 s. Data and
+links are scaled alike, so I expect a full-size hall that loses a disk with an hour of beam on it to
+lack redundancy for hours; that was not measured. In the first run the surviving nodes rebuilt 0.7 GB,
+and the empty node, which joined before the run had closed, another 0.4 GB.
 
 A short outage can cost the same. On one machine with 67 capped network namespaces, a storage node
 was cut off for 6 s just as a range closed, and `run wait` returned 55 s after the last trigger. That
