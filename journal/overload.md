@@ -35,6 +35,7 @@ filling the pipeline.
 
 ## What is left
 
+The share of capacity falls as builders get slower: 95% with 4 or 6 of them, 90% with 8, 81% with 12.
 With 24 builders that each need 3 s for a train, the simulated hall saves 54% of what their ports
 add up to. It pulls 98%, and the loss is on the second hop: four storage nodes have six grants each
 for 24 slow senders, so a third of the senders are idle at any time, as Homa's notes predict, and
