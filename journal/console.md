@@ -35,8 +35,8 @@ and a page that has missed any number of messages needs no repair.
 
 ## The size of the image
 
-A full frame is 2 MB. At five a second for twenty viewers that is 200 MB/s, on the link that etcd
-uses. Binned to 560 pixels a side it is 0.55 MB, about what the panel shows on a 1080-line screen.
+A full frame is 4 MB. At five a second for twenty viewers that is 400 MB/s, on the link that etcd
+uses. Binned to 560 pixels a side it is 1.1 MB, about what the panel shows on a 1080-line screen.
 The pixels travel as numbers, not as a PNG, so that each viewer sets its own colour scale.
 
 ## Naming the bottleneck

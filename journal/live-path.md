@@ -36,6 +36,12 @@ frame with a pixel more than 32767 from its offset, and the general loops then c
 I built only the last. The viewer chooses positions from the lit counts, so builders need no notion of
 a selection. Equal requests that wait together share one decoding.
 
+Frames first travelled as the Corrector's int16 ADU. That clipped raw values above 32767, and corrected ones
+too, and made photon counts fractional unless `adu_per_photon` was whole. When the replay input's few
+extreme pixels failed two tests now and then, I fitted the tests to the clipping, which was wrong. Raw
+values and a mark for "none" need 65,537 codes, so frames now travel as float32, at twice the bytes.
+The bridge sends that buffer on as it is. `test_live.py` has a source that is extreme in every frame.
+
 ## Between runs
 
 Front-ends could have sent samples unasked, but they would need to know who is watching. Instead the

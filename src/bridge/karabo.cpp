@@ -27,7 +27,7 @@ json metadata(TrainId train, WallTime trigger) {
 
 json scalars(const Shape& shape, const LiveFrames& frames) {
   const LiveTrain& train = frames.train;
-  json values{{"run", raw(train.run)}, {"image.unit", train.result ? "photons" : "raw ADU"}};
+  json values{{"run", raw(train.run)}, {"image.unit", frames.unit()}};
   for (unsigned module = 0; module < shape.modules; ++module) {
     values["modulesPresent"].push_back(train.modules.contains(module));
     values["sources"].push_back(fmt::format("{}/DET/{}CH0:xtdf", kDetector, module));
@@ -64,13 +64,11 @@ std::vector<zmq::message_t> encode_train(const DetectorConfig& detector, const L
     parts.push_back(std::move(payload));
   };
 
-  // ZeroMQ keeps a small message inside its handle, where floats need not be aligned.
-  const std::size_t pixels = frames.pixels.size() / sizeof(std::int16_t);
-  auto floats = std::make_unique_for_overwrite<float[]>(pixels);
-  frames.to_floats({floats.get(), pixels});
+  auto* const pixels = new Bytes(frames.bytes);  // Shared until ZeroMQ has sent them.
   add_array("image.data", "float32", {count, shape.modules, shape.rows, shape.cols},
-            zmq::message_t(floats.release(), pixels * sizeof(float),
-                           [](void* data, void*) { delete[] static_cast<float*>(data); }));
+            zmq::message_t(
+                pixels->data(), pixels->size(),
+                [](void* /*data*/, void* held) { delete static_cast<Bytes*>(held); }, pixels));
   add_array("image.cellId", "uint16", {count},
             zmq::message_t(std::vector<std::uint16_t>(positions.begin(), positions.end())));
   add_array("image.pulseId", "uint64", {count},

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <ranges>
 
 #include "processing/constants.h"
@@ -13,50 +14,51 @@ constexpr Duration kLease = 2s;
 constexpr Duration kKeepNewestFor = 1s;
 constexpr std::size_t kMostViewers = 256;
 constexpr std::size_t kMostQuestions = 256;
-constexpr int kLargest = 32767;
+constexpr std::size_t kMostReplyBytes = 1 << 30;
+constexpr float kNoValue = std::numeric_limits<float>::quiet_NaN();
 
-// Turns a stored frame back into corrected ADU.
+// Turns a stored frame into what viewers see. Not by way of the Corrector, whose int16 saturates.
 void render_frame(const Recipe& recipe, unsigned module, unsigned position,
-                  std::span<std::uint16_t> stored, std::span<std::int16_t> out) {
-  const RunSettings& settings = recipe.settings;
+                  std::span<const std::uint16_t> stored, std::span<float> out) {
   if (recipe.constants.empty()) {
-    std::ranges::transform(stored, out.begin(), [](int raw) { return std::min(raw, kLargest); });
+    std::ranges::copy(stored, out.begin());
     return;
   }
+  const RunSettings& settings = recipe.settings;
   const Bytes& constants = recipe.constants[module].bytes;
+  const PixelMaps maps = pixel_maps_in(settings.shape, constants);
   if (settings.processing == Processing::photons) {
-    const auto mask = pixel_maps_in(settings.shape, constants).mask;
-    for (std::size_t i = 0; i < out.size(); ++i) {
-      const double adu = std::min<double>(stored[i] * settings.conversion.adu_per_photon, kLargest);
-      out[i] = mask[i] != 0 ? kMaskedPixel : static_cast<std::int16_t>(std::lrint(adu));
-    }
-    return;
-  }
-  if (settings.processing == Processing::offset) {
+    std::ranges::copy(stored, out.begin());
+  } else {
     const auto offsets = offsets_in(settings.shape, constants).subspan(position * out.size());
-    for (std::size_t i = 0; i < out.size(); ++i) stored[i] += offsets[i];
+    const bool subtracted = settings.processing == Processing::offset;
+    const auto photons_per_adu = static_cast<float>(1 / settings.conversion.adu_per_photon);
+    for (std::size_t i = 0; i < out.size(); ++i) {
+      // A stored difference may have wrapped around, so the true one goes by way of the raw value.
+      const auto pixel = static_cast<std::uint16_t>(stored[i] + (subtracted ? offsets[i] : 0));
+      out[i] = std::rint(static_cast<float>(pixel - offsets[i]) * maps.gain[i]) * photons_per_adu;
+    }
   }
-  std::ignore = recipe.corrector(module).correct(std::as_bytes(stored), position, out);
+  for (std::size_t i = 0; i < out.size(); ++i) out[i] = maps.mask[i] != 0 ? kNoValue : out[i];
 }
 
 Bytes render(const BuiltTrain& train, std::span<const std::uint32_t> positions) {
   const Shape& shape = train.recipe.settings.shape;
   const std::size_t pixels = shape.frame_pixels();
-  Bytes frames = Bytes::allocate(positions.size() * shape.modules * shape.frame_bytes());
+  Bytes frames = Bytes::allocate(positions.size() * live_frame_bytes(shape));
   std::vector<std::uint16_t> stored(pixels);
   for (unsigned module = 0; module < shape.modules; ++module) {
     const Bytes& piece = train.pieces[module];
     const std::optional<PieceIndex> index = read_piece_index(piece.span(), piece.size());
     for (std::size_t i = 0; i < positions.size(); ++i) {
       const std::span out(
-          reinterpret_cast<std::int16_t*>(frames.data()) + (i * shape.modules + module) * pixels,
-          pixels);
+          reinterpret_cast<float*>(frames.data()) + (i * shape.modules + module) * pixels, pixels);
       const Chunk* chunk = index ? &index->chunks.at(positions[i]) : nullptr;
       if (chunk != nullptr &&
           decode_chunk(piece.span().subspan(chunk->offset, chunk->size), stored)) {
         render_frame(train.recipe, module, positions[i], stored, out);
       } else {
-        std::ranges::fill(out, kMaskedPixel);
+        std::ranges::fill(out, kNoValue);
       }
     }
   }
@@ -65,10 +67,8 @@ Bytes render(const BuiltTrain& train, std::span<const std::uint32_t> positions) 
 
 bool can_answer(const BuiltTrain& train, const FramesRequest& request) {
   const Shape& shape = train.recipe.settings.shape;
-  const std::size_t count = request.positions.size();
-  const std::size_t bytes = count * shape.modules * shape.frame_bytes();
-  return request.train == train.live.train &&
-         bytes <= (count == 1 ? 4 * kMostLiveBytes : kMostLiveBytes) &&
+  return request.train == train.live.train && request.positions.size() <= most_live_frames(shape) &&
+         live_frame_bytes(shape) <= kMostReplyBytes &&
          std::ranges::all_of(request.positions, [&](auto it) { return it < train.live.frames; });
 }
 

@@ -19,7 +19,7 @@ struct Options {
   std::filesystem::path image;
 };
 
-void print_json(const LiveTrain& train, const Config& config) {
+nlohmann::ordered_json train_json(const LiveTrain& train, const Config& config) {
   nlohmann::ordered_json object{
       {"train_id", raw(train.train)},
       {"run",
@@ -32,7 +32,7 @@ void print_json(const LiveTrain& train, const Config& config) {
     object.update(result_json(*train.result, train.tuning));
     object.update({{"lit", train.lit}, {"hit_frames", train.hits}});
   }
-  fmt::print("{}\n", object.dump());
+  return object;
 }
 
 void print_text(const LiveTrain& train) {
@@ -57,8 +57,7 @@ void print_text(const LiveTrain& train) {
 // In NumPy's format, version 1.0, whose header is padded to a multiple of 64 bytes.
 void save_image(const std::filesystem::path& path, const LiveFrames& frames, const Shape& shape) {
   constexpr std::string_view kPrefix("\x93NUMPY\x01\x00\x76\x00", 10);
-  std::vector<float> pixels(frames.pixels.size() / 2);
-  frames.to_floats(pixels);
+  const std::span pixels = frames.pixels();
   const std::string header =
       fmt::format("{{'descr': '<f4', 'fortran_order': False, 'shape': ({}, {}, {})}}",
                   shape.modules, shape.rows, shape.cols);
@@ -74,8 +73,14 @@ Exit live(const Invocation& in, const Options& options) {
   std::uint64_t left =
       options.trains.empty() ? UINT64_MAX : parse_number("--trains", options.trains, 1, UINT64_MAX);
   SocketHost host(config, SocketHost::new_client(), {.dial = LiveFeed::dials});
-  const auto show = [&](const LiveTrain& train) {
-    in.json ? print_json(train, config) : print_text(train);
+  const auto show = [&](const LiveTrain& train, const LiveFrames* image = nullptr) {
+    auto object = train_json(train, config);
+    if (image != nullptr)
+      object.update({{"position", image->positions[0]}, {"unit", image->unit()}});
+    in.json ? fmt::print("{}\n", object.dump()) : print_text(train);
+    if (image != nullptr && !in.json) {
+      fmt::print("Saved frame {}, in {}.\n", image->positions[0], image->unit());
+    }
     std::fflush(stdout);
   };
   std::string failure;
@@ -99,7 +104,7 @@ Exit live(const Invocation& in, const Options& options) {
   if (wants_image) {
     feed.next_frames({}, {}, [&](const LiveFrames& frames) {
       save_image(options.image, frames, config.detector.shape);
-      show(frames.train);
+      show(frames.train, &frames);
       host.stop();
     });
   }
@@ -117,7 +122,7 @@ const Registration kLive([](Commands& commands) {
   command.add_flag("--runs-only", options->no_align, "Do not sample the detector between runs");
   command
       .add_option("--image", options->image,
-                  "Save the next train's brightest frame, in photons, as a NumPy file")
+                  "Save the next train's brightest frame as a NumPy file")
       ->type_name("FILE")
       ->excludes(trains);
 });

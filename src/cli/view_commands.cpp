@@ -87,8 +87,7 @@ FrameChoice choose_frames(const BridgeArguments& arguments, const Shape& shape) 
     choice.positions = parse_positions(arguments.frames, shape);
     choice.most = arguments.most.value_or(choice.positions.size());
   }
-  const std::size_t fit =
-      std::max<std::size_t>(1, kMostLiveBytes / (shape.modules * shape.frame_bytes()));
+  const std::size_t fit = most_live_frames(shape);
   if (std::min(choice.most, shape.frames) > fit && (arguments.most || !choice.positions.empty())) {
     throw CLI::ValidationError(
         "--frames", fmt::format("a message holds at most {} frames of this detector", fit));

@@ -22,7 +22,7 @@ constexpr Duration kTrainsEvery = 200ms;
 constexpr Duration kLeastImageGap = 170ms;
 constexpr Duration kMostImageGap = 300ms;
 constexpr Duration kStatusEvery = 1s;
-// Keeps an image near half a megabyte: viewers share the control node's link with etcd.
+// Keeps an image near a megabyte: viewers share the control node's link with etcd.
 constexpr unsigned kLongestSide = 560;
 
 Json live_json(const LiveTrain& train, Beat beat) {
@@ -158,17 +158,14 @@ class HallWatch final : public Node {
     awaiting_image_ = false;
     const LiveTrain& train = frames.train;
     shown_ = train.train;
-    const Picture picture = assemble(
-        config_.detector.shape,
-        {reinterpret_cast<const std::int16_t*>(frames.pixels.data()), frames.pixels.size() / 2},
-        kLongestSide);
+    const Picture picture = assemble(config_.detector.shape, frames.pixels(), kLongestSide);
     bulletin_.publish(
         Topic::image,
         {{"train_id", raw(train.train)},
          {"triggered_at", unix_seconds(config_.detector.beat.trigger_of(train.train))},
          {"position", frames.positions.front()},
          {"hit", std::ranges::count(train.hits, frames.positions.front()) != 0},
-         {"adu_per_photon", train.result ? Json(train.adu_per_photon) : Json()},
+         {"unit", frames.unit()},
          {"width", picture.width},
          {"height", picture.height},
          {"bin", picture.bin}},

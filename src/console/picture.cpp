@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 #include "base/check.h"
 
@@ -11,6 +12,7 @@ namespace {
 constexpr unsigned kStack = 4;
 constexpr unsigned kQuadrants = 4;
 constexpr unsigned kGap = 3;  // Between modules, in the picture's pixels.
+constexpr float kNoValue = std::numeric_limits<float>::quiet_NaN();
 
 struct Seat {
   bool left = false;
@@ -27,24 +29,24 @@ Seat seat_of(unsigned module) {
 
 unsigned bins(unsigned pixels, unsigned bin) { return (pixels + bin - 1) / bin; }
 
-std::int16_t mean_of_bin(const Shape& shape, const std::int16_t* module, unsigned row, unsigned col,
-                         unsigned bin) {
-  std::int64_t sum = 0;
-  std::int64_t count = 0;
+float mean_of_bin(const Shape& shape, const float* module, unsigned row, unsigned col,
+                  unsigned bin) {
+  double sum = 0;
+  unsigned count = 0;
   for (std::size_t r = row; r < std::min(row + bin, shape.rows); ++r) {
     for (std::size_t c = col; c < std::min(col + bin, shape.cols); ++c) {
-      const std::int16_t value = module[r * shape.cols + c];
-      sum += value == kMaskedPixel ? 0 : value;
-      count += value == kMaskedPixel ? 0 : 1;
+      const float value = module[r * shape.cols + c];
+      if (std::isnan(value)) continue;
+      sum += value;
+      ++count;
     }
   }
-  if (count == 0) return kMaskedPixel;
-  return static_cast<std::int16_t>(std::lrint(static_cast<double>(sum) / count));
+  return count == 0 ? kNoValue : static_cast<float>(sum / count);
 }
 
 }  // namespace
 
-Picture assemble(const Shape& shape, std::span<const std::int16_t> frame, unsigned longest_side) {
+Picture assemble(const Shape& shape, std::span<const float> frame, unsigned longest_side) {
   check(frame.size() == shape.modules * shape.frame_pixels(), "a frame has all modules");
   unsigned above = 0;
   unsigned below = 0;
@@ -67,12 +69,12 @@ Picture assemble(const Shape& shape, std::span<const std::int16_t> frame, unsign
     if (std::max(picture.width, picture.height) <= longest_side || length * thickness == 1) break;
   }
 
-  picture.pixels.assign(std::size_t{picture.width} * picture.height, kMaskedPixel);
+  picture.pixels.assign(std::size_t{picture.width} * picture.height, kNoValue);
   for (unsigned module = 0; module < shape.modules; ++module) {
     const Seat seat = seat_of(module);
     const unsigned top =
         (seat.below ? above + seat.layer : above - 1 - seat.layer) * (thickness + kGap);
-    const std::int16_t* const source = frame.data() + module * shape.frame_pixels();
+    const float* const source = frame.data() + module * shape.frame_pixels();
     for (unsigned along = 0; along < length; ++along) {
       const unsigned x = seat.left ? length - 1 - along : picture.width - length + along;
       for (unsigned across = 0; across < thickness; ++across) {

@@ -1,7 +1,6 @@
 #include "live/live_feed.h"
 
 #include <algorithm>
-#include <limits>
 #include <numeric>
 
 namespace trainline {
@@ -31,24 +30,12 @@ std::vector<std::uint32_t> choose(const FrameChoice& choice, const LiveTrain& tr
       return position < train.lit.size() ? train.lit[position] : 0;
     });
   }
-  const std::size_t fit =
-      std::max<std::size_t>(1, kMostLiveBytes / (shape.modules * shape.frame_bytes()));
-  positions.resize(std::min({positions.size(), fit, std::size_t{choice.most}}));
+  positions.resize(std::min({positions.size(), most_live_frames(shape), std::size_t{choice.most}}));
   std::ranges::sort(positions);
   return positions;
 }
 
 }  // namespace
-
-void LiveFrames::to_floats(std::span<float> out) const {
-  check(out.size() * 2 == pixels.size(), "each pixel has a float");
-  const auto* values = reinterpret_cast<const std::int16_t*>(pixels.data());
-  const auto scale = static_cast<float>(train.result ? 1 / train.adu_per_photon : 1);
-  std::ranges::transform(values, values + out.size(), out.begin(), [scale](std::int16_t value) {
-    return value == kMaskedPixel ? std::numeric_limits<float>::quiet_NaN()
-                                 : static_cast<float>(value) * scale;
-  });
-}
 
 LiveFeed::LiveFeed(Host& host, const Config& config, Options options)
     : host_(host), config_(config), options_(std::move(options)) {}
@@ -111,13 +98,13 @@ void LiveFeed::receive(const FramesReply& reply, const Bytes& payload) {
   if (wish == wishes_.end()) return;
   LiveFrames& frames = question.mapped().frames;
   const Shape& shape = config_.detector.shape;
-  if (payload.size() != frames.positions.size() * shape.modules * shape.frame_bytes()) {
+  if (payload.size() != frames.positions.size() * live_frame_bytes(shape)) {
     wish->second.asked.reset();
     return;
   }
   // A small payload may lie anywhere in the link's buffer.
-  const bool aligned = reinterpret_cast<std::uintptr_t>(payload.data()) % 2 == 0;
-  frames.pixels = aligned ? payload : Bytes::copy_of(payload.span());
+  const bool aligned = reinterpret_cast<std::uintptr_t>(payload.data()) % alignof(float) == 0;
+  frames.bytes = aligned ? payload : Bytes::copy_of(payload.span());
   wishes_.extract(wish).mapped().handler(std::move(frames));
 }
 

@@ -20,7 +20,7 @@ struct FrameChoice {
     positions,  // Those listed, or if none is listed the first ones.
   };
   Kind kind = Kind::brightest;
-  std::uint32_t most = 1;  // Fewer come if they would exceed kMostLiveBytes.
+  std::uint32_t most = 1;  // No more than most_live_frames() come.
   std::vector<std::uint32_t> positions;
 };
 
@@ -28,12 +28,13 @@ struct FrameChoice {
 struct LiveFrames {
   LiveTrain train;
   std::vector<std::uint32_t> positions;  // Rising, and never empty.
-  // int16 (positions, modules, rows, cols) in ADU. Bad pixels and absent modules are kMaskedPixel.
-  Bytes pixels;
+  Bytes bytes;
 
-  // Fills as many floats as there are pixels, with NaN where they are masked. They are photons, or
-  // raw ADU if the train has no result.
-  void to_floats(std::span<float> out) const;
+  // (positions, modules, rows, cols), in unit(). Bad pixels and absent modules are NaN.
+  [[nodiscard]] std::span<const float> pixels() const {
+    return {reinterpret_cast<const float*>(bytes.data()), bytes.size() / sizeof(float)};
+  }
+  [[nodiscard]] const char* unit() const { return train.result ? "photons" : "raw ADU"; }
 };
 
 // Live results and frames, straight from the builders. Run it on a host that dials them:

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -41,13 +42,22 @@ struct LiveTrain {
   std::vector<std::uint32_t> hits;  // Positions.
 };
 
-// Has no payload if the builder no longer has the train.
+// The payload is float32 (positions, modules, rows, cols): photons, or raw ADU if the train has no
+// result, and NaN for a bad pixel or an absent module. It is empty if the builder no longer has the
+// train.
 struct FramesReply {  // + payload
   std::uint64_t token = 0;
 };
 
-// The most that one FramesReply carries, unless one frame of all modules is larger.
-inline constexpr std::size_t kMostLiveBytes = 128 << 20;
+// What one position takes in a FramesReply.
+inline std::size_t live_frame_bytes(const Shape& shape) {
+  return shape.modules * shape.frame_pixels() * sizeof(float);
+}
+
+// How many positions one FramesReply may carry.
+inline std::size_t most_live_frames(const Shape& shape) {
+  return std::max<std::size_t>(1, (256 << 20) / live_frame_bytes(shape));
+}
 
 // ---- Between a builder and the front-ends, while no run is open
 

@@ -7,7 +7,6 @@ import karabo_bridge
 import numpy as np
 import pytest
 import zmq
-from reference import LARGEST
 from science import ADU_PER_PHOTON
 
 from trainline_check.rig import faults, viewers
@@ -61,7 +60,7 @@ def test_listed_frames_arrive_corrected_with_their_metadata(rig, server, client)
     with h5py.File(run.fetch(rig.folder / "run") / "calibration/offset.h5") as file:
         offsets = file["offset"][:, positions].swapaxes(0, 1)
     adu = raw_frames(hall, train, positions).astype(int) - offsets
-    photons = adu.clip(-LARGEST, LARGEST) / ADU_PER_PHOTON
+    photons = adu / ADU_PER_PHOTON
     good = ~np.isnan(image)
     assert (image.dtype, image.shape) == ("f4", photons.shape)
     assert good.mean() > 0.9
@@ -77,7 +76,7 @@ def test_between_runs_and_with_no_dark_run_frames_are_raw_and_say_so(rig):
         data, meta = read(reader, lambda data: all(data["modulesPresent"]))
     assert (data["run"], data["image.unit"]) == (0, "raw ADU")
     raw = raw_frames(hall, meta["timestamp.tid"], [0, 1])
-    assert np.array_equal(data["image.data"], raw.clip(0, LARGEST))
+    assert np.array_equal(data["image.data"], raw)
 
 
 def test_hits_are_the_sources_own_and_a_missing_module_is_nan(rig):

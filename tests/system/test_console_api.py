@@ -9,7 +9,6 @@ import device_halls
 import numpy as np
 import pytest
 from device_halls import MOTOR
-from reference import LARGEST
 from websockets.exceptions import InvalidStatus
 from websockets.sync.client import connect
 
@@ -117,11 +116,11 @@ def test_the_image_holds_the_detectors_pixels(rig):
             "a train", lambda: (it := console.next("image"))["train_id"] > run.first and it
         )
     shape = hall.spec.shape
-    pixels = np.frombuffer(image["payload"], "<i2").reshape(image["height"], image["width"])
+    pixels = np.frombuffer(image["payload"], "<f4").reshape(image["height"], image["width"])
     for module in range(4):
         frame = hall.truth.frames(module, [image["train_id"]], False)[0][image["position"]]
         bottom_up = pixels[::-1][module * (shape.cols + 3) :]
-        assert np.array_equal(bottom_up[: shape.cols], frame.T.clip(0, LARGEST))
+        assert np.array_equal(bottom_up[: shape.cols], frame.T)
 
 
 def await_bottleneck(hall, wanted):

@@ -5,8 +5,11 @@ import os
 import signal
 import subprocess
 import sys
+from contextlib import closing
 from pathlib import Path
 
+import h5py
+import karabo_bridge
 import numpy as np
 import pytest
 import reference
@@ -17,7 +20,8 @@ from device_halls import BUILD, trainline
 from science import ADU_PER_PHOTON, RADIAL, result
 
 from trainline.bluesky import Live
-from trainline_check.rig import faults
+from trainline_check.rig import faults, viewers
+from trainline_check.rig.waiting import wait_for
 
 MOTOR, DETECTOR = "HLS_EXP_SAMPLE/MOTOR/X", "HLS_DET_AGIPD1M-1/LIVE/RESULTS"
 SAMPLE = f"""
@@ -69,17 +73,67 @@ def test_the_preview_is_the_brightest_corrected_frame(rig, tmp_path, processing)
     np.testing.assert_allclose(np.load(tmp_path / "image.npy"), image, rtol=1e-6)
 
 
+@pytest.mark.parametrize("mode", ["no dark run", "between runs", "raw", "offset", "photons"])
+def test_every_viewer_shows_values_from_all_over_the_16_bits(rig, tmp_path, mode):
+    blocks = np.random.default_rng(3).integers(0, 65536, (7, 2, 3, 70, 66), np.uint16)
+    blocks[:, 0, :, 0, :4] = [0, 32767, 32768, 65535]
+    for module in range(2):
+        with h5py.File(tmp_path / f"in{module}.h5", "w") as file:
+            file["data"] = blocks[:, module].reshape(-1, 70, 66)
+    sizes = {"modules": 2, "frames": 3, "rows": 70, "cols": 66}
+    toml = "[processing]\nadu_per_photon = 64.5"
+    hall = science.start(rig, toml, replay_file=f"{tmp_path}/in{{module}}.h5", **sizes)
+    expected, unit = blocks, "raw ADU"
+    if mode != "no dark run":
+        science.record(hall, 7, "--dark")
+        constants, unit = reference.calibrate(blocks), "photons"
+        adu = np.where(constants.mask[:, None], np.nan, blocks.astype(int) - constants.offset)
+        assert np.nanmin(adu) < -40_000 and np.nanmax(adu) > 40_000
+        expected = adu / 64.5
+    if mode == "photons":
+        counts = [
+            reference.photons(reference.correct(it, constants, True)[0], 64.5) for it in blocks
+        ]
+        expected = counts + 0 * adu
+    first = 0
+    if mode in ("raw", "offset", "photons"):
+        first = hall.cli("run", "start", "--processing", mode).ok().one()["first_train"]
+
+    def check(image, train, position):
+        np.testing.assert_allclose(image, expected[train % 7, :, position], rtol=2e-7)
+
+    with closing(viewers.ConsoleSocket.of(hall)) as console:
+        image = wait_for(
+            "a train", lambda: (it := console.next("image"))["train_id"] > first and it
+        )
+    picture = np.frombuffer(image["payload"], "<f4").reshape(image["height"], image["width"])[::-1]
+    check([picture[:66].T, picture[69:].T], image["train_id"], image["position"])
+    assert image["unit"] == unit
+
+    with (
+        viewers.bridge(hall, "--frames", 2) as bridge,
+        karabo_bridge.Client(bridge.endpoint, timeout=20) as reader,
+    ):
+        data, meta = (it[viewers.BRIDGE_SOURCE] for it in reader.next())
+    check(data["image.data"][0], meta["timestamp.tid"], 2)
+    assert data["image.unit"] == unit
+
+    seen = hall.cli("live", "--image", tmp_path / "image.npy").ok().one()
+    check(np.load(tmp_path / "image.npy"), seen["train_id"], seen["position"])
+    assert seen["unit"] == unit
+
+
 def test_twenty_viewers_of_which_half_freeze_cost_no_train(rig):
     hall = science.start(rig, dark=True)
-    viewers = [viewer(rig, hall) for _ in range(20)]
-    for process in viewers:
+    watchers = [viewer(rig, hall) for _ in range(20)]
+    for process in watchers:
         process.stdout.readline()
-    for process in viewers[10:]:
+    for process in watchers[10:]:
         process.send_signal(signal.SIGSTOP)
     run = hall.cli("run", "start", "--trains", 60).ok().one()
     trains = []
     while not {run["last_train"]} <= set(trains):
-        if (seen := json.loads(viewers[0].stdout.readline()))["run"]:
+        if (seen := json.loads(watchers[0].stdout.readline()))["run"]:
             trains.append(seen["train_id"])
             if len(trains) == 20:
                 faults.kill(hall, "builder-2")

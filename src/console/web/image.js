@@ -2,9 +2,9 @@ import { useLayoutEffect } from "./vendor/hooks.js";
 import { live, trainStaleness } from "./live.js";
 import { Panel, html, rounded, useRef, useState } from "./ui.js";
 
-const MASKED = -32768;
 const MASK_COLOUR = 0xff3a2d23; // As ABGR.
 const LOG_DECADES = 2;
+const STEPS = 8192; // Enough that the log scale skips no colour.
 
 // From dark to light, evenly spaced, so that it also reads in grey.
 const STOPS = [
@@ -30,27 +30,27 @@ const GAIN = 10 ** LOG_DECADES - 1;
 const shade = (share, log) => (log ? Math.log10(1 + GAIN * share) / LOG_DECADES : share);
 const unshade = (height, log) => (log ? (10 ** (LOG_DECADES * height) - 1) / GAIN : height);
 
-// In ADU. The top follows the bright frames at once and sinks slowly, so that blanks look dark.
+const isRaw = (image) => image?.unit !== "photons";
+
+// The top follows the bright frames at once and sinks slowly, so that blanks look dark.
 function autoRange(image, before) {
-  const sample = image.pixels.filter((value, at) => at % 7 === 0 && value !== MASKED).sort();
+  const sample = image.pixels.filter((value, at) => at % 7 === 0 && !Number.isNaN(value)).sort();
   const quantile = (share) => sample[Math.floor(share * (sample.length - 1))] ?? 0;
-  if (!image.adu_per_photon) return { low: quantile(0.005), high: quantile(0.995) + 1, raw: true };
-  const high = Math.max(quantile(0.998), image.adu_per_photon / 2);
+  if (isRaw(image)) return { low: quantile(0.005), high: quantile(0.995) + 1, raw: true };
+  const high = Math.max(quantile(0.998), 0.5);
   return { low: 0, high: before && !before.raw ? Math.max(high, 0.98 * before.high) : high };
 }
 
 function paint(canvas, image, { low, high }, log) {
-  const colours = new Uint32Array(65536);
-  for (let value = Math.max(Math.floor(low), MASKED); value < Math.min(high, -MASKED); value++) {
-    colours[value - MASKED] =
-      PALETTE[Math.round(255 * shade(Math.max(0, value - low) / (high - low), log))];
-  }
+  const colours = Uint32Array.from(
+    { length: STEPS + 1 },
+    (_, step) => PALETTE[Math.round(255 * shade(step / STEPS, log))],
+  );
   const picture = new ImageData(image.width, image.height);
   const out = new Uint32Array(picture.data.buffer);
   image.pixels.forEach((value, at) => {
-    if (value === MASKED) out[at] = MASK_COLOUR;
-    else
-      out[at] = value >= high ? PALETTE[255] : value < low ? PALETTE[0] : colours[value - MASKED];
+    const share = Math.min(Math.max((value - low) / (high - low), 0), 1);
+    out[at] = Number.isNaN(value) ? MASK_COLOUR : colours[Math.round(STEPS * share)];
   });
   canvas.width = image.width;
   canvas.height = image.height;
@@ -67,19 +67,18 @@ export function DetectorImage() {
   if (image && auto.current.image !== image) {
     auto.current = { image, range: autoRange(image, auto.current.range) };
   }
-  const perUnit = image?.adu_per_photon ?? 1;
   const range = { low: 0, high: 1, ...auto.current.range };
-  if (top * perUnit > range.low) range.high = top * perUnit;
+  if (Number(top) > range.low) range.high = Number(top);
   useLayoutEffect(() => {
     if (image) paint(canvas.current, image, range, log);
   }, [image, log, top]);
 
   const ticks = [1, 0.75, 0.5, 0.25, 0].map((height) =>
-    rounded((range.low + (range.high - range.low) * unshade(height, log)) / perUnit),
+    rounded(range.low + (range.high - range.low) * unshade(height, log)),
   );
-  const kind = !image?.adu_per_photon ? "raw" : image.hit ? "hit" : "no hit";
+  const kind = isRaw(image) ? "raw" : image.hit ? "hit" : "no hit";
   const note = image && `train ${image.train_id} · frame ${image.position} · ${kind}`;
-  const unit = image?.adu_per_photon ? "photons per pixel" : "raw ADU (no dark run applies)";
+  const unit = isRaw(image) ? "raw ADU (no dark run applies)" : "photons per pixel";
   return html`<${Panel} id="image" title="Detector" note=${note} stale=${trainStaleness(image)}>
     <div class="picture">
       <div class="frame">

@@ -35,7 +35,7 @@ function take(buffer) {
   const data = new Uint8Array(buffer);
   const end = data.indexOf(10);
   const message = JSON.parse(new TextDecoder().decode(data.subarray(0, end)));
-  message.pixels = new Int16Array(buffer.slice(end + 1));
+  message.pixels = new Float32Array(buffer.slice(end + 1));
   live[message.topic] = message;
   heardAt = localNow();
   if (message.topic !== "trains") return;

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <cmath>
 #include <numeric>
 
 #include "console/bulletin.h"
@@ -32,7 +33,7 @@ TEST(Bulletin, GivesASlowViewerOnlyTheNewestOfEachTopicInTurn) {
 
 TEST(Picture, PutsRowZeroOfEachStacksFirstModuleAtTheBeam) {
   const Shape shape{.modules = 16, .rows = 8, .cols = 2};
-  std::vector<std::int16_t> frame(shape.modules * shape.frame_pixels());
+  std::vector<float> frame(shape.modules * shape.frame_pixels());
   std::iota(frame.begin(), frame.end(), 0);
   const Picture picture = assemble(shape, frame, 100);
   ASSERT_EQ(picture.width, 19U);
@@ -41,25 +42,25 @@ TEST(Picture, PutsRowZeroOfEachStacksFirstModuleAtTheBeam) {
   EXPECT_THAT((std::array{at(11, 16), at(7, 16), at(7, 20), at(11, 20)}),
               ElementsAre(0, 4 * 16, 8 * 16, 12 * 16));
 
-  std::vector<std::int16_t> shown = picture.pixels;
-  std::erase(shown, kMaskedPixel);
+  std::vector<float> shown = picture.pixels;
+  std::erase_if(shown, [](float value) { return std::isnan(value); });
   std::ranges::sort(shown);
   EXPECT_EQ(shown, frame);
 }
 
 TEST(Picture, BinsOverGoodPixelsOnly) {
-  constexpr std::int16_t kBad = kMaskedPixel;
-  const std::vector<std::int16_t> frame{10, kBad, 20, 60, kBad, kBad, kBad, kBad, -7, -9};
+  constexpr float kBad = NAN;
+  const std::vector<float> frame{65535, kBad, 20, 61, kBad, kBad, kBad, kBad, -7, -8};
   const Picture picture = assemble({.modules = 1, .rows = 5, .cols = 2}, frame, 3);
   EXPECT_EQ(picture.bin, 2U);
-  EXPECT_THAT(picture.pixels, ElementsAre(30, kBad, -8));
+  EXPECT_THAT(picture.pixels, ElementsAre(21872, testing::IsNan(), -7.5));
 }
 
 TEST(Picture, FitsAnyNumberOfModules) {
   for (unsigned modules = 1; modules <= 64; ++modules) {
     const Shape shape{.modules = modules, .rows = 513, .cols = 37};
     const Picture picture =
-        assemble(shape, std::vector<std::int16_t>(modules * shape.frame_pixels(), 5), 560);
+        assemble(shape, std::vector<float>(modules * shape.frame_pixels(), 5), 560);
     EXPECT_LE(std::max(picture.width, picture.height), 560U);
     const auto bins = [&](unsigned side) { return (side + picture.bin - 1) / picture.bin; };
     EXPECT_EQ(std::ranges::count(picture.pixels, 5), modules * bins(513) * bins(37));

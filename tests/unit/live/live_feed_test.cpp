@@ -28,8 +28,9 @@ class Feed : public testing::Test, public Host {
     feed.on_message(builder_node(builder), live, {});
   }
   void answer(const FramesRequest& request) {
-    feed.on_message(builder_node(0), FramesReply{request.token},
-                    Bytes::allocate(4 * request.positions.size()));
+    feed.on_message(
+        builder_node(0), FramesReply{request.token},
+        Bytes::allocate(live_frame_bytes(config.detector.shape) * request.positions.size()));
   }
   void wish(FrameChoice choice = {}) {
     feed.next_frames(std::move(choice), {},
