@@ -12,7 +12,7 @@
 #include "base/crc.h"
 #include "library_encoder.h"
 #include "processing/constants.h"
-#include "processing/parity.h"
+#include "processing/galois.h"
 #include "processing/piece.h"
 #include "sources/synthetic.h"
 
@@ -157,14 +157,26 @@ void decode(benchmark::State& state, bool raw) {
   count_fragments(state, 1);
 }
 
-void parity_16_plus_3(benchmark::State& state) {
-  std::vector<Bytes> pieces;
-  for (unsigned i = 0; i < 16; ++i) {
-    const unsigned module = i % kShape.modules;
-    pieces.push_back(
-        make_piece(read_fragment(module, kTrains[0] + i, false), constants_of(module)));
+// If `cached`, the same 32 KiB of each piece serve for all of it. Other paths than AVX-512 are ISA-L.
+void parity_16_plus_3(benchmark::State& state, SimdPath path, bool cached) {
+  static const auto pieces = [] {
+    std::vector<Bytes> made;
+    for (unsigned i = 0; i < 16; ++i) {
+      const unsigned module = i % kShape.modules;
+      made.push_back(
+          make_piece(read_fragment(module, kTrains[0] + i, false), constants_of(module)));
+    }
+    return made;
+  }();
+  const std::size_t longest = std::ranges::max(pieces, {}, &Bytes::size).size();
+  const std::vector rows{Bytes::allocate(longest), Bytes::allocate(longest),
+                         Bytes::allocate(longest)};
+  GaloisMatrix matrix(rows.size() * pieces.size());
+  std::iota(matrix.begin(), matrix.end(), 2);
+  const std::size_t step = cached ? 32 << 10 : longest;
+  for (auto _ : state) {
+    for (std::size_t at = 0; at < longest; at += step) multiply(path, matrix, pieces, rows, 0, step);
   }
-  for (auto _ : state) benchmark::DoNotOptimize(make_parity(pieces, std::array{0U, 1U, 2U}));
   count_fragments(state, pieces.size());
 }
 
@@ -207,7 +219,11 @@ void add_benchmarks() {
   }
   add("decode/offset", decode, false);
   add("decode/raw", decode, true);
-  add("parity_16_plus_3", parity_16_plus_3);
+  for (const SimdPath path : {SimdPath::portable, best_simd_path()}) {
+    const auto name = path == SimdPath::avx512 ? "gfni" : "library";
+    add(fmt::format("parity_16_plus_3/cold/{}", name), parity_16_plus_3, path, false);
+    add(fmt::format("parity_16_plus_3/cached/{}", name), parity_16_plus_3, path, true);
+  }
   add("dark_median", dark_median)->Arg(10)->Arg(kMostDarkTrains);
   for (const SimdPath path : simd_paths()) {
     add(fmt::format("synthetic_source/{}", simd_path_name(path)), synthetic_source, path);

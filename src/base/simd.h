@@ -9,7 +9,7 @@
 #define TRAINLINE_AVX512                                                                      \
   gnu::target(                                                                                \
       "avx2,bmi,bmi2,lzcnt,popcnt,avx512f,avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vbmi2," \
-      "avx512vnni")
+      "avx512vnni,gfni")
 
 namespace trainline {
 

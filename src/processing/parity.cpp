@@ -3,86 +3,40 @@
 #include <isa-l/erasure_code.h>
 
 #include <algorithm>
-#include <cstring>
+
+#include "processing/galois.h"
 
 namespace trainline {
 namespace {
 
 constexpr unsigned kMostPieces = 64;
 constexpr unsigned kMostRows = 64;
-constexpr std::size_t kTableBytes = 32;  // ISA-L's expansion of one coefficient.
-// ISA-L makes six outputs in a pass, so further passes should find their inputs in cache.
-constexpr std::size_t kSliceInputBytes = 512 << 10;
-
-using Matrix = std::vector<std::uint8_t>;  // Row-major, over GF(256).
 
 // A Cauchy matrix, so every square part of it can be inverted. Stored data depends on it.
 std::uint8_t coefficient(unsigned row, unsigned piece) {
   return gf_inv((kMostPieces + row) ^ piece);
 }
 
-std::uint8_t* at(const Bytes& bytes, std::size_t offset) {
-  return reinterpret_cast<std::uint8_t*>(bytes.data()) + offset;
-}
-
-// Fills [begin, end) of each output from the inputs that reach `end`. No input ends inside it.
-void multiply_span(const Matrix& matrix, std::span<const Bytes> inputs,
-                   std::span<const Bytes> outputs, std::size_t begin, std::size_t end) {
-  std::vector<std::size_t> live;
-  for (std::size_t i = 0; i < inputs.size(); ++i) {
-    if (inputs[i].size() >= end) live.push_back(i);
-  }
-  Matrix part;
-  for (std::size_t row = 0; row < outputs.size(); ++row) {
-    for (const std::size_t i : live) part.push_back(matrix[row * inputs.size() + i]);
-  }
-  const int width = static_cast<int>(live.size());
-  const int height = static_cast<int>(outputs.size());
-  std::vector<std::uint8_t> tables(part.size() * kTableBytes);
-  ec_init_tables(width, height, part.data(), tables.data());
-
-  const std::size_t slice = kSliceInputBytes / live.size() / Bytes::kPage * Bytes::kPage;
-  std::vector<std::uint8_t*> from(live.size());
-  std::vector<std::uint8_t*> to(outputs.size());
-  for (std::size_t offset = begin; offset < end; offset += slice) {
-    for (std::size_t i = 0; i < live.size(); ++i) from[i] = at(inputs[live[i]], offset);
-    for (std::size_t i = 0; i < outputs.size(); ++i) to[i] = at(outputs[i], offset);
-    ec_encode_data(static_cast<int>(std::min(slice, end - offset)), width, height, tables.data(),
-                   from.data(), to.data());
-  }
-}
-
-// The product of `matrix` and the inputs, which count as padded with zeros, up to `length`.
-std::vector<Bytes> multiply(const Matrix& matrix, std::span<const Bytes> inputs, std::size_t count,
-                            std::size_t length) {
-  std::vector<Bytes> outputs(count);
-  for (Bytes& output : outputs) output = Bytes::allocate(length);
-  std::vector<std::size_t> ends;
-  for (const Bytes& input : inputs) ends.push_back(std::min(input.size(), length));
-  std::ranges::sort(ends);
-  std::size_t begin = 0;
-  for (const std::size_t end : ends) {
-    if (end > begin && count > 0) multiply_span(matrix, inputs, outputs, begin, end);
-    begin = end;
-  }
-  check(begin == length, "an input reaches the outputs' end");
-  return outputs;
+std::vector<Bytes> allocate_rows(std::size_t count, std::size_t length) {
+  std::vector<Bytes> rows(count);
+  for (Bytes& row : rows) row = Bytes::allocate(length);
+  return rows;
 }
 
 // Each missing piece as a combination of the inputs: one for each piece, then one for each row.
-Matrix solve(std::size_t pieces, std::span<const unsigned> missing,
+GaloisMatrix solve(std::size_t pieces, std::span<const unsigned> missing,
              std::span<const unsigned> rows) {
   const std::size_t count = missing.size();
-  Matrix square;
+  GaloisMatrix square;
   for (const unsigned row : rows) {
     for (const unsigned piece : missing) square.push_back(coefficient(row, piece));
   }
-  Matrix inverse(square.size());
+  GaloisMatrix inverse(square.size());
   check(gf_invert_matrix(square.data(), inverse.data(), static_cast<int>(count)) == 0,
         "a Cauchy matrix can be inverted");
 
   const std::size_t width = pieces + count;
-  Matrix matrix(count * width);
+  GaloisMatrix matrix(count * width);
   for (std::size_t out = 0; out < count; ++out) {
     for (std::size_t r = 0; r < count; ++r) {
       const std::uint8_t weight = inverse[out * count + r];
@@ -97,18 +51,25 @@ Matrix solve(std::size_t pieces, std::span<const unsigned> missing,
 
 }  // namespace
 
-std::vector<Bytes> make_parity(std::span<const Bytes> pieces, std::span<const unsigned> rows) {
+void fill_parity(std::span<const Bytes> pieces, std::span<const unsigned> rows,
+                 std::span<const Bytes> outputs, std::size_t begin, std::size_t end) {
   check(pieces.size() <= kMostPieces, "parity covers at most 64 pieces");
-  Matrix matrix;
+  GaloisMatrix matrix;
   for (const unsigned row : rows) {
     check(row < kMostRows, "there are 64 parity rows");
     for (unsigned piece = 0; piece < pieces.size(); ++piece) {
       matrix.push_back(coefficient(row, piece));
     }
   }
+  multiply(best_simd_path(), matrix, pieces, outputs, begin, end);
+}
+
+std::vector<Bytes> make_parity(std::span<const Bytes> pieces, std::span<const unsigned> rows) {
   std::size_t longest = 0;
   for (const Bytes& piece : pieces) longest = std::max(longest, piece.size());
-  return multiply(matrix, pieces, rows.size(), longest);
+  std::vector<Bytes> outputs = allocate_rows(rows.size(), longest);
+  fill_parity(pieces, rows, outputs, 0, longest);
+  return outputs;
 }
 
 bool rebuild_pieces(std::span<Bytes> pieces, std::span<const std::uint32_t> sizes,
@@ -135,8 +96,9 @@ bool rebuild_pieces(std::span<Bytes> pieces, std::span<const std::uint32_t> size
   }
   if (rows.size() < missing.size()) return false;
 
-  const auto rebuilt =
-      multiply(solve(pieces.size(), missing, rows), inputs, missing.size(), longest_missing);
+  const std::vector<Bytes> rebuilt = allocate_rows(missing.size(), longest_missing);
+  multiply(best_simd_path(), solve(pieces.size(), missing, rows), inputs, rebuilt, 0,
+           longest_missing);
   for (std::size_t i = 0; i < missing.size(); ++i) {
     pieces[missing[i]] = rebuilt[i].slice(0, sizes[missing[i]]);
   }

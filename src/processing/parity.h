@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -13,6 +12,11 @@ namespace trainline {
 // longest, so a missing module is an empty piece. A row does not depend on how many rows there are.
 
 std::vector<Bytes> make_parity(std::span<const Bytes> pieces, std::span<const unsigned> rows);
+
+// Writes bytes [begin, end) of each row into its output. So parity can follow growing pieces while
+// they are in cache, up to the shortest that is not yet finished.
+void fill_parity(std::span<const Bytes> pieces, std::span<const unsigned> rows,
+                 std::span<const Bytes> outputs, std::size_t begin, std::size_t end);
 
 // Fills in each piece that is empty but has a size in `sizes`, from the others and from `parity`
 // (by row). False if there are too few rows, or if their lengths do not fit.

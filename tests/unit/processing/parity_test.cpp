@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "processing/galois.h"
 #include "samples.h"
 
 namespace trainline {
@@ -44,6 +45,49 @@ TEST(Parity, ARowDoesNotDependOnTheOthers) {
   const std::vector pieces{random_piece(1000, 1), random_piece(777, 2)};
   EXPECT_EQ(make_parity(pieces, std::vector{0U, 1U, 2U})[2].text(),
             make_parity(pieces, std::vector{2U})[0].text());
+}
+
+TEST(Parity, ItCanFollowPiecesAsTheyGrow) {
+  const std::vector pieces{random_piece(5000, 1), random_piece(3333, 2), Bytes{}};
+  const std::vector rows{0U, 2U};
+  const std::vector outputs{Bytes::allocate(5000), Bytes::allocate(5000)};
+  fill_parity(std::vector{pieces[0].slice(0, 1001), pieces[1].slice(0, 1500), Bytes{}}, rows,
+              outputs, 0, 1001);
+  fill_parity(pieces, rows, outputs, 1001, 1001);
+  fill_parity(pieces, rows, outputs, 1001, 5000);
+  const auto whole = make_parity(pieces, rows);
+  for (std::size_t i = 0; i < rows.size(); ++i) EXPECT_TRUE(outputs[i].text() == whole[i].text());
+}
+
+// The portable path is ISA-L, with which all stored parity must agree.
+TEST(Parity, EveryPathMultipliesAlikeAndOnlyWithinItsRange) {
+  std::mt19937 random(2);
+  for (unsigned round = 0; round < 300; ++round) {
+    const std::size_t length = 1 + random() % (round % 10 == 0 ? 100'000 : 1500);
+    const std::size_t begin = random() % length;
+    const std::size_t end = begin + random() % (length - begin + 1);
+    std::vector<Bytes> inputs(1 + random() % 20);
+    for (Bytes& input : inputs) input = random_piece(random() % (2 * length), random());
+    const std::size_t height = 1 + random() % 10;
+    GaloisMatrix matrix(height * inputs.size());
+    std::ranges::generate(matrix, std::ref(random));
+
+    const Bytes before = random_piece(length, 3);
+    std::vector<std::string> first;
+    for (const SimdPath path : simd_paths()) {
+      std::vector<Bytes> outputs(height);
+      for (Bytes& output : outputs) output = Bytes::copy_of(before.span());
+      multiply(path, matrix, inputs, outputs, begin, end);
+      std::vector<std::string> texts;
+      for (const Bytes& output : outputs) {
+        texts.emplace_back(output.text());
+        ASSERT_TRUE(output.text().starts_with(before.text().substr(0, begin)));
+        ASSERT_TRUE(output.text().ends_with(before.text().substr(end)));
+      }
+      if (first.empty()) first = texts;
+      ASSERT_TRUE(texts == first) << simd_path_name(path);
+    }
+  }
 }
 
 TEST(Parity, TooFewRowsOrWrongLengthsAreRefused) {
