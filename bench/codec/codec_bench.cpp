@@ -157,7 +157,8 @@ void decode(benchmark::State& state, bool raw) {
   count_fragments(state, 1);
 }
 
-// If `cached`, the same 32 KiB of each piece serve for all of it. Other paths than AVX-512 are ISA-L.
+// If `cached`, the same 32 KiB of each piece serve for all of it. Other paths than AVX-512 are
+// ISA-L.
 void parity_16_plus_3(benchmark::State& state, SimdPath path, bool cached) {
   static const auto pieces = [] {
     std::vector<Bytes> made;
@@ -175,7 +176,8 @@ void parity_16_plus_3(benchmark::State& state, SimdPath path, bool cached) {
   std::iota(matrix.begin(), matrix.end(), 2);
   const std::size_t step = cached ? 32 << 10 : longest;
   for (auto _ : state) {
-    for (std::size_t at = 0; at < longest; at += step) multiply(path, matrix, pieces, rows, 0, step);
+    for (std::size_t at = 0; at < longest; at += step)
+      multiply(path, matrix, pieces, rows, 0, step);
   }
   count_fragments(state, pieces.size());
 }

@@ -18,6 +18,7 @@ namespace {
 constexpr std::size_t kChipSide = 64;
 constexpr int kLargest = 32767;
 constexpr std::size_t kBlock = 32768;  // So many pixels cannot overflow a sum.
+constexpr unsigned kFramesToRepayUnitGains = 8;
 // Adding this leaves a float's nearest integer, ties to even, in the low bits of its mantissa.
 constexpr float kRounder = 12582912.0F;
 constexpr std::int32_t kRounderBits = 0x4B400000;
@@ -192,7 +193,7 @@ TRAINLINE_INLINE FrameSums correct_frame(const Task& task) {
 std::optional<FrameSums> glance_at_frame(SimdPath path, const Task& task) {
   const Corrector::Plan& plan = task.plan;
   const Stretch frame{task.raw, task.offsets, task.gains, plan.shape.frame_pixels()};
-  const Light light = glance(path, frame, plan.lit_above);
+  const Light light = glance(path, frame, plan.unit_gains, plan.lit_above);
   if (light.extreme && plan.stored != Processing::raw) return std::nullopt;
   FrameSums sums{.lit = static_cast<std::uint32_t>(light.lit), .adu = light.adu};
   for (std::size_t index = 0; index < plan.regions.size(); ++index) {
@@ -223,6 +224,9 @@ Corrector::Corrector(const Shape& shape, unsigned module, Bytes constants, Proce
             .regions = tuning.regions},
       path_(path) {
   check(plan_.regions.size() <= Tuning::kMostRegions, "a tuning has few regions");
+  if (shape.frames >= kFramesToRepayUnitGains && stored != Processing::photons) {
+    plan_.unit_gains = unit_gains_in(pixel_maps_in(shape, plan_.constants).gain);
+  }
   // A region may date from a larger detector.
   for (Region& region : plan_.regions) {
     if (region.module != module || !region.fits(shape)) region = {};

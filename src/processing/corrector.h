@@ -42,6 +42,7 @@ class Corrector {
     std::int16_t lit_above = 0;
     float photons_per_adu = 0;
     std::vector<Region> regions;
+    std::vector<std::uint32_t> unit_gains;  // See glance.h. It may be empty.
   };
 
  private:

@@ -25,7 +25,7 @@ std::vector<Bytes> allocate_rows(std::size_t count, std::size_t length) {
 
 // Each missing piece as a combination of the inputs: one for each piece, then one for each row.
 GaloisMatrix solve(std::size_t pieces, std::span<const unsigned> missing,
-             std::span<const unsigned> rows) {
+                   std::span<const unsigned> rows) {
   const std::size_t count = missing.size();
   GaloisMatrix square;
   for (const unsigned row : rows) {

@@ -56,6 +56,32 @@ TEST(Corrector, GivesTheSameOnEveryPathWithOrWithoutOutput) {
   }
 }
 
+TEST(Corrector, GainsOfOnlyOneAndZeroGiveTheSameAsTheFullCorrection) {
+  for (const Shape shape : {Shape{1, 8, 300, 128}, Shape{1, 8, 67, 131}, Shape{1, 8, 3, 5}}) {
+    const std::size_t count = shape.frame_pixels();
+    for (const float last_gain : {1.0F, 1.5F}) {
+      std::vector<float> gain;
+      for (const unsigned bits : uniform_pixels(count, 9)) gain.push_back(bits % 7 == 0 ? 0 : 1);
+      gain[(count - 1) / 64 * 64] = last_gain;
+      const std::vector darks{piece_of(shape, gaussian_pixels(8 * count, 5000, 10, 1))};
+      const Bytes constants = compute_constants(shape, darks, gain);
+      for (const Pixels& frame : {gaussian_pixels(count, 5020, 40, 20), uniform_pixels(count, 21),
+                                  Pixels(count, 37000)}) {
+        const auto bytes = std::as_bytes(std::span(frame));
+        std::vector<std::int16_t> corrected(count);
+        for (const auto stored : {Processing::raw, Processing::offset}) {
+          for (const SimdPath path : simd_paths()) {
+            const Corrector corrector(shape, 0, constants, stored, {}, {}, path);
+            const FrameSums sums = corrector.correct(bytes, 5);
+            EXPECT_GT(sums.lit, 0U);
+            EXPECT_TRUE(sums == corrector.correct(bytes, 5, corrected)) << simd_path_name(path);
+          }
+        }
+      }
+    }
+  }
+}
+
 TEST(Corrector, AModuleThatTheDarkRunLacksIsNeverLit) {
   const Shape shape{1, 1, 8, 8};
   const Bytes constants = compute_constants(shape, {});
