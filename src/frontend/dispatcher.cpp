@@ -26,15 +26,12 @@ Dispatcher::Dispatcher(Host& host, const Config& config, FragmentBuffer& buffer)
 
 void Dispatcher::on_tick() {
   const Instant now = host_.now();
+  for (BuilderState& builder : builders_) builder.trains = 0;
   for (auto& [train, fragment] : buffer_.all()) {
     lapse_claims(fragment, now);
-    if (fragment.state == Fragment::State::expected) continue;
-    for (const auto& [builder, claimant] : fragment.claimants) {
-      const bool matters = fragment.state == Fragment::State::present || claimant.claim.held;
-      if (matters && is_late(claimant, now)) builders_[builder].late_at = now;
-    }
+    survey(fragment, now);
   }
-  pressed_ = buffer_.pressed();
+  policy_ = buffer_.pressed() ? kPressed : kAtEase;
   for (auto& [train, fragment] : buffer_.all()) tend(train, fragment);
 }
 
@@ -48,17 +45,12 @@ void Dispatcher::tend(TrainKey train, Fragment& fragment) {
   }
   if (search.offered_to) {
     if (host_.linked(builder_node(*search.offered_to))) {
-      // Under pressure an offer queues behind this front-end's own data.
-      if (now - search.offered_at < takeover_ * (pressed_ ? kLapseAfterTakeovers : 1)) return;
+      if (now - search.offered_at < takeover_ * policy_.offer_patience) return;
       builders_[*search.offered_to].passed_over_until = now + kPassOver;
     }
     search.offered_to.reset();
   }
-  // When many builders are late the hall is overloaded, and second attempts would add to it.
-  if (!fragment.claimants.empty() &&
-      (fragment.claimants.size() >= kMostClaimants || pressed_ || !few_are_late(now))) {
-    return;
-  }
+  if (!fragment.claimants.empty() && !may_take_over(fragment, now)) return;
   if (now >= search.resume_at) offer_to_next(train, fragment, now);
 }
 
@@ -79,7 +71,7 @@ void Dispatcher::declined(unsigned builder, TrainKey train, Fragment& fragment) 
 
 std::optional<unsigned> Dispatcher::surplus_claimant(TrainKey train,
                                                      const Fragment& fragment) const {
-  if (!pressed_ || fragment.claimants.size() < 2) return std::nullopt;
+  if (policy_.second_attempts || fragment.claimants.size() < 2) return std::nullopt;
   const auto builders = static_cast<unsigned>(builders_.size());
   const Claimant* first = nullptr;
   for (unsigned rank = 0; rank < builders; ++rank) {
@@ -99,6 +91,21 @@ void Dispatcher::lapse_claims(Fragment& fragment, Instant now) {
   });
 }
 
+void Dispatcher::survey(const Fragment& fragment, Instant now) {
+  if (fragment.search.offered_to) ++builders_[*fragment.search.offered_to].trains;
+  for (const auto& [builder, claimant] : fragment.claimants) {
+    ++builders_[builder].trains;
+    const bool matters = fragment.state == Fragment::State::present ||
+                         (fragment.state == Fragment::State::gone && claimant.claim.held);
+    if (matters && is_late(claimant, now)) builders_[builder].late_at = now;
+  }
+}
+
+// When many builders are late the hall is overloaded, and second attempts would add to it.
+bool Dispatcher::may_take_over(const Fragment& fragment, Instant now) const {
+  return policy_.second_attempts && fragment.claimants.size() < kMostClaimants && few_are_late(now);
+}
+
 bool Dispatcher::is_late(const Claimant& claimant, Instant now) const {
   if (now - claimant.heard > takeover_ || claimant.claim.stuck) return true;
   const double due = to_seconds(now - claimant.since - takeover_) / to_seconds(pull_time_);
@@ -113,25 +120,19 @@ bool Dispatcher::few_are_late(Instant now) const {
   return late <= 1 + builders_.size() / 16;
 }
 
-// Slots are too scarce to queue at one builder while another is idle. All front-ends see the same
-// claims, so they nearly always choose alike.
-unsigned Dispatcher::least_loaded_rank(TrainId train) {
-  std::vector<unsigned> loads(builders_.size());
-  for (const auto& [key, fragment] : buffer_.all()) {
-    for (const auto& [builder, claimant] : fragment.claimants) ++loads[builder];
-    if (fragment.search.offered_to) ++loads[*fragment.search.offered_to];
-  }
-  const auto builders = static_cast<unsigned>(loads.size());
+// All front-ends see the same claims, so they nearly always choose alike.
+unsigned Dispatcher::least_loaded_rank(TrainId train) const {
+  const auto builders = static_cast<unsigned>(builders_.size());
   return std::ranges::min(std::views::iota(0U, builders), {}, [&](unsigned rank) {
     const unsigned builder = candidate(train, builders, rank);
-    return std::pair(!host_.linked(builder_node(builder)), loads[builder]);
+    return std::pair(!host_.linked(builder_node(builder)), builders_[builder].trains);
   });
 }
 
 void Dispatcher::offer_to_next(TrainKey train, Fragment& fragment, Instant now) {
   Search& search = fragment.search;
   const auto builders = static_cast<unsigned>(builders_.size());
-  if (pressed_ && search.rank == 0) search.rank = least_loaded_rank(train.train);
+  if (!policy_.owner_first && search.rank == 0) search.rank = least_loaded_rank(train.train);
   // Silent builders get an offer only if there is nobody else.
   for (unsigned step = 0; step < 2 * builders; ++step) {
     const unsigned builder = candidate(train.train, builders, search.rank++ % builders);
@@ -142,7 +143,9 @@ void Dispatcher::offer_to_next(TrainKey train, Fragment& fragment, Instant now) 
     if (!fragment.claimants.empty()) ++takeovers_;
     search.offered_to = builder;
     search.offered_at = now;
-    host_.send(builder_node(builder), Offer{train, search.insist || pressed_, pressed_});
+    ++builders_[builder].trains;
+    host_.send(builder_node(builder),
+               Offer{train, search.insist || !policy_.may_be_declined, policy_.pressed});
     return;
   }
 }

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "config/config.h"
+#include "frontend/dispatch_policy.h"
 #include "frontend/fragment_buffer.h"
 
 namespace trainline {
@@ -20,23 +21,26 @@ class Dispatcher {
   void declined(unsigned builder, TrainKey train, Fragment& fragment);
   void heard_from(unsigned builder) { builders_[builder].passed_over_until = {}; }
 
-  // Under pressure, of two builders that are both making progress, the later candidate.
+  // Of two builders that are both making progress, the later candidate, if the policy allows one.
   [[nodiscard]] std::optional<unsigned> surplus_claimant(TrainKey train,
                                                          const Fragment& fragment) const;
 
-  [[nodiscard]] bool pressed() const { return pressed_; }
+  [[nodiscard]] bool pressed() const { return policy_.pressed; }
   [[nodiscard]] std::uint64_t takeovers() const { return takeovers_; }
 
  private:
   struct BuilderState {
     Instant passed_over_until{};
     Instant late_at{};
+    unsigned trains = 0;  // Its claims and offers at the last tick, and the offers since.
   };
 
   void lapse_claims(Fragment& fragment, Instant now);
+  void survey(const Fragment& fragment, Instant now);
+  [[nodiscard]] bool may_take_over(const Fragment& fragment, Instant now) const;
   [[nodiscard]] bool is_late(const Claimant& claimant, Instant now) const;
   [[nodiscard]] bool few_are_late(Instant now) const;
-  [[nodiscard]] unsigned least_loaded_rank(TrainId train);
+  [[nodiscard]] unsigned least_loaded_rank(TrainId train) const;
   void offer_to_next(TrainKey train, Fragment& fragment, Instant now);
 
   Host& host_;
@@ -45,7 +49,7 @@ class Dispatcher {
   Duration pull_time_;  // The longest that a healthy builder needs for a fragment.
   std::size_t fragment_bytes_;
   std::vector<BuilderState> builders_;
-  bool pressed_ = false;
+  DispatchPolicy policy_ = kAtEase;
   std::uint64_t takeovers_ = 0;
 };
 
