@@ -10,7 +10,6 @@ import signal
 import subprocess
 import sys
 import tempfile
-import threading
 import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
@@ -24,6 +23,7 @@ from ..rig.hall import OwnHall
 from ..rig.namespaces import own_ports, privileged
 from ..rig.network import HOME, Network
 from ..rig.spec import HallSpec
+from ..rig.waiting import repeating
 from .figures import Latency
 
 _LINK_BYTES_PER_S = 125_000_000
@@ -89,19 +89,8 @@ class Port:
     @contextmanager
     def burst(self) -> Iterator[None]:
         samples: list[tuple[float, int]] = []
-        over = threading.Event()
-
-        def sample() -> None:
-            while not over.wait(_SAMPLE_S):
-                samples.append((time.monotonic(), self._sent_bytes()))
-
-        thread = threading.Thread(target=sample)
-        thread.start()
-        try:
+        with repeating(lambda: samples.append((time.monotonic(), self._sent_bytes())), _SAMPLE_S):
             yield
-        finally:
-            over.set()
-            thread.join()
         # Both ends are rounded outwards, so a late sample can only lower the figure.
         if busy := [(a, b) for a, b in pairwise(samples) if b[1] - a[1] >= _BULK_BYTES]:
             first, last = busy[0][0], busy[-1][1]

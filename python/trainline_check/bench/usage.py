@@ -1,12 +1,13 @@
 """CPU time and peak memory of process groups, from /proc."""
 
-import threading
 from collections import defaultdict
 from collections.abc import Callable, Mapping
+from contextlib import ExitStack
 from dataclasses import dataclass
 from typing import Self
 
 from ..rig.processes import processes
+from ..rig.waiting import repeating
 
 
 @dataclass
@@ -26,18 +27,16 @@ class UsageMeter:
         self._every_s = every_s
         self._before: dict[int, float] = {}
         self._latest: dict[int, tuple[str, Usage]] = {}
-        self._over = threading.Event()
-        self._thread = threading.Thread(target=self._keep_sampling)
+        self._sampling = ExitStack()
 
     def __enter__(self) -> Self:
         self._sample()
         self._before = {pid: usage.cpu_s for pid, (_, usage) in self._latest.items()}
-        self._thread.start()
+        self._sampling.enter_context(repeating(self._sample, self._every_s))
         return self
 
     def __exit__(self, *_: object) -> None:
-        self._over.set()
-        self._thread.join()
+        self._sampling.close()
         self._sample()
 
     def totals(self, key: Callable[[str], str] = str) -> dict[str, Usage]:
@@ -47,10 +46,6 @@ class UsageMeter:
             totals[key(name)].cpu_s += usage.cpu_s - self._before.get(pid, 0.0)
             totals[key(name)].peak_bytes += usage.peak_bytes
         return dict(totals)
-
-    def _keep_sampling(self) -> None:
-        while not self._over.wait(self._every_s):
-            self._sample()
 
     def _sample(self) -> None:
         for process in processes():

@@ -1,7 +1,10 @@
-"""Waiting for a condition, or for a moment on the wall clock."""
+"""Waiting for a condition or for a moment on the wall clock, and doing something meanwhile."""
 
+import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from typing import TypeVar
 
 T = TypeVar("T")
@@ -21,3 +24,21 @@ def wait_for(
 
 def sleep_until(unix_time: float) -> None:
     time.sleep(max(0.0, unix_time - time.time()))
+
+
+@contextmanager
+def repeating(action: Callable[[], object], gap_s: float) -> Iterator[None]:
+    """Calls `action` after each gap, on another thread. If it raises, so does the `with` block."""
+    over = threading.Event()
+
+    def repeat() -> None:
+        while not over.wait(gap_s):
+            action()
+
+    with ThreadPoolExecutor(1) as pool:
+        repeats = pool.submit(repeat)
+        try:
+            yield
+        finally:
+            over.set()
+    repeats.result()
