@@ -15,3 +15,5 @@ honest record in 31 ways, and each must be caught under the right promise.
 | How is a link cut? | 127.x addresses with nftables; a namespace for each victim on a bridge | Namespaces. etcd's peer connections always come from 127.0.0.1, so addresses cannot tell who sent them. It also makes the hall use its byte grants, as between real hosts |
 | Which builder is struck? | A fixed one; one that is working | With 40 builders a fixed one is idle nearly always, and a 3 s pause misses its turn one time in four. The rig polls each builder's CPU clock and strikes the one that has just begun a train |
 | What is "capacity" in the overload test? | What the CPUs manage; a link cap | A cap with `tbf`, since it is known beforehand and the same on any machine. A 5 MB/s cap carried 4.99 MB/s and a 60 MB/s cap 59.9 |
+| How is power cut on one machine? | Kill every process; a preloaded library that holds writes back; an ext4 image for each node, shut down without flushing its journal | The images. A kill leaves the page cache intact, so it passes with no fsync at all, and etcd, being Go, ignores preloads. With fsync turned into a no-op, all 6 tests of `test_power_cuts.py` fail. Each cut also checks that an unsynced write of its own is gone. Not modelled: a disk that loses or reorders what it has taken in, which the simulator's disk does |
+| How does a builder come to hold 20 half-assembled trains at 10 Hz? | Cut off a front-end; stall storage; set one front-end's clock 5 s back | The clock. A silent front-end is given up after 2.3 s, when two builders have 12 trains each, and trains that wait for storage are whole. A front-end that keeps answering "later" is waited for |

@@ -1,6 +1,7 @@
 """The halls that the system tests run on, in two sizes."""
 
 from dataclasses import dataclass, replace
+from itertools import cycle
 
 import pytest
 
@@ -104,3 +105,9 @@ def moment(hall, run, name):
 
 
 MOMENTS = ["run-start", "hit-burst", "file-end", "run-end"]
+
+
+def at_each_moment_in_turn(cases):
+    """Spreads named cases over the moments, for faults that outlast them all but the run's end."""
+    pairs = zip(cases.items(), cycle(["hit-burst", "file-end", "run-start"]))
+    return [pytest.param(case, when, id=f"{name}-{when}") for (name, case), when in pairs]

@@ -1,13 +1,14 @@
 """A builder that dies, pauses, crawls or is cut off costs no train."""
 
 import time
-from contextlib import ExitStack
+from itertools import product
 
 import expect
 import pytest
-from halls import MOMENTS, moment, scale_link
+from halls import MOMENTS, at_each_moment_in_turn, moment, scale_link
 
 from trainline_check.rig import faults
+from trainline_check.rig.preloads import WrongClock
 from trainline_check.rig.waiting import sleep_until, wait_for
 
 
@@ -52,21 +53,29 @@ def test_a_builder_killed_with_20_half_assembled_trains_costs_none(rig):
     hall = rig.start(spec, apart=["frontend-0", "builder-0", "builder-1"])
     run = hall.record(seconds=6)
     run.await_trigger(run.first + 100)
-    with rig.network.cut("frontend-0", "builder-0"), rig.network.cut("frontend-0", "builder-1"):
+    with rig.network.cuts(product(["frontend-0"], spec.nodes("builder"))):
         faults.kill(hall, holding(hall, "assembling_trains", 20))
     expect.flawless(hall, run)
 
 
-def test_a_builder_killed_with_20_trains_that_left_the_buffers_gives_true_verdicts(rig):
-    """At 10 Hz a builder comes to hold 20 trains only while storage takes none."""
+def test_a_builder_killed_with_20_half_assembled_trains_at_10_hz_gives_true_verdicts(rig):
+    """One front-end reads out 5 s late, so the others have let go of the oldest trains."""
+    clock = WrongClock(rig.folder, 0)
+    hall = rig.start(rig.spec(builders=2), wrappers={"frontend-0": clock.wrapper})
+    clock.step_to(-5)
+    run = hall.record(seconds=10)
+    died_at = faults.kill(hall, holding(hall, "assembling_trains", 20))
+    expect.sound(hall, run)
+    assert run.history.with_outcome("partial", "lost"), "no train had left the buffers"
+    expect.complete(run, run.triggered_between(died_at - hall.spec.buffer_s / 2, float("inf")))
+
+
+def test_a_builder_killed_with_20_trains_while_storage_stalls_gives_true_verdicts(rig):
     storage = rig.base.nodes("storage")
     hall = rig.start(rig.spec(builders=2), apart=["builder-0", "builder-1", *storage])
     run = hall.record(seconds=14)
     run.await_trigger(run.first + 10)
-    with ExitStack() as cuts:
-        for builder in hall.spec.nodes("builder"):
-            for node in storage:
-                cuts.enter_context(rig.network.cut(builder, node))
+    with rig.network.cuts(product(hall.spec.nodes("builder"), storage)):
         stalled_at = time.time()
         died_at = faults.kill(hall, holding(hall, "open_trains", 20))
     expect.sound(hall, run)
@@ -102,17 +111,15 @@ CUTS = {
 }
 
 
-@pytest.mark.parametrize("cuts", CUTS.values(), ids=CUTS)
-def test_a_builder_that_is_cut_off_costs_no_train(rig, cuts):
+@pytest.mark.parametrize(("cuts", "when"), at_each_moment_in_turn(CUTS))
+def test_a_builder_that_is_cut_off_costs_no_train(rig, cuts, when):
     def named(end):
         return rig.base.nodes(end) if end in ("storage", "control") else [end]
 
     pairs = [(sender, receiver) for sender, end in cuts for receiver in named(end)]
     hall = rig.start(apart=sorted({node for pair in pairs for node in pair if node}))
-    run = hall.record(seconds=14)
-    run.await_trigger(run.first + 10)
-    with ExitStack() as stack:
-        for pair in pairs:
-            stack.enter_context(rig.network.cut(*pair))
+    run = hall.record(seconds=15)
+    run.await_trigger(moment(hall, run, when))
+    with rig.network.cuts(pairs):
         sleep_until(hall.cli.note(f"cut {pairs}") + 10)
     expect.flawless(hall, run)

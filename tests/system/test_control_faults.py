@@ -1,4 +1,4 @@
-"""Faults of the control nodes, and of the whole hall, change no verdict and no run number."""
+"""Faults of the control nodes change no verdict and no run number."""
 
 import shutil
 import time
@@ -8,7 +8,7 @@ import pytest
 from halls import MOMENTS, moment
 
 from trainline_check.rig import faults
-from trainline_check.rig.waiting import sleep_until, wait_for
+from trainline_check.rig.waiting import sleep_until
 
 
 @pytest.mark.parametrize("when", MOMENTS)
@@ -114,25 +114,3 @@ def test_a_run_that_ends_while_control_is_down_loses_nothing(rig):
     sleep_until(faults.kill(hall, *hall.spec.nodes("control")) + 20)
     hall.revive(*hall.spec.nodes("control"))
     expect.flawless(hall, run)
-
-
-@pytest.mark.parametrize("again_after_s", [None, 0.7, 2.0])
-@pytest.mark.parametrize("seconds", [None, 60], ids=["open-ended", "fixed"])
-def test_killing_the_whole_hall_loses_nothing_that_was_reported_saved(rig, seconds, again_after_s):
-    """Unsynced writes survive a kill, so this is the weaker cousin of a power cut."""
-    hall = rig.start()
-    run = hall.record(seconds=seconds)
-    file_end = moment(hall, run, "file-end")
-    wait_for("the first file's last verdict", lambda: file_end in run.history.heard(), 30, 0.002)
-    hall.kill_everything()
-    if again_after_s:
-        hall.launch(*hall.spec.nodes())
-        sleep_until(time.time() + again_after_s)
-        hall.kill_everything()
-    hall.start()
-    run.wait(timeout_s=50)
-    expect.reads_back(hall, run)
-    expect.repaired(hall, run)
-    expect.complete(run, [file_end])
-    expect.stored_pixels_right(hall, run)
-    expect.flawless(hall, hall.record(seconds=1))

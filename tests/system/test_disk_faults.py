@@ -11,7 +11,8 @@ from halls import need_privileges
 
 from trainline_check.judge.run import judge_run
 from trainline_check.judge.run_file import read_index
-from trainline_check.rig import faults, namespaces
+from trainline_check.rig import faults
+from trainline_check.rig.disks import filled, small_disk
 from trainline_check.rig.preloads import SickDisk
 from trainline_check.rig.waiting import sleep_until, wait_for
 
@@ -77,8 +78,13 @@ def test_a_node_repairs_its_disk_under_beam_and_then_another_can_be_lost(rig, di
 
 
 @pytest.mark.hall_only
-def test_an_empty_disk_refills_at_200_mb_a_second_under_beam(rig, record_property):
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_a_disk_refills_at_200_mb_a_second_under_beam(rig, disk, record_property):
     hall = rig.start()
+    folder, copy = hall.folders["storage-1"], rig.folder / "old-disk"
+    with faults.paused(hall, "storage-1"):
+        shutil.copytree(folder, copy)
+    hall.await_up()
     stored = hall.record(seconds=30)
     stored.wait()
 
@@ -88,6 +94,8 @@ def test_an_empty_disk_refills_at_200_mb_a_second_under_beam(rig, record_propert
     whole = held()
     faults.kill(hall, "storage-1")
     hall.wipe("storage-1")
+    if disk == "old":
+        copy.rename(folder)
     lacking = whole - held()
     beam = hall.record(seconds=10)
     hall.launch("storage-1")
@@ -198,7 +206,7 @@ def on_small_disks(rig, nodes, size_bytes):
     need_privileges()
     disks = [rig.folder / "hall/data" / node for node in nodes]
     for disk in disks:
-        rig.stack.enter_context(namespaces.small_disk(disk, size_bytes))
+        rig.stack.enter_context(small_disk(disk, size_bytes))
     return disks
 
 
@@ -211,7 +219,7 @@ def test_a_full_disk_makes_no_false_acknowledgement(rig, everywhere):
     run.await_trigger(run.first + 10)
     with ExitStack() as stack:
         for disk in disks:
-            stack.enter_context(namespaces.filled(disk))
+            stack.enter_context(filled(disk))
         began = hall.cli.note("disks are full")
         expect.warning(hall, "storage-1")
         sleep_until(began + 5)

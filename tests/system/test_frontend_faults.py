@@ -6,7 +6,7 @@ import expect
 import pytest
 from extra_data import RunDirectory
 from extra_data.components import AGIPD1M
-from halls import moment
+from halls import MOMENTS, moment
 
 from trainline_check.rig import faults
 from trainline_check.rig.waiting import sleep_until, wait_for
@@ -24,7 +24,7 @@ def lack_only(run, module, must, may):
     assert sorted(train - run.first for train in trains - must - may) == []
 
 
-@pytest.mark.parametrize("when", ["run-start", "hit-burst", "run-end"])
+@pytest.mark.parametrize("when", MOMENTS)
 def test_a_pause_of_1_s_costs_nothing(rig, when):
     hall = rig.start()
     run = hall.record(seconds=5)

@@ -79,6 +79,6 @@ def test_a_start_is_refused_while_an_overload_drains(rig):
         run = hall.record(seconds=8)
         run.await_trigger(run.last, plus_s=0.2)
         reply = hall.cli("run", "start", "--trains", 1)
-        assert reply.code == 3 and reply.err, reply
+        assert reply.code == 3 and "overloaded" in reply.text, reply
     expect.reads_back(hall, run)
     expect.flawless(hall, hall.record(seconds=1))

@@ -1,10 +1,8 @@
 """A storage node that dies, pauses, crawls or is cut off costs no train."""
 
-from contextlib import ExitStack
-
 import expect
 import pytest
-from halls import MOMENTS, moment, scale_link
+from halls import MOMENTS, at_each_moment_in_turn, moment, scale_link
 
 from trainline_check.rig import faults
 from trainline_check.rig.waiting import sleep_until
@@ -44,6 +42,21 @@ def test_a_storage_node_pauses_for_3_s(rig, when):
     run.await_trigger(moment(hall, run, when), plus_s=0.03)
     faults.pause(hall, 3, "storage-1")
     survives(hall, run)
+
+
+@pytest.mark.parametrize("nodes", [3, 9])
+def test_of_3_or_9_storage_nodes_one_pauses_and_later_another_is_killed(rig, nodes):
+    hall = rig.start(rig.spec(storage=nodes))
+    first = hall.record(seconds=7)
+    first.await_trigger(moment(hall, first, "file-end"), plus_s=0.03)
+    faults.pause(hall, 3, "storage-1")
+    survives(hall, first)
+
+    second = hall.record(seconds=6)
+    second.await_trigger(moment(hall, second, "hit-burst"), plus_s=0.03)
+    sleep_until(faults.kill(hall, "storage-2") + 2)
+    hall.revive("storage-2")
+    survives(hall, second)
 
 
 @pytest.mark.parametrize("nodes", [None, 3, 9])
@@ -92,15 +105,13 @@ CUTS = {
 }
 
 
-@pytest.mark.parametrize("pairs", CUTS.values(), ids=CUTS)
-def test_a_storage_node_that_is_cut_off_costs_no_train(rig, pairs):
+@pytest.mark.parametrize(("pairs", "when"), at_each_moment_in_turn(CUTS))
+def test_a_storage_node_that_is_cut_off_costs_no_train(rig, pairs, when):
     """The cut outlasts the 10 s after which a silent node loses its share."""
     hall = rig.start(apart=sorted({node for pair in pairs for node in pair if node}))
-    run = hall.record(seconds=16)
-    run.await_trigger(run.first + 10)
-    with ExitStack() as stack:
-        for pair in pairs:
-            stack.enter_context(rig.network.cut(*pair))
+    run = hall.record(seconds=17)
+    run.await_trigger(moment(hall, run, when))
+    with rig.network.cuts(pairs):
         sleep_until(hall.cli.note(f"cut {pairs}") + 13)
     survives(hall, run)
 

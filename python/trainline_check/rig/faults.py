@@ -1,15 +1,15 @@
-"""Faults that need only signals."""
+"""Kills, pauses, slowness and power cuts."""
 
 import os
 import signal
-import threading
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 
-from .hall import Hall
+from .disks import VolatileDisk
+from .hall import Hall, OwnHall
 from .processes import precise_cpu_s, processes
-from .waiting import sleep_until, wait_for
+from .waiting import repeating, sleep_until, wait_for
 
 
 def kill(hall: Hall, *nodes: str) -> float:
@@ -43,23 +43,28 @@ def pause(hall: Hall, seconds: float, *nodes: str) -> tuple[float, float]:
 @contextmanager
 def slowed(hall: Hall, node: str, times: float = 10) -> Iterator[None]:
     """Lets the node run for only one part in `times` of every 100 ms."""
-    over = threading.Event()
+    running_s = 0.1 / times
+    hall.cli.note(f"slow {node} {times} times")
 
     def stutter() -> None:
-        while not over.wait(0.1 / times):
-            _signal(hall, [node], signal.SIGSTOP)
-            over.wait(0.1 - 0.1 / times)
-            _signal(hall, [node], signal.SIGCONT)
+        _signal(hall, [node], signal.SIGSTOP)
+        time.sleep(0.1 - running_s)
+        _signal(hall, [node], signal.SIGCONT)
 
-    hall.cli.note(f"slow {node} {times} times")
-    thread = threading.Thread(target=stutter)
-    thread.start()
-    try:
+    with repeating(stutter, running_s):
         yield
-    finally:
-        over.set()
-        thread.join()
-        hall.cli.note(f"{node} is at full speed")
+    hall.cli.note(f"{node} is at full speed")
+
+
+def cut_power(hall: OwnHall, disks: Sequence[VolatileDisk]) -> None:
+    """Ends every process, drops what was not synced, and leaves the disks ready for a new start."""
+    _signal(hall, list(hall.pids), signal.SIGSTOP)
+    for disk in disks:
+        disk.cut_power()
+    hall.cli.note("power cut")
+    hall.kill_everything()
+    for disk in disks:
+        disk.restore_power()
 
 
 def working_builder(hall: Hall) -> str:

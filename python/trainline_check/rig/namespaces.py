@@ -3,11 +3,10 @@
 import ctypes
 import fcntl
 import os
-import shutil
 import subprocess
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from functools import cache
 from pathlib import Path
 
@@ -45,32 +44,10 @@ def own_ports() -> Iterator[int]:
             _check(_libc.setns(home.fileno(), _CLONE_NEWNET))
 
 
-@contextmanager
-def small_disk(folder: Path, size_bytes: int) -> Iterator[None]:
-    """Mounts a tmpfs that only this thread, and what it starts from now on, can see."""
+def own_mounts() -> None:
+    """Only this thread, and what it starts from now on, sees what it mounts from now on."""
     _check(_libc.unshare(_CLONE_NEWNS))
     subprocess.run(["mount", "--make-rprivate", "/"], check=True)
-    folder.mkdir(parents=True, exist_ok=True)
-    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size_bytes}", "none", folder], check=True)
-    try:
-        yield
-    finally:
-        subprocess.run(["umount", "--lazy", folder], check=True)
-
-
-@contextmanager
-def filled(disk: Path) -> Iterator[None]:
-    """Leaves no byte free on a `small_disk`."""
-    usage = shutil.disk_usage(disk)
-    subprocess.run(["mount", "-o", f"remount,size={usage.used + (64 << 20)}", disk], check=True)
-    with tempfile.TemporaryFile(dir=disk, buffering=0) as ballast:
-        with suppress(OSError):
-            while ballast.write(bytes(1 << 20)):
-                pass
-        try:
-            yield
-        finally:
-            subprocess.run(["mount", "-o", f"remount,size={usage.total}", disk], check=True)
 
 
 @contextmanager

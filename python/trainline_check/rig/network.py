@@ -6,8 +6,8 @@ bridge's own address. Use it inside `own_ports()`.
 
 import os
 import subprocess
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager
 
 from .waiting import wait_for
 
@@ -53,6 +53,13 @@ class Network:
         finally:
             for host in hosts:
                 self._run(host, f"nft delete table {table}")
+
+    @contextmanager
+    def cuts(self, pairs: Iterable[tuple[str | None, str | None]]) -> Iterator[None]:
+        with ExitStack() as stack:
+            for sender, receiver in pairs:
+                stack.enter_context(self.cut(sender, receiver))
+            yield
 
     @contextmanager
     def capped(self, node: str, bytes_per_s: float) -> Iterator[None]:
