@@ -1,7 +1,8 @@
 """Record a run in a hall that is already up, on any machines, and check every promise and pixel.
 
-Faults are yours to cause meanwhile. CPU time is what each node reports of its own process, so it
-leaves out etcd, NATS and any node that restarts.
+Faults are yours to cause meanwhile. CPU time and counts are what each node reports of its own
+process, so they leave out etcd, NATS and any node that restarts. With no fault, each extra attempt
+is a false takeover.
 """
 
 import argparse
@@ -9,6 +10,7 @@ import sys
 import tempfile
 import time
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
 
@@ -57,7 +59,8 @@ def _measure(hall: Hall, seconds: float, folder: Path) -> Figures:
     print(f"run {run.run}, first trigger at {run.trigger_of(run.first):.1f}", flush=True)
     limit_s = seconds + _RECOVERY_S
     totals = wait_for("the run to close", lambda: _totals(run, limit_s), limit_s)
-    roles, source_cpu_s = _usage(before, hall.cli.status())
+    after = hall.cli.status()
+    roles, source_cpu_s = _usage(before, after)
     _print_timeline(run)
 
     began = time.monotonic()
@@ -79,7 +82,11 @@ def _measure(hall: Hall, seconds: float, folder: Path) -> Figures:
         trigger_to_saved=Latency.of(saved),
         pixels_checked=judgement.pixels_checked,
         violations=[str(violation) for violation in judgement.violations],
-        details={"fetch_s": fetch_s},
+        details={
+            "fetch_s": fetch_s,
+            "extra_attempts": _growth(before, after, "accepted_trains") - len(run.history.ledger),
+            "parkings": _growth(before, after, "parkings"),
+        },
     )
 
 
@@ -92,16 +99,25 @@ def _totals(run: Recording, limit_s: float) -> Json | None:
         return None
 
 
+def _survivors(before: dict[str, Json], after: dict[str, Json]) -> Iterator[tuple[Json, Json]]:
+    """Both states of each node that answered twice from the same process."""
+    for name, last in after.items():
+        first = before[name]
+        if "cpu_s" in last and "cpu_s" in first and last["pid"] == first["pid"]:
+            yield first, last
+
+
+def _growth(before: dict[str, Json], after: dict[str, Json], counter: str) -> float:
+    pairs = _survivors(before, after)
+    return float(sum(last.get(counter, 0) - first.get(counter, 0) for first, last in pairs))
+
+
 def _usage(before: dict[str, Json], after: dict[str, Json]) -> tuple[dict[str, Usage], float]:
     roles: dict[str, Usage] = defaultdict(Usage)
-    source_cpu_s = 0.0
-    for name, node in after.items():
-        first = before[name]
-        if "cpu_s" in node and "cpu_s" in first and node["pid"] == first["pid"]:
-            source = node.get("source_cpu_s", 0) - first.get("source_cpu_s", 0)
-            roles[node["role"]].cpu_s += node["cpu_s"] - first["cpu_s"] - source
-            source_cpu_s += source
-    return roles, source_cpu_s
+    for first, last in _survivors(before, after):
+        source = last.get("source_cpu_s", 0) - first.get("source_cpu_s", 0)
+        roles[last["role"]].cpu_s += last["cpu_s"] - first["cpu_s"] - source
+    return roles, _growth(before, after, "source_cpu_s")
 
 
 def _print_timeline(run: Recording) -> None:
