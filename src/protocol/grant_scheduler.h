@@ -4,14 +4,16 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <utility>
 
 #include "config/config.h"
 #include "protocol/node.h"
+#include "protocol/port_gauge.h"
 
 namespace trainline {
 
-// Decides who may send how many bytes to this node, so that all bytes in flight towards its port
-// fit the switch's queue. A stream is one fragment or piece from one sender. Senders take turns,
+// Decides who may send how many bytes to this node, so that they never overfill the switch's queue
+// for its port. A stream is one fragment or piece from one sender. Senders take turns,
 // and each sender's streams go in key order. Grants belong to their stream, so none can leak.
 template <class Key>
 class GrantScheduler {
@@ -26,8 +28,10 @@ class GrantScheduler {
   // Grants of `unit` bytes or more are multiples of it.
   GrantScheduler(Host& host, const NetworkConfig& network, std::size_t unit)
       : host_(host),
-        far_(window(network.port_queue_bytes / 4 * 3, network.port_queue_bytes / 8, unit)),
-        near_(window(network.port_queue_bytes == 0 ? 0 : kNearWindow, kNearGrant, unit)) {}
+        far_(window(network.port_queue_bytes / 4 * 3, network.port_queue_bytes / 8, unit,
+                    host.self().role == Role::client ? kClientsWire
+                                                     : kQueuesOnWire * network.port_queue_bytes)),
+        near_(window(network.port_queue_bytes == 0 ? 0 : kNearWindow, kNearGrant, unit, 0)) {}
 
   // The sender has `available` bytes of the stream. A new stream starts at `from`.
   void want(NodeId sender, const Key& key, std::uint32_t from, std::uint32_t available) {
@@ -55,6 +59,8 @@ class GrantScheduler {
     Window& window = state.near ? near_ : far_;
     window.arrived += size;
     window.active = host_.now();
+    window.gauge.arrived(size);
+    if (state.asked) window.gauge.timed(window.active - *std::exchange(state.asked, std::nullopt));
     state.stir(window.active, window);
   }
 
@@ -88,10 +94,15 @@ class GrantScheduler {
   static constexpr std::size_t kNearWindow = 8 << 20;
   static constexpr std::size_t kNearGrant = 1 << 20;
   static constexpr Duration kWriteOff = 100ms;
+  // Senders that all stall and wake together would put these bytes in the queue after all. That
+  // costs a client little, and the beam a TCP timeout.
+  static constexpr std::uint64_t kQueuesOnWire = 2;
+  static constexpr std::uint64_t kClientsWire = 16 << 20;
 
   struct Window {
     std::uint64_t size = 0;
     std::uint32_t grant = 0;
+    PortGauge gauge;
     std::uint64_t arrived = 0;
     Instant active{};  // When bytes last arrived.
   };
@@ -106,6 +117,7 @@ class GrantScheduler {
     std::uint64_t owed = 0;
     std::uint64_t turn = 0;
     Instant heard{};
+    std::optional<Instant> asked;  // When it came to owe bytes, until the first of them arrive.
 
     std::uint64_t arrived_when_heard = 0;
 
@@ -126,30 +138,36 @@ class GrantScheduler {
     }
   };
 
-  static Window window(std::size_t size, std::size_t grant, std::size_t unit) {
-    if (size == 0) return {UINT64_MAX / 2, UINT32_MAX};
+  static Window window(std::size_t size, std::size_t grant, std::size_t unit, std::uint64_t wire) {
+    if (size == 0) return {UINT64_MAX / 2, UINT32_MAX, {UINT64_MAX / 2, 0}};
     grant = std::clamp<std::size_t>(grant, 1, kNearGrant);
-    return {size, static_cast<std::uint32_t>(grant >= unit ? grant / unit * unit : grant)};
+    return {size,
+            static_cast<std::uint32_t>(grant >= unit ? grant / unit * unit : grant),
+            {size, wire}};
   }
 
   template <class Send>
-  void grant_within(const Window& window, bool near, Instant now, Send& send) {
+  void grant_within(Window& window, bool near, Instant now, Send& send) {
     std::uint64_t in_flight = 0;
     for (const auto& [node, sender] : senders_) {
       if (sender.near == near && !sender.written_off(now, window)) in_flight += sender.owed;
     }
-    while (in_flight + window.grant <= window.size) {
+    window.gauge.update(now, in_flight);
+    while (window.gauge.fits(window.grant)) {
       const auto next = next_sender(window, near, now);
       if (next == senders_.end()) return;
       Sender& sender = next->second;
       auto& [key, stream] = *sender.first_wanted();
       const std::uint32_t size = std::min(window.grant, stream.available - stream.granted);
       send(Grant{next->first, key, stream.granted, size});
-      if (sender.owed == 0) sender.stir(now, window);
+      if (sender.owed == 0) {
+        sender.stir(now, window);
+        sender.asked = now;
+      }
       stream.granted += size;
       sender.owed += size;
       sender.turn = ++turns_;
-      in_flight += size;
+      window.gauge.granted(size);
     }
   }
 

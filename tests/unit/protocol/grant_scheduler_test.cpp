@@ -62,6 +62,67 @@ TEST_F(GrantSchedulerTest, SixteenSendersShareTheQueueEvenlyAndNeverOverfillIt) 
   EXPECT_EQ(scheduler.bytes_in_flight(), 0U);
 }
 
+// Sixteen senders behind one port, whose receiver stalls for 20 ms in every `stall_every`.
+class DistantSendersTest : public GrantSchedulerTest {
+ protected:
+  static constexpr double kRate = 39e6;
+  struct Outcome {
+    double link_used = 0;
+    double most_queued = 0;
+    std::uint64_t most_in_flight = 0;
+  };
+
+  Outcome pull_a_train(Duration trip, Duration stall_every = 1h) {
+    const Instant began = host.time += 3s;
+    for (unsigned sender = 0; sender < 16; ++sender) {
+      scheduler.want(frontend_node(sender), key, 0, kStream);
+    }
+    grant();
+    Outcome outcome;
+    std::deque<Instant> arrivals;
+    Instant port_free{};
+    while (!granted.empty()) {
+      for (std::size_t i = arrivals.size(); i < granted.size(); ++i) {
+        const Instant at_port = host.time + trip;
+        port_free = std::max(port_free, at_port) + from_seconds(granted[i].size / kRate);
+        arrivals.push_back(port_free);
+        outcome.most_queued =
+            std::max(outcome.most_queued, to_seconds(port_free - at_port) * kRate);
+      }
+      outcome.most_in_flight = std::max(outcome.most_in_flight, scheduler.bytes_in_flight());
+      host.time = std::max(host.time, arrivals.front());
+      const Duration until_awake = stall_every - (host.time - began) % stall_every;
+      if (until_awake < 20ms) host.time += until_awake;
+      arrivals.pop_front();
+      deliver_oldest();
+    }
+    for (unsigned sender = 0; sender < 16; ++sender) scheduler.forget(frontend_node(sender), key);
+    ++key;
+    outcome.link_used = 16.0 * kStream / kRate / to_seconds(host.time - began);
+    return outcome;
+  }
+
+  int key = 0;
+};
+
+TEST_F(DistantSendersTest, ALongRoundTripIsFilledOnceTheRateIsKnown) {
+  EXPECT_LE(pull_a_train(10ms).most_queued, kQueue);
+  const Outcome second = pull_a_train(10ms);
+  EXPECT_GT(second.link_used, 0.95);
+  EXPECT_LE(second.most_queued, kQueue);
+}
+
+TEST_F(DistantSendersTest, AReceiverThatWakesDoesNotOverfillTheQueue) {
+  pull_a_train(10ms);
+  const Outcome stalling = pull_a_train(10ms, 500ms);
+  EXPECT_GT(stalling.most_in_flight, kQueue);
+  EXPECT_LE(stalling.most_queued, kQueue);
+}
+
+TEST_F(DistantSendersTest, AShortRoundTripGetsNoMoreThanTheQueueHolds) {
+  for (int train = 0; train < 3; ++train) EXPECT_LE(pull_a_train(50us).most_in_flight, kQueue);
+}
+
 TEST_F(GrantSchedulerTest, OneSendersStreamsGoInKeyOrder) {
   scheduler.want(frontend_node(0), 2, 0, kStream);
   scheduler.want(frontend_node(0), 1, 0, kStream);

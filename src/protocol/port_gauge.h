@@ -1,0 +1,65 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace trainline {
+
+// Says whether a grant fits the queue of this node's switch port. Bytes on the wire take no room in
+// that queue, so a link with a long round trip may have more than `room` in flight. The gauge
+// learns how much more, erring low, and paces those grants so that they do not arrive at once.
+class PortGauge {
+ public:
+  PortGauge(std::uint64_t room, std::uint64_t most_on_wire)
+      : room_(static_cast<double>(room)), most_on_wire_(static_cast<double>(most_on_wire)) {}
+
+  // Call before each round of grants, with the bytes that may yet reach the port.
+  void update(Instant now, std::uint64_t in_flight) {
+    in_flight_ = static_cast<double>(in_flight);
+    const double drained = kGain * rate_ * to_seconds(now - updated_);
+    queued_ = std::clamp(queued_ - drained, 0.0, in_flight_);
+    updated_ = now;
+    if (sampled_ < kWindowsPerSample * (room_ + on_wire(0)) || now == sample_began_) return;
+    rate_ = std::max(rate_ * kDecay, sampled_ / to_seconds(now - sample_began_));
+    sample_began_ = now;
+    sampled_ = -in_flight_;  // Those bytes may be in a socket's buffer already.
+  }
+
+  [[nodiscard]] bool fits(std::uint32_t grant) const {
+    return queued_ + grant <= room_ && in_flight_ + grant <= room_ + on_wire(grant);
+  }
+
+  void granted(std::uint32_t size) {
+    queued_ += size;
+    in_flight_ += size;
+  }
+
+  void arrived(std::size_t size) { sampled_ += static_cast<double>(size); }
+
+  // The time from a grant to its bytes, if the sender owed no others.
+  void timed(Duration trip) { least_trip_ = std::min(least_trip_, trip); }
+
+ private:
+  static constexpr double kWindowsPerSample = 16;
+  static constexpr double kGain = 1.25;    // Without it, no higher rate would ever be seen.
+  static constexpr double kDecay = 0.875;  // So that a sample across idle time costs little.
+
+  // A round trip includes the time that the grant's own bytes spend in the queue.
+  [[nodiscard]] double on_wire(std::uint32_t grant) const {
+    return std::clamp(rate_ * to_seconds(least_trip_) - grant, 0.0, most_on_wire_);
+  }
+
+  double room_;
+  double most_on_wire_;
+  double rate_ = 0;  // In bytes a second, which the port has been seen to pass.
+  Duration least_trip_ = 1s;
+  double in_flight_ = 0;
+  double queued_ = 0;  // If all grants took equally long to arrive. Never more than `in_flight_`.
+  Instant updated_{};
+  double sampled_ = 0;
+  Instant sample_began_{};
+};
+
+}  // namespace trainline
