@@ -1,8 +1,9 @@
 #include "processing/blocks.h"
 
+#include <emmintrin.h>
+
 #include <algorithm>
 #include <bit>
-#include <cstring>
 
 #include "processing/huffman.h"
 
@@ -40,19 +41,36 @@ struct RunCode {
       repeats[length] = copy_length(code, length) + kDistanceOne;
     }
   }
+
+  [[gnu::always_inline]] void put(BitWriter& out, std::uint8_t value, std::size_t length) const {
+    out.put(code[value]);
+    std::size_t left = length - 1;
+    while (left >= kShortestCopy) {
+      const std::size_t copied = std::min<std::size_t>(left, kLongestCopy);
+      out.put(repeats[copied]);
+      left -= copied;
+    }
+    for (; left > 0; --left) out.put(code[value]);
+  }
 };
 
-// How many bytes from the start of `plane` on equal its first.
-std::size_t run_length(Plane plane) {
-  const std::uint64_t same = plane[0] * 0x0101010101010101ULL;
-  std::size_t length = 0;
-  for (; length + sizeof same <= plane.size(); length += sizeof same) {
-    std::uint64_t word = 0;
-    std::memcpy(&word, &plane[length], sizeof word);
-    if (word != same) return length + std::countr_zero(word ^ same) / 8;
+// Bit i says that byte `first + i` differs from the one before it.
+std::uint64_t changes_from(Plane plane, std::size_t first) {
+  std::uint64_t changes = 0;
+  if (first + 64 > plane.size()) {
+    for (std::size_t at = first; at < plane.size(); ++at) {
+      changes |= static_cast<std::uint64_t>(plane[at] != plane[at - 1]) << (at - first);
+    }
+    return changes;
   }
-  while (length < plane.size() && plane[length] == plane[0]) ++length;
-  return length;
+  const auto sixteen = [plane](std::size_t at) {
+    return _mm_loadu_si128(reinterpret_cast<const __m128i*>(&plane[at]));
+  };
+  for (std::size_t i = 0; i < 64; i += 16) {
+    const int same = _mm_movemask_epi8(_mm_cmpeq_epi8(sixteen(first + i), sixteen(first + i - 1)));
+    changes |= static_cast<std::uint64_t>(same) << i;
+  }
+  return ~changes;
 }
 
 // One code in which the commoner sign takes 1 bit and the other 2. Literals alone would leave a
@@ -130,18 +148,15 @@ void put_runs(BitWriter& writer, Plane plane, bool last) {
   constexpr Bits kFixedBlock{1, 2};
   BitWriter out = writer;
   out.put(Bits{last, 1} + kFixedBlock);
-  while (!plane.empty()) {
-    const Bits literal = kRuns.code[plane[0]];
-    std::size_t repeats = run_length(plane) - 1;
-    plane = plane.subspan(repeats + 1);
-    out.put(literal);
-    while (repeats >= kShortestCopy) {
-      const std::size_t length = std::min<std::size_t>(repeats, kLongestCopy);
-      out.put(kRuns.repeats[length]);
-      repeats -= length;
+  std::size_t start = 0;
+  for (std::size_t first = 1; first < plane.size(); first += 64) {
+    for (auto changes = changes_from(plane, first); changes != 0; changes &= changes - 1) {
+      const std::size_t end = first + std::countr_zero(changes);
+      kRuns.put(out, plane[start], end - start);
+      start = end;
     }
-    for (; repeats > 0; --repeats) out.put(literal);
   }
+  kRuns.put(out, plane[start], plane.size() - start);
   out.put(kRuns.code[kEndOfBlock]);
   writer = out;
 }

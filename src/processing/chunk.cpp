@@ -3,6 +3,7 @@
 #include <isa-l/igzip_lib.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "base/bytes.h"
 #include "processing/blocks.h"
@@ -26,7 +27,7 @@ void put_plane(BitWriter& out, const Plan& plan, FrameSplitter& frame, Plane pla
                const Kernels& kernels) {
   const BitWriter start = out;
   if (plan.method == Plan::Method::literals) {
-    const auto& [code, header, table] = *plan.literals;
+    const auto& [by_quads, code, header, table] = *plan.literals;
     out.put({last, 1});
     header.write(out);
     if (frame.finished()) kernels.put_symbols(out, table, plane, {});
@@ -68,11 +69,15 @@ std::size_t ChunkEncoder::encode(std::span<const std::byte> frame,
   check(pixels > 0 && (offsets.empty() || offsets.size() == pixels), "each pixel has an offset");
   check(out.size() >= max_chunk_bytes(pixels) + slack_bytes(pixels), "a chunk has room");
   FrameSplitter splitter(*kernels_, frame, offsets, scratch_planes(frame.size()));
-  const auto quick = splitter.sample(std::clamp<std::size_t>(pixels / 16, 128, Sample::kQuickSize));
-  const Plan low =
-      low_planner_.plan(quick.low, [&](unsigned size) { return splitter.sample(size).low; });
-  const Plan high =
-      high_planner_.plan(quick.high, [&](unsigned size) { return splitter.sample(size).high; });
+  const FrameSplitter::Samples quick(
+      splitter, std::clamp<std::size_t>(pixels / 32, 128, Sample::kQuickSize), frames_);
+  std::optional<FrameSplitter::Samples> full;
+  const auto take_full = [&]() -> const FrameSplitter::Samples& {
+    return full ? *full : full.emplace(splitter, Sample::kFullSize, frames_);
+  };
+  const Plan low = low_planner_.plan(quick.low(), pixels, [&] { return take_full().low(); });
+  const Plan high = high_planner_.plan(quick.high(), pixels, [&] { return take_full().high(); });
+  ++frames_;
 
   auto* const begin = reinterpret_cast<std::uint8_t*>(out.data());
   BitWriter stream{begin};

@@ -34,6 +34,7 @@ class ChunkEncoder {
   const Kernels* kernels_;
   Planner low_planner_;
   Planner high_planner_;
+  std::size_t frames_ = 0;
 };
 
 // False if the chunk does not decode to exactly `pixels`.

@@ -1,13 +1,16 @@
 #include "processing/frame_splitter.h"
 
+#include <emmintrin.h>
+
 #include <algorithm>
-#include <cstring>
+
+#include "base/check.h"
 
 namespace trainline {
 namespace {
 
 constexpr std::uint64_t kAdlerModulus = 65521;
-constexpr std::size_t kStretch = 16;  // Pixels in a row of a sample.
+constexpr std::size_t kStretch = Sample::kStretch;
 constexpr std::array<std::uint16_t, Tile::kMostPixels> kNoOffsets{};
 
 void append_reduced(ByteSums& sums, const ByteSums& next, std::size_t next_size) {
@@ -30,40 +33,32 @@ Tile FrameSplitter::tile_at(std::size_t first, std::size_t most) const {
           std::min(most, pixels_ - first)};
 }
 
-FrameSplitter::Samples FrameSplitter::sample(std::size_t size) const {
-  const std::size_t stretches = std::min(size, pixels_) / kStretch;
-  Samples samples;
-  if (stretches == 0) return samples;
+// NOLINTNEXTLINE(*-member-init): only what is filled is read.
+FrameSplitter::Samples::Samples(const FrameSplitter& frame, std::size_t size, std::size_t turn)
+    : size_(std::min(size, frame.pixels_) / kStretch * kStretch) {
+  check(size <= Sample::kFullSize, "a sample is small");
+  if (size_ == 0) return;
   // Each stretch lies in its own share of the frame, at a place that wanders over the columns.
-  const std::size_t share = pixels_ / kStretch / stretches;
-  const auto stretch = [&](std::size_t n) {
-    const std::size_t place = (static_cast<std::uint32_t>(n * 0x9E3779B9) * share) >> 32U;
-    return tile_at((n * share + place) * kStretch, kStretch);
-  };
-  for (std::size_t n = 0; n < stretches; ++n) {
-    __builtin_prefetch(stretch(n).pixels);
-    __builtin_prefetch(stretch(n).offsets);
+  const std::size_t share = frame.pixels_ / size_;
+  turn %= share;
+  for (std::size_t n = 0; n < size_ / kStretch; ++n) {
+    std::size_t place = turn + ((static_cast<std::uint32_t>(n * 0x9E3779B9) * share) >> 32U);
+    if (place >= share) place -= share;
+    const Tile tile = frame.tile_at((n * share + place) * kStretch, kStretch);
+    const auto eight = [&tile](std::size_t first) {
+      return _mm_sub_epi16(_mm_loadu_si128(reinterpret_cast<const __m128i*>(tile.pixels) + first),
+                           _mm_loadu_si128(reinterpret_cast<const __m128i*>(tile.offsets) + first));
+    };
+    const __m128i a = eight(0);
+    const __m128i b = eight(1);
+    const __m128i low_byte = _mm_set1_epi16(0xFF);
+    _mm_storeu_si128(reinterpret_cast<__m128i*>(low_.data()) + n,
+                     _mm_packus_epi16(a & low_byte, b & low_byte));
+    _mm_storeu_si128(reinterpret_cast<__m128i*>(high_.data()) + n,
+                     _mm_packus_epi16(_mm_srli_epi16(a, 8), _mm_srli_epi16(b, 8)));
+    // The next frame's sample would otherwise wait for memory.
+    __builtin_prefetch(tile.offsets + frame.offsets_.size() + kStretch, 0, 2);
   }
-  unsigned low_changes = 0;
-  unsigned high_changes = 0;
-  for (std::size_t n = 0; n < stretches; ++n) {
-    const Tile tile = stretch(n);
-    std::array<std::uint16_t, kStretch> values{};
-    std::memcpy(values.data(), tile.pixels, sizeof values);
-    for (std::size_t i = 0; i < kStretch; ++i) values[i] -= tile.offsets[i];
-    unsigned previous = values[0];
-    for (const unsigned value : values) {
-      ++samples.low.counts[value & 0xFFU];
-      ++samples.high.counts[value >> 8U];
-      low_changes += ((value ^ previous) & 0xFFU) != 0;
-      high_changes += (value ^ previous) > 0xFFU;
-      previous = value;
-    }
-  }
-  samples.low.changes = low_changes;
-  samples.high.changes = high_changes;
-  samples.low.size = samples.high.size = stretches * kStretch;
-  return samples;
 }
 
 Tile FrameSplitter::ahead() const {

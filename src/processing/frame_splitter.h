@@ -5,7 +5,7 @@
 
 #include "processing/blocks.h"
 #include "processing/kernels.h"
-#include "processing/planner.h"
+#include "processing/sample.h"
 
 namespace trainline {
 
@@ -13,17 +13,24 @@ namespace trainline {
 // while the next arrives from memory.
 class FrameSplitter {
  public:
-  struct Samples {
-    Sample low;
-    Sample high;
+  class Samples {
+   public:
+    // Of at most `size` pixels, up to Sample::kFullSize. It needs no tile to have been split.
+    // Each `turn` looks at the pixels that follow those of the turn before.
+    Samples(const FrameSplitter& frame, std::size_t size, std::size_t turn);
+
+    [[nodiscard]] Sample low() const { return Sample({low_.data(), size_}); }
+    [[nodiscard]] Sample high() const { return Sample({high_.data(), size_}); }
+
+   private:
+    std::size_t size_;
+    std::array<std::uint8_t, Sample::kFullSize> low_;
+    std::array<std::uint8_t, Sample::kFullSize> high_;
   };
 
   // `offsets` may be empty. `planes` has room for the frame.
   FrameSplitter(const Kernels& kernels, std::span<const std::byte> frame,
                 std::span<const std::uint16_t> offsets, std::uint8_t* planes);
-
-  // Of at most `size` pixels. It needs no tile to have been split.
-  [[nodiscard]] Samples sample(std::size_t size) const;
 
   [[nodiscard]] bool finished() const { return done_ == pixels_; }
   // What to prefetch: the next tile, or after the last one the memory that follows, where the next

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
+#include <numeric>
 
 #include "base/check.h"
 
@@ -97,14 +98,23 @@ Huffman::Huffman(const Lengths& lengths) : lengths_(lengths) {
   }
 }
 
-Huffman Huffman::for_weights(std::span<const std::uint32_t> weights, unsigned limit) {
+Huffman::Lengths Huffman::lengths_for(std::span<const std::uint32_t> weights, unsigned limit) {
+  const std::uint64_t total = std::reduce(weights.begin(), weights.end(), std::uint64_t{0});
+  check(total < UINT32_MAX / kAlphabet, "a weight leaves room for its symbol");
+  // Rare symbols get about the weight of the longest code, so the tree foresees what they will
+  // cost. They are also most of the symbols, and then need no sorting.
+  const std::uint32_t least = (total * 7 / 8 >> limit) + 1;
   SmallVector<std::uint32_t> ranked;  // The weight, then the symbol.
   for (unsigned symbol = 0; symbol < weights.size(); ++symbol) {
-    check(weights[symbol] < UINT32_MAX / kAlphabet, "a weight leaves room for its symbol");
-    if (weights[symbol] != 0) ranked.push_back(weights[symbol] * kAlphabet + symbol);
+    if (weights[symbol] != 0 && weights[symbol] <= least)
+      ranked.push_back(least * kAlphabet + symbol);
+  }
+  const auto rare = static_cast<std::ptrdiff_t>(ranked.size());
+  for (unsigned symbol = 0; symbol < weights.size(); ++symbol) {
+    if (weights[symbol] > least) ranked.push_back(weights[symbol] * kAlphabet + symbol);
   }
   check(ranked.size() >= 2 && limit <= kLongestCode, "the code can exist");
-  std::ranges::sort(ranked);
+  std::sort(ranked.begin() + rare, ranked.end());
   SmallVector<std::uint32_t> leaves;
   for (const std::uint32_t rank : ranked) leaves.push_back(rank / kAlphabet);
   LengthCounts counts = count_depths(leaves, limit);
@@ -117,7 +127,7 @@ Huffman Huffman::for_weights(std::span<const std::uint32_t> weights, unsigned li
     --counts[length];
     lengths[rank % kAlphabet] = length;
   }
-  return Huffman(lengths);
+  return lengths;
 }
 
 BlockHeader::BlockHeader(const Huffman& code) {
@@ -132,7 +142,7 @@ BlockHeader::BlockHeader(const Huffman& code) {
   const auto symbols = abbreviate({lengths.data(), lengths.size()});
   std::array<std::uint32_t, kOrder.size()> weights{};
   for (const LengthSymbol& symbol : symbols) ++weights[symbol.symbol];
-  const Huffman length_code = Huffman::for_weights(weights, 7);
+  const Huffman length_code(Huffman::lengths_for(weights, 7));
 
   BitWriter out{bytes_.data()};
   out.put(kDynamicBlock + copy_symbols + kTwoDistances + Bits{kOrder.size() - 4, 4});
@@ -141,12 +151,15 @@ BlockHeader::BlockHeader(const Huffman& code) {
   bit_count_ = (out.next - bytes_.data()) * 8 + out.pending.count;
 }
 
-void BlockHeader::write(BitWriter& out) const {
+void BlockHeader::write(BitWriter& writer) const {
+  BitWriter out = writer;
   for (unsigned done = 0; done < bit_count_; done += BitWriter::kMostBits) {
-    Bits bits{0, std::min(BitWriter::kMostBits, bit_count_ - done)};
-    std::memcpy(&bits.value, &bytes_[done / 8], BitWriter::kMostBits / 8);
-    out.put(bits);
+    std::uint64_t word = 0;
+    std::memcpy(&word, &bytes_[done / 8], sizeof word);
+    out.put({word & ((1ULL << BitWriter::kMostBits) - 1),
+             std::min(BitWriter::kMostBits, bit_count_ - done)});
   }
+  writer = out;
 }
 
 }  // namespace trainline

@@ -18,9 +18,9 @@ class Huffman {
   using Lengths = std::array<std::uint8_t, kAlphabet>;
 
   explicit Huffman(const Lengths& lengths);
-  // The best code, or close to it, with no code longer than `limit`. A symbol of weight zero gets
+  // Close to the best code, with no code longer than `limit`. A symbol of weight zero gets
   // none. At least two must have a weight.
-  static Huffman for_weights(std::span<const std::uint32_t> weights, unsigned limit);
+  static Lengths lengths_for(std::span<const std::uint32_t> weights, unsigned limit);
 
   Bits operator[](unsigned symbol) const { return {codes_[symbol], lengths_[symbol]}; }
   [[nodiscard]] const Lengths& lengths() const { return lengths_; }
@@ -36,8 +36,7 @@ class BlockHeader {
  public:
   explicit BlockHeader(const Huffman& code);
 
-  void write(BitWriter& out) const;
-  [[nodiscard]] unsigned bit_count() const { return bit_count_; }
+  void write(BitWriter& writer) const;
 
   static constexpr unsigned kMostBytes = 320;
 

@@ -49,6 +49,23 @@ std::size_t gather_signs(std::span<const std::uint8_t> bytes, std::uint8_t* grou
 
 }  // namespace
 
+SmallTable::SmallTable(const std::array<Bits, 256>& codes, bool by_quads, std::uint8_t first_byte)
+    : by_quads(by_quads), first_byte(first_byte) {
+  for (unsigned entry = 0; entry < kEntries; ++entry) {
+    // The last code of a quad ends in two ones, which leave room for those of the others.
+    const auto [value, count] =
+        codes[by_quads ? entry * kQuad + kQuad - 1 : (first_byte + entry) % codes.size()];
+    const std::uint64_t inverted = ~value << (64 - count);
+    check(inverted << 8U == 0, "a canonical code of bytes starts with ones");
+    last_bits[entry] = inverted >> 56U;
+    lengths[entry] = count;
+  }
+  for (unsigned entry = kEntries - 1; entry >= 16; --entry) {
+    last_bits[entry] ^= last_bits[entry - 16];
+    lengths[entry] ^= lengths[entry - 16];
+  }
+}
+
 SymbolTable::SymbolTable(const std::array<Bits, 256>& codes, bool long_codes)
     : long_codes(long_codes) {
   for (unsigned symbol = 0; symbol < codes.size(); ++symbol) {

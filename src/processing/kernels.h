@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include "base/simd.h"
@@ -37,6 +38,23 @@ struct PlaneSums {
   ByteSums high;
 };
 
+inline constexpr unsigned kQuad = 4;  // Bytes that differ only in their two lowest bits.
+
+// A canonical Huffman code in the 64 entries that AVX2 can look up: either one for each quad, if
+// the bytes of each have one length, or one for each byte from `first_byte` on.
+struct SmallTable {
+  static constexpr unsigned kEntries = 64;
+
+  SmallTable(const std::array<Bits, 256>& codes, bool by_quads, std::uint8_t first_byte);
+
+  // In both arrays, each row of 16 entries is XORed with the row before it.
+  // A code's last eight bits, inverted. All earlier ones are ones, as there are few codes after it.
+  std::array<std::uint8_t, kEntries> last_bits{};
+  std::array<std::uint8_t, kEntries> lengths{};
+  bool by_quads;
+  std::uint8_t first_byte;
+};
+
 // The bits that stand for each value of a byte, in the forms that the kernels read.
 struct SymbolTable {
   static constexpr unsigned kLongest = BitWriter::kMostBits / 4;
@@ -50,6 +68,7 @@ struct SymbolTable {
   std::array<std::uint64_t, 256> packed;  // The code at the top, and its length at the bottom.
   bool has_one_bit_code = false;
   bool long_codes;
+  std::optional<SmallTable> small;  // If nearly all symbols are in it.
 };
 
 // A sign group is this many high bytes that are each 0x00 or 0xFF, as is the byte before them.
@@ -92,32 +111,54 @@ template <class Pointer>
 
 // Codes enter a register from the top, so each needs one shift, by its own entry's low bits. The
 // lengths that collect at the register's bottom stay below the 56 bits that codes can fill.
-template <unsigned kCount>
-[[gnu::always_inline]] inline Bits join_codes(const SymbolTable& table,
-                                              const std::uint8_t* symbols) {
-  std::uint64_t bits = 0;
-  std::uint64_t lengths = 0;
-  for (unsigned i = 0; i < kCount; ++i) {
-    const std::uint64_t entry = table.packed[symbols[i]];
-    bits = bits >> (entry & 63U) | entry;
-    lengths += entry;
+struct JoinedCodes {
+  std::uint64_t top = 0;
+  std::uint64_t lengths = 0;  // In the lowest byte.
+
+  [[nodiscard]] unsigned count() const { return static_cast<std::uint8_t>(lengths); }
+  [[nodiscard]] Bits bits() const { return {top >> (-lengths & 63U), count()}; }
+  JoinedCodes operator+(JoinedCodes next) const {
+    return {top >> (next.lengths & 63U) | next.top, lengths + next.lengths};
   }
-  return {bits >> (-lengths & 63U), static_cast<std::uint8_t>(lengths)};
+};
+
+template <unsigned kCount>
+[[gnu::always_inline]] inline JoinedCodes join_codes(const SymbolTable& table,
+                                                     const std::uint8_t* symbols) {
+  JoinedCodes joined;
+  for (unsigned i = 0; i < kCount; ++i) {
+    joined = joined + JoinedCodes{table.packed[symbols[i]], table.packed[symbols[i]]};
+  }
+  return joined;
+}
+
+[[gnu::always_inline]] inline void put_eight(BitWriter& out, const SymbolTable& table,
+                                             const std::uint8_t* symbols, bool long_codes) {
+  const JoinedCodes front = join_codes<4>(table, symbols);
+  const JoinedCodes back = join_codes<4>(table, symbols + 4);
+  if (!long_codes && (front + back).count() <= BitWriter::kMostBits) [[likely]] {
+    out.put((front + back).bits());
+  } else {
+    out.put(front.bits());
+    out.put(back.bits());
+  }
 }
 
 [[gnu::always_inline]] inline void put_symbols_singly(BitWriter& writer, const SymbolTable& table,
                                                       std::span<const std::uint8_t> symbols,
                                                       Tile ahead) {
   BitWriter out = writer;  // Stores of bytes could otherwise alias it.
+  const bool long_codes = table.long_codes;
   std::size_t i = 0;
   for (; i + kPrefetchPixels <= symbols.size(); i += kPrefetchPixels) {
     prefetch(ahead, i, &Tile::pixels);
     prefetch(ahead, i, &Tile::offsets);
-    for (std::size_t j = 0; j < kPrefetchPixels; j += 4)
-      out.put(join_codes<4>(table, &symbols[i + j]));
+    for (std::size_t j = 0; j < kPrefetchPixels; j += 8) {
+      put_eight(out, table, &symbols[i + j], long_codes);
+    }
   }
-  for (; i + 4 <= symbols.size(); i += 4) out.put(join_codes<4>(table, &symbols[i]));
-  for (; i < symbols.size(); ++i) out.put(join_codes<1>(table, &symbols[i]));
+  for (; i + 4 <= symbols.size(); i += 4) out.put(join_codes<4>(table, &symbols[i]).bits());
+  for (; i < symbols.size(); ++i) out.put(join_codes<1>(table, &symbols[i]).bits());
   writer = out;
 }
 

@@ -1,5 +1,6 @@
 #include <immintrin.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "processing/kernels.h"
@@ -9,6 +10,10 @@ namespace {
 
 [[TRAINLINE_AVX2]] __m256i load(const void* from) {
   return _mm256_loadu_si256(static_cast<const __m256i*>(from));
+}
+
+[[TRAINLINE_AVX2]] void store(void* to, __m256i vector) {
+  _mm256_storeu_si256(static_cast<__m256i*>(to), vector);
 }
 
 [[TRAINLINE_AVX2]] std::uint64_t sum_of_words(__m256i words) {
@@ -52,18 +57,181 @@ struct VectorSums {
     const __m256i b = _mm256_sub_epi16(load(pixels + 2 * i + 32), load(offsets + i + 16));
     const __m256i lows = narrow(a & low_byte, b & low_byte);
     const __m256i highs = narrow(_mm256_srli_epi16(a, 8), _mm256_srli_epi16(b, 8));
-    std::memcpy(low + i, &lows, sizeof lows);
-    std::memcpy(high + i, &highs, sizeof highs);
+    store(low + i, lows);
+    store(high + i, highs);
     low_sums.add(lows);
     high_sums.add(highs);
   }
   return split_rest({low_sums.total(), high_sums.total()}, tile, i, low, high);
 }
 
-// AVX2 has no cheap look-up in 256 entries, but BMI2's shifts speed up the plain loop.
+[[TRAINLINE_AVX2]] __m256i both_halves(const void* from) {
+  return _mm256_broadcastsi128_si256(_mm_loadu_si128(static_cast<const __m128i*>(from)));
+}
+
+// A shuffle gives zero for a negative index, so only the rows up to an entry's own count.
+[[TRAINLINE_AVX2, gnu::always_inline]] inline __m256i look_up(
+    const std::array<std::uint8_t, SmallTable::kEntries>& table, __m256i entries) {
+  __m256i found{};
+  for (int row = 0; row < 64; row += 16) {
+    found ^=
+        _mm256_shuffle_epi8(both_halves(&table[row]),
+                            _mm256_sub_epi8(entries, _mm256_set1_epi8(static_cast<char>(row))));
+  }
+  return found;
+}
+
+// Four runs of bits, each inverted and at the top of its 64-bit lane.
+struct Lanes {
+  __m256i tops;
+  __m256i counts;
+
+  [[TRAINLINE_AVX2]] Lanes operator+(const Lanes& next) const {
+    return {_mm256_srlv_epi64(tops, next.counts) | next.tops, counts + next.counts};
+  }
+};
+
+// The codes of 32 symbols. Lane k of `front` has symbols 8k to 8k + 3, and that of `back` the rest.
+struct Coded {
+  Lanes front;
+  Lanes back;
+};
+
+[[TRAINLINE_AVX2, gnu::always_inline]] inline Coded join(__m256i last_bits, __m256i lengths) {
+  const __m256i top_byte = _mm256_set1_epi32(~0xFFFFFF);
+  const __m256i top_half = _mm256_set1_epi64x(~0xFFFFFFFFLL);
+  // Each 32-bit lane has four codes. `early` joins its first two, and `late` the others.
+  const __m256i early = _mm256_srlv_epi32(_mm256_slli_epi32(last_bits, 24),
+                                          _mm256_srli_epi32(lengths, 8) & _mm256_set1_epi32(0xFF)) |
+                        (_mm256_slli_epi32(last_bits, 16) & top_byte);
+  const __m256i late = _mm256_srlv_epi32(_mm256_slli_epi32(last_bits, 8) & top_byte,
+                                         _mm256_srli_epi32(lengths, 24)) |
+                       (last_bits & top_byte);
+  const __m256i pairs = _mm256_maddubs_epi16(lengths, _mm256_set1_epi8(1));
+  const __m256i fours = _mm256_madd_epi16(pairs, _mm256_set1_epi16(1));
+  return {{_mm256_srlv_epi64(_mm256_slli_epi64(early, 32),
+                             _mm256_srli_epi64(pairs, 16) & _mm256_set1_epi64x(0xFF)) |
+               _mm256_slli_epi64(late, 32),
+           _mm256_andnot_si256(top_half, fours)},
+          {_mm256_srlv_epi64(early & top_half, _mm256_srli_epi64(pairs, 48)) | (late & top_half),
+           _mm256_srli_epi64(fours, 32)}};
+}
+
+// A BitWriter that takes Lanes. Each must hold 8 to 56 bits, so that it shares a byte only with its
+// neighbours and still fits its lane together with the start of that byte.
+class LaneWriter {
+ public:
+  [[TRAINLINE_AVX2]] explicit LaneWriter(const BitWriter& out)
+      : first_(out.next),
+        last_(_mm256_set1_epi64x(
+            static_cast<std::int64_t>(~out.pending.value << 1U << (63 - out.pending.count)))),
+        position_(_mm256_set1_epi64x(out.pending.count)) {}
+
+  [[TRAINLINE_AVX2, gnu::always_inline]] void put(const Lanes& lanes) {
+    constexpr int kFirstLane = 0x03;
+    const __m256i pairs = lanes.counts + _mm256_slli_si256(lanes.counts, 8);
+    const __m256i ends =
+        pairs + _mm256_blend_epi32(_mm256_permute4x64_epi64(pairs, 0x55), __m256i{}, 0x0F);
+    const __m256i starts = position_ + ends - lanes.counts;
+    position_ += _mm256_permute4x64_epi64(ends, 0xFF);
+
+    const __m256i rotated = _mm256_permute4x64_epi64(lanes.tops, _MM_SHUFFLE(2, 1, 0, 3));
+    const Lanes shared{_mm256_blend_epi32(rotated, last_, kFirstLane),
+                       starts & _mm256_set1_epi64x(7)};
+    last_ = rotated;
+    const Lanes whole = shared + lanes;
+    alignas(32) std::array<std::uint64_t, 4> words;   // NOLINT(*-member-init)
+    alignas(32) std::array<std::uint64_t, 4> places;  // NOLINT(*-member-init)
+    store(words.data(), _mm256_srlv_epi64(~whole.tops, _mm256_set1_epi64x(64) - whole.counts));
+    store(places.data(), _mm256_srli_epi64(starts, 3));
+    // Loading the lanes back is cheaper than the extractions that GCC would make of it.
+    asm("" : "+m"(words), "+m"(places));
+    for (std::size_t i = 0; i < words.size(); ++i) std::memcpy(first_ + places[i], &words[i], 8);
+  }
+
+  [[TRAINLINE_AVX2, nodiscard]] BitWriter finish() const {
+    const auto position = static_cast<std::uint64_t>(position_[0]);
+    const unsigned count = position % 8;
+    return {first_ + position / 8,
+            {~static_cast<std::uint64_t>(last_[0]) >> 1U >> (63 - count), count}};
+  }
+
+ private:
+  std::uint8_t* first_;
+  __m256i last_;      // The last run, in the first lane.
+  __m256i position_;  // In bits from `first_`, in every lane.
+};
+
+// A byte that the table lacks gets a length that no lane can hold.
+template <bool kByQuads>
+[[TRAINLINE_AVX2, gnu::always_inline]] inline Coded code(const SmallTable& table, __m256i bytes) {
+  if constexpr (kByQuads) {
+    const __m256i entries = _mm256_srli_epi16(bytes, 2) & _mm256_set1_epi8(63);
+    // A code ends in its byte's two lowest bits, the lowest last.
+    const __m256i endings =
+        _mm256_shuffle_epi8(_mm256_set1_epi32(0x008040C0), bytes & _mm256_set1_epi8(kQuad - 1));
+    return join(look_up(table.last_bits, entries) | endings, look_up(table.lengths, entries));
+  }
+  const __m256i entries =
+      _mm256_sub_epi8(bytes, _mm256_set1_epi8(static_cast<char>(table.first_byte)));
+  const __m256i lacking = _mm256_min_epu8(entries & _mm256_set1_epi8(~63), _mm256_set1_epi8(64));
+  return join(look_up(table.last_bits, entries), look_up(table.lengths, entries) | lacking);
+}
+
+// Only for codes by quads, of which four always fill a byte and fit a lane.
+[[TRAINLINE_AVX2, gnu::always_inline]] inline void put_in_fours(LaneWriter& out,
+                                                                const Coded& coded) {
+  const Lanes even{_mm256_unpacklo_epi64(coded.front.tops, coded.back.tops),
+                   _mm256_unpacklo_epi64(coded.front.counts, coded.back.counts)};
+  const Lanes odd{_mm256_unpackhi_epi64(coded.front.tops, coded.back.tops),
+                  _mm256_unpackhi_epi64(coded.front.counts, coded.back.counts)};
+  out.put({_mm256_permute2x128_si256(even.tops, odd.tops, 0x20),
+           _mm256_permute2x128_si256(even.counts, odd.counts, 0x20)});
+  out.put({_mm256_permute2x128_si256(even.tops, odd.tops, 0x31),
+           _mm256_permute2x128_si256(even.counts, odd.counts, 0x31)});
+}
+
+// Takes whole vectors. In two passes, as one would be a chain too long for the CPU to overlap.
+template <bool kByQuads>
+[[TRAINLINE_AVX2]] void put_vectors(BitWriter& writer, const SymbolTable& table,
+                                    std::span<const std::uint8_t> symbols, Tile ahead) {
+  const bool long_codes = table.long_codes;
+  std::array<Coded, 16> batch;
+  LaneWriter out(writer);
+  for (std::size_t done = 0; done < symbols.size(); done += 32 * batch.size()) {
+    const std::size_t count = std::min(batch.size(), (symbols.size() - done) / 32);
+    for (std::size_t i = 0; i < count; ++i) {
+      if (done < ahead.count) __builtin_prefetch(ahead.offsets + done + 32 * i);
+      batch[i] = code<kByQuads>(*table.small, load(&symbols[done + 32 * i]));
+    }
+    const std::uint8_t* next = out.finish().next;
+    for (std::size_t i = 0; i < count; ++i) {
+      if (done < ahead.count) __builtin_prefetch(ahead.pixels + 2 * (done + 32 * i));
+      __builtin_prefetch(next + 1024 + 32 * i, 1);
+      const Lanes eights = batch[i].front + batch[i].back;
+      const __m256i most = _mm256_set1_epi64x(BitWriter::kMostBits);
+      if (!(kByQuads && long_codes) &&
+          _mm256_movemask_epi8(_mm256_cmpgt_epi32(eights.counts, most)) == 0) [[likely]] {
+        out.put(eights);
+      } else if (kByQuads) {
+        put_in_fours(out, batch[i]);
+      } else {
+        BitWriter plain = out.finish();
+        put_symbols_singly(plain, table, symbols.subspan(done + 32 * i, 32), {});
+        out = LaneWriter(plain);
+      }
+    }
+  }
+  writer = out.finish();
+}
+
 [[TRAINLINE_AVX2]] void put_symbols(BitWriter& out, const SymbolTable& table,
                                     std::span<const std::uint8_t> symbols, const Tile& ahead) {
-  put_symbols_singly(out, table, symbols, ahead);
+  if (!table.small) return put_symbols_singly(out, table, symbols, ahead);
+  const std::size_t whole = symbols.size() / 32 * 32;
+  const auto put = table.small->by_quads ? put_vectors<true> : put_vectors<false>;
+  put(out, table, symbols.first(whole), ahead);
+  put_symbols_singly(out, table, symbols.subspan(whole), {});
 }
 
 [[TRAINLINE_AVX2]] std::size_t gather_signs(std::span<const std::uint8_t> bytes,

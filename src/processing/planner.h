@@ -3,26 +3,19 @@
 #include <array>
 #include <cstdint>
 #include <functional>
-#include <memory>
+#include <vector>
 
 #include "processing/huffman.h"
 #include "processing/kernels.h"
+#include "processing/sample.h"
 
 namespace trainline {
 
-// Some of a plane's bytes, taken in short stretches from all over it.
-struct Sample {
-  static constexpr unsigned kQuickSize = 512;  // At most, for the choice that each frame needs.
-
-  std::array<std::uint16_t, 256> counts{};
-  unsigned size = 0;
-  unsigned changes = 0;  // How many bytes differ from the one before, in the same stretch.
-};
-
-// A code of literals only, fitted to a sample. Every byte has a code, seen or not.
+// A code of literals only, fitted to these counts. Every byte has a code, seen or not.
 struct LiteralCode {
-  explicit LiteralCode(const Sample& sample);
+  explicit LiteralCode(const Sample::Counts& counts);
 
+  bool by_quads;  // The bytes of each quad have one length.
   Huffman code;
   BlockHeader header;
   SymbolTable table;
@@ -35,23 +28,38 @@ struct Plan {
   const LiteralCode* literals = nullptr;  // Valid until the next plan.
 };
 
-// Chooses how to write one plane of successive frames. Making a code takes as long as using it on
-// a frame, so the last few are kept, and a new one is made only when none of them fits.
+// Chooses how to write one plane of successive frames. It keeps the last few codes, and makes a new
+// one only when none of them fits. A code starts rough, and improves with the frames that it
+// serves.
 class Planner {
  public:
-  // `take_sample` is asked for a larger sample, of at most the given size, to make a code from.
-  Plan plan(const Sample& quick, const std::function<Sample(unsigned)>& take_sample);
+  // `take_full_sample` is called when a new code is needed.
+  Plan plan(const Sample& quick, std::size_t plane_bytes,
+            const std::function<Sample()>& take_full_sample);
 
  private:
   struct Known {
-    std::shared_ptr<const LiteralCode> code;
-    // The bits by which it missed a quick sample's entropy when it was new. Small samples and
+    explicit Known(const Sample& sample)
+        : counts(sample.counts()), counted(sample.size()), fitted_to(counted), literals(counts) {}
+
+    // True if that gave a better code.
+    bool learn(const Sample::Counts& more, unsigned size);
+
+    Sample::Counts counts;  // Of the samples that it has served.
+    unsigned counted;
+    unsigned fitted_to;
+    LiteralCode literals;
+    // The bits by which it missed a quick sample's entropy when it was made. Small samples and
     // whole-bit codes make that more than zero.
     int usual_waste = 0;
+    std::uint64_t last_used = 0;
   };
 
-  std::array<Known, 8> known_;
-  unsigned made_ = 0;
+  Known& add_code(const Sample& full);
+
+  std::vector<Known> known_;
+  std::uint64_t plans_ = 0;
+  std::size_t misfit_bits_ = 0;  // What codes that did not fit have cost since the last new one.
 };
 
 }  // namespace trainline

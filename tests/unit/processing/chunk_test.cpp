@@ -51,14 +51,15 @@ Pixels random_frame(std::size_t count, std::mt19937& random) {
   return pixels;
 }
 
-// The first pixel of each stretch of 16 that a quick sample sees.
+// The first pixel of each stretch of 16 that the quick sample of an encoder's second frame sees.
 std::vector<std::size_t> sampled_stretches(std::size_t count) {
   std::vector<std::size_t> firsts;
   Pixels frame(count);
   const FrameSplitter splitter(kPortableKernels, std::as_bytes(std::span(frame)), {}, nullptr);
   for (std::size_t first = 0; first < count; first += 16) {
     frame[first] = 1;
-    if (splitter.sample(Sample::kQuickSize).low.counts[1] != 0) firsts.push_back(first);
+    if (FrameSplitter::Samples(splitter, Sample::kQuickSize, 1).low().count(1) != 0)
+      firsts.push_back(first);
     frame[first] = 0;
   }
   return firsts;
@@ -122,6 +123,7 @@ TEST_P(Chunks, AFrameThatMisleadsTheSampleStaysWithinBounds) {
     for (const std::size_t first : sampled) {
       std::copy_n(&quiet[first], 16, &frame[first]);
     }
+    encoder_ = ChunkEncoder(GetParam());
     ratio(quiet);
     EXPECT_NEAR(ratio(frame), 1, 0.001);
   }
@@ -138,6 +140,17 @@ TEST_P(Chunks, CompressionFollowsTheFramesAsTheyChange) {
     EXPECT_GT(ratio(sprinkled(Pixels(kFrame), 0.001, round)), 80);
     EXPECT_GT(ratio(Pixels(kFrame, 1234)), 140);
   }
+}
+
+TEST_P(Chunks, SmallFramesSoonGetACodeThatFits) {
+  constexpr std::size_t kSmall = 4096;
+  const auto last_ratio = [this](double mean, unsigned frames) {
+    for (unsigned i = 1; i < frames; ++i) ratio(gaussian_pixels(kSmall, mean, 10, i));
+    return ratio(gaussian_pixels(kSmall, mean, 10, 0));
+  };
+  const double settled = last_ratio(60, 400);
+  EXPECT_GT(settled, 2.85);
+  EXPECT_GT(last_ratio(70, 10), 0.99 * settled);
 }
 
 INSTANTIATE_TEST_SUITE_P(Paths, Chunks, testing::ValuesIn(simd_paths()),
