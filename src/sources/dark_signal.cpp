@@ -21,6 +21,7 @@ constexpr std::int16_t kLinear = 28000;
 constexpr std::int16_t kCubic = 17459;
 constexpr int kSubAduBits = 4;
 static_assert(kSubAdu == 1 << kSubAduBits);
+constexpr std::size_t kAheadBytes = 2048;  // The output is never in cache.
 
 using Words8 = std::uint32_t __attribute__((vector_size(32)));
 using Words16 = std::uint32_t __attribute__((vector_size(64)));
@@ -40,7 +41,7 @@ std::uint32_t counter_at(const DarkSignal& signal, std::size_t i) {
   return signal.key + (signal.first_pixel + i) / 2 * kStep;
 }
 
-void write_portable(const DarkSignal signal, std::size_t from, std::byte* out) {
+void write_portable(const DarkSignal& signal, std::size_t from, std::byte* out) {
   const auto multiply_high = [](int a, int b) { return (a * b) >> 16; };
   for (std::size_t i = from; i < signal.pixels; ++i) {
     std::uint32_t a = 0;
@@ -60,7 +61,8 @@ void write_portable(const DarkSignal signal, std::size_t from, std::byte* out) {
 
 // The vector paths return how many pixels they wrote.
 
-[[TRAINLINE_AVX2]] std::size_t write_avx2(const DarkSignal signal, std::byte* out) {
+[[TRAINLINE_AVX2]] std::size_t write_avx2(const DarkSignal& given, std::byte* out) {
+  const DarkSignal signal = given;  // Stores of bytes could otherwise alias it.
   const __m256i weight = _mm256_set1_epi8(kByteWeight);
   Words8 counter = counter_at(signal, 0) + Words8{0, 1, 2, 3, 4, 5, 6, 7} * kStep;
   std::size_t i = 0;
@@ -79,12 +81,14 @@ void write_portable(const DarkSignal signal, std::size_t from, std::byte* out) {
     x = _mm256_add_epi16(x, _mm256_loadu_si256(at(signal.fine_common_mode)));
     x = _mm256_add_epi16(_mm256_srai_epi16(x, kSubAduBits),
                          _mm256_loadu_si256(at(signal.pedestal)));
+    __builtin_prefetch(out + 2 * i + kAheadBytes, 1);
     _mm256_storeu_si256(reinterpret_cast<__m256i*>(out + 2 * i), x);
   }
   return i;
 }
 
-[[TRAINLINE_AVX512]] std::size_t write_avx512(const DarkSignal signal, std::byte* out) {
+[[TRAINLINE_AVX512]] std::size_t write_avx512(const DarkSignal& given, std::byte* out) {
+  const DarkSignal signal = given;  // Stores of bytes could otherwise alias it.
   const __m512i weight = _mm512_set1_epi8(kByteWeight);
   Words16 counter =
       counter_at(signal, 0) + Words16{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15} * kStep;
@@ -103,6 +107,7 @@ void write_portable(const DarkSignal signal, std::size_t from, std::byte* out) {
     x = _mm512_add_epi16(x, _mm512_loadu_si512(signal.fine_common_mode + i));
     x = _mm512_add_epi16(_mm512_srai_epi16(x, kSubAduBits),
                          _mm512_loadu_si512(signal.pedestal + i));
+    __builtin_prefetch(out + 2 * i + kAheadBytes, 1);
     _mm512_storeu_si512(out + 2 * i, x);
   }
   return i;
