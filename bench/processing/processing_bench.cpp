@@ -84,8 +84,9 @@ void assemble(benchmark::State& state, Processing processing) {
         {{}, {.shape = kShape, .processing = processing}, in.tuning, kShape.frames, in.constants});
     for (unsigned i = 0; i < kShape.frames; ++i) {
       for (unsigned module = 0; module < kShape.modules; ++module) {
-        assembly.add(module, {&in.crcs[module * kShape.frames + i], 1},
-                     frame_of(in.fragments[module], i));
+        const auto frame = frame_of(in.fragments[module], i);
+        check(crc32c(frame) == in.crcs[module * kShape.frames + i], "a frame is as it was made");
+        assembly.add_frame(module, frame);
       }
     }
     benchmark::DoNotOptimize(assembly.measure(ModuleSet::first(kShape.modules)));

@@ -18,6 +18,8 @@ namespace {
 
 constexpr std::size_t kRecycleFrom = 32 << 10;
 constexpr std::size_t kHugePage = 2 << 20;
+// Buffers are seldom full, and the unused end of a huge page costs as much as the rest.
+constexpr std::size_t kHugeFrom = 4 * kHugePage;
 
 // Free lists of mappings whose sizes are powers of two. Pages that are never touched cost nothing,
 // and the most recently freed buffer, which is the likeliest to be in cache, goes out first.
@@ -37,7 +39,7 @@ class Recycler {
     void* mapped = mmap(nullptr, size, PROT_READ | PROT_WRITE,
                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
     if (mapped == MAP_FAILED) throw std::bad_alloc();
-    if (size >= kHugePage) madvise(mapped, size, MADV_HUGEPAGE);
+    if (size >= kHugeFrom) madvise(mapped, size, MADV_HUGEPAGE);
     return static_cast<std::byte*>(mapped);
   }
 

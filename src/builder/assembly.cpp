@@ -1,9 +1,6 @@
 #include "builder/assembly.h"
 
-#include <algorithm>
 #include <limits>
-
-#include "base/crc.h"
 
 namespace trainline {
 
@@ -19,32 +16,6 @@ Assembly::Assembly(Recipe recipe, Bytes corrected)
     if (!photons_.empty()) modules_.back().writer.record_constants(applied.info.digest.crc);
     if (!recipe_.constants.empty()) modules_.back().corrector = recipe_.corrector(module);
   }
-}
-
-bool Assembly::add(unsigned module, std::span<const std::uint32_t> frame_crcs,
-                   std::span<const std::byte> bytes) {
-  Module& state = modules_[module];
-  const std::size_t frame_bytes = shape_.frame_bytes();
-  while (!bytes.empty()) {
-    const std::size_t size = std::min(bytes.size(), frame_bytes - state.partial_size);
-    std::span<const std::byte> frame = bytes.first(size);
-    bytes = bytes.subspan(size);
-    if (size < frame_bytes) {
-      if (state.partial_frame.empty()) state.partial_frame = Bytes::allocate(frame_bytes);
-      std::ranges::copy(frame, state.partial_frame.data() + state.partial_size);
-      state.partial_size = (state.partial_size + size) % frame_bytes;
-      if (state.partial_size != 0) break;
-      frame = state.partial_frame.span();
-    }
-    if (frame_crcs.empty() || crc32c(frame) != frame_crcs.front()) return false;
-    frame_crcs = frame_crcs.subspan(1);
-    add_frame(module, frame);
-  }
-  return true;
-}
-
-std::uint32_t Assembly::received(unsigned module) const {
-  return modules_[module].frames * shape_.frame_bytes() + modules_[module].partial_size;
 }
 
 bool Assembly::is_whole(unsigned module) const { return modules_[module].frames == recipe_.frames; }

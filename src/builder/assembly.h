@@ -24,19 +24,16 @@ struct Recipe {
   }
 };
 
-// Turns one train's fragments into pieces as their bytes arrive, each module at its own pace, and
+// Turns one train's fragments into pieces as their frames arrive, each module at its own pace, and
 // measures each frame while it is in cache.
 class Assembly {
  public:
   // `corrected` is empty, or is filled with int16 (modules, frames, rows, cols).
   explicit Assembly(Recipe recipe, Bytes corrected = {});
 
-  // Takes a fragment's next bytes. False if a frame fails its checksum, as it does when the
-  // front-end has reused the slot; the module is then back at the end of its last good frame.
-  bool add(unsigned module, std::span<const std::uint32_t> frame_crcs,
-           std::span<const std::byte> bytes);
+  // Takes a fragment's next frame.
+  void add_frame(unsigned module, std::span<const std::byte> frame);
 
-  [[nodiscard]] std::uint32_t received(unsigned module) const;
   [[nodiscard]] bool is_whole(unsigned module) const;
   [[nodiscard]] const PieceWriter& piece(unsigned module) const { return modules_[module].writer; }
   [[nodiscard]] const Recipe& recipe() const { return recipe_; }
@@ -55,11 +52,7 @@ class Assembly {
     std::uint64_t clipped = 0;
     std::uint64_t adu = 0;
     std::array<std::uint64_t, Tuning::kMostRegions> regions{};
-    Bytes partial_frame;  // For a frame that arrives in several messages.
-    std::size_t partial_size = 0;
   };
-
-  void add_frame(unsigned module, std::span<const std::byte> frame);
 
   Recipe recipe_;
   Shape shape_;

@@ -18,6 +18,7 @@ Attempt::Attempt(const Context& context, const Run& run, TrainId train)
       id_(attempt_with(run.tuning_at(train), context.delivery.host.random())),
       shape_(run.settings.shape),
       started_(now()),
+      intakes_(shape_.modules, FrameIntake(shape_.frame_bytes())),
       assembly_(context.analyst.begin(run, train)),
       delivery_(std::make_shared<Delivery>(context.delivery, run.settings,
                                            PieceKey{run.range_of(train), train, id_, {}})),
@@ -38,17 +39,29 @@ void Attempt::on_data(unsigned module, const FragmentData& data, const Bytes& pa
   if (!context_.grants.expects(from, train_, data.offset, payload.size())) return;
   context_.grants.arrived(from, train_, payload.size());
   if (data.pressed) pressed_.insert(module);
-  if (!assembly_->add(module, data.frame_crcs, payload.span())) {
-    ask_again(module);
-    return;
-  }
-  const PieceWriter& piece = assembly_->piece(module);
-  const bool whole = assembly_->is_whole(module);
-  if (keeps_all_) delivery_->grow(module, piece.bytes(), piece.crc(), whole);
-  if (whole) {
+  FrameQueue::Entry entry{assembly_, module};
+  if (!intakes_[module].add(data.frame_crcs, payload, entry.frames)) ask_again(module);
+  entry.last = intakes_[module].received() == shape_.fragment_bytes();
+  if (entry.last) {
     context_.grants.forget(from, train_);
     pulling_.erase(module);
     whole_.insert(module);
+  }
+  if (!entry.frames.empty()) {
+    ++queued_;
+    context_.queue.push(std::move(entry));
+  }
+  advance();
+}
+
+void Attempt::on_assembled(const FrameQueue::Entry& entry) {
+  if (entry.assembly != assembly_) return;
+  --queued_;
+  if (keeps_all_ && !lacking_.contains(entry.module)) {
+    const PieceWriter& piece = assembly_->piece(entry.module);
+    if (entry.last || !assembly_->is_whole(entry.module)) {
+      delivery_->grow(entry.module, piece.bytes(), piece.crc(), entry.last);
+    }
   }
   advance();
 }
@@ -103,6 +116,7 @@ void Attempt::release() {
   if (delivery_) delivery_->cancel_transfers();
   delivery_.reset();
   assembly_.reset();
+  intakes_.clear();
 }
 
 std::vector<Claim> Attempt::claims() const {
@@ -120,7 +134,7 @@ const Verdict* Attempt::proposal() const {
   return verdict_ && (lacking_.empty() || !outbid()) ? &*verdict_ : nullptr;
 }
 
-Duration Attempt::waited() const { return closed_at_ ? now() - *closed_at_ : 0ns; }
+Duration Attempt::waited() const { return pulled_at_ ? now() - *pulled_at_ : 0ns; }
 
 bool Attempt::stuck() const {
   return waited() > context_.config.recovery.takeover * kStuckAfterTakeovers;
@@ -142,7 +156,7 @@ ModuleSet Attempt::silent_for(Duration span) const {
 }
 
 void Attempt::pull(unsigned module) {
-  context_.grants.want(frontend_node(module), train_, assembly_->received(module),
+  context_.grants.want(frontend_node(module), train_, intakes_[module].received(),
                        shape_.fragment_bytes());
 }
 
@@ -172,7 +186,6 @@ void Attempt::do_without(unsigned module, Reason reason) {
 
 // Which frames are hits is known only now, so pieces of hits cannot have been streamed.
 void Attempt::close() {
-  closed_at_ = now();
   findings_ = context_.analyst.conclude(*assembly_, whole_);
   if (!keeps_all_) {
     assembly_->keep_only(whole_, findings_->hits);
@@ -187,7 +200,7 @@ void Attempt::close() {
 
 void Attempt::advance() {
   if (!delivery_) return;
-  if (!closed_at_) {
+  if (!findings_) {
     // The shedding rule. When most front-ends are short of room, one that overflows sheds the
     // train for all of them. Otherwise each would drop other trains, and all would be partial.
     if (overflowed_ && most_are_pressed()) abandoned_ = Reason::overload;
@@ -196,6 +209,8 @@ void Attempt::advance() {
     if (!unsettled().empty()) return;
     if (whole_.empty()) abandoned_ = why_lacking_;
     if (whole_.empty() || (!lacking_.empty() && outbid())) return;
+    if (!pulled_at_) pulled_at_ = now();
+    if (queued_ > 0) return;
     close();
   }
   if (findings_->pending || !delivery_->stored()) return;

@@ -6,6 +6,8 @@
 
 #include "builder/analyst.h"
 #include "builder/delivery.h"
+#include "builder/frame_intake.h"
+#include "builder/frame_queue.h"
 #include "protocol/grant_scheduler.h"
 
 namespace trainline {
@@ -20,12 +22,14 @@ class Attempt {
     const std::vector<Instant>& heard;  // From each front-end, on any train.
     Delivery::Context delivery;
     Analyst& analyst;
+    FrameQueue& queue;
   };
 
   Attempt(const Context& context, const Run& run, TrainId train);
 
   void on_offer(unsigned module, bool pressed);
   void on_data(unsigned module, const FragmentData& data, const Bytes& payload);
+  void on_assembled(const FrameQueue::Entry& entry);
   void on_lack(unsigned module, Reason reason);
   void on_unlinked(unsigned module);
   void on_outbid(bool stand_down);
@@ -49,9 +53,9 @@ class Attempt {
   // Why the train should be given up, if it should.
   [[nodiscard]] Reason abandoned() const { return abandoned_; }
 
-  [[nodiscard]] bool assembling() const { return !closed_at_; }
+  [[nodiscard]] bool assembling() const { return !pulled_at_; }
   [[nodiscard]] bool holds_memory() const { return assembly_ != nullptr; }
-  // How long it has waited for storage or for its verdict.
+  // How long it has waited for its own computing, for storage or for its verdict.
   [[nodiscard]] Duration waited() const;
   [[nodiscard]] bool stuck() const;
   // Fragments that are there to be pulled are overdue.
@@ -75,10 +79,12 @@ class Attempt {
   AttemptId id_;
   Shape shape_;
   Instant started_;
-  std::unique_ptr<Assembly> assembly_;
+  std::vector<FrameIntake> intakes_;  // By module.
+  std::shared_ptr<Assembly> assembly_;
+  unsigned queued_ = 0;  // Its entries in the frame queue.
   std::shared_ptr<Delivery> delivery_;
   bool keeps_all_;
-  std::shared_ptr<const Findings> findings_;
+  std::shared_ptr<const Findings> findings_;  // Once it is closed.
   bool disowned_ = false;
 
   // Each module is in one of these four.
@@ -92,7 +98,7 @@ class Attempt {
   Reason why_lacking_ = Reason::none;
 
   Instant outbid_until_{};
-  std::optional<Instant> closed_at_;
+  std::optional<Instant> pulled_at_;  // When it had all that it will get.
   std::optional<Verdict> verdict_;
   Reason abandoned_ = Reason::none;
 };

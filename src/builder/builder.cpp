@@ -55,9 +55,15 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
               }),
       storage_(host),
       grants_(host, config.network, config.detector.shape.frame_bytes()),
+      queue_(host, {.assembled =
+                        [this](const FrameQueue::Entry& entry) {
+                          update(entry.assembly->recipe().train,
+                                 [&](Attempt& attempt) { attempt.on_assembled(entry); });
+                        },
+                    .has_room = [this] { grant(); }}),
       heard_(config.detector.shape.modules),
-      context_{
-          config, grants_, heard_, {host, sender_, storage_, config.recovery.takeover}, analyst_} {}
+      context_{config,   grants_, heard_, {host, sender_, storage_, config.recovery.takeover},
+               analyst_, queue_} {}
 
 template <class Event>
 void Builder::update(TrainKey train, Event&& event) {
@@ -72,6 +78,7 @@ void Builder::on_message(NodeId from, const Message& message, const Bytes& paylo
     heard_[from.index] = host_.now();
     from_frontend(from.index, message, payload);
     grant();
+    host_.is_near(from) ? queue_.run_here() : queue_.run_aside();
   } else if (from.role == Role::storage) {
     if (!reader_.on_message(from, message) && !sender_.on_message(from, message)) {
       receiver_.on_message(from, message, payload);
@@ -104,6 +111,8 @@ Duration Builder::on_tick() {
     it->second.attempt.tend();
     review(it++);
   }
+  queue_.flush();
+  queue_.run_aside();
   if (attempts_.empty()) {
     claimed_ = host_.now();
     return kIdleTick;
@@ -330,6 +339,7 @@ void Builder::repeat_proposals() {
 }
 
 void Builder::grant() {
+  if (queue_.full()) return;
   grants_.grant([this](const auto& grant) {
     host_.send(grant.sender, Pull{grant.key, grant.offset, grant.size});
   });

@@ -65,6 +65,7 @@ class Builder : public Node {
   PieceSender sender_;
   StorageView storage_;
   GrantScheduler<TrainKey> grants_;
+  FrameQueue queue_;
   std::vector<Instant> heard_;
   Attempt::Context context_;
   Attempts attempts_;

@@ -9,9 +9,10 @@
 namespace trainline {
 namespace {
 
-// A growing piece is offered in this many steps, unless they would be tiny.
+// A growing piece is offered in this many steps, unless they would be tiny or follow quickly.
 constexpr std::size_t kSteps = 16;
 constexpr std::size_t kSmallestStep = 64 << 10;
+constexpr Duration kShortestStep = 20ms;
 // After this, any minority of nodes counts as lagging.
 constexpr Duration kLongWait = 2s;
 constexpr Duration kLongestLag = 10s;
@@ -28,9 +29,13 @@ Delivery::Delivery(const Context& context, const RunSettings& settings, PieceKey
 
 void Delivery::grow(unsigned module, Bytes so_far, std::uint32_t crc, bool whole) {
   const Part part = module_part(module);
-  Outgoing& piece = pieces_[part];
-  if (!whole && so_far.size() < piece.offered + std::max(kSmallestStep, max_piece_ / kSteps))
+  const Instant now = context_.host.now();
+  Outgoing& piece = pieces_.try_emplace(part, Outgoing{.stepped = now}).first->second;
+  if (!whole && (so_far.size() < piece.offered + std::max(kSmallestStep, max_piece_ / kSteps) ||
+                 now - piece.stepped < kShortestStep)) {
     return;
+  }
+  piece.stepped = now;
   piece.offered = so_far.size();
   piece.bytes = std::move(so_far);
   piece.crc = crc;

@@ -47,6 +47,7 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
     std::uint32_t crc = 0;
     bool whole = false;
     std::size_t offered = 0;
+    Instant stepped{};
     StorageSet sending;
     StorageSet acknowledged;
   };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "builder/frame_intake.h"
+
 namespace trainline {
 namespace {
 
@@ -24,8 +26,11 @@ void Sampler::on_tick(bool wanted) {
 void Sampler::on_data(unsigned module, const PeekData& data, const Bytes& payload) {
   if (!assembly_ || data.train != last_ || !awaited_.contains(module)) return;
   awaited_.erase(module);
-  if (payload.size() == assembly_->recipe().frames * config_.detector.shape.frame_bytes() &&
-      assembly_->add(module, data.frame_crcs, payload.span())) {
+  const std::size_t frame_bytes = config_.detector.shape.frame_bytes();
+  std::vector<Bytes> frames;
+  if (payload.size() == assembly_->recipe().frames * frame_bytes &&
+      FrameIntake(frame_bytes).add(data.frame_crcs, payload, frames)) {
+    for (const Bytes& frame : frames) assembly_->add_frame(module, frame.span());
     whole_.insert(module);
   }
   if (awaited_.empty()) finish();

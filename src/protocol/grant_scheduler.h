@@ -102,6 +102,7 @@ class GrantScheduler {
   struct Window {
     std::uint64_t size = 0;
     std::uint32_t grant = 0;
+    std::uint32_t double_grant = 0;  // Fewer fit the window, so they fill the port less evenly.
     PortGauge gauge;
     std::uint64_t arrived = 0;
     Instant active{};  // When bytes last arrived.
@@ -139,11 +140,12 @@ class GrantScheduler {
   };
 
   static Window window(std::size_t size, std::size_t grant, std::size_t unit, std::uint64_t wire) {
-    if (size == 0) return {UINT64_MAX / 2, UINT32_MAX, {UINT64_MAX / 2, 0}};
-    grant = std::clamp<std::size_t>(grant, 1, kNearGrant);
-    return {size,
-            static_cast<std::uint32_t>(grant >= unit ? grant / unit * unit : grant),
-            {size, wire}};
+    if (size == 0) return {UINT64_MAX / 2, UINT32_MAX, UINT32_MAX, {UINT64_MAX / 2, 0}};
+    const auto rounded = [unit](std::size_t bytes) {
+      bytes = std::clamp<std::size_t>(bytes, 1, kNearGrant);
+      return static_cast<std::uint32_t>(bytes >= unit ? bytes / unit * unit : bytes);
+    };
+    return {size, rounded(grant), rounded(2 * grant), {size, wire}};
   }
 
   template <class Send>
@@ -153,12 +155,13 @@ class GrantScheduler {
       if (sender.near == near && !sender.written_off(now, window)) in_flight += sender.owed;
     }
     window.gauge.update(now, in_flight);
-    while (window.gauge.fits(window.grant)) {
+    const std::uint32_t most = window.gauge.is_fast() ? window.double_grant : window.grant;
+    while (window.gauge.fits(most)) {
       const auto next = next_sender(window, near, now);
       if (next == senders_.end()) return;
       Sender& sender = next->second;
       auto& [key, stream] = *sender.first_wanted();
-      const std::uint32_t size = std::min(window.grant, stream.available - stream.granted);
+      const std::uint32_t size = std::min(most, stream.available - stream.granted);
       send(Grant{next->first, key, stream.granted, size});
       if (sender.owed == 0) {
         sender.stir(now, window);

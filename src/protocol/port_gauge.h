@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <utility>
 
 #include "base/time.h"
 
@@ -24,12 +25,16 @@ class PortGauge {
     if (sampled_ < kWindowsPerSample * (room_ + on_wire(0)) || now == sample_began_) return;
     rate_ = std::max(rate_ * kDecay, sampled_ / to_seconds(now - sample_began_));
     sample_began_ = now;
+    trip_before_ = std::exchange(trip_in_sample_, 1s);
     sampled_ = -in_flight_;  // Those bytes may be in a socket's buffer already.
   }
 
   [[nodiscard]] bool fits(std::uint32_t grant) const {
     return queued_ + grant <= room_ && in_flight_ + grant <= room_ + on_wire(grant);
   }
+
+  // On such a port, a grant costs more in waking threads than its bytes do.
+  [[nodiscard]] bool is_fast() const { return std::min(trip_in_sample_, trip_before_) < kFastTrip; }
 
   void granted(std::uint32_t size) {
     queued_ += size;
@@ -39,9 +44,13 @@ class PortGauge {
   void arrived(std::size_t size) { sampled_ += static_cast<double>(size); }
 
   // The time from a grant to its bytes, if the sender owed no others.
-  void timed(Duration trip) { least_trip_ = std::min(least_trip_, trip); }
+  void timed(Duration trip) {
+    least_trip_ = std::min(least_trip_, trip);
+    trip_in_sample_ = std::min(trip_in_sample_, trip);
+  }
 
  private:
+  static constexpr Duration kFastTrip = 1ms;
   static constexpr double kWindowsPerSample = 16;
   static constexpr double kGain = 1.25;    // Without it, no higher rate would ever be seen.
   static constexpr double kDecay = 0.875;  // So that a sample across idle time costs little.
@@ -55,6 +64,8 @@ class PortGauge {
   double most_on_wire_;
   double rate_ = 0;  // In bytes a second, which the port has been seen to pass.
   Duration least_trip_ = 1s;
+  Duration trip_in_sample_ = 1s;  // The least in this sample, and in the one before.
+  Duration trip_before_ = 1s;
   double in_flight_ = 0;
   double queued_ = 0;  // If all grants took equally long to arrive. Never more than `in_flight_`.
   Instant updated_{};

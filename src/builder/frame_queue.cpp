@@ -1,0 +1,52 @@
+#include "builder/frame_queue.h"
+
+namespace trainline {
+namespace {
+
+constexpr std::size_t kWorthAWakeUp = 512 << 10;
+constexpr std::size_t kMostWaiting = 8 << 20;
+
+}  // namespace
+
+void FrameQueue::Batch::assemble() const {
+  for (const Entry& entry : entries) {
+    for (const Bytes& frame : entry.frames) entry.assembly->add_frame(entry.module, frame.span());
+  }
+}
+
+void FrameQueue::push(Entry entry) {
+  for (const Bytes& frame : entry.frames) waiting_.bytes += frame.size();
+  waiting_.urgent = waiting_.urgent || entry.last;
+  waiting_.entries.push_back(std::move(entry));
+}
+
+void FrameQueue::run_here() {
+  if (running_) return;
+  const Batch batch = std::exchange(waiting_, {});
+  batch.assemble();
+  finish(batch);
+}
+
+void FrameQueue::run_aside() {
+  if (running_ || (waiting_.bytes < kWorthAWakeUp && !waiting_.urgent)) return;
+  running_ = true;
+  const auto batch = std::make_shared<const Batch>(std::exchange(waiting_, {}));
+  host_.offload(
+      Host::Pool::compute, [batch] { batch->assemble(); },
+      [this, batch](const std::exception_ptr& error) {
+        check(!error, "frames can be assembled");
+        finish(*batch);
+        running_ = false;
+        const bool was_full = full();
+        run_aside();
+        if (was_full) hooks_.has_room();
+      });
+}
+
+bool FrameQueue::full() const { return waiting_.bytes > kMostWaiting; }
+
+void FrameQueue::finish(const Batch& batch) {
+  for (const Entry& entry : batch.entries) hooks_.assembled(entry);
+}
+
+}  // namespace trainline
