@@ -29,18 +29,41 @@ remembered gets silence, not "expired": it may have been applied.
 
 ## Settings
 
-A round trip has 3 ms, and an fdatasync beside a recording took 56 to 154 ms at p99 in earlier trials. So a setting is committed to
-SQLite's log before the reply, which survives a crash of the process, and synced within a second by another thread. A power cut can
-lose that second. One commit in a few thousand checkpoints the log and does wait for the disk, and so do that server's other commands.
+A round trip has 3 ms, and an fdatasync beside a recording took 56 to 154 ms at p99 in earlier trials. At first a setting was committed
+to SQLite's log before the reply, and synced within a second. So a power cut could undo an acknowledged setting, and the restarted driver
+would pass the older value to the hardware. That is not "settings survive a restart".
+
+| Option | Result |
+|---|---|
+| Sync before the reply | A 12 kB append and fdatasync, 600 times at a load of 41: median 1.1 ms, p99 71 ms. Overwriting in place: 0.7 and 18 ms |
+| Reply once a control node holds a copy in memory | Not built. One more trip through the brokers, and no help where one power cut takes the whole hall |
+| **Two answers: applied, and then finished when it is on disk** | Chosen. Moves already have two. The shell, the console and Python's assignment wait for the second; a feedback loop need not |
+
+One thread syncs for all who wait. A failed sync is never forgotten, because Linux drops the pages and lets the next one succeed. One
+commit in a few thousand checkpoints the log and waits for the disk, and so do that server's other commands.
+
+A lost disk still loses the settings. A copy in etcd would put every write of a setting in the log that verdicts wait on.
 
 The simulated motor first stored its position four times a second, so a crash would have set it back by up to a quarter of a second's
 travel, which looks like a move. It now stores every step.
 
 ## Two servers, one device
 
-A lease in etcd would be airtight only with fencing in the hardware, and would stop all devices whenever etcd had no quorum. A folder
-lock covers a second start of one server, and claims through the brokers cover a changed configuration. Two servers that cannot hear
-each other are not covered, although each command still names only one of them.
+It takes a changed configuration, or a server started on a second machine. The first design had servers announce their devices through
+the brokers, so a second server started whenever the first was paused or cut off, which is just when an operator would start one.
+
+| Option | Against it |
+|---|---|
+| Announcements | Silence counts as consent |
+| A lease, with servers stopping their drivers when it runs out | Losing the quorum stops every motor. A process that is paused between the check and the hardware, or a driver's own thread, still acts late |
+| **A deed that never expires** | A dead machine needs an operator's word. Chosen: it needs no clock and no failure detector |
+
+A server puts its deed under a key of its own, reads all deeds, and wins if no overlapping one is older. That is etcd's recipe for a lock,
+and unlike a swap on one key it needs no retries when all servers start together. Deeds are not in the catalog, which every node and client
+copies. The usual restart needs no operator, because the folder's lock or the process table proves that the holder has ended.
+
+I first meant to name the folder by a random token in it. But the natural way to move a server is to copy its folder, token and all, so the
+name also has the lock file's inode and birth time. `test_device_tenure.py` starts a twin from such a copy while the first is paused.
 
 ## Blocked drivers
 

@@ -51,7 +51,10 @@ class Action:
         return self._receipt.ended(0) is not None
 
     def wait(self, timeout: float = math.inf) -> None:
-        """Returns only if the command finished. Raises Interrupted, Unknown or TimeoutError."""
+        """Returns only if the command finished: a move has arrived, or a setting is on disk.
+
+        Raises Interrupted, Unknown or TimeoutError.
+        """
         deadline = time.monotonic() + timeout
         while not (
             outcome := self._receipt.ended(max(0, min(POLL_S, deadline - time.monotonic())))
@@ -200,7 +203,7 @@ class Device:
         if name.startswith("_"):
             super().__setattr__(name, value)
         else:
-            self.set(name, value)
+            check(self.set(name, value)._receipt.secured())
 
     def __dir__(self) -> list[str]:
         try:

@@ -36,7 +36,7 @@ Exit conclude(const Invocation& invocation, const Order& order, const Outcome& o
 }
 
 Exit follow(const Invocation& invocation, const Order& order, const devices::Receipt& receipt) {
-  return conclude(invocation, order, order.wait ? receipt.ended.get() : receipt.applied);
+  return conclude(invocation, order, order.wait ? receipt.ended.get() : receipt.secured());
 }
 
 Exit set(const Invocation& invocation, Client& client, const Order& order) {

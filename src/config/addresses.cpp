@@ -59,6 +59,11 @@ Address address_of(const Config& config, NodeId node, Service service) {
   return {is_local ? kLoopback : host_of(config, node), static_cast<std::uint16_t>(port)};
 }
 
+Address etcd_address(const Config& config, NodeId control) {
+  return address_of(config, control,
+                    spans_hosts(config) ? Service::etcd_relay : Service::etcd_client);
+}
+
 std::vector<std::uint16_t> ports_of(const Config& config, NodeId node) {
   std::vector<std::uint16_t> ports;
   for (const Service service : block_of(node.role).services) {

@@ -33,6 +33,8 @@ struct Address {
 };
 
 Address address_of(const Config& config, NodeId node, Service service = Service::node);
+// Where other nodes reach a control node's etcd.
+Address etcd_address(const Config& config, NodeId control);
 std::vector<std::uint16_t> ports_of(const Config& config, NodeId node);
 
 // Whether it is spelt as a host name or an IPv4 address.

@@ -64,6 +64,9 @@ Json tune(const Call& call) {
 
 Json conclude(const devices::Outcome& outcome) {
   if (outcome.status != devices::Status::done) throw devices::Error(outcome.status, outcome.cause);
+  if (outcome.completion == devices::Completion::unknown) {
+    throw devices::Error(devices::Status::unknown, "applied, but " + outcome.cause);
+  }
   return {{"outcome", devices::status_name(outcome.status)},
           {"completion", devices::completion_name(outcome.completion)},
           {"cause", outcome.cause}};
@@ -76,7 +79,7 @@ Json set(const Call& call) {
                       ->set(given.at("device"), given.at("property"),
                             given.at("value").get<std::string>(),
                             {.typed_in = true, .who = call.who})
-                      .applied);
+                      .secured());
 }
 
 Json call_device(const Call& call) {
@@ -85,7 +88,7 @@ Json call_device(const Call& call) {
   return conclude(call.devices.client()
                       ->call(given.at("device"), given.at("command"), {texts.begin(), texts.end()},
                              {.typed_in = true, .who = call.who})
-                      .applied);
+                      .secured());
 }
 
 }  // namespace

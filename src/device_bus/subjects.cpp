@@ -42,9 +42,7 @@ std::string client_subject(std::string_view name) {
   return subject(name.starts_with(kObserverPrefix) ? "view" : "data", name);
 }
 
-std::vector<std::string> server_subjects(std::string_view name) {
-  return {subject("*", name), subject("data", kAllServers)};
-}
+std::vector<std::string> server_subjects(std::string_view name) { return {subject("*", name)}; }
 
 AllowedSubjects subjects_allowed_to(Rank rank) {
   if (rank == Rank::observer) return {subject("question", "*"), subject("view", "*")};

@@ -49,6 +49,12 @@ Expected unwrap(Body body) {
 
 }  // namespace
 
+Outcome Receipt::secured() const {
+  if (applied.completion != Completion::storing) return applied;
+  if (ended.wait_for(timeout) == std::future_status::ready) return ended.get();
+  return {Status::done, "its server has not confirmed that it is on disk", Completion::unknown};
+}
+
 Client::Client(const Config& config)
     : config_(config),
       directory_(config),
@@ -156,7 +162,7 @@ Receipt Client::command(Command command, CommandOptions options) {
     if (!outcome.underway()) promises->ended.set_value(outcome);
     if (!std::exchange(promises->answered, true)) promises->applied.set_value(outcome);
   });
-  return {applied.get(), std::move(ended)};
+  return {applied.get(), std::move(ended), options.timeout};
 }
 
 Receipt Client::set(std::string device, std::string property, Value value, CommandOptions options) {
@@ -173,11 +179,12 @@ Receipt Client::call(std::string device, std::string name, std::vector<Value> ar
 Outcome Client::lock(std::string device, Duration life, CommandOptions options) {
   return command({Command::Verb::lock, std::move(device), "lock", {to_seconds(life)}},
                  std::move(options))
-      .applied;
+      .secured();
 }
 
 Outcome Client::unlock(std::string device, CommandOptions options) {
-  return command({Command::Verb::unlock, std::move(device), "unlock"}, std::move(options)).applied;
+  return command({Command::Verb::unlock, std::move(device), "unlock"}, std::move(options))
+      .secured();
 }
 
 Subscription Client::watch(const std::vector<std::string>& patterns, WatchOptions options) {

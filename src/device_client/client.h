@@ -31,10 +31,15 @@ struct CommandOptions {
 };
 
 // `applied.status` says whether the driver took the command. `ended` is ready when the command is
-// no longer underway, and its `completion` is `finished` only if it got where it was sent.
+// no longer underway, and its `completion` is `finished` only if it got where it was sent, and
+// a setting only if it will survive a power cut.
 struct Receipt {
   Outcome applied;
   std::shared_future<Outcome> ended;
+  Duration timeout{};
+
+  // As `applied`, but if that is `storing`, waits up to the command's timeout for it to be on disk.
+  [[nodiscard]] Outcome secured() const;
 };
 
 struct WatchOptions {

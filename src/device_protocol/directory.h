@@ -26,6 +26,13 @@ std::vector<DeviceGroup> device_groups(const Config& config);
 // Whether runs store the values of the table's devices.
 bool is_recorded(const DeviceGroup& group);
 
+// One [[devices]] table's part in deciding where devices live.
+struct Allotment {
+  std::string name;  // May contain "{n}".
+  std::uint32_t count = 0;
+  std::string server;  // Empty: spread over the device servers.
+};
+
 // Which server drives which device. Servers and clients work it out alike, from the configuration.
 class Directory {
  public:

@@ -14,7 +14,7 @@ namespace trainline::devices {
 // All that device servers and their clients say to each other. Each message travels through two
 // brokers, so any may be lost, repeated, late or out of order.
 
-inline constexpr std::uint32_t kDeviceProtocolVersion = 1;
+inline constexpr std::uint32_t kDeviceProtocolVersion = 2;
 
 enum class Incarnation : std::uint64_t {};  // One life of a server. Random, and never 0.
 
@@ -129,16 +129,19 @@ struct Request {
 // The command line's exit codes. After failed, invalid and refused, nothing has changed.
 enum class Status : std::uint8_t { done, failed, invalid, refused, unknown };
 
-// What came of a command after it was applied.
-enum class Completion : std::uint8_t { finished, underway, interrupted, unknown };
+// What came of a command after it was applied. A setting or a lock is `storing` until it is on
+// disk.
+enum class Completion : std::uint8_t { finished, underway, interrupted, unknown, storing };
 
 struct Outcome {
   Status status = Status::done;
   std::string cause;
   Completion completion = Completion::finished;
 
+  // Another outcome will follow.
   [[nodiscard]] bool underway() const {
-    return status == Status::done && completion == Completion::underway;
+    return status == Status::done &&
+           (completion == Completion::underway || completion == Completion::storing);
   }
 };
 
@@ -170,31 +173,7 @@ struct Answer {
   Body body;
 };
 
-// ---- Between servers
-
-// One [[devices]] table's part in deciding where devices live.
-struct Allotment {
-  std::string name;  // May contain "{n}".
-  std::uint32_t count = 0;
-  std::string server;  // Empty: spread over the device servers.
-  bool operator==(const Allotment&) const = default;
-};
-
-// Tells all servers which devices the sender drives, or is about to.
-struct Claim {
-  Incarnation incarnation{};
-  std::optional<WallTime> driving_since;
-  std::vector<Allotment> allotments;
-  std::uint32_t device_servers = 0;
-};
-
-// The sender had this device first.
-struct Conflict {
-  Incarnation loser{};
-  std::string device;
-};
-
-using Message = std::variant<Open, Ack, Close, Snapshot, Batch, Request, Answer, Claim, Conflict>;
+using Message = std::variant<Open, Ack, Close, Snapshot, Batch, Request, Answer>;
 
 // A set of brokers, as bits.
 using Routes = std::uint32_t;
@@ -206,8 +185,6 @@ struct Peer {
   Routes routes = kAnyTwoRoutes;  // Of a sender: the brokers that it wants its answers through.
   auto operator<=>(const Peer&) const = default;
 };
-
-inline constexpr std::string_view kAllServers = "servers";
 
 struct Envelope {
   std::uint32_t version = kDeviceProtocolVersion;

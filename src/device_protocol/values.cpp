@@ -112,7 +112,8 @@ std::string_view status_name(Status status) {
 }
 
 std::string_view completion_name(Completion completion) {
-  return name_in(std::array{"finished", "underway", "interrupted", "unknown"}, completion);
+  return name_in(std::array{"finished", "underway", "interrupted", "unknown", "storing"},
+                 completion);
 }
 
 json as_json(const Value& value) {

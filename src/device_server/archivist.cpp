@@ -65,19 +65,17 @@ void Archivist::run() {
 }
 
 void Archivist::write(std::vector<std::vector<Change>> batches) {
-  std::size_t lost = 0;
-  for (const auto& batch : batches) lost += batch.size();
+  std::size_t count = 0;
+  for (const auto& batch : batches) count += batch.size();
   std::string failure;
   try {
     history_.append(std::move(batches));
-    lost = 0;
-    settings_.sync();
   } catch (const std::runtime_error& error) {
     failure = error.what();
   }
   const std::lock_guard lock(mutex_);
+  if (!failure.empty()) dropped_ += count;
   failure_ = std::move(failure);
-  dropped_ += lost;
 }
 
 void Archivist::answer(const Peer& to, std::uint64_t id, const HistoryQuery& query) {

@@ -11,8 +11,8 @@
 
 namespace trainline::devices {
 
-// The thread that waits for the disk, so that no other does: once a second it appends to the
-// history and syncs the settings, and it answers history queries. Any thread may call it.
+// The thread that appends to the history, once a second, and answers history queries. Any thread
+// may call it.
 class Archivist {
  public:
   using Reply = std::function<void(const Peer& to, std::uint64_t id, Outcome, Body)>;

@@ -1,11 +1,13 @@
 #include "device_server/database.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sqlite3.h>
 #include <unistd.h>
 
 #include <system_error>
 
+#include "base/descriptor.h"
 #include "base/overloaded.h"
 
 namespace trainline::devices {
@@ -22,15 +24,30 @@ std::string_view Database::Row::bytes(int column) const {
   return {data, static_cast<std::size_t>(sqlite3_column_bytes(statement_, column))};
 }
 
-Database::Database(std::filesystem::path file, const char* schema) : file_(std::move(file)) {
+Database::Database(std::filesystem::path file, int format, const char* schema)
+    : file_(std::move(file)) {
   sqlite3* handle = nullptr;
   const int status = sqlite3_open(file_.c_str(), &handle);
   handle_.reset(handle);
   require(status == SQLITE_OK);
+  std::int64_t found = 0;
+  run("SELECT CASE WHEN user_version THEN user_version ELSE EXISTS (SELECT 1 FROM sqlite_master) "
+      "END "
+      "FROM pragma_user_version",
+      {}, [&](const Row& row) {
+        found = row.integer(0);
+        return false;
+      });
+  if (found != 0 && found != format) {
+    throw std::runtime_error(fmt::format(
+        "{} is in format {}, but this release reads format {}; use the release that wrote it",
+        file_.string(), found, format));
+  }
+  const std::string mark = fmt::format("PRAGMA user_version = {};", format);
   // A checkpoint makes one commit wait for the disk, so they are rare.
   constexpr const char* kPragmas =
       "PRAGMA synchronous = NORMAL; PRAGMA journal_mode = WAL; PRAGMA wal_autocheckpoint = 8000;";
-  for (const char* sql : {kPragmas, schema}) {
+  for (const char* sql : {kPragmas, mark.c_str(), schema}) {
     require(sqlite3_exec(handle, sql, nullptr, nullptr, nullptr) == SQLITE_OK);
   }
 }
@@ -81,10 +98,9 @@ void Database::transaction(const std::function<void()>& body) {
 // SQLite keeps no POSIX lock on the WAL file, so closing this descriptor releases none.
 void Database::sync() const {
   const std::string log = file_.string() + "-wal";
-  const int descriptor = open(log.c_str(), O_WRONLY | O_CLOEXEC);
-  const int error = descriptor >= 0 && fdatasync(descriptor) == 0 ? 0 : errno;
-  if (descriptor >= 0) close(descriptor);
-  if (error != 0) throw std::system_error(error, std::generic_category(), log);
+  const Descriptor descriptor(open(log.c_str(), O_WRONLY | O_CLOEXEC), log.c_str());
+  if (fdatasync(descriptor.get()) != 0)
+    throw std::system_error(errno, std::generic_category(), log);
 }
 
 }  // namespace trainline::devices

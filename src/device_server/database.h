@@ -31,7 +31,9 @@ class Database {
     sqlite3_stmt* statement_;
   };
 
-  Database(std::filesystem::path file, const char* schema);
+  // Refuses, and leaves as it is, a file whose format is not `format`. A file that has no mark is
+  // new, or of format 1.
+  Database(std::filesystem::path file, int format, const char* schema);
 
   // `sql` must be a literal. `visit` returns whether it wants more rows.
   void run(const char* sql, std::initializer_list<Parameter> parameters = {},

@@ -122,8 +122,7 @@ void check_table(const DeviceGroup& table) {
   }
   json options = json::parse(table.options_json);
   const json server = options["server"];
-  if (!server.is_null() && (!server.is_string() || !is_endpoint_name(server.get<std::string>()) ||
-                            server == kAllServers)) {
+  if (!server.is_null() && (!server.is_string() || !is_endpoint_name(server.get<std::string>()))) {
     throw std::invalid_argument("server must be a name of letters, digits, - and _");
   }
   check_recorded(options["record"], nullptr);

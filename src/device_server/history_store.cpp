@@ -13,6 +13,8 @@ namespace {
 constexpr std::int64_t kBuckets = 16;
 constexpr std::size_t kAnswerBytes = 4 << 20;
 
+// Blocks are encoded field by field, so raise this with any change to Series, Reading or Value.
+constexpr int kFormat = 1;
 // No change in a block is later than through_ns, and no new one is earlier than the last block's.
 constexpr const char* kSchema = R"(
   CREATE TABLE IF NOT EXISTS blocks (bucket INTEGER, through_ns INTEGER, series BLOB);
@@ -46,7 +48,7 @@ std::vector<Reading> readings_in(std::string_view bytes, const HistoryQuery& que
 
 HistoryStore::HistoryStore(const std::filesystem::path& file, std::vector<Name> slots,
                            std::uint64_t max_bytes)
-    : database_(file, kSchema), slots_(std::move(slots)), max_bytes_(max_bytes) {}
+    : database_(file, kFormat, kSchema), slots_(std::move(slots)), max_bytes_(max_bytes) {}
 
 void HistoryStore::append(std::vector<std::vector<Change>> batches) {
   if (batches.empty()) return;

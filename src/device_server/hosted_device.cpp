@@ -137,13 +137,27 @@ void HostedDevice::run(const CommandGate::Ticket& ticket, const Command& command
     if (group_.applied_log) services_.applied_log.write("accepted", ticket, command, time);
     outcome = drive(ticket, command, to_store);
   }
-  store(to_store,
-        CommandRecord{time, command.who, summarise(command), outcome.status, outcome.cause});
+  const std::string failure = store(to_store, CommandRecord{time, command.who, summarise(command),
+                                                            outcome.status, outcome.cause});
   if (outcome.underway()) {
     interrupt("a later command replaced it");
     underway_ = ticket;
+    underway_stored_ = to_store.empty() ? std::nullopt : std::optional(failure);
+  } else if (!to_store.empty()) {
+    if (failure.empty()) services_.settle(ticket, {.completion = Completion::storing});
+    return finish_when_stored(ticket, failure);
   }
   services_.settle(ticket, std::move(outcome));
+}
+
+// The hardware has acted whatever the disk does, so the command stays applied.
+void HostedDevice::finish_when_stored(const CommandGate::Ticket& ticket,
+                                      const std::string& failure) {
+  const auto settle = [&settle = services_.settle, ticket](const std::string& cause) {
+    if (cause.empty()) return settle(ticket, {});
+    settle(ticket, {Status::done, "it may not survive a restart: " + cause, Completion::unknown});
+  };
+  failure.empty() ? services_.syncer.await(settle) : settle(failure);
 }
 
 Outcome HostedDevice::drive(const CommandGate::Ticket& ticket, const Command& command,
@@ -207,14 +221,15 @@ void HostedDevice::watch_lock() {
   }
 }
 
-// The hardware has acted whatever the disk does, so a failure here changes no outcome.
-void HostedDevice::store(const SettingsStore::Values& values,
-                         const std::optional<CommandRecord>& command) {
+std::string HostedDevice::store(const SettingsStore::Values& values,
+                                const std::optional<CommandRecord>& command) {
   try {
     services_.settings.store(name_, values, command);
   } catch (const std::runtime_error& error) {
     services_.on_disk_failure(error.what());
+    return error.what();
   }
+  return {};
 }
 
 std::uint32_t HostedDevice::require(std::string_view property) const {
@@ -297,7 +312,9 @@ void HostedDevice::remember(std::string_view property) {
 }
 
 void HostedDevice::finish() {
-  if (const auto ticket = std::exchange(underway_, std::nullopt)) services_.settle(*ticket, {});
+  const auto ticket = std::exchange(underway_, std::nullopt);
+  if (!ticket) return;
+  underway_stored_ ? finish_when_stored(*ticket, *underway_stored_) : services_.settle(*ticket, {});
 }
 
 void HostedDevice::interrupt(std::string cause) {

@@ -12,6 +12,7 @@
 #include "device_server/executor.h"
 #include "device_server/groups.h"
 #include "device_server/settings_store.h"
+#include "device_server/syncer.h"
 
 namespace trainline::devices {
 
@@ -20,6 +21,7 @@ struct Services {
   Board& board;
   Executor& executor;
   SettingsStore& settings;
+  Syncer& syncer;  // Of the settings.
   AppliedLog& applied_log;
   std::function<Duration()> uptime;
   std::function<void(const CommandGate::Ticket&, Outcome)> settle;
@@ -65,7 +67,10 @@ class HostedDevice final : public Context {
   void hold_lock(const std::string& name, Duration life);
   void watch_lock();
   void break_down(const std::string& cause);
-  void store(const SettingsStore::Values& values, const std::optional<CommandRecord>& command);
+  // Returns why it failed, if it did.
+  std::string store(const SettingsStore::Values& values,
+                    const std::optional<CommandRecord>& command);
+  void finish_when_stored(const CommandGate::Ticket& ticket, const std::string& failure);
   void show(Common property, std::string_view text);
   void update_alarm();
   [[nodiscard]] std::uint32_t require(std::string_view property) const;
@@ -87,6 +92,8 @@ class HostedDevice final : public Context {
   std::unique_ptr<Driver> driver_;
   State state_ = State::init;
   std::optional<CommandGate::Ticket> underway_;
+  std::optional<std::string>
+      underway_stored_;  // If that command wrote a setting: what store() said.
   std::string lock_;
   Duration lock_until_{};  // Uptime.
   bool watching_lock_ = false;

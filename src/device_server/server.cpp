@@ -1,9 +1,6 @@
 #include "device_server/server.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
-#include <unistd.h>
 #include <nlohmann/json.hpp>
 
 #include <unordered_map>
@@ -12,6 +9,7 @@
 #include "device_bus/bus.h"
 #include "device_server/admission.h"
 #include "device_server/archivist.h"
+#include "device_server/folder_lock.h"
 #include "device_server/hosted_device.h"
 #include "device_server/image_server.h"
 #include "device_server/tenure.h"
@@ -20,27 +18,7 @@ namespace trainline::devices {
 namespace {
 
 constexpr Duration kTick = 50ms;
-constexpr Duration kClaimEvery = 1s;
-constexpr Duration kObjectionTime = 200ms;  // Between the first claim and the first driver.
 constexpr Duration kBlocked = 3s;
-
-class FolderLock {
- public:
-  explicit FolderLock(const std::filesystem::path& folder) {
-    std::filesystem::create_directories(folder);
-    descriptor_ = open((folder / "devices.lock").c_str(), O_CREAT | O_RDWR | O_CLOEXEC, 0644);
-    if (descriptor_ >= 0 && flock(descriptor_, LOCK_EX | LOCK_NB) == 0) return;
-    const int error = errno;
-    close(descriptor_);
-    throw std::system_error(error, std::generic_category(),
-                            "cannot lock " + folder.string() + "; is its server running already?");
-  }
-  FolderLock(const FolderLock&) = delete;
-  ~FolderLock() { close(descriptor_); }
-
- private:
-  int descriptor_;
-};
 
 }  // namespace
 
@@ -51,8 +29,7 @@ class Server::Parts {
       : directory_(config),
         folder_lock_(folder),
         settings_(folder / "settings.sqlite"),
-        applied_log_(folder / "applied.jsonl"),
-        tenure_(name, incarnation_, directory_) {
+        applied_log_(folder / "applied.jsonl") {
     HistoryStore history(folder / "history.sqlite", host_devices(config, name, classes),
                          config.hall.device_history_bytes);
     if (const auto node = parse_node_name(name); node && node->role == Role::device_server) {
@@ -69,14 +46,16 @@ class Server::Parts {
     board_.start({[this](Outbox out) { bus_->send(std::move(out)); },
                   [this](std::vector<Change> changes) { archivist_->record(std::move(changes)); }});
     bus_->listen();
+    tenure_.emplace(config, directory_, name, incarnation_,
+                    Holder::this_process(folder_lock_.identity()));
     ticker_ = std::jthread([this](const std::stop_token& stop) { keep_house(stop); });
   }
 
   bool stop();
   void describe(nlohmann::json& status);
   std::string conflict() {
-    const std::lock_guard lock(mutex_);
-    return conflict_;
+    const Tenure::Standing standing = tenure_->standing();
+    return standing.kind == Tenure::Standing::Kind::denied ? standing.cause : "";
   }
 
  private:
@@ -97,6 +76,7 @@ class Server::Parts {
   // After the lock: clients rely on the last incarnation having ended before this one began.
   const Instant born_ = boot_clock();
   SettingsStore settings_;
+  Syncer syncer_{[this] { settings_.sync(); }};
   AppliedLog applied_log_;
   std::map<std::size_t, Group> groups_;
   Board board_{incarnation_};
@@ -104,8 +84,6 @@ class Server::Parts {
 
   std::mutex mutex_;
   CommandGate gate_{incarnation_};
-  Tenure tenure_;
-  std::string conflict_;
   std::string disk_failure_;
   std::atomic<bool> serving_ = false;
   std::atomic<std::size_t> started_ = 0;
@@ -114,6 +92,7 @@ class Server::Parts {
   const Services services_{board_,
                            executor_,
                            settings_,
+                           syncer_,
                            applied_log_,
                            [this] { return uptime(); },
                            std::bind_front(&Parts::settle, this),
@@ -125,6 +104,7 @@ class Server::Parts {
   std::optional<ImageServer> images_;
   std::optional<Bus> bus_;
   std::optional<Archivist> archivist_;
+  std::optional<Tenure> tenure_;
   std::jthread ticker_;
 };
 
@@ -155,17 +135,20 @@ bool Server::Parts::stop() {
   serving_ = false;
   bus_->stop_listening();
   const bool idle = executor_.stop(1s);
+  syncer_.stop();
   board_.stop();
   archivist_.reset();
   images_.reset();
-  if (idle) devices_.clear();
+  if (idle) {
+    devices_.clear();
+    tenure_->hand_back();
+  }
   return idle;
 }
 
 void Server::Parts::keep_house(const std::stop_token& stop) {
-  std::optional<Duration> first_claim;
   std::vector<std::string> blocked;
-  for (Duration claim_at{}; !stop.stop_requested(); std::this_thread::sleep_for(kTick)) {
+  for (; !stop.stop_requested(); std::this_thread::sleep_for(kTick)) {
     // Only if it was so a tick ago too: after a pause of the process, any call looks long.
     const auto blocked_before = std::exchange(blocked, executor_.blocked_for(kBlocked));
     for (const std::string& name : blocked) {
@@ -173,15 +156,10 @@ void Server::Parts::keep_house(const std::stop_token& stop) {
     }
     std::unique_lock lock(mutex_);
     gate_.on_tick(uptime());
-    if (!conflict_.empty() || bus_->brokers_up() == 0) continue;
-    if (!serving_ || uptime() >= claim_at) {
-      bus_->send({{{std::string(kAllServers), kAllRoutes}, {tenure_.claim()}}});
-      claim_at = uptime() + kClaimEvery;
-    }
-    if (!first_claim) first_claim = uptime();
-    if (serving_ || uptime() < *first_claim + kObjectionTime) continue;
-    tenure_.begin_driving(std::chrono::system_clock::now());
     lock.unlock();
+    const Tenure::Standing::Kind standing = tenure_->standing().kind;
+    if (standing == Tenure::Standing::Kind::denied) serving_ = false;
+    if (serving_ || standing != Tenure::Standing::Kind::held || bus_->brokers_up() == 0) continue;
     for (auto& [name, device] : devices_) device->start([this] { ++started_; });
     serving_ = true;
   }
@@ -197,19 +175,6 @@ void Server::Parts::on_messages(const Peer& from, std::vector<Message> messages)
       [&](Close& close) { to_publisher([&](Publisher& p) { p.on_close(from, close); }); },
       [&](Request& request) {
         if (serving_) on_request(from, std::move(request));
-      },
-      [&](Claim& claim) {
-        const std::lock_guard lock(mutex_);
-        if (!conflict_.empty()) return;
-        if (auto conflict = tenure_.judge(from.name, claim)) bus_->send({{from, {*conflict}}});
-      },
-      [&](Conflict& conflict) {
-        if (conflict.loser != incarnation_) return;
-        const std::lock_guard lock(mutex_);
-        conflict_ = fmt::format(
-            "{} already drives {}; after a change to where devices live, stop all device servers",
-            from.name, conflict.device);
-        serving_ = false;
       },
       [](auto&) {}};
   for (Message& message : messages) std::visit(handle, message);
@@ -287,6 +252,12 @@ void Server::Parts::describe(nlohmann::json& status) {
 
   nlohmann::json& warnings = status["warnings"];
   if (warnings.is_null()) warnings = nlohmann::json::array();
+  if (const std::string cause = tenure_->standing().cause; !cause.empty())
+    warnings.push_back(cause);
+  if (const std::string failure = syncer_.failure(); !failure.empty()) {
+    warnings.push_back(
+        "settings may not survive a power cut until it is restarted on a sound disk: " + failure);
+  }
   if (bus_->brokers_up() == 0) warnings.push_back("it reaches no broker");
   if (!blocked.empty()) {
     warnings.push_back(fmt::format("{} driver(s) have been blocked for over {} s, such as {}",
@@ -297,7 +268,6 @@ void Server::Parts::describe(nlohmann::json& status) {
   }
   const std::lock_guard lock(mutex_);
   if (!disk_failure_.empty()) warnings.push_back("a setting was not stored: " + disk_failure_);
-  if (!conflict_.empty()) warnings.push_back(conflict_);
 }
 
 Server::Server(const Config& config, const std::string& name, const std::filesystem::path& folder,

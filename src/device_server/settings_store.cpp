@@ -10,6 +10,7 @@ namespace {
 constexpr std::int64_t kCommandsKept = 5'000'000;
 constexpr std::size_t kCommandsPerAnswer = 2000;
 
+constexpr int kFormat = 1;
 constexpr const char* kSchema = R"(
   CREATE TABLE IF NOT EXISTS settings (device TEXT, property TEXT, json TEXT,
                                        PRIMARY KEY (device, property)) WITHOUT ROWID;
@@ -20,7 +21,8 @@ constexpr const char* kSchema = R"(
 
 }  // namespace
 
-SettingsStore::SettingsStore(const std::filesystem::path& file) : database_(file, kSchema) {}
+SettingsStore::SettingsStore(const std::filesystem::path& file)
+    : database_(file, kFormat, kSchema) {}
 
 std::map<std::string, SettingsStore::Values> SettingsStore::load() {
   const std::lock_guard lock(mutex_);

@@ -1,29 +1,56 @@
 #pragma once
 
-#include <optional>
+#include <condition_variable>
+#include <mutex>
 #include <string>
+#include <thread>
+#include <vector>
 
-#include "device_protocol/directory.h"
+#include "device_server/deed.h"
+#include "device_server/registry.h"
 
 namespace trainline::devices {
 
-// Keeps two servers from driving one device, as after a change to the configuration that only some
-// have read. Each says what it claims before it starts, and then every second. Where claims
-// overlap, the server that began driving first tells the other to stop. Free of sockets and clocks.
+// Keeps two servers from driving one device. A server adds its deeds to the registry, and may drive
+// once no earlier deed covers any of its devices. Deeds never expire, so a server that is cut off
+// or paused keeps its devices. They go when their holder hands them back, is proved to have ended,
+// or is disowned by an operator. It works on a thread of its own, and any thread may call it.
 class Tenure {
  public:
-  Tenure(std::string server, Incarnation incarnation, const Directory& directory);
+  struct Standing {
+    enum class Kind : std::uint8_t { waiting, held, denied };
+    Kind kind = Kind::waiting;
+    std::string cause;  // Unless it is held.
+  };
 
-  [[nodiscard]] const Claim& claim() const { return claim_; }
-  void begin_driving(WallTime wall) { claim_.driving_since = wall; }
+  Tenure(const Config& config, const Directory& directory, const std::string& server,
+         Incarnation incarnation, Holder holder);
 
-  // What to tell the sender of `other`, if it must stop.
-  [[nodiscard]] std::optional<Conflict> judge(const std::string& sender, const Claim& other) const;
+  // Once held, it stays so, whatever the network does, unless the server is disowned and replaced.
+  [[nodiscard]] Standing standing();
+  // Call when no driver is left, or ever will be. If the registry is out of reach, the deeds stay.
+  void hand_back();
 
  private:
-  std::string server_;
-  const Directory& directory_;
-  Claim claim_;
+  void keep(const std::stop_token& stop);
+  std::string find_obstacle();
+
+  const unsigned control_nodes_;
+  const bool one_machine_;
+  const std::string prefix_;  // Of this incarnation's keys.
+  const Holder holder_;
+  const std::vector<Directory::Entry> devices_;
+  const std::vector<Deed> deeds_;
+  Registry registry_;
+
+  std::mutex mutex_;
+  std::condition_variable_any wake_;
+  Standing standing_;
+  std::jthread thread_;
 };
+
+// Removes the deeds of every server of this name, on an operator's word that none is running.
+// False if it had none. Throws std::runtime_error if no control node confirms it.
+bool disown(const Config& config, const std::string& server);
 
 }  // namespace trainline::devices

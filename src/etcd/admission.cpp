@@ -159,8 +159,7 @@ Task<> Admission::ask_for_promotion(std::uint64_t member) {
 }
 
 Task<Json> Admission::ask(NodeId node, std::string path, Json request) {
-  const Service service = spans_hosts(config_) ? Service::etcd_relay : Service::etcd_client;
-  Gateway gateway(context_, address_of(config_, node, service), security::client_tls(config_));
+  Gateway gateway(context_, etcd_address(config_, node), security::client_tls(config_));
   co_return co_await gateway.post(std::move(path), std::move(request), kTimeout);
 }
 

@@ -174,6 +174,8 @@ void bind_commands(py::module_& module, py::class_<Client>& client) {
       }));
   py::class_<Receipt>(module, "Receipt")
       .def("applied", [](const Receipt& self) { return to_python(self.applied); })
+      .def("secured",
+           [](const Receipt& self) { return to_python(unlocked([&] { return self.secured(); })); })
       .def("ended", [](const Receipt& self, double timeout) -> py::object {
         const auto status = unlocked([&] { return self.ended.wait_for(span(timeout)); });
         if (status != std::future_status::ready) return py::none();

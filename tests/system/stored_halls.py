@@ -1,7 +1,7 @@
 """Small halls that releases have left behind, and that every later release must open.
 
 Before a release, `PYTHONPATH=python build/venv/bin/python tests/system/stored_halls.py VERSION`
-stores one. A released archive is never made again.
+stores one, and a device server's folder. A released archive is never made again.
 """
 
 import json
@@ -20,6 +20,7 @@ from trainline_check.rig.spec import HallSpec
 ARCHIVES = Path(__file__).with_name("stored")
 SHAPE = Shape(2, 4, 16, 16)
 RUN, TRAINS = 2, 20  # An offset run of three ranges. Run 1 is its dark run.
+MOTOR = "HLS/MOTOR"
 
 
 def spec_in(folder):
@@ -30,6 +31,39 @@ def spec_in(folder):
 def account(hall):
     """What the hall says of its runs."""
     return {"runs": hall.cli("run", "list").lines(), "ledger": hall.cli("ledger", RUN).lines()}
+
+
+def device_spec():
+    table = f'[[devices]]\nname = "{MOTOR}"\nclass = "motor"'
+    return HallSpec(SHAPE, 2, 3, hall_keys={"device_servers": 1}, extra_toml=table)
+
+
+def device_account(hall):
+    """What the hall says of its motor."""
+    return {
+        "values": [
+            hall.cli("get", MOTOR, name).one()["value"] for name in ("speed", "actualPosition")
+        ],
+        "commands": hall.cli("history", MOTOR, "--from", 1).lines(),
+        "positions": hall.cli("history", MOTOR, "actualPosition", "--from", 1).lines(),
+    }
+
+
+def store_devices(version, folder, base_port):
+    """As a crash leaves it, with SQLite's logs."""
+    with closing(OwnHall(device_spec(), folder, base_port)) as hall:
+        hall.start()
+        hall.cli("set", MOTOR, "speed", 7.5, "--who", "operator").ok()
+        hall.cli("set", MOTOR, "targetPosition", 2, "--who", "operator", "--wait").ok()
+        (folder / "account.json").write_text(json.dumps(device_account(hall)))
+    pack(f"{version}-devices", folder, ["account.json", "data/device-server-0/*.sqlite*"])
+
+
+def pack(name, folder, kept):
+    ARCHIVES.mkdir(exist_ok=True)
+    with tarfile.open(ARCHIVES / f"{name}.tar.xz", "w:xz") as archive:
+        for path in (path for pattern in kept for path in sorted(folder.glob(pattern))):
+            archive.add(path, path.relative_to(folder))
 
 
 def store(version, folder, base_port):
@@ -44,12 +78,10 @@ def store(version, folder, base_port):
     # The other control nodes copy this one, so the hall may come back on any ports.
     (folder / "data/control-0/etcd/sole-survivor").touch()
     kept = ["input", "account.json", "data/control-0/etcd", "data/storage-*/runs"]
-    ARCHIVES.mkdir(exist_ok=True)
-    with tarfile.open(ARCHIVES / f"{version}.tar.xz", "w:xz") as archive:
-        for path in (path for pattern in kept for path in sorted(folder.glob(pattern))):
-            archive.add(path, path.relative_to(folder))
+    pack(version, folder, kept)
 
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as scratch, own_ports() as port:
-        store(sys.argv[1], Path(scratch), port)
+        store(sys.argv[1], Path(scratch, "runs"), port)
+        store_devices(sys.argv[1], Path(scratch, "devices"), port)

@@ -5,7 +5,7 @@ import shutil
 
 import expect
 import pytest
-from stored_halls import ARCHIVES, RUN, SHAPE, TRAINS, account, spec_in
+from stored_halls import ARCHIVES, RUN, SHAPE, TRAINS, account, device_account, device_spec, spec_in
 
 from trainline_check.history import RunHistory
 from trainline_check.judge.pixels import judge_pixels
@@ -36,3 +36,17 @@ def test_a_stored_hall_gives_its_run_back_and_records_on(rig, version):
     run = hall.record("--trains", 10)
     assert (run.run, run.history.started["dark_run"]) == (RUN + 1, 1)
     expect.flawless(hall, run)
+
+
+@pytest.mark.parametrize("version", ["0.1.0"])
+def test_a_stored_device_server_has_its_settings_and_history(rig, version):
+    folder = rig.folder / "hall"
+    shutil.unpack_archive(ARCHIVES / f"{version}-devices.tar.xz", folder)
+    then = json.loads((folder / "account.json").read_text())
+    now = device_account(rig.start(device_spec(), dark=False))
+
+    assert now["values"] == then["values"]
+    assert now["positions"].pop()["value"] == then["values"][1]  # Recorded at each start.
+    for name in ("commands", "positions"):
+        for old, new in zip(then[name], now[name], strict=True):
+            assert old.items() <= new.items()

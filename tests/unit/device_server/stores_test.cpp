@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "device_server/history_store.h"
-#include "device_server/tenure.h"
 
 namespace trainline::devices {
 namespace {
@@ -63,23 +62,6 @@ TEST_F(HistoryOnDisk, GivesUpTheOldestAtItsLimit) {
   const auto values = read(store, 0, 60'000);
   EXPECT_GT(values.front(), 30'000);
   EXPECT_EQ(values.size(), 60'000 - values.front() + 1);
-}
-
-TEST(Tenure, OfTwoServersThatShareADeviceExactlyOneIsToldToStop) {
-  const Directory two({{"D/{n}", 6}}, 2);
-  const Directory three({{"D/{n}", 6}}, 3);
-  Tenure old("device-server-0", Incarnation{9}, two);
-  old.begin_driving(WallTime(1h));
-  EXPECT_FALSE(
-      old.judge("device-server-1", Tenure("device-server-1", Incarnation{2}, two).claim()));
-  EXPECT_TRUE(old.judge("device-server-0", Tenure("device-server-0", Incarnation{2}, two).claim()));
-
-  Tenure added("device-server-2", Incarnation{1}, three);
-  for (const bool driving : {false, true}) {
-    if (driving) added.begin_driving(WallTime(2h));
-    EXPECT_EQ(old.judge("device-server-2", added.claim()).value().device, "D/2");
-    EXPECT_FALSE(added.judge("device-server-0", old.claim()));
-  }
 }
 
 }  // namespace

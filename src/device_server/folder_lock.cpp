@@ -1,0 +1,45 @@
+#include "device_server/folder_lock.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include "device_bus/bus.h"
+
+namespace trainline::devices {
+namespace {
+
+Descriptor open_in(const std::filesystem::path& folder) {
+  std::filesystem::create_directories(folder);
+  const std::filesystem::path file = folder / "devices.lock";
+  return {open(file.c_str(), O_CREAT | O_RDWR | O_CLOEXEC, 0644), file.c_str()};
+}
+
+}  // namespace
+
+FolderLock::FolderLock(const std::filesystem::path& folder) : file_(open_in(folder)) {
+  const auto require = [&](bool succeeded, std::string_view hint = "") {
+    if (succeeded) return;
+    throw std::system_error(errno, std::generic_category(),
+                            fmt::format("cannot lock {}{}", folder.string(), hint));
+  };
+  const int file = file_.get();
+  require(flock(file, LOCK_EX | LOCK_NB) == 0, "; is its server running already?");
+
+  std::uint64_t token = 0;
+  if (pread(file, &token, sizeof token, 0) != sizeof token) {
+    token = random_id();
+    const Descriptor parent(open(folder.c_str(), O_RDONLY | O_CLOEXEC), folder.c_str());
+    require(pwrite(file, &token, sizeof token, 0) == sizeof token && fsync(file) == 0 &&
+            fsync(parent.get()) == 0);
+  }
+  // A copy has the token too, but was made at another time.
+  struct statx facts {};
+  require(statx(file, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &facts) == 0);
+  const statx_timestamp born =
+      (facts.stx_mask & STATX_BTIME) != 0 ? facts.stx_btime : statx_timestamp{};
+  identity_ = fmt::format("{:016x}-{}-{}.{:09}", token, facts.stx_ino, born.tv_sec, born.tv_nsec);
+}
+
+}  // namespace trainline::devices

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "base/descriptor.h"
+
+namespace trainline::devices {
+
+// Keeps every other server out of a folder, which it makes if need be. Throws std::system_error.
+class FolderLock {
+ public:
+  explicit FolderLock(const std::filesystem::path& folder);
+
+  // The same for all who take this lock in turn, and different for a copy of the folder.
+  [[nodiscard]] const std::string& identity() const { return identity_; }
+
+ private:
+  Descriptor file_;
+  std::string identity_;
+};
+
+}  // namespace trainline::devices

@@ -1,0 +1,80 @@
+#include "device_server/registry.h"
+
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/use_future.hpp>
+
+#include "etcd/gateway.h"
+
+namespace trainline::devices {
+namespace {
+
+using etcd::Json;
+
+const std::string kRoot = "deeds/";
+constexpr Duration kTimeout = 1s;
+
+Json keys_under(const std::string& prefix) {
+  return {{"key", etcd::to_base64(kRoot + prefix)},
+          {"range_end", etcd::to_base64(kRoot + prefix + '\x7f')}};
+}
+
+}  // namespace
+
+class Registry::Members {
+ public:
+  explicit Members(const Config& config) : config_(config) {}
+
+  Json post(const std::string& call, Json request) {
+    if (!gateway_) {
+      gateway_.emplace(context_,
+                       etcd_address(config_, control_node(turn_++ % config_.hall.control)),
+                       security::client_tls(config_));
+    }
+    auto answer = boost::asio::co_spawn(
+        context_, gateway_->post("/v3/kv/" + call, std::move(request), kTimeout),
+        boost::asio::use_future);
+    context_.restart();
+    context_.run();
+    try {
+      return answer.get();
+    } catch (const std::runtime_error&) {
+      gateway_.reset();
+      throw;
+    }
+  }
+
+ private:
+  const Config config_;
+  boost::asio::io_context context_;
+  std::optional<etcd::Gateway> gateway_;
+  unsigned turn_ = 0;
+};
+
+Registry::Registry(const Config& config) : members_(std::make_unique<Members>(config)) {}
+Registry::~Registry() = default;
+
+std::vector<Registry::Entry> Registry::list() {
+  const Json found = members_->post("range", keys_under(""));
+  std::vector<Entry> entries;
+  for (const Json& pair : etcd::field(found, "kvs")) {
+    entries.push_back({etcd::bytes(pair, "key").substr(kRoot.size()),
+                       etcd::number(pair, "create_revision"), etcd::bytes(pair, "value")});
+  }
+  return entries;
+}
+
+std::size_t Registry::count(const std::string& prefix) {
+  Json request = keys_under(prefix);
+  request["count_only"] = true;
+  return etcd::number(members_->post("range", std::move(request)), "count");
+}
+
+void Registry::add(const std::string& key, const std::string& deed) {
+  members_->post("put", {{"key", etcd::to_base64(kRoot + key)}, {"value", etcd::to_base64(deed)}});
+}
+
+std::size_t Registry::remove(const std::string& prefix) {
+  return etcd::number(members_->post("deleterange", keys_under(prefix)), "deleted");
+}
+
+}  // namespace trainline::devices

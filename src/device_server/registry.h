@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "config/config.h"
+
+namespace trainline::devices {
+
+// The deeds of all servers, in etcd. Every call is linearizable, and blocks for a second at most.
+// A call that throws std::runtime_error may still take effect. The next asks another control node.
+class Registry {
+ public:
+  struct Entry {
+    std::string key;          // Begins with the server's name and a slash.
+    std::uint64_t order = 0;  // Higher for a key that was added later.
+    std::string deed;
+  };
+
+  explicit Registry(const Config& config);
+  ~Registry();
+
+  std::vector<Entry> list();
+  std::size_t count(const std::string& prefix);
+  // A key that is there already keeps its order.
+  void add(const std::string& key, const std::string& deed);
+  // Returns how many keys went.
+  std::size_t remove(const std::string& prefix);
+
+ private:
+  class Members;
+  std::unique_ptr<Members> members_;
+};
+
+}  // namespace trainline::devices

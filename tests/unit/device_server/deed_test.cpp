@@ -1,0 +1,52 @@
+#include "device_server/deed.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+#include <sys/wait.h>
+
+namespace trainline::devices {
+namespace {
+
+TEST(Deed, CoversOnlyItsOwnServersDevices) {
+  const Directory two({{"D/{n}", 6}}, 2);
+  const Directory three({{"D/{n}", 6}}, 3);
+  const auto deed =
+      decode_deed(encode_deed(deeds_for(two.hosted_by("device-server-0"), two, {}).at(0))).value();
+  EXPECT_FALSE(deed.any_of(two.hosted_by("device-server-1")));
+  EXPECT_EQ(deed.any_of(two.hosted_by("device-server-0")), "D/0");
+  EXPECT_EQ(deed.any_of(three.hosted_by("device-server-2")), "D/2");
+}
+
+TEST(Deed, ManyTablesAreSplitToFitTheRelay) {
+  std::vector<Allotment> tables;
+  for (int n = 0; n < 1200; ++n)
+    tables.push_back({fmt::format("{:0200}", n), 1, std::string(64, 's')});
+  const Directory directory(tables, 1);
+  const auto devices = directory.hosted_by(tables[0].server);
+  const auto deeds = deeds_for(devices, directory, Holder::this_process("folder"));
+  for (const Deed& deed : deeds) EXPECT_LT(encode_deed(deed).size() * 4 / 3, 250U << 10U);
+  EXPECT_EQ(deeds.size(), 3U);
+  EXPECT_EQ(deeds.back().any_of({devices.back()}), devices.back().name);
+}
+
+TEST(Holder, IsOutlivedOnlyWithProof) {
+  const Holder self = Holder::this_process("mine");
+  Holder other = Holder::this_process("other");
+  EXPECT_FALSE(self.has_outlived(other, true));
+
+  other.pid = fork();
+  if (other.pid == 0) _exit(0);
+  ASSERT_EQ(waitpid(other.pid, nullptr, 0), other.pid);
+  EXPECT_TRUE(self.has_outlived(other, false));
+
+  other.container = "another";
+  EXPECT_FALSE(self.has_outlived(other, true));
+  other.boot = "another";
+  EXPECT_FALSE(self.has_outlived(other, false));
+  EXPECT_TRUE(self.has_outlived(other, true));
+  other.folder = self.folder;
+  EXPECT_TRUE(self.has_outlived(other, false));
+}
+
+}  // namespace
+}  // namespace trainline::devices
