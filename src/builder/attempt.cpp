@@ -104,7 +104,9 @@ void Attempt::tend() {
   if (age > config.recovery.patience) overdue = unsettled();
   for (const unsigned module : overdue.members()) do_without(module, Reason::frontend_silent);
 
-  if (waited() > config.recovery.patience) abandoned_ = Reason::no_storage;
+  if (closed_at_ && context_.delivery.view.neglected_for(*closed_at_) > config.recovery.patience) {
+    abandoned_ = Reason::no_storage;
+  }
   delivery_->tend();
   advance();
 }
@@ -214,6 +216,7 @@ void Attempt::advance() {
     close();
   }
   if (findings_->pending || !delivery_->stored()) return;
+  context_.delivery.view.note_stored(*closed_at_);
 
   verdict_ = {.train = train_.train,
               .outcome = lacking_.empty() ? Outcome::complete : Outcome::partial,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "catalog/layout.h"
@@ -46,6 +47,18 @@ class StorageView {
     ++parkings_;
   }
 
+  // Storage has taken a train that had been waiting since `ready`.
+  void note_stored(Instant ready) {
+    stored_at_ = host_.now();
+    latest_stored_ = std::max(latest_stored_, ready);
+  }
+  // For how long a train that has waited since `ready` has made no way: storage has taken nothing,
+  // or has gone on to later trains. Time in a moving queue does not count. Otherwise, in a long
+  // overload, every train would be given up just as its turn came.
+  [[nodiscard]] Duration neglected_for(Instant ready) const {
+    return std::max(host_.now() - std::max(ready, stored_at_), latest_stored_ - ready);
+  }
+
   [[nodiscard]] std::uint64_t parkings() const { return parkings_; }
 
  private:
@@ -55,6 +68,8 @@ class StorageView {
   Host& host_;
   std::array<Instant, StorageSet::kCapacity> avoid_until_{};
   std::array<Instant, StorageSet::kCapacity> late_at_{};
+  Instant stored_at_{};
+  Instant latest_stored_{};
   std::uint64_t parkings_ = 0;
 };
 

@@ -157,8 +157,10 @@ class GrantScheduler {
     window.gauge.update(now, in_flight);
     const std::uint32_t most = window.gauge.is_fast() ? window.double_grant : window.grant;
     while (window.gauge.fits(most)) {
-      const auto next = next_sender(window, near, now);
-      if (next == senders_.end()) return;
+      const auto due = next_sender(window, near, now);
+      if (due == senders_.end()) return;
+      due->second.turn = ++turns_;
+      const auto next = due->first.role == Role::builder ? oldest_builder(due, window, now) : due;
       Sender& sender = next->second;
       auto& [key, stream] = *sender.first_wanted();
       const std::uint32_t size = std::min(most, stream.available - stream.granted);
@@ -169,7 +171,6 @@ class GrantScheduler {
       }
       stream.granted += size;
       sender.owed += size;
-      sender.turn = ++turns_;
       window.gauge.granted(size);
     }
   }
@@ -184,6 +185,24 @@ class GrantScheduler {
           best == senders_.end() ||
           std::pair(sender.owed, sender.turn) < std::pair(best->second.owed, best->second.turn);
       if (ahead && sender.first_wanted() != sender.streams.end()) best = it;
+    }
+    return best;
+  }
+
+  // Builders pool their turns for the oldest train. All storage nodes then work on the same trains,
+  // and none runs ahead with trains that another is far from finishing.
+  auto oldest_builder(std::map<NodeId, Sender>::iterator due, const Window& window, Instant now) {
+    auto best = due;
+    for (auto it = senders_.begin(); it != senders_.end(); ++it) {
+      Sender& sender = it->second;
+      if (it->first.role != Role::builder || sender.near != due->second.near ||
+          sender.owed != due->second.owed || sender.written_off(now, window)) {
+        continue;
+      }
+      const auto wanted = sender.first_wanted();
+      if (wanted != sender.streams.end() && wanted->first < best->second.first_wanted()->first) {
+        best = it;
+      }
     }
     return best;
   }

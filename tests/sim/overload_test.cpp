@@ -24,8 +24,7 @@ class Overload : public Script {
     return plan;
   }
 
-  void overload(Role role) {
-    Plan plan = model();
+  void overload(Role role, Plan plan = model()) {
     // A train then needs 0.9 s to enter a builder, against the hall's 0.63 s. With 24 it would need
     // longer than the buffer lasts, and the ports would not be the limit.
     if (role == Role::builder) plan.config.hall.builders = 6;
@@ -69,6 +68,16 @@ class Overload : public Script {
 TEST_P(Overload, OfFrontendPortsShedsWholeTrains) { overload(Role::frontend); }
 TEST_P(Overload, OfBuilderPortsShedsWholeTrains) { overload(Role::builder); }
 TEST_P(Overload, OfStoragePortsShedsWholeTrains) { overload(Role::storage); }
+
+// Nothing then limits the trains under way, and the last in the queue wait for twice the patience.
+TEST_P(Overload, OfStoragePortsWastesNoBytesWhenMemoryIsAmple) {
+  Plan plan = model();
+  HallConfig& hall = plan.config.hall;
+  hall.builder_memory_bytes = kTrains * plan.config.detector.shape.train_bytes();
+  hall.storage_memory_bytes = hall.builder_memory_bytes;
+  plan.config.recovery.patience = 10s;
+  overload(Role::storage, plan);
+}
 
 INSTANTIATE_TEST_SUITE_P(Sim, Overload, kScriptSeeds);
 

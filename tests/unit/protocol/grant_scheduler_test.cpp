@@ -133,6 +133,20 @@ TEST_F(GrantSchedulerTest, OneSendersStreamsGoInKeyOrder) {
   EXPECT_EQ(keys.back(), 2);
 }
 
+TEST_F(GrantSchedulerTest, BuildersGoOldestTrainFirstAndLeaveOtherSendersTheirShare) {
+  constexpr int kBuilders = 20;
+  for (int train = 1; train <= kBuilders; ++train) {
+    scheduler.want(builder_node(kBuilders - train), train, 0, kStream);
+  }
+  scheduler.want(storage_node(0), 0, 0, kStream);
+  grant();
+  std::map<int, int> grants;
+  for (int turn = 0; turn < 10 * (kBuilders + 1); ++turn) ++grants[deliver_oldest().key];
+  EXPECT_NEAR(grants[0], 10, 3);
+  EXPECT_GT(grants[1], 25);
+  EXPECT_EQ(grants[kBuilders / 2], 0);
+}
+
 TEST_F(GrantSchedulerTest, ExpectsOnlyTheNextGrantedBytes) {
   const NodeId sender = frontend_node(0);
   scheduler.want(sender, 0, 100, 300);
