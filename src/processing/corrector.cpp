@@ -193,8 +193,9 @@ TRAINLINE_INLINE FrameSums correct_frame(const Task& task) {
 std::optional<FrameSums> glance_at_frame(SimdPath path, const Task& task) {
   const Corrector::Plan& plan = task.plan;
   const Stretch frame{task.raw, task.offsets, task.gains, plan.shape.frame_pixels()};
-  const Light light = glance(path, frame, plan.unit_gains, plan.lit_above);
+  Light light = glance(path, frame, plan.unit_gains, plan.lit_above);
   if (light.extreme && plan.stored != Processing::raw) return std::nullopt;
+  if (light.extreme && !plan.unit_gains.empty()) light = glance(path, frame, plan.lit_above);
   FrameSums sums{.lit = static_cast<std::uint32_t>(light.lit), .adu = light.adu};
   for (std::size_t index = 0; index < plan.regions.size(); ++index) {
     const Region& region = plan.regions[index];

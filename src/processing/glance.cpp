@@ -202,7 +202,7 @@ Light glance(SimdPath path, const Stretch& stretch, std::span<const std::uint32_
     if (path == SimdPath::avx512) glance_with_avx512(block, words, above, light);
     if (path == SimdPath::avx2) glance_with_avx2(block, words, above, light);
   }
-  return light.extreme && covered != 0 ? glance(path, stretch, above) : light;
+  return light;
 }
 
 }  // namespace trainline

@@ -36,7 +36,7 @@ Light glance(SimdPath path, const Stretch& stretch, std::int16_t above);
 // time.
 std::vector<std::uint32_t> unit_gains_in(std::span<const float> gains);
 
-// The same as `glance`, given those bits for the stretch.
+// The same as `glance`, given those bits for the stretch. If it is extreme, the sums are wrong.
 Light glance(SimdPath path, const Stretch& stretch, std::span<const std::uint32_t> unit_gains,
              std::int16_t above);
 

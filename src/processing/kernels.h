@@ -97,16 +97,15 @@ const Kernels& kernels_for(SimdPath path);
 
 // Shared by the paths, and compiled once for each.
 
-inline constexpr std::size_t kPrefetchPixels = 64;
+inline constexpr std::size_t kLinePixels = 32;  // In a cache line.
 
-// Of a tile's pixels or its offsets.
-template <class Pointer>
-[[gnu::always_inline]] inline void prefetch(const Tile& ahead, std::size_t first,
-                                            Pointer Tile::*part) {
+// One line of a tile's pixels, and one of the offsets of the tile after that. A builder has just
+// received the pixels, but it last needed these offsets many trains ago.
+[[gnu::always_inline]] inline void prefetch(const Tile& ahead, std::size_t first) {
+  constexpr int kIntoL2 = 2;
   if (first >= ahead.count) return;
-  const char* line = reinterpret_cast<const char*>(ahead.*part) + 2 * first;
-  __builtin_prefetch(line);
-  __builtin_prefetch(line + kPrefetchPixels);
+  __builtin_prefetch(ahead.pixels + 2 * first);
+  __builtin_prefetch(ahead.offsets + first + Tile::kMostPixels, 0, kIntoL2);
 }
 
 // Codes enter a register from the top, so each needs one shift, by its own entry's low bits. The
@@ -150,10 +149,9 @@ template <unsigned kCount>
   BitWriter out = writer;  // Stores of bytes could otherwise alias it.
   const bool long_codes = table.long_codes;
   std::size_t i = 0;
-  for (; i + kPrefetchPixels <= symbols.size(); i += kPrefetchPixels) {
-    prefetch(ahead, i, &Tile::pixels);
-    prefetch(ahead, i, &Tile::offsets);
-    for (std::size_t j = 0; j < kPrefetchPixels; j += 8) {
+  for (; i + kLinePixels <= symbols.size(); i += kLinePixels) {
+    prefetch(ahead, i);
+    for (std::size_t j = 0; j < kLinePixels; j += 8) {
       put_eight(out, table, &symbols[i + j], long_codes);
     }
   }

@@ -201,12 +201,11 @@ template <bool kByQuads>
   for (std::size_t done = 0; done < symbols.size(); done += 32 * batch.size()) {
     const std::size_t count = std::min(batch.size(), (symbols.size() - done) / 32);
     for (std::size_t i = 0; i < count; ++i) {
-      if (done < ahead.count) __builtin_prefetch(ahead.offsets + done + 32 * i);
+      prefetch(ahead, done + 32 * i);
       batch[i] = code<kByQuads>(*table.small, load(&symbols[done + 32 * i]));
     }
     const std::uint8_t* next = out.finish().next;
     for (std::size_t i = 0; i < count; ++i) {
-      if (done < ahead.count) __builtin_prefetch(ahead.pixels + 2 * (done + 32 * i));
       __builtin_prefetch(next + 1024 + 32 * i, 1);
       const Lanes eights = batch[i].front + batch[i].back;
       const __m256i most = _mm256_set1_epi64x(BitWriter::kMostBits);

@@ -190,7 +190,7 @@ struct Coded {
     const auto& [front, back] = batch[i];
     out.prefetch();
     const __m512i counts = front.counts + back.counts;
-    prefetch(ahead, i * 64, &Tile::pixels);
+    prefetch(ahead, (batch.size() + i) * kLinePixels);
     if (!long_codes &&
         _mm512_cmpgt_epu64_mask(counts, _mm512_set1_epi64(BitWriter::kMostBits)) == 0) [[likely]] {
       out.put({front.values | _mm512_sllv_epi64(back.values, front.counts), counts});
@@ -216,7 +216,7 @@ struct Coded {
   while (const std::size_t count = std::min(batch.size(), (symbols.size() - done) / 64)) {
     const Tile part = ahead.after(std::min(done, ahead.count));
     for (std::size_t i = 0; i < count; ++i, done += 64) {
-      prefetch(part, i * 64, &Tile::offsets);
+      prefetch(part, i * kLinePixels);
       batch[i] = code(table, _mm512_loadu_si512(&symbols[done]));
     }
     put_coded(out, table, std::span(batch).first(count), part);
