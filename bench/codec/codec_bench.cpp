@@ -6,6 +6,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <numeric>
 #include <random>
 
@@ -67,6 +68,9 @@ struct Scene {
   unsigned dark_trains;  // Zero for raw mode.
   // Changes a pixel, given random bits and its frame's position.
   std::function<int(int pixel, std::uint32_t random, unsigned position)> alter;
+  // The same pixels can be cut up as a smaller detector's, or as shorter trains.
+  std::size_t chunk_pixels = kShape.frame_pixels();
+  std::size_t piece_chunks = kShape.frames;
 };
 
 int photons(std::uint32_t random, unsigned tries) {
@@ -76,6 +80,8 @@ int photons(std::uint32_t random, unsigned tries) {
 const std::array kScenes{
     Scene{"offset", kMostDarkTrains, {}},
     Scene{"offset_10_darks", 10, {}},
+    Scene{"small_frames", kMostDarkTrains, {}, std::size_t{64} * 64},
+    Scene{"one_frame_trains", kMostDarkTrains, {}, kShape.frame_pixels(), 1},
     Scene{"raw", 0, {}},
     Scene{"drift_20", kMostDarkTrains, [](int p, auto, auto) { return p + 20; }},
     Scene{"drift_250", kMostDarkTrains, [](int p, auto, auto) { return p - 250; }},
@@ -102,7 +108,7 @@ std::vector<Bytes> fragments_of(const Scene& scene) {
   return fragments;
 }
 
-// Subtracts, compresses and checksums, with a new encoder for each fragment as in a builder.
+// Subtracts, compresses and checksums, with a new encoder for each piece as in a builder.
 template <class MakeEncoder>
 void encode(benchmark::State& state, const Scene& scene, MakeEncoder make_encoder) {
   static std::pair<const Scene*, std::vector<Bytes>> last;
@@ -112,7 +118,7 @@ void encode(benchmark::State& state, const Scene& scene, MakeEncoder make_encode
   std::vector<Bytes> pieces(kShape.modules);
   for (unsigned module = 0; module < kShape.modules; ++module) {
     if (scene.dark_trains != 0) constants[module] = constants_of(module, scene.dark_trains);
-    pieces[module] = Bytes::allocate(max_piece_bytes(kShape) + kShape.frame_bytes());
+    pieces[module] = Bytes::allocate(max_piece_bytes(kShape) * 101 / 100);
     std::ranges::fill(pieces[module].span(), std::byte{});
   }
   std::size_t stored = 0;
@@ -121,12 +127,15 @@ void encode(benchmark::State& state, const Scene& scene, MakeEncoder make_encode
     for (std::size_t i = 0; i < fragments.size(); ++i) {
       const Bytes& offsets = constants[i % kShape.modules];
       auto out = pieces[i % kShape.modules].span();
-      auto encoder = make_encoder();
+      decltype(make_encoder()) encoder;
       std::uint32_t crc = 0;
-      for (unsigned at = 0; at < kShape.frames; ++at) {
-        const std::size_t count = offsets.empty() ? 0 : kShape.frame_pixels();
-        const std::size_t size = encoder.encode(frame_of(fragments[i], at),
-                                                pixels_of(offsets).subspan(at * count, count), out);
+      const std::size_t pixels = scene.chunk_pixels;
+      const std::size_t count = offsets.empty() ? 0 : pixels;
+      for (std::size_t at = 0; at < pixels_of(fragments[i]).size() / pixels; ++at) {
+        if (at % scene.piece_chunks == 0) encoder = make_encoder();
+        const std::size_t size =
+            encoder->encode(std::as_bytes(pixels_of(fragments[i]).subspan(at * pixels, pixels)),
+                            pixels_of(offsets).subspan(at * count, count), out);
         crc = crc32c(out.first(size), crc);
         out = out.subspan(size);
         stored += size;
@@ -210,12 +219,12 @@ auto* add(const std::string& name, Arguments... arguments) {
 void add_benchmarks() {
   for (const Scene& scene : kScenes) {
     add(fmt::format("encode/{}/library", scene.name), [&scene](benchmark::State& state) {
-      encode(state, scene, [] { return LibraryEncoder(); });
+      encode(state, scene, [] { return std::make_unique<LibraryEncoder>(); });
     });
     for (const SimdPath path : simd_paths()) {
       add(fmt::format("encode/{}/{}", scene.name, simd_path_name(path)),
           [&scene, path](benchmark::State& state) {
-            encode(state, scene, [path] { return ChunkEncoder(path); });
+            encode(state, scene, [path] { return std::make_unique<ChunkEncoder>(path); });
           });
     }
   }

@@ -1,6 +1,7 @@
 // The input as a chunk to decode, and as a frame to encode.
 
 #include <cstring>
+#include <random>
 
 #include "harness.h"
 #include "processing/piece.h"
@@ -15,6 +16,13 @@ std::vector<std::string> seeds() {
     chunks.emplace_back(piece.text().substr(chunk.offset, chunk.size));
   }
   chunks.emplace_back(8192, '\0');
+  // As frames, narrow and wide noise.
+  std::minstd_rand random(1);
+  for (const int width : {3, 40}) {
+    std::vector<std::int16_t> noise(1500);
+    for (auto& pixel : noise) pixel = static_cast<std::int16_t>(random() % width - random() % width);
+    chunks.emplace_back(reinterpret_cast<const char*>(noise.data()), 2 * noise.size());
+  }
   return chunks;
 }
 
@@ -28,9 +36,16 @@ void run(std::string_view input) {
   const auto frame = bytes.last(pixels.size() * 2);
   for (const std::size_t offset_count : {std::size_t{0}, pixels.size()}) {
     const std::vector<std::uint16_t> offsets(offset_count, 3);
-    std::vector<std::byte> chunk(max_chunk_bytes(pixels.size()) +
-                                 ChunkEncoder::slack_bytes(pixels.size()));
-    chunk.resize(ChunkEncoder().encode(frame, offsets, chunk));
+    const auto encode = [&](SimdPath path) {
+      std::vector<std::byte> chunk(max_chunk_bytes(pixels.size()) +
+                                   ChunkEncoder::slack_bytes(pixels.size()));
+      chunk.resize(ChunkEncoder(path).encode(frame, offsets, chunk));
+      return chunk;
+    };
+    const std::vector<std::byte> chunk = encode(SimdPath::portable);
+    for (const SimdPath path : std::span(simd_paths()).subspan(1)) {
+      check(encode(path) == chunk, "every path writes the same bytes");
+    }
     check(decode_chunk(chunk, pixels), "a chunk decodes");
     for (std::size_t i = 0; i < offsets.size(); ++i) pixels[i] += offsets[i];
     check(std::memcmp(pixels.data(), frame.data(), frame.size()) == 0, "coding loses nothing");
