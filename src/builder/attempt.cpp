@@ -104,7 +104,7 @@ void Attempt::tend() {
   if (age > config.recovery.patience) overdue = unsettled();
   for (const unsigned module : overdue.members()) do_without(module, Reason::frontend_silent);
 
-  if (closed_at_ && context_.delivery.view.neglected_for(*closed_at_) > config.recovery.patience) {
+  if (pulled_at_ && context_.delivery.view.neglected_for(*pulled_at_) > config.recovery.patience) {
     abandoned_ = Reason::no_storage;
   }
   delivery_->tend();
@@ -216,7 +216,7 @@ void Attempt::advance() {
     close();
   }
   if (findings_->pending || !delivery_->stored()) return;
-  context_.delivery.view.note_stored(*closed_at_);
+  context_.delivery.view.note_stored(*pulled_at_);
 
   verdict_ = {.train = train_.train,
               .outcome = lacking_.empty() ? Outcome::complete : Outcome::partial,
