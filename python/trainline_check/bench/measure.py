@@ -18,6 +18,7 @@ from ..rig.hall import Hall, OwnHall
 from ..rig.namespaces import own_ports
 from ..rig.recorder import Recording
 from ..rig.spec import HallSpec
+from ..rig.waiting import wait_for
 from .figures import Figures, Latency
 from .usage import UsageMeter, role_of
 
@@ -33,6 +34,7 @@ class Workload:
     fault: str | None = None  # Such as "kill-builder" or "pause-storage".
     dark_trains: int = DARK_TRAINS
     fetch_dir: Path | None = None  # Or else data_dir.
+    warm_up_trains: int = 0  # Recorded first, and not timed.
 
     def __str__(self) -> str:
         spec = self.spec
@@ -50,6 +52,7 @@ def measure_hall(work: Workload) -> Figures:
     ):
         hall.start()
         hall.take_dark(work.dark_trains)
+        warm_up = _warm_up(hall, work.warm_up_trains)
         source_before = _source_cpu_s(hall)
         with UsageMeter(hall.pids) as meter:
             run = hall.record("--processing", "offset", seconds=work.seconds)
@@ -90,8 +93,19 @@ def measure_hall(work: Workload) -> Figures:
             violations=[str(violation) for violation in judgement.violations],
             details=_sizes(2 * judgement.pixels_checked, compressed, on_disk)
             | _times(run)
-            | speeds,
+            | speeds
+            | warm_up,
         )
+
+
+def _warm_up(hall: Hall, trains: int) -> dict[str, float]:
+    if not trains:
+        return {}
+    run = hall.record("--processing", "offset", "--trains", trains)
+    complete = run.wait(trains / hall.spec.rate_hz + 300)["complete"]
+    hall.cli("run", "delete", run.run, "--yes").ok()
+    wait_for("the warm-up run to be deleted", lambda: not _bytes_on_disk(hall, run), 120)
+    return {"warm_up_incomplete_trains": trains - complete}
 
 
 def _strike(hall: Hall, run: Recording, fault: str) -> str:

@@ -42,7 +42,8 @@ def measure(program: PeerProgram, work: Workload) -> Figures:
         Path(folder, "data").mkdir()
         for node in pipeline.start("dark", modules, work.dark_trains):
             node.finish()
-        room = work.dark_trains + count + round(_LONGEST_WARM_UP_S * spec.rate_hz)
+        warm_up = max(1, work.warm_up_trains)  # The files begin with its first train.
+        room = warm_up + count + round(_LONGEST_WARM_UP_S * spec.rate_hz)
         writers = pipeline.start("storage", spec.storage, room)
         builders = pipeline.start("builder", spec.builders, room)
         frontends = pipeline.start("frontend", modules, room)
@@ -50,9 +51,8 @@ def measure(program: PeerProgram, work: Workload) -> Figures:
         for node in nodes:
             node.await_word("ready")
 
-        # Trainline's dark run has touched its buffers, so the peer gets as many trains untimed.
-        origin = _trigger(nodes, frontends, work.dark_trains, period_s)
-        _await_saved(frontends, writers, origin, work.dark_trains, period_s)
+        origin = _trigger(nodes, frontends, warm_up, period_s)
+        _await_saved(frontends, writers, origin, warm_up, period_s)
         with UsageMeter({node.name: node.process.pid for node in nodes}) as meter:
             first = _trigger([], frontends, count, period_s)
             if work.fault:

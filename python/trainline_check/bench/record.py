@@ -52,6 +52,7 @@ def make_parser(prog: str, description: str, faults: list[str]) -> argparse.Argu
     add("--data-dir", type=Path, default=Path(tempfile.gettempdir()), help="the disk to write to")
     add("--fetch-dir", type=Path, help="another disk for the copy that is checked")
     add("--dark-trains", type=int, default=DARK_TRAINS, help="length of the dark run")
+    add("--warm-up-trains", type=int, default=40, help="recorded first, and not timed")
     add("--json", action="store_true", help="print one JSON object")
     return parser
 
@@ -83,7 +84,7 @@ def _keeps_up(figures: Figures, buffer_s: float) -> bool:
 
 def _require_room(work: Workload) -> None:
     share = _STORED_PER_INPUT + (0 if work.fetch_dir else _FETCHED_PER_INPUT)
-    trains = work.spec.rate_hz * work.seconds * share + work.dark_trains
+    trains = max(work.spec.rate_hz * work.seconds, work.warm_up_trains) * share + work.dark_trains
     needed = work.spec.shape.train_bytes * trains
     if needed > (free := shutil.disk_usage(work.data_dir).free):
         raise OSError(
@@ -106,7 +107,13 @@ def _run(options: argparse.Namespace, folder: Path, measure: Measure) -> Figures
         hall_keys={"builder_memory_gb": options.builder_memory_gb},
     )
     work = Workload(
-        spec, options.seconds, folder, options.fault, options.dark_trains, options.fetch_dir
+        spec,
+        options.seconds,
+        folder,
+        options.fault,
+        options.dark_trains,
+        options.fetch_dir,
+        options.warm_up_trains,
     )
     _require_room(work)
     return _search(work, measure) if options.search else measure(work)

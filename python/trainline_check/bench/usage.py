@@ -13,7 +13,7 @@ from ..rig.waiting import repeating
 @dataclass
 class Usage:
     cpu_s: float = 0.0
-    peak_bytes: int = 0  # The sum of its processes' peaks, so shared memory counts in each.
+    peak_bytes: int = 0  # The sum of its processes' peaks, without mapped files.
 
 
 class UsageMeter:
@@ -49,7 +49,9 @@ class UsageMeter:
 
     def _sample(self) -> None:
         for process in processes():
-            if (name := self._names.get(process.group)) and (peak := process.peak_bytes()):
+            if (name := self._names.get(process.group)) and (peak := process.private_bytes()):
+                if earlier := self._latest.get(process.pid):
+                    peak = max(peak, earlier[1].peak_bytes)
                 self._latest[process.pid] = (name, Usage(process.cpu_s, peak))
 
 

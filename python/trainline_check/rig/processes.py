@@ -19,9 +19,16 @@ class Process:
 
     def peak_bytes(self) -> int:
         """The most memory that it has had resident, or 0 if it has ended."""
+        return self._memory("VmHWM:")
+
+    def private_bytes(self) -> int:
+        """Its resident memory without mapped files, which it may share, or 0 if it has ended."""
+        return self._memory("RssAnon:")
+
+    def _memory(self, label: str) -> int:
         with suppress(OSError):
             for line in Path(f"/proc/{self.pid}/status").read_text().splitlines():
-                if line.startswith("VmHWM:"):
+                if line.startswith(label):
                     return int(line.split()[1]) * 1024
         return 0
 
