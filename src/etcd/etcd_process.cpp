@@ -14,7 +14,7 @@ namespace trainline::etcd {
 EtcdProcess::EtcdProcess(const std::filesystem::path& program, std::vector<std::string> arguments,
                          const std::filesystem::path& log) {
   // etcd would take ETCD_* settings and an HTTP proxy from an inherited environment.
-  arguments.insert(arguments.begin(), {"/usr/bin/env", "-i", "GOMAXPROCS=4", program.string()});
+  arguments.insert(arguments.begin(), {"/usr/bin/env", "-i", "GOMAXPROCS=1", program.string()});
   pid_ = start_process(std::move(arguments), log, Bond::dependent);
 }
 

@@ -24,7 +24,9 @@ namespace {
 
 namespace asio = boost::asio;
 
-constexpr Duration kPollEvery = 50ms;  // This also keeps the AwakeClock going.
+// Polls keep the AwakeClock going. They share a wake-up with a tick, if one comes in time.
+constexpr Duration kPollAfter = 40ms;
+constexpr Duration kPollBy = 60ms;
 constexpr Duration kCheckLinksEvery = 250ms;
 constexpr Duration kTrimEvery = 30s;
 
@@ -104,12 +106,13 @@ class SocketHost::Loop final : public net::Link::Owner {
   };
 
   void tick() {
+    if (now() - polled_ >= kPollAfter) poll();
     tick_timer_.expires_after(node_->on_tick());
     tick_timer_.async_wait([this](net::ErrorCode) { tick(); });
   }
 
   void poll() {
-    const Instant time = now();
+    const Instant time = polled_ = now();
     if (listener_) listener_->poll(time);
     if (time - links_checked_ >= kCheckLinksEvery) {
       links_checked_ = time;
@@ -122,8 +125,10 @@ class SocketHost::Loop final : public net::Link::Owner {
     for (auto& [peer, dialer] : dialers_) {
       if (!peers_.contains(peer)) dialer.poll(time);
     }
-    poll_timer_.expires_after(kPollEvery);
-    poll_timer_.async_wait([this](net::ErrorCode) { poll(); });
+    poll_timer_.expires_after(kPollBy);
+    poll_timer_.async_wait([this](net::ErrorCode cancelled) {
+      if (!cancelled) poll();
+    });
   }
 
   void break_black_holed_links() {
@@ -243,6 +248,7 @@ class SocketHost::Loop final : public net::Link::Owner {
   std::map<NodeId, net::Dialer> dialers_;
   std::map<NodeId, Peer> peers_;
   std::deque<std::pair<Message, Bytes>> to_self_;
+  Instant polled_{};
   Instant links_checked_{};
   Instant trimmed_ = now();
 };
