@@ -52,3 +52,16 @@ sender's name, and receivers work it out again.
   first `connect`, where nats.c reads the system's authorities, and it did so again for each retry.
 - etcd 3.4 left silent connections to its client port open for the 10 s that the test waits, while its peer port
   dropped them. The port moved to loopback, and the few calls between hosts go through a relay.
+
+## The Karabo bridge
+
+The bridge holds an observer's credentials, and served every user of its machine, or with `--bind` of the network. Stock clients take
+an address and nothing else.
+
+| Option | Against it |
+|---|---|
+| ZeroMQ's CURVE | The Python client could be given a prepared context, but programs that make their own could not |
+| A Unix socket in a private folder | The stock client documents only TCP, and every script would need a new address |
+| **Loopback TCP, with the peer's user looked up by `sock_diag`** | Linux only, and no use between machines, where a bridge of one's own or ssh serves. Chosen: clients stay as they are |
+
+I built only the last.

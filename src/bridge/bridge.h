@@ -17,6 +17,7 @@ struct Options {
   std::string endpoint;  // Such as "tcp://127.0.0.1:4545".
   Pattern pattern = Pattern::rep;
   FrameChoice frames;
+  bool own_user_only = true;  // On this machine. The endpoint must then be TCP.
 };
 
 // Serves live frames by the Karabo bridge protocol until SIGINT or SIGTERM. `on_bound` is told the

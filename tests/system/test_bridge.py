@@ -1,5 +1,7 @@
 """The stock Karabo bridge client reads the right frames."""
 
+import subprocess
+import sys
 from contextlib import closing
 
 import h5py
@@ -10,6 +12,7 @@ import zmq
 from science import ADU_PER_PHOTON
 
 from trainline_check.rig import faults, viewers
+from trainline_check.rig.network import HOME
 from trainline_check.rig.viewers import BRIDGE_SOURCE
 
 
@@ -118,3 +121,42 @@ def test_routing_frames_are_echoed_and_a_stray_request_is_ignored(rig):
 def test_a_bad_frame_list_is_bad_usage(rig, frames):
     reply = rig.configure().cli("bridge", "--frames", frames, timeout_s=10)
     assert (reply.code, "--frames" in reply.err) == (2, True)
+
+
+STRANGER = """
+import os, sys, karabo_bridge
+os.setuid(65534)
+with karabo_bridge.Client(sys.argv[1], sock=sys.argv[2], timeout=float(sys.argv[3])) as client:
+    try:
+        print(*client.next()[0])
+    except TimeoutError:
+        print("nothing")
+"""
+
+
+def test_a_hall_with_credentials_serves_only_the_bridges_own_user(rig):
+    hall = rig.start(dark=False, apart=["builder-0"])
+
+    def stranger(endpoint, kind, timeout_s, host=None):
+        script = [sys.executable, "-c", STRANGER, endpoint, kind, str(timeout_s)]
+        return subprocess.check_output([*rig.network.prefix(host), *script], text=True).strip()
+
+    any_port = ["--bind", "tcp://127.0.0.1:*"]
+    for server, client, bind in [
+        ("REP", "REQ", []),
+        ("PUB", "SUB", any_port),
+        ("PUSH", "PULL", []),
+    ]:
+        with (
+            viewers.bridge(hall, "--socket", server, *bind) as bridge,
+            karabo_bridge.Client(bridge.endpoint, sock=client, timeout=20) as reader,
+        ):
+            read(reader)
+            assert stranger(bridge.endpoint, client, 1) == "nothing"
+            read(reader)
+
+    endpoint = f"tcp://{HOME}:{rig.base_port + 90}"
+    reply = hall.cli("bridge", "--bind", endpoint, timeout_s=10)
+    assert (reply.code, "--public" in reply.err) == (2, True)
+    with viewers.bridge(hall, "--bind", endpoint, "--public"):
+        assert stranger(endpoint, "REQ", 20, "builder-0") == BRIDGE_SOURCE
