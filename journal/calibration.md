@@ -37,3 +37,10 @@ clock, an append can commit at any time, and a builder can hear of a timely one 
 accepts the older tuning's frames without a result, and the run says so. Letting
 a stale verdict postpone the retuning would also close the gap, but the train that the user was told would
 then no longer be the one where the change takes effect.
+
+## Against the textbook
+
+The NumPy reference follows the same page as the code, roundings included, so it could share a mistake. A second one takes only the
+usual order of steps, in float64 with true medians. On the synthetic detector with 12 dark trains, 0.006 to 0.009% of the stored counts
+differ from it, all by one photon and all within 1.5 ADU of a half photon. The noise, an RMS about the median, is 2.4% below the sample
+standard deviation. It is pooled over frame positions, as is the mask, so one bad memory cell of a pixel is not masked by itself.

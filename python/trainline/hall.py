@@ -94,7 +94,9 @@ class Hall:
 
     def train_id(self, at: float | None = None) -> int:
         """The newest train triggered at a Unix time, or now by this machine's clock."""
-        return (time.time_ns() if at is None else int(at * 1e9)) // self._config.train_period_ns
+        # A trigger's time, cut to microseconds and held in a float, still names its own train.
+        nanoseconds = time.time_ns() if at is None else int(at * 1e9) + 1500
+        return nanoseconds // self._config.train_period_ns
 
     def start_run(
         self,

@@ -2,9 +2,25 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 
+#include "client/error.h"
+
 namespace trainline {
+namespace {
+
+constexpr std::array<std::string_view, 3> kProcessings{"raw", "offset", "photons"};
+constexpr std::array<std::string_view, 2> kKeeps{"all", "hits"};
+
+std::size_t index_in(std::span<const std::string_view> names, std::string_view name) {
+  const auto found = std::ranges::find(names, name);
+  if (found != names.end()) return found - names.begin();
+  throw ClientError(ClientError::Kind::bad_request,
+                    fmt::format("\"{:.40}\" is not one of {}", name, fmt::join(names, ", ")));
+}
+
+}  // namespace
 
 RunState state_of(const Run& run, WallTime now) {
   if (run.finished()) return RunState::finished;
@@ -17,11 +33,15 @@ std::string_view state_name(RunState state) {
   return std::array{"recording", "draining", "finished"}.at(raw(state));
 }
 
-std::string_view processing_name(Processing processing) {
-  return std::array{"raw", "offset", "photons"}.at(raw(processing));
+std::string_view processing_name(Processing processing) { return kProcessings.at(raw(processing)); }
+
+std::string_view keep_name(Keep keep) { return kKeeps.at(raw(keep)); }
+
+Processing processing_named(std::string_view name) {
+  return static_cast<Processing>(index_in(kProcessings, name));
 }
 
-std::string_view keep_name(Keep keep) { return std::array{"all", "hits"}.at(raw(keep)); }
+Keep keep_named(std::string_view name) { return static_cast<Keep>(index_in(kKeeps, name)); }
 
 std::optional<std::uint64_t> train_count(const Run& run) {
   return run.last ? std::optional((*run.last + 1) - run.first) : std::nullopt;

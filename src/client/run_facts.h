@@ -17,6 +17,9 @@ std::string_view state_name(RunState state);
 
 std::string_view processing_name(Processing processing);
 std::string_view keep_name(Keep keep);
+// Both throw ClientError for a name that is none of the above.
+Processing processing_named(std::string_view name);
+Keep keep_named(std::string_view name);
 
 // Nothing while the run is open-ended.
 std::optional<std::uint64_t> train_count(const Run& run);

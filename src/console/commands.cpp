@@ -12,15 +12,6 @@ namespace {
 
 constexpr std::uint64_t kMostTrains = 1'000'000'000;
 
-template <class Enum>
-Enum choose(const std::string& name, std::initializer_list<Enum> choices,
-            std::string_view (*name_of)(Enum)) {
-  for (const Enum choice : choices) {
-    if (name_of(choice) == name) return choice;
-  }
-  throw std::invalid_argument(fmt::format("\"{:.40}\" is not one of the choices", name));
-}
-
 Json start_run(const Call& call) {
   RunRequest request;
   for (const auto& [name, value] : call.arguments.items()) {
@@ -34,10 +25,9 @@ Json start_run(const Call& call) {
     } else if (name == "dark") {
       request.dark = value;
     } else if (name == "processing") {
-      request.processing = choose(value, {Processing::raw, Processing::offset, Processing::photons},
-                                  processing_name);
+      request.processing = processing_named(value.get<std::string>());
     } else if (name == "keep") {
-      request.keep = choose(value, {Keep::all, Keep::hits}, keep_name);
+      request.keep = keep_named(value.get<std::string>());
     } else {
       throw std::invalid_argument(fmt::format("a run has no option \"{:.40}\"", name));
     }

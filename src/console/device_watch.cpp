@@ -41,7 +41,7 @@ std::shared_ptr<devices::Client> DeviceWatch::client() {
 
 void DeviceWatch::list_devices() {
   if (!rows_.empty()) return;
-  const std::vector<DeviceGroup> groups = devices::device_groups(config_);
+  const std::vector<DeviceGroup>& groups = config_.devices;
   devices::Directory(config_).for_each([&](const devices::Directory::Entry& entry) {
     const std::string& device_class = groups[entry.group].device_class;
     rows_.push_back(
@@ -51,7 +51,7 @@ void DeviceWatch::list_devices() {
 }
 
 void DeviceWatch::watch(const Standby::Wanted& wanted) {
-  if (devices::device_groups(config_).empty()) {
+  if (config_.devices.empty()) {
     for (; wanted(); std::this_thread::sleep_for(kAlarmsEvery)) {
       bulletin_.publish(Topic::alarms, alarms());
     }

@@ -57,6 +57,10 @@ void Bus::stop_listening() {
 void Bus::receive(std::string_view subject, std::string_view bytes) {
   const std::shared_lock lock(delivering_);
   if (!listening_) return;
+  if (const std::uint32_t version = version_of(bytes); version != kDeviceProtocolVersion) {
+    foreign_version_ = version;
+    foreign_at_ = boot_clock();
+  }
   auto envelope = decode_envelope(bytes);
   if (!envelope || !is_endpoint_name(envelope->from.name)) return;
   // So that a broker's permissions on subjects decide who may say what.
@@ -95,6 +99,10 @@ void Bus::send_envelope(const std::string& to, const Envelope& envelope) {
   for (std::size_t index = 0; index < links_.size(); ++index) {
     if ((envelope.from.routes >> index & 1U) != 0) links_[index]->publish(subject, bytes);
   }
+}
+
+std::uint32_t Bus::foreign_version() const {
+  return boot_clock() - foreign_at_.load() < 1min ? foreign_version_.load() : 0;
 }
 
 unsigned Bus::brokers_up() const {

@@ -34,6 +34,8 @@ class Bus {
   // Never blocks. Any thread may call it.
   void send(Outbox&& outbox);
   [[nodiscard]] unsigned brokers_up() const;
+  // Of an envelope that was dropped for its version in the last minute, or else 0.
+  [[nodiscard]] std::uint32_t foreign_version() const;
   // Until then, what arrives is dropped, so that the handler may rely on the bus being whole.
   void listen() { listening_ = true; }
   // When it returns, the handler has run for the last time.
@@ -47,6 +49,8 @@ class Bus {
   std::string name_;
   Handler handler_;
   std::atomic<bool> listening_ = false;
+  std::atomic<std::uint32_t> foreign_version_ = 0;
+  std::atomic<Instant> foreign_at_{};
   std::vector<std::unique_ptr<BrokerLink>> links_;
   std::shared_mutex delivering_;
 };

@@ -41,6 +41,13 @@ std::size_t size_of(const Command& command) {
   return bytes;
 }
 
+std::shared_ptr<Session> open_session(const Config& config) {
+  Session::refuse_if_forked();
+  return {new Session(config), [](Session* session) {
+            if (!Session::forked()) delete session;
+          }};
+}
+
 template <class Expected>
 Expected unwrap(Body body) {
   if (auto* expected = std::get_if<Expected>(&body)) return std::move(*expected);
@@ -56,14 +63,10 @@ Outcome Receipt::secured() const {
 }
 
 Client::Client(const Config& config)
-    : config_(config),
-      directory_(config),
-      groups_(device_groups(config)),
-      user_(user_at_host()),
-      session_(std::make_shared<Session>(config)) {}
+    : config_(config), directory_(config), user_(user_at_host()), session_(open_session(config)) {}
 
 const std::string& Client::class_of(const Directory::Entry& device) const {
-  return groups_.at(device.group).device_class;
+  return config_.devices.at(device.group).device_class;
 }
 
 Directory::Entry Client::locate(const std::string& device) const {
@@ -76,6 +79,7 @@ Directory::Entry Client::locate(const std::string& device) const {
 void Client::submit(Query query, Duration timeout, Callback done) {
   std::string server;
   try {
+    Session::refuse_if_forked();
     server = locate(device_of(query)).server;
     if (timeout <= 0s || timeout > Requester::kLongestTimeout) {
       throw Error(Status::invalid, fmt::format("a timeout is over 0 and at most {} s",
@@ -188,6 +192,7 @@ Outcome Client::unlock(std::string device, CommandOptions options) {
 }
 
 Subscription Client::watch(const std::vector<std::string>& patterns, WatchOptions options) {
+  Session::refuse_if_forked();
   if (std::ranges::count_if(patterns, has_wildcard) > std::ptrdiff_t{kMaxWildcardPatterns}) {
     throw Error(Status::invalid,
                 fmt::format("a subscription has at most {} patterns with *", kMaxWildcardPatterns));

@@ -4,22 +4,15 @@
 #include <future>
 #include <map>
 #include <memory>
-#include <stdexcept>
 #include <string>
 #include <vector>
 
 #include "config/config.h"
+#include "device_client/error.h"
 #include "device_client/subscription.h"
 #include "device_protocol/directory.h"
 
 namespace trainline::devices {
-
-// Why a query got no answer.
-class Error : public std::runtime_error {
- public:
-  Error(Status status, const std::string& cause) : std::runtime_error(cause), status(status) {}
-  Status status;
-};
 
 inline constexpr Duration kDefaultTimeout = 5s;
 
@@ -97,7 +90,6 @@ class Client {
 
   Config config_;
   Directory directory_;
-  std::vector<DeviceGroup> groups_;
   std::string user_;
   std::shared_ptr<Session> session_;
 };

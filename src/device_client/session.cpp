@@ -1,9 +1,12 @@
 #include "device_client/session.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "base/overloaded.h"
 #include "device_bus/subjects.h"
+#include "device_client/error.h"
 
 namespace trainline::devices {
 namespace {
@@ -11,6 +14,18 @@ namespace {
 constexpr Duration kTick = 20ms;
 
 }  // namespace
+
+bool Session::forked() {
+  static const pid_t kFirstUser = getpid();
+  return getpid() != kFirstUser;
+}
+
+void Session::refuse_if_forked() {
+  if (!forked()) return;
+  throw Error(Status::failed,
+              "a process that was forked after its parent connected cannot use devices; in Python, "
+              "give multiprocessing the spawn method");
+}
 
 Session::Session(const Config& config)
     : bus_(

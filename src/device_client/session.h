@@ -32,6 +32,11 @@ class Session {
   // Past this, a mailbox's feeds stop asking for more.
   static constexpr std::size_t kMailboxBytes = 16 << 20;
 
+  // True in the child of a process that has had a session. It has nats.c's state but not its
+  // threads, so it can neither use nor destroy a session, nor make one.
+  static bool forked();
+  static void refuse_if_forked();  // Throws Error.
+
   explicit Session(const Config& config);
   ~Session();
 

@@ -10,16 +10,20 @@ Subscription::Subscription(std::shared_ptr<Session> session, std::unique_ptr<Mai
 Subscription::Subscription(Subscription&& other) noexcept = default;
 
 Subscription::~Subscription() {
+  if (Session::forked()) std::ignore = mailbox_.release();
   if (mailbox_) close();
 }
 
 const std::vector<Event>& Subscription::next(Duration timeout) {
+  Session::refuse_if_forked();
   session_->take(*mailbox_, taken_, timeout);
   return taken_;
 }
 
 void Subscription::await_current() { session_->await_settled(*mailbox_); }
 
-void Subscription::close() { session_->close(*mailbox_); }
+void Subscription::close() {
+  if (!Session::forked()) session_->close(*mailbox_);
+}
 
 }  // namespace trainline::devices

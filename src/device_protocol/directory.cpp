@@ -14,7 +14,7 @@ constexpr std::string_view kNumber = "{n}";
 
 std::vector<Allotment> allot(const Config& config) {
   std::vector<Allotment> allotments;
-  for (const DeviceGroup& group : device_groups(config)) {
+  for (const DeviceGroup& group : config.devices) {
     const auto server = nlohmann::json::parse(group.options_json)["server"];
     allotments.push_back({group.name, group.count, server.is_string() ? server : ""});
   }
@@ -37,8 +37,6 @@ bool matches(std::string_view pattern, std::string_view name) {
   }
   return name.ends_with(pattern);
 }
-
-std::vector<DeviceGroup> device_groups(const Config& config) { return config.devices; }
 
 bool is_recorded(const DeviceGroup& group) {
   const auto record = nlohmann::json::parse(group.options_json)["record"];

@@ -19,10 +19,6 @@ inline bool has_wildcard(std::string_view pattern) {
   return pattern.find('*') != std::string_view::npos;
 }
 
-// Every table of devices that the hall has. A component that hosts a device in its own process
-// adds a table here, with the option `server`.
-std::vector<DeviceGroup> device_groups(const Config& config);
-
 // Whether runs store the values of the table's devices.
 bool is_recorded(const DeviceGroup& group);
 

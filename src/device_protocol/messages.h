@@ -196,6 +196,9 @@ std::string encode_envelope(const Envelope& envelope);
 // Nothing if it is malformed, or of another version.
 std::optional<Envelope> decode_envelope(std::string_view bytes);
 
+// Every version begins an envelope with its number. 0 if there are too few bytes.
+std::uint32_t version_of(std::string_view bytes);
+
 std::string encode_image(const std::optional<Image>& image);
 std::optional<Image> decode_image(std::string_view bytes);
 

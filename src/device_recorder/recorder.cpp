@@ -26,12 +26,12 @@ std::size_t size_of(const Readings& readings) {
 }  // namespace
 
 std::unique_ptr<Recorder> Recorder::open(const Config& config) {
-  if (std::ranges::none_of(device_groups(config), is_recorded)) return nullptr;
+  if (std::ranges::none_of(config.devices, is_recorded)) return nullptr;
   return std::make_unique<Recorder>(config);
 }
 
 Recorder::Recorder(const Config& config) : client_(config) {
-  const std::vector<DeviceGroup> groups = device_groups(config);
+  const std::vector<DeviceGroup>& groups = config.devices;
   std::vector<bool> recorded;
   std::ranges::transform(groups, std::back_inserter(recorded), is_recorded);
   std::map<std::size_t, std::vector<std::string>> by_group;

@@ -131,7 +131,7 @@ void check_table(const DeviceGroup& table) {
 // A recorded device's name is a path in an HDF5 file, beside those of the others' properties.
 void check_recordable(const Config& config) {
   std::vector<bool> recorded;
-  std::ranges::transform(device_groups(config), std::back_inserter(recorded), is_recorded);
+  std::ranges::transform(config.devices, std::back_inserter(recorded), is_recorded);
   std::set<std::string> paths;
   Directory(config).for_each([&](const Directory::Entry& entry) {
     if (recorded[entry.group]) paths.insert('/' + entry.name + '/');
@@ -178,14 +178,14 @@ Group load_group(const Config& config, const DeviceGroup& table, const Classes& 
 }
 
 void check_classes(const Config& config) {
-  for (const DeviceGroup& table : device_groups(config)) {
+  for (const DeviceGroup& table : config.devices) {
     if (!json::parse(table.options_json).contains("server")) load_group(config, table);
   }
 }
 
 void check_devices(const Config& config) {
   std::uint64_t total = 0;
-  for (const DeviceGroup& table : device_groups(config)) {
+  for (const DeviceGroup& table : config.devices) {
     try {
       total += table.count;
       if (total > kMaxDevices) {

@@ -111,7 +111,7 @@ class Server::Parts {
 std::vector<HistoryStore::Name> Server::Parts::host_devices(const Config& config,
                                                             const std::string& name,
                                                             const Classes& classes) {
-  const std::vector<DeviceGroup> tables = device_groups(config);
+  const std::vector<DeviceGroup>& tables = config.devices;
   auto stored = settings_.load();
   std::vector<HistoryStore::Name> slots;
   for (const Directory::Entry& entry : directory_.hosted_by(name)) {
@@ -259,6 +259,10 @@ void Server::Parts::describe(nlohmann::json& status) {
         "settings may not survive a power cut until it is restarted on a sound disk: " + failure);
   }
   if (bus_->brokers_up() == 0) warnings.push_back("it reaches no broker");
+  if (const std::uint32_t version = bus_->foreign_version(); version != 0) {
+    warnings.push_back(fmt::format("it ignores a client that speaks device protocol {}, not {}",
+                                   version, kDeviceProtocolVersion));
+  }
   if (!blocked.empty()) {
     warnings.push_back(fmt::format("{} driver(s) have been blocked for over {} s, such as {}",
                                    blocked.size(), to_seconds(kBlocked), blocked.front()));

@@ -20,22 +20,10 @@ Client interruptible(const Config& config, std::function<bool()> cancelled = {})
                 }});
 }
 
-template <class Enum>
-Enum named(const std::string& name, std::initializer_list<Enum> choices,
-           std::string_view (*name_of)(Enum)) {
-  for (const Enum choice : choices) {
-    if (name_of(choice) == name) return choice;
-  }
-  throw ClientError(ClientError::Kind::bad_request, "there is no mode named " + name);
-}
-
 Run start(const Config& config, std::optional<std::uint64_t> trains, bool dark,
           const std::optional<std::string>& processing, const std::string& keep) {
-  RunRequest request{trains, dark, {}, named(keep, {Keep::all, Keep::hits}, keep_name)};
-  if (processing) {
-    request.processing = named(
-        *processing, {Processing::raw, Processing::offset, Processing::photons}, processing_name);
-  }
+  RunRequest request{trains, dark, {}, keep_named(keep)};
+  if (processing) request.processing = processing_named(*processing);
   return interruptible(config).start_run(request);
 }
 
@@ -47,10 +35,11 @@ void ledger(const Config& config, std::uint32_t run, bool follow,
         py::list rows;
         for (const Verdict& verdict : found) {
           const ModuleSet missing = ModuleSet::first(settings.shape.modules) - verdict.present();
-          rows.append(py::make_tuple(
-              raw(verdict.train), outcome_name(verdict.outcome),
-              py::tuple(py::cast(missing.members())), explain(verdict.reason), verdict.frames,
-              to_seconds(settings.beat.trigger_of(verdict.train)), to_seconds(verdict.decided_at)));
+          rows.append(py::make_tuple(raw(verdict.train), outcome_name(verdict.outcome),
+                                     py::tuple(py::cast(missing.members())),
+                                     explain(verdict.reason), verdict.saved() ? verdict.frames : 0,
+                                     to_seconds(settings.beat.trigger_of(verdict.train)),
+                                     to_seconds(verdict.decided_at)));
         }
         sink(rows);
       });

@@ -1,4 +1,4 @@
-"""The calibration in NumPy, written from docs/processing.md."""
+"""The calibration in NumPy: bit for bit as docs/processing.md has it, and as a textbook would."""
 
 import warnings
 from dataclasses import dataclass
@@ -70,3 +70,13 @@ def hits(is_lit, hit_percent=1.3):
 
 def intensity(adu, is_lit, adu_per_photon):
     return adu[is_lit].sum() / adu_per_photon / adu.shape[1]
+
+
+def textbook_photons(train, dark, gain, bad, adu_per_photon):
+    """The usual steps in float64, with none of the roundings or limits above, and NaN where bad."""
+    adu = (train - np.median(dark, axis=0)) * np.where(bad, np.nan, gain)[:, None]
+    for top in range(0, adu.shape[2], CHIP):
+        for left in range(0, adu.shape[3], CHIP):
+            chip = adu[:, :, top : top + CHIP, left : left + CHIP]
+            chip -= np.nanmedian(chip, axis=(2, 3), keepdims=True)
+    return adu / adu_per_photon

@@ -1,6 +1,7 @@
 """Commands to devices: what is refused, what is applied, and what is reported as finished."""
 
 import json
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -246,6 +247,24 @@ def test_a_server_does_not_start_on_devices_that_another_drives(rig):
     reply = hall.cli("node", "device-server-3", as_json=False)
     assert reply.code == 1 and "already drives LOAD/" in reply.err
     devices["LOAD/3"].setpoint = 1
+
+
+def test_servers_that_crashed_restart_with_their_devices_spread_anew(rig):
+    hall, _ = device_halls.start(rig, device_halls.counters(12, 0))
+    faults.kill(hall, *SERVERS)
+    config = hall.cli.config
+    config.write_text(config.read_text().replace("device_servers = 3", "device_servers = 2"))
+    hall.revive(*SERVERS[:2])
+    assert {row["state"] for row in hall.cli("devices").lines()} == {"ON"}
+
+
+def test_a_client_of_another_protocol_version_is_named(rig):
+    hall, _ = device_halls.start(rig, device_halls.counters(3, 0))
+    nats = hall.cli.status()["control-0"]["ports"][4]
+    with socket.create_connection(("127.0.0.1", nats)) as broker:
+        publish = f"PUB trainline.command.{SERVERS[0]} 4\r\n\1\0\0\0\r\n"
+        broker.sendall(("CONNECT {}\r\n" + publish).encode())
+        expect.warning(hall, SERVERS[0], "speaks device protocol 1")
 
 
 @pytest.mark.parametrize(

@@ -1,5 +1,9 @@
 """Devices' values and the ledger in a run's files, and scans from Python."""
 
+import os
+import subprocess
+import sys
+
 import device_halls
 import expect
 import numpy as np
@@ -143,3 +147,39 @@ def test_a_notebook_can_complete_names_and_show_devices(rig):
     assert "&lt;script&gt;" in devices["AWKWARD/0"]._repr_html_()
     with pytest.raises(trainline.Invalid, match="no property"):
         devices[MOTOR].sped = 1
+
+
+FORKING = """
+import gc, os, sys, trainline
+hall = trainline.connect(sys.argv[1])
+events = hall.subscribe("*")
+if os.fork() == 0:
+    for use in (events.poll, hall.read, lambda: hall.get("HEATER", "state"), hall.subscribe,
+                lambda: trainline.connect(sys.argv[1])):
+        try:
+            use()
+        except trainline.Failed as error:
+            print("spawn" in str(error))
+    del hall, events, use
+    gc.collect()
+    sys.exit(0)
+print(os.wait()[1], hall.get("HEATER", "state"), bool(events.poll(20)))
+"""
+
+
+def test_a_forked_child_is_refused_and_ends_cleanly(rig):
+    hall, _ = device_halls.start(rig)
+    environment = os.environ | {"PYTHONPATH": str(device_halls.BUILD / "python")}
+    argv = [sys.executable, "-c", FORKING, hall.cli.config]
+    output = subprocess.check_output(argv, env=environment, text=True, timeout=60)
+    assert output.split() == ["True"] * 5 + ["0", "OFF", "True"]
+
+
+@pytest.mark.parametrize("rate_hz", [3, 10, 1000])
+def test_a_triggers_time_names_its_own_train(rig, rate_hz):
+    hall = trainline.connect(rig.configure(rig.spec(synthetic=True, rate_hz=rate_hz)).cli.config)
+    for train in range(hall.train_id(), hall.train_id() + 1000):
+        as_in_the_ledger = train * round(1e9 / rate_hz) // 1000 / 1e6
+        assert (
+            hall.train_id(as_in_the_ledger) == train == hall.train_id(as_in_the_ledger - 1e-5) + 1
+        )

@@ -57,6 +57,27 @@ def test_photons_with_a_gain_file_match_the_reference(rig, tmp_path):
         )
 
 
+def test_rounding_to_whole_adu_changes_only_counts_that_were_in_doubt(rig, tmp_path):
+    gain = np.random.default_rng(4).normal(1, 0.05, (4, 96, 80))
+    with h5py.File(tmp_path / "gain.h5", "w") as file:
+        file["gain"] = gain
+    hall = science.start(rig, f'[processing]\ngain_file = "{tmp_path}/gain.h5"')
+    dark = science.true_frames(hall, science.record(hall, 12, "--dark"))
+    run = science.record(hall, 10, "--processing", "photons")
+    data = science.fetch(hall, run, tmp_path / "run")
+    with h5py.File(tmp_path / "run/calibration/pixels.h5") as file:
+        bad, noise = file["mask"][:] != 0, file["noise"][:]
+
+    deviation = np.sqrt(dark.var(axis=0, ddof=1).mean(axis=1))
+    np.testing.assert_allclose(noise[~bad], deviation[~bad], rtol=0.06)
+    counts = np.array([stored(data, module, "data") for module in range(4)])
+    for index, train in enumerate(science.true_frames(hall, run)):
+        exact = reference.textbook_photons(train, dark, gain, bad, ADU_PER_PHOTON)
+        # The offset and the product are each off by up to 0.6 ADU, and so is the chip's median.
+        off_by = np.abs(counts[:, index] - np.nan_to_num(exact).clip(0))
+        assert off_by.max() <= 0.5 + 2.4 / ADU_PER_PHOTON
+
+
 @pytest.mark.parametrize("processing", ["offset", "photons"])
 def test_values_that_do_not_fit_are_counted(rig, tmp_path, processing):
     blocks = np.random.default_rng(2).integers(0, 65536, (7, 2, 3, 70, 66), np.uint16)
