@@ -4,6 +4,8 @@
 #include <benchmark/benchmark.h>
 #include <fmt/format.h>
 
+#include <chrono>
+#include <cmath>
 #include <functional>
 #include <map>
 #include <memory>
@@ -122,6 +124,7 @@ void encode(benchmark::State& state, const Scene& scene, MakeEncoder make_encode
     std::ranges::fill(pieces[module].span(), std::byte{});
   }
   std::size_t stored = 0;
+  std::vector<double> fastest_s(fragments.size(), HUGE_VAL);
   for (auto _ : state) {
     stored = 0;
     for (std::size_t i = 0; i < fragments.size(); ++i) {
@@ -129,6 +132,7 @@ void encode(benchmark::State& state, const Scene& scene, MakeEncoder make_encode
       auto out = pieces[i % kShape.modules].span();
       decltype(make_encoder()) encoder;
       std::uint32_t crc = 0;
+      const auto start = std::chrono::steady_clock::now();
       const std::size_t pixels = scene.chunk_pixels;
       const std::size_t count = offsets.empty() ? 0 : pixels;
       for (std::size_t at = 0; at < pixels_of(fragments[i]).size() / pixels; ++at) {
@@ -141,9 +145,13 @@ void encode(benchmark::State& state, const Scene& scene, MakeEncoder make_encode
         stored += size;
       }
       benchmark::DoNotOptimize(crc);
+      const std::chrono::duration<double> taken = std::chrono::steady_clock::now() - start;
+      fastest_s[i] = std::min(fastest_s[i], taken.count());
     }
   }
   const double raw = static_cast<double>(fragments.size() * kShape.fragment_bytes());
+  // From each fragment's fastest pass, which other work on the machine disturbed least.
+  state.counters["undisturbed"] = raw / std::reduce(fastest_s.begin(), fastest_s.end());
   state.counters["ratio"] = raw / static_cast<double>(stored);
   state.counters["raw_bytes"] = {raw, benchmark::Counter::kIsIterationInvariantRate};
 }

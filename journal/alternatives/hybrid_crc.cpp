@@ -51,7 +51,8 @@ __attribute__((WIDE)) std::uint32_t add_block(std::uint32_t before, const std::u
 #pragma GCC unroll 8
       for (std::size_t stream = 0; stream < kStreams; ++stream) {
         std::uint64_t word = 0;
-        std::memcpy(&word, block + kVectorBytes + stream * kStreamBytes + (step * kWords + i) * 8, 8);
+        std::memcpy(&word, block + kVectorBytes + stream * kStreamBytes + (step * kWords + i) * 8,
+                    8);
         streams[stream] = _mm_crc32_u64(streams[stream], word);
       }
     }

@@ -47,8 +47,8 @@ struct SmallTable {
 
   SmallTable(const std::array<Bits, 256>& codes, bool by_quads, std::uint8_t first_byte);
 
-  // In both arrays, each row of 16 entries is XORed with the row before it.
   // A code's last eight bits, inverted. All earlier ones are ones, as there are few codes after it.
+  // Here and in `lengths`, each row of 16 entries is XORed with the row before it.
   std::array<std::uint8_t, kEntries> last_bits{};
   std::array<std::uint8_t, kEntries> lengths{};
   bool by_quads;
@@ -100,7 +100,7 @@ const Kernels& kernels_for(SimdPath path);
 inline constexpr std::size_t kLinePixels = 32;  // In a cache line.
 
 // One line of a tile's pixels, and one of the offsets of the tile after that. A builder has just
-// received the pixels, but it last needed these offsets many trains ago.
+// received the pixels, but it last needed these offsets seconds ago.
 [[gnu::always_inline]] inline void prefetch(const Tile& ahead, std::size_t first) {
   constexpr int kIntoL2 = 2;
   if (first >= ahead.count) return;

@@ -41,22 +41,25 @@ struct VectorSums {
   }
 };
 
-// The bytes of two vectors of 16-bit values that are each below 256.
-[[TRAINLINE_AVX2]] __m256i narrow(__m256i first, __m256i second) {
-  return _mm256_permute4x64_epi64(_mm256_packus_epi16(first, second), _MM_SHUFFLE(3, 1, 2, 0));
+// Of 16 pixels, each 128-bit half has eight low bytes and then their high bytes.
+[[TRAINLINE_AVX2]] __m256i subtract_and_sort(const std::byte* pixels,
+                                             const std::uint16_t* offsets) {
+  const __m256i even_then_odd = _mm256_broadcastsi128_si256(
+      _mm_setr_epi8(0, 2, 4, 6, 8, 10, 12, 14, 1, 3, 5, 7, 9, 11, 13, 15));
+  return _mm256_shuffle_epi8(_mm256_sub_epi16(load(pixels), load(offsets)), even_then_odd);
 }
 
 [[TRAINLINE_AVX2]] PlaneSums split(const Tile& tile, std::uint8_t* low, std::uint8_t* high) {
   const auto [pixels, offsets, count] = tile;
-  const __m256i low_byte = _mm256_set1_epi16(0xFF);
+  constexpr int kInOrder = _MM_SHUFFLE(3, 1, 2, 0);
   VectorSums low_sums;
   VectorSums high_sums;
   std::size_t i = 0;
   for (; i + 32 <= count; i += 32) {
-    const __m256i a = _mm256_sub_epi16(load(pixels + 2 * i), load(offsets + i));
-    const __m256i b = _mm256_sub_epi16(load(pixels + 2 * i + 32), load(offsets + i + 16));
-    const __m256i lows = narrow(a & low_byte, b & low_byte);
-    const __m256i highs = narrow(_mm256_srli_epi16(a, 8), _mm256_srli_epi16(b, 8));
+    const __m256i a = subtract_and_sort(pixels + 2 * i, offsets + i);
+    const __m256i b = subtract_and_sort(pixels + 2 * i + 32, offsets + i + 16);
+    const __m256i lows = _mm256_permute4x64_epi64(_mm256_unpacklo_epi64(a, b), kInOrder);
+    const __m256i highs = _mm256_permute4x64_epi64(_mm256_unpackhi_epi64(a, b), kInOrder);
     store(low + i, lows);
     store(high + i, highs);
     low_sums.add(lows);

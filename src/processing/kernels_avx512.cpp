@@ -94,20 +94,27 @@ class LaneWriter {
   [[TRAINLINE_AVX512]] explicit LaneWriter(const BitWriter& out)
       : next_(out.next),
         pending_(_mm512_set1_epi64(static_cast<std::int64_t>(out.pending.value))),
-        position_(_mm512_set1_epi64(out.pending.count)) {}
+        position_(_mm512_set1_epi64(out.pending.count)),
+        seven_(_mm512_set1_epi64(7)),
+        most_bits_(_mm512_set1_epi64(BitWriter::kMostBits)) {
+    // GCC would otherwise make these anew for each vector.
+    asm("" : "+v"(seven_), "+v"(most_bits_), "+k"(earlier_lanes_));
+  }
+
+  [[TRAINLINE_AVX512, nodiscard]] bool can_take(__m512i counts) const {
+    return _mm512_cmpgt_epu64_mask(counts, most_bits_) == 0;
+  }
 
   [[TRAINLINE_AVX512, gnu::always_inline]] void put(const Lanes& lanes) {
-    constexpr __mmask64 kEarlierLanes = 0x7F3F1F0F07030100;
-    const __m512i seven = _mm512_set1_epi64(7);
     const __m512i before = _mm512_sad_epu8(
-        _mm512_maskz_permutexvar_epi8(kEarlierLanes, pattern<lane_starts>(), lanes.counts),
+        _mm512_maskz_permutexvar_epi8(earlier_lanes_, pattern<lane_starts>(), lanes.counts),
         __m512i{});
-    const __m512i shifts = (position_ + before) & seven;
-    position_ += _mm512_permutexvar_epi64(seven, before + lanes.counts);
+    const __m512i shifts = (position_ + before) & seven_;
+    position_ += _mm512_permutexvar_epi64(seven_, before + lanes.counts);
 
     const __m512i ends = shifts + lanes.counts;
     const __m512i placed = _mm512_sllv_epi64(lanes.values, shifts);
-    const __m512i leftovers = _mm512_srlv_epi64(placed, _mm512_andnot_si512(seven, ends));
+    const __m512i leftovers = _mm512_srlv_epi64(placed, _mm512_andnot_si512(seven_, ends));
     const __m512i joined = placed | _mm512_alignr_epi64(leftovers, pending_, 7);
     pending_ = leftovers;
     const __mmask64 whole = _mm512_cmpgt_epu8_mask(
@@ -128,6 +135,9 @@ class LaneWriter {
   std::uint8_t* next_;
   __m512i pending_;   // In the last lane.
   __m512i position_;  // In bits, in every lane.
+  __m512i seven_;
+  __m512i most_bits_;
+  __mmask64 earlier_lanes_ = 0x7F3F1F0F07030100;
 };
 
 [[TRAINLINE_AVX512, gnu::always_inline]] inline __m512i look_up(
@@ -191,8 +201,7 @@ struct Coded {
     out.prefetch();
     const __m512i counts = front.counts + back.counts;
     prefetch(ahead, (batch.size() + i) * kLinePixels);
-    if (!long_codes &&
-        _mm512_cmpgt_epu64_mask(counts, _mm512_set1_epi64(BitWriter::kMostBits)) == 0) [[likely]] {
+    if (!long_codes && out.can_take(counts)) [[likely]] {
       out.put({front.values | _mm512_sllv_epi64(back.values, front.counts), counts});
     } else if (!table.has_one_bit_code) {
       put_in_fours(out, batch[i]);

@@ -1,25 +1,13 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <functional>
 #include <vector>
 
-#include "processing/huffman.h"
-#include "processing/kernels.h"
+#include "processing/literal_code.h"
 #include "processing/sample.h"
 
 namespace trainline {
-
-// A code of literals only, fitted to these counts. Every byte has a code, seen or not.
-struct LiteralCode {
-  explicit LiteralCode(const Sample::Counts& counts);
-
-  bool by_quads;  // The bytes of each quad have one length.
-  Huffman code;
-  BlockHeader header;
-  SymbolTable table;
-};
 
 struct Plan {
   enum class Method : std::uint8_t { stored, runs, signs, literals };

@@ -20,7 +20,7 @@ std::vector<std::string> seeds() {
   std::minstd_rand random(1);
   for (const int width : {3, 40}) {
     std::vector<std::int16_t> noise(1500);
-    for (auto& pixel : noise) pixel = static_cast<std::int16_t>(random() % width - random() % width);
+    for (auto& pixel : noise) pixel = static_cast<std::int16_t>(random() % width - width / 2);
     chunks.emplace_back(reinterpret_cast<const char*>(noise.data()), 2 * noise.size());
   }
   return chunks;
