@@ -173,7 +173,7 @@ def stops_at_once(hall):
 def test_nothing_is_acknowledged_while_fsync_is_sick_everywhere(rig, delay_s):
     disk = SickDisk(rig.folder)
     hall = rig.start(wrappers=dict.fromkeys(rig.base.nodes("storage"), disk.wrapper))
-    run = hall.record(seconds=600)
+    run = hall.record()
     run.await_trigger(run.first + 10)
     with disk.sick(delay_s):
         began = hall.cli.note("fsync is sick")
@@ -189,7 +189,7 @@ def test_nothing_is_acknowledged_while_fsync_is_sick_everywhere(rig, delay_s):
 def test_a_node_that_answers_but_cannot_fsync_is_treated_as_stalled(rig, delay_s):
     disk = SickDisk(rig.folder)
     hall = rig.start(wrappers={"storage-1": disk.wrapper})
-    run = hall.record(seconds=600)
+    run = hall.record()
     run.await_trigger(run.first + 10)
     with disk.sick(delay_s):
         began = hall.cli.note("fsync is sick")
