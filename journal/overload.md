@@ -33,13 +33,42 @@ filling the pipeline.
 - **A storage node that finishes last is slow.** When the builder's own link is the limit, the node
   with two pieces always finishes last, and parking them only added bytes.
 
+## At the hall's node counts
+
+With 40 builders and 8 capped storage links the hall saved 78%, though `tc` showed every link 100%
+busy and no train was built twice.
+
+| Cause | How it showed | Change | Before, after |
+|---|---|---|---|
+| A train's builder is its ID mod 40 and its first parity node its ID mod 8, so each builder always has 3 pieces on the same three nodes and 2 on the rest. Equal shares for each sender let five nodes run ahead, with trains that the other three were far from finishing | A steady 81%, near 19/24. The simulator had hidden it with a small storage memory, which admits the oldest train first | Among builders, a storage node grants the oldest train first. They pool only their own turns, so repair keeps its share | 75%, 97% (simulator) |
+| With ample builder memory the queue grows until it is `patience_s` long, after about 135 s. Each train is then given up just as its turn comes | Suspected from the first change, and then seen in a simulated overload of 300 s | Patience counts only while storage takes none of the builder's trains, or passes this one over | 42% over 300 s before. `OfStoragePortsWastesNoBytesWhenMemoryIsAmple` now holds 90% |
+
+Changing the rotation of parity would also have cured the first, but stored runs depend on the layout.
+
+When the builders' CPU is the limit (40 builders pinned to one core, `photons`, 40 Hz for 60 s), the
+core was 99% busy, 1,255 of 2,400 trains were complete, none was partial, and 98% of the bytes pulled
+belonged to saved trains. That run gives no share of capacity: on a shared machine the cost of a train
+varied from 37 to 53 ms between runs. Builders began 5,685 attempts, of which most stood down at once.
+
 ## What is left
 
-The share of capacity falls as builders get slower: 95% with 4 or 6 of them, 90% with 8, 81% with 12.
-With 24 builders that each need 3 s for a train, the simulated hall saves 54% of what their ports
-add up to. It pulls 98%, and the loss is on the second hop: four storage nodes have six grants each
-for 24 slow senders, so a third of the senders are idle at any time, as Homa's notes predict, and
-storage's memory holds half of the pieces that are under way. Smaller grants for slow senders
-([patch](alternatives/small-grants.patch)) with ten times the storage memory gave 76%, at several
-times the messages, and were not kept. A hall whose builders' links are all five times too slow is
-misconfigured rather than overloaded, but it is a miss.
+The share of capacity falls as the builders' own links get slower.
+
+| Builders, at the same total capacity | 4 | 6 | 8 | 12 | 16 | 24 |
+|---|---|---|---|---|---|---|
+| Seconds for a train to enter one | 0.6 | 0.9 | 1.2 | 1.8 | 2.4 | 3.6 |
+| Simulator | 96% | 95% | 90% | 72% | 64% | 51% |
+| with a third of the builder's window | | | 89% | 74% | 64% | 46% |
+| with four times storage's window | | | 94% | 91% | 84% | 68% |
+| Real processes, 4 modules of 352 × 64 × 32, before the two changes above | | | 95% | 66% | 55% | |
+
+The guess that storage's grants wait in the builder's full port was wrong, as the second simulated row
+shows. The loss is on the second hop: each storage node has six grants, a slow sender sits on one for a
+long time, and other senders are idle meanwhile, as Homa's notes predict. A larger window is safe only
+while the senders stay slow, and would overfill the port when they recover. Smaller grants for slow
+senders ([patch](alternatives/small-grants.patch)) with ten times the storage memory gave 76% with 24
+builders, at several times the messages, and were not kept.
+
+With 40 builders a train would need 6 s. Twenty slots that are each held for 6 s pass 3.3 trains a
+second, half of what the links add up to, so there the buffer is the limit. It is a miss for builders
+whose links are two to three times slower than the hall's.

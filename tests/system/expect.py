@@ -84,6 +84,13 @@ def flawless(hall, run):
     complete(run)
 
 
+def survives(hall, run, without=()):
+    """As `flawless`, once repair has had its time."""
+    reads_back(hall, run)
+    complete(run)
+    repaired(hall, run, without)
+
+
 def warning(hall, *words, timeout_s=10):
     """Soon `status` warns with all these words. A node's own warnings count as naming it."""
 

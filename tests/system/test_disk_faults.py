@@ -66,15 +66,33 @@ def test_a_node_repairs_its_disk_under_beam_and_then_another_can_be_lost(rig, di
     runs.append(hall.record(seconds=8))
     hall.revive("storage-1")
     for run in runs:
-        expect.reads_back(hall, run)
-        expect.complete(run)
-        expect.repaired(hall, run)
+        expect.survives(hall, run)
         expect.stored_pixels_right(hall, run)
 
     faults.kill(hall, "storage-2")
     hall.wipe("storage-2")
     for run in runs:
         expect.reads_back(hall, run)
+
+
+def test_an_old_disk_does_not_bring_a_deleted_run_back(rig):
+    hall = rig.start()
+    folder, copy = hall.folders["storage-1"], rig.folder / "old-disk"
+    deleted = hall.record(seconds=2)
+    deleted.wait()
+    faults.kill(hall, "storage-1")
+    folder.rename(copy)
+    hall.revive("storage-1")
+    hall.cli("run", "delete", deleted.run, "--yes").ok()
+    wait_for("its files to go", lambda: not hall.stored_files(deleted.run))
+
+    faults.kill(hall, "storage-1")
+    hall.wipe("storage-1")
+    copy.rename(folder)
+    assert hall.stored_files(deleted.run)
+    hall.revive("storage-1")
+    assert hall.cli("fetch", deleted.run, hall.folder / "out").code != 0
+    wait_for("its files to go again", lambda: not hall.stored_files(deleted.run))
 
 
 @pytest.mark.hall_only
@@ -227,9 +245,7 @@ def test_a_full_disk_makes_no_false_acknowledgement(rig, everywhere):
         # Whatever was acknowledged without being written dies with the processes.
         faults.kill(hall, *nodes)
     hall.revive(*nodes)
-    expect.reads_back(hall, run)
-    expect.complete(run)
-    expect.repaired(hall, run)
+    expect.survives(hall, run)
 
 
 def test_a_start_is_refused_when_disks_lack_room(rig):

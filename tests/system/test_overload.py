@@ -3,6 +3,7 @@
 import math
 import time
 from contextlib import ExitStack, contextmanager
+from dataclasses import replace
 
 import expect
 import pytest
@@ -15,6 +16,11 @@ PAYLOAD_SHARE = 0.99  # Of the bytes on a link, with jumbo frames.
 OVERLOAD_S = 60
 
 
+def builder_memory(spec):
+    """Little, or the builders would absorb the whole overload."""
+    return max(3, 32 // spec.builders) * spec.shape.train_bytes
+
+
 def overloadable(rig, role):
     """A hall, and the rate of its `role`'s links at which they carry CAPACITY_HZ trains."""
     changes = {
@@ -24,9 +30,8 @@ def overloadable(rig, role):
         # Noise has a known size on the wire. Fewer frames keep it within a test's disk.
         "storage": {"noise": True, "frames": min(88, rig.base.shape.frames)},
     }[role]
-    train_bytes = rig.spec(**changes).shape.train_bytes
-    # Little memory, or the builders would absorb the whole overload.
-    spec = rig.spec(**changes, hall_keys={"builder_memory_gb": 8 * train_bytes / 1e9})
+    spec = rig.spec(**changes)
+    spec = replace(spec, hall_keys={"builder_memory_gb": builder_memory(spec) / 1e9})
     nodes, pieces = spec.nodes(role), spec.shape.modules
     if role == "storage":
         pieces += math.ceil(pieces / (spec.storage - 1))
@@ -63,12 +68,16 @@ def test_150_percent_of_capacity_for_60_s(rig, role, record_property):
     record_property("share_of_capacity", share := len(saved) / (CAPACITY_HZ * OVERLOAD_S))
     assert share < 1.05, "the links were not the limit"
     assert share >= 0.9
+    assert run.history.with_outcome("lost"), "nothing had to be shed"
     assert len(run.history.with_outcome("partial")) < 0.02 * 10 * OVERLOAD_S
     expect.complete(run, run.triggered_between(ended + 3, float("inf")))
 
     # A process's own code and buffers, and the constants, come on top of what it may reserve.
     shape, spare = hall.spec.shape, 100e6
-    bounds = {"builder": 9 * shape.train_bytes, "frontend": 20 * shape.fragment_bytes}
+    bounds = {
+        "builder": builder_memory(hall.spec) + shape.train_bytes,
+        "frontend": 20 * shape.fragment_bytes,
+    }
     for node, usage in meter.totals().items():
         assert usage.peak_bytes < bounds.get(node.partition("-")[0], 1e9) + spare, node
 

@@ -148,9 +148,7 @@ def test_a_short_run_starts_while_the_last_one_drains(rig):
         short = hall.record("--trains", 3)
         short.await_trigger(short.last)
     for run in (draining, short):
-        expect.reads_back(hall, run)
-        expect.complete(run)
-        expect.repaired(hall, run)
+        expect.survives(hall, run)
 
 
 def test_raw_runs_and_dark_runs_are_stored_as_read_out(rig):

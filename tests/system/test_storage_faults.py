@@ -8,12 +8,6 @@ from trainline_check.rig import faults
 from trainline_check.rig.waiting import sleep_until
 
 
-def survives(hall, run, without=()):
-    expect.reads_back(hall, run)
-    expect.complete(run)
-    expect.repaired(hall, run, without)
-
-
 @pytest.mark.parametrize("when", MOMENTS)
 def test_a_storage_node_is_killed_and_comes_back(rig, when):
     hall = rig.start()
@@ -21,7 +15,7 @@ def test_a_storage_node_is_killed_and_comes_back(rig, when):
     run.await_trigger(moment(hall, run, when), plus_s=0.03)
     sleep_until(faults.kill(hall, "storage-1") + 2)
     hall.revive("storage-1")
-    survives(hall, run)
+    expect.survives(hall, run)
 
 
 @pytest.mark.parametrize("after_s", [0.08, 0.15, 0.3, 0.6])
@@ -30,7 +24,7 @@ def test_a_storage_node_dies_while_a_file_is_sealed(rig, after_s):
     run = hall.record(seconds=6)
     run.await_trigger(moment(hall, run, "file-end"), plus_s=after_s)
     faults.kill(hall, "storage-0")
-    survives(hall, run, without=["storage-0"])
+    expect.survives(hall, run, without=["storage-0"])
     hall.revive("storage-0")
     expect.repaired(hall, run)
 
@@ -41,7 +35,7 @@ def test_a_storage_node_pauses_for_3_s(rig, when):
     run = hall.record(seconds=8)
     run.await_trigger(moment(hall, run, when), plus_s=0.03)
     faults.pause(hall, 3, "storage-1")
-    survives(hall, run)
+    expect.survives(hall, run)
 
 
 @pytest.mark.parametrize("nodes", [3, 9])
@@ -50,13 +44,13 @@ def test_of_3_or_9_storage_nodes_one_pauses_and_later_another_is_killed(rig, nod
     first = hall.record(seconds=7)
     first.await_trigger(moment(hall, first, "file-end"), plus_s=0.03)
     faults.pause(hall, 3, "storage-1")
-    survives(hall, first)
+    expect.survives(hall, first)
 
     second = hall.record(seconds=6)
     second.await_trigger(moment(hall, second, "hit-burst"), plus_s=0.03)
     sleep_until(faults.kill(hall, "storage-2") + 2)
     hall.revive("storage-2")
-    survives(hall, second)
+    expect.survives(hall, second)
 
 
 @pytest.mark.parametrize("nodes", [None, 3, 9])
@@ -66,7 +60,7 @@ def test_a_storage_node_is_gone_for_good_and_after_repair_another(rig, nodes):
     first.await_trigger(moment(hall, first, "hit-burst"), plus_s=0.03)
     faults.kill(hall, "storage-0")
     hall.wipe("storage-0")
-    survives(hall, first)
+    expect.survives(hall, first)
     expect.stored_pixels_right(hall, first)
 
     # With one node left, nothing new can be saved. All that was saved must still read back.
@@ -76,7 +70,7 @@ def test_a_storage_node_is_gone_for_good_and_after_repair_another(rig, nodes):
     faults.kill(hall, "storage-2")
     hall.wipe("storage-2")
     if second:
-        survives(hall, second)
+        expect.survives(hall, second)
     expect.reads_back(hall, first)
 
 
@@ -85,7 +79,7 @@ def test_a_storage_node_with_a_tenth_of_its_cpu_costs_no_train(rig):
     run = hall.record(seconds=12)
     with faults.slowed(hall, "storage-1"):
         run.await_trigger(run.last, plus_s=1)
-    survives(hall, run)
+    expect.survives(hall, run)
 
 
 def test_a_storage_node_with_a_tenth_of_its_link_costs_no_train(rig):
@@ -93,7 +87,7 @@ def test_a_storage_node_with_a_tenth_of_its_link_costs_no_train(rig):
     with rig.network.capped("storage-1", scale_link(hall.spec) / 10):
         run = hall.record(seconds=12)
         run.await_trigger(run.last, plus_s=1)
-    survives(hall, run)
+    expect.survives(hall, run)
 
 
 CUTS = {
@@ -113,7 +107,7 @@ def test_a_storage_node_that_is_cut_off_costs_no_train(rig, pairs, when):
     run.await_trigger(moment(hall, run, when))
     with rig.network.cuts(pairs):
         sleep_until(hall.cli.note(f"cut {pairs}") + 13)
-    survives(hall, run)
+    expect.survives(hall, run)
 
 
 def test_builders_absorb_a_stall_of_all_storage_for_20_s(rig):
@@ -121,7 +115,7 @@ def test_builders_absorb_a_stall_of_all_storage_for_20_s(rig):
     run = hall.record(seconds=25)
     run.await_trigger(run.first + 10)
     began, ended = faults.pause(hall, 20, *hall.spec.nodes("storage"))
-    survives(hall, run)
+    expect.survives(hall, run)
     expect.none_saved(run, began, ended)
 
 

@@ -86,9 +86,12 @@ def working_builder(hall: Hall) -> str:
     sleep_until(next_trigger + period_s)
     train_cost, _ = busiest(before)
     before = cpu()
-    while (found := busiest(before))[0] < train_cost / 4:
-        time.sleep(0.0002)
-    return found[1]
+
+    def at_work() -> str | None:
+        spent, node = busiest(before)
+        return node if spent >= train_cost / 4 else None
+
+    return wait_for("a builder to begin a train", at_work, every_s=0.0002)
 
 
 def _signal(hall: Hall, nodes: Sequence[str], number: signal.Signals) -> None:
