@@ -154,6 +154,8 @@ class Device:
         trains: tuple[int, int] | None = None,
     ) -> list[Reading]:
         """The value in force at the start, then every change. `trains` is the first and last."""
+        if not name:
+            raise Invalid("a history needs a property's name")
         return [Reading(*row) for row in self._history(name, start, end, trains)]
 
     def commands(
@@ -165,6 +167,8 @@ class Device:
     def _history(
         self, name: str, start: float, end: float, trains: tuple[int, int] | None
     ) -> list[tuple[Any, ...]]:
+        if math.isnan(start) or math.isnan(end):
+            raise Invalid("a time cannot be NaN")
         period = self._hall._config.train_period_ns
         span = (
             (trains[0] * period, (trains[1] + 1) * period - 1)

@@ -175,6 +175,7 @@ class EventPrinter {
 };
 
 Exit watch(const Invocation& invocation, Client& client, const Patterns& arguments) {
+  client.require_properties(arguments.patterns, arguments.properties);
   auto subscription = client.watch(arguments.patterns, {.properties = arguments.properties});
   EventPrinter printer(invocation.json);
   while (printer.print(subscription.next(1s))) {

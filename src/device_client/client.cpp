@@ -119,6 +119,7 @@ Schema Client::describe(const std::string& device, Duration timeout) {
 }
 
 History Client::whole_history(HistoryQuery query, Duration timeout) {
+  if (query.to < query.from) throw Error(Status::invalid, "that history ends before it starts");
   History whole = unwrap<History>(ask(query, timeout));
   while (whole.truncated) {
     if (whole.readings.size() + whole.commands.size() > kMaxHistoryRows) {
@@ -189,6 +190,25 @@ Outcome Client::lock(std::string device, Duration life, CommandOptions options) 
 Outcome Client::unlock(std::string device, CommandOptions options) {
   return command({Command::Verb::unlock, std::move(device), "unlock"}, std::move(options))
       .secured();
+}
+
+void Client::require_properties(const std::vector<std::string>& patterns,
+                                std::vector<std::string> properties) {
+  if (properties.empty()) return;
+  std::set<std::size_t> described;
+  for (const Directory::Entry& device : directory_.find(patterns)) {
+    if (!described.insert(device.group).second) continue;
+    try {
+      const Schema schema = describe(device.name, 1s);
+      for (const Property& property : schema.properties) std::erase(properties, property.name);
+    } catch (const Error&) {
+      return;
+    }
+    if (properties.empty()) return;
+  }
+  if (described.empty()) return;
+  throw Error(Status::invalid,
+              fmt::format("no such device has a property \"{:.200}\"", properties.front()));
 }
 
 Subscription Client::watch(const std::vector<std::string>& patterns, WatchOptions options) {

@@ -77,7 +77,11 @@ class Client {
   Outcome lock(std::string device, Duration life, CommandOptions options);
   Outcome unlock(std::string device, CommandOptions options);
 
-  // Throws if a pattern matches no device.
+  // Throws if no matching device has one of the properties. If a server is out of reach, that
+  // cannot be known, and this returns after a second.
+  void require_properties(const std::vector<std::string>& patterns,
+                          std::vector<std::string> properties);
+  // Does not block. Throws if a pattern matches no device.
   Subscription watch(const std::vector<std::string>& patterns, WatchOptions options = {});
 
   // Any request, without blocking. `done` is called once, perhaps before this returns, and once

@@ -1,20 +1,31 @@
 #include "device_server/deed.h"
 
+#include <poll.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 #include <boost/asio/ip/host_name.hpp>
 
-#include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <set>
 
 #include "base/archive.h"
+#include "base/descriptor.h"
 
 namespace trainline::devices {
 namespace {
 
 constexpr std::string_view kFormatMark = "TLDEED01";
 constexpr std::size_t kMostAllotments = 500;  // The etcd relay takes 256 KiB.
+
+// Also if nobody has reaped it.
+bool has_ended(pid_t pid) {
+  const auto handle = static_cast<int>(syscall(SYS_pidfd_open, pid, 0));
+  if (handle < 0) return errno == ESRCH;
+  const Descriptor process(handle, "pidfd_open");
+  pollfd ended{.fd = process.get(), .events = POLLIN};
+  return poll(&ended, 1, 0) == 1;
+}
 
 }  // namespace
 
@@ -32,8 +43,7 @@ Holder Holder::this_process(std::string folder) {
 bool Holder::has_outlived(const Holder& other, bool one_machine) const {
   if (other.folder == folder) return true;
   if (other.boot != boot) return one_machine;
-  return other.host == host && other.container == container && other.pid > 0 &&
-         kill(other.pid, 0) != 0 && errno == ESRCH;
+  return other.host == host && other.container == container && has_ended(other.pid);
 }
 
 std::optional<std::string> Deed::any_of(const std::vector<Directory::Entry>& devices) const {

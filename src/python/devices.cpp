@@ -131,6 +131,7 @@ void bind_queries(py::class_<Client>& client) {
            })
       .def("read",
            [](Client& self, Texts patterns, Texts properties) {
+             unlocked([&] { self.require_properties(patterns, properties); });
              py::dict all;
              for (const auto& [device, readings] :
                   unlocked([&] { return self.read(patterns, properties); })) {
@@ -163,6 +164,7 @@ void bind_queries(py::class_<Client>& client) {
              return py::make_tuple(image.rows, image.cols, pixels);
            })
       .def("watch", [](Client& self, Texts patterns, Texts properties) {
+        unlocked([&] { self.require_properties(patterns, properties); });
         return Stream(unlocked([&] { return self.watch(patterns, {.properties = properties}); }));
       });
 }

@@ -39,6 +39,8 @@ def test_bad_input_is_refused_with_its_cause_and_changes_nothing(rig):
         (2, "no device", "call", ">", "stop"),
         (2, "no device", "get", "HLS/MOTOR/0\r\nPUB x 0", "speed"),
         (2, "no device matches", "watch", "trainline.>"),
+        (2, '"alarms"', "watch", "*", "--property", "isOpen", "--property", "alarms"),
+        (2, "ends before", "history", MOTOR, "speed", "--from", 5, "--to", 2),
         (2, "no property", "set", MOTOR, "sped", 1),
         (2, "no property", "get", MOTOR, "*"),
         (2, "no command", "call", MOTOR, "go"),
@@ -61,6 +63,9 @@ def test_bad_input_is_refused_with_its_cause_and_changes_nothing(rig):
     for value in (float("nan"), "1", True, None, [1.0], 10**30):
         with pytest.raises(trainline.Invalid):
             devices.set(MOTOR, "targetPosition", value)
+    for ask in (devices.read, devices.subscribe):
+        with pytest.raises(trainline.Invalid, match="isOpen"):
+            ask("HLS/MOTOR/*", properties=["speed", "isOpen"])
     assert devices.read("HLS/MOTOR/*", "AWKWARD/0", VALVE) == before
     assert not (hall.folders[SERVERS[0]] / "applied.jsonl").exists()
 

@@ -36,6 +36,9 @@ TEST(Holder, IsOutlivedOnlyWithProof) {
 
   other.pid = fork();
   if (other.pid == 0) _exit(0);
+  siginfo_t end{};
+  ASSERT_EQ(waitid(P_PID, other.pid, &end, WEXITED | WNOWAIT), 0);
+  EXPECT_TRUE(self.has_outlived(other, false));
   ASSERT_EQ(waitpid(other.pid, nullptr, 0), other.pid);
   EXPECT_TRUE(self.has_outlived(other, false));
 
