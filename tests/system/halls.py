@@ -75,7 +75,7 @@ class Rig:
 
     def summary(self):
         runs = [run for hall in self._halls for run in hall.cli.history.runs if not run.dark]
-        return "; ".join(_figures(run) for run in runs[:5])
+        return "; ".join(_figures(run) for run in runs[:6])
 
 
 def _figures(run):

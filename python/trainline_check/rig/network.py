@@ -19,6 +19,7 @@ class Network:
     def __init__(self, nodes: Sequence[str]) -> None:
         self.addresses = {node: f"198.18.0.{2 + index}" for index, node in enumerate(nodes)}
         self._holders: dict[str, subprocess.Popen[bytes]] = {}
+        self._caps: dict[str, list[int]] = {}
         self._run(None, f"ip link add switch mtu {MTU} type bridge")
         self._run(None, "ip link set switch addrgenmode none")
         # A bridge with no address of its own changes it as ports are added.
@@ -63,20 +64,30 @@ class Network:
 
     @contextmanager
     def capped(self, node: str, bytes_per_s: float) -> Iterator[None]:
-        """Limits the node's link in both directions. Its queue holds a port's default 256 KiB."""
-        ends = [(None, node), (node, "eth0")]
-        shaper = f"tbf rate {int(bytes_per_s)}bps burst {max(32_768, int(bytes_per_s / 100))}"
-        for host, device in ends:
-            self._run(host, f"tc qdisc add dev {device} root {shaper} limit 256kb")
+        """Limits the node's link in both directions. Its queue holds a port's default 256 KiB.
+
+        Caps may be nested, and the innermost applies.
+        """
+        caps = self._caps.setdefault(node, [])
+        caps.append(int(bytes_per_s))
+        self._shape(node)
         try:
             yield
         finally:
-            for host, device in ends:
-                self._run(host, f"tc qdisc delete dev {device} root")
+            caps.pop()
+            self._shape(node)
 
     def close(self) -> None:
         for holder in self._holders.values():
             holder.communicate()
+
+    def _shape(self, node: str) -> None:
+        for host, device in [(None, node), (node, "eth0")]:
+            if caps := self._caps[node]:
+                shaper = f"tbf rate {caps[-1]}bps burst {max(32_768, caps[-1] // 100)} limit 256kb"
+                self._run(host, f"tc qdisc replace dev {device} root {shaper}")
+            else:
+                self._run(host, f"tc qdisc delete dev {device} root")
 
     def _add_host(self, node: str) -> None:
         # `cat` keeps the namespace alive until this process closes the pipe, or dies.
