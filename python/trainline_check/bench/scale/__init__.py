@@ -1,0 +1,1 @@
+"""How a hall fares over time, as its records grow, and while it repairs itself."""

@@ -1,0 +1,131 @@
+"""How fast a run is read back and repaired, and what that costs a run that is recording."""
+
+import shutil
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+from ...history import Shape
+from ...rig import faults
+from ...rig.hall import OwnHall
+from ...rig.spec import HallSpec
+from ...rig.waiting import wait_for
+from ..figures import Latency
+from .common import Table, networked, started
+
+_LINK_BYTES_PER_S = 1.25e9
+_BESIDE_S = 5  # The least time for which a job is repeated beside a run.
+
+Job = Callable[[], tuple[float, float]]  # Returns bytes and seconds.
+
+
+def repair(data_dir: Path, trains: int, rate: float, shrink: int) -> None:
+    """Times verify, fetch and repair, alone and beside a run. With --shrink N, which needs root,
+    frames are N times smaller, storage has links of 10/N Gbit/s, and speeds are multiplied by N."""
+    with _hall(data_dir, rate, shrink) as hall:
+        hall.take_dark(3)
+        run = hall.record("--trains", trains)
+        run.wait(trains / rate + 300)
+        assert run.sealed_at is not None
+        print(f"last trigger to sealed files: {run.sealed_at - run.trigger_of(run.last):.2f} s")
+
+        jobs: dict[str, Job] = {
+            "nothing": _rest,
+            "verify": lambda: _read(hall, "verify", run.run),
+            "fetch": lambda: _read(hall, "fetch", run.run, hall.folder / "fetched"),
+            "refill a disk": lambda: _refill(hall, run.run),
+        }
+        table = Table()
+        for name, job in jobs.items():
+            size, seconds = job()
+            alone = {"job".rjust(16): name, "GB/s alone": shrink * size / seconds / 1e9}
+            table.add(alone | _beside_a_run(hall, job, shrink))
+        hall.cli("verify", run.run).ok()
+        size, seconds = _take_over(hall, run.run)
+        table.add({"job".rjust(16): "replace a node", "GB/s alone": shrink * size / seconds / 1e9})
+        hall.cli("verify", run.run).ok()
+
+
+@contextmanager
+def _hall(data_dir: Path, rate: float, shrink: int) -> Iterator[OwnHall]:
+    spec = HallSpec(
+        Shape(16, 352, 512 // shrink, 128),
+        builders=8,
+        storage=8,
+        rate_hz=rate,
+        extra_toml="[recovery]\nscrub_mb_per_s = 0\n",
+    )
+    with ExitStack() as stack:
+        if shrink == 1:
+            hall = stack.enter_context(started(spec, data_dir))
+        else:
+            hall, network = stack.enter_context(networked(spec, data_dir))
+            for node in spec.nodes("storage"):
+                stack.enter_context(network.capped(node, _LINK_BYTES_PER_S / shrink))
+        yield hall
+
+
+def _beside_a_run(hall: OwnHall, job: Job, shrink: int) -> dict[str, float | str]:
+    run = hall.record()
+    run.await_trigger(run.first, plus_s=1)
+    began = time.time()
+    size = seconds = 0.0
+    while time.time() - began < _BESIDE_S:
+        more = job()
+        size, seconds = size + more[0], seconds + more[1]
+    hall.cli("run", "stop").ok()
+    totals = run.wait(600)
+    rows = [row for row in run.history.heard().values() if row.triggered_at >= began]
+    latency = Latency.of(row.latency_s for row in rows if row.saved)
+    assert latency is not None
+    hall.cli("run", "delete", run.run, "--yes").ok()
+    return {
+        "GB/s beside a run": shrink * size / seconds / 1e9,
+        "its trains": len(rows),
+        "not complete": totals["partial"] + totals["lost"],
+        "to saved, p50 s": latency.p50,
+        "most s": latency.max,
+    }
+
+
+def _rest() -> tuple[float, float]:
+    time.sleep(1)
+    return 0, 1
+
+
+def _read(hall: OwnHall, *words: object) -> tuple[float, float]:
+    reply = hall.cli(*words, timeout_s=900)
+    shutil.rmtree(hall.folder / "fetched", ignore_errors=True)
+    return reply.one()["bytes"], reply.took_s
+
+
+def _refill(hall: OwnHall, run: int) -> tuple[float, float]:
+    size = _lose(hall, "storage-0", run)
+    hall.revive("storage-0")
+    return size, _repair_s(hall)
+
+
+def _take_over(hall: OwnHall, run: int) -> tuple[float, float]:
+    wait_for("storage to rest", lambda: not _ranges_to_check(hall))
+    return _lose(hall, "storage-1", run), _repair_s(hall)
+
+
+def _lose(hall: OwnHall, node: str, run: int) -> int:
+    """Kills a node and empties its disk. Returns the bytes that it held of the runs up to `run`."""
+    faults.kill(hall, node)
+    folders = (hall.folders[node] / "runs" / f"r{each:04}" for each in range(1, run + 1))
+    size = sum(file.stat().st_blocks * 512 for folder in folders for file in folder.iterdir())
+    hall.wipe(node)
+    return size
+
+
+def _repair_s(hall: OwnHall) -> float:
+    wait_for("repair to begin", lambda: _ranges_to_check(hall), every_s=0.02)
+    began = time.monotonic()
+    wait_for("repair to end", lambda: not _ranges_to_check(hall), 900, every_s=0.1)
+    return time.monotonic() - began
+
+
+def _ranges_to_check(hall: OwnHall) -> int:
+    return sum(node.get("ranges_to_check", 0) for node in hall.cli.status().values())
