@@ -294,8 +294,8 @@ bool Builder::is_busy(const Run& run) {
 // Enough for pixels that do not compress, and for the parity that one more lost node would need.
 std::uint64_t Builder::memory_for(const Run& run) const {
   const unsigned modules = run.settings.shape.modules;
-  const unsigned spare = std::max(3U, storage_.linked(run.settings).size()) - 2;
-  const unsigned rows = run.settings.redundancy ? (modules + spare - 1) / spare : 0;
+  const unsigned nodes = std::max(3U, storage_.linked(run.settings).size());
+  const unsigned rows = parity_rows(run.settings, nodes - 1);
   const unsigned copies = run.settings.keep == Keep::hits ? modules : 0;
   return std::uint64_t{modules + copies + rows} * max_piece_bytes(run.settings.shape);
 }

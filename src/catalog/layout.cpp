@@ -44,6 +44,10 @@ std::map<Part, unsigned> Layout::parts(ModuleSet present) const {
   return nodes;
 }
 
+unsigned parity_rows(const RunSettings& run, unsigned nodes) {
+  return run.redundancy && nodes >= 2 ? (run.shape.modules + nodes - 2) / (nodes - 1) : 0;
+}
+
 Layout lay_out(const RunSettings& run, StorageSet nodes, TrainId train) {
   const StorageSet all = StorageSet::first(run.storage);
   check(!nodes.empty() && (nodes - all).empty(), "a layout uses some of the run's storage nodes");
@@ -60,9 +64,9 @@ Layout lay_out(const RunSettings& run, StorageSet nodes, TrainId train) {
     }
   }
   for (const unsigned module : displaced) layout.modules[module] = loads.give_to_lightest(module);
-  if (!run.redundancy || nodes.size() < 2) return layout;
+  const unsigned rows = parity_rows(run, nodes.size());
+  if (rows == 0) return layout;
 
-  const unsigned rows = (modules + nodes.size() - 2) / (nodes.size() - 1);
   const std::vector<unsigned> usual =
       nodes == all ? std::vector<unsigned>{} : lay_out(run, all, train).parity;
   layout.parity.resize(rows);

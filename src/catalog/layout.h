@@ -18,6 +18,9 @@ struct Layout {
   bool operator==(const Layout&) const = default;
 };
 
+// How many rows of parity a train has on this many nodes.
+unsigned parity_rows(const RunSettings& run, unsigned nodes);
+
 // Taking a node out of `nodes` moves few pieces but its own.
 Layout lay_out(const RunSettings& run, StorageSet nodes, TrainId train);
 
