@@ -64,6 +64,12 @@ struct PieceInfo {
   auto operator<=>(const PieceInfo&) const = default;
 };
 
+// A piece, and the storage nodes that have it.
+struct Holding {
+  PieceInfo info;
+  StorageSet nodes;
+};
+
 struct Piece {
   PieceInfo info;
   Bytes bytes;

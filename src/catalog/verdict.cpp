@@ -1,5 +1,7 @@
 #include "catalog/verdict.h"
 
+#include <algorithm>
+
 #include "base/archive.h"
 #include "catalog/format.h"
 
@@ -58,6 +60,20 @@ ModuleSet Verdict::present() const {
     if (pieces[module].size != 0) modules.insert(module);
   }
   return modules;
+}
+
+bool Verdict::has(const std::vector<Part>& parts) const {
+  return saved() && std::ranges::all_of(parts, [modules = present()](Part part) {
+           return part.index < ModuleSet::kCapacity &&
+                  (part.kind == Part::Kind::parity ||
+                   (part.kind == Part::Kind::module && modules.contains(part.index)));
+         });
+}
+
+std::uint64_t stored_bytes(const Verdict& verdict) {
+  std::uint64_t bytes = 0;
+  for (const Digest& piece : verdict.pieces) bytes += piece.size;
+  return bytes;
 }
 
 Bytes encode_ledger(const LedgerBlock& block, const std::vector<Readings>& readings) {

@@ -44,11 +44,16 @@ struct Verdict {
 
   [[nodiscard]] bool saved() const { return outcome != Outcome::lost; }
   [[nodiscard]] ModuleSet present() const;
+  // Whether the train is saved, and each of these is one of its modules or a row of parity.
+  [[nodiscard]] bool has(const std::vector<Part>& parts) const;
   [[nodiscard]] PieceKey key(RangeKey range, Part part) const {
     return {range, train, attempt, part};
   }
   bool operator==(const Verdict&) const = default;
 };
+
+// The compressed size of a train's frames.
+std::uint64_t stored_bytes(const Verdict& verdict);
 
 // A range's verdicts in train order, as storage keeps them once the catalog lets go.
 using LedgerBlock = std::vector<Verdict>;

@@ -60,12 +60,6 @@ ModuleSet modules_without_dark(const Run& dark) {
   return modules;
 }
 
-std::uint64_t stored_bytes(const Verdict& verdict) {
-  std::uint64_t bytes = 0;
-  for (const Digest& piece : verdict.pieces) bytes += piece.size;
-  return bytes;
-}
-
 std::string trains_of(const Run& run, std::uint32_t range) {
   return fmt::format("trains {} to {}", raw(run.range_first(range)), raw(run.range_last(range)));
 }

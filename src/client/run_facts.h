@@ -28,9 +28,6 @@ std::uint32_t decided_ranges(const Run& run);
 // The modules for which a dark run had no frames, and so gives zero offsets.
 ModuleSet modules_without_dark(const Run& dark);
 
-// The compressed size of a train's frames.
-std::uint64_t stored_bytes(const Verdict& verdict);
-
 // "trains 100 to 355"
 std::string trains_of(const Run& run, std::uint32_t range);
 // "0, 3-7"

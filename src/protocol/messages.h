@@ -137,6 +137,16 @@ struct HoldingsReply {
   bool pending = false;               // The node is still looking, and will reply again.
 };
 
+// Between storage nodes. It is answered like a HoldingsRequest, with the rebuilt pieces, which can
+// then be requested once. They are in memory only.
+struct RebuildRequest {
+  std::uint64_t token = 0;
+  RangeKey range;
+  Verdict verdict;
+  std::vector<Part> wanted;
+  std::vector<Holding> sources;
+};
+
 // ---- To and from control nodes
 
 struct Subscribe {
@@ -227,7 +237,7 @@ using Message =
                  HoldingsRequest, HoldingsReply, Subscribe, Unsubscribe, CatalogEntry,
                  CatalogSnapshot, Propose, Report, ControlBeat, StartRequest, StopRequest,
                  ConstantsRequest, Reply, StatusRequest, StatusReply, Watch, FramesRequest,
-                 LiveTrain, FramesReply, Peek, PeekData>;
+                 LiveTrain, FramesReply, Peek, PeekData, RebuildRequest>;
 
 std::string encode_message(const Message& message);
 std::optional<Message> decode_message(std::string_view bytes);

@@ -51,19 +51,25 @@ bool derive(RangeKey range, const Verdict& verdict, const std::vector<Part>& wan
 class RangeReader::Gathering : public std::enable_shared_from_this<Gathering> {
  public:
   Gathering(RangeReader& reader, std::shared_ptr<Survey> survey, Verdict verdict,
-            std::vector<Part> wanted, std::function<void(std::optional<Pieces>)> done)
+            std::vector<Part> wanted, bool may_rebuild,
+            std::function<void(std::optional<Pieces>)> done)
       : reader_(reader),
         survey_(std::move(survey)),
         verdict_(std::move(verdict)),
         wanted_(std::move(wanted)),
-        done_(std::move(done)) {}
+        may_rebuild_(may_rebuild),
+        done_(std::move(done)) {
+    check(verdict_.has(wanted_), "only the parts of a saved train are gathered");
+  }
 
   void advance() {
     const Copies copies = survey_->copies_of(verdict_);
     const bool by_copying =
-        std::ranges::all_of(wanted_, [&](Part part) { return fetch(part, copies); });
+        std::ranges::all_of(wanted_, [&](Part part) { return is_in_reach(part, copies); });
     const std::size_t enough = verdict_.present().size();
-    if (!by_copying) {
+    if (by_copying) {
+      for (const Part part : wanted_) fetch(part, copies);
+    } else if (may_rebuild_) {
       for (const auto& [part, nodes] : copies) {  // Modules come before parity.
         if (pieces_.size() + fetching_.size() < enough) fetch(part, copies);
       }
@@ -71,7 +77,7 @@ class RangeReader::Gathering : public std::enable_shared_from_this<Gathering> {
     if (!fetching_.empty()) return;
     if (by_copying) {
       deliver();
-    } else if (pieces_.size() >= enough) {
+    } else if (may_rebuild_ && pieces_.size() >= enough) {
       rebuild();
     } else {
       done_(std::nullopt);
@@ -79,18 +85,24 @@ class RangeReader::Gathering : public std::enable_shared_from_this<Gathering> {
   }
 
  private:
-  // True if the part is here or on its way.
-  bool fetch(Part part, const Copies& copies) {
-    if (pieces_.contains(part) || fetching_.contains(part)) return true;
-    const auto found = copies.find(part);
+  [[nodiscard]] bool is_coming(Part part) const {
+    return pieces_.contains(part) || fetching_.contains(part);
+  }
+
+  bool is_in_reach(Part part, const Copies& copies) {
+    return is_coming(part) ||
+           (copies.contains(part) && !(copies.at(part) & reader_.responsive()).empty());
+  }
+
+  void fetch(Part part, const Copies& copies) {
     const std::optional<unsigned> node =
-        found == copies.end() ? std::nullopt : reader_.choose(found->second);
-    if (!node) return false;
+        is_coming(part) ? std::nullopt : reader_.choose(copies.at(part));
+    if (!node) return;
     fetching_.insert(part);
     const PieceKey key = verdict_.key(survey_->range, part);
     reader_.fetcher_.fetch(
         *node, key, [self = shared_from_this(), key, node = *node](std::optional<Piece> piece) {
-          Survey::Entry& listed = self->survey_->pieces.at(key);
+          Holding& listed = self->survey_->pieces.at(key);
           if (piece && piece->info.digest == listed.info.digest) {
             self->pieces_[key.part] = std::move(*piece);
           } else {
@@ -99,7 +111,6 @@ class RangeReader::Gathering : public std::enable_shared_from_this<Gathering> {
           self->fetching_.erase(key.part);
           self->advance();
         });
-    return true;
   }
 
   void rebuild() {
@@ -129,6 +140,7 @@ class RangeReader::Gathering : public std::enable_shared_from_this<Gathering> {
   std::shared_ptr<Survey> survey_;
   Verdict verdict_;
   std::vector<Part> wanted_;
+  bool may_rebuild_;
   std::function<void(std::optional<Pieces>)> done_;
   Pieces pieces_;
   std::set<Part> fetching_;
@@ -160,23 +172,26 @@ void RangeReader::on_tick() {
 void RangeReader::survey(RangeKey range, bool audit,
                          std::function<void(std::shared_ptr<Survey>)> done,
                          std::vector<Verdict> needed) {
-  surveyor_.survey(
-      range, responsive(), audit, kSurveyPatience,
-      [this, done = std::move(done)](std::shared_ptr<Survey> survey) {
-        pass_over(survey->silent);
-        done(std::move(survey));
-      },
-      std::move(needed));
+  surveyor_.survey(range, responsive(), audit, kSurveyPatience,
+                   passing_over_the_silent(std::move(done)), std::move(needed));
+}
+
+void RangeReader::order(unsigned node, RebuildRequest request, Surveyor::Done done) {
+  surveyor_.order(node, std::move(request), kSurveyPatience,
+                  passing_over_the_silent(std::move(done)));
 }
 
 void RangeReader::gather(const std::shared_ptr<Survey>& survey, const Verdict& verdict,
                          std::vector<Part> wanted,
                          std::function<void(std::optional<Pieces>)> done) {
-  const bool all_exist = std::ranges::all_of(wanted, [&](Part part) {
-    return part.kind == Part::Kind::parity || verdict.present().contains(part.index);
-  });
-  check(verdict.saved() && all_exist, "only the parts of a saved train are gathered");
-  std::make_shared<Gathering>(*this, survey, verdict, std::move(wanted), std::move(done))
+  std::make_shared<Gathering>(*this, survey, verdict, std::move(wanted), true, std::move(done))
+      ->advance();
+}
+
+void RangeReader::copy_parts(const std::shared_ptr<Survey>& survey, const Verdict& verdict,
+                             std::vector<Part> wanted,
+                             std::function<void(std::optional<Pieces>)> done) {
+  std::make_shared<Gathering>(*this, survey, verdict, std::move(wanted), false, std::move(done))
       ->advance();
 }
 
@@ -241,6 +256,13 @@ std::optional<unsigned> RangeReader::choose(StorageSet nodes) {
   const NodeId self = host_.self();
   if (self.role == Role::storage && nodes.contains(self.index)) return self.index;
   return nodes.members()[host_.random() % nodes.size()];
+}
+
+Surveyor::Done RangeReader::passing_over_the_silent(Surveyor::Done done) {
+  return [this, done = std::move(done)](std::shared_ptr<Survey> survey) {
+    pass_over(survey->silent);
+    done(std::move(survey));
+  };
 }
 
 void RangeReader::pass_over(StorageSet silent) {

@@ -40,6 +40,12 @@ class RangeReader {
   void gather(const std::shared_ptr<Survey>& survey, const Verdict& verdict,
               std::vector<Part> wanted, std::function<void(std::optional<Pieces>)> done);
 
+  // As gather(), but it never rebuilds.
+  void copy_parts(const std::shared_ptr<Survey>& survey, const Verdict& verdict,
+                  std::vector<Part> wanted, std::function<void(std::optional<Pieces>)> done);
+  // Has another storage node rebuild parts. The survey lists them, or nothing if it failed.
+  void order(unsigned node, RebuildRequest request, Surveyor::Done done);
+
   // Gets a ledger block or constants from `nodes` or else any other, checked against the catalog's
   // digest.
   void copy(PieceKey key, Digest digest, StorageSet nodes,
@@ -58,6 +64,7 @@ class RangeReader {
   // This node itself if it can be, or else any responsive one.
   std::optional<unsigned> choose(StorageSet nodes);
   void pass_over(StorageSet silent);
+  Surveyor::Done passing_over_the_silent(Surveyor::Done done);
   void copy_from(PieceKey key, Digest digest, StorageSet likely, StorageSet untried,
                  std::function<void(std::optional<Piece>)> done);
 

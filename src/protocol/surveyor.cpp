@@ -20,21 +20,27 @@ Copies Survey::copies_of(const Verdict& verdict) const {
   return copies;
 }
 
-void Surveyor::survey(RangeKey range, StorageSet nodes, bool audit, Duration patience, Done done,
-                      std::vector<Verdict> needed) {
-  const std::uint64_t token = host_.random();
-  Pending& pending = pending_[token];
-  pending = {std::make_shared<Survey>(Survey{.range = range}),
-             patience,
-             {},
-             std::move(done),
-             std::move(needed),
-             host_.now()};
+template <class Request>
+void Surveyor::ask(StorageSet nodes, Request request, Pending pending) {
+  request.token = host_.random();
+  pending.survey = std::make_shared<Survey>(Survey{.range = request.range});
+  pending.began = host_.now();
   for (const unsigned node : nodes.members()) {
     if (!host_.linked(storage_node(node))) continue;
-    pending.waiting[node] = host_.now();
-    host_.send(storage_node(node), HoldingsRequest{token, range, audit});
+    pending.waiting[node] = pending.began;
+    host_.send(storage_node(node), request);
   }
+  pending_[request.token] = std::move(pending);
+}
+
+void Surveyor::survey(RangeKey range, StorageSet nodes, bool audit, Duration patience, Done done,
+                      std::vector<Verdict> needed) {
+  ask(nodes, HoldingsRequest{.range = range, .audit = audit},
+      {.patience = patience, .done = std::move(done), .needed = std::move(needed)});
+}
+
+void Surveyor::order(unsigned node, RebuildRequest request, Duration patience, Done done) {
+  ask(StorageSet{1ULL << node}, std::move(request), {.patience = patience, .done = std::move(done)});
 }
 
 bool Surveyor::on_message(NodeId from, const Message& message) {
@@ -53,8 +59,7 @@ bool Surveyor::on_message(NodeId from, const Message& message) {
   Survey& survey = *pending.survey;
   survey.answered.insert(from.index);
   for (const PieceInfo& info : reply->pieces) {
-    Survey::Entry& entry =
-        survey.pieces.try_emplace(info.key, Survey::Entry{info, {}}).first->second;
+    Holding& entry = survey.pieces.try_emplace(info.key, Holding{info, {}}).first->second;
     if (entry.info.digest == info.digest) entry.nodes.insert(from.index);
   }
   if (!reply->problems.empty()) survey.problems[from.index] = reply->problems;

@@ -13,14 +13,10 @@ namespace trainline {
 
 // What the storage nodes hold of one range.
 struct Survey {
-  struct Entry {
-    PieceInfo info;
-    StorageSet nodes;
-  };
   RangeKey range;
   StorageSet answered;
   StorageSet silent;  // Asked, but not heard from in time.
-  std::map<PieceKey, Entry> pieces;
+  std::map<PieceKey, Holding> pieces;
   std::map<unsigned, std::vector<std::string>> problems;  // By node.
 
   // The copies of this verdict's attempt, leaving out those whose checksum is not the verdict's.
@@ -31,6 +27,9 @@ class Surveyor {
  public:
   using Done = std::function<void(std::shared_ptr<Survey>)>;
 
+  // How often a node that is still at work on an answer says so.
+  static constexpr Duration kReassureEvery = 400ms;
+
   explicit Surveyor(Host& host) : host_(host) {}
 
   // Ends when each of `nodes` has answered, lost its link, or stayed silent for `patience`.
@@ -38,21 +37,26 @@ class Surveyor {
   void survey(RangeKey range, StorageSet nodes, bool audit, Duration patience, Done done,
               std::vector<Verdict> needed = {});
 
+  // Likewise, for what one node rebuilds on request.
+  void order(unsigned node, RebuildRequest request, Duration patience, Done done);
+
   bool on_message(NodeId from, const Message& message);
   void on_link(NodeId peer, bool up);
   void on_tick();
 
  private:
   struct Pending {
-    std::shared_ptr<Survey> survey;
     Duration patience;
-    std::map<unsigned, Instant> waiting;  // By node: when it was last heard.
     Done done;
     std::vector<Verdict> needed;
-    Instant began;
+    std::shared_ptr<Survey> survey;
+    Instant began{};
+    std::map<unsigned, Instant> waiting;  // By node: when it was last heard.
 
     [[nodiscard]] bool can_do_without_the_rest(Instant now) const;
   };
+  template <class Request>
+  void ask(StorageSet nodes, Request request, Pending pending);
   void finish_answered();
 
   Host& host_;

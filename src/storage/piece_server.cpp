@@ -8,25 +8,29 @@ namespace {
 
 constexpr std::size_t kMostWaiting = 4096;
 constexpr std::size_t kMostInMemory = 48;
+constexpr std::size_t kMostReading = 8;
 constexpr std::size_t kMostListingsAtOnce = 2;  // Of each kind, so that audits hold up no other.
 constexpr Duration kPatience = 3s;
-constexpr Duration kReassureEvery = 400ms;
 // A listing that takes longer is stuck on the disk, and its asker is left to give up.
 constexpr Duration kLongestListing = 60s;
 constexpr Duration kLongestAudit = 30min;
 
 }  // namespace
 
-PieceServer::PieceServer(Host& host, Shelf& shelf, Suspect suspect)
+PieceServer::PieceServer(Host& host, Shelf& shelf, Rebuilder& rebuilder, Suspect suspect, Pressed pressed)
     : host_(host),
       shelf_(shelf),
+      rebuilder_(rebuilder),
       suspect_(std::move(suspect)),
+      pressed_(std::move(pressed)),
       sender_(host, [this](NodeId, const PieceKey&, bool) { start_reads(); }) {}
 
 bool PieceServer::on_message(NodeId from, const Message& message) {
   if (const auto* read = std::get_if<PieceRequest>(&message)) {
-    if (reads_.size() < kMostWaiting) {
-      reads_.push_back({from, read->key});
+    if (const auto rebuilt = from.role == Role::storage ? rebuilder_.take(read->key) : std::nullopt) {
+      sender_.offer(from, *rebuilt);
+    } else if (auto& queue = reads_[from]; queue.size() < kMostWaiting) {
+      queue.push_back(read->key);
       start_reads();
     } else {
       host_.send(from, PieceCancel{read->key});
@@ -43,7 +47,7 @@ bool PieceServer::on_message(NodeId from, const Message& message) {
 
 void PieceServer::on_link(NodeId peer, bool up) {
   if (up) return;
-  std::erase_if(reads_, [&](const Read& read) { return read.from == peer; });
+  reads_.erase(peer);
   std::erase_if(listings_, [&](const Listing& it) { return it.from == peer && !it.started; });
   sender_.on_link(peer, up);
 }
@@ -51,7 +55,7 @@ void PieceServer::on_link(NodeId peer, bool up) {
 void PieceServer::on_tick() {
   sender_.expire(kPatience);
   const Instant now = host_.now();
-  if (now - reassured_ < kReassureEvery) return;
+  if (now - reassured_ < Surveyor::kReassureEvery) return;
   reassured_ = now;
   for (const Listing& listing : listings_) {
     if (now - listing.asked < (listing.request.audit ? kLongestAudit : kLongestListing)) {
@@ -60,10 +64,22 @@ void PieceServer::on_tick() {
   }
 }
 
+// Askers take turns, or one with a long queue would make the others give this node up as silent.
+PieceServer::Read PieceServer::next_read() {
+  auto asker = reads_.upper_bound(served_last_);
+  if (asker == reads_.end()) asker = reads_.begin();
+  served_last_ = asker->first;
+  const Read read{asker->first, asker->second.front()};
+  asker->second.pop_front();
+  if (asker->second.empty()) reads_.erase(asker);
+  return read;
+}
+
 void PieceServer::start_reads() {
-  while (!reads_.empty() && reading_ + sender_.transfers() < kMostInMemory) {
-    const Read read = reads_.front();
-    reads_.pop_front();
+  const std::size_t most_reading = pressed_() ? 1 : kMostReading;
+  while (!reads_.empty() && reading_ < most_reading &&
+         reading_ + sender_.transfers() < kMostInMemory) {
+    const Read read = next_read();
     ++reading_;
     const auto piece = std::make_shared<std::optional<Piece>>();
     host_.offload(
@@ -87,7 +103,8 @@ void PieceServer::start_listings() {
     running[listing.request.audit ? 1 : 0] += listing.started;
   for (auto listing = listings_.begin(); listing != listings_.end(); ++listing) {
     std::size_t& others = running[listing->request.audit ? 1 : 0];
-    if (listing->started || others >= kMostListingsAtOnce) continue;
+    const std::size_t most = listing->request.audit && pressed_() ? 1 : kMostListingsAtOnce;
+    if (listing->started || others >= most) continue;
     ++others;
     listing->started = true;
     const auto found = std::make_shared<ShelfListing>();

@@ -3,19 +3,25 @@
 #include <deque>
 #include <functional>
 #include <list>
+#include <map>
 
 #include "protocol/piece_sender.h"
+#include "storage/rebuilder.h"
 #include "storage/shelf.h"
 
 namespace trainline {
 
-// Answers for what the shelf holds. Every piece is read and checked before it is offered.
+// Answers for what the shelf holds. Every piece is read and checked before it is offered, unless it
+// has just been rebuilt for the asker.
 class PieceServer {
  public:
   // Told of a range in which something was missing or damaged.
   using Suspect = std::function<void(RangeKey)>;
 
-  PieceServer(Host& host, Shelf& shelf, Suspect suspect);
+  // Whether trains are waiting for the disk. It is then read for one piece at a time.
+  using Pressed = std::function<bool()>;
+
+  PieceServer(Host& host, Shelf& shelf, Rebuilder& rebuilder, Suspect suspect, Pressed pressed);
 
   // True if the message was for the server.
   bool on_message(NodeId from, const Message& message);
@@ -33,14 +39,19 @@ class PieceServer {
     Instant asked;
     bool started = false;
   };
+  Read next_read();
   void start_reads();
   void start_listings();
 
   Host& host_;
   Shelf& shelf_;
+  Rebuilder& rebuilder_;
   Suspect suspect_;
+  Pressed pressed_;
   PieceSender sender_;
-  std::deque<Read> reads_;  // Past its capacity, a request is answered as missing.
+  // By asker, and none empty. Past a queue's capacity, a request is answered as missing.
+  std::map<NodeId, std::deque<PieceKey>> reads_;
+  NodeId served_last_;
   std::size_t reading_ = 0;
   std::list<Listing> listings_;  // Past its capacity, a request goes unanswered.
   Instant reassured_{};

@@ -129,7 +129,8 @@ void RangeRepair::resume() {
   if (!errands_.empty()) survey_returned_nodes();
   filling_ = false;  // A gathering may fail at once, and call back.
   const std::size_t most = context_.trains_at_once();
-  while (!errands_.empty() && gathering_ < most && storing_ < most * 8) {
+  const std::uint64_t room = context_.config.hall.storage_memory_bytes / 4;
+  while (!errands_.empty() && gathering_ < most && storing_ < most * 8 && bytes_in_hand_ <= room) {
     const Errand errand = std::move(errands_.front());
     errands_.pop_front();
     gather(errand);
@@ -155,9 +156,12 @@ void RangeRepair::survey_returned_nodes() {
 void RangeRepair::gather(const Errand& errand) {
   ++gathering_;
   const Verdict& verdict = ledger_[errand.row];
-  context_.reader.gather(
+  const std::uint64_t bytes = errand.parts.size() * std::ranges::max(verdict.pieces).size;
+  bytes_in_hand_ += bytes;
+  context_.rebuilder.obtain(
       survey_, verdict, errand.parts,
-      [self = shared_from_this(), train = verdict.train](std::optional<RangeReader::Pieces> got) {
+      [self = shared_from_this(), train = verdict.train, bytes](std::optional<RangeReader::Pieces> got) {
+        self->bytes_in_hand_ -= bytes;
         if (got) {
           for (const Piece& piece : *got | std::views::values) self->keep(piece);
         } else {
@@ -171,6 +175,7 @@ void RangeRepair::gather(const Errand& errand) {
 
 void RangeRepair::keep(const Piece& piece) {
   ++storing_;
+  bytes_in_hand_ += piece.info.digest.size;
   context_.store.store(piece, [self = shared_from_this(), info = piece.info](bool fsynced) {
     if (fsynced) {
       self->held_[info.key] = info.digest;
@@ -180,6 +185,7 @@ void RangeRepair::keep(const Piece& piece) {
       self->errands_.clear();
     }
     --self->storing_;
+    self->bytes_in_hand_ -= info.digest.size;
     self->resume();
   });
 }

@@ -8,6 +8,7 @@
 
 #include "protocol/range_reader.h"
 #include "storage/piece_store.h"
+#include "storage/rebuilder.h"
 #include "storage/share.h"
 
 namespace trainline {
@@ -24,6 +25,7 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
     Shelf& shelf;
     PieceStore& store;
     RangeReader& reader;
+    Rebuilder& rebuilder;
     std::function<unsigned()> trains_at_once;  // How hard to work now; 0 to wait.
   };
   struct Result {
@@ -79,6 +81,7 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   std::deque<Errand> errands_;
   std::size_t gathering_ = 0;
   std::size_t storing_ = 0;
+  std::uint64_t bytes_in_hand_ = 0;  // Being gathered or stored.
   bool filling_ = false;
   bool ended_ = false;
   Result result_;

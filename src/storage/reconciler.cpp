@@ -34,7 +34,7 @@ bool is_moot(const Catalog& catalog, const Command& command) {
 }  // namespace
 
 Reconciler::Reconciler(Host& host, const Config& config, CatalogMirror& mirror, Shelf& shelf,
-                       PieceStore& store, RangeReader& reader)
+                       PieceStore& store, RangeReader& reader, Rebuilder& rebuilder)
     : host_(host),
       config_(config),
       mirror_(mirror),
@@ -44,6 +44,7 @@ Reconciler::Reconciler(Host& host, const Config& config, CatalogMirror& mirror, 
                shelf,
                store,
                reader,
+               rebuilder,
                [this] { return trains_at_once(); }},
       next_scrub_(host.now() + kScrubRest) {}
 
@@ -214,8 +215,8 @@ void Reconciler::repeat_proposals() {
 }
 
 unsigned Reconciler::trains_at_once() const {
-  if (!beam_is_on()) return 6;
-  return context_.store.backlog() > kYieldAtBacklog ? 0 : 2;
+  if (!beam_is_on()) return 16;
+  return context_.store.backlog() > kYieldAtBacklog ? 0 : 4;
 }
 
 bool Reconciler::beam_is_on() const { return host_.now() - beam_at_ < kBeamOffAfter; }

@@ -18,7 +18,7 @@ namespace trainline {
 class Reconciler {
  public:
   Reconciler(Host& host, const Config& config, CatalogMirror& mirror, Shelf& shelf,
-             PieceStore& store, RangeReader& reader);
+             PieceStore& store, RangeReader& reader, Rebuilder& rebuilder);
 
   void on_command(const Command& command);
   // Goes over every range in the catalog or on the shelf.
@@ -26,6 +26,7 @@ class Reconciler {
   void suspect(RangeKey range);
   // Repair slows down, and scrubbing stops, while trains are coming in.
   void note_beam() { beam_at_ = host_.now(); }
+  [[nodiscard]] bool beam_is_on() const;
 
   // Call often, once the mirror is synced.
   void advance();
@@ -65,7 +66,6 @@ class Reconciler {
   void scrub_next();
   void repeat_proposals();
   [[nodiscard]] unsigned trains_at_once() const;
-  [[nodiscard]] bool beam_is_on() const;
 
   Host& host_;
   const Config& config_;

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kTick = 20ms;
 constexpr Duration kBusyTick = 5ms;
+constexpr Duration kPressedAtBacklog = 50ms;
 constexpr Duration kStalledAfter = 3s;
 constexpr Duration kRefuseAfterFailure = 250ms;
 constexpr Duration kWarnAfterFailure = 30s;
@@ -35,8 +36,10 @@ Storage::Storage(Host& host, const Config& config, Shelf& shelf)
       receiver_(host, config.network, config.hall.storage_memory_bytes),
       reader_(host, receiver_, config.hall.storage),
       store_(host, shelf),
-      reconciler_(host, config, mirror_, shelf, store_, reader_),
-      server_(host, shelf, [this](RangeKey range) { reconciler_.suspect(range); }) {
+      rebuilder_(host, reader_, config.hall.storage_memory_bytes / 2),
+      reconciler_(host, config, mirror_, shelf, store_, reader_, rebuilder_),
+      server_(host, shelf, rebuilder_, [this](RangeKey range) { reconciler_.suspect(range); },
+ [this] { return reconciler_.beam_is_on() && store_.backlog() > kPressedAtBacklog; }) {
   receiver_.set_handler(
       Role::builder, {.wanted = [this](NodeId /*from*/, const PieceKey& key) { return wants(key); },
                       .ended =
@@ -47,7 +50,7 @@ Storage::Storage(Host& host, const Config& config, Shelf& shelf)
 
 void Storage::on_message(NodeId from, const Message& message, const Bytes& payload) {
   if (mirror_.on_message(from, message, payload) || reader_.on_message(from, message) ||
-      receiver_.on_message(from, message, payload)) {
+      receiver_.on_message(from, message, payload) || rebuilder_.on_message(from, message)) {
     return;
   }
   server_.on_message(from, message);
@@ -57,6 +60,7 @@ void Storage::on_link(NodeId peer, bool up) {
   mirror_.on_link(peer, up);
   receiver_.on_link(peer, up);
   reader_.on_link(peer, up);
+  rebuilder_.on_link(peer, up);
   server_.on_link(peer, up);
 }
 
@@ -66,6 +70,7 @@ Duration Storage::on_tick() {
   guard_.on_tick();
   receiver_.on_tick();
   reader_.on_tick();
+  rebuilder_.on_tick();
   server_.on_tick();
   if (!guard_.trusted()) return kTick;
   if (std::exchange(must_check_everything_, false)) reconciler_.check_everything();

@@ -33,6 +33,7 @@ class Storage : public Node {
   PieceReceiver receiver_;
   RangeReader reader_;
   PieceStore store_;
+  Rebuilder rebuilder_;
   Reconciler reconciler_;
   PieceServer server_;
   bool must_check_everything_ = true;

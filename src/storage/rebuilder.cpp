@@ -1,0 +1,181 @@
+#include "storage/rebuilder.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace trainline {
+namespace {
+
+constexpr std::size_t kMostJobs = 4096;
+constexpr Duration kKeepReadyFor = 10s;
+constexpr Duration kLongestJob = 60s;  // Its askers are then left to give up.
+
+bool includes(const std::vector<Part>& parts, const std::vector<Part>& wanted) {
+  return std::ranges::all_of(wanted, [&](Part it) { return std::ranges::count(parts, it) != 0; });
+}
+
+// Rebuilding any part yields every module that has no copy.
+std::vector<Part> with_missing_modules(std::vector<Part> parts, const Survey& survey,
+                                       const Verdict& verdict) {
+  const Copies copies = survey.copies_of(verdict);
+  for (const unsigned module : verdict.present().members()) {
+    const Part part = module_part(module);
+    if (!copies.contains(part) && !includes(parts, {part})) parts.push_back(part);
+  }
+  return parts;
+}
+
+}  // namespace
+
+void Rebuilder::obtain(const std::shared_ptr<Survey>& survey, const Verdict& verdict,
+                       const std::vector<Part>& wanted, const Done& done) {
+  reader_.copy_parts(survey, verdict, wanted, [=, this](std::optional<RangeReader::Pieces> got) {
+    if (got) return done(std::move(got));
+    delegate(survey, verdict, wanted, done);
+  });
+}
+
+void Rebuilder::delegate(const std::shared_ptr<Survey>& survey, const Verdict& verdict,
+                         const std::vector<Part>& wanted, const Done& done) {
+  const auto do_it_here = [=, this] {
+    accept(survey, verdict, {.from = host_.self(), .wanted = wanted, .done = done});
+  };
+  RebuildRequest request{.range = survey->range, .verdict = verdict, .wanted = wanted};
+  StorageSet holders;
+  for (const auto& [part, nodes] : survey->copies_of(verdict)) {
+    request.sources.push_back(survey->pieces.at(verdict.key(survey->range, part)));
+    holders = holders | nodes;
+  }
+  // Every asker picks the same node for a train, so they share one rebuild.
+  const std::vector<unsigned> helpers = (holders & reader_.responsive()).members();
+  if (helpers.size() < 2) return do_it_here();
+  const unsigned helper = helpers[raw(verdict.train) % helpers.size()];
+  if (helper == host_.self().index) return do_it_here();
+
+  reader_.order(helper, std::move(request), [=, this](const std::shared_ptr<Survey>& rebuilt) {
+    reader_.copy_parts(rebuilt, verdict, wanted, [=](std::optional<RangeReader::Pieces> got) {
+      if (got) return done(std::move(got));
+      do_it_here();
+    });
+  });
+}
+
+std::optional<Piece> Rebuilder::take(const PieceKey& key) {
+  const auto ready = ready_.extract(key);
+  if (ready.empty()) return std::nullopt;
+  ready_bytes_ -= ready.mapped().piece.bytes.size();
+  return ready.mapped().piece;
+}
+
+bool Rebuilder::on_message(NodeId from, const Message& message) {
+  const auto* request = std::get_if<RebuildRequest>(&message);
+  if (request == nullptr) return false;
+  Order order{from, request->token, request->wanted, {}};
+  if (from.role == Role::storage && request->verdict.has(request->wanted)) {
+    const auto survey = std::make_shared<Survey>(Survey{.range = request->range});
+    for (const Holding& source : request->sources) survey->pieces[source.info.key] = source;
+    accept(survey, request->verdict, std::move(order));
+  } else {
+    fail(order);
+  }
+  return true;
+}
+
+void Rebuilder::on_link(NodeId peer, bool up) {
+  if (up) return;
+  for (Job& job : jobs_) {
+    std::erase_if(job.orders, [&](const Order& order) { return order.from == peer; });
+  }
+  jobs_.remove_if([](const Job& job) { return !job.started && job.orders.empty(); });
+}
+
+void Rebuilder::on_tick() {
+  const Instant now = host_.now();
+  if (now - reassured_ < Surveyor::kReassureEvery) return;
+  reassured_ = now;
+  for (const Job& job : jobs_) {
+    for (const Order& order : job.orders) {
+      if (order.done || now - job.queued > kLongestJob) continue;
+      host_.send(order.from, HoldingsReply{.token = order.token, .pending = true});
+    }
+  }
+  for (auto next = ready_.begin(); next != ready_.end();) {
+    const auto& [key, ready] = *next++;
+    if (now - ready.made > kKeepReadyFor) take(PieceKey(key));
+  }
+}
+
+void Rebuilder::accept(std::shared_ptr<Survey> survey, const Verdict& verdict, Order order) {
+  if (deliver(order, survey->range, verdict)) return;
+  const auto same = std::ranges::find_if(jobs_, [&](const Job& job) {
+    return job.verdict.key(job.survey->range, {}) == verdict.key(survey->range, {}) &&
+           includes(job.parts, order.wanted);
+  });
+  if (same != jobs_.end()) return same->orders.push_back(std::move(order));
+  if (jobs_.size() >= kMostJobs) return fail(order);
+  std::vector<Part> parts = with_missing_modules(order.wanted, *survey, verdict);
+  jobs_.push_back({std::move(survey), verdict, std::move(parts), {std::move(order)}, host_.now()});
+  start_jobs();
+}
+
+// A gathering may end at once and change the list, so each job is looked for afresh.
+void Rebuilder::start_jobs() {
+  for (;;) {
+    const auto job = std::ranges::find(jobs_, false, &Job::started);
+    if (job == jobs_.end()) return;
+    const std::uint64_t bytes = stored_bytes(job->verdict);
+    if (working_bytes_ != 0 && working_bytes_ + bytes > memory_limit_ / 4 * 3) return;
+    working_bytes_ += bytes;
+    job->started = true;
+    reader_.gather(job->survey, job->verdict, job->parts,
+                   [this, job](const auto& pieces) { finish(job, pieces); });
+  }
+}
+
+void Rebuilder::finish(std::list<Job>::iterator place,
+                       const std::optional<RangeReader::Pieces>& pieces) {
+  const Job job = std::move(*place);
+  jobs_.erase(place);
+  working_bytes_ -= stored_bytes(job.verdict);
+  if (pieces) {
+    while (ready_bytes_ > memory_limit_ / 4) drop_oldest();
+    for (const Piece& piece : *pieces | std::views::values) {
+      take(piece.info.key);
+      ready_[piece.info.key] = {piece, host_.now()};
+      ready_bytes_ += piece.bytes.size();
+    }
+  }
+  for (const Order& order : job.orders) {
+    if (!deliver(order, job.survey->range, job.verdict)) fail(order);
+  }
+  start_jobs();
+}
+
+bool Rebuilder::deliver(const Order& order, RangeKey range, const Verdict& verdict) {
+  HoldingsReply reply{.token = order.token};
+  for (const Part part : order.wanted) {
+    const auto found = ready_.find(verdict.key(range, part));
+    if (found == ready_.end()) return false;
+    reply.pieces.push_back(found->second.piece.info);
+  }
+  if (order.done) {
+    RangeReader::Pieces pieces;
+    for (const PieceInfo& info : reply.pieces) pieces[info.key.part] = take(info.key).value();
+    order.done(std::move(pieces));
+  } else {
+    host_.send(order.from, reply);
+  }
+  return true;
+}
+
+void Rebuilder::fail(const Order& order) {
+  if (order.done) return order.done(std::nullopt);
+  host_.send(order.from, HoldingsReply{.token = order.token});
+}
+
+void Rebuilder::drop_oldest() {
+  const auto made = [](const auto& entry) { return entry.second.made; };
+  take(PieceKey(std::ranges::min_element(ready_, {}, made)->first));
+}
+
+}  // namespace trainline

@@ -1,0 +1,93 @@
+// The nodes that have a train's pieces share the work of rebuilding the lost ones.
+
+#include <ranges>
+
+#include "sim/script.h"
+
+namespace trainline::sim {
+namespace {
+
+class Rebuilding : public Script {
+ protected:
+  static constexpr NodeId kLost = storage_node(0);
+  static constexpr unsigned kTrains = 70;
+  static constexpr unsigned kModules = 16;
+
+  // A finished run in the real hall's layout. From then on, pieces are counted as they arrive.
+  const trainline::Run& record() {
+    Plan plan = small_hall();
+    plan.config.detector.shape.modules = kModules;
+    plan.config.hall.storage = 8;
+    plan.config.hall.trains_per_file = 256;
+    plan.byte_time = 100us;
+    hall = &open(plan);
+    const auto& run = start(kTrains);
+    rest();
+    hall->network.tap = [this](NodeId from, NodeId to, const Message& message) {
+      if (from != to && std::holds_alternative<PieceOffer>(message)) ++taken_in[to];
+      if (std::holds_alternative<RebuildRequest>(message)) ++orders;
+      return passes(to, message);
+    };
+    return run;
+  }
+  void refill() { suffer(swap_disk(*hall, kLost.index, {}), 100ms); }
+  [[nodiscard]] unsigned most_taken_in() const {
+    return std::ranges::max(taken_in | std::views::values);
+  }
+
+  Hall* hall = nullptr;
+  std::map<NodeId, unsigned> taken_in;
+  unsigned orders = 0;
+  std::function<bool(NodeId, const Message&)> passes = [](NodeId, const Message&) { return true; };
+};
+
+TEST_P(Rebuilding, AnEmptyNodeTakesInOnlyWhatItStores) {
+  const auto& run = record();
+  refill();
+  rest();
+  EXPECT_EQ(orders, kTrains);
+  EXPECT_LT(most_taken_in(), kTrains * 5 / 2);
+  EXPECT_TRUE(reads_back(run));
+}
+
+TEST_P(Rebuilding, TheHeirsOfADeadNodeShareOneRebuildOfEachTrain) {
+  const auto& run = record();
+  const Fault fault = crash(*hall, kLost);
+  until([&] { return run.placement(0)->version == 2 && run.placement(0)->settled(); });
+  unsigned total = 0;
+  for (const auto& [node, pieces] : taken_in) total += pieces;
+  EXPECT_LT(total, kTrains * kModules * 3 / 2);
+  EXPECT_LT(most_taken_in(), kTrains * 5);
+  EXPECT_TRUE(reads_back(run));
+  suffer(fault, 1s);
+  rest();
+}
+
+TEST_P(Rebuilding, GoesOnWhenAHelperIgnoresItsOrders) {
+  const auto& run = record();
+  passes = [](NodeId to, const Message& message) {
+    return to != storage_node(4) || !std::holds_alternative<RebuildRequest>(message);
+  };
+  refill();
+  rest();
+  EXPECT_TRUE(reads_back(run));
+}
+
+TEST_P(Rebuilding, GoesOnWhenAHelperCannotReachAnotherNode) {
+  const auto& run = record();
+  const Fault fault = cut(*hall, storage_node(4), {storage_node(5)}, Way::both);
+  refill();
+  const auto is_refilled = [&] {
+    const nlohmann::json status = hall->status(kLost);
+    return status["repaired_bytes"] > 0 && status["ranges_to_check"] == 0;
+  };
+  until(is_refilled);
+  suffer(fault, 1s);
+  rest();
+  EXPECT_TRUE(reads_back(run));
+}
+
+INSTANTIATE_TEST_SUITE_P(Sim, Rebuilding, kScriptSeeds);
+
+}  // namespace
+}  // namespace trainline::sim
