@@ -48,7 +48,9 @@ void PieceReceiver::on_tick() {
   const Instant now = host_.now();
   std::vector<Id> stalled;
   for (const auto& [id, transfer] : transfers_) {
-    if (!transfer.buffer.empty() && now - transfer.active > kPatience) stalled.push_back(id);
+    // What was asked for may wait long for its turn, while its sender is sending other pieces.
+    const Instant active = id.second.role == Role::storage ? last_heard(id.second) : transfer.active;
+    if (!transfer.buffer.empty() && now - active > kPatience) stalled.push_back(id);
   }
   for (const Id& id : stalled) refuse(id);
   grant();

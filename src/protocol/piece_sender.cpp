@@ -22,7 +22,10 @@ void PieceSender::cancel(NodeId to, const PieceKey& key) {
 
 void PieceSender::expire(Duration patience) {
   const Instant now = host_.now();
-  fail_where([&](const auto& entry) { return now - entry.second.active > patience; });
+  // A transfer may wait long for its turn, while its receiver is pulling others.
+  fail_where([&](const auto& entry) {
+    return now - std::max(entry.second.offered, pulled_[entry.first.first]) > patience;
+  });
 }
 
 bool PieceSender::on_message(NodeId from, const Message& message) {
@@ -38,7 +41,7 @@ bool PieceSender::on_message(NodeId from, const Message& message) {
     return true;
   }
   Transfer& transfer = found->second;
-  transfer.active = host_.now();
+  pulled_[from] = host_.now();
   const std::size_t end = std::min(std::size_t{pull->offset} + pull->size, transfer.bytes.size());
   for (std::uint32_t offset = pull->offset; offset < end; offset += kMessageBytes) {
     host_.send(from, PieceData{pull->key, offset},
@@ -48,7 +51,9 @@ bool PieceSender::on_message(NodeId from, const Message& message) {
 }
 
 void PieceSender::on_link(NodeId peer, bool up) {
-  if (!up) fail_where([&](const auto& entry) { return entry.first.first == peer; });
+  if (up) return;
+  fail_where([&](const auto& entry) { return entry.first.first == peer; });
+  pulled_.erase(peer);
 }
 
 void PieceSender::fail_where(const std::function<bool(const Transfers::value_type&)>& is_over) {

@@ -35,7 +35,7 @@ class PieceSender {
  private:
   struct Transfer {
     Bytes bytes;
-    Instant active;
+    Instant offered;
   };
   using Transfers = std::map<std::pair<NodeId, PieceKey>, Transfer>;
   void fail_where(const std::function<bool(const Transfers::value_type&)>& is_over);
@@ -43,6 +43,7 @@ class PieceSender {
   Host& host_;
   Ended ended_;
   Transfers transfers_;
+  std::map<NodeId, Instant> pulled_;  // When each receiver last granted bytes.
 };
 
 }  // namespace trainline
