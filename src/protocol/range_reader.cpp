@@ -172,13 +172,18 @@ void RangeReader::on_tick() {
 void RangeReader::survey(RangeKey range, bool audit,
                          std::function<void(std::shared_ptr<Survey>)> done,
                          std::vector<Verdict> needed) {
-  surveyor_.survey(range, responsive(), audit, kSurveyPatience,
-                   passing_over_the_silent(std::move(done)), std::move(needed));
+  surveyor_.survey(
+      range, responsive(), audit, kSurveyPatience,
+      [this, done = std::move(done)](std::shared_ptr<Survey> survey) {
+        pass_over(survey->silent);
+        done(std::move(survey));
+      },
+      std::move(needed));
 }
 
+// A node that does not answer is not passed over, as the asker now needs its pieces.
 void RangeReader::order(unsigned node, RebuildRequest request, Surveyor::Done done) {
-  surveyor_.order(node, std::move(request), kSurveyPatience,
-                  passing_over_the_silent(std::move(done)));
+  surveyor_.order(node, std::move(request), kSurveyPatience, std::move(done));
 }
 
 void RangeReader::gather(const std::shared_ptr<Survey>& survey, const Verdict& verdict,
@@ -256,13 +261,6 @@ std::optional<unsigned> RangeReader::choose(StorageSet nodes) {
   const NodeId self = host_.self();
   if (self.role == Role::storage && nodes.contains(self.index)) return self.index;
   return nodes.members()[host_.random() % nodes.size()];
-}
-
-Surveyor::Done RangeReader::passing_over_the_silent(Surveyor::Done done) {
-  return [this, done = std::move(done)](std::shared_ptr<Survey> survey) {
-    pass_over(survey->silent);
-    done(std::move(survey));
-  };
 }
 
 void RangeReader::pass_over(StorageSet silent) {

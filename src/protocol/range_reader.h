@@ -64,7 +64,6 @@ class RangeReader {
   // This node itself if it can be, or else any responsive one.
   std::optional<unsigned> choose(StorageSet nodes);
   void pass_over(StorageSet silent);
-  Surveyor::Done passing_over_the_silent(Surveyor::Done done);
   void copy_from(PieceKey key, Digest digest, StorageSet likely, StorageSet untried,
                  std::function<void(std::optional<Piece>)> done);
 

@@ -37,12 +37,14 @@ void Rebuilder::obtain(const std::shared_ptr<Survey>& survey, const Verdict& ver
 
 void Rebuilder::delegate(const std::shared_ptr<Survey>& survey, const Verdict& verdict,
                          const std::vector<Part>& wanted, const Done& done) {
+  const Copies copies = survey->copies_of(verdict);
+  if (!can_rebuild(verdict.present(), copies)) return done(std::nullopt);
   const auto do_it_here = [=, this] {
     accept(survey, verdict, {.from = host_.self(), .wanted = wanted, .done = done});
   };
   RebuildRequest request{.range = survey->range, .verdict = verdict, .wanted = wanted};
   StorageSet holders;
-  for (const auto& [part, nodes] : survey->copies_of(verdict)) {
+  for (const auto& [part, nodes] : copies) {
     request.sources.push_back(survey->pieces.at(verdict.key(survey->range, part)));
     holders = holders | nodes;
   }

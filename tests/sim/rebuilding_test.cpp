@@ -19,6 +19,7 @@ class Rebuilding : public Script {
     plan.config.detector.shape.modules = kModules;
     plan.config.hall.storage = 8;
     plan.config.hall.trains_per_file = 256;
+    plan.config.network.port_queue_bytes = 1024;  // Scaled down with the frames.
     plan.byte_time = 100us;
     hall = &open(plan);
     const auto& run = start(kTrains);
@@ -40,6 +41,14 @@ class Rebuilding : public Script {
   unsigned orders = 0;
   std::function<bool(NodeId, const Message&)> passes = [](NodeId, const Message&) { return true; };
 };
+
+TEST_P(Rebuilding, IsNotNeededByAReaderWhosePiecesWaitLongForTheirTurn) {
+  const auto& run = record();
+  const Duration began = world.now();
+  EXPECT_TRUE(reads_back(run));
+  EXPECT_GT(world.now() - began, 10s);
+  EXPECT_EQ(most_taken_in(), kTrains * kModules + 1);  // And the ledger.
+}
 
 TEST_P(Rebuilding, AnEmptyNodeTakesInOnlyWhatItStores) {
   const auto& run = record();
