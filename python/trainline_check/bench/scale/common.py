@@ -35,7 +35,9 @@ def networked(spec: HallSpec, data_dir: Path) -> Iterator[tuple[OwnHall, Network
         own_ports() as base_port,
         closing(Network(spec.nodes("storage"))) as network,
     ):
-        spec = replace(spec, hosts={node: network.addresses.get(node, HOME) for node in spec.nodes()})
+        spec = replace(
+            spec, hosts={node: network.addresses.get(node, HOME) for node in spec.nodes()}
+        )
         with closing(OwnHall(spec, Path(folder), base_port)) as hall:
             hall.wrappers = {node: network.prefix(node) for node in network.addresses}
             hall.start()

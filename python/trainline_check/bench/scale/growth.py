@@ -32,7 +32,7 @@ def one_shift(data_dir: Path, trains: int, rate: float, modules: int) -> None:
 
 
 def many_runs(data_dir: Path, runs: int, modules: int) -> None:
-    """Records short runs of tiny trains and keeps them all, then times restarts. Sizes are in MB."""
+    """Records short runs of tiny trains and keeps them, then times restarts. Sizes are in MB."""
     with started(_spec(modules, rate=100), data_dir) as hall:
         hall.take_dark()
         sizes, restarts = Table(), [{"runs": 0, **_restart_times(hall)}]
@@ -85,7 +85,9 @@ def _restart_times(hall: OwnHall) -> dict[str, float]:
         return up - began, recorded - began, time.monotonic() - began
 
     names = "all up, s", "a run saved, s", "all files checked, s"
-    return dict(zip(names, map(median, zip(*(restart() for _ in range(3)), strict=True)), strict=True))
+    return dict(
+        zip(names, map(median, zip(*(restart() for _ in range(3)), strict=True)), strict=True)
+    )
 
 
 def _ledger_s(hall: OwnHall, run: int, trains: int) -> float:

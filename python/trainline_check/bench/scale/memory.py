@@ -25,7 +25,7 @@ def endure(data_dir: Path, minutes: float) -> None:
         runs = trains = unsaved = 0
         for row in range(1, _ROWS + 1):
             dark = hall.take_dark().run
-            samples = []
+            samples: list[dict[str, float]] = []
             while not samples or time.monotonic() - began < 60 * minutes * row / _ROWS:
                 mode = ("offset", "photons", "raw")[runs % 3]
                 run = hall.record("--processing", mode, seconds=_RUN_S)

@@ -16,6 +16,7 @@ from .common import Table, networked, started
 
 _LINK_BYTES_PER_S = 1.25e9
 _BESIDE_S = 5  # The least time for which a job is repeated beside a run.
+_JOB = "job".rjust(16)
 
 Job = Callable[[], tuple[float, float]]  # Returns bytes and seconds.
 
@@ -27,8 +28,6 @@ def repair(data_dir: Path, trains: int, rate: float, shrink: int) -> None:
         hall.take_dark(3)
         run = hall.record("--trains", trains)
         run.wait(trains / rate + 300)
-        assert run.sealed_at is not None
-        print(f"last trigger to sealed files: {run.sealed_at - run.trigger_of(run.last):.2f} s")
 
         jobs: dict[str, Job] = {
             "nothing": _rest,
@@ -39,12 +38,32 @@ def repair(data_dir: Path, trains: int, rate: float, shrink: int) -> None:
         table = Table()
         for name, job in jobs.items():
             size, seconds = job()
-            alone = {"job".rjust(16): name, "GB/s alone": shrink * size / seconds / 1e9}
-            table.add(alone | _beside_a_run(hall, job, shrink))
+            beside = _beside_a_run(hall, job, shrink)
+            table.add({_JOB: name, "GB/s alone": shrink * size / seconds / 1e9, **beside})
         hall.cli("verify", run.run).ok()
         size, seconds = _take_over(hall, run.run)
-        table.add({"job".rjust(16): "replace a node", "GB/s alone": shrink * size / seconds / 1e9})
+        table.add({_JOB: "replace a node", "GB/s alone": shrink * size / seconds / 1e9})
         hall.cli("verify", run.run).ok()
+
+
+def seal(data_dir: Path) -> None:
+    """Times the sealing of full files: of full-size frames, and as many as each node really has."""
+    table = Table()
+    for shape, storage in (Shape(1, 352, 512, 128), 2), (Shape(16, 352, 16, 128), 8):
+        with started(spec := HallSpec(shape, builders=4, storage=storage), data_dir) as hall:
+            hall.take_dark(3)
+            run = hall.record("--trains", spec.trains_per_file)
+            run.wait()
+        assert run.sealed_at is not None
+        decided_at = max(row.decided_at for row in run.history.heard().values())
+        table.add(
+            {
+                "modules": shape.modules,
+                "rows": shape.rows,
+                "last trigger to last verdict, s": decided_at - run.trigger_of(run.last),
+                "and on to sealed files, s": run.sealed_at - decided_at,
+            }
+        )
 
 
 @contextmanager
