@@ -1,1 +1,1 @@
-trainline_component(client trainline_protocol trainline_net trainline_files)
+trainline_component(client trainline_protocol trainline_net trainline_files trainline_storage)

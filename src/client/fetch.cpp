@@ -22,9 +22,7 @@ constexpr std::int64_t kMostBytesHeld = std::int64_t{768} << 20;
 constexpr std::size_t kMostOpenRanges = 4;
 
 bool is_of_another_run(const std::string& name, const Run& run) {
-  if (!name.ends_with(".h5") || !(name.starts_with("RAW-R") || name.starts_with("CORR-R"))) {
-    return false;
-  }
+  if (!is_exdf_name(name)) return false;
   if (name == readings_file_name(run) || name == ledger_file_name(run)) return false;
   const std::optional<FileKey> key = parse_file_name(run.id, name);
   return !key || key->range.index >= decided_ranges(run) ||

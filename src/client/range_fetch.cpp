@@ -6,6 +6,7 @@
 
 #include "client/run_facts.h"
 #include "files/names.h"
+#include "storage/share.h"
 
 namespace trainline {
 namespace {
@@ -18,14 +19,9 @@ constexpr std::size_t kMostTrainsInFlight = 32;
 RangeFetch::RangeFetch(Session& session, RangeKey range, LedgerBlock saved,
                        const std::filesystem::path& folder, FetchReport& report)
     : session_(session), range_(range), saved_(std::move(saved)), report_(report) {
-  const RunSettings& settings = session.run(range.run).settings;
-  FileContents contents{.settings = settings};
-  for (const Verdict& verdict : saved_) contents.trains.push_back(verdict.train);
-  const Run* dark = session.catalog().find(settings.dark_run);
-  for (unsigned module = 0; module < settings.shape.modules; ++module) {
-    if (dark != nullptr) contents.constants_crc = dark->constants.at(module).digest.crc;
+  for (unsigned module = 0; module < session.run(range.run).settings.shape.modules; ++module) {
     lanes_.try_emplace(module, session.host(), folder, FileKey{range, module_part(module)},
-                       contents);
+                       contents_of(session.catalog(), range.run, saved_, module));
   }
 }
 

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "client/deadline.h"
+#include "protocol/proposer.h"
+
 namespace trainline {
 namespace {
 
@@ -11,8 +14,6 @@ using Kind = ClientError::Kind;
 constexpr Duration kNotice = 500ms;
 // Later changes must wait for one that is pending.
 constexpr Duration kFurthestAhead = 1h;
-constexpr Duration kRepeat = 300ms;
-constexpr Duration kPatience = 10s;
 
 void apply(const RetuneRequest& request, const Shape& shape, Tuning& tuning) {
   tuning.lit_photons = request.lit_photons.value_or(tuning.lit_photons);
@@ -40,30 +41,22 @@ void apply(const RetuneRequest& request, const Shape& shape, Tuning& tuning) {
 class Retuning {
  public:
   Retuning(Session& session, RetuneRequest request, Tuning& made)
-      : session_(session), request_(std::move(request)), made_(made) {}
+      : session_(session),
+        request_(std::move(request)),
+        made_(made),
+        proposer_(session.host(), session.mirror()),
+        deadline_(session, "the change may or may not have been made", "tune") {}
 
   bool operator()() {
     const Catalog& catalog = session_.catalog();
-    const Instant now = session_.host().now();
-    if (tries_ == 0) {
-      give_up_at_ = now + kPatience;
-    } else if (catalog.tuning_at(made_.from) == made_) {
-      return true;
-    }
+    if (proposer_.has_begun() && catalog.tuning_at(made_.from) == made_) return true;
     // A proposal is replaced only once the catalog can no longer accept it.
-    if (tries_ == 0 || catalog.newest_tuning().revision >= made_.revision ||
+    if (!proposer_.has_begun() || catalog.newest_tuning().revision >= made_.revision ||
         made_.from < catalog.retunable_from()) {
       draft(catalog);
     }
-    if (now > give_up_at_) {
-      throw ClientError(Kind::unknown,
-                        "no control node confirmed the change in time, so it may or may not have "
-                        "been made; check with `trainline tune`");
-    }
-    if (now >= propose_at_) {
-      session_.mirror().propose({Retune{made_}}, tries_++);
-      propose_at_ = now + kRepeat;
-    }
+    deadline_.enforce();
+    proposer_.pursue({Retune{made_}});
     return false;
   }
 
@@ -90,9 +83,8 @@ class Retuning {
   Session& session_;
   RetuneRequest request_;
   Tuning& made_;
-  unsigned tries_ = 0;
-  Instant propose_at_{};
-  Instant give_up_at_{};
+  Proposer proposer_;
+  Deadline deadline_;
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "client/deadline.h"
 #include "protocol/petition.h"
 
 namespace trainline {
@@ -10,28 +11,6 @@ namespace {
 using Kind = ClientError::Kind;
 
 constexpr Duration kRepeat = 300ms;
-constexpr Duration kPatience = 10s;  // Then the outcome is unknown.
-
-// Ends a step that has tried for too long.
-class Deadline {
- public:
-  Deadline(Session& session, std::string doubt) : session_(session), doubt_(std::move(doubt)) {}
-
-  void enforce() {
-    const Instant now = session_.host().now();
-    if (!at_) at_ = now + kPatience;
-    if (now < *at_) return;
-    throw ClientError(Kind::unknown,
-                      fmt::format("no control node confirmed the request within {:.0f} s, so {}; "
-                                  "check with `trainline run list`",
-                                  to_seconds(kPatience), doubt_));
-  }
-
- private:
-  Session& session_;
-  std::string doubt_;
-  std::optional<Instant> at_;
-};
 
 // The run that a control node has acted on. Throws if it has said no.
 std::optional<RunId> granted(const std::optional<Reply>& reply) {
@@ -76,16 +55,13 @@ void require_deletable(const Run& run) {
 }
 
 Session::Step delete_step(Session& session, RunId run) {
-  return [&session, run, tries = 0U, propose_at = Instant{},
+  return [&session, run, proposer = Proposer(session.host(), session.mirror()),
           deadline = Deadline(session, "the run may or may not have been deleted")]() mutable {
-    if (tries == 0) require_deletable(session.run(run));
+    if (!proposer.has_begun()) require_deletable(session.run(run));
     const Run* found = session.catalog().find(run);
     if (found == nullptr || found->deleted) return true;
     deadline.enforce();
-    if (session.host().now() >= propose_at) {
-      session.mirror().propose({DeleteRun{run}}, tries++);
-      propose_at = session.host().now() + kRepeat;
-    }
+    proposer.pursue({DeleteRun{run}});
     return false;
   };
 }

@@ -10,9 +10,6 @@
 namespace trainline {
 namespace {
 
-constexpr std::array<std::string_view, 3> kProcessings{"raw", "offset", "photons"};
-constexpr std::array<std::string_view, 2> kKeeps{"all", "hits"};
-
 std::size_t index_in(std::span<const std::string_view> names, std::string_view name) {
   const auto found = std::ranges::find(names, name);
   if (found != names.end()) return found - names.begin();
@@ -32,10 +29,6 @@ RunState state_of(const Run& run, WallTime now) {
 std::string_view state_name(RunState state) {
   return std::array{"recording", "draining", "finished"}.at(raw(state));
 }
-
-std::string_view processing_name(Processing processing) { return kProcessings.at(raw(processing)); }
-
-std::string_view keep_name(Keep keep) { return kKeeps.at(raw(keep)); }
 
 Processing processing_named(std::string_view name) {
   return static_cast<Processing>(index_in(kProcessings, name));

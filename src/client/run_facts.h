@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "catalog/mode_names.h"
 #include "catalog/run.h"
 
 namespace trainline {
@@ -15,9 +16,7 @@ enum class RunState : std::uint8_t { recording, draining, finished };
 RunState state_of(const Run& run, WallTime now);
 std::string_view state_name(RunState state);
 
-std::string_view processing_name(Processing processing);
-std::string_view keep_name(Keep keep);
-// Both throw ClientError for a name that is none of the above.
+// Both throw ClientError for a name that is not one.
 Processing processing_named(std::string_view name);
 Keep keep_named(std::string_view name);
 

@@ -3,12 +3,12 @@
 #include <fmt/format.h>
 
 #include "config/addresses.h"
+#include "protocol/proposer.h"
 
 namespace trainline {
 namespace {
 
 constexpr Duration kTick = 5ms;
-constexpr Duration kRepeatProposal = 300ms;
 constexpr Duration kReadPatience = 12s;  // Outlasts the reader's grudge against a silent node.
 constexpr Duration kRetryPause = 250ms;
 constexpr unsigned kFewestTries = 3;
@@ -98,15 +98,15 @@ Session::Step Session::sync(Duration patience) {
 }
 
 Session::Step Session::catch_up(Duration patience) {
-  return [this, patience, tries = 0U, began = Instant{}]() mutable {
-    if (tries == 0) {
+  return [this, patience, proposer = Proposer(host_, mirror_), began = Instant{}]() mutable {
+    if (!proposer.has_begun()) {
       began = host_.now();
       barrier_ = host_.random();
     }
     if (!barrier_) return true;
-    const Duration waited = host_.now() - began;
-    if (waited >= patience) throw ClientError(ClientError::Kind::unknown, why_cut_off());
-    if (waited >= tries * kRepeatProposal) mirror_.propose({Barrier{*barrier_}}, tries++);
+    if (host_.now() - began >= patience)
+      throw ClientError(ClientError::Kind::unknown, why_cut_off());
+    proposer.pursue({Barrier{*barrier_}});
     return false;
   };
 }

@@ -30,7 +30,7 @@ std::optional<Objection> lack_of_room(const Config& config, const HallView& view
                                       std::optional<std::uint64_t> trains) {
   const StorageSet working = view.working_storage();
   const double modules = settings.shape.modules;
-  const double parity = static_cast<double>(lay_out(settings, working, {}).parity.size());
+  const double parity = parity_rows(settings, working.size());
   const double count = static_cast<double>(trains.value_or(kOpenEndedRoom / settings.beat.period));
   const double each = count * static_cast<double>(settings.shape.fragment_bytes()) *
                       (modules + parity) / working.size() / expected_reduction(settings);

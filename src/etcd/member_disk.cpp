@@ -8,16 +8,17 @@
 #include <random>
 #include <system_error>
 
+#include "base/descriptor.h"
+
 namespace trainline::etcd {
 namespace {
 
 namespace fs = std::filesystem;
 
 void flush(const fs::path& path) {
-  const int file = open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  const int error = file < 0 || fsync(file) != 0 ? errno : 0;
-  if (file >= 0) close(file);
-  if (error != 0) throw std::system_error(error, std::generic_category(), path.string());
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC), path.c_str());
+  if (fsync(file.get()) != 0)
+    throw std::system_error(errno, std::generic_category(), path.string());
 }
 
 // Zero if there is no such note.

@@ -5,6 +5,7 @@
 #include <array>
 #include <stdexcept>
 
+#include "catalog/mode_names.h"
 #include "files/exdf_index.h"
 #include "files/names.h"
 
@@ -15,9 +16,6 @@ using hdf5::checked;
 using hdf5::create_group;
 using hdf5::Handle;
 using hdf5::write_array;
-
-constexpr const char* kProcessingNames[] = {"raw", "offset", "photons"};
-constexpr const char* kKeepNames[] = {"all", "hits"};
 
 struct Columns {
   // For each train.
@@ -66,8 +64,8 @@ Columns tabulate(FileKey key, const Log& log, const FileContents& contents) {
 void write_attributes(hid_t root, const FileContents& contents) {
   const RunSettings& run = contents.settings;
   hdf5::set_attribute(root, "trainline_format", kFileFormatVersion);
-  hdf5::set_attribute(root, "processing", kProcessingNames[raw(run.processing)]);
-  hdf5::set_attribute(root, "keep", kKeepNames[raw(run.keep)]);
+  hdf5::set_attribute(root, "processing", std::string(processing_name(run.processing)).c_str());
+  hdf5::set_attribute(root, "keep", std::string(keep_name(run.keep)).c_str());
   hdf5::set_attribute(root, "is_dark", run.dark ? 1U : 0U);
   hdf5::set_attribute(root, "dark_run", raw(run.dark_run));
   hdf5::set_attribute(root, "constants_crc32c", contents.constants_crc);

@@ -17,6 +17,12 @@ namespace fs = std::filesystem;
 // Small pieces are gathered into writes of this size.
 constexpr std::size_t kWriteBytes = 4 << 20;
 
+void write_padded(PartFile& file, std::uint64_t offset, std::span<const std::byte> bytes) {
+  const Bytes pages = zeroed_pages(bytes.size());
+  std::ranges::copy(bytes, pages.data());
+  file.disk().write(offset, {&pages, 1});
+}
+
 // One chunk for each frame position of each module.
 Hdf5Overlay describe_offsets(const Shape& shape, RunId dark_run, std::uint64_t module_stride,
                              std::uint64_t end) {
@@ -93,19 +99,13 @@ fs::path export_offsets(const fs::path& folder, const Shape& shape, RunId dark_r
   const std::uint64_t stride = page_ceil(shape.fragment_bytes());
   for (unsigned module = 0; module < shape.modules; ++module) {
     const Bytes constants = constants_of(module);
-    const Bytes pages = zeroed_pages(stride);
-    std::ranges::copy(std::as_bytes(offsets_in(shape, constants)), pages.data());
-    file.disk().write(kLogStart + module * stride, {&pages, 1});
+    write_padded(file, kLogStart + module * stride, std::as_bytes(offsets_in(shape, constants)));
   }
 
   const std::uint64_t end = kLogStart + shape.modules * stride;
   const Hdf5Overlay overlay = describe_offsets(shape, dark_run, stride, end);
-  for (const auto& [offset, bytes] :
-       {std::pair{end, &overlay.metadata}, {std::uint64_t{0}, &overlay.superblock}}) {
-    const Bytes pages = zeroed_pages(bytes->size());
-    std::ranges::copy(*bytes, pages.data());
-    file.disk().write(offset, {&pages, 1});
-  }
+  write_padded(file, end, overlay.metadata);
+  write_padded(file, 0, overlay.superblock);
   return file.finish();
 }
 

@@ -37,8 +37,16 @@ std::string open_name(FileKey key) { return stem(key) + ".log"; }
 std::string sealed_name(FileKey key) { return stem(key) + ".sealed"; }
 
 std::string visible_name(FileKey key, Processing processing) {
-  return fmt::format("{}-R{:04}-AGIPD{:02}{}.h5", processing == Processing::raw ? "RAW" : "CORR",
-                     raw(key.range.run), key.part.index, sequence(key.range));
+  return exdf_name(key.range, processing, fmt::format("AGIPD{:02}", key.part.index));
+}
+
+std::string exdf_name(RangeKey range, Processing processing, std::string_view source) {
+  return fmt::format("{}-R{:04}-{}{}.h5", processing == Processing::raw ? "RAW" : "CORR",
+                     raw(range.run), source, sequence(range));
+}
+
+bool is_exdf_name(std::string_view name) {
+  return name.ends_with(".h5") && (name.starts_with("RAW-R") || name.starts_with("CORR-R"));
 }
 
 std::vector<std::string> possible_names(FileKey key) {

@@ -20,6 +20,11 @@ std::string visible_name(FileKey key, Processing processing);
 // All of those, the open name first.
 std::vector<std::string> possible_names(FileKey key);
 
+// As visible_name, with any source in the place of AGIPD07.
+std::string exdf_name(RangeKey range, Processing processing, std::string_view source);
+// Whether readers would take a file of this name for part of some run.
+bool is_exdf_name(std::string_view name);
+
 // Nothing unless the functions above give exactly this name.
 std::optional<RunId> parse_run_folder_name(std::string_view name);
 std::optional<FileKey> parse_file_name(RunId run, std::string_view name);

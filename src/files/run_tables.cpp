@@ -11,6 +11,7 @@
 #include "base/overloaded.h"
 #include "files/exdf_index.h"
 #include "files/hdf5.h"
+#include "files/names.h"
 #include "files/part_file.h"
 #include "files/result_table.h"
 #include "processing/constants.h"
@@ -31,9 +32,7 @@ constexpr const char* kResultsSource = "HLS_DAQ/RESULTS/0:output/results";
 constexpr double kUnknown = std::numeric_limits<double>::quiet_NaN();
 
 std::string table_name(const Run& run, const char* table) {
-  return fmt::format("{}-R{:04}-{}-S00000.h5",
-                     run.settings.processing == Processing::raw ? "RAW" : "CORR", raw(run.id),
-                     table);
+  return exdf_name({run.id, 0}, run.settings.processing, table);
 }
 
 std::uint64_t nanoseconds(WallTime time) { return time.time_since_epoch().count(); }

@@ -6,7 +6,6 @@ namespace {
 using Result = Reply::Result;
 
 constexpr Duration kSilence = 700ms;  // Then another control node is asked.
-constexpr Duration kWithdrawAgainAfter = 300ms;
 
 }  // namespace
 
@@ -50,10 +49,7 @@ std::optional<Reply> StartPetition::pursue(const std::optional<Reply>& heard) {
   if (refusal_->result != Result::refused || petition_.copies_sent() == 1 ||
       catalog.is_withdrawn(id_))
     return refusal_;
-  if (host_.now() >= withdraw_at_) {
-    mirror_.propose({WithdrawStart{id_}}, withdrawals_++);
-    withdraw_at_ = host_.now() + kWithdrawAgainAfter;
-  }
+  withdrawal_.pursue({WithdrawStart{id_}});
   return std::nullopt;
 }
 

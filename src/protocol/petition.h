@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "protocol/catalog_mirror.h"
+#include "protocol/proposer.h"
 
 namespace trainline {
 
@@ -32,20 +32,21 @@ class Petition {
 class StartPetition {
  public:
   StartPetition(Host& host, CatalogMirror& mirror, const StartRequest& request)
-      : host_(host), mirror_(mirror), id_(request.request), petition_(host, mirror, request) {}
+      : mirror_(mirror),
+        id_(request.request),
+        petition_(host, mirror, request),
+        withdrawal_(host, mirror) {}
 
   // Call after every event, with the reply if one has just come. Gives the outcome once it is
   // certain: a run that is in the mirror's catalog, or why there will never be one.
   std::optional<Reply> pursue(const std::optional<Reply>& heard);
 
  private:
-  Host& host_;
   CatalogMirror& mirror_;
   std::uint64_t id_;
   Petition petition_;
   std::optional<Reply> refusal_;
-  unsigned withdrawals_ = 0;
-  Instant withdraw_at_{};
+  Proposer withdrawal_;
 };
 
 }  // namespace trainline

@@ -49,7 +49,8 @@ void PieceReceiver::on_tick() {
   std::vector<Id> stalled;
   for (const auto& [id, transfer] : transfers_) {
     // What was asked for may wait long for its turn, while its sender is sending other pieces.
-    const Instant active = id.second.role == Role::storage ? last_heard(id.second) : transfer.active;
+    const Instant active =
+        id.second.role == Role::storage ? last_heard(id.second) : transfer.active;
     if (!transfer.buffer.empty() && now - active > kPatience) stalled.push_back(id);
   }
   for (const Id& id : stalled) refuse(id);

@@ -223,27 +223,27 @@ void RangeReader::copy_from(PieceKey key, Digest digest, StorageSet likely, Stor
   });
 }
 
+template <class T>
+void RangeReader::read_archived(const Run& run, std::uint32_t range,
+                                std::optional<T> (*decode)(const Bytes&),
+                                std::function<void(std::optional<T>)> done) {
+  const Placement& placement = run.placements.at(range);
+  copy(ledger_key({run.id, range}), placement.ledger, placement.nodes,
+       [decode, done = std::move(done)](const std::optional<Piece>& piece) {
+         done(piece ? decode(piece->bytes) : std::nullopt);
+       });
+}
+
 void RangeReader::readings(const Run& run, std::uint32_t range,
                            std::function<void(std::optional<std::vector<Readings>>)> done) {
   if (!run.archived(range)) return done(run.readings_of(range));
-  const Placement& placement = run.placements.at(range);
-  copy(ledger_key({run.id, range}), placement.ledger, placement.nodes,
-       [done = std::move(done)](const std::optional<Piece>& piece) {
-         done(piece ? decode_readings(piece->bytes) : std::nullopt);
-       });
+  read_archived(run, range, decode_readings, std::move(done));
 }
 
 void RangeReader::ledger(const Run& run, std::uint32_t range,
                          std::function<void(std::optional<LedgerBlock>)> done) {
-  if (!run.archived(range)) {
-    done(run.ledger_block(range));
-    return;
-  }
-  const Placement& placement = run.placements.at(range);
-  copy(ledger_key({run.id, range}), placement.ledger, placement.nodes,
-       [done = std::move(done)](const std::optional<Piece>& piece) {
-         done(piece ? decode_ledger(piece->bytes) : std::nullopt);
-       });
+  if (!run.archived(range)) return done(run.ledger_block(range));
+  read_archived(run, range, decode_ledger, std::move(done));
 }
 
 StorageSet RangeReader::responsive() {

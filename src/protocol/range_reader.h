@@ -64,6 +64,9 @@ class RangeReader {
   // This node itself if it can be, or else any responsive one.
   std::optional<unsigned> choose(StorageSet nodes);
   void pass_over(StorageSet silent);
+  template <class T>
+  void read_archived(const Run& run, std::uint32_t range, std::optional<T> (*decode)(const Bytes&),
+                     std::function<void(std::optional<T>)> done);
   void copy_from(PieceKey key, Digest digest, StorageSet likely, StorageSet untried,
                  std::function<void(std::optional<Piece>)> done);
 

@@ -40,7 +40,8 @@ void Surveyor::survey(RangeKey range, StorageSet nodes, bool audit, Duration pat
 }
 
 void Surveyor::order(unsigned node, RebuildRequest request, Duration patience, Done done) {
-  ask(StorageSet{1ULL << node}, std::move(request), {.patience = patience, .done = std::move(done)});
+  ask(StorageSet{1ULL << node}, std::move(request),
+      {.patience = patience, .done = std::move(done)});
 }
 
 bool Surveyor::on_message(NodeId from, const Message& message) {

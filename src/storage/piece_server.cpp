@@ -17,7 +17,8 @@ constexpr Duration kLongestAudit = 30min;
 
 }  // namespace
 
-PieceServer::PieceServer(Host& host, Shelf& shelf, Rebuilder& rebuilder, Suspect suspect, Pressed pressed)
+PieceServer::PieceServer(Host& host, Shelf& shelf, Rebuilder& rebuilder, Suspect suspect,
+                         Pressed pressed)
     : host_(host),
       shelf_(shelf),
       rebuilder_(rebuilder),
@@ -27,7 +28,8 @@ PieceServer::PieceServer(Host& host, Shelf& shelf, Rebuilder& rebuilder, Suspect
 
 bool PieceServer::on_message(NodeId from, const Message& message) {
   if (const auto* read = std::get_if<PieceRequest>(&message)) {
-    if (const auto rebuilt = from.role == Role::storage ? rebuilder_.take(read->key) : std::nullopt) {
+    if (const auto rebuilt =
+            from.role == Role::storage ? rebuilder_.take(read->key) : std::nullopt) {
       sender_.offer(from, *rebuilt);
     } else if (auto& queue = reads_[from]; queue.size() < kMostWaiting) {
       queue.push_back(read->key);

@@ -158,19 +158,20 @@ void RangeRepair::gather(const Errand& errand) {
   const Verdict& verdict = ledger_[errand.row];
   const std::uint64_t bytes = errand.parts.size() * std::ranges::max(verdict.pieces).size;
   bytes_in_hand_ += bytes;
-  context_.rebuilder.obtain(
-      survey_, verdict, errand.parts,
-      [self = shared_from_this(), train = verdict.train, bytes](std::optional<RangeReader::Pieces> got) {
-        self->bytes_in_hand_ -= bytes;
-        if (got) {
-          for (const Piece& piece : *got | std::views::values) self->keep(piece);
-        } else {
-          self->result_.obstacle =
-              fmt::format("too few pieces of train {} are in reach", raw(train));
-        }
-        --self->gathering_;
-        self->resume();
-      });
+  context_.rebuilder.obtain(survey_, verdict, errand.parts,
+                            [self = shared_from_this(), train = verdict.train,
+                             bytes](std::optional<RangeReader::Pieces> got) {
+                              self->bytes_in_hand_ -= bytes;
+                              if (got) {
+                                for (const Piece& piece : *got | std::views::values)
+                                  self->keep(piece);
+                              } else {
+                                self->result_.obstacle = fmt::format(
+                                    "too few pieces of train {} are in reach", raw(train));
+                              }
+                              --self->gathering_;
+                              self->resume();
+                            });
 }
 
 void RangeRepair::keep(const Piece& piece) {

@@ -12,7 +12,6 @@ namespace {
 
 constexpr std::size_t kPassesAtOnce = 2;  // From each queue.
 constexpr Duration kRetryAfter = 500ms;
-constexpr Duration kProposeAgainAfter = 300ms;
 constexpr Duration kBlockedAfter = 8s;
 constexpr Duration kBeamOffAfter = 2s;
 constexpr Duration kYieldAtBacklog = 500ms;
@@ -38,14 +37,8 @@ Reconciler::Reconciler(Host& host, const Config& config, CatalogMirror& mirror, 
     : host_(host),
       config_(config),
       mirror_(mirror),
-      context_{host,
-               config,
-               mirror.catalog(),
-               shelf,
-               store,
-               reader,
-               rebuilder,
-               [this] { return trains_at_once(); }},
+      context_{host,  config, mirror.catalog(), shelf,
+               store, reader, rebuilder,        [this] { return trains_at_once(); }},
       next_scrub_(host.now() + kScrubRest) {}
 
 void Reconciler::on_command(const Command& command) {
@@ -153,7 +146,8 @@ void Reconciler::collect_ended() {
     }
     if (result->obstacle.empty()) {
       obstacles_.erase(range);
-      proposals_[range] = {result->to_propose};
+      proposals_.erase(range);
+      proposals_.emplace(range, Proposal{result->to_propose, {host_, mirror_}});
     } else {
       Obstacle& obstacle = obstacles_.try_emplace(range, Obstacle{now, {}}).first->second;
       obstacle.cause = result->obstacle;
@@ -208,9 +202,7 @@ void Reconciler::repeat_proposals() {
   }
   std::erase_if(proposals_, [](const auto& entry) { return entry.second.commands.empty(); });
   for (Proposal& proposal : proposals_ | std::views::values) {
-    if (host_.now() - proposal.sent < kProposeAgainAfter) continue;
-    proposal.sent = host_.now();
-    mirror_.propose(proposal.commands, proposal.tries++);
+    proposal.proposer.pursue(proposal.commands);
   }
 }
 

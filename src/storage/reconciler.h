@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/catalog_mirror.h"
+#include "protocol/proposer.h"
 #include "storage/range_repair.h"
 
 namespace trainline {
@@ -54,8 +54,7 @@ class Reconciler {
   };
   struct Proposal {
     std::vector<Command> commands;
-    Instant sent{};
-    unsigned tries = 0;
+    Proposer proposer;
   };
 
   void queue(RangeKey range);

@@ -1,5 +1,7 @@
 #include "storage/share.h"
 
+#include <algorithm>
+
 namespace trainline {
 
 bool is_discarded(const Catalog& catalog, RangeKey range) {
@@ -9,17 +11,26 @@ bool is_discarded(const Catalog& catalog, RangeKey range) {
   return run->deleted || (run->last && run->range_first(range.index) > *run->last);
 }
 
+FileContents contents_of(const Catalog& catalog, RunId run, const LedgerBlock& ledger,
+                         unsigned module) {
+  FileContents contents{.settings = catalog.find(run)->settings};
+  if (const Run* dark = catalog.find(contents.settings.dark_run)) {
+    contents.constants_crc = dark->constants.at(module).digest.crc;
+  }
+  for (const Verdict& verdict : ledger) {
+    if (verdict.saved()) contents.trains.push_back(verdict.train);
+  }
+  return contents;
+}
+
 Share share_of_trains(const Catalog& catalog, RangeKey range, const Placement& placement,
                       const LedgerBlock& ledger, unsigned node) {
   const RunSettings& settings = catalog.find(range.run)->settings;
-  const Run* dark = catalog.find(settings.dark_run);
   Share share;
   share[file_of(ledger_key(range))].pieces.push_back({ledger_key(range), placement.ledger});
 
-  FileContents contents{.settings = settings};
   for (const Verdict& verdict : ledger) {
     if (!verdict.saved()) continue;
-    contents.trains.push_back(verdict.train);
     const Layout layout = lay_out(settings, placement.nodes, verdict.train);
     for (const auto& [part, holder] : layout.parts(verdict.present())) {
       if (holder != node) continue;
@@ -28,13 +39,12 @@ Share share_of_trains(const Catalog& catalog, RangeKey range, const Placement& p
       share[file_of(key)].pieces.push_back({key, digest});
     }
   }
-  if (contents.trains.empty()) return share;
+  if (std::ranges::none_of(ledger, &Verdict::saved)) return share;
 
   const Layout layout = lay_out(settings, placement.nodes, TrainId{});
   for (unsigned module = 0; module < layout.modules.size(); ++module) {
     if (layout.modules[module] != node) continue;
-    if (dark != nullptr) contents.constants_crc = dark->constants[module].digest.crc;
-    share[{range, module_part(module)}].contents = contents;
+    share[{range, module_part(module)}].contents = contents_of(catalog, range.run, ledger, module);
   }
   return share;
 }

@@ -24,4 +24,8 @@ Share share_of_trains(const Catalog& catalog, RangeKey range, const Placement& p
                       const LedgerBlock& ledger, unsigned node);
 Share share_of_constants(const Run& dark, const Placement& placement, unsigned node);
 
+// What one module's file of a range says, wherever it is written.
+FileContents contents_of(const Catalog& catalog, RunId run, const LedgerBlock& ledger,
+                         unsigned module);
+
 }  // namespace trainline

@@ -38,8 +38,9 @@ Storage::Storage(Host& host, const Config& config, Shelf& shelf)
       store_(host, shelf),
       rebuilder_(host, reader_, config.hall.storage_memory_bytes / 2),
       reconciler_(host, config, mirror_, shelf, store_, reader_, rebuilder_),
-      server_(host, shelf, rebuilder_, [this](RangeKey range) { reconciler_.suspect(range); },
- [this] { return reconciler_.beam_is_on() && store_.backlog() > kPressedAtBacklog; }) {
+      server_(
+          host, shelf, rebuilder_, [this](RangeKey range) { reconciler_.suspect(range); },
+          [this] { return reconciler_.beam_is_on() && store_.backlog() > kPressedAtBacklog; }) {
   receiver_.set_handler(
       Role::builder, {.wanted = [this](NodeId /*from*/, const PieceKey& key) { return wants(key); },
                       .ended =
