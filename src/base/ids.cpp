@@ -1,5 +1,6 @@
 #include "base/ids.h"
 
+#include <algorithm>
 #include <fmt/core.h>
 
 #include <array>
@@ -15,6 +16,12 @@ std::string_view role_name(Role role) {
 
 std::string node_name(NodeId node) {
   return fmt::format("{}-{}", role_name(node.role), node.index);
+}
+
+std::vector<std::string> node_names(const std::vector<NodeId>& nodes) {
+  std::vector<std::string> names(nodes.size());
+  std::ranges::transform(nodes, names.begin(), node_name);
+  return names;
 }
 
 std::optional<NodeId> parse_node_name(std::string_view name) {

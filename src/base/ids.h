@@ -48,6 +48,7 @@ constexpr NodeId control_node(unsigned index) { return {Role::control, index}; }
 
 std::string_view role_name(Role role);  // "frontend", "device-server"
 std::string node_name(NodeId node);     // "builder-7"
+std::vector<std::string> node_names(const std::vector<NodeId>& nodes);
 std::optional<NodeId> parse_node_name(std::string_view name);
 
 // A set of modules, or of storage nodes.

@@ -40,6 +40,8 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
                      }
                      report.constants = constants_.newest_loaded();
                      report.stalled = stalled();
+                     if (draining_)
+                       report.duty = attempts_.empty() ? Duty::drained : Duty::draining;
                    }}),
       receiver_(host, config.network, 0),
       reader_(host, receiver_, config.hall.storage),
@@ -80,7 +82,9 @@ void Builder::on_message(NodeId from, const Message& message, const Bytes& paylo
     grant();
     host_.is_near(from) ? queue_.run_here() : queue_.run_aside();
   } else if (from.role == Role::storage) {
-    if (!reader_.on_message(from, message) && !sender_.on_message(from, message)) {
+    if (const auto* drain = std::get_if<Drain>(&message)) {
+      storage_.set_draining(from.index, drain->draining);
+    } else if (!reader_.on_message(from, message) && !sender_.on_message(from, message)) {
       receiver_.on_message(from, message, payload);
     }
   } else if (from.role == Role::client) {
@@ -91,6 +95,7 @@ void Builder::on_message(NodeId from, const Message& message, const Bytes& paylo
 }
 
 void Builder::on_link(NodeId peer, bool up) {
+  if (peer.role == Role::storage) storage_.on_link(peer.index, up);
   mirror_.on_link(peer, up);
   receiver_.on_link(peer, up);
   reader_.on_link(peer, up);
@@ -135,6 +140,7 @@ void Builder::describe(nlohmann::json& status) {
       {{"ready", mirror_.synced()},
        {"stalled", stalled()},
        {"warnings", warnings},
+       {"drained", attempts_.empty()},
        {"open_trains", attempts_.size()},
        {"assembling_trains",
         std::ranges::count_if(attempts_, [](auto& it) { return it.second.attempt.assembling(); })},
@@ -179,7 +185,7 @@ void Builder::receive(unsigned module, const Offer& offer) {
     }
     if (offer.answer) return;
     const Run* run = mirror_.catalog().find(offer.train.run);
-    const bool full = run == nullptr || !can_build(*run, offer.train.train);
+    const bool full = draining_ || run == nullptr || !can_build(*run, offer.train.train);
     if (full || (!offer.insist && is_busy(*run))) {
       ++declined_;
       host_.send(frontend_node(module), Decline{offer.train});
@@ -284,8 +290,7 @@ bool Builder::can_build(const Run& run, TrainId train) {
 
 // Whether another builder is likely to do better. If all say so, front-ends insist.
 bool Builder::is_busy(const Run& run) {
-  return !mirror_.in_contact() ||
-         storage_.linked(run.settings).size() < fewest_nodes(run.settings) ||
+  return !mirror_.in_contact() || storage_.linked().size() < fewest_nodes(run.settings) ||
          std::ranges::any_of(attempts_ | std::views::values, [](const Open& open) {
            return open.attempt.stuck() || open.attempt.behind();
          });
@@ -294,7 +299,7 @@ bool Builder::is_busy(const Run& run) {
 // Enough for pixels that do not compress, and for the parity that one more lost node would need.
 std::uint64_t Builder::memory_for(const Run& run) const {
   const unsigned modules = run.settings.shape.modules;
-  const unsigned nodes = std::max(3U, storage_.linked(run.settings).size());
+  const unsigned nodes = std::max(3U, storage_.linked().size());
   const unsigned rows = parity_rows(run.settings, nodes - 1);
   const unsigned copies = run.settings.keep == Keep::hits ? modules : 0;
   return std::uint64_t{modules + copies + rows} * max_piece_bytes(run.settings.shape);

@@ -22,6 +22,7 @@ class Builder : public Node {
   Bytes landing(NodeId from, const Message& message, std::size_t size) override {
     return receiver_.landing(from, message, size);
   }
+  void set_draining(bool draining) override { draining_ = draining; }
   void describe(nlohmann::json& status) override;
 
  private:
@@ -69,6 +70,7 @@ class Builder : public Node {
   std::vector<Instant> heard_;
   Attempt::Context context_;
   Attempts attempts_;
+  bool draining_ = false;
   std::uint64_t reserved_ = 0;
   Instant claimed_{};
   unsigned overdue_in_a_row_ = 0;  // Attempts that were overdue when they ended unfinished.

@@ -67,7 +67,7 @@ void Delivery::on_ended(unsigned node, Part part, bool accepted) {
 
 void Delivery::tend() {
   const StorageSet needed = present_ && !layouts_.empty() ? owing(layouts_.back()) : nodes_;
-  if (layouts_.empty() || !(needed - context_.view.linked(settings_)).empty()) {
+  if (layouts_.empty() || !(needed - context_.view.linked()).empty()) {
     choose_layout(context_.view.preferred(settings_));
   } else if (present_) {
     park_laggards();
@@ -136,7 +136,7 @@ void Delivery::park_laggards() {
   if (now - *lagging_since_ < allowed || context_.view.late(nodes_).size() > std::max(1U, most))
     return;
   StorageSet rest = context_.view.preferred(settings_) - laggards;
-  if (rest.size() < fewest_nodes(settings_)) rest = context_.view.linked(settings_) - laggards;
+  if (rest.size() < fewest_nodes(settings_)) rest = context_.view.linked() - laggards;
   if (rest.size() < fewest_nodes(settings_)) return;
   context_.view.avoid(laggards);
   choose_layout(rest);

@@ -13,18 +13,20 @@ class StorageView {
  public:
   explicit StorageView(Host& host) : host_(host) {}
 
-  [[nodiscard]] StorageSet linked(const RunSettings& run) const {
-    StorageSet nodes;
-    for (unsigned node = 0; node < run.storage; ++node) {
-      if (host_.linked(storage_node(node))) nodes.insert(node);
-    }
-    return nodes;
+  void on_link(unsigned node, bool up) {
+    up ? linked_.insert(node) : linked_.erase(node);
+    draining_.erase(node);
+  }
+  void set_draining(unsigned node, bool draining) {
+    draining ? draining_.insert(node) : draining_.erase(node);
   }
 
-  // The linked nodes, without those that were lately slow if enough are left.
+  [[nodiscard]] StorageSet linked() const { return linked_; }
+
+  // The linked nodes, without those that are draining or were lately slow if enough are left.
   [[nodiscard]] StorageSet preferred(const RunSettings& run) const {
-    const StorageSet all = linked(run);
-    StorageSet quick = all;
+    const StorageSet all = linked_;
+    StorageSet quick = all - draining_;
     for (const unsigned node : all.members()) {
       if (host_.now() < avoid_until_[node]) quick.erase(node);
     }
@@ -66,6 +68,8 @@ class StorageView {
   static constexpr Duration kRememberLate = 1s;
 
   Host& host_;
+  StorageSet linked_;
+  StorageSet draining_;
   std::array<Instant, StorageSet::kCapacity> avoid_until_{};
   std::array<Instant, StorageSet::kCapacity> late_at_{};
   Instant stored_at_{};

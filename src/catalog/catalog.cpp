@@ -22,10 +22,6 @@ bool is_usable(const RunSettings& settings) {
          settings.keep <= Keep::hits && settings.conversion.adu_per_photon >= 1;
 }
 
-bool can_place_on(const RunSettings& settings, StorageSet nodes) {
-  return !nodes.empty() && (nodes - StorageSet::first(settings.storage)).empty();
-}
-
 bool is_well_formed(const Verdict& verdict, unsigned modules) {
   if (!verdict.saved()) return verdict.pieces.empty();
   const unsigned present = verdict.present().size();
@@ -94,7 +90,7 @@ std::optional<Catalog> Catalog::from_snapshot(std::string_view snapshot) {
       return std::nullopt;
     }
     for (const Placement& placement : run.placements | std::views::values) {
-      if (placement.version != 0 && !can_place_on(run.settings, placement.nodes)) {
+      if (placement.version != 0 && placement.nodes.empty()) {
         return std::nullopt;
       }
     }
@@ -275,7 +271,7 @@ void Catalog::close_what_is_decided(Run& run, TrainId train) {
 bool Catalog::execute(const Place& command) {
   Placement* placement = find_placement(command.range);
   if (placement == nullptr || command.version != placement->version + 1) return false;
-  if (!can_place_on(find(command.range.run)->settings, command.nodes)) return false;
+  if (command.nodes.empty()) return false;
   placement->version = command.version;
   placement->nodes = command.nodes;
   placement->holding = {};

@@ -12,7 +12,8 @@ namespace {
 // Counts the pieces of one train that each node has been given.
 class Loads {
  public:
-  Loads(unsigned storage, StorageSet nodes) : storage_(storage), nodes_(nodes) {}
+  Loads(unsigned storage, StorageSet nodes)
+      : storage_(std::max<unsigned>(storage, std::bit_width(nodes.bits))), nodes_(nodes) {}
 
   [[nodiscard]] unsigned of(unsigned node) const { return loads_[node]; }
   unsigned give(unsigned node) {
@@ -50,15 +51,18 @@ unsigned parity_rows(const RunSettings& run, unsigned nodes) {
 
 Layout lay_out(const RunSettings& run, StorageSet nodes, TrainId train) {
   const StorageSet all = StorageSet::first(run.storage);
-  check(!nodes.empty() && (nodes - all).empty(), "a layout uses some of the run's storage nodes");
+  check(!nodes.empty(), "a layout has a storage node");
   const unsigned modules = run.shape.modules;
   Loads loads(run.storage, nodes);
   Layout layout{.modules = std::vector<unsigned>(modules)};
 
+  // A home can exceed this only if nodes have been added since the run began.
+  const unsigned fair_share = (modules + nodes.size() - 1) / nodes.size();
   std::vector<unsigned> displaced;
   for (unsigned module = 0; module < modules; ++module) {
-    if (nodes.contains(module % run.storage)) {
-      layout.modules[module] = loads.give(module % run.storage);
+    const unsigned home = module % run.storage;
+    if (nodes.contains(home) && loads.of(home) < fair_share) {
+      layout.modules[module] = loads.give(home);
     } else {
       displaced.push_back(module);
     }

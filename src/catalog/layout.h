@@ -21,7 +21,8 @@ struct Layout {
 // How many rows of parity a train has on this many nodes.
 unsigned parity_rows(const RunSettings& run, unsigned nodes);
 
-// Taking a node out of `nodes` moves few pieces but its own.
+// Taking a node out of `nodes` moves few pieces but its own. They may include nodes that were added
+// after the run began.
 Layout lay_out(const RunSettings& run, StorageSet nodes, TrainId train);
 
 // The nodes that keep a module's constants: the one that has its files, and one more.

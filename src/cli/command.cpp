@@ -40,6 +40,14 @@ std::vector<Registration::Adder>& Registration::all() {
   return adders;
 }
 
+void warn(const std::string& message) { complain(Exit::done, message); }
+
+void warn_of_some(const std::vector<std::string>& messages) {
+  constexpr std::size_t kShown = 5;
+  std::for_each_n(messages.begin(), std::min(kShown, messages.size()), warn);
+  if (messages.size() > kShown) warn(fmt::format("and {} more", messages.size() - kShown));
+}
+
 Exit complain(Exit code, const std::string& message) {
   fmt::print(stderr, "trainline: {}\n", message);
   return code;

@@ -58,5 +58,8 @@ struct Registration {
 
 // Prints "trainline: MESSAGE" to stderr and returns `code`.
 Exit complain(Exit code, const std::string& message);
+void warn(const std::string& message);
+// Only the first few, since many nodes usually share one cause.
+void warn_of_some(const std::vector<std::string>& messages);
 
 }  // namespace trainline::cli

@@ -3,10 +3,15 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/command.h"
+#include "cli/terminal.h"
+#include "client/error.h"
+#include "client/membership.h"
 #include "config/addresses.h"
 #include "launch/down.h"
+#include "launch/lock.h"
 #include "launch/machine.h"
 #include "launch/node.h"
+#include "launch/secrets.h"
 #include "launch/up.h"
 
 namespace trainline::cli {
@@ -19,25 +24,6 @@ struct UpArguments {
   bool detach = false;
   bool no_restart = false;
 };
-
-std::vector<std::string> names_of(const std::vector<NodeId>& nodes) {
-  std::vector<std::string> names;
-  std::ranges::transform(nodes, std::back_inserter(names), node_name);
-  return names;
-}
-
-std::string count_nodes(std::size_t count) {
-  return fmt::format("{} node{}", count, count == 1 ? "" : "s");
-}
-
-void warn(const std::string& message) { complain(Exit::done, message); }
-
-// Many nodes usually share one cause.
-void warn_of_some(const std::vector<std::string>& messages) {
-  constexpr std::size_t kShown = 5;
-  std::for_each_n(messages.begin(), std::min(kShown, messages.size()), warn);
-  if (messages.size() > kShown) warn(fmt::format("and {} more", messages.size() - kShown));
-}
 
 std::vector<NodeId> choose_nodes(const Config& config, const std::vector<std::string>& names) {
   std::vector<NodeId> nodes = names.empty() ? local_nodes(config) : std::vector<NodeId>{};
@@ -58,37 +44,61 @@ void announce(const StartReport& report, const UpOptions& options, bool json) {
   warn_of_some(report.waiting);
   warn_of_some(report.failures);
   if (json) {
-    fmt::print("{}\n", nlohmann::json{{"started", names_of(report.started)},
-                                      {"ready", names_of(report.ready)},
+    fmt::print("{}\n", nlohmann::json{{"started", node_names(report.started)},
+                                      {"ready", node_names(report.ready)},
                                       {"waiting", report.waiting},
                                       {"failures", report.failures}}
                            .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
   } else if (!report.failures.empty()) {
     warn("nodes that did start keep running; `trainline down` stops them");
   } else {
-    fmt::print("Started {}; {} of {} ready.{}\n", count_nodes(report.started.size()),
+    fmt::print("Started {}; {} of {} ready.{}\n", count_text(report.started.size(), "node"),
                report.ready.size(), report.ready.size() + report.waiting.size(),
                options.detach || report.started.empty() ? "" : " Ctrl-C stops them.");
   }
   std::fflush(stdout);
 }
 
+// Running nodes refuse a new one, and miss one that has moved, until they have read the file again.
+void introduce(const Config& config) {
+  if (lacks_secrets(config) || !needs_reload(config)) return;
+  try {
+    warn_of_some(reload_hall(config).failures);
+  } catch (const ClientError& error) {
+    warn(error.what());
+  }
+}
+
 Exit up(const Invocation& invocation, const UpArguments& arguments) {
   const Config& config = invocation.config();
   const UpOptions options{choose_nodes(config, arguments.names), arguments.detach,
                           !arguments.no_restart};
+  introduce(config);
   const bool started = bring_up(config, options, [&](const StartReport& report) {
     announce(report, options, invocation.json);
   });
   return started ? Exit::done : Exit::failed;
 }
 
-Exit down(const Invocation& invocation) {
-  const std::size_t stopped = stop_hall(invocation.config());
+Exit down(const Invocation& invocation, const std::vector<std::string>& names) {
+  const Config& config = invocation.config();
+  std::vector<NodeId> nodes;
+  for (const std::string& name : names) {
+    // It may have been taken out of the configuration already.
+    const auto node = parse_node_name(name);
+    if (node && running_pid(config, *node)) {
+      nodes.push_back(*node);
+    } else if (const std::string host =
+                   address_of(config, nodes.emplace_back(find_node(config, name))).host;
+               whereabouts_of(host) != Whereabouts::here) {
+      return complain(Exit::usage, fmt::format("{} runs on {}; stop it there", name, host));
+    }
+  }
+  const std::size_t stopped = stop_hall(config, nodes);
   if (invocation.json) {
     fmt::print("{}\n", nlohmann::json{{"stopped", stopped}}.dump());
   } else {
-    fmt::print("Stopped {}.\n", count_nodes(stopped));
+    fmt::print("Stopped {}.\n", count_text(stopped, "node"));
   }
   return Exit::done;
 }
@@ -108,7 +118,11 @@ const Registration kHall([](Commands& commands) {
   up_command.add_flag("--detach", arguments->detach, "Return once the nodes are ready");
   up_command.add_flag("--no-restart", arguments->no_restart, "Leave crashed nodes down");
 
-  commands.add("down", "Stop this machine's nodes", down);
+  const auto names = std::make_shared<std::vector<std::string>>();
+  commands
+      .add("down", "Stop this machine's nodes, or the named ones",
+           [names](const Invocation& invocation) { return down(invocation, *names); })
+      .add_option("NODE", *names, "Such as builder-3");
 
   const auto name = std::make_shared<std::string>();
   commands

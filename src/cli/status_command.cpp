@@ -16,14 +16,17 @@ std::string role_lines(const std::vector<NodeStatus>& statuses) {
     std::size_t size = 0;
     std::map<NodeState, std::vector<std::string>> names;
     std::string leader;
+    std::string drains;
   };
   std::map<Role, Group> groups;
   for (const NodeStatus& status : statuses) {
     Group& group = groups[status.node.role];
     ++group.size;
     group.names[status.state].push_back(node_name(status.node));
-    if (status.node.role == Role::control && status.fields["leader"] == true) {
-      group.leader = node_name(status.node);
+    if (status.says("leader")) group.leader = node_name(status.node);
+    if (status.says("draining")) {
+      group.drains += fmt::format("; {} is {}", node_name(status.node),
+                                  status.says("drained") ? "drained" : "draining");
     }
   }
   std::string text;
@@ -38,7 +41,7 @@ std::string role_lines(const std::vector<NodeStatus>& statuses) {
                               ? "all"
                               : fmt::to_string(fmt::join(names, ", ")));
     }
-    text += '\n';
+    text += group.drains + '\n';
   }
   return text;
 }

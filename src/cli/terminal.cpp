@@ -45,7 +45,8 @@ void ProgressBar::draw(const Progress& progress) {
   const Instant now = std::chrono::steady_clock::now();
   if (!start_ || start_->progress.stage != progress.stage) start_ = {now, progress};
 
-  std::string line = std::array{"Recording ", "Fetching ", "Verifying "}.at(raw(progress.stage));
+  std::string line =
+      std::array{"Recording ", "Fetching ", "Verifying ", "Draining "}.at(raw(progress.stage));
   const std::uint64_t total = progress.total.value_or(0);
   if (total != 0) {
     const std::size_t filled = std::min(progress.trains, total) * kBarWidth / total;
@@ -58,7 +59,7 @@ void ProgressBar::draw(const Progress& progress) {
   const auto done = static_cast<double>(progress.trains - start_->progress.trains);
   if (seconds >= 0.5 && done > 0) {
     const auto bytes = static_cast<double>(progress.bytes - start_->progress.bytes);
-    line += fmt::format(", {}/s", bytes_text(bytes / seconds));
+    if (bytes > 0) line += fmt::format(", {}/s", bytes_text(bytes / seconds));
     if (total > progress.trains) {
       const double left = static_cast<double>(total - progress.trains) * seconds / done;
       line += fmt::format(", {} left", duration_text(from_seconds(left)));

@@ -63,12 +63,6 @@ RunSummary summarise(const Session& session, RunId id) {
   return summary;
 }
 
-// The control nodes would drop an observer's proposal without a word.
-void require_operator(const Config& config) {
-  if (security::own_rank(config) >= security::Rank::operator_) return;
-  throw ClientError(ClientError::Kind::failed, security::kOnlyOperators);
-}
-
 void require_sense(const RunRequest& request) {
   const auto refuse = [](const char* cause) {
     throw ClientError(ClientError::Kind::bad_request, cause);
@@ -82,6 +76,11 @@ void require_sense(const RunRequest& request) {
 }
 
 }  // namespace
+
+void require_operator(const Config& config) {
+  if (security::own_rank(config) >= security::Rank::operator_) return;
+  throw ClientError(ClientError::Kind::failed, security::kOnlyOperators);
+}
 
 Run Client::start_run(const RunRequest& request) const {
   require_sense(request);

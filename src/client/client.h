@@ -73,4 +73,7 @@ class Client {
   Watcher watcher_;
 };
 
+// Throws ClientError for an observer, whose orders the nodes would drop without a word.
+void require_operator(const Config& config);
+
 }  // namespace trainline

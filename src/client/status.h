@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "config/config.h"
+#include "protocol/messages.h"
 
 namespace trainline {
 
@@ -26,6 +27,11 @@ struct NodeStatus {
   // What the node said of itself. Always has name, role, state, pid (or null), data_dir, ports
   // and warnings; a control node also has leader.
   nlohmann::json fields;
+
+  [[nodiscard]] bool answered() const { return fields.contains("time"); }
+  [[nodiscard]] bool says(const char* flag) const {
+    return fields.value(flag, nlohmann::json()) == true;
+  }
 };
 
 struct StatusOptions {
@@ -34,6 +40,8 @@ struct StatusOptions {
   bool none_listens = false;  // Known already, so nobody is called and no credentials are needed.
   // The process of a node on this machine, for nodes that do not answer.
   std::function<std::optional<int>(NodeId)> local_pid;
+  // Sent to each node ahead of the question, so that the answer shows what came of it.
+  std::optional<Message> order;
 };
 
 // Asks the nodes directly and at once, so it works whichever are down. Returns when each has

@@ -6,17 +6,13 @@
 #include <cmath>
 
 #include "config/addresses.h"
+#include "config/roster.h"
 #include "net/socket_host.h"
 
 namespace trainline {
 namespace {
 
 constexpr double kClockToleranceS = 0.5;
-
-bool says(const nlohmann::json& answer, const char* flag) {
-  const auto found = answer.find(flag);
-  return found != answer.end() && *found == true;
-}
 
 }  // namespace
 
@@ -44,6 +40,7 @@ void StatusProbe::on_message(NodeId from, const Message& message, const Bytes& /
 void StatusProbe::on_link(NodeId peer, bool up) {
   if (!up || !exchanges_.contains(peer)) return;
   exchanges_[peer] = {.asked = host_.wall()};
+  if (options_.order) host_.send(peer, *options_.order);
   host_.send(peer, StatusRequest{});
 }
 
@@ -65,7 +62,15 @@ void StatusProbe::finish_if_all_heard() {
 
 std::vector<NodeStatus> StatusProbe::statuses() const {
   std::vector<NodeStatus> statuses;
-  for (const NodeId node : options_.nodes) statuses.push_back(judge(node));
+  const std::string roster = roster_of(config_).fingerprint();
+  for (const NodeId node : options_.nodes) {
+    nlohmann::json& fields = statuses.emplace_back(judge(node)).fields;
+    if (fields.value("roster", roster) == roster) continue;
+    fields["warnings"].push_back(
+        "It runs with other nodes or hosts than this configuration has. Give every machine the "
+        "same "
+        "file, and run `trainline reload`.");
+  }
   warn_of_clocks(statuses);
   return statuses;
 }
@@ -75,8 +80,8 @@ NodeStatus StatusProbe::judge(NodeId node) const {
   NodeStatus status{node, NodeState::down, exchange.answer.value_or(nlohmann::json::object())};
   nlohmann::json& fields = status.fields;
   if (exchange.answer) {
-    const NodeState working = says(fields, "ready") ? NodeState::up : NodeState::starting;
-    status.state = says(fields, "stalled") ? NodeState::stalled : working;
+    const NodeState working = status.says("ready") ? NodeState::up : NodeState::starting;
+    status.state = status.says("stalled") ? NodeState::stalled : working;
   } else {
     const std::optional<int> pid = options_.local_pid ? options_.local_pid(node) : std::nullopt;
     fields["pid"] = pid ? nlohmann::json(*pid) : nlohmann::json();
@@ -96,7 +101,7 @@ NodeStatus StatusProbe::judge(NodeId node) const {
   fields["data_dir"] = config_.node_dir(node).string();
   fields["ports"] = ports_of(config_, node);
   if (!fields["warnings"].is_array()) fields["warnings"] = nlohmann::json::array();
-  if (node.role == Role::control) fields["leader"] = says(fields, "leader");
+  if (node.role == Role::control) fields["leader"] = status.says("leader");
   return status;
 }
 

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -90,6 +91,8 @@ struct DeviceGroup {
   std::string options_json = "{}";  // The table's other keys, which its class checks.
 };
 
+struct RosterBoard;
+
 struct Config {
   std::filesystem::path file;
   HallConfig hall;
@@ -99,8 +102,11 @@ struct Config {
   NetworkConfig network;
   RecoveryConfig recovery;
   std::vector<DeviceGroup> devices;
+  std::shared_ptr<RosterBoard> roster_board;  // See roster.h. Null unless it came from a file.
+  unsigned roster_revision = 0;
 
   [[nodiscard]] unsigned count(Role role) const;
+  [[nodiscard]] bool has(NodeId node) const { return node.index < count(node.role); }
   [[nodiscard]] std::vector<NodeId> nodes() const;
   [[nodiscard]] std::filesystem::path node_dir(NodeId node) const;
 };

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "config/addresses.h"
+#include "config/roster.h"
 #include "config/section.h"
 #include "config/spelling.h"
 
@@ -245,6 +246,8 @@ Config load_config(const fs::path& file) {
     hall.fail("device_servers", "must be at least 1, since there are [[devices]]");
   }
   read_hosts(hosts, config);
+  config.roster_board = std::make_shared<RosterBoard>();
+  config.roster_board->newest = roster_of(config);
   return config;
 }
 

@@ -65,7 +65,8 @@ Duration Control::on_tick() {
 void Control::describe(nlohmann::json& status) {
   const Catalog& catalog = keeper_.catalog();
   std::vector<std::string> warnings;
-  if (!keeper_.writable()) warnings.emplace_back("it cannot reach a quorum of control nodes");
+  if (!keeper_.writable() && duty_ == Duty::serving)
+    warnings.emplace_back("it cannot reach a quorum of control nodes");
   if (is_coordinator() && !catalog.open_runs().empty()) {
     scribe_.add_warnings(warnings);
     for (unsigned module = 0; module < config_.detector.shape.modules; ++module) {
@@ -74,7 +75,13 @@ void Control::describe(nlohmann::json& status) {
                                      node_name(frontend_node(module)), module));
     }
   }
+  std::vector<std::string> in_service;
+  for (const auto& [node, peer] : view_.peers()) {
+    if (view_.is_up(node) && peer.report.duty != Duty::drained)
+      in_service.push_back(node_name(node));
+  }
   status.update({{"ready", keeper_.writable()},
+                 {"in_service", in_service},
                  {"warnings", warnings},
                  {"coordinator", is_coordinator()},
                  {"log_index", catalog.index()},
@@ -108,7 +115,8 @@ void Control::send_report() {
   const Message report = Report{.now = host_.wall(),
                                 .uptime = host_.now() - born_,
                                 .stalled = !keeper_.writable(),
-                                .blocked = view_.up(Role::storage).empty()};
+                                .blocked = view_.up(Role::storage).empty(),
+                                .duty = duty_};
   for (unsigned index = 0; index < config_.hall.control; ++index) {
     host_.send(control_node(index), report);
   }

@@ -17,6 +17,10 @@ class Control : public Node {
   void on_message(NodeId from, const Message& message, const Bytes& payload) override;
   void on_link(NodeId peer, bool up) override;
   Duration on_tick() override;
+  // A new node is not waited for: it can hold nothing until it has reported.
+  void on_roster() override { view_.follow_roster(host_.now() - HallView::kGrace); }
+  // Only for the others to know. It is the log's member that drains.
+  void set_duty(Duty duty) { duty_ = duty; }
   void describe(nlohmann::json& status) override;
 
  private:
@@ -34,6 +38,7 @@ class Control : public Node {
   Scribe scribe_;
   Placer placer_;
   Sweeper sweeper_;
+  Duty duty_ = Duty::serving;
   Instant born_;
   Instant reported_{};
   WallTime counting_since_;

@@ -12,10 +12,16 @@ constexpr Duration kClockNoise = 250ms;  // Reports that are merely late look li
 
 }  // namespace
 
-HallView::HallView(Host& host, const Config& config) : host_(host), clock_offset_(clock_offset()) {
-  for (const NodeId node : config.nodes()) {
-    if (node.role != Role::device_server)
-      peers_[node] = {.heard = host.now(), .working = host.now()};
+HallView::HallView(Host& host, const Config& config)
+    : host_(host), config_(config), clock_offset_(clock_offset()) {
+  follow_roster(host.now());
+}
+
+void HallView::follow_roster(Instant expected_since) {
+  std::erase_if(peers_, [&](const auto& entry) { return !config_.has(entry.first); });
+  for (const NodeId node : config_.nodes()) {
+    if (node.role == Role::device_server) continue;
+    peers_.try_emplace(node, Peer{.heard = expected_since, .working = expected_since});
   }
 }
 
@@ -44,6 +50,15 @@ StorageSet HallView::working_storage() const {
   StorageSet nodes;
   for (const NodeId node : up(Role::storage)) {
     if (!peer(node).report.stalled) nodes.insert(node.index);
+  }
+  const StorageSet staying = nodes - draining_storage();
+  return staying.size() >= (config_.hall.redundancy ? 2 : 1) ? staying : nodes;
+}
+
+StorageSet HallView::draining_storage() const {
+  StorageSet nodes;
+  for (unsigned index = 0; index < config_.hall.storage; ++index) {
+    if (peer(storage_node(index)).report.duty != Duty::serving) nodes.insert(index);
   }
   return nodes;
 }

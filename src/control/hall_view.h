@@ -25,6 +25,8 @@ class HallView {
 
   HallView(Host& host, const Config& config);
 
+  // Takes in the nodes that the configuration has gained, and forgets those that it has lost.
+  void follow_roster(Instant expected_since);
   void note(NodeId node, const Report& report);
 
   [[nodiscard]] const std::map<NodeId, Peer>& peers() const { return peers_; }
@@ -33,8 +35,9 @@ class HallView {
   [[nodiscard]] Duration silence(NodeId node) const { return host_.now() - peer(node).heard; }
   [[nodiscard]] bool is_up(NodeId node) const;
   [[nodiscard]] std::vector<NodeId> up(Role role) const;
-  // Storage nodes that are up and not stalled.
+  // Storage nodes that are up and not stalled. Draining ones count only if too few others do.
   [[nodiscard]] StorageSet working_storage() const;
+  [[nodiscard]] StorageSet draining_storage() const;
 
   // The median of all clocks, so that one wrong clock shifts no run.
   [[nodiscard]] WallTime hall_time() const;
@@ -47,6 +50,7 @@ class HallView {
   [[nodiscard]] Duration clock_offset() const;
 
   Host& host_;
+  const Config& config_;
   Duration clock_offset_;  // At the last look.
   Instant clock_jumped_{};
   std::map<NodeId, Peer> peers_;

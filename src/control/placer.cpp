@@ -67,12 +67,16 @@ void Placer::on_tick() {
 }
 
 Placer::Storages Placer::classify() {
-  Storages storages{.working = view_.working_storage()};
+  Storages storages{
+      .working = view_.working_storage(),
+      .dead = StorageSet::first(StorageSet::kCapacity) - StorageSet::first(config_.hall.storage)};
+  storages.leaving = view_.draining_storage() - storages.working;
   const Duration wait = std::min(HallView::kGrace, config_.recovery.repair_after);
   for (unsigned index = 0; index < config_.hall.storage; ++index) {
     const NodeId node = storage_node(index);
-    if (host_.now() - view_.peer(node).working < wait) storages.expected.insert(index);
     if (view_.silence(node) > config_.recovery.repair_after) storages.dead.insert(index);
+    if (storages.leaving.contains(index)) continue;
+    if (host_.now() - view_.peer(node).working < wait) storages.expected.insert(index);
     if (!view_.is_up(node)) continue;
     const Report& report = view_.peer(node).report;
     if (report.blocked) storages.blocked.insert(index);
@@ -85,9 +89,8 @@ Placer::Storages Placer::classify() {
 // The nodes that the range should be on, or none to leave it.
 StorageSet Placer::choose(RangeKey range, const Run& run, const Placement& placement,
                           const Storages& storages) {
-  const StorageSet all = StorageSet::first(run.settings.storage);
-  const StorageSet working = storages.working & all;
-  const StorageSet expected = storages.expected & all;
+  const StorageSet working = storages.working;
+  const StorageSet expected = storages.expected;
   const unsigned fewest = fewest_nodes(run.settings);
   if (placement.version == 0) return working.empty() ? StorageSet{} : expected;
   if (placement.nodes.size() < fewest && working.size() >= fewest) return working;
@@ -102,7 +105,7 @@ StorageSet Placer::choose(RangeKey range, const Run& run, const Placement& place
     }
     // A node that was only out of reach still has its share, which the others would have to
     // rebuild.
-    const StorageSet returned = (storages.sound & all) - placement.nodes;
+    const StorageSet returned = storages.sound - placement.nodes;
     if (!returned.empty() && placement.version <= kEarlyVersions &&
         (placement.nodes - working).empty()) {
       return placement.nodes | returned;
@@ -110,7 +113,10 @@ StorageSet Placer::choose(RangeKey range, const Run& run, const Placement& place
   } else {
     // With two nodes gone, too little is left to rebuild from, so they are waited for.
     const StorageSet gone = (placement.nodes & storages.dead) | (owing - expected);
-    if (gone.size() == 1 && working.size() >= fewest && working == expected) return working;
+    const bool must_move =
+        gone.size() == 1 ||
+        (gone.empty() && !(placement.nodes & storages.leaving).empty() && placement.settled());
+    if (must_move && working.size() >= fewest && working == expected) return working;
   }
   // Nodes that have come back may hold just what the others are missing. But one may still be slow,
   // so a range that a run is waiting for goes to it only if the others are getting nowhere.

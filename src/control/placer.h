@@ -24,7 +24,8 @@ class Placer {
   struct Storages {
     StorageSet working;
     StorageSet expected;  // Working, or not for so short a time that they are waited for.
-    StorageSet dead;
+    StorageSet dead;      // Or no longer in the hall.
+    StorageSet leaving;   // Draining, and not needed.
     StorageSet blocked;
     StorageSet sound;  // Working, and neither stalled nor blocked of late.
   };

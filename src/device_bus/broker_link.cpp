@@ -42,11 +42,10 @@ bool secure(natsOptions* options, const security::Credentials& own) {
 using Options = Owned<natsOptions, natsOptions_Destroy>;
 
 // With TLS, nats.c first parses all of the system's authorities: too slow to repeat for each retry.
-Options make_options(const std::string& url, const security::Credentials* credentials) {
+Options make_options(const security::Credentials* credentials) {
   natsOptions* options = nullptr;
   check(natsOptions_Create(&options) == NATS_OK, "there is memory for options");
   check(credentials == nullptr || secure(options, *credentials), "nats.c takes the credentials");
-  natsOptions_SetURL(options, url.c_str());
   natsOptions_SetAllowReconnect(options, false);
   natsOptions_SetSendAsap(options, true);
   natsOptions_SetTimeout(options, kConnectTimeoutMs);
@@ -68,8 +67,8 @@ struct Letter {
 
 // Outlives the link: nats.c may be about to deliver, and the thread may be stuck in a call of it.
 struct BrokerLink::Shared : std::enable_shared_from_this<Shared> {
-  void run(const std::string& url, const std::vector<std::string>& subjects);
-  void pump(Connection& connection);
+  void run(const std::vector<std::string>& subjects);
+  void pump(Connection& connection, const std::string& called);
 
   std::shared_ptr<const security::Credentials> credentials;
   std::shared_mutex delivering;
@@ -78,6 +77,7 @@ struct BrokerLink::Shared : std::enable_shared_from_this<Shared> {
 
   std::mutex mutex;
   std::condition_variable wake;
+  std::string url;  // Empty for none.
   std::vector<Letter> queue;
   std::size_t queued_bytes = 0;
   bool stopping = false;
@@ -150,8 +150,13 @@ BrokerLink::BrokerLink(const Address& broker,
   std::call_once(opened, [] { nats_Open(0); });  // 0: sleep on a busy lock rather than spin.
   shared_->credentials = std::move(credentials);
   shared_->handler = std::move(handler);
-  thread_ = std::thread(&Shared::run, shared_,
-                        fmt::format("nats://{}:{}", broker.host, broker.port), std::move(subjects));
+  redirect(broker);
+  thread_ = std::thread(&Shared::run, shared_, std::move(subjects));
+}
+
+void BrokerLink::redirect(const std::optional<Address>& broker) {
+  const std::lock_guard lock(shared_->mutex);
+  shared_->url = broker ? fmt::format("nats://{}:{}", broker->host, broker->port) : "";
 }
 
 BrokerLink::~BrokerLink() {
@@ -178,16 +183,22 @@ void BrokerLink::publish(std::string subject, std::shared_ptr<const std::string>
   shared_->wake.notify_one();
 }
 
-void BrokerLink::Shared::run(const std::string& url, const std::vector<std::string>& subjects) {
-  const Options options = make_options(url, credentials.get());
+void BrokerLink::Shared::run(const std::vector<std::string>& subjects) {
+  const Options options = make_options(credentials.get());
   while (true) {
     {
+      const std::string called = [this] {
+        const std::lock_guard lock(mutex);
+        return url;
+      }();
       Connection connection;
-      bool ready = connection.open(options.get());
+      bool ready = !called.empty() &&
+                   natsOptions_SetURL(options.get(), called.c_str()) == NATS_OK &&
+                   connection.open(options.get());
       for (const auto& subject : subjects) {
         ready = ready && connection.subscribe(subject, shared_from_this());
       }
-      if (ready) pump(connection);
+      if (ready) pump(connection, called);
       health = Health::down;
     }
     std::unique_lock lock(mutex);
@@ -199,7 +210,7 @@ void BrokerLink::Shared::run(const std::string& url, const std::vector<std::stri
   ended.set_value();
 }
 
-void BrokerLink::Shared::pump(Connection& connection) {
+void BrokerLink::Shared::pump(Connection& connection, const std::string& called) {
   health = Health::up;
   std::vector<Letter> letters;
   for (bool last = false; !last && !connection.closed(); letters.clear()) {
@@ -208,7 +219,7 @@ void BrokerLink::Shared::pump(Connection& connection) {
       wake.wait_for(lock, kRetry, [this] { return stopping || !queue.empty(); });
       letters.swap(queue);
       queued_bytes = 0;
-      last = stopping;
+      last = stopping || url != called;
     }
     for (const Letter& letter : letters) {
       if (!connection.publish(letter)) return;

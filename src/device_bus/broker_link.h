@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <thread>
@@ -26,6 +27,8 @@ class BrokerLink {
   // Gives what is queued a moment to leave, but does not wait for a server that is stuck.
   ~BrokerLink();
 
+  // Calls this server from now on, or none.
+  void redirect(const std::optional<Address>& broker);
   // Never blocks. Dropped while the link is down, or when too much is queued.
   void publish(std::string subject, std::shared_ptr<const std::string> bytes);
   [[nodiscard]] Health health() const;

@@ -4,7 +4,9 @@
 #include <cctype>
 #include <ctime>
 #include <random>
+#include <span>
 
+#include "config/roster.h"
 #include "device_bus/subjects.h"
 
 namespace trainline::devices {
@@ -32,21 +34,33 @@ bool is_endpoint_name(std::string_view name) {
 }
 
 Bus::Bus(const Config& config, Kind kind, std::string name, Handler handler)
-    : name_(std::move(name)), handler_(std::move(handler)) {
-  const auto credentials = security::credentials_of(config);
-  const std::vector<std::string> subjects =
-      kind == Kind::server ? server_subjects(name_) : std::vector{client_subject(name_)};
-  for (unsigned index = 0; index < config.hall.control; ++index) {
-    links_.push_back(std::make_unique<BrokerLink>(
-        address_of(config, control_node(index), Service::nats), credentials, subjects,
-        [this](std::string_view subject, std::string_view bytes) { receive(subject, bytes); }));
+    : name_(std::move(name)),
+      handler_(std::move(handler)),
+      subjects_(kind == Kind::server ? server_subjects(name_) : std::vector{client_subject(name_)}),
+      credentials_(security::credentials_of(config)),
+      config_(config) {
+  link_brokers();
+}
+
+void Bus::link_brokers() {
+  for (unsigned index = 0; index < links_.size(); ++index) {
+    std::optional<Address> broker;
+    if (index < config_.hall.control)
+      broker = address_of(config_, control_node(index), Service::nats);
+    if (links_[index]) {
+      links_[index]->redirect(broker);
+    } else if (broker) {
+      links_[index] = std::make_unique<BrokerLink>(*broker, credentials_, subjects_,
+                                                   std::bind_front(&Bus::receive, this));
+      ++link_count_;
+    }
   }
 }
 
 // A handler may send on any link, so all must have returned before the first link goes.
 Bus::~Bus() {
   stop_listening();
-  links_.clear();
+  links_ = {};
 }
 
 void Bus::stop_listening() {
@@ -71,9 +85,10 @@ void Bus::receive(std::string_view subject, std::string_view bytes) {
 // A link that is still connecting may never work, so it is used but not counted.
 Routes Bus::pick_two() const {
   const std::size_t first = std::hash<std::string>{}(name_);
+  const std::size_t count = link_count_;
   Routes routes = 0;
-  for (std::size_t step = 0, up = 0; step < links_.size() && up < 2; ++step) {
-    const std::size_t index = (first % links_.size() + step) % links_.size();
+  for (std::size_t step = 0, up = 0; step < count && up < 2; ++step) {
+    const std::size_t index = (first % count + step) % count;
     const BrokerLink::Health health = links_[index]->health();
     if (health != BrokerLink::Health::down) routes |= 1U << index;
     if (health == BrokerLink::Health::up) ++up;
@@ -82,6 +97,9 @@ Routes Bus::pick_two() const {
 }
 
 void Bus::send(Outbox&& outbox) {
+  if (const std::unique_lock lock(relinking_, std::try_to_lock); lock && adopt_roster(config_)) {
+    link_brokers();
+  }
   for (auto& [peer, messages] : outbox) {
     Envelope envelope{.from = {name_, peer.routes == kAnyTwoRoutes ? pick_two() : peer.routes}};
     for (auto next = messages.begin(); next != messages.end();) {
@@ -96,7 +114,7 @@ void Bus::send(Outbox&& outbox) {
 void Bus::send_envelope(const std::string& to, const Envelope& envelope) {
   const auto bytes = std::make_shared<const std::string>(encode_envelope(envelope));
   const std::string subject = subject_of(envelope, to);
-  for (std::size_t index = 0; index < links_.size(); ++index) {
+  for (std::size_t index = 0; index < link_count_; ++index) {
     if ((envelope.from.routes >> index & 1U) != 0) links_[index]->publish(subject, bytes);
   }
 }
@@ -106,7 +124,8 @@ std::uint32_t Bus::foreign_version() const {
 }
 
 unsigned Bus::brokers_up() const {
-  return std::ranges::count(links_, BrokerLink::Health::up, &BrokerLink::health);
+  return std::ranges::count(std::span(links_).first(link_count_), BrokerLink::Health::up,
+                            &BrokerLink::health);
 }
 
 }  // namespace trainline::devices

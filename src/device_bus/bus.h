@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <shared_mutex>
 #include <string>
 #include <vector>
@@ -42,6 +44,7 @@ class Bus {
   void stop_listening();
 
  private:
+  void link_brokers();
   void receive(std::string_view subject, std::string_view bytes);
   void send_envelope(const std::string& to, const Envelope& envelope);
   [[nodiscard]] Routes pick_two() const;
@@ -51,7 +54,13 @@ class Bus {
   std::atomic<bool> listening_ = false;
   std::atomic<std::uint32_t> foreign_version_ = 0;
   std::atomic<Instant> foreign_at_{};
-  std::vector<std::unique_ptr<BrokerLink>> links_;
+  std::vector<std::string> subjects_;
+  std::shared_ptr<const security::Credentials> credentials_;
+  std::mutex relinking_;
+  Config config_;  // Under `relinking_`.
+  // A link is made before it is counted, and lasts as long as the bus, so readers need no lock.
+  std::array<std::unique_ptr<BrokerLink>, kMaxControl> links_;
+  std::atomic<std::size_t> link_count_ = 0;
   std::shared_mutex delivering_;
 };
 

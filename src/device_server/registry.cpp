@@ -3,6 +3,7 @@
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/use_future.hpp>
 
+#include "config/roster.h"
 #include "etcd/gateway.h"
 
 namespace trainline::devices {
@@ -22,10 +23,11 @@ Json keys_under(const std::string& prefix) {
 
 class Registry::Members {
  public:
-  explicit Members(const Config& config) : config_(config) {}
+  explicit Members(Config config) : config_(std::move(config)) {}
 
   Json post(const std::string& call, Json request) {
     if (!gateway_) {
+      adopt_roster(config_);
       gateway_.emplace(context_,
                        etcd_address(config_, control_node(turn_++ % config_.hall.control)),
                        security::client_tls(config_));
@@ -44,7 +46,7 @@ class Registry::Members {
   }
 
  private:
-  const Config config_;
+  Config config_;
   boost::asio::io_context context_;
   std::optional<etcd::Gateway> gateway_;
   unsigned turn_ = 0;

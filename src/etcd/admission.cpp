@@ -111,11 +111,10 @@ std::optional<Members> Admission::founders(const RollCall& roll, Duration waited
 // its vote may still be needed.
 Task<std::optional<Entry>> Admission::rejoin(NodeId sponsor, bool oust_learner) {
   try {
-    const Json list = co_await ask(sponsor, "/v3/cluster/member/list", Json::object());
-    for (const Member& member : parse_members(field(list, "members"))) {
-      if (!is_old_self(member) && !(member.learner && oust_learner)) continue;
-      co_await ask(sponsor, "/v3/cluster/member/remove", member_request(member.id));
-    }
+    const Chooser is_in_the_way = [&](const Member& member) {
+      return is_old_self(member) || (member.learner && oust_learner);
+    };
+    co_await remove_members(sponsor, is_in_the_way);
     const Json added = co_await ask(sponsor, "/v3/cluster/member/add", learner_request(peer_url_));
     disk_.clear_for(number(field(added, "header"), "cluster_id"));
 
@@ -128,6 +127,48 @@ Task<std::optional<Entry>> Admission::rejoin(NodeId sponsor, bool oust_learner) 
     spdlog::debug("etcd: cannot rejoin yet: {}", error.what());
     co_return std::nullopt;
   }
+}
+
+Task<bool> Admission::others_could_elect() {
+  const RollCall roll = co_await call_roll(context_, config_, self_);
+  co_return roll.could_elect(config_);
+}
+
+Task<bool> Admission::leave() {
+  const Chooser is_self = std::bind_front(&Admission::is_old_self, this);
+  const auto sponsor = co_await find_sponsor();
+  if (!sponsor) co_return false;
+  try {
+    const std::uint64_t cluster = co_await remove_members(*sponsor, is_self);
+    disk_.clear_for(cluster);
+    co_return true;
+  } catch (const Error& error) {
+    spdlog::debug("etcd: cannot leave yet: {}", error.what());
+    co_return false;
+  }
+}
+
+Task<bool> Admission::dismiss_unlisted() {
+  const Chooser is_unlisted = [this](const Member& member) {
+    const auto node = parse_node_name(member.name.substr(0, member.name.find('.')));
+    return node && !config_.has(*node);
+  };
+  try {
+    co_await remove_members(self_, is_unlisted);
+    co_return true;
+  } catch (const Error& error) {
+    spdlog::debug("etcd: cannot dismiss members yet: {}", error.what());
+    co_return false;
+  }
+}
+
+Task<std::uint64_t> Admission::remove_members(NodeId sponsor, Chooser chosen) {
+  const Json list = co_await ask(sponsor, "/v3/cluster/member/list", Json::object());
+  for (const Member& member : parse_members(field(list, "members"))) {
+    if (chosen(member))
+      co_await ask(sponsor, "/v3/cluster/member/remove", member_request(member.id));
+  }
+  co_return number(field(list, "header"), "cluster_id");
 }
 
 bool Admission::is_old_self(const Member& member) const {

@@ -38,7 +38,16 @@ class Admission {
   Task<std::optional<NodeId>> find_sponsor();
   Task<> ask_for_promotion(std::uint64_t member);
 
+  Task<bool> others_could_elect();
+  // Removes this node's member, whose etcd must not be running, and then its log.
+  Task<bool> leave();
+  // Removes the members of control nodes that the configuration lacks.
+  Task<bool> dismiss_unlisted();
+
  private:
+  using Chooser = std::function<bool(const Member&)>;
+  // Returns the cluster's ID.
+  Task<std::uint64_t> remove_members(NodeId sponsor, Chooser chosen);
   Task<std::optional<Entry>> rejoin(NodeId sponsor, bool oust_learner);
   Task<Json> ask(NodeId node, std::string path, Json request);
   [[nodiscard]] std::optional<Members> founders(const RollCall& roll, Duration waited) const;

@@ -10,6 +10,7 @@
 #include <set>
 #include <thread>
 
+#include "config/roster.h"
 #include "etcd/admission.h"
 #include "etcd/etcd_process.h"
 #include "etcd/relay.h"
@@ -81,6 +82,7 @@ class EtcdMember::Keeper {
     thread_ = std::jthread([this] {
       pthread_setname_np(pthread_self(), "etcd-keeper");
       spawn(context_, keep());
+      spawn(context_, follow_roster());
       context_.run();
       process_.reset();
     });
@@ -94,12 +96,14 @@ class EtcdMember::Keeper {
     const std::scoped_lock lock(mutex_);
     return status_;
   }
+  void set_leaving(bool leaving) { leaving_ = leaving; }
 
  private:
   Task<> keep() {
     const Admission::OnWaiting on_waiting = std::bind_front(&Keeper::wait_for, this);
     while (true) {
       try {
+        if (leaving_) co_await stay_away();
         const Entry entry = co_await admission_.find_entry(on_waiting);
         start(entry);
         co_await supervise(entry.way == Entry::Way::sole_survivor);
@@ -108,6 +112,29 @@ class EtcdMember::Keeper {
       }
       process_.reset();
       co_await sleep(kRestartAfter);
+    }
+  }
+
+  // Returns when it is told to stay, or at once if the others cannot do without its vote.
+  Task<> stay_away() {
+    if (disk_.has_log() || disk_.is_blank()) {
+      const bool left = co_await admission_.leave();
+      if (!left) co_return;
+    }
+    spdlog::info("etcd has left the cluster");
+    publish({.left = true});
+    while (leaving_) co_await sleep(100ms);
+    wait_for("etcd is starting");
+  }
+
+  // The members of control nodes that a reload has dropped would count against every quorum.
+  Task<> follow_roster() {
+    for (bool settled = true;;) {
+      co_await sleep(100ms);
+      const unsigned before = config_.hall.control;
+      adopt_roster(config_);
+      if (config_.hall.control < before) settled = false;
+      if (!settled && status().voting) settled = co_await admission_.dismiss_unlisted();
     }
   }
 
@@ -157,6 +184,13 @@ class EtcdMember::Keeper {
         left_out = 0;
         left_out_limit_ = kLeftOutChecks;
         checked = std::chrono::steady_clock::now();
+        if (leaving_) {
+          const bool can_be_spared = co_await admission_.others_could_elect();
+          if (can_be_spared) {
+            wait_for("etcd is leaving the cluster");
+            co_return;
+          }
+        }
         co_await sleep(100ms);
         continue;
       }
@@ -211,14 +245,14 @@ class EtcdMember::Keeper {
 
   void publish(Status next) {
     const Status last = status();
-    if (next.waiting_for != last.waiting_for) {
+    if (next.waiting_for != last.waiting_for && !next.left) {
       spdlog::info("{}", next.voting ? "etcd is voting" : next.waiting_for);
     }
     const std::scoped_lock lock(mutex_);
     status_ = std::move(next);
   }
 
-  const Config config_;
+  Config config_;
   const NodeId self_;
   const std::filesystem::path program_;
   const std::filesystem::path log_;
@@ -230,6 +264,7 @@ class EtcdMember::Keeper {
   std::optional<EtcdProcess> process_;
   unsigned left_out_limit_ = kLeftOutChecks;
 
+  std::atomic<bool> leaving_ = false;
   mutable std::mutex mutex_;
   Status status_{.waiting_for = "etcd is starting"};
   std::jthread thread_;
@@ -240,5 +275,6 @@ EtcdMember::EtcdMember(const Config& config, NodeId self, std::filesystem::path 
 EtcdMember::~EtcdMember() = default;
 
 EtcdMember::Status EtcdMember::status() const { return keeper_->status(); }
+void EtcdMember::set_leaving(bool leaving) { keeper_->set_leaving(leaving); }
 
 }  // namespace trainline

@@ -15,6 +15,7 @@ class EtcdMember {
   struct Status {
     bool voting = false;  // It is a full member of a cluster that has a leader.
     bool leader = false;
+    bool left = false;        // It was told to leave, and is no longer a member.
     std::string waiting_for;  // A sentence, while it is not voting.
   };
 
@@ -22,8 +23,10 @@ class EtcdMember {
   EtcdMember(const Config& config, NodeId self, std::filesystem::path etcd_program);
   ~EtcdMember();
 
-  // Does not block. Any thread may call it.
+  // Neither blocks. Any thread may call them.
   [[nodiscard]] Status status() const;
+  // It leaves the cluster if the others have a quorum without it, and rejoins when told to stay.
+  void set_leaving(bool leaving);
 
  private:
   class Keeper;

@@ -21,8 +21,14 @@ Dispatcher::Dispatcher(Host& host, const Config& config, FragmentBuffer& buffer)
       buffer_(buffer),
       takeover_(config.recovery.takeover),
       pull_time_(std::max(config.detector.buffer / 2, takeover_)),
-      fragment_bytes_(config.detector.shape.fragment_bytes()),
-      builders_(config.hall.builders) {}
+      fragment_bytes_(config.detector.shape.fragment_bytes()) {
+  set_builders(config.hall.builders);
+}
+
+void Dispatcher::set_builders(unsigned count) {
+  count_ = count;
+  if (count > builders_.size()) builders_.resize(count);
+}
 
 void Dispatcher::on_tick() {
   const Instant now = host_.now();
@@ -72,10 +78,9 @@ void Dispatcher::declined(unsigned builder, TrainKey train, Fragment& fragment) 
 std::optional<unsigned> Dispatcher::surplus_claimant(TrainKey train,
                                                      const Fragment& fragment) const {
   if (policy_.second_attempts || fragment.claimants.size() < 2) return std::nullopt;
-  const auto builders = static_cast<unsigned>(builders_.size());
   const Claimant* first = nullptr;
-  for (unsigned rank = 0; rank < builders; ++rank) {
-    const auto found = fragment.claimants.find(candidate(train.train, builders, rank));
+  for (unsigned rank = 0; rank < count_; ++rank) {
+    const auto found = fragment.claimants.find(candidate(train.train, count_, rank));
     if (found == fragment.claimants.end()) continue;
     const Claimant& claimant = found->second;
     if (first != nullptr && first->claim.modules >= claimant.claim.modules) return found->first;
@@ -117,27 +122,25 @@ bool Dispatcher::few_are_late(Instant now) const {
   const std::size_t late = std::ranges::count_if(builders_, [&](const BuilderState& builder) {
     return now - builder.late_at < kRememberLate;
   });
-  return late <= 1 + builders_.size() / 16;
+  return late <= 1 + count_ / 16;
 }
 
 // All front-ends see the same claims, so they nearly always choose alike.
 unsigned Dispatcher::least_loaded_rank(TrainId train) const {
-  const auto builders = static_cast<unsigned>(builders_.size());
-  return std::ranges::min(std::views::iota(0U, builders), {}, [&](unsigned rank) {
-    const unsigned builder = candidate(train, builders, rank);
+  return std::ranges::min(std::views::iota(0U, count_), {}, [&](unsigned rank) {
+    const unsigned builder = candidate(train, count_, rank);
     return std::pair(!host_.linked(builder_node(builder)), builders_[builder].trains);
   });
 }
 
 void Dispatcher::offer_to_next(TrainKey train, Fragment& fragment, Instant now) {
   Search& search = fragment.search;
-  const auto builders = static_cast<unsigned>(builders_.size());
   if (!policy_.owner_first && search.rank == 0) search.rank = least_loaded_rank(train.train);
   // Silent builders get an offer only if there is nobody else.
-  for (unsigned step = 0; step < 2 * builders; ++step) {
-    const unsigned builder = candidate(train.train, builders, search.rank++ % builders);
+  for (unsigned step = 0; step < 2 * count_; ++step) {
+    const unsigned builder = candidate(train.train, count_, search.rank++ % count_);
     if (!host_.linked(builder_node(builder)) || fragment.claimants.contains(builder) ||
-        (step < builders && now < builders_[builder].passed_over_until)) {
+        (step < count_ && now < builders_[builder].passed_over_until)) {
       continue;
     }
     if (!fragment.claimants.empty()) ++takeovers_;

@@ -19,6 +19,8 @@ class Dispatcher {
   // Does the same for one fragment.
   void tend(TrainKey train, Fragment& fragment);
   void declined(unsigned builder, TrainKey train, Fragment& fragment);
+  // Front-ends may disagree on this for a while, which costs only second attempts.
+  void set_builders(unsigned count);
   void heard_from(unsigned builder) { builders_[builder].passed_over_until = {}; }
 
   // Of two builders that are both making progress, the later candidate, if the policy allows one.
@@ -48,7 +50,8 @@ class Dispatcher {
   Duration takeover_;
   Duration pull_time_;  // The longest that a healthy builder needs for a fragment.
   std::size_t fragment_bytes_;
-  std::vector<BuilderState> builders_;
+  unsigned count_ = 0;
+  std::vector<BuilderState> builders_;  // Never shrinks, as fragments may name one that has left.
   DispatchPolicy policy_ = kAtEase;
   std::uint64_t takeovers_ = 0;
 };

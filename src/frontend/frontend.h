@@ -16,6 +16,7 @@ class Frontend : public Node {
   void on_message(NodeId from, const Message& message, const Bytes& payload) override;
   void on_link(NodeId peer, bool up) override;
   Duration on_tick() override;
+  void on_roster() override { dispatcher_.set_builders(config_.hall.builders); }
   void describe(nlohmann::json& status) override;
 
  private:

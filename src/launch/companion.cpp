@@ -104,12 +104,14 @@ void Companion::keep(const std::stop_token& stop) {
 }
 
 void Companion::serve(const std::stop_token& stop) {
+  outdated_ = false;
   const pid_t pid = start_process(command_, log_, Bond::dependent);
   int status = 0;
   while (::waitpid(pid, &status, WNOHANG) == 0) {
     if (!serving_) serving_ = accepts_connections(address_.host, address_.port);
     // It stores nothing, so it needs no orderly end.
-    if (!rest(stop, serving_ ? 100ms : 20ms)) {
+    if (!rest(stop, serving_ ? 100ms : 20ms) || outdated_) {
+      serving_ = false;
       ::kill(pid, SIGKILL);
       ::waitpid(pid, &status, 0);
       return;

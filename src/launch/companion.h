@@ -17,6 +17,8 @@ class Companion {
 
   // Whether the server accepts connections. Does not block.
   [[nodiscard]] bool serving() const { return serving_; }
+  // So that it reads the configuration again. Does not block.
+  void restart() { outdated_ = true; }
 
  private:
   Companion(std::string name, Address address, std::filesystem::path log,
@@ -30,6 +32,7 @@ class Companion {
   std::filesystem::path log_;
   std::vector<std::string> command_;
   std::atomic<bool> serving_ = false;
+  std::atomic<bool> outdated_ = false;
   std::jthread keeper_;
 };
 

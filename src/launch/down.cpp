@@ -5,7 +5,7 @@
 
 #include <algorithm>
 #include <csignal>
-#include <set>
+#include <map>
 #include <thread>
 
 #include "launch/lock.h"
@@ -16,6 +16,7 @@ namespace {
 constexpr Duration kPoll = 20ms;
 constexpr Duration kGiveUp = 30s;
 constexpr Duration kReapPatience = 1s;
+constexpr Duration kRestartWithin = 2s;
 
 Instant now() { return std::chrono::steady_clock::now(); }
 
@@ -26,9 +27,9 @@ void signal_with_group(pid_t pid, int number) {
 }
 
 // A process gives up its lock a moment before it, and the servers that die with it, are gone.
-void await_reaping(const std::set<pid_t>& pids) {
+void await_reaping(const std::map<pid_t, Instant>& pids) {
   const Instant deadline = now() + kReapPatience;
-  for (const pid_t pid : pids) {
+  for (const auto& [pid, asked] : pids) {
     while ((::kill(pid, 0) == 0 || ::kill(-pid, 0) == 0) && now() < deadline) {
       std::this_thread::sleep_for(kPoll);
     }
@@ -44,27 +45,42 @@ void ask_to_stop(pid_t leader) {
 
 void force_to_stop(pid_t leader) { signal_with_group(leader, SIGKILL); }
 
-std::size_t stop_hall(const Config& config) {
+std::size_t stop_hall(const Config& config, const std::vector<NodeId>& only) {
   const Instant start = now();
-  const std::size_t count = running_nodes(config).size();
-  std::set<pid_t> asked;
+  const auto find_nodes = [&] {
+    if (only.empty()) return running_nodes(config);
+    std::vector<pid_t> pids;
+    for (const NodeId node : only) {
+      if (const auto pid = running_pid(config, node)) pids.push_back(*pid);
+    }
+    return pids;
+  };
+  const std::size_t count = find_nodes().size();
+  std::map<pid_t, Instant> asked;
+  Instant watch_until = start;
   while (true) {
     // Every pid is looked up afresh, so none can have passed to a stranger. Supervisors come first,
     // so that they restart nothing.
-    const std::vector<pid_t> supervisors = running_supervisors(config);
-    const std::vector<pid_t> nodes = running_nodes(config);
+    const std::vector<pid_t> supervisors =
+        only.empty() ? running_supervisors(config) : std::vector<pid_t>{};
+    const std::vector<pid_t> nodes = find_nodes();
     std::vector<pid_t> all = supervisors;
     all.insert(all.end(), nodes.begin(), nodes.end());
-    if (all.empty()) break;
+    if (all.empty() && now() >= watch_until) break;
 
     for (const pid_t pid : all) {
       if (::kill(pid, 0) != 0 && errno == EPERM) {
         throw std::runtime_error(fmt::format("process {} belongs to another user", pid));
       }
-      if (asked.insert(pid).second) ask_to_stop(pid);
+      if (asked.try_emplace(pid, now()).second) ask_to_stop(pid);
+    }
+    for (const pid_t pid : nodes) {
+      if (now() - asked.at(pid) <= kStopGrace) continue;
+      force_to_stop(pid);
+      // A supervisor that is left running takes this for a crash, and starts the node again.
+      if (!only.empty()) watch_until = now() + kRestartWithin;
     }
     const Duration waited = now() - start;
-    if (waited > kStopGrace) std::ranges::for_each(nodes, force_to_stop);
     if (waited > 2 * kStopGrace) {
       for (const pid_t pid : supervisors) ::kill(pid, SIGKILL);
     }

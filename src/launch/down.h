@@ -13,8 +13,8 @@ inline constexpr Duration kStopGrace = 5s;
 void ask_to_stop(pid_t leader);
 void force_to_stop(pid_t leader);
 
-// Stops the hall's supervisors and nodes on this machine, and returns how many nodes there were.
-// Throws if one outlasts SIGKILL or belongs to another user.
-std::size_t stop_hall(const Config& config);
+// Stops the hall's supervisors and nodes on this machine, or `only` those nodes, and returns how
+// many nodes there were. Throws if one outlasts SIGKILL or belongs to another user.
+std::size_t stop_hall(const Config& config, const std::vector<NodeId>& only = {});
 
 }  // namespace trainline

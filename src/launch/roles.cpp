@@ -1,5 +1,4 @@
 #include "launch/roles.h"
-#include "launch/working_memory.h"
 
 #include <fmt/core.h>
 
@@ -22,6 +21,8 @@
 #include "launch/companion.h"
 #include "launch/device_node.h"
 #include "launch/sample_motor.h"
+#include "launch/upkeep.h"
+#include "launch/working_memory.h"
 #include "metrics/metrics_server.h"
 #include "net/socket_host.h"
 #include "sources/source.h"
@@ -32,7 +33,7 @@ namespace trainline {
 namespace {
 
 // A coordinator whose status also speaks for the servers beside it.
-class ControlNode final : public Node {
+class ControlNode final : public NodeWrapper {
  public:
   ControlNode(SocketHost& host, const Config& config)
       : member_(config, host.self(), bundled_program("etcd")),
@@ -43,28 +44,36 @@ class ControlNode final : public Node {
         recorder_(devices::Recorder::open(config)),
         control_(host, config, log_, recorder_.get()) {}
 
-  void on_message(NodeId from, const Message& message, const Bytes& payload) override {
-    logic().on_message(from, message, payload);
+  Duration on_tick() override {
+    control_.set_duty(!draining_              ? Duty::serving
+                      : member_.status().left ? Duty::drained
+                                              : Duty::draining);
+    return NodeWrapper::on_tick();
   }
-  void on_link(NodeId peer, bool up) override { logic().on_link(peer, up); }
-  Duration on_tick() override { return logic().on_tick(); }
-  Bytes landing(NodeId from, const Message& message, std::size_t size) override {
-    return logic().landing(from, message, size);
+  void on_roster() override {
+    NodeWrapper::on_roster();
+    console_.restart();
+  }
+  void set_draining(bool draining) override {
+    draining_ = draining;
+    member_.set_leaving(draining);
   }
 
   void describe(nlohmann::json& status) override {
-    logic().describe(status);
+    NodeWrapper::describe(status);
     const EtcdMember::Status member = member_.status();
     const bool broker_serving = broker_.serving();
     status["leader"] = member.leader;
     status["console"] = console_.serving();
-    status["ready"] = status.value("ready", false) && member.voting && broker_serving;
+    status["drained"] = member.left;
+    status["ready"] =
+        (member.left || (status.value("ready", false) && member.voting)) && broker_serving;
     if (!member.waiting_for.empty()) status["warnings"].push_back(member.waiting_for);
     if (!broker_serving) status["warnings"].push_back("Its NATS server is not running.");
   }
 
  private:
-  Node& logic() { return control_; }
+  Node& inner() override { return control_; }
 
   EtcdMember member_;
   Companion broker_;
@@ -72,10 +81,12 @@ class ControlNode final : public Node {
   EtcdLog log_;
   std::unique_ptr<devices::Recorder> recorder_;
   Control control_;
+  bool draining_ = false;
 };
 
-void serve(const Config& config, SocketHost& host, Node&& node) {
-  const MetricsServer metrics(config, host.self(), host, node);
+void serve(SocketHost& host, Node&& role) {
+  Upkeep node(host.config(), host.self(), role);
+  const MetricsServer metrics(host.config(), host.self(), host, node);
   boost::asio::signal_set signals(host.context(), SIGTERM, SIGINT);
   signals.async_wait([&host](const boost::system::error_code& error, int /*number*/) {
     if (!error) host.stop();
@@ -128,7 +139,7 @@ void serve_role(const Config& config, NodeId self) {
       }
       const std::unique_ptr<Source> source = open_source(config.detector, self.index, overlap);
       SocketHost host(config, self);
-      serve(config, host, Frontend(host, config, *source));
+      serve(host, Frontend(host, host.config(), *source));
       break;
     }
     case Role::builder: {
@@ -138,26 +149,26 @@ void serve_role(const Config& config, NodeId self) {
       SocketHost host(config, self);
       const auto runner =
           frames ? std::make_unique<stages::ChildStages>(host, config, *frames) : nullptr;
-      serve(config, host, Builder(host, config, cache, runner.get()));
+      serve(host, Builder(host, host.config(), cache, runner.get()));
       break;
     }
     case Role::storage: {
       DiskShelf shelf(config.node_dir(self));
       Config with_gain = config;
       with_gain.processing.gain = read_gain_file(config);
-      SocketHost host(config, self);
-      serve(config, host, Storage(host, with_gain, shelf));
+      SocketHost host(with_gain, self);
+      serve(host, Storage(host, host.config(), shelf));
       break;
     }
     case Role::control: {
       SocketHost host(config, self);
-      serve(config, host, ControlNode(host, config));
+      serve(host, ControlNode(host, host.config()));
       break;
     }
     case Role::device_server: {
       DeviceNode node(config, self);
       SocketHost host(config, self, {.dial = [](NodeId) { return false; }});
-      serve(config, host, std::move(node));
+      serve(host, std::move(node));
       break;
     }
     case Role::client:

@@ -18,9 +18,6 @@ constexpr Duration kWithoutQuorum = 1s;
 
 Instant now() { return std::chrono::steady_clock::now(); }
 
-// Whether it answered: only then is there a "time".
-bool answers(const NodeStatus& status) { return status.fields.contains("time"); }
-
 std::string explain(const NodeStatus& status) {
   std::string text = fmt::format("{} is {}", node_name(status.node), state_name(status.state));
   const nlohmann::json& warnings = status.fields.at("warnings");
@@ -100,14 +97,14 @@ class Startup {
   }
 
   bool waits_for_absent_nodes(const std::vector<NodeStatus>& unready) {
-    if (!std::ranges::all_of(unready, answers)) all_answer_since_ = now();
+    if (!std::ranges::all_of(unready, &NodeStatus::answered)) all_answer_since_ = now();
     const Duration waited = now() - all_answer_since_;
     if (waited < kWithoutQuorum || now() < next_census_) return false;
 
     unsigned absent = 0;
     unsigned controls = 0;
     for (const NodeStatus& status : ask(config_.nodes())) {
-      const bool present = answers(status) || supervisor_.keeps(status.node);
+      const bool present = status.answered() || supervisor_.keeps(status.node);
       absent += present ? 0 : 1;
       controls += present && status.node.role == Role::control ? 1 : 0;
     }

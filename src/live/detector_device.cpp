@@ -25,7 +25,7 @@ class Detector : public Driver {
       : device_(device),
         config_(std::move(config)),
         host_(*config_, SocketHost::new_client(), {.dial = LiveFeed::dials}),
-        feed_(host_, *config_, {.on_train = [this](const LiveTrain& train, bool newest) {
+        feed_(host_, host_.config(), {.on_train = [this](const LiveTrain& train, bool newest) {
                 device_.after(0s, [this, train, newest] { take(train, newest); });
               }}) {
     device_.publish("alignment", false);

@@ -29,20 +29,29 @@ Dialer::Dialer(asio::io_context& context, const Config& config, NodeId self, Nod
       peer_(peer),
       hooks_(std::move(hooks)),
       credentials_(security::credentials_of(config)),
-      address_(address_of(config, peer)),
       resolver_(context),
       socket_(context) {
-  if (const auto address = numeric(address_.host)) {
-    endpoint_.emplace(*address, address_.port);
-  } else {
-    next_lookup_ = Instant{};
-  }
+  redirect(address_of(config, peer));
   // Nodes that share a machine can then be told apart by address, as a firewall needs.
   if (const auto own = config.hosts.find(self); own != config.hosts.end()) {
     if (const auto address = numeric(own->second); address && address->is_loopback()) {
       source_ = address;
     }
   }
+}
+
+bool Dialer::redirect(const Address& address) {
+  if (address.host == address_.host) return false;
+  if (state_ != State::idle) fail("it has moved");
+  address_ = address;
+  endpoint_.reset();
+  next_lookup_.reset();
+  if (const auto number = numeric(address_.host)) {
+    endpoint_.emplace(*number, address_.port);
+  } else {
+    next_lookup_ = Instant{};
+  }
+  return true;
 }
 
 void Dialer::poll(Instant now) {
@@ -56,14 +65,16 @@ void Dialer::poll(Instant now) {
 // Meanwhile, and if the lookup fails, the last known address is dialled.
 void Dialer::look_up() {
   next_lookup_.reset();
-  resolver_.async_resolve(address_.host, "", [this](ErrorCode error, const auto& addresses) {
-    next_lookup_ = now_ + kLookUpEvery;
-    if (!error) {
-      endpoint_.emplace(preferred(addresses).address(), address_.port);
-    } else if (!endpoint_) {
-      fail(error.message());
-    }
-  });
+  resolver_.async_resolve(address_.host, "",
+                          [this, host = address_.host](ErrorCode error, const auto& addresses) {
+                            if (host != address_.host) return;
+                            next_lookup_ = now_ + kLookUpEvery;
+                            if (!error) {
+                              endpoint_.emplace(preferred(addresses).address(), address_.port);
+                            } else if (!endpoint_) {
+                              fail(error.message());
+                            }
+                          });
 }
 
 // A completion handler that goes on to `step`, unless the attempt has failed.

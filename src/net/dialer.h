@@ -24,6 +24,8 @@ class Dialer {
 
   // Call it often for as long as there is no link to the peer.
   void poll(Instant now);
+  // Calls this address from now on. False if it already did.
+  bool redirect(const Address& address);
   // Why the last call failed, if the peer has other secrets.
   [[nodiscard]] const std::string& split() const { return split_; }
 

@@ -10,8 +10,10 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <random>
+#include <ranges>
 
 #include "config/addresses.h"
+#include "config/roster.h"
 #include "net/dialer.h"
 #include "net/link.h"
 #include "net/listener.h"
@@ -37,20 +39,12 @@ constexpr net::Inbox::Limits kFromClients{SocketHost::kMaxClientBytes, SocketHos
 
 class SocketHost::Loop final : public net::Link::Owner {
  public:
-  Loop(Config config, NodeId self, const Options& options)
-      : config_(std::move(config)), self_(self) {
+  Loop(Config config, NodeId self, Options options)
+      : config_(std::move(config)), self_(self), options_(std::move(options)) {
     if (self.role != Role::client) {
       listener_.emplace(context_, config_, self, std::bind_front(&Loop::on_connected, this));
     }
-    for (const NodeId peer : config_.nodes()) {
-      if (peer == self || !(options.dial ? options.dial(peer) : dials(self, peer))) continue;
-      net::Dialer::Hooks hooks;
-      hooks.on_connected = [this, peer](net::Socket socket) {
-        on_connected(peer, std::move(socket), 0, security::Rank::node);
-      };
-      if (options.on_dial_failed) hooks.on_failed = std::bind_front(options.on_dial_failed, peer);
-      dialers_.try_emplace(peer, context_, config_, self, peer, std::move(hooks));
-    }
+    add_dialers();
     spdlog::debug("{} will call {} peers", node_name(self), dialers_.size());
   }
 
@@ -91,6 +85,7 @@ class SocketHost::Loop final : public net::Link::Owner {
            same_host(config_, self_, peer);
   }
 
+  [[nodiscard]] const Config& config() const { return config_; }
   [[nodiscard]] NodeId self() const { return self_; }
   Instant now() { return clock_.read(std::chrono::steady_clock::now()); }
   std::uint64_t random() { return random_(); }
@@ -105,6 +100,38 @@ class SocketHost::Loop final : public net::Link::Owner {
     security::Rank rank{};
   };
 
+  void add_dialers() {
+    for (const NodeId peer : config_.nodes()) {
+      if (peer == self_ || !(options_.dial ? options_.dial(peer) : dials(self_, peer))) continue;
+      net::Dialer::Hooks hooks;
+      hooks.on_connected = [this, peer](net::Socket socket) {
+        on_connected(peer, std::move(socket), 0, security::Rank::node);
+      };
+      if (options_.on_dial_failed) hooks.on_failed = std::bind_front(options_.on_dial_failed, peer);
+      dialers_.try_emplace(peer, context_, config_, self_, peer, std::move(hooks));
+    }
+  }
+
+  void follow_roster() {
+    spdlog::info("the hall now has {} builders, {} storage nodes and {} control nodes",
+                 config_.hall.builders, config_.hall.storage, config_.hall.control);
+    node_->on_roster();
+    std::vector<NodeId> gone;
+    for (auto& [peer, dialer] : dialers_) {
+      if (dialer.redirect(address_of(config_, peer))) gone.push_back(peer);
+    }
+    std::ranges::remove_copy_if(peers_ | std::views::keys, std::back_inserter(gone),
+                                std::bind_front(&Loop::belongs, this));
+    for (const NodeId peer : gone) {
+      if (peers_.contains(peer)) on_broken(peer, "it has moved, or left the hall");
+    }
+    add_dialers();
+  }
+
+  [[nodiscard]] bool belongs(NodeId peer) const {
+    return peer.role == Role::client || config_.has(peer);
+  }
+
   void tick() {
     if (now() - polled_ >= kPollAfter) poll();
     tick_timer_.expires_after(node_->on_tick());
@@ -113,6 +140,7 @@ class SocketHost::Loop final : public net::Link::Owner {
 
   void poll() {
     const Instant time = polled_ = now();
+    if (adopt_roster(config_)) follow_roster();
     if (listener_) listener_->poll(time);
     if (time - links_checked_ >= kCheckLinksEvery) {
       links_checked_ = time;
@@ -123,7 +151,7 @@ class SocketHost::Loop final : public net::Link::Owner {
       workers_.offload(Pool::read, trim_recycled_buffers, {});
     }
     for (auto& [peer, dialer] : dialers_) {
-      if (!peers_.contains(peer)) dialer.poll(time);
+      if (!peers_.contains(peer) && belongs(peer)) dialer.poll(time);
     }
     poll_timer_.expires_after(kPollBy);
     poll_timer_.async_wait([this](net::ErrorCode cancelled) {
@@ -140,6 +168,7 @@ class SocketHost::Loop final : public net::Link::Owner {
   }
 
   void on_connected(NodeId peer, net::Socket socket, std::uint64_t order, security::Rank rank) {
+    if (!belongs(peer)) return;  // It left the roster during the handshake.
     if (const auto old = peers_.find(peer); old != peers_.end()) {
       // After a pause, calls that the peer has given up are still waiting to be read.
       if (order < old->second.order) return;
@@ -233,8 +262,9 @@ class SocketHost::Loop final : public net::Link::Owner {
     to_self_.clear();
   }
 
-  const Config config_;
+  Config config_;
   const NodeId self_;
+  const Options options_;
   const Instant born_ = std::chrono::steady_clock::now();
   Node* node_ = nullptr;
   AwakeClock clock_;
@@ -265,6 +295,7 @@ void SocketHost::stop() { context().stop(); }
 void SocketHost::post(std::function<void()> task) { asio::post(context(), std::move(task)); }
 asio::io_context& SocketHost::context() { return loop_->context(); }
 
+const Config& SocketHost::config() const { return loop_->config(); }
 NodeId SocketHost::self() const { return loop_->self(); }
 Instant SocketHost::now() { return loop_->now(); }
 WallTime SocketHost::wall() { return std::chrono::system_clock::now(); }

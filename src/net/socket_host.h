@@ -50,6 +50,8 @@ class SocketHost final : public Host {
   void post(std::function<void()> task);
   // For drivers that share the loop.
   boost::asio::io_context& context();
+  // The loop's own copy, which follows a reload (config/roster.h). Give this one to the node.
+  [[nodiscard]] const Config& config() const;
 
   [[nodiscard]] NodeId self() const override;
   Instant now() override;

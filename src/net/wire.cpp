@@ -37,8 +37,7 @@ std::string objection_to_caller(const Hello& hello, const Config& config, NodeId
                        node_name(hello.receiver()), node_name(self));
   }
   // Nodes index their tables by a peer's number.
-  if (caller == self ||
-      (caller.role != Role::client && caller.index >= config.count(caller.role))) {
+  if (caller == self || (caller.role != Role::client && !config.has(caller))) {
     return fmt::format("{} is not a peer in this node's configuration", node_name(caller));
   }
   return {};

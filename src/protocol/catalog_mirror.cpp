@@ -33,7 +33,8 @@ bool CatalogMirror::on_message(NodeId from, const Message& message, const Bytes&
 }
 
 void CatalogMirror::on_link(NodeId peer, bool up) {
-  if (peer.role != Role::control || peer.index >= controls_.size()) return;
+  if (peer.role != Role::control) return;
+  if (peer.index >= controls_.size()) controls_.resize(peer.index + 1);
   controls_[peer.index] = {};
   if (up) {
     send_report(peer);

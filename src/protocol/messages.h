@@ -175,6 +175,8 @@ struct TrainSpan {
   Reason dropped = Reason::none;  // none: the node is still working on these trains.
 };
 
+enum class Duty : std::uint8_t { serving, draining, drained };
+
 // Every node's heartbeat to every control node.
 struct Report {
   WallTime now{};
@@ -187,6 +189,7 @@ struct Report {
   bool overloaded = false;
   bool stalled = false;  // It answers, but does no work.
   bool blocked = false;  // Storage cannot get pieces that it should hold; control hears nobody.
+  Duty duty = Duty::serving;
 };
 
 // The answer to a report.
@@ -225,6 +228,14 @@ struct Reply {
   std::string cause;
 };
 
+// The node reads the hall's nodes and hosts from its file again. Its status tells the outcome.
+struct ReloadRequest {};
+
+// An operator's order to a node. A storage node passes it on to the builders.
+struct Drain {
+  bool draining = true;
+};
+
 struct StatusRequest {};
 
 struct StatusReply {
@@ -237,7 +248,7 @@ using Message =
                  HoldingsRequest, HoldingsReply, Subscribe, Unsubscribe, CatalogEntry,
                  CatalogSnapshot, Propose, Report, ControlBeat, StartRequest, StopRequest,
                  ConstantsRequest, Reply, StatusRequest, StatusReply, Watch, FramesRequest,
-                 LiveTrain, FramesReply, Peek, PeekData, RebuildRequest>;
+                 LiveTrain, FramesReply, Peek, PeekData, RebuildRequest, ReloadRequest, Drain>;
 
 std::string encode_message(const Message& message);
 std::optional<Message> decode_message(std::string_view bytes);

@@ -51,6 +51,10 @@ class Node {
   virtual void on_link(NodeId peer, bool up) = 0;
   // Returns the time until the next tick.
   virtual Duration on_tick() = 0;
+  // The counts or hosts of nodes have changed in the configuration that the node was given.
+  virtual void on_roster() {}
+  // While it drains, a node leaves its work to the others. Its status says when it is "drained".
+  virtual void set_draining(bool /*draining*/) {}
 
   // Where the payload of `message` should be received: exactly `size` bytes, or none for anywhere.
   virtual Bytes landing(NodeId /*from*/, const Message& /*message*/, std::size_t /*size*/) {

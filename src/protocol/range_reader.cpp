@@ -158,7 +158,8 @@ bool RangeReader::on_message(NodeId from, const Message& message) {
 }
 
 void RangeReader::on_link(NodeId peer, bool up) {
-  if (peer.role != Role::storage || peer.index >= passed_over_until_.size()) return;
+  if (peer.role != Role::storage) return;
+  if (peer.index >= passed_over_until_.size()) passed_over_until_.resize(peer.index + 1);
   passed_over_until_[peer.index] = {};
   fetcher_.on_link(peer, up);
   surveyor_.on_link(peer, up);

@@ -17,6 +17,7 @@ constexpr Duration kMeasureEvery = 500ms;
 
 Storage::Storage(Host& host, const Config& config, Shelf& shelf)
     : host_(host),
+      config_(config),
       shelf_(shelf),
       mirror_(host, config.hall.control,
               {.on_command =
@@ -31,6 +32,7 @@ Storage::Storage(Host& host, const Config& config, Shelf& shelf)
                      report.device = device_;
                      report.stalled = stalled();
                      report.blocked = reconciler_.blocked();
+                     report.duty = duty();
                    }}),
       guard_(host, mirror_, shelf),
       receiver_(host, config.network, config.hall.storage_memory_bytes),
@@ -63,6 +65,16 @@ void Storage::on_link(NodeId peer, bool up) {
   reader_.on_link(peer, up);
   rebuilder_.on_link(peer, up);
   server_.on_link(peer, up);
+  if (up && draining_ && peer.role == Role::builder) host_.send(peer, Drain{});
+}
+
+// It still takes what it is sent: builders fall back on it if too few others are left.
+void Storage::set_draining(bool draining) {
+  draining_ = draining;
+  ranges_on_shelf_.reset();
+  for (unsigned builder = 0; builder < config_.hall.builders; ++builder) {
+    host_.send(builder_node(builder), Drain{draining});
+  }
 }
 
 Duration Storage::on_tick() {
@@ -102,6 +114,9 @@ void Storage::describe(nlohmann::json& status) {
                  {"repaired_bytes", reconciler_.repaired_bytes()},
                  {"scrubbed_bytes", reconciler_.scrubbed_bytes()},
                  {"ranges_to_check", reconciler_.ranges_to_check()}});
+  if (const auto left = ranges_to_hand_over()) {
+    status.update({{"ranges_to_hand_over", *left}, {"drained", *left == 0}});
+  }
 }
 
 // A node that starts while the control nodes are down cannot check the catalog, but takes pieces.
@@ -130,16 +145,37 @@ void Storage::measure_room() {
   if (!measured_ || host_.now() - *measured_ < kMeasureEvery) return;
   measured_.reset();
   const auto room = std::make_shared<std::pair<std::uint64_t, std::uint64_t>>();
+  const auto ranges = std::make_shared<std::optional<std::size_t>>();
   host_.offload(
       Host::Pool::source,
-      [room, shelf = &shelf_] {
+      [room, ranges, shelf = &shelf_, draining = draining_] {
         *room = {shelf->free_bytes(), shelf->device()};
+        if (draining) *ranges = shelf->ranges().size();
       },
-      [this, room](const std::exception_ptr& error) {
+      [this, room, ranges](const std::exception_ptr& error) {
         measured_ = host_.now();
         if (error) store_.note_failure(error);
         std::tie(free_bytes_, device_) = *room;
+        ranges_on_shelf_ = *ranges;
       });
+}
+
+// A range leaves the shelf only once the catalog shows that others hold all of it.
+std::optional<std::size_t> Storage::ranges_to_hand_over() const {
+  if (!draining_ || !ranges_on_shelf_ || !guard_.trusted()) return std::nullopt;
+  if (*ranges_on_shelf_ != 0) return ranges_on_shelf_;
+  std::size_t owed = receiver_.reserved_bytes() == 0 ? 0 : 1;
+  for (const auto& [id, run] : mirror_.catalog().runs()) {
+    owed += std::ranges::count_if(run.placements, [&](const auto& entry) {
+      return entry.second.nodes.contains(host_.self().index);
+    });
+  }
+  return owed;
+}
+
+Duty Storage::duty() const {
+  if (!draining_) return Duty::serving;
+  return ranges_to_hand_over() == 0 ? Duty::drained : Duty::draining;
 }
 
 bool Storage::stalled() const {

@@ -18,15 +18,19 @@ class Storage : public Node {
   Bytes landing(NodeId from, const Message& message, std::size_t size) override {
     return receiver_.landing(from, message, size);
   }
+  void set_draining(bool draining) override;
   void describe(nlohmann::json& status) override;
 
  private:
   [[nodiscard]] bool wants(const PieceKey& key);
   void take(NodeId builder, Piece piece);
   void measure_room();
+  [[nodiscard]] std::optional<std::size_t> ranges_to_hand_over() const;
+  [[nodiscard]] Duty duty() const;
   [[nodiscard]] bool stalled() const;
 
   Host& host_;
+  const Config& config_;
   Shelf& shelf_;
   CatalogMirror mirror_;
   CatalogGuard guard_;
@@ -36,6 +40,8 @@ class Storage : public Node {
   Rebuilder rebuilder_;
   Reconciler reconciler_;
   PieceServer server_;
+  bool draining_ = false;
+  std::optional<std::size_t> ranges_on_shelf_;  // Counted only while it drains.
   bool must_check_everything_ = true;
   std::uint64_t free_bytes_ = 0;
   std::uint64_t device_ = 0;

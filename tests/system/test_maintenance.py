@@ -1,7 +1,5 @@
 """What a facility does to a hall on purpose, during a run, with credentials in use."""
 
-import os
-import signal
 from dataclasses import replace
 
 import expect
@@ -19,8 +17,8 @@ def start(rig):
 
 def stop(hall, node):
     hall.cli.note(f"stop {node}")
-    os.kill(group := hall.pids[node], signal.SIGTERM)
-    wait_for(f"{node} to end", lambda: all(process.group != group for process in processes()))
+    hall.cli("down", node).ok()
+    assert all(process.group != hall.pids[node] for process in processes())
 
 
 def await_trains(run, count=5):
@@ -58,7 +56,7 @@ def test_one_node_of_each_kind_is_replaced_with_an_empty_folder(rig):
     finish(hall, run)
 
 
-def test_a_storage_node_is_drained_by_stopping_it(rig):
+def test_the_others_take_over_from_a_storage_node_that_is_stopped(rig):
     hall = start(rig)
     run = hall.record()
     await_trains(run, 40)

@@ -136,6 +136,8 @@ def test_an_observer_only_looks_and_an_operator_acts(rig):
         ("run", "start"),
         ("run", "delete", run, "--yes"),
         ("tune", "--hit", 7),
+        ("reload",),
+        ("drain", "builder-1"),
         ("set", MOTOR, "targetPosition", 2),
         ("call", MOTOR, "stop"),
     ):

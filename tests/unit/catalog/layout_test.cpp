@@ -19,7 +19,8 @@ std::map<unsigned, unsigned> loads(const Layout& layout) {
 TEST(Layout, NoNodeHasMorePiecesThanThereIsParityOnAnySetOfNodes) {
   for (const unsigned modules : {1, 2, 3, 5, 7, 16, 17, 64}) {
     for (unsigned storage = 2; storage <= 9; ++storage) {
-      for (StorageSet nodes{3}; nodes.bits < 1U << storage; ++nodes.bits) {
+      // Nodes from number `storage` on were added during the run.
+      for (StorageSet nodes{3}; nodes.bits < 1U << 10U; ++nodes.bits) {
         if (nodes.size() < 2) continue;
         const Layout layout = lay_out(hall(modules, storage), nodes, TrainId{nodes.bits * 7});
         for (const auto& [node, pieces] : loads(layout)) {
@@ -47,6 +48,14 @@ TEST(Layout, ModulesStayPutWhileParityLoadsEveryNodeAlike) {
     for (const auto& [node, pieces] : loads(layout)) total[node] += pieces;
   }
   EXPECT_THAT(total, testing::Each(testing::Pair(testing::_, 19)));
+}
+
+TEST(Layout, ANodeThatIsAddedTakesAShareAndMovesFewModules) {
+  const Layout before = lay_out(hall(16, 8), StorageSet::first(8), {});
+  const Layout after = lay_out(hall(16, 8), StorageSet::first(9), {});
+  EXPECT_EQ(after.modules, before.modules);
+  EXPECT_THAT(loads(after), testing::Each(testing::Pair(testing::_, 2)));
+  EXPECT_EQ(loads(after).size(), 9U);
 }
 
 TEST(Layout, LosingANodeMovesNoOtherNodesModules) {

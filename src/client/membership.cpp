@@ -1,0 +1,142 @@
+#include "client/membership.h"
+
+#include <fmt/format.h>
+
+#include <set>
+#include <thread>
+
+#include "client/client.h"
+#include "client/error.h"
+#include "client/status.h"
+#include "config/roster.h"
+
+namespace trainline {
+namespace {
+
+using Kind = ClientError::Kind;
+
+constexpr Duration kPatience = 3s;
+constexpr Duration kAskEvery = 250ms;
+constexpr Duration kLongestAbsence = 10s;  // Of a node that is being drained.
+
+std::vector<NodeStatus> ask_role(const Config& config, Role role, Duration patience = kPatience) {
+  std::vector<NodeId> nodes = config.nodes();
+  std::erase_if(nodes, [&](NodeId node) { return node.role != role; });
+  return query_status(config, {.nodes = std::move(nodes), .patience = patience});
+}
+
+NodeStatus order(const Config& config, NodeId node, std::optional<Message> message) {
+  return query_status(config, {.nodes = {node}, .patience = kPatience, .order = std::move(message)})
+      .front();
+}
+
+void refuse_to_drop_working_nodes(const Config& config) {
+  std::set<std::string> dropped;
+  for (const NodeStatus& control : ask_role(config, Role::control)) {
+    for (const std::string name : control.fields.value("in_service", nlohmann::json::array())) {
+      if (const auto node = parse_node_name(name); node && !config.has(*node)) dropped.insert(name);
+    }
+  }
+  if (dropped.empty()) return;
+  throw ClientError(Kind::refused,
+                    fmt::format("{} lacks {}, which the hall is still using; put the count back, "
+                                "and run `trainline drain` first",
+                                config.file.string(), fmt::join(dropped, ", ")));
+}
+
+void refuse_if_indispensable(const Config& config, NodeId node) {
+  unsigned others = 0;
+  unsigned working = 0;
+  for (const NodeStatus& status : ask_role(config, node.role)) {
+    if (status.node == node && status.says("draining")) return;
+    if (status.node == node || status.says("drained")) continue;
+    ++others;
+    working += status.state == NodeState::up && !status.says("draining") ? 1 : 0;
+  }
+  unsigned needed = config.hall.redundancy && node.role != Role::builder ? 2 : 1;
+  if (node.role == Role::control) needed = std::max(needed, others / 2 + 1);
+  if (working >= needed) return;
+  throw ClientError(Kind::refused,
+                    fmt::format("without {} the hall would have {} working {} nodes, and it needs "
+                                "{}; add one first",
+                                node_name(node), working, role_name(node.role), needed));
+}
+
+void set_draining(const Config& config, NodeId node, bool draining) {
+  const NodeStatus status = order(config, node, Drain{draining});
+  if (status.answered()) return;
+  throw ClientError(status.state == NodeState::down ? Kind::failed : Kind::unknown,
+                    fmt::format("{} is {}", node_name(node), state_name(status.state)));
+}
+
+}  // namespace
+
+ReloadReport reload_hall(const Config& config) {
+  require_operator(config);
+  refuse_to_drop_working_nodes(config);
+  const std::string roster = roster_of(config).fingerprint();
+  ReloadReport report;
+  for (const NodeStatus& status :
+       query_status(config, {.patience = kPatience, .order = ReloadRequest{}})) {
+    const auto fail = [&](std::string_view cause) {
+      report.failures.push_back(fmt::format("{}: {}", node_name(status.node), cause));
+    };
+    if (status.state == NodeState::down) {
+      report.down.push_back(status.node);
+    } else if (!status.answered()) {
+      fail("it does not answer");
+    } else if (status.fields.contains("reload_refusal")) {
+      fail(status.fields["reload_refusal"].get<std::string>());
+    } else if (status.fields.value("roster", "") != roster) {
+      fail("its file has other nodes or hosts; copy this one to its machine");
+    } else {
+      report.reloaded.push_back(status.node);
+    }
+  }
+  return report;
+}
+
+bool needs_reload(const Config& config) {
+  const std::string roster = roster_of(config).fingerprint();
+  return std::ranges::any_of(ask_role(config, Role::control, 300ms), [&](const NodeStatus& status) {
+    return status.fields.value("roster", roster) != roster;
+  });
+}
+
+void drain_node(const Config& config, NodeId node, const Watcher& watcher) {
+  if (node.role != Role::builder && node.role != Role::storage && node.role != Role::control) {
+    throw ClientError(Kind::bad_request,
+                      "only builders, storage nodes and control nodes can be "
+                      "drained: no other node has a stand-in");
+  }
+  require_operator(config);
+  refuse_if_indispensable(config, node);
+  set_draining(config, node, true);
+
+  Instant heard = std::chrono::steady_clock::now();
+  for (std::uint64_t most = 0;; std::this_thread::sleep_for(kAskEvery)) {
+    const NodeStatus status = order(config, node, std::nullopt);
+    const Instant now = std::chrono::steady_clock::now();
+    if (status.says("drained")) return;
+    if (status.answered()) {
+      if (!status.says("draining")) throw ClientError(Kind::failed, "the drain was cancelled");
+      heard = now;
+    } else if (now - heard > kLongestAbsence) {
+      throw ClientError(Kind::unknown, fmt::format("{} is {}, and had not finished draining",
+                                                   node_name(node), state_name(status.state)));
+    }
+    const auto left = status.fields.value("ranges_to_hand_over", most);
+    most = std::max(most, left);
+    if (most != 0 && watcher.on_progress) {
+      const std::uint64_t each = config.hall.trains_per_file;
+      watcher.on_progress({Progress::Stage::draining, (most - left) * each, most * each});
+    }
+  }
+}
+
+void cancel_drain(const Config& config, NodeId node) {
+  require_operator(config);
+  set_draining(config, node, false);
+}
+
+}  // namespace trainline

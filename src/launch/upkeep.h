@@ -1,0 +1,52 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "config/config.h"
+#include "protocol/node.h"
+
+namespace trainline {
+
+// Passes everything on to another node. A subclass adds to what that node does.
+class NodeWrapper : public Node {
+ public:
+  void on_message(NodeId from, const Message& message, const Bytes& payload) override {
+    inner().on_message(from, message, payload);
+  }
+  void on_link(NodeId peer, bool up) override { inner().on_link(peer, up); }
+  Duration on_tick() override { return inner().on_tick(); }
+  void on_roster() override { inner().on_roster(); }
+  void set_draining(bool draining) override { inner().set_draining(draining); }
+  Bytes landing(NodeId from, const Message& message, std::size_t size) override {
+    return inner().landing(from, message, size);
+  }
+  void describe(nlohmann::json& status) override { inner().describe(status); }
+
+ private:
+  virtual Node& inner() = 0;
+};
+
+// Carries out an operator's `reload` and `drain` on one node. A mark in the node's folder makes a
+// drain outlast a restart, but not the disk.
+class Upkeep final : public NodeWrapper {
+ public:
+  Upkeep(const Config& config, NodeId self, Node& node);
+
+  void on_message(NodeId from, const Message& message, const Bytes& payload) override;
+  void describe(nlohmann::json& status) override;
+
+ private:
+  Node& inner() override { return node_; }
+  void reload();
+  void drain(bool draining);
+
+  const Config& config_;
+  NodeId self_;
+  Node& node_;
+  std::filesystem::path mark_;
+  bool draining_ = false;
+  std::string reload_refusal_;
+};
+
+}  // namespace trainline
