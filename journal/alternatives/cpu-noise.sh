@@ -5,6 +5,6 @@ RANDOM=$2
 while ((SECONDS < $3)); do
   sleep "$((RANDOM % 20000))e-3"
   length="$((200 + RANDOM % 1800))e-3"
-  for ((i = 0; i < $1; i++)); do timeout "$length" sh -c 'while :; do :; done' & done
+  for ((i = 0; i < $1; i++)); do setsid -w timeout "$length" sh -c 'while :; do :; done' & done
   wait
 done

@@ -34,6 +34,7 @@ def main() -> int:
     parser.add_argument("--config", type=Path, required=True, help="the hall's configuration")
     parser.add_argument("--seconds", type=float, default=30, help="length of the run")
     parser.add_argument("--dark", action="store_true", help="take a dark run first")
+    parser.add_argument("--processing", choices=["offset", "raw"], default="offset")
     parser.add_argument("--data-dir", type=Path, help="where the run is fetched to")
     parser.add_argument("--history", type=Path, help="keep all that clients were told, as JSON")
     options = parser.parse_args()
@@ -45,7 +46,7 @@ def main() -> int:
         if options.dark:
             hall.take_dark(DARK_TRAINS)
         try:
-            figures = _measure(hall, options.seconds, Path(folder))
+            figures = measure_run(hall, options.seconds, options.processing, Path(folder))
         finally:
             if options.history:
                 hall.cli.history.save(options.history)
@@ -53,9 +54,9 @@ def main() -> int:
         return 0 if figures.lossless else 1
 
 
-def _measure(hall: Hall, seconds: float, folder: Path) -> Figures:
+def measure_run(hall: Hall, seconds: float, processing: str, folder: Path) -> Figures:
     before = hall.cli.status()
-    run = hall.record("--processing", "offset", seconds=seconds)
+    run = hall.record("--processing", processing, seconds=seconds)
     print(f"run {run.run}, first trigger at {run.trigger_of(run.first):.1f}", flush=True)
     limit_s = seconds + _RECOVERY_S
     totals = wait_for("the run to close", lambda: _totals(run, limit_s), limit_s)
