@@ -6,6 +6,7 @@
 #include <cstring>
 #include <memory>
 
+#include "base/process.h"
 #include "cli/command.h"
 
 namespace trainline::cli {
@@ -25,7 +26,7 @@ struct Options {
 
 Exit run_drill(const Invocation& invocation, const Options& options) {
   const fs::path config = fs::absolute(invocation.config().file);
-  const fs::path program = fs::canonical("/proc/self/exe");
+  const fs::path program = this_program();
   const fs::path prefix = program.parent_path().parent_path();
   const fs::path packages = prefix / "lib/python";
   const fs::path own_python = prefix / "venv/bin/python";

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <cstdlib>
+
 #include "config/spelling.h"
 
 namespace trainline::cli {
@@ -29,6 +31,11 @@ std::string explain(const CLI::App* app, const CLI::ParseError& error) {
 }
 
 }  // namespace
+
+std::string default_config_file() {
+  const char* named = std::getenv("TRAINLINE_CONFIG");
+  return named == nullptr || *named == '\0' ? "trainline.toml" : named;
+}
 
 const Config& Invocation::config() const {
   if (!config_) config_ = load_config(config_file);
@@ -72,7 +79,7 @@ CLI::App& Commands::add(const std::string& name, const std::string& help, Handle
           "--config", [this](const std::string& file) { invocation_.config_file = file; },
           "The hall's configuration")
       ->type_name("FILE")
-      ->default_str("trainline.toml");
+      ->default_str(default_config_file());
   command->add_flag("--json", invocation_.json, "Print JSON, for scripts");
   handlers_[command] = std::move(handler);
   return *command;

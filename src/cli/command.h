@@ -15,10 +15,13 @@ namespace trainline::cli {
 
 enum class Exit { done = 0, failed = 1, usage = 2, refused = 3, unknown = 4 };
 
+// $TRAINLINE_CONFIG, or else trainline.toml.
+std::string default_config_file();
+
 // The options that every command takes.
 class Invocation {
  public:
-  std::filesystem::path config_file = "trainline.toml";
+  std::filesystem::path config_file = default_config_file();
   bool json = false;
 
   const Config& config() const;  // Loaded at first use.

@@ -44,11 +44,10 @@ void announce(const StartReport& report, const UpOptions& options, bool json) {
   warn_of_some(report.waiting);
   warn_of_some(report.failures);
   if (json) {
-    fmt::print("{}\n", nlohmann::json{{"started", node_names(report.started)},
-                                      {"ready", node_names(report.ready)},
-                                      {"waiting", report.waiting},
-                                      {"failures", report.failures}}
-                           .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+    print_json_line({{"started", node_names(report.started)},
+                     {"ready", node_names(report.ready)},
+                     {"waiting", report.waiting},
+                     {"failures", report.failures}});
   } else if (!report.failures.empty()) {
     warn("nodes that did start keep running; `trainline down` stops them");
   } else {
@@ -96,7 +95,7 @@ Exit down(const Invocation& invocation, const std::vector<std::string>& names) {
   }
   const std::size_t stopped = stop_hall(config, nodes);
   if (invocation.json) {
-    fmt::print("{}\n", nlohmann::json{{"stopped", stopped}}.dump());
+    print_json_line({{"stopped", stopped}});
   } else {
     fmt::print("Stopped {}.\n", count_text(stopped, "node"));
   }

@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "cli/command.h"
+#include "cli/terminal.h"
 #include "config/addresses.h"
 #include "config/starter.h"
 #include "launch/doctor.h"
@@ -19,10 +20,6 @@ struct InitArguments {
   bool force = false;
   bool secrets = false;
 };
-
-void print_json(const nlohmann::json& value) {
-  fmt::print("{}\n", value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
-}
 
 // Secrets that exist are kept: new ones would cut this machine off from the others.
 void add_secrets(const Invocation& invocation) {
@@ -39,7 +36,8 @@ void add_secrets(const Invocation& invocation) {
 
 Exit init_secrets(const Invocation& invocation) {
   add_secrets(invocation);
-  if (invocation.json) print_json({{"secrets", invocation.config().hall.secrets_dir.string()}});
+  if (invocation.json)
+    print_json_line({{"secrets", invocation.config().hall.secrets_dir.string()}});
   return Exit::done;
 }
 
@@ -63,7 +61,7 @@ Exit init(const Invocation& invocation, const InitArguments& arguments) {
   const Config& config = invocation.config();
   if (spans_hosts(config)) add_secrets(invocation);
   if (invocation.json) {
-    print_json({{"config", config.file.string()}, {"nodes", config.nodes().size()}});
+    print_json_line({{"config", config.file.string()}, {"nodes", config.nodes().size()}});
   } else {
     fmt::print("Wrote {}, with {} nodes.\n{} `trainline doctor`, then `trainline up --detach`.\n",
                file.string(), config.nodes().size(),
@@ -75,7 +73,7 @@ Exit init(const Invocation& invocation, const InitArguments& arguments) {
 Exit doctor(const Invocation& invocation) {
   constexpr std::array kLevels{"ok", "warning", "problem"};
   bool healthy = true;
-  nlohmann::json checks = nlohmann::json::array();
+  auto checks = nlohmann::ordered_json::array();
   for (const Finding& finding : examine_machine(invocation.config())) {
     const char* level = kLevels.at(raw(finding.level));
     healthy = healthy && finding.level != Finding::Level::problem;
@@ -87,7 +85,7 @@ Exit doctor(const Invocation& invocation) {
     fmt::print("{:8} {:11} {}\n", level, finding.check, finding.found);
     if (!finding.fix.empty()) fmt::print("{:20} {}\n", "", finding.fix);
   }
-  if (invocation.json) print_json({{"healthy", healthy}, {"checks", checks}});
+  if (invocation.json) print_json_line({{"healthy", healthy}, {"checks", checks}});
   return healthy ? Exit::done : Exit::failed;
 }
 

@@ -33,8 +33,8 @@ void read_bytes(Section& section, std::string_view key, Size& into, double unit,
 }
 
 void read_hall(Section& section, const fs::path& folder, HallConfig& hall) {
-  hall.data_dir = (folder / section.text("data_dir").value_or(hall.data_dir)).lexically_normal();
-  hall.secrets_dir = (folder / section.text("secrets_dir").value_or(hall.secrets_dir) / "")
+  hall.data_dir = (folder / section.path("data_dir").value_or(hall.data_dir)).lexically_normal();
+  hall.secrets_dir = (folder / section.path("secrets_dir").value_or(hall.secrets_dir) / "")
                          .lexically_normal()
                          .parent_path();
   section.read("base_port", hall.base_port, 1024, 65536 - kHallPorts);
@@ -84,7 +84,7 @@ void read_detector(Section& section, const fs::path& folder, DetectorConfig& det
   detector.source = static_cast<DetectorConfig::Source>(
       section.choice("source", {"synthetic", "replay"}).value_or(0));
   detector.replay_file =
-      (folder / section.text("replay_file").value_or("input/module{module}.h5")).lexically_normal();
+      (folder / section.path("replay_file").value_or("input/module{module}.h5")).lexically_normal();
   detector.replay_dataset = section.text("replay_dataset").value_or(detector.replay_dataset);
   section.read("seed", detector.seed, 0, 1'000'000'000'000'000);
   detector.sample_motor = section.text("sample_motor").value_or("");
@@ -115,7 +115,7 @@ void read_processing(Section& section, const fs::path& folder, Config& config) {
   conversion.adu_per_photon =
       section.number("adu_per_photon", 1, 32767).value_or(conversion.adu_per_photon);
   conversion.common_mode = section.flag("common_mode").value_or(conversion.common_mode);
-  if (const auto file = section.text("gain_file")) {
+  if (const auto file = section.path("gain_file")) {
     processing.gain_file = (folder / *file).lexically_normal();
   }
   processing.gain_dataset = section.text("gain_dataset").value_or(processing.gain_dataset);
@@ -129,7 +129,7 @@ void read_processing(Section& section, const fs::path& folder, Config& config) {
     if (std::ranges::count(processing.stages, stage.name, &StageConfig::name) != 0) {
       table.fail("name", "another stage has this name");
     }
-    const auto plugin = table.text("plugin");
+    const auto plugin = table.path("plugin");
     if (!plugin) table.fail("plugin", "must name the stage's shared library");
     stage.plugin = (folder / *plugin).lexically_normal();
     stage.options_json = table.unread_as_json();

@@ -55,6 +55,14 @@ std::optional<std::string> Section::text(std::string_view key) {
   return value;
 }
 
+std::optional<std::filesystem::path> Section::path(std::string_view key) {
+  const auto value = text(key);
+  if (value && (value->starts_with('~') || value->starts_with('$'))) {
+    fail(key, "~ and $ are not expanded; write the path in full, or relative to this file");
+  }
+  return value;
+}
+
 std::optional<std::size_t> Section::choice(std::string_view key,
                                            std::initializer_list<std::string_view> names) {
   const auto value = text(key);

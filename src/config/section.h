@@ -3,6 +3,7 @@
 #include <toml++/toml.h>
 
 #include <cstdint>
+#include <filesystem>
 #include <initializer_list>
 #include <optional>
 #include <string>
@@ -22,6 +23,7 @@ class Section {
   std::optional<std::int64_t> whole(std::string_view key, std::int64_t least, std::int64_t most);
   std::optional<bool> flag(std::string_view key);
   std::optional<std::string> text(std::string_view key);
+  std::optional<std::filesystem::path> path(std::string_view key);
   std::optional<std::size_t> choice(std::string_view key,
                                     std::initializer_list<std::string_view> names);
 

@@ -1,2 +1,2 @@
 pkg_check_modules(nats REQUIRED IMPORTED_TARGET GLOBAL libnats)
-    trainline_component(device_bus trainline_device_protocol trainline_security PkgConfig::nats)
+trainline_component(device_bus trainline_device_protocol trainline_security PkgConfig::nats)

@@ -37,6 +37,7 @@ BAD_CONFIGURATIONS = {
     "host of no node": ('[hosts]\nbuilder-40 = "localhost"', "builder-40"),
     "one storage node": ("[hall]\nstorage = 1", "redundancy"),
     "two control nodes": ("[hall]\ncontrol = 2", "redundancy"),
+    "home folder": ('[hall]\ndata_dir = "~/data"', "not expanded"),
     "not TOML": ("[hall\n", "1"),
 }
 
