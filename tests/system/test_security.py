@@ -342,10 +342,23 @@ def await_dropped(connections, timeout_s):
         return {key.data for key in selector.get_map().values()}
 
 
-def half_a_handshake(role):
-    """The hello of a client, which then goes quiet."""
-    roles = ["frontend", "builder", "storage", "control", "device-server"]
-    return b"TRAINLS\n" + struct.pack("<5I", 1, 5, 77, roles.index(role), 0)
+def half_a_handshake(host, node):
+    """A client's hello that the node takes, and after which it waits for more."""
+    role = ["frontend", "builder", "storage", "control", "device-server"].index(node["role"])
+    layout = struct.Struct("<8s5I")
+
+    def greet(version):
+        hello = layout.pack(b"TRAINLS\n", version, 5, 77, role, 0)
+        with socket.create_connection((host, node["ports"][NODE]), 20) as connection:
+            connection.sendall(hello)
+            return hello, layout.unpack(connection.recv(layout.size, socket.MSG_WAITALL))
+
+    # A refusal tells the node's version, and is not addressed to the caller.
+    _, (_, version, *_, addressee) = greet(0)
+    assert addressee != 77
+    hello, (*_, addressee) = greet(version)
+    assert addressee == 77
+    return hello
 
 
 def test_stray_connections_to_every_port_are_dropped_and_cost_no_train(rig):
@@ -361,7 +374,7 @@ def test_stray_connections_to_every_port_are_dropped_and_cost_no_train(rig):
         connections = []
         for node in nodes:
             host = rig.network.addresses.get(node, HOME)
-            hello = half_a_handshake(status[node]["role"])
+            hello = half_a_handshake(host, status[node])
             strays = [b"", b"\x16\x03\x01", hello, b"GET / HTTP/1.1\r\n\r\n", b"\xff" * (4 << 20)]
             for number in set(status[node]["ports"]) - {status["control-0"]["ports"][ETCD]}:
                 for stray in strays * 10:
