@@ -1,0 +1,164 @@
+"""Runs the examples in README.md and docs/, as they are written.
+
+A block that begins with `trainline init` starts in an empty folder. Any other finds the hall that
+its page has started, or else a running one that has the page's TOML blocks. A comment
+`<!-- not run: why -->` on the line before a block leaves it out.
+"""
+
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from device_halls import BUILD
+from halls import need_privileges
+
+ROOT = Path(__file__).resolve().parents[2]
+FENCE = re.compile(r"^(<!-- not run: .* -->\n)?```(\w*)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
+LANGUAGES = {"sh", "console", "python", "toml", "cpp"}
+
+# Commands that go on until Ctrl-C pass if they are still running after a while.
+SHELL = """set -euo pipefail
+trainline() {
+  case $1 in
+    live | watch) timeout 2 trainline "$@" || (($? == 124)) ;;
+    *) command trainline "$@" ;;
+  esac
+}
+"""
+DARK = "trainline run start --dark --trains 4 --wait\n"
+RUN = "trainline run start --trains 4 --wait\n"
+
+# What each page's text takes for granted.
+GIVEN = {
+    "commands.md": {"cpp": '#include "client/client.h"\n#include "config/load.h"'},
+    "console.md": {"sh": "trainline bridge &>bridge.log &"},
+    "devices.md": {
+        "cpp": """#include "config/load.h"
+#include "device_client/client.h"
+void show(const trainline::devices::Event&);"""
+    },
+    "files.md": {"sh": DARK + RUN + "trainline fetch 2 DIR"},
+    "operations.md": {"sh": DARK},
+    "python.md": {
+        "toml": """[[devices]]
+name = "HLS_EXP/MOTOR/X"
+class = "motor"
+record = true
+[[devices]]
+name = "HLS_VAC/VALVE"
+class = "valve"
+"""
+    },
+    "recording.md": {"sh": DARK + RUN + RUN},
+    "writing-a-device.md": {
+        "cpp": """#include "config/load.h"
+#include "device_server/server.h"
+extern int plc;
+trainline::devices::Blueprint shutter_of(int);"""
+    },
+}
+
+
+def blocks_of(page):
+    found = FENCE.findall((ROOT / page).read_text())
+    return [(kind, text) for skipped, kind, text in found if kind in LANGUAGES and not skipped]
+
+
+class Reader:
+    """Types a page's examples into a terminal."""
+
+    def __init__(self, rig, page):
+        self.given = GIVEN.get(Path(page).name, {})
+        self.blocks = blocks_of(page)
+        self.tables = [self.given.get("toml", "")]
+        self.tables += [text for kind, text in self.blocks if kind == "toml"]
+        self.scratch = rig.folder
+        self.hall_is_up = False
+        # Whatever has the rig's environment ends with the test.
+        self.env = rig.configure().cli.env | {
+            "PATH": f"{BUILD / 'bin'}:{os.environ['PATH']}",
+            "PYTHONPATH": str(BUILD / "python"),
+            "CMAKE_PREFIX_PATH": str(self.scratch / "installed"),
+        }
+        self.folders = 0
+        self.new_folder()
+
+    def run(self, *argv):
+        done = subprocess.run(
+            argv, cwd=self.folder, env=self.env, stdin=subprocess.DEVNULL, timeout=300
+        )
+        assert done.returncode == 0, argv[-1]
+
+    def shell(self, text):
+        self.run("bash", "-c", SHELL + text)
+
+    def new_folder(self):
+        if self.hall_is_up:
+            self.shell("trainline down")
+        self.hall_is_up = False
+        self.folders += 1
+        self.folder = self.scratch / f"reader-{self.folders}"
+        self.folder.mkdir()
+        (self.folder / "examples").symlink_to(ROOT / "examples")
+
+    def need_hall(self):
+        if self.hall_is_up:
+            return
+        self.shell("trainline init --force")
+        config = self.folder / "trainline.toml"
+        lighter = config.read_text().replace("frames_per_train = 8", "frames_per_train = 2")
+        config.write_text("\n".join([lighter, *self.tables]))
+        self.shell("trainline up --detach\n" + self.given.get("sh", ""))
+        self.hall_is_up = True
+
+    def commands(self, text):
+        if text.startswith("trainline init"):
+            self.new_folder()
+        elif text.startswith("cmake"):
+            prefix = self.env["CMAKE_PREFIX_PATH"]
+            self.run("cmake", "--install", BUILD, "--component", "development", "--prefix", prefix)
+        else:
+            self.need_hall()
+        self.shell(text)
+        if switches := re.findall(r"^trainline (up|down)\b(?: --detach)? *(?:#.*)?$", text, re.M):
+            self.hall_is_up = switches[-1] == "up"
+
+    def compile(self, text):
+        if "#include" not in text:
+            text = f"{self.given['cpp']}\nusing namespace trainline;\nvoid example() {{\n{text}}}\n"
+        (self.folder / "example.cpp").write_text(text)
+        self.run("g++", "-std=c++20", "-fsyntax-only", f"-I{ROOT / 'src'}", "example.cpp")
+
+    def read(self):
+        script = ""
+        for (kind, text), following in zip(self.blocks, [*self.blocks[1:], ("",)], strict=True):
+            if kind == "sh":
+                self.commands(text)
+            elif kind == "console":
+                self.commands("\n".join(re.findall(r"^\$ (.*)", text, re.MULTILINE)))
+            elif kind == "cpp":
+                self.compile(text)
+            elif kind == "python":
+                script += text
+                if following[0] != "python":
+                    self.need_hall()
+                    self.run(sys.executable, "-c", script)
+                    script = ""
+            elif text.startswith("[hosts]"):
+                self.tables.remove(text)
+                (self.folder / "hosts.toml").write_text(text)
+                self.shell("trainline metrics --config hosts.toml >/dev/null")
+        if any(self.tables):
+            self.need_hall()
+
+
+PAGES = ["README.md", *(f"docs/{page.name}" for page in sorted(ROOT.glob("docs/*.md")))]
+
+
+@pytest.mark.parametrize("page", [page for page in PAGES if blocks_of(page)])
+def test_the_examples_work(rig, page):
+    need_privileges()  # They use the default ports.
+    Reader(rig, page).read()
