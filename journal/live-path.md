@@ -24,6 +24,11 @@ it would not run a float multiplication for masked pixels. Every test passed, as
 The fused pass leaves out common mode, which is σ 3 ADU against a lit threshold of 46. It gives up on a
 frame with a pixel more than 32767 from its offset, and the general loops then count what is clipped.
 
+A module's float gains are twice the size of its frame, and those of 16 modules do not stay in cache.
+Without a gain file they are all 0 or 1. In alternating runs the pass added 0.023 to 0.034 CPU-s per GB
+with bits, and 0.057 to 0.069 with floats. It is now bound by reading the frame and its offsets again
+from L2, which only merging it with the encoder would save.
+
 ## Getting frames to viewers
 
 | Option | Against it |
