@@ -28,8 +28,7 @@ class Registry::Members {
   Json post(const std::string& call, Json request) {
     if (!gateway_) {
       adopt_roster(config_);
-      gateway_.emplace(context_,
-                       etcd_address(config_, control_node(turn_++ % config_.hall.control)),
+      gateway_.emplace(context_, etcd_address(config_, control_node(turn_++ % count())),
                        security::client_tls(config_));
     }
     auto answer = boost::asio::co_spawn(
@@ -44,6 +43,8 @@ class Registry::Members {
       throw;
     }
   }
+
+  [[nodiscard]] unsigned count() const { return config_.hall.control; }
 
  private:
   Config config_;
@@ -76,7 +77,13 @@ void Registry::add(const std::string& key, const std::string& deed) {
 }
 
 std::size_t Registry::remove(const std::string& prefix) {
-  return etcd::number(members_->post("deleterange", keys_under(prefix)), "deleted");
+  for (unsigned tried = 1;; ++tried) {
+    try {
+      return etcd::number(members_->post("deleterange", keys_under(prefix)), "deleted");
+    } catch (const std::runtime_error&) {
+      if (tried >= members_->count()) throw;
+    }
+  }
 }
 
 }  // namespace trainline::devices

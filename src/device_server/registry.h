@@ -9,7 +9,7 @@
 
 namespace trainline::devices {
 
-// The deeds of all servers, in etcd. Every call is linearizable, and blocks for a second at most.
+// The deeds of all servers, in etcd. Every call is linearizable, and gives a control node a second.
 // A call that throws std::runtime_error may still take effect. The next asks another control node.
 class Registry {
  public:
@@ -26,7 +26,7 @@ class Registry {
   std::size_t count(const std::string& prefix);
   // A key that is there already keeps its order.
   void add(const std::string& key, const std::string& deed);
-  // Returns how many keys went.
+  // Tries each control node in turn. Returns how many keys went.
   std::size_t remove(const std::string& prefix);
 
  private:

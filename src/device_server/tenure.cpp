@@ -19,22 +19,11 @@ constexpr Duration kPatience = 3s;
 constexpr const char* kNoQuorum =
     "it waits for a majority of the control nodes to grant its devices";
 
-std::size_t remove_through_any(Registry& registry, const std::string& prefix, unsigned controls) {
-  for (unsigned tried = 1;; ++tried) {
-    try {
-      return registry.remove(prefix);
-    } catch (const std::runtime_error&) {
-      if (tried >= controls) throw;
-    }
-  }
-}
-
 }  // namespace
 
 Tenure::Tenure(const Config& config, const Directory& directory, const std::string& server,
                Incarnation incarnation, Holder holder)
-    : control_nodes_(config.hall.control),
-      one_machine_(!spans_hosts(config)),
+    : one_machine_(!spans_hosts(config)),
       prefix_(fmt::format("{}/{:016x}/", server, raw(incarnation))),
       holder_(std::move(holder)),
       devices_(directory.hosted_by(server)),
@@ -51,7 +40,7 @@ Tenure::Standing Tenure::standing() {
 void Tenure::hand_back() {
   thread_ = {};
   try {
-    if (!deeds_.empty()) remove_through_any(registry_, prefix_, control_nodes_);
+    if (!deeds_.empty()) registry_.remove(prefix_);
   } catch (const std::runtime_error&) {
     // As when the whole hall stops at once. The next server on this folder or machine removes them.
   }
@@ -125,8 +114,7 @@ std::string Tenure::find_obstacle() {
 }
 
 bool disown(const Config& config, const std::string& server) {
-  Registry registry(config);
-  return remove_through_any(registry, server + '/', config.hall.control) != 0;
+  return Registry(config).remove(server + '/') != 0;
 }
 
 }  // namespace trainline::devices

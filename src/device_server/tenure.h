@@ -35,7 +35,6 @@ class Tenure {
   void keep(const std::stop_token& stop);
   std::string find_obstacle();
 
-  const unsigned control_nodes_;
   const bool one_machine_;
   const std::string prefix_;  // Of this incarnation's keys.
   const Holder holder_;

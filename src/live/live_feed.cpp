@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "config/addresses.h"
+
 namespace trainline {
 namespace {
 
@@ -110,7 +112,9 @@ void LiveFeed::receive(const FramesReply& reply, const Bytes& payload) {
 
 void LiveFeed::renew() {
   renewed_ = host_.now();
-  for (unsigned builder = 0; builder < config_.hall.builders; ++builder) {
+  // Builders may have been added since the configuration was read.
+  for (unsigned builder = 0; builder < kMaxBuilders; ++builder) {
+    if (!host_.linked(builder_node(builder))) continue;
     host_.send(builder_node(builder), Watch{options_.frames, options_.align});
   }
 }

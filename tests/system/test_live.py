@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
 
 import h5py
@@ -16,7 +17,7 @@ import reference
 import science
 from bluesky import RunEngine
 from bluesky.plans import count
-from device_halls import BUILD, trainline
+from device_halls import BUILD, events_until, trainline
 from science import ADU_PER_PHOTON, RADIAL, result
 
 from trainline.bluesky import Live
@@ -232,3 +233,14 @@ def test_an_unruly_stage_costs_only_its_own_result(rig, tmp_path, fault, every, 
     expected = [train % 1000 if train % every else np.nan for train in data.train_ids]
     np.testing.assert_array_equal(result(data, "stages.unruly.values")[:, 0], expected)
     assert run["stage_misses"] == {"unruly": 40 // every}
+
+
+def test_the_detector_device_hears_a_builder_that_is_added(rig):
+    hall = with_sample(rig, dark=True, builders=2)
+    replace(hall.spec, builders=3).write(hall.cli.config, rig.base_port)
+    hall.revive("builder-2")
+    run = hall.record()
+    detector = trainline.connect(hall.cli.config)[DETECTOR]
+    later = run.first + 30  # A watch that is not renewed has lapsed by then.
+    with detector.subscribe("trainId") as events:
+        events_until(events, lambda it: (it.value or 0) > later and it.value % 3 == 2)
