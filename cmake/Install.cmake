@@ -63,7 +63,8 @@ set(CPACK_PACKAGE_FILE_NAME trainline-${PROJECT_VERSION}-linux-${CMAKE_SYSTEM_PR
 set(CPACK_PROJECT_CONFIG_FILE ${PROJECT_SOURCE_DIR}/cmake/PackageKinds.cmake)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/postinst
-                                       ${PROJECT_SOURCE_DIR}/packaging/prerm)
+                                       ${PROJECT_SOURCE_DIR}/packaging/prerm
+                                       ${PROJECT_SOURCE_DIR}/packaging/postrm)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
 set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "Records detector trains to HDF5. It includes etcd and NATS.")
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "python3-h5py, python3-numpy")

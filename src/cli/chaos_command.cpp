@@ -51,7 +51,9 @@ Exit run_drill(const Invocation& invocation, const Options& options) {
   for (std::string& word : words) argv.push_back(word.data());
   argv.push_back(nullptr);
   execvp(argv[0], argv.data());
-  return complain(Exit::failed, fmt::format("cannot run {}: {}", words[0], std::strerror(errno)));
+  return complain(Exit::failed,
+                  fmt::format("the drill needs Python with h5py and NumPy; cannot run {}: {}",
+                              words[0], std::strerror(errno)));
 }
 
 const Registration kChaos([](Commands& commands) {

@@ -11,7 +11,6 @@
 #include "launch/lock.h"
 #include "launch/machine.h"
 #include "launch/node.h"
-#include "launch/secrets.h"
 #include "launch/up.h"
 
 namespace trainline::cli {
@@ -60,11 +59,12 @@ void announce(const StartReport& report, const UpOptions& options, bool json) {
 
 // Running nodes refuse a new one, and miss one that has moved, until they have read the file again.
 void introduce(const Config& config) {
-  if (lacks_secrets(config) || !needs_reload(config)) return;
   try {
-    warn_of_some(reload_hall(config).failures);
+    if (needs_reload(config)) warn_of_some(reload_hall(config).failures);
   } catch (const ClientError& error) {
     warn(error.what());
+  } catch (const ConfigError&) {
+    return;  // There are no secrets here. Starting makes them, or says which a node needs.
   }
 }
 

@@ -63,9 +63,10 @@ Exit init(const Invocation& invocation, const InitArguments& arguments) {
   if (invocation.json) {
     print_json_line({{"config", config.file.string()}, {"nodes", config.nodes().size()}});
   } else {
-    fmt::print("Wrote {}, with {} nodes.\n{} `trainline doctor`, then `trainline up --detach`.\n",
+    fmt::print("Wrote {}, with {} nodes.\n{} `trainline doctor`, then `trainline up --detach`{}.\n",
                file.string(), config.nodes().size(),
-               arguments.hosts.empty() ? "Run" : "On each host, run");
+               arguments.hosts.empty() ? "Run" : "On each host, run",
+               file == default_config_file() ? "" : ", each with --config");
   }
   return Exit::done;
 }

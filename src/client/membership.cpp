@@ -44,22 +44,41 @@ void refuse_to_drop_working_nodes(const Config& config) {
                                 config.file.string(), fmt::join(dropped, ", ")));
 }
 
+// With parity, each of n nodes holds what one of n - 1 would hold without it.
+void refuse_if_short_of_room(const Config& config, const std::vector<NodeStatus>& heirs) {
+  double stored = 0;
+  for (const Run& run : Client(config).runs()) stored += static_cast<double>(run.stored_bytes);
+  const auto sharers = static_cast<double>(heirs.size() - (config.hall.redundancy ? 1 : 0));
+  const double more = stored / sharers - stored / (sharers + 1);
+  for (const NodeStatus& heir : heirs) {
+    const double free = heir.fields.value("free_bytes", 0.0);
+    if (free >= more) continue;
+    throw ClientError(Kind::refused,
+                      fmt::format("not enough room on disk: {} has {:.3g} GB free, and would get "
+                                  "at least {:.3g} GB; delete runs, or add a node",
+                                  node_name(heir.node), free / 1e9, more / 1e9));
+  }
+}
+
 void refuse_if_indispensable(const Config& config, NodeId node) {
-  unsigned others = 0;
-  unsigned working = 0;
+  std::size_t others = 0;
+  std::vector<NodeStatus> heirs;
   for (const NodeStatus& status : ask_role(config, node.role)) {
     if (status.node == node && status.says("draining")) return;
     if (status.node == node || status.says("drained")) continue;
     ++others;
-    working += status.state == NodeState::up && !status.says("draining") ? 1 : 0;
+    if (status.state == NodeState::up && !status.says("draining")) heirs.push_back(status);
   }
-  unsigned needed = config.hall.redundancy && node.role != Role::builder ? 2 : 1;
+  std::size_t needed = config.hall.redundancy && node.role != Role::builder ? 2 : 1;
   if (node.role == Role::control) needed = std::max(needed, others / 2 + 1);
-  if (working >= needed) return;
-  throw ClientError(Kind::refused,
-                    fmt::format("without {} the hall would have {} working {} nodes, and it needs "
-                                "{}; add one first",
-                                node_name(node), working, role_name(node.role), needed));
+  if (heirs.size() < needed) {
+    throw ClientError(
+        Kind::refused,
+        fmt::format(
+            "without {} the hall would have {} working {} nodes, and it needs {}; add one first",
+            node_name(node), heirs.size(), role_name(node.role), needed));
+  }
+  if (node.role == Role::storage) refuse_if_short_of_room(config, heirs);
 }
 
 void set_draining(const Config& config, NodeId node, bool draining) {

@@ -8,12 +8,15 @@
 #include "security/credentials.h"
 
 namespace trainline {
+namespace {
 
 bool lacks_secrets(const Config& config) {
   const std::filesystem::path& folder = config.hall.secrets_dir;
   return spans_hosts(config) &&
          (!std::filesystem::exists(folder) || std::filesystem::is_empty(folder));
 }
+
+}  // namespace
 
 bool is_yet_to_start(const Config& config) {
   return lacks_secrets(config) && !any_listening_node(config);

@@ -4,8 +4,6 @@
 
 namespace trainline {
 
-// The hall needs secrets, and this machine has none.
-bool lacks_secrets(const Config& config);
 // Sees to it that nodes started here will have credentials, if the hall needs them, or else throws
 // ConfigError. The first node of a hall to start makes its secrets, which is all that machines with
 // a shared folder need. Once a node runs elsewhere, new ones would split the hall.

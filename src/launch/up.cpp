@@ -6,10 +6,12 @@
 
 #include <array>
 #include <cstdio>
+#include <cstdlib>
 
 #include "base/descriptor.h"
 #include "base/process.h"
 #include "launch/preflight.h"
+#include "launch/readiness.h"
 
 namespace trainline {
 namespace {
@@ -18,9 +20,12 @@ using Announce = std::function<void(const StartReport&)>;
 
 // Nodes that did start keep running when another fails: a hall is built to work without some.
 bool supervise(const Config& config, const UpOptions& options, const Announce& announce) {
+  Readiness readiness;
+  ::unsetenv(Readiness::kVariable);  // This process speaks for its nodes.
   Supervisor supervisor(config, options.restart);
   const StartReport report = start_nodes(config, options.nodes, supervisor);
   announce(report);
+  readiness.announce();
   while (!supervisor.idle() && !supervisor.told_to_stop()) {
     for (const Supervisor::Crash& crash : supervisor.tend(1min)) spdlog::warn("{}", crash.story);
   }

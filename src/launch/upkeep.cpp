@@ -8,6 +8,12 @@
 #include "config/roster.h"
 
 namespace trainline {
+namespace {
+
+// The first node of a hall cannot become ready, and must not hold up its machine's boot for ever.
+constexpr Duration kReadyAnywayAfter = 30s;
+
+}  // namespace
 
 Upkeep::Upkeep(const Config& config, NodeId self, Node& node)
     : config_(config), self_(self), node_(node), mark_(config.node_dir(self) / "drain") {
@@ -23,6 +29,16 @@ void Upkeep::on_message(NodeId from, const Message& message, const Bytes& payloa
   } else {
     node_.on_message(from, message, payload);
   }
+}
+
+Duration Upkeep::on_tick() {
+  if (readiness_.awaited()) {
+    nlohmann::json status = nlohmann::json::object();
+    node_.describe(status);
+    const Duration waited = std::chrono::steady_clock::now() - born_;
+    if (status.value("ready", false) || waited > kReadyAnywayAfter) readiness_.announce();
+  }
+  return node_.on_tick();
 }
 
 void Upkeep::describe(nlohmann::json& status) {

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "config/config.h"
+#include "launch/readiness.h"
 #include "protocol/node.h"
 
 namespace trainline {
@@ -27,13 +28,14 @@ class NodeWrapper : public Node {
   virtual Node& inner() = 0;
 };
 
-// Carries out an operator's `reload` and `drain` on one node. A mark in the node's folder makes a
-// drain outlast a restart, but not the disk.
+// Carries out an operator's `reload` and `drain` on one node, and tells systemd when it is ready.
+// A mark in the node's folder makes a drain outlast a restart, but not the disk.
 class Upkeep final : public NodeWrapper {
  public:
   Upkeep(const Config& config, NodeId self, Node& node);
 
   void on_message(NodeId from, const Message& message, const Bytes& payload) override;
+  Duration on_tick() override;
   void describe(nlohmann::json& status) override;
 
  private:
@@ -47,6 +49,8 @@ class Upkeep final : public NodeWrapper {
   std::filesystem::path mark_;
   bool draining_ = false;
   std::string reload_refusal_;
+  Readiness readiness_;
+  Instant born_ = std::chrono::steady_clock::now();
 };
 
 }  // namespace trainline

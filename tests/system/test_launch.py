@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import select
 import signal
 import socket
 import subprocess
@@ -116,6 +117,32 @@ def test_a_node_that_dies_at_the_start_is_quoted(rig):
     assert reply.code == 1
     assert "storage-1 exited with 1" in reply.err
     assert "node.log" in reply.err
+
+
+def test_a_node_tells_systemd_only_when_it_is_ready(rig):
+    hall = rig.configure()
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd:
+        systemd.bind("")  # An abstract name.
+        hall.cli.env["NOTIFY_SOCKET"] = "@" + systemd.getsockname()[1:].decode()
+        hall.launch("builder-0")
+        del hall.cli.env["NOTIFY_SOCKET"]
+        wait_for("an answer", lambda: "uptime_s" in hall.cli.status()["builder-0"])
+        assert not select.select([systemd], [], [], 0)[0]
+        hall.revive(*hall.spec.nodes("control"))
+        systemd.settimeout(20)
+        assert systemd.recv(100) == b"READY=1"
+
+
+def test_down_with_a_name_stops_that_node_alone_and_for_good(rig):
+    hall = rig.configure()
+    hall.cli("up", "--detach").ok()
+    before = hall.await_up()
+    assert hall.cli("down", "storage-1").one() == {"stopped": 1}
+    assert hall.cli("down", "storage-9").code == 2
+    hall.record(seconds=1).wait()
+    after = hall.cli.status()
+    assert [name for name in before if after[name]["pid"] != before[name]["pid"]] == ["storage-1"]
+    assert after["storage-1"]["state"] == "down"
 
 
 def test_up_refuses_a_machine_that_has_no_nodes(rig):

@@ -11,8 +11,10 @@ import device_halls
 import expect
 import pytest
 from device_halls import SERVERS
+from halls import need_privileges
 from test_maintenance import await_trains, finish, stop
 
+from trainline_check.rig.disks import filled, small_disk
 from trainline_check.rig.network import HOME
 from trainline_check.rig.waiting import wait_for
 
@@ -112,6 +114,18 @@ def test_both_storage_nodes_of_a_mirror_are_replaced_by_new_ones(rig):
         add(rig, hall, "storage")
         drain_and_destroy(hall, old)
     finish(hall, run, without=["storage-0", "storage-1"])
+
+
+def test_a_storage_node_is_not_drained_onto_a_full_disk(rig):
+    need_privileges()
+    disk = rig.folder / "hall/data/storage-0"
+    rig.stack.enter_context(small_disk(disk, 200 << 20))
+    hall = rig.start()
+    with filled(disk):
+        wait_for("it to notice", lambda: figure(hall, "storage-0", "free_bytes") == 0)
+        refusal = hall.cli("drain", "storage-1")
+        assert refusal.code == 3 and "not enough room" in refusal.err
+    assert not figure(hall, "storage-1", "draining")
 
 
 def test_new_control_nodes_carry_the_run_and_the_devices_alone(rig):

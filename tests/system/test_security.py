@@ -173,6 +173,7 @@ def test_a_machine_without_secrets_is_told_what_to_copy(rig):
     for command in (["status"], ["run", "list"], ["up", "builder-1", "--detach"]):
         reply = bare(*command)
         assert reply.code == 2 and f"into {bare.config.parent}/secrets/" in reply.err, reply
+    assert "Copy the folder `node`" in reply.err
     assert not (bare.config.parent / "secrets").exists()
     reply = machine(hall, "desk", "operator")("node", "builder-1")
     assert reply.code == 2 and "Copy the folder `node`" in reply.err
