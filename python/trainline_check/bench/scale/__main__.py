@@ -32,7 +32,7 @@ def main() -> None:
 
     add("hour", memory.endure, minutes=60.0)
     add("buffer", memory.fill_buffer)
-    add("shift", growth.one_shift, trains=432_000, rate=2000.0, modules=16)
+    add("shift", growth.one_shift, trains=432_000, rate=3000.0, modules=16)
     add("runs", growth.many_runs, runs=1000, modules=16)
     add("repair", repair.repair, trains=32, rate=2.0, shrink=1)
     add("seal", repair.seal)
