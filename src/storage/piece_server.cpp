@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::size_t kMostWaiting = 4096;
 constexpr std::size_t kMostInMemory = 48;
+constexpr std::size_t kReadAheadBytes = 64 << 20;  // For each asker.
 constexpr std::size_t kMostReading = 8;
 constexpr std::size_t kMostListingsAtOnce = 2;  // Of each kind, so that audits hold up no other.
 constexpr Duration kPatience = 3s;
@@ -24,14 +25,15 @@ PieceServer::PieceServer(Host& host, Shelf& shelf, Rebuilder& rebuilder, Suspect
       rebuilder_(rebuilder),
       suspect_(std::move(suspect)),
       pressed_(std::move(pressed)),
-      sender_(host, [this](NodeId, const PieceKey&, bool) { start_reads(); }) {}
+      sender_(host,
+              [this](NodeId to, const PieceKey& key, bool /*accepted*/) { let_go(to, key); }) {}
 
 bool PieceServer::on_message(NodeId from, const Message& message) {
   if (const auto* read = std::get_if<PieceRequest>(&message)) {
     if (const auto rebuilt =
             from.role == Role::storage ? rebuilder_.take(read->key) : std::nullopt) {
       sender_.offer(from, *rebuilt);
-    } else if (auto& queue = reads_[from]; queue.size() < kMostWaiting) {
+    } else if (auto& queue = askers_[from].waiting; queue.size() < kMostWaiting) {
       queue.push_back(read->key);
       start_reads();
     } else {
@@ -49,7 +51,7 @@ bool PieceServer::on_message(NodeId from, const Message& message) {
 
 void PieceServer::on_link(NodeId peer, bool up) {
   if (up) return;
-  reads_.erase(peer);
+  askers_.erase(peer);
   std::erase_if(listings_, [&](const Listing& it) { return it.from == peer && !it.started; });
   sender_.on_link(peer, up);
 }
@@ -66,37 +68,53 @@ void PieceServer::on_tick() {
   }
 }
 
-// Askers take turns, or one with a long queue would make the others give this node up as silent.
-PieceServer::Read PieceServer::next_read() {
-  auto asker = reads_.upper_bound(served_last_);
-  if (asker == reads_.end()) asker = reads_.begin();
-  served_last_ = asker->first;
-  const Read read{asker->first, asker->second.front()};
-  asker->second.pop_front();
-  if (asker->second.empty()) reads_.erase(asker);
-  return read;
+// An asker on a slow link must not fill the memory that the others need.
+bool PieceServer::Asker::is_due() const {
+  const std::size_t most =
+      std::clamp<std::size_t>(kReadAheadBytes / last_size, 2, kMostInMemory / 2);
+  return !waiting.empty() && in_hand.size() < most;
 }
 
+// Askers take turns, or one with a long queue would make the others give this node up as silent.
 void PieceServer::start_reads() {
   const std::size_t most_reading = pressed_() ? 1 : kMostReading;
-  while (!reads_.empty() && reading_ < most_reading &&
-         reading_ + sender_.transfers() < kMostInMemory) {
-    const Read read = next_read();
-    ++reading_;
-    const auto piece = std::make_shared<std::optional<Piece>>();
-    host_.offload(
-        Host::Pool::read, [piece, read, shelf = &shelf_] { *piece = shelf->read(read.key); },
-        [this, piece, read](const std::exception_ptr& /*error*/) {
-          --reading_;
-          if (!piece->has_value()) {
-            host_.send(read.from, PieceCancel{read.key});
-            suspect_(read.key.range);
-          } else if (host_.linked(read.from)) {
-            sender_.offer(read.from, piece->value());
-          }
-          start_reads();
-        });
+  const auto is_due = [](const auto& entry) { return entry.second.is_due(); };
+  while (reading_ < most_reading && reading_ + sender_.transfers() < kMostInMemory) {
+    auto next = std::find_if(askers_.upper_bound(served_last_), askers_.end(), is_due);
+    if (next == askers_.end()) next = std::ranges::find_if(askers_, is_due);
+    if (next == askers_.end()) return;
+    auto& [from, asker] = *next;
+    served_last_ = from;
+    asker.in_hand.insert(asker.waiting.front());
+    read(from, asker.waiting.front());
+    asker.waiting.pop_front();
   }
+}
+
+void PieceServer::read(NodeId from, const PieceKey& key) {
+  ++reading_;
+  const auto piece = std::make_shared<std::optional<Piece>>();
+  host_.offload(
+      Host::Pool::read, [piece, key, shelf = &shelf_] { *piece = shelf->read(key); },
+      [this, piece, from, key](const std::exception_ptr& /*error*/) {
+        --reading_;
+        if (!piece->has_value()) {
+          host_.send(from, PieceCancel{key});
+          suspect_(key.range);
+          return let_go(from, key);
+        }
+        if (const auto asker = askers_.find(from); asker != askers_.end()) {
+          asker->second.last_size = std::max<std::size_t>(1, piece->value().bytes.size());
+          sender_.offer(from, piece->value());
+        }
+        start_reads();
+      });
+}
+
+void PieceServer::let_go(NodeId from, const PieceKey& key) {
+  if (const auto asker = askers_.find(from); asker != askers_.end())
+    asker->second.in_hand.erase(key);
+  start_reads();
 }
 
 void PieceServer::start_listings() {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <list>
 #include <map>
+#include <set>
 
 #include "protocol/piece_sender.h"
 #include "storage/rebuilder.h"
@@ -29,9 +30,12 @@ class PieceServer {
   void on_tick();
 
  private:
-  struct Read {
-    NodeId from;
-    PieceKey key;
+  struct Asker {
+    std::deque<PieceKey> waiting;  // Past its capacity, a request is answered as missing.
+    std::set<PieceKey> in_hand;    // Being read, or offered.
+    std::size_t last_size = SIZE_MAX;
+
+    [[nodiscard]] bool is_due() const;
   };
   struct Listing {
     NodeId from;
@@ -39,8 +43,9 @@ class PieceServer {
     Instant asked;
     bool started = false;
   };
-  Read next_read();
   void start_reads();
+  void read(NodeId from, const PieceKey& key);
+  void let_go(NodeId from, const PieceKey& key);
   void start_listings();
 
   Host& host_;
@@ -49,8 +54,7 @@ class PieceServer {
   Suspect suspect_;
   Pressed pressed_;
   PieceSender sender_;
-  // By asker, and none empty. Past a queue's capacity, a request is answered as missing.
-  std::map<NodeId, std::deque<PieceKey>> reads_;
+  std::map<NodeId, Asker> askers_;
   NodeId served_last_;
   std::size_t reading_ = 0;
   std::list<Listing> listings_;  // Past its capacity, a request goes unanswered.

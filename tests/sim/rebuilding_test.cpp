@@ -32,6 +32,10 @@ class Rebuilding : public Script {
     return run;
   }
   void refill() { suffer(swap_disk(*hall, kLost.index, {}), 100ms); }
+  bool is_refilled() {
+    const nlohmann::json status = hall->status(kLost);
+    return status["repaired_bytes"] > 0 && status["ranges_to_check"] == 0;
+  }
   [[nodiscard]] unsigned most_taken_in() const {
     return std::ranges::max(taken_in | std::views::values);
   }
@@ -48,6 +52,18 @@ TEST_P(Rebuilding, IsNotNeededByAReaderWhosePiecesWaitLongForTheirTurn) {
   EXPECT_TRUE(reads_back(run));
   EXPECT_GT(world.now() - began, 10s);
   EXPECT_EQ(most_taken_in(), kTrains * kModules + 1);  // And the ledger.
+}
+
+TEST_P(Rebuilding, IsNotHeldUpByAReaderOnASlowLink) {
+  const auto& run = record();
+  hall->machine(kClient).byte_time = 1ms;
+  const auto reading = hall->client().read_back(run.id);
+  hall->wait(1s);
+  const Duration began = world.now();
+  refill();
+  until([&] { return is_refilled(); });
+  EXPECT_LT(to_seconds(world.now() - began), 8);
+  EXPECT_FALSE(reading->has_value());
 }
 
 TEST_P(Rebuilding, AnEmptyNodeTakesInOnlyWhatItStores) {
@@ -86,11 +102,7 @@ TEST_P(Rebuilding, GoesOnWhenAHelperCannotReachAnotherNode) {
   const auto& run = record();
   const Fault fault = cut(*hall, storage_node(4), {storage_node(5)}, Way::both);
   refill();
-  const auto is_refilled = [&] {
-    const nlohmann::json status = hall->status(kLost);
-    return status["repaired_bytes"] > 0 && status["ranges_to_check"] == 0;
-  };
-  until(is_refilled);
+  until([&] { return is_refilled(); });
   suffer(fault, 1s);
   rest();
   EXPECT_TRUE(reads_back(run));
