@@ -37,6 +37,19 @@ empty disk, taking over a dead node's share and scrubbing are then one pass, `Ra
 - **On a single node nothing is deleted.** With one of two nodes down, a range is sealed on the
   survivor so that `run wait` ends, but its verdicts stay in etcd until there are two again.
 
+## Repair under beam on one machine
+
+`test_a_disk_refills_at_200_mb_a_second_under_beam` failed at 98 and 112 MB/s, on a busy machine whose
+eight storage nodes share one virtual disk. The rate counts module files only, from the node's start.
+
+| Guess | Check | Result |
+|---|---|---|
+| The returning node's CPU, at 0.9 of a core | Rebuilding shared among the nodes took it to 0.25 | Wrong: 154 and 131 MB/s before and after, in single runs |
+| Too few trains at once under beam | 4, 8 and 16 at once | Wrong: 108-128, 116 and 125-136 MB/s |
+| The disk | `/sys/block`, and the same test on tmpfs | The disk was 96-99% busy, reading 1.0-1.2 GB/s and writing 0.45. On tmpfs: 423 MB/s, with the beam's slowest train at 66 ms |
+
+A node's two modules are an eighth of a train, so each byte that is rebuilt costs eight that are read.
+
 ## What this leaves
 
 Until its range is decided, a train that has lost a piece with a node is not repaired. That is at
