@@ -1,7 +1,7 @@
 #include "base/ids.h"
 
-#include <algorithm>
 #include <fmt/core.h>
+#include <algorithm>
 
 #include <array>
 #include <charconv>

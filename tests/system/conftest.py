@@ -21,8 +21,28 @@ def pytest_addoption(parser):
     parser.addoption("--profile", choices=PROFILES, default="small", help="the size of the halls")
 
 
+def _stop_halls_on_sigterm():
+    """EXtra-data ends its forked workers with SIGTERM, and waits for ever for one that misses it.
+
+    So they must not inherit this handler, even for a moment.
+    """
+
+    def block():
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+
+    def unblock():
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
+
+    def restore():
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        unblock()
+
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    os.register_at_fork(before=block, after_in_parent=unblock, after_in_child=restore)
+
+
 def pytest_configure(config):
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that halls are stopped.
+    _stop_halls_on_sigterm()
     config.addinivalue_line("markers", "hall_only: needs --profile hall")
 
 
