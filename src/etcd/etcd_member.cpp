@@ -222,11 +222,18 @@ class EtcdMember::Keeper {
     }
   }
 
-  // The survivor may have moved to another host or port.
+  // Once the others have joined, forcing a new cluster again would drop what only they have
+  // committed. They join at once unless the survivor has moved, so only then may anything come
+  // first.
   Task<> take_over(std::uint64_t id) {
-    const Json request = address_request(id, url_of(config_, self_, Service::etcd_peer));
-    co_await local_.post("/v3/cluster/member/update", request, 5 * kTimeout);
-    std::filesystem::remove(disk_.sole_survivor_mark());
+    const std::string url = url_of(config_, self_, Service::etcd_peer);
+    const Json list = co_await local_.post("/v3/cluster/member/list", Json::object(), 5 * kTimeout);
+    const Members members = parse_members(field(list, "members"));
+    if (std::ranges::count(members, url, &Member::peer_url) == 0) {
+      const Json request = address_request(id, url);
+      co_await local_.post("/v3/cluster/member/update", request, 5 * kTimeout);
+    }
+    disk_.remove_sole_survivor_mark();
   }
 
   [[nodiscard]] std::string why_not_voting(const Members& members) const {

@@ -66,6 +66,11 @@ void MemberDisk::note_cluster(std::uint64_t cluster) {
   cluster_ = cluster;
 }
 
+void MemberDisk::remove_sole_survivor_mark() {
+  fs::remove(sole_survivor_mark());
+  flush(folder_);
+}
+
 void MemberDisk::clear_for(std::uint64_t cluster) {
   const fs::path data = folder_ / "member";
   const fs::path discarded = folder_ / "discarded";

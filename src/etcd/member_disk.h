@@ -26,6 +26,7 @@ class MemberDisk {
   [[nodiscard]] std::filesystem::path sole_survivor_mark() const {
     return folder_ / "sole-survivor";
   }
+  void remove_sole_survivor_mark();
 
  private:
   std::filesystem::path folder_;
