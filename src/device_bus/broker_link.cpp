@@ -6,6 +6,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <future>
+#include <latch>
 #include <mutex>
 #include <shared_mutex>
 
@@ -81,6 +82,7 @@ struct BrokerLink::Shared : std::enable_shared_from_this<Shared> {
   std::vector<Letter> queue;
   std::size_t queued_bytes = 0;
   bool stopping = false;
+  std::latch prepared{1};
   std::promise<void> ended;
 };
 
@@ -171,6 +173,8 @@ BrokerLink::~BrokerLink() {
   ended ? thread_.join() : thread_.detach();
 }
 
+void BrokerLink::await_prepared() const { shared_->prepared.wait(); }
+
 BrokerLink::Health BrokerLink::health() const { return shared_->health; }
 
 void BrokerLink::publish(std::string subject, std::shared_ptr<const std::string> bytes) {
@@ -185,6 +189,7 @@ void BrokerLink::publish(std::string subject, std::shared_ptr<const std::string>
 
 void BrokerLink::Shared::run(const std::vector<std::string>& subjects) {
   const Options options = make_options(credentials.get());
+  prepared.count_down();
   while (true) {
     {
       const std::string called = [this] {

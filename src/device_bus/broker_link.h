@@ -27,6 +27,8 @@ class BrokerLink {
   // Gives what is queued a moment to leave, but does not wait for a server that is stuck.
   ~BrokerLink();
 
+  // Waits for the work that comes before the first call, and never for the network.
+  void await_prepared() const;
   // Calls this server from now on, or none.
   void redirect(const std::optional<Address>& broker);
   // Never blocks. Dropped while the link is down, or when too much is queued.

@@ -40,6 +40,8 @@ Bus::Bus(const Config& config, Kind kind, std::string name, Handler handler)
       credentials_(security::credentials_of(config)),
       config_(config) {
   link_brokers();
+  // Setting up TLS is slow, and must not come out of the first command's deadline.
+  for (const auto& link : std::span(links_).first(link_count_)) link->await_prepared();
 }
 
 void Bus::link_brokers() {
