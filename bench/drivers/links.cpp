@@ -18,6 +18,7 @@ namespace {
 struct Load {
   unsigned senders = 4;
   std::uint32_t bytes = 512 << 10;
+  unsigned parts = 1;   // Messages that answer each pull.
   unsigned window = 2;  // Pulls under way to each sender.
   double seconds = 3;
 };
@@ -33,10 +34,12 @@ class Sender final : public Node {
   ~Sender() override { host_.stop(); }
 
   void on_message(NodeId from, const Message& message, const Bytes& /*payload*/) override {
-    const std::uint32_t size = std::get<Pull>(message).size;
-    if (offset_ + size > buffer_.size()) offset_ = 0;
-    host_.send(from, FragmentData{}, buffer_.slice(offset_, size));
-    offset_ += size;
+    const Pull& pull = std::get<Pull>(message);
+    for (unsigned part = 0; part < pull.offset; ++part) {
+      if (offset_ + pull.size > buffer_.size()) offset_ = 0;
+      host_.send(from, FragmentData{.offset = part + 1}, buffer_.slice(offset_, pull.size));
+      offset_ += pull.size;
+    }
   }
   void on_link(NodeId /*peer*/, bool /*up*/) override {}
   Duration on_tick() override { return 10ms; }
@@ -56,7 +59,7 @@ class Puller final : public Node {
     const std::clock_t cpu_before = std::clock();
     host_.run(*this);
     const double cpu = static_cast<double>(std::clock() - cpu_before) / CLOCKS_PER_SEC;
-    const auto messages = static_cast<double>(2 * answers_);
+    const double messages = static_cast<double>(answers_) * (1 + 1.0 / load_.parts);
     const double gb = static_cast<double>(answers_) * load_.bytes / 1e9;
     fmt::print("{:.0f} messages/s, {:.2f} CPU-us a message", messages / load_.seconds,
                cpu / messages * 1e6);
@@ -64,12 +67,12 @@ class Puller final : public Node {
     fmt::print("\n");
   }
 
-  void on_message(NodeId from, const Message& /*message*/, const Bytes& /*payload*/) override {
+  void on_message(NodeId from, const Message& message, const Bytes& /*payload*/) override {
     ++answers_;
-    host_.send(from, Pull{.size = load_.bytes});
+    if (std::get<FragmentData>(message).offset == load_.parts) pull(from);
   }
   void on_link(NodeId peer, bool /*up*/) override {
-    for (unsigned i = 0; i < load_.window; ++i) host_.send(peer, Pull{.size = load_.bytes});
+    for (unsigned i = 0; i < load_.window; ++i) pull(peer);
   }
   Duration on_tick() override {
     if (std::exchange(started_, true)) host_.stop();
@@ -77,6 +80,8 @@ class Puller final : public Node {
   }
 
  private:
+  void pull(NodeId sender) { host_.send(sender, Pull{.offset = load_.parts, .size = load_.bytes}); }
+
   SocketHost host_;
   Load load_;
   bool started_ = false;
@@ -95,6 +100,7 @@ int main(int argc, char** argv) {
   app.option_defaults()->always_capture_default();
   app.add_option("--senders", load.senders)->check(CLI::Range(1, 64));
   app.add_option("--bytes", load.bytes, "Of each payload")->check(CLI::Range(0, 64 << 20));
+  app.add_option("--parts", load.parts, "Payloads for each pull")->check(CLI::PositiveNumber);
   app.add_option("--window", load.window, "Pulls under way to each sender");
   app.add_option("--seconds", load.seconds);
   app.add_option("--base-port", config.hall.base_port);

@@ -4,7 +4,7 @@
 #include <benchmark/benchmark.h>
 #include <fmt/format.h>
 
-#include "base/crc.h"
+#include "base/frame_sum.h"
 #include "builder/assembly.h"
 #include "processing/constants.h"
 #include "sources/synthetic.h"
@@ -39,14 +39,14 @@ struct Input {
       constants.push_back({{}, compute_constants(kShape, darks)});
       fragments.push_back(read_fragment(module, TrainId{2000}, false));
       for (unsigned i = 0; i < kShape.frames; ++i) {
-        crcs.push_back(crc32c(frame_of(fragments.back(), i)));
+        sums.push_back(frame_sum(frame_of(fragments.back(), i)));
       }
     }
   }
 
   std::vector<Piece> constants;
   std::vector<Bytes> fragments;
-  std::vector<std::uint32_t> crcs;
+  std::vector<std::uint32_t> sums;
   Tuning tuning{.regions = {{"beam", 0, 0, 0, 64, 128}}};
 };
 
@@ -85,7 +85,7 @@ void assemble(benchmark::State& state, Processing processing) {
     for (unsigned i = 0; i < kShape.frames; ++i) {
       for (unsigned module = 0; module < kShape.modules; ++module) {
         const auto frame = frame_of(in.fragments[module], i);
-        check(crc32c(frame) == in.crcs[module * kShape.frames + i], "a frame is as it was made");
+        check(frame_sum(frame) == in.sums[module * kShape.frames + i], "a frame is as it was made");
         assembly.add_frame(module, frame);
       }
     }
@@ -100,7 +100,7 @@ void only_encode(benchmark::State& state) {
     for (const Piece& constants : in.constants) writers.emplace_back(kShape, constants.bytes, 1);
     for (unsigned i = 0; i < kShape.frames; ++i) {
       for (unsigned module = 0; module < kShape.modules; ++module) {
-        benchmark::DoNotOptimize(crc32c(frame_of(in.fragments[module], i)));
+        benchmark::DoNotOptimize(frame_sum(frame_of(in.fragments[module], i)));
         writers[module].add_frame(frame_of(in.fragments[module], i));
       }
     }

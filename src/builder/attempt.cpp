@@ -40,7 +40,7 @@ void Attempt::on_data(unsigned module, const FragmentData& data, const Bytes& pa
   context_.grants.arrived(from, train_, payload.size());
   if (data.pressed) pressed_.insert(module);
   FrameQueue::Entry entry{assembly_, module};
-  if (!intakes_[module].add(data.frame_crcs, payload, entry.frames)) ask_again(module);
+  if (!intakes_[module].add(data.frame_sums, payload, entry.frames)) ask_again(module);
   entry.last = intakes_[module].received() == shape_.fragment_bytes();
   if (entry.last) {
     context_.grants.forget(from, train_);

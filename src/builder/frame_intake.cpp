@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-#include "base/crc.h"
+#include "base/frame_sum.h"
 
 namespace trainline {
 
-bool FrameIntake::add(std::span<const std::uint32_t> frame_crcs, const Bytes& bytes,
+bool FrameIntake::add(std::span<const std::uint32_t> frame_sums, const Bytes& bytes,
                       std::vector<Bytes>& frames) {
   for (std::size_t taken = 0; taken < bytes.size();) {
     const std::size_t begun = received_ % frame_bytes_;
@@ -19,11 +19,11 @@ bool FrameIntake::add(std::span<const std::uint32_t> frame_crcs, const Bytes& by
       if (received_ % frame_bytes_ != 0) break;
       frame = std::exchange(partial_, {});
     }
-    if (frame_crcs.empty() || crc32c(frame.span()) != frame_crcs.front()) {
+    if (frame_sums.empty() || frame_sum(frame.span()) != frame_sums.front()) {
       received_ -= frame_bytes_;
       return false;
     }
-    frame_crcs = frame_crcs.subspan(1);
+    frame_sums = frame_sums.subspan(1);
     frames.push_back(std::move(frame));
   }
   return true;

@@ -16,7 +16,7 @@ class FrameIntake {
   // Appends to `frames` those that the fragment's next bytes complete. False if one fails its
   // checksum, as it does when the front-end has reused the slot; the intake is then back at the end
   // of its last good frame.
-  bool add(std::span<const std::uint32_t> frame_crcs, const Bytes& bytes,
+  bool add(std::span<const std::uint32_t> frame_sums, const Bytes& bytes,
            std::vector<Bytes>& frames);
 
   [[nodiscard]] std::size_t received() const { return received_; }

@@ -29,7 +29,7 @@ void Sampler::on_data(unsigned module, const PeekData& data, const Bytes& payloa
   const std::size_t frame_bytes = config_.detector.shape.frame_bytes();
   std::vector<Bytes> frames;
   if (payload.size() == assembly_->recipe().frames * frame_bytes &&
-      FrameIntake(frame_bytes).add(data.frame_crcs, payload, frames)) {
+      FrameIntake(frame_bytes).add(data.frame_sums, payload, frames)) {
     for (const Bytes& frame : frames) assembly_->add_frame(module, frame.span());
     whole_.insert(module);
   }

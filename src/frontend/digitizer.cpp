@@ -2,12 +2,14 @@
 
 #include <fmt/core.h>
 
-#include "base/crc.h"
+#include "base/frame_sum.h"
+#include "base/stream_copy.h"
 
 namespace trainline {
 namespace {
 
-constexpr std::size_t kSliceBytes = 512 << 10;  // Checksummed while it is in cache.
+// A slice is read out and checksummed in cache, and crosses the memory bus only on its way out.
+constexpr std::size_t kSliceBytes = 128 << 10;
 constexpr Duration kWarnFor = 60s;
 
 }  // namespace
@@ -16,16 +18,17 @@ struct Digitizer::Job {
   TrainKey train;
   bool shutter_closed = false;
   Bytes slot;
-  std::vector<std::uint32_t> frame_crcs;
+  std::vector<std::uint32_t> frame_sums;
   std::string fault;
 
   void run(Source& source, const Shape& shape) {
     const std::size_t frame_bytes = shape.frame_bytes();
     const auto step = static_cast<unsigned>(std::max<std::size_t>(1, kSliceBytes / frame_bytes));
-    frame_crcs.reserve(shape.frames);
+    const Bytes staging = Bytes::allocate(step * frame_bytes);
+    frame_sums.reserve(shape.frames);
     for (unsigned first = 0; first < shape.frames; first += step) {
       const unsigned count = std::min(step, shape.frames - first);
-      const auto slice = slot.span().subspan(first * frame_bytes, count * frame_bytes);
+      const auto slice = staging.span().first(count * frame_bytes);
       const Readout readout = source.read(train.train, shutter_closed, first, slice);
       if (readout.train != train.train) {
         fault = fmt::format("reported train ID {}", raw(readout.train));
@@ -36,8 +39,9 @@ struct Digitizer::Job {
         return;
       }
       for (unsigned frame = 0; frame < count; ++frame) {
-        frame_crcs.push_back(crc32c(slice.subspan(frame * frame_bytes, frame_bytes)));
+        frame_sums.push_back(frame_sum(slice.subspan(frame * frame_bytes, frame_bytes)));
       }
+      stream_copy(slice, slot.data() + first * frame_bytes);
     }
   }
 };
@@ -127,7 +131,7 @@ void Digitizer::finish(Job& job) {
   reading_.reset();
   if (job.fault.empty()) {
     ++trains_read_;
-    buffer_.fill(job.train, std::move(job.slot), std::move(job.frame_crcs));
+    buffer_.fill(job.train, std::move(job.slot), std::move(job.frame_sums));
   } else {
     ++bad_readouts_;
     last_fault_ = fmt::format("the detector {} for train {}", job.fault, raw(job.train.train));

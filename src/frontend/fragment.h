@@ -35,7 +35,7 @@ struct Fragment {
   State state = State::expected;
   Instant since;  // When it entered this state.
   Bytes slot;
-  std::vector<std::uint32_t> frame_crcs;
+  std::vector<std::uint32_t> frame_sums;
   Reason why_gone = Reason::none;
   std::map<unsigned, Claimant> claimants;  // By builder. Lapsed ones are removed.
   Search search;

@@ -31,13 +31,13 @@ std::optional<Bytes> FragmentBuffer::take_slot() {
   return slot;
 }
 
-Fragment& FragmentBuffer::fill(TrainKey train, Bytes slot, std::vector<std::uint32_t> frame_crcs) {
+Fragment& FragmentBuffer::fill(TrainKey train, Bytes slot, std::vector<std::uint32_t> frame_sums) {
   Fragment& fragment = expect(train);
   vacate(train, fragment);
   fragment.state = Fragment::State::present;
   fragment.since = host_.now();
   fragment.slot = std::move(slot);
-  fragment.frame_crcs = std::move(frame_crcs);
+  fragment.frame_sums = std::move(frame_sums);
   present_[train] = &fragment;
   return fragment;
 }
@@ -84,7 +84,7 @@ bool FragmentBuffer::is_alone_in_falling_behind() const {
 void FragmentBuffer::vacate(TrainKey train, Fragment& fragment) {
   if (present_.erase(train) == 0) return;
   return_slot(std::exchange(fragment.slot, {}));
-  fragment.frame_crcs = {};
+  fragment.frame_sums = {};
 }
 
 }  // namespace trainline

@@ -23,7 +23,7 @@ class FragmentBuffer {
   std::optional<Bytes> take_slot();
   void return_slot(Bytes slot) { free_.push_back(std::move(slot)); }
 
-  Fragment& fill(TrainKey train, Bytes slot, std::vector<std::uint32_t> frame_crcs);
+  Fragment& fill(TrainKey train, Bytes slot, std::vector<std::uint32_t> frame_sums);
   // Frees the fragment's slot, and remembers why for those who ask.
   void drop(TrainKey train, Reason reason);
   void forget(TrainKey train);

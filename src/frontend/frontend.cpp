@@ -131,15 +131,15 @@ void Frontend::receive(unsigned builder, const Pull& pull) {
   const std::size_t frame = config_.detector.shape.frame_bytes();
   const std::size_t step = frame > kMessageBytes ? frame : kMessageBytes / frame * frame;
   const std::size_t end = std::min(std::size_t{pull.offset} + pull.size, fragment->slot.size());
-  const auto crc_at = [&](std::size_t offset) {
-    return fragment->frame_crcs.begin() + static_cast<std::ptrdiff_t>(offset / frame);
+  const auto sum_at = [&](std::size_t offset) {
+    return fragment->frame_sums.begin() + static_cast<std::ptrdiff_t>(offset / frame);
   };
   for (std::size_t offset = pull.offset; offset < end; offset += step) {
     const std::size_t size = std::min(step, end - offset);
     host_.send(builder_node(builder),
                FragmentData{pull.train,
                             static_cast<std::uint32_t>(offset),
-                            {crc_at(offset), crc_at(offset + size)},
+                            {sum_at(offset), sum_at(offset + size)},
                             dispatcher_.pressed()},
                fragment->slot.slice(offset, size));
     sent_bytes_ += size;

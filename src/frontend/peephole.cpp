@@ -1,6 +1,6 @@
 #include "frontend/peephole.h"
 
-#include "base/crc.h"
+#include "base/frame_sum.h"
 
 namespace trainline {
 namespace {
@@ -27,7 +27,7 @@ void Peephole::receive(NodeId builder, const Peek& peek, bool run_is_open) {
         const Readout readout = source->read(peek.train, false, 0, frames.span());
         if (readout.train != peek.train || readout.frames != peek.frames) return;
         for (unsigned frame = 0; frame < peek.frames; ++frame) {
-          sample->data.frame_crcs.push_back(crc32c(frames.span().subspan(frame * size, size)));
+          sample->data.frame_sums.push_back(frame_sum(frames.span().subspan(frame * size, size)));
         }
         sample->frames = frames;
       },

@@ -1,8 +1,6 @@
 #include "net/link.h"
 
-#include <algorithm>
 #include <boost/asio/post.hpp>
-#include <utility>
 
 namespace trainline::net {
 
@@ -52,7 +50,6 @@ void Link::deliver(const Message& message, const Bytes& payload) {
 // Each read goes to the back of the loop's queue, so a busy link starves neither links nor ticks.
 void Link::read() {
   const auto [body, window] = inbox_->space();
-  wake_for(std::max<std::size_t>(1, body.size()));
   const std::array buffers{asio::mutable_buffer(body.data(), body.size()),
                            asio::mutable_buffer(window.data(), window.size())};
   socket_.async_read_some(buffers, [self = shared_from_this()](ErrorCode error, std::size_t size) {
@@ -61,13 +58,6 @@ void Link::read() {
     if (const auto problem = self->inbox_->received(size)) return self->fail(*problem);
     self->read();
   });
-}
-
-// Waking a thread costs more than a packet does, so the rest of a payload wakes it only once.
-void Link::wake_for(std::size_t bytes) {
-  if (std::exchange(wakes_for_, bytes) == bytes) return;
-  ErrorCode ignored;
-  socket_.set_option(Socket::receive_low_watermark(static_cast<int>(bytes)), ignored);
 }
 
 void Link::write_soon() {

@@ -37,7 +37,6 @@ class Link final : public std::enable_shared_from_this<Link>, private Inbox::Sin
   Bytes landing(const Message& message, std::size_t size) override;
   void deliver(const Message& message, const Bytes& payload) override;
   void read();
-  void wake_for(std::size_t bytes);
   void write_soon();
   void write();
   void fail(std::string_view cause);
@@ -47,7 +46,6 @@ class Link final : public std::enable_shared_from_this<Link>, private Inbox::Sin
   Socket socket_;
   std::optional<Inbox> inbox_;  // None once closed.
   Outbox outbox_;
-  std::size_t wakes_for_ = 1;
   bool writing_ = false;  // A call of write() is on its way.
   bool overflowed_ = false;
 };

@@ -15,7 +15,7 @@ namespace trainline::net {
 namespace {
 
 constexpr std::size_t kSegmentHeads = 64 << 10;  // So that what was written is soon freed.
-constexpr std::size_t kBytesPerWrite = 1 << 20;  // Then other connections get their turn.
+constexpr std::size_t kBytesPerWrite = 4 << 20;  // Then other connections get their turn.
 constexpr std::size_t kSpansPerWrite = 64;
 
 }  // namespace
@@ -50,7 +50,8 @@ std::error_code Outbox::write_some(int socket) {
     const ssize_t sent =
         first.spliced && written_ >= first.heads.size()
             ? Splicer::of_this_thread().send(
-                  socket, first.payload.span().subspan(written_ - first.heads.size()))
+                  socket, first.payload.span().subspan(written_ - first.heads.size()),
+                  segments_.size() > 1)
             : copy_some(socket);
     if (sent < 0) return {errno, std::generic_category()};
     consume(static_cast<std::size_t>(sent));

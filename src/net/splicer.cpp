@@ -4,6 +4,7 @@
 #include <sys/uio.h>
 
 #include <csignal>
+#include <utility>
 
 #include "base/check.h"
 
@@ -36,11 +37,13 @@ Splicer& Splicer::of_this_thread() {
   return splicer;
 }
 
-ssize_t Splicer::send(int socket, std::span<std::byte> bytes) {
+ssize_t Splicer::send(int socket, std::span<std::byte> bytes, bool more) {
   const iovec pages{bytes.data(), bytes.size()};
   const ssize_t piped = vmsplice(pipe_in_.get(), &pages, 1, SPLICE_F_NONBLOCK);
   if (piped < 0) return piped;
-  const ssize_t sent = splice(pipe_out_.get(), nullptr, socket, nullptr, piped, SPLICE_F_NONBLOCK);
+  more = more || std::cmp_less(piped, bytes.size());
+  const ssize_t sent = splice(pipe_out_.get(), nullptr, socket, nullptr, piped,
+                              SPLICE_F_NONBLOCK | (more ? SPLICE_F_MORE : 0));
 
   // What this socket did not take must not reach the next one.
   if (const ssize_t left = sent < 0 ? piped : piped - sent; left > 0) {

@@ -21,8 +21,8 @@ class Splicer {
   // The calling thread's. A pipe for each link would use up a user's allowance of pipe memory.
   static Splicer& of_this_thread();
 
-  // As send() on a non-blocking socket.
-  ssize_t send(int socket, std::span<std::byte> bytes);
+  // As send() on a non-blocking socket. With `more`, the last packet waits to be filled.
+  ssize_t send(int socket, std::span<std::byte> bytes, bool more);
 
  private:
   explicit Splicer(std::array<int, 2> pipe);

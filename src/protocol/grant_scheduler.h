@@ -91,8 +91,8 @@ class GrantScheduler {
 
  private:
   // Within one machine there is no port to protect, and small grants only cost CPU.
-  static constexpr std::size_t kNearWindow = 8 << 20;
-  static constexpr std::size_t kNearGrant = 1 << 20;
+  static constexpr std::size_t kNearWindow = 32 << 20;
+  static constexpr std::size_t kNearGrant = 4 << 20;
   static constexpr Duration kWriteOff = 100ms;
   // Senders that all stall and wake together would put these bytes in the queue after all. That
   // costs a client little, and the beam a TCP timeout.

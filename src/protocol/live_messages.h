@@ -68,7 +68,7 @@ struct Peek {
 
 struct PeekData {  // + payload
   TrainId train{};
-  std::vector<std::uint32_t> frame_crcs;
+  std::vector<std::uint32_t> frame_sums;
 };
 
 }  // namespace trainline

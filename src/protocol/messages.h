@@ -16,7 +16,7 @@ namespace trainline {
 // All that nodes say to each other. A message marked "+ payload" is followed by bulk bytes.
 // Messages on one link arrive in order; when a link breaks, any of them may be lost.
 
-inline constexpr std::uint32_t kProtocolVersion = 3;
+inline constexpr std::uint32_t kProtocolVersion = 4;
 
 // ---- Front-end to builder
 
@@ -30,7 +30,7 @@ struct Offer {
 struct FragmentData {  // + payload
   TrainKey train;
   std::uint32_t offset = 0;
-  std::vector<std::uint32_t> frame_crcs;  // Taken at readout, of the frames that end in this.
+  std::vector<std::uint32_t> frame_sums;  // Taken at readout, of the frames that end in this.
   bool pressed = false;
 };
 
