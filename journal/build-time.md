@@ -18,3 +18,22 @@ are CPU-seconds with GCC 12 at `-O3`, one run each, on a busy machine:
 That is 13% in all, and only two files gained. It is not worth a second build folder for clang-tidy,
 which cannot read GCC's precompiled headers, so there are none. The slowest files are the ones that
 instantiate CLI11 (14 s each) and Beast (26 s).
+
+## On two cores
+
+On a fresh Debian 12 root, pinned to two cores of a busy machine, `scripts/demo` took 16 minutes. The
+rest of `scripts/test` took 47, of which 12 were one hung test. 416 system tests passed and 2 failed.
+Slow cores widened three races that 32 had hidden:
+
+| Seen | Cause | Now |
+|---|---|---|
+| A test hung for ever | EXtra-data ends its forked pool with SIGTERM. A worker that had not yet run had inherited the tests' handler, and lost the signal. A loop of bare pools hung on its second turn | The signal is blocked across a fork. 150 pools end |
+| The stored hall never became ready | A sole survivor's address update was dropped, because a learner joined at that moment. Its timeout restarted etcd with `--force-new-cluster` again, after the others had joined | The address is updated only if it has changed, and then nobody can join first |
+| A Python client's first commands were refused | Probably nats.c reading the system's certificate authorities, once for each broker, inside the first command's 1 s deadline | That happens in `connect` |
+
+## Overlapping CI's stages
+
+The stages ran one after another in 20 minutes. The system tests mostly wait for the beam, while the
+sanitizer builds and clang-tidy use every core. Two stages that run halls would disturb each other's
+timeouts, so only work that needs no clock runs alongside, under `SCHED_IDLE`, with three quarters of
+the jobs. The fuzzers are only built there, since they fail an input that takes 20 s.

@@ -42,3 +42,10 @@ it". No second argument about safety was needed.
 A control node stops its etcd and then has another member remove it, as it already does at each
 restart. If the others have no quorum it votes again from its disk. A dead member cannot do that, so the
 members that a reload drops are removed by those that remain.
+
+## Under systemd
+
+The units were first of type `simple`. Booting them in a container showed that `systemctl restart`
+returned before the node was ready, so a loop over the control nodes could have two out of the quorum at
+once. With `Type=notify`, that loop over 3 control nodes, 3 storage nodes and 4 builders took 6 s, and
+63 of 63 trains were complete.
