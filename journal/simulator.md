@@ -99,11 +99,13 @@ Each ran as `nice -n 19 simulate --seeds A..B --jobs 16`, in slices, on a busy 3
 |---|---|---|---|
 | 3420757 | 1..1,000,000 | 12 min | 2: 445713 and 613450 |
 | dc5e344 | 1..750,000 | 7 min | 1: 441307 |
+| 6704807 | 2,000,001..2,250,000 | 13 min, with 4 jobs | 0 |
+| bd6134e | 3,000,001..3,100,000 | 5 min, with 3 jobs | 0 |
 
 The million had 4.06 million faults in 3,215 simulated hours, and 18.2 million complete, 1.1 million
 partial and 1.8 million lost trains. Losses are allowed in storms and overloads, which are 45% of the
 seeds, and after faults of the whole hall. The second run has both fixes, and adds photon runs, hit
-filtering and retuning. No seed of either found a saved train that was not durable, wrong bytes or a
+filtering and retuning. No seed of any run found a saved train that was not durable, wrong bytes or a
 second verdict.
 
 - 445713 was the simulated client's fault, and 613450 the scrub's (both above). Each passes at 3420757

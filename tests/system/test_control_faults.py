@@ -22,6 +22,17 @@ def test_the_leader_is_killed(rig, when):
     expect.flawless(hall, hall.record(seconds=1))
 
 
+def test_a_start_that_is_sent_as_the_leader_pauses_loses_no_train(rig):
+    """The first train is chosen before the start commits, so a slow commit uses up the buffers."""
+    hall = rig.start()
+    for _ in range(2):
+        with faults.paused(hall, hall.leader()):
+            run = hall.record(seconds=1)
+            run.await_trigger(run.last)
+        hall.await_up()
+        expect.flawless(hall, run)
+
+
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_each_control_node_fails_in_turn(rig, fault):
     hall = rig.start()
