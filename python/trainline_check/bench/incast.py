@@ -1,6 +1,7 @@
 """Send bursts from 16 hosts through one 1 Gbit/s switch port with a 256 KiB queue.
 
 Each burst is a short run of a real hall. It is measured with grants, and then without.
+`--port full` sends one builder the hall's 738 MB trains through a 10 Gbit/s port instead.
 """
 
 import argparse
@@ -26,8 +27,6 @@ from ..rig.spec import HallSpec
 from ..rig.waiting import repeating
 from .figures import Latency
 
-_LINK_BYTES_PER_S = 125_000_000
-_QUEUE_KIB = 256
 _SAMPLE_S = 0.001
 _BULK_BYTES = 8000  # In one sample. Heartbeats and claims are less.
 
@@ -38,6 +37,9 @@ class Scene:
     sender_role: str
     receiver: str
     trains: int  # In one burst.
+    link_bytes_per_s: int = 125_000_000
+    queue_kib: int = 256
+    segments: int = 1  # That a host's network card takes at once.
 
 
 _SCENES = {
@@ -45,6 +47,14 @@ _SCENES = {
     "builder": Scene(HallSpec(Shape(16, 8, 512, 128), 1, 2), "frontend", "builder-0", 1),
     # Sixteen builders get a train each, far faster than the port passes their pieces.
     "storage": Scene(HallSpec(Shape(2, 5, 512, 128), 16, 2, 3, 500), "builder", "storage-0", 16),
+    "full": Scene(
+        HallSpec(Shape(16, 352, 512, 128), 1, 8, 3, 1),
+        "frontend",
+        "builder-0",
+        1,
+        1_250_000_000,
+        segments=7,
+    ),
 }
 
 
@@ -76,10 +86,13 @@ class Result:
 class Port:
     """The switch's port towards one host."""
 
-    def __init__(self, device: str) -> None:
+    def __init__(self, device: str, scene: Scene) -> None:
         self._device = device
         self.bursts: list[tuple[float, int]] = []  # Seconds and bytes.
-        shaper = f"tbf rate {_LINK_BYTES_PER_S}bps burst 32kb limit {_QUEUE_KIB}kb"
+        burst_kib = max(32, 10 * scene.segments)
+        shaper = (
+            f"tbf rate {scene.link_bytes_per_s}bps burst {burst_kib}kb limit {scene.queue_kib}kb"
+        )
         subprocess.run(["tc", "qdisc", "add", "dev", device, "root", *shaper.split()], check=True)
 
     def drops(self) -> int:
@@ -117,17 +130,16 @@ def _tcp_timeouts(pid: int) -> int:
     return int(values.split()[names.split().index("TCPTimeouts")])
 
 
-def _measure(name: str, grants: bool, bursts: int, folder: Path) -> Result:
-    scene = _SCENES[name]
+def _measure(name: str, scene: Scene, grants: bool, bursts: int, folder: Path) -> Result:
     senders = scene.spec.nodes(scene.sender_role)
     hosts = [*senders, scene.receiver]
-    with own_ports() as base_port, closing(Network(hosts)) as network:
+    with own_ports() as base_port, closing(Network(hosts, scene.segments)) as network:
         _steer_packets(network, hosts)
-        port = Port(scene.receiver)
+        port = Port(scene.receiver, scene)
         spec = replace(
             scene.spec,
             hosts={node: network.addresses.get(node, HOME) for node in scene.spec.nodes()},
-            extra_toml=f"[network]\nport_queue_kib = {_QUEUE_KIB if grants else 0}\n",
+            extra_toml=f"[network]\nport_queue_kib = {scene.queue_kib if grants else 0}\n",
         )
         with closing(OwnHall(spec, folder, base_port)) as hall:
             hall.wrappers = {node: network.prefix(node) for node in hosts}
@@ -145,7 +157,7 @@ def _measure(name: str, grants: bool, bursts: int, folder: Path) -> Result:
             grants=grants,
             drops=port.drops(),
             tcp_timeouts=timeouts,
-            link_used=sum(sizes) / sum(seconds) / _LINK_BYTES_PER_S,
+            link_used=sum(sizes) / sum(seconds) / scene.link_bytes_per_s,
             burst_mb=sum(sizes) / bursts / 1e6,
             burst_s=Latency.of(seconds),
             trains=bursts * scene.trains,
@@ -163,6 +175,7 @@ def main() -> int:
     parser.add_argument("--port", choices=_SCENES, help="only this kind of node's")
     parser.add_argument("--grants", choices=["on", "off"], help="only this way")
     parser.add_argument("--bursts", type=int, default=30, help="for each figure (default: 30)")
+    parser.add_argument("--queue-kib", type=int, default=256, help="of the port (default: 256)")
     parser.add_argument("--json", action="store_true", help="print one JSON object a line")
     options = parser.parse_args()
     if options.bursts < 1:
@@ -172,11 +185,12 @@ def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the hall is removed.
 
     holds = True
-    for name in [options.port] if options.port else _SCENES:
+    for name in [options.port] if options.port else ["builder", "storage"]:
+        scene = replace(_SCENES[name], queue_kib=options.queue_kib)
         for grants in [options.grants == "on"] if options.grants else [True, False]:
             try:
                 with tempfile.TemporaryDirectory(prefix="trainline-incast-") as folder:
-                    result = _measure(name, grants, options.bursts, Path(folder))
+                    result = _measure(name, scene, grants, options.bursts, Path(folder))
             except (CommandError, OSError, subprocess.CalledProcessError) as error:
                 print(f"bench/incast: {error}", file=sys.stderr)
                 return 2

@@ -16,7 +16,8 @@ MTU = 9000
 
 
 class Network:
-    def __init__(self, nodes: Sequence[str]) -> None:
+    def __init__(self, nodes: Sequence[str], segments: int = 1) -> None:
+        self._segments = segments  # Of one packet in the kernel. More stands for offloading.
         self.addresses = {node: f"198.18.0.{2 + index}" for index, node in enumerate(nodes)}
         self._holders: dict[str, subprocess.Popen[bytes]] = {}
         self._caps: dict[str, list[int]] = {}
@@ -100,7 +101,7 @@ class Network:
         self._run(None, f"ip link set dev {node} addrgenmode none")
         self._run(None, f"ip link set dev {node} master switch up")
         self._run(node, f"ip address add {self.addresses[node]}/24 dev eth0")
-        self._run(node, "ip link set eth0 gso_max_segs 1 up")
+        self._run(node, f"ip link set eth0 gso_max_segs {self._segments} up")
         self._run(node, "ip link set lo up")
 
     def _run(self, host: str | None, command: str) -> None:
