@@ -2,12 +2,17 @@
 
 namespace trainline {
 
+std::size_t FragmentBuffer::memory_bytes(const DetectorConfig& detector) {
+  constexpr std::size_t kCacheLine = 64;
+  const std::size_t lines = (detector.shape.fragment_bytes() + kCacheLine - 1) / kCacheLine;
+  return lines * kCacheLine * detector.slots();
+}
+
 FragmentBuffer::FragmentBuffer(Host& host, const Config& config)
     : host_(host), slots_(config.detector.slots()) {
-  constexpr std::size_t kCacheLine = 64;
+  const Bytes memory = Bytes::allocate(memory_bytes(config.detector));
   const std::size_t size = config.detector.shape.fragment_bytes();
-  const std::size_t stride = (size + kCacheLine - 1) / kCacheLine * kCacheLine;
-  const Bytes memory = Bytes::allocate(stride * slots_);
+  const std::size_t stride = memory.size() / slots_;
   for (std::size_t slot = slots_; slot-- > 0;) free_.push_back(memory.slice(slot * stride, size));
 }
 

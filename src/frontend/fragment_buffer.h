@@ -17,6 +17,7 @@ class FragmentBuffer {
   using Fragments = std::map<TrainKey, Fragment>;
 
   FragmentBuffer(Host& host, const Config& config);
+  static std::size_t memory_bytes(const DetectorConfig& detector);
 
   // A slot for a new fragment, evicting an old one if need be. Nothing if an overloaded hall is
   // waiting for every fragment: other modules' bytes of those trains have been spent already.

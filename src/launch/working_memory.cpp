@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "catalog/layout.h"
+#include "frontend/fragment_buffer.h"
 #include "processing/piece.h"
 
 namespace trainline {
@@ -18,12 +19,12 @@ void ready_working_memory(const Config& config, Role role) {
   const std::size_t largest = max_piece_bytes(shape);
   const std::size_t usual = shape.fragment_bytes() * 15 / 32;  // Corrected frames, and a margin.
   if (role == Role::frontend) {
-    const std::size_t buffer = config.detector.slots() * shape.fragment_bytes();
+    const std::size_t buffer = FragmentBuffer::memory_bytes(config.detector);
     keep_buffers_ready(1, buffer, buffer);
   } else if (role == Role::builder) {
     const RunSettings run{
         .shape = shape, .storage = config.hall.storage, .redundancy = config.hall.redundancy};
-    keep_buffers_ready(shape.modules, largest, usual);
+    keep_buffers_ready(shape.modules, PieceWriter::buffer_bytes(shape), usual);
     keep_buffers_ready(lay_out(run, StorageSet::first(run.storage), {}).parity.size(), usual,
                        usual);
   } else if (role == Role::storage) {

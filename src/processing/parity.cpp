@@ -51,8 +51,7 @@ GaloisMatrix solve(std::size_t pieces, std::span<const unsigned> missing,
 
 }  // namespace
 
-void fill_parity(std::span<const Bytes> pieces, std::span<const unsigned> rows,
-                 std::span<const Bytes> outputs, std::size_t begin, std::size_t end) {
+std::vector<Bytes> make_parity(std::span<const Bytes> pieces, std::span<const unsigned> rows) {
   check(pieces.size() <= kMostPieces, "parity covers at most 64 pieces");
   GaloisMatrix matrix;
   for (const unsigned row : rows) {
@@ -61,14 +60,10 @@ void fill_parity(std::span<const Bytes> pieces, std::span<const unsigned> rows,
       matrix.push_back(coefficient(row, piece));
     }
   }
-  multiply(best_simd_path(), matrix, pieces, outputs, begin, end);
-}
-
-std::vector<Bytes> make_parity(std::span<const Bytes> pieces, std::span<const unsigned> rows) {
   std::size_t longest = 0;
   for (const Bytes& piece : pieces) longest = std::max(longest, piece.size());
   std::vector<Bytes> outputs = allocate_rows(rows.size(), longest);
-  fill_parity(pieces, rows, outputs, 0, longest);
+  multiply(best_simd_path(), matrix, pieces, outputs, 0, longest);
   return outputs;
 }
 

@@ -13,11 +13,6 @@ namespace trainline {
 
 std::vector<Bytes> make_parity(std::span<const Bytes> pieces, std::span<const unsigned> rows);
 
-// Writes bytes [begin, end) of each row into its output. So parity can follow growing pieces while
-// they are in cache, up to the shortest that is not yet finished.
-void fill_parity(std::span<const Bytes> pieces, std::span<const unsigned> rows,
-                 std::span<const Bytes> outputs, std::size_t begin, std::size_t end);
-
 // Fills in each piece that is empty but has a size in `sizes`, from the others and from `parity`
 // (by row). False if there are too few rows, or if their lengths do not fit.
 bool rebuild_pieces(std::span<Bytes> pieces, std::span<const std::uint32_t> sizes,

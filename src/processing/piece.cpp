@@ -70,11 +70,14 @@ std::optional<PieceIndex> read_piece_index(std::span<const std::byte> tail,
   return index;
 }
 
+std::size_t PieceWriter::buffer_bytes(const Shape& shape) {
+  return max_piece_bytes(shape) + ChunkEncoder::slack_bytes(shape.frame_pixels());
+}
+
 PieceWriter::PieceWriter(const Shape& shape, Bytes constants, std::uint32_t constants_crc)
     : shape_(shape),
       constants_(std::move(constants)),
-      buffer_(Bytes::allocate(max_piece_bytes(shape) +
-                              ChunkEncoder::slack_bytes(shape.frame_pixels()))),
+      buffer_(Bytes::allocate(buffer_bytes(shape))),
       index_{.constants_crc = constants_.empty() ? 0 : constants_crc} {
   check(max_piece_bytes(shape) <= std::numeric_limits<std::uint32_t>::max(),
         "a piece is under 4 GiB");

@@ -40,6 +40,9 @@ class PieceWriter {
   // `constants` are the module's (see constants.h), or empty to keep the frames as they are given.
   PieceWriter(const Shape& shape, Bytes constants, std::uint32_t constants_crc);
 
+  // What each writer allocates.
+  static std::size_t buffer_bytes(const Shape& shape);
+
   // The frames that it is given have already been corrected, with these constants.
   void record_constants(std::uint32_t crc) { index_.constants_crc = crc; }
   // Takes the train's next frame, at any alignment.

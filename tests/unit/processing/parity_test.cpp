@@ -47,18 +47,6 @@ TEST(Parity, ARowDoesNotDependOnTheOthers) {
             make_parity(pieces, std::vector{2U})[0].text());
 }
 
-TEST(Parity, ItCanFollowPiecesAsTheyGrow) {
-  const std::vector pieces{random_piece(5000, 1), random_piece(3333, 2), Bytes{}};
-  const std::vector rows{0U, 2U};
-  const std::vector outputs{Bytes::allocate(5000), Bytes::allocate(5000)};
-  fill_parity(std::vector{pieces[0].slice(0, 1001), pieces[1].slice(0, 1500), Bytes{}}, rows,
-              outputs, 0, 1001);
-  fill_parity(pieces, rows, outputs, 1001, 1001);
-  fill_parity(pieces, rows, outputs, 1001, 5000);
-  const auto whole = make_parity(pieces, rows);
-  for (std::size_t i = 0; i < rows.size(); ++i) EXPECT_TRUE(outputs[i].text() == whole[i].text());
-}
-
 // The portable path is ISA-L, with which all stored parity must agree.
 TEST(Parity, EveryPathMultipliesAlikeAndOnlyWithinItsRange) {
   std::mt19937 random(2);
