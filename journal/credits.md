@@ -27,6 +27,6 @@ quarters of `port_queue_kib`, in grants of an eighth, so six senders are in flig
 | Who gets the next grant? | Strict rotation: a slow sender returns its grants late, so in time it holds the whole window. Or whoever owes least | Whoever owes least |
 | What about a sender that never answers? | Wait for its link to break, about 3 s. Or write its bytes off | Written off after 100 ms. It gets nothing more until it pays |
 | Cumulative offsets, or ranges? | The same on an ordered link | Ranges within a stream that belongs to one link. After a break the receiver asks again from what it has |
-| Between processes on one machine? | The same 32 KB grants: 230,000 a second at the hall rate, to protect a port that is not there | 1 MiB grants in an 8 MiB window. One-machine CPU figures therefore flatter a hall with small switch queues |
+| Between processes on one machine? | The same 32 KB grants: 230,000 a second at the hall rate, to protect a port that is not there | 4 MiB grants in a 32 MiB window ([full-rate.md](full-rate.md)). One-machine CPU figures therefore flatter a hall with small switch queues |
 
 Measurements on a capped port are in [incast.md](incast.md).

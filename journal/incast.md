@@ -42,7 +42,7 @@ With grants no run dropped a packet, but at normal priority the link's use follo
 load: over all the trials, 39% to 92% at the builder's port and 64% to 88% at storage's. The window of
 192 KiB is 1.5 ms of this link, so the port idles whenever the receiver waits longer than that for a
 CPU. At 10 Gbit/s the same window is 0.15 ms, so a real hall needs a core free for each node's loop,
-or deeper queues with `port_queue_kib` to match. That speed was not tried.
+or deeper queues with `port_queue_kib` to match. [one-builder.md](one-builder.md) tries that speed.
 
 I guessed that a window of seven eighths of the queue would help. Two runs each way on the storage
 port gave 75% and 70%, against 70% and 76% for three quarters, with no drops. That is noise, so the
