@@ -36,6 +36,28 @@ The link alone needs 0.60 s for a train. The default window is small for this ro
 0.1 to 0.15 s to the median. **With it the aim of p99 within 1.0 s was met once and missed once.** I did
 not find out what slows the slowest trains of the third row. With 1024 the aim was met both times.
 
+## With grants that fill the wire
+
+The window now [grows with the round trip](credits.md#bytes-on-the-wire). These rows are from another
+day's machines, all with default settings and credentials, and with every pixel right. On 47 machines,
+builders `k` and `k + 20` share one; their trains are 2 s apart.
+
+| Commit | Machines | Complete | p50 / p99 / max s | CPU-s per GB |
+|---|---|---|---|---|
+| a1f5e86, with the fixed window | 47 | 200 of 200 | 0.76 / 0.81 / 0.86 | |
+| 51219bc, with the fix under "Fetching" | 47 | 300 of 300 | 0.71 / 0.77 / 0.80 | 9.2 |
+| 715ab07, with the busy counters, `watch` and `live` | **67** | 400 of 400 | 0.70 / 0.74 / 0.80 | 9.7 |
+| The same, with seven faults | 67 | 600 of 600 | 0.70 / 1.28 / 1.48 | |
+
+The median is now near what `port_queue_kib = 1024` gave. The fixed window did not miss the aim on these
+machines, so the earlier p99 of 1.04 s was not reproduced. One builder in 40 with a longer round trip
+would explain it. The commits differ in more than the window. The 9.7 lacks one builder, which is
+missing from one of the two `status` readings.
+
+The faults are in [the plot](../docs/performance.md#the-hall-on-separate-machines). The run began later
+than I had planned, so two pairs of them overlapped. `watch` saw 6.2 million counts in order, apart
+from 1,000 notices such as `gap`, after each of which the check started afresh for that device.
+
 ## One fault at a time
 
 Two runs at 9cdf380 with the default queue: 1,650 of 1,650 and 1,250 of 1,250 trains complete, and
@@ -127,7 +149,37 @@ The first row is my mistake, and one that an operator can make. Consecutive buil
 trains, so one machine took the whole detector's rate for 0.8 s at a time. The hall shed 20 trains as
 overload, and 9 of the dark run's 32.
 
+## Four times the nodes, on capped links
+
+A 1/64 model of 25 GbE: fragments of 352 × 32 × 32, default settings, and 390 Mbit/s for each
+**machine**. No more than 69 machines could be had, so nodes share machines and their caps. Builders
+are eight to a machine, with trains 2 s apart. Front-ends and storage nodes are four to a machine in
+the first two rows (at 51219bc), and two or three in the rest (at 715ab07).
+
+| Hall | Complete | p50 / p99 / max s | Extra attempts | CPU-s per GB: builder, front-end, storage, control | Sum |
+|---|---|---|---|---|---|
+| 16/40/8 | 150 of 150 | 0.34 / 0.37 / 0.37 | 0 | 4.19, 3.12, 2.38, 0.95 | 10.6 |
+| 64/160/32 | 200 of 200 | 1.29 / 1.37 / 1.38 | 47 | 5.52, 3.40, 2.86, 0.50 | 12.3 |
+| A builder is killed, one paused for 3 s, and a storage node killed | 220 of 220 | 1.23 / 2.26 / 2.92 | 975 | 7.44, 4.82, 5.53, 0.84 | 18.6 |
+| No fault; files not read | 150 of 150 | 1.15 / 1.67 / 1.83 | 20 | | |
+| A builder is paused for 3 s; files not read | 180 of 180 | 1.22 / 1.71 / 2.64 | 376 | | |
+
+The larger hall costs 16% more for each GB; without the control nodes, 22%. The third row includes
+the repair.
+
+This hall has little slack. A train needs 0.95 s of link, and a builder counts as late after
+`buffer_s / 2` plus the takeover delay, which is 1.3 s. So healthy builders are
+[taken over](takeover.md), and one fault sets off hundreds of extra attempts. Nothing was lost. A real
+hall of this size should have a `buffer_s` of 3 or more; that was not tried.
+
+In one more run I gave 144 builders the wrong ports. The 16 that were left, on two machines, saved 56 of
+220 trains. The rest were in the ledger as overload, and none was partial.
+
 ## Fetching
 
 A client obeys `port_queue_kib` too. With the default, `fetch` ran at about 30 MB/s over these links;
 with 8192 in the client's copy of the file, at 220 to 250 MB/s.
+
+With the growing window, the default gives about 70 MB/s. I did not find what holds it there. The first
+such `fetch` of a healthy run failed with "no readable copy". A piece that waited its turn on a slow link
+was given up after a few seconds. Patience now counts from when the peer was last heard, and it passes.

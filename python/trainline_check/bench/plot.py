@@ -28,7 +28,7 @@ def main() -> None:
         triggers = [row.triggered_at - began for row in these]
         waits = [row.latency_s for row in these]
         axes.plot(triggers, waits, style, markersize=4, label=f"{len(these):,} {outcome}")
-    top = 1.6 * max(row.latency_s for row in first_heard)
+    top = 1.8 * max(row.latency_s for row in first_heard)
     for line in options.faults.read_text().splitlines() if options.faults else []:
         when, what = line.split(maxsplit=1)
         at = float(when) - began

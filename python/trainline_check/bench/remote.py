@@ -1,8 +1,8 @@
 """Record a run in a hall that is already up, on any machines, and check every promise and pixel.
 
 Faults are yours to cause meanwhile. CPU time and counts are what each node reports of its own
-process, so they leave out etcd, NATS and any node that restarts. With no fault, each extra attempt
-is a false takeover.
+process, so they leave out etcd, NATS and any node that restarts or misses a `status`. Extra
+attempts are those that builders accepted beyond one for each train.
 """
 
 import argparse
