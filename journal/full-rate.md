@@ -2,9 +2,10 @@
 
 ## The problem
 
-The hall at its true size should take 7.38 GB/s on 32 cores, at half the peer's CPU. It does neither.
+The hall at its true size should take 7.38 GB/s on 32 cores, at half the peer's CPU. At first it did
+neither. The figures that hold now are in `docs/performance.md`.
 
-## What was measured, in order
+## The first measurements
 
 | Step | Run | Result |
 |---|---|---|
@@ -12,7 +13,7 @@ The hall at its true size should take 7.38 GB/s on 32 cores, at half the peer's 
 | Working memory is brought in at start-up; storage's memory halved | 10 Hz, 8 s | None lost; 2.5 CPU-s/GB. Half of the profile was one loop of the hit finder that was not vectorised |
 | That loop fixed | 10 Hz, 8 s | None lost, p99 15 s; 2.0 CPU-s/GB. 48% of the profile was the kernel zeroing new pages. The disk took 1.7 GB/s of the 3.8 needed |
 | A rate that the disk kept up with, on a busy machine | 4 Hz, 9 s | p99 0.87 s; 1.15 CPU-s/GB, against 1.78 for the peer in an earlier run |
-| A fresh machine, three runs each | 10 Hz, 15 s; 4 Hz; 2.5 Hz | As in `docs/performance.md`: trains lost at 10 Hz, and CPU level with the peer's |
+| A fresh machine, three runs each | 10 Hz, 15 s; 4 Hz; 2.5 Hz | 22, 4 and 55 of 150 lost at 10 Hz. 2.0 to 2.8 CPU-s/GB at 2.5 Hz, against the peer's 2.3 to 2.7 |
 
 ## Why
 
@@ -31,19 +32,39 @@ only 7%; the rest is per-packet work and wake-ups.
 - **Bringing in one train's buffers would end the faults.** It stops after 5 s, and a builder that
   gets a second train before the first is stored needs more.
 - **The 1.15 would repeat on an idle machine.** It came out at 2.0 to 2.8, with the builders' share
-  doubled. In those runs most trains were their builder's first corrected one, while the peer is
-  measured after warming up. That may be the cause, and it has not been tested.
+  doubled. I blamed the peer's warm-up. But the fresh machines are not all alike: at least one was a
+  Zen 3 without AVX-512, and all were slower than the one that gave 1.15. Only figures from one
+  machine can be compared.
 
-## One builder across a switch
+## Telling the machine from the program
 
-The two tests that kill one of two builders at the hall's size shed a quarter to a half of their
-trains, also on an idle machine. The survivor's loop thread is at 100%, with 60% of its samples in
-the kernel. It has 32 KB grants over veth without segmentation offload, so it pays for every packet
-and every grant. Machine load was the first guess, and was wrong. Encoding on a second thread, or
-fewer and larger grants, are the obvious things to try.
+| Question | Test | Answer |
+|---|---|---|
+| Is it the disk? | `fio`, 20 MB direct writes with fdatasync, 20 to 40 GB | 1.1 and 1.3 GB/s, falling to 0.4 after 18 s. 12 GB went at 2.3 GB/s. The hall needs 3.8 |
+| Is it the first touch of memory? | Touch 112 GB once, on a machine that keeps it | 7.6 s/GB then, and 0.1 afterwards |
+| What is left without those two? | tmpfs, touched memory, one untimed train for each builder | 50 of 50 trains at 10 Hz, p99 1.2 s, with no change to the data path |
 
-## Not tried
+tmpfs is not free. It cost the storage nodes 0.58 CPU-s/GB, or 0.33 with huge pages, where direct
+writes to a disk cost them about 0.2. It costs the peer about as much as its buffered writes do.
 
-A warm-up for `bench/record` like the peer's; runs on tmpfs; a search for the highest rate; grants
-of more than 1 MiB between local processes; computing parity while the pieces are in cache; and
-the takeover delay against false takeovers under CPU noise.
+## Where the CPU goes
+
+At 4 Hz on Zen 5, 1.15 CPU-s/GB: the kernel's work on packets and pages 0.28, its copies 0.13,
+encoding 0.17, checksums 0.13, wake-ups 0.06, parity 0.05, live work 0.03. About 0.2 is the cost of 67
+nodes and etcd being there at all, which is the same at any rate. At 10 Hz everything that touches
+memory is slower by half or more: each input byte crossed the memory bus about 8.5 times.
+
+| Change | Measured | Kept |
+|---|---|---|
+| 4 MiB grants within a machine | `bench_links`: 0.34 to 0.29 CPU-s/GB. In the hall, work moved from front-ends to builders, and the totals (2.0 to 2.2 against 1.96) were within the noise | Yes |
+| `SPLICE_F_MORE` while more is queued | 47 to 52 KB a packet; 0.29 and 0.29 to 0.29 and 0.24 | Yes |
+| Messages of 1 MiB | 20% less in `bench_links`; 2.25 against 2.18 in the hall, where they overflow the cache | No |
+| Socket buffers of 4 MB | 1.70 against 1.88, in one run. Profiles showed the work moving to the sender, with 4% to 10% of the network's share saved | No: `SO_RCVBUF` is capped by a setting that is usually 208 KB, and would then do harm |
+| One timer for ticks and polls; etcd on one thread | An idle hall: 0.80 to 0.62 cores | Yes |
+| XXH3 for raw frames | 46 against 24 GB/s without AVX-512, where CRC32C was 11% of the profile; 66 against 50 with it | Yes |
+| A readout is staged in cache, and streamed to its slot | 1.78 against 1.81 and 1.98; the source fell from 0.31 to 0.23 | Yes |
+| The same for pieces ([patch](alternatives/streamed-pieces.patch)) | 1.88, 1.70 and 1.79 against 1.78 | No |
+| Parity while the pieces are in cache | 6 against 30 ms/GB in a microbenchmark. It needs all modules to advance in steps that fit the cache, which large grants rule out | Not built |
+
+Runs of the same program differed by 0.17, so single steps here are guided by profiles rather than
+proven by totals.
