@@ -63,7 +63,7 @@ def test_added_nodes_take_their_share_of_the_run(rig):
     run = hall.record()
     await_trains(run)
     builder, storage, _ = (add(rig, hall, role) for role in COUNTS)
-    await_trains(run, 40)
+    await_trains(run, 8 * hall.spec.builders)
     assert figure(hall, builder, "accepted_trains") >= 4
     assert figure(hall, storage, "written_bytes") > 0
     assert not expect.warnings(hall)
