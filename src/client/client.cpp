@@ -1,5 +1,7 @@
 #include "client/client.h"
 
+#include <list>
+
 #include "client/fetch.h"
 #include "client/ledger_feed.h"
 #include "client/retune.h"
@@ -51,6 +53,13 @@ class Call {
  public:
   Session session;
 };
+
+Session::Step together(Session::Step one, Session::Step other) {
+  return [steps = std::list{std::move(one), std::move(other)}]() mutable {
+    steps.remove_if([](const Session::Step& step) { return step(); });
+    return steps.empty();
+  };
+}
 
 RunSummary summarise(const Session& session, RunId id) {
   RunSummary summary{session.run(id)};
@@ -170,8 +179,8 @@ FetchReport Client::fetch(RunId run, const std::filesystem::path& folder) const 
   Session& session = call.session;
   call.perform({session.sync(kReadPatience), drain_step(session, run),
                 prepare_folder_step(session, run, folder), session.link_storage(kReadLinkPatience),
-                fetch_offsets_step(session, run, folder, report),
-                fetch_trains_step(session, run, folder, report),
+                together(fetch_offsets_step(session, run, folder, report),
+                         fetch_trains_step(session, run, folder, report)),
                 fetch_tables_step(session, run, folder, report)});
   return report;
 }

@@ -7,7 +7,7 @@
 
 namespace trainline {
 
-// The steps of a fetch, in their order. They need a run that has finished, and add to `report`.
+// The steps of a fetch, the folder first. They need a run that has finished, and add to `report`.
 
 // Makes the folder, and refuses one with files that readers would take for part of this run.
 Session::Step prepare_folder_step(Session& session, RunId run, std::filesystem::path folder);
