@@ -50,6 +50,15 @@ eight storage nodes share one virtual disk. The rate counts module files only, f
 
 A node's two modules are an eighth of a train, so each byte that is rebuilt costs eight that are read.
 
+## Growth
+
+A record for each range is all that grows. `bench/scale shift`, `runs` and `hour` found nothing else to fix:
+432,000 trains left etcd's database at 2.4 MB, and 1,000 runs at 2.0 MB. etcd's own memory rose for some
+minutes and then stood still, at a level that follows the size of the entries: 43 MB at 20 trains a second, 95 MB at 3,000.
+
+My first long run, at 4,000 trains a second on four builders, was an overload. The builders fell behind,
+grew to 160 MB, stopped answering `status`, and had not caught up a minute after the last trigger.
+
 ## What this leaves
 
 Until its range is decided, a train that has lost a piece with a node is not repaired. That is at

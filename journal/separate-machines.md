@@ -97,7 +97,7 @@ After each repair a second node lost its disk, and `fetch` succeeded. The second
 pixels were right. The first run's were not compared: I rewrote the client's configuration under the
 judge.
 
-**Repair takes about three times as long as the recording did.** A node that rebuilds one module
+**Repair took about three times as long as the recording did** ([since changed](rebuilding.md)). A node that rebuilds one module
 reads all 16 pieces of each train through its own link. The empty node wrote 240 MB in 45 s. Data and
 links are scaled alike, so I expect a full-size hall that loses a disk with an hour of beam on it to
 lack redundancy for hours; that was not measured. In the first run the surviving nodes rebuilt 0.7 GB,

@@ -50,7 +50,9 @@ def many_runs(data_dir: Path, runs: int, modules: int) -> None:
 
 
 def _spec(modules: int, rate: float) -> HallSpec:
-    return HallSpec(Shape(modules, 1, 8, 8), builders=12, storage=max(2, modules // 2), rate_hz=rate)
+    return HallSpec(
+        Shape(modules, 1, 8, 8), builders=12, storage=max(2, modules // 2), rate_hz=rate
+    )
 
 
 def _sizes(hall: OwnHall) -> dict[str, float]:

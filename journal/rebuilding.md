@@ -1,0 +1,55 @@
+# Who rebuilds a lost piece
+
+## The problem
+
+On separate machines, refilling a disk took three times as long as the beam that it had stored. The
+arithmetic explained it without a profile. A node holds 2.4 of a train's 19 pieces, and pulled 16 through
+its own port to rebuild them: 1.18 GB/s ÷ 6.7 is 0.18 GB/s. The other seven links were nearly idle.
+Replacing a dead node was no better, as the same two heirs each pulled every train.
+
+## Options
+
+Measured with `bench/scale repair --shrink 32 --rate 10 --trains 64`, in GB/s scaled to 10 GbE.
+
+| | Pieces into the busiest port, for each train | Refill | Beside a run | Replace a node |
+|---|---|---|---|---|
+| The asker rebuilds (commit a1f5e86) | 16 | 0.20 | 0.10 | 0.21 |
+| **The holders take turns, and send the result** | 2.4 | 1.03, 1.03, 1.05 | 0.45, 0.50, 0.51 | 0.94, 1.08, 0.95 |
+| A chain of partial sums | 2.4 | Not built | | |
+| A locally repairable code | Fewer reads too | Not built | | |
+
+Both built ways delayed the running trains alike, from 0.07 s to 0.26 s, but the first did so for five times as
+long. A chain gains nothing over taking turns, since the receiving port is now the limit; its
+sums cannot be checked against a verdict on the way, and any slow link stops it. Another code would
+change stored data, and needs more parity than the links can carry with a node down.
+
+The chosen way needs one new message. Its answer is a survey of one node, so waiting, reassurance and
+the checked copy already existed. Module pieces are checked against the verdict by the helper and again by the asker.
+The asker falls back on its own rebuilder, so no helper is needed for progress or for safety.
+
+All askers pick the same helper for a train, which keeps the train's other missing modules for a
+while. The heir that is ahead pays for each rebuild and the other catches up, so they stay in step.
+
+## What the tests found
+
+- I first passed over a helper that left an order unanswered. The fallback then lacked that node's
+  pieces, and repair never ended.
+- A restarted node began before all its peers had dialled it, and ordered rebuilds that could not succeed.
+- An older fault: a piece was given up 3 s after its offer, even if it was only waiting its turn.
+  On a slow link, `fetch` then failed on a healthy run.
+- Another: one slow reader filled all of a node's 48 places for pieces, and a simulated refill took 22 s,
+  not under 8. Each asker now has its own queue and a small read-ahead.
+
+## On one machine
+
+Every way reads 6.7 bytes for each that it restores, so one disk that reads 2.4 GB/s gives 0.36. On a
+tmpfs, three refills in a row ran at 0.52, 0.84 and 1.01 GB/s. The machine was three quarters idle, and
+the top of the profile was the kernel clearing fresh pages. I guessed that a smaller read-ahead would
+help there. It did not: before it, the figures were 0.49, 0.75 and 1.02.
+
+Reading one piece at a time while writes are waiting seems to lower the cost to a run on the shared disk:
+beside a `fetch`, its median went from 2.8 s to 0.8 and 1.2, and its worst from 9.4 s to 6.2. The load
+differed between those runs. What causes the remaining 6 s was not found.
+
+Fetching the offsets beside the trains gave 0.66, 1.09 and 0.93 GB/s against 0.73, 0.63 and 0.84, in turn.
+The spread follows the client's time in the kernel, from 3 to 8 s.
