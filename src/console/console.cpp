@@ -147,7 +147,10 @@ class Console {
   }
 
   void read(const http::Request& request, const http::Respond& respond) {
-    const Call call{config_, devices_, request.query};
+    if (!request.query) {
+      return respond(failure(Status::invalid, "the query must be percent-encoded"));
+    }
+    const Call call{config_, devices_, *request.query};
     reads_.add([call, endpoint = reads().at(request.path)] { return perform(endpoint, call); },
                respond);
   }

@@ -34,15 +34,15 @@ std::optional<security::Rank> rank_of(const http::Request& request,
 }
 
 http::Response log_in(const http::Request& request, const security::Credentials& own) {
-  const auto ticket = request.query.find("ticket");
-  if (ticket == request.query.end() ||
-      !security::rank_of_ticket(ticket->second, own, std::chrono::system_clock::now())) {
+  if (!request.query || !request.query->contains("ticket")) return ask_to_log_in(request);
+  const std::string& ticket = request.query->at("ticket");
+  if (!security::rank_of_ticket(ticket, own, std::chrono::system_clock::now())) {
     return ask_to_log_in(request);
   }
   return {.status = 303,
           .headers = {{"Location", "/"},
-                      {"Set-Cookie", cookie_start(own) + ticket->second +
-                                         "; Path=/; Secure; HttpOnly; SameSite=Lax"}}};
+                      {"Set-Cookie",
+                       cookie_start(own) + ticket + "; Path=/; Secure; HttpOnly; SameSite=Lax"}}};
 }
 
 http::Response ask_to_log_in(const http::Request& request) {

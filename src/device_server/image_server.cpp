@@ -2,31 +2,26 @@
 
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/write.hpp>
 
-#include <thread>
-
 #include "device_protocol/messages.h"
-#include "security/stream.h"
+#include "security/stream_server.h"
 
 namespace trainline::devices {
 namespace {
 
 namespace asio = boost::asio;
 using asio::use_awaitable;
-using asio::ip::tcp;
-using Error = boost::system::error_code;
+using Seat = security::StreamServer::Seat;
 
 constexpr std::size_t kMaxRequestBytes = 256;
 constexpr long kMaxConnections = 64;
 constexpr auto kTimeLimit = 5s;
 
-asio::awaitable<void> serve(security::Stream stream,
-                            std::shared_ptr<const ImageServer::Lookup> lookup) {
+asio::awaitable<void> serve(security::Stream stream, [[maybe_unused]] Seat seat,
+                            const ImageServer::Lookup* lookup) {
   stream.next_layer().expires_after(kTimeLimit);
   co_await stream.async_handshake(security::Stream::Side::server, use_awaitable);
   std::string bytes;
@@ -39,40 +34,14 @@ asio::awaitable<void> serve(security::Stream stream,
 
 }  // namespace
 
-class ImageServer::Listener {
- public:
-  Listener(const Address& address, security::Tls tls, Lookup lookup)
-      : tls_(std::move(tls)),
-        lookup_(std::make_shared<const Lookup>(std::move(lookup))),
-        acceptor_(io_, *tcp::resolver(io_).resolve(address.host, std::to_string(address.port))) {
-    accept();
-    thread_ = std::thread([this] { io_.run(); });
-  }
-  ~Listener() {
-    io_.stop();
-    thread_.join();
-  }
-
- private:
-  void accept() {
-    acceptor_.async_accept([this](Error error, tcp::socket socket) {
-      if (!error && lookup_.use_count() <= kMaxConnections) {
-        asio::co_spawn(io_, serve(security::Stream(std::move(socket), tls_), lookup_),
-                       asio::detached);
-      }
-      accept();
-    });
-  }
-
-  security::Tls tls_;
-  std::shared_ptr<const Lookup> lookup_;  // Each connection holds a share, which counts them.
-  asio::io_context io_;
-  tcp::acceptor acceptor_;
-  std::thread thread_;
-};
-
 ImageServer::ImageServer(const Address& address, security::Tls tls, Lookup lookup)
-    : listener_(std::make_unique<Listener>(address, std::move(tls), std::move(lookup))) {}
+    : lookup_(std::move(lookup)),
+      streams_(std::make_unique<security::StreamServer>(
+          address, std::move(tls), kMaxConnections, [this](security::Stream stream, Seat seat) {
+            const auto executor = stream.get_executor();
+            asio::co_spawn(executor, serve(std::move(stream), std::move(seat), &lookup_),
+                           asio::detached);
+          })) {}
 
 ImageServer::~ImageServer() = default;
 

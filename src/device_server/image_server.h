@@ -8,6 +8,10 @@
 #include "device_sdk/value.h"
 #include "security/tls.h"
 
+namespace trainline::security {
+class StreamServer;
+}
+
 namespace trainline::devices {
 
 // The direct channel for images. A client connects and sends a device's name and a newline; it gets
@@ -23,8 +27,8 @@ class ImageServer {
   ~ImageServer();
 
  private:
-  class Listener;
-  std::unique_ptr<Listener> listener_;
+  Lookup lookup_;
+  std::unique_ptr<security::StreamServer> streams_;
 };
 
 }  // namespace trainline::devices

@@ -1,1 +1,1 @@
-trainline_component(http trainline_security Boost::headers Threads::Threads)
+trainline_component(http trainline_security Boost::url)

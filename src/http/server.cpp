@@ -1,16 +1,10 @@
 #include "http/server.h"
 
-#include <fmt/core.h>
-#include <boost/algorithm/string.hpp>
-#include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/steady_timer.hpp>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/beast.hpp>
+#include <boost/url/parse.hpp>
 
-#include <charconv>
-#include <optional>
-#include <thread>
-
-#include "security/stream.h"
+#include "security/stream_server.h"
 
 namespace trainline::http {
 namespace {
@@ -19,6 +13,7 @@ namespace asio = boost::asio;
 namespace beast = boost::beast;
 using asio::ip::tcp;
 using Error = beast::error_code;
+using Seat = security::StreamServer::Seat;
 using Wire = beast::http::request<beast::http::string_body>;
 
 constexpr long kMostConnections = 512;
@@ -26,42 +21,17 @@ constexpr std::size_t kMostBodyBytes = 256 << 10;
 constexpr std::size_t kMostAskBytes = 64;
 constexpr Duration kFirstRequestWithin = 5s;
 constexpr Duration kIdleLimit = 30s;
-constexpr Duration kAcceptPause = 100ms;
-
-// Each connection holds a copy, so its use count says how many there are.
-using SharedHandler = std::shared_ptr<const Server::Handler>;
-
-std::string percent_decoded(std::string_view text) {
-  std::string plain;
-  for (std::size_t at = 0; at < text.size(); ++at) {
-    unsigned char byte = text[at] == '+' ? ' ' : text[at];
-    if (byte == '%' && at + 2 < text.size()) {
-      const char* const digits = text.data() + at + 1;
-      unsigned char coded = 0;
-      if (std::from_chars(digits, digits + 2, coded, 16).ptr == digits + 2) {
-        byte = coded;
-        at += 2;
-      }
-    }
-    plain += static_cast<char>(byte);
-  }
-  return plain;
-}
 
 Request translate(const Wire& wire, std::string peer) {
   const std::string target = wire.target();
-  const std::size_t mark = target.find('?');
   Request request{.method = wire.method_string(),
-                  .path = target.substr(0, mark),
+                  .path = target.substr(0, target.find('?')),
                   .body = wire.body(),
                   .peer = std::move(peer)};
-  std::vector<std::string> pairs;
-  if (mark != std::string::npos)
-    boost::split(pairs, target.substr(mark + 1), boost::is_any_of("&"));
-  for (const std::string& pair : pairs) {
-    const std::size_t equals = pair.find('=');
-    request.query[percent_decoded(pair.substr(0, equals))] =
-        equals == std::string::npos ? "" : percent_decoded(pair.substr(equals + 1));
+  if (const auto url = boost::urls::parse_origin_form(target)) {
+    request.query.emplace();
+    for (const auto& param : url->params({/*space_as_plus=*/true}))
+      (*request.query)[param.key] = param.value;
   }
   for (const auto& field : wire) {
     request.headers[boost::to_lower_copy(std::string(field.name_string()))] = field.value();
@@ -71,7 +41,7 @@ Request translate(const Wire& wire, std::string peer) {
 
 class Conversation : public std::enable_shared_from_this<Conversation> {
  public:
-  Conversation(security::Stream socket, Dialogue dialogue, SharedHandler seat)
+  Conversation(security::Stream socket, Dialogue dialogue, Seat seat)
       : socket_(std::move(socket)), dialogue_(std::move(dialogue)), seat_(std::move(seat)) {}
 
   void accept(const Wire& upgrade) {
@@ -106,13 +76,13 @@ class Conversation : public std::enable_shared_from_this<Conversation> {
   beast::websocket::stream<security::Stream> socket_;
   beast::flat_buffer ask_;
   Dialogue dialogue_;
-  SharedHandler seat_;
+  Seat seat_;
 };
 
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Connection(tcp::socket socket, const security::Tls& tls, SharedHandler handler)
-      : stream_(std::move(socket), tls), handler_(std::move(handler)) {}
+  Connection(security::Stream stream, Seat seat, const Server::Handler& handler)
+      : stream_(std::move(stream)), seat_(std::move(seat)), handler_(handler) {}
 
   void start() {
     stream_.next_layer().expires_after(kFirstRequestWithin);
@@ -142,7 +112,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
       });
     };
     try {
-      (*handler_)(translate(parser_->get(), peer.address().to_string()), respond);
+      handler_(translate(parser_->get(), peer.address().to_string()), respond);
     } catch (const std::exception& failure) {
       respond({.status = 500, .body = failure.what()});
     }
@@ -150,8 +120,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void write(Response response) {
     if (response.dialogue) {
-      return std::make_shared<Conversation>(std::move(stream_), std::move(response.dialogue),
-                                            handler_)
+      return std::make_shared<Conversation>(std::move(stream_), std::move(response.dialogue), seat_)
           ->accept(parser_->get());
     }
     response_ = {};
@@ -172,63 +141,24 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   security::Stream stream_;
+  Seat seat_;
   beast::flat_buffer buffer_;
   std::optional<beast::http::request_parser<beast::http::string_body>> parser_;
   beast::http::response<beast::http::string_body> response_;
-  SharedHandler handler_;
+  const Server::Handler& handler_;
 };
 
 }  // namespace
 
-class Server::Loop {
- public:
-  Loop(const Address& address, security::Tls tls, Handler handler)
-      : tls_(std::move(tls)),
-        handler_(std::make_shared<const Handler>(std::move(handler))),
-        acceptor_(context_, {asio::ip::make_address(address.host), address.port}) {
-    accept();
-    thread_ = std::thread([this] { context_.run(); });
-  }
+Server::Server(const Address& address, security::Tls tls, Handler handler)
+    : handler_(std::move(handler)),
+      streams_(std::make_unique<security::StreamServer>(
+          address, std::move(tls), kMostConnections, [this](security::Stream stream, Seat seat) {
+            std::make_shared<Connection>(std::move(stream), std::move(seat), handler_)->start();
+          })) {}
 
-  void stop() {
-    context_.stop();
-    if (thread_.joinable()) thread_.join();
-  }
+Server::~Server() = default;
 
- private:
-  void accept() {
-    acceptor_.async_accept([this](Error error, tcp::socket socket) {
-      if (error) {
-        // Out of descriptors, most likely. Trying again at once would spin.
-        pause_.expires_after(kAcceptPause);
-        return pause_.async_wait([this](Error) { accept(); });
-      }
-      if (handler_.use_count() <= kMostConnections) {
-        socket.set_option(tcp::no_delay(true), error);
-        std::make_shared<Connection>(std::move(socket), tls_, handler_)->start();
-      }
-      accept();
-    });
-  }
-
-  security::Tls tls_;
-  SharedHandler handler_;
-  asio::io_context context_{1};
-  tcp::acceptor acceptor_;
-  asio::steady_timer pause_{context_};
-  std::thread thread_;
-};
-
-Server::Server(const Address& address, security::Tls tls, Handler handler) {
-  try {
-    loop_ = std::make_unique<Loop>(address, std::move(tls), std::move(handler));
-  } catch (const boost::system::system_error& error) {
-    throw std::runtime_error(fmt::format("cannot listen on {}:{}: {}", address.host, address.port,
-                                         error.code().message()));
-  }
-}
-
-Server::~Server() { stop(); }
-void Server::stop() { loop_->stop(); }
+void Server::stop() { streams_->stop(); }
 
 }  // namespace trainline::http

@@ -3,18 +3,23 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "config/addresses.h"
 #include "security/tls.h"
+
+namespace trainline::security {
+class StreamServer;
+}
 
 namespace trainline::http {
 
 struct Request {
   std::string method;
   std::string path;
-  std::map<std::string, std::string> query;    // Decoded.
-  std::map<std::string, std::string> headers;  // By their names in lower case.
+  std::optional<std::map<std::string, std::string>> query;  // Decoded. Nothing if it is malformed.
+  std::map<std::string, std::string> headers;               // By their names in lower case.
   std::string body;
   std::string peer;  // The sender's address.
 
@@ -53,8 +58,8 @@ class Server {
   void stop();
 
  private:
-  class Loop;
-  std::unique_ptr<Loop> loop_;
+  Handler handler_;
+  std::unique_ptr<security::StreamServer> streams_;
 };
 
 }  // namespace trainline::http

@@ -1,2 +1,2 @@
 find_package(OpenSSL 3 REQUIRED GLOBAL)
-trainline_component(security trainline_config OpenSSL::SSL)
+trainline_component(security trainline_config OpenSSL::SSL Boost::headers Threads::Threads)

@@ -82,6 +82,7 @@ def test_bad_requests_change_nothing_and_say_why(rig):
     ]:
         status, answer = ask(api + path, body)
         assert (status, answer["outcome"], bool(answer["cause"])) == (400, "invalid", True), body
+    assert "a b+é" in ask(api + "device/values?device=a+b%2B%C3%A9")[1]["cause"]
     assert ask(api + "nothing")[0] == 404
     assert hall.cli("run", "list").lines() == []
 

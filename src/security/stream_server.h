@@ -1,0 +1,43 @@
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <functional>
+#include <memory>
+#include <thread>
+
+#include "config/addresses.h"
+#include "security/stream.h"
+
+namespace trainline::security {
+
+// Accepts a limited number of connections, and serves them all from a thread of its own.
+class StreamServer {
+ public:
+  // A connection counts against the limit for as long as a copy of its seat lives.
+  using Seat = std::shared_ptr<const void>;
+  // Starts the work on a new connection, beginning with its handshake. It must not block.
+  using Serve = std::function<void(Stream, Seat)>;
+
+  // `address` is numeric. Throws std::runtime_error if it cannot listen there.
+  StreamServer(const Address& address, Tls tls, long most_connections, Serve serve);
+  ~StreamServer() { stop(); }
+
+  // No connection's handler runs once this has returned.
+  void stop();
+
+ private:
+  void accept();
+
+  Tls tls_;
+  long most_connections_;
+  Serve serve_;
+  Seat seats_ = std::make_shared<char>();
+  boost::asio::io_context context_{1};
+  boost::asio::ip::tcp::acceptor acceptor_;
+  boost::asio::steady_timer pause_{context_};
+  std::thread thread_;
+};
+
+}  // namespace trainline::security
