@@ -69,4 +69,9 @@ Tango sends each event at once, so at low rates its median delay is the better o
   updates a second on an overloaded machine, so that trial gave no figure. The likely cause is in nats.c 3.4.1: its reading thread uses
   a subscription without holding it, and a connection that its ping timer has closed says so before that thread has ended.
   Subscriptions are now destroyed only after the closed callback.
+- With TLS, ThreadSanitizer reported a write of 2 bytes into the buffer that another thread was sending: 3 reports for 6 killed brokers.
+  nats.c calls `SSL_read` without the writers' lock until 3.11, and OpenSSL answers an unexpected end of the stream with an alert.
+  `SSL_OP_IGNORE_UNEXPECTED_EOF` removes the alert: no report for 18 killed brokers. The threads still share OpenSSL's flags, which the
+  sanitizer cannot see; by a reading of the code, that can drop a connection, which the protocol repairs. An external event loop would put all
+  calls on one thread, but in 3.4.1 the ping timer then frees the TLS state under a read that is waiting, so it was not built.
 - ThreadSanitizer found that the bus and the server took their locks in opposite orders during start-up. The bus now listens only when told.

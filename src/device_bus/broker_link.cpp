@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <nats/nats.h>
+#include <openssl/ssl.h>
 
 #include <atomic>
 #include <condition_variable>
@@ -30,14 +31,35 @@ struct Destroyer {
 template <class Handle, auto destroy>
 using Owned = std::unique_ptr<Handle, Destroyer<destroy>>;
 
-bool secure(natsOptions* options, const security::Credentials& own) {
+// nats.c does not show its TLS context, but OpenSSL announces each new one.
+SSL_CTX* context_made_by(const std::function<void()>& action) {
+  static thread_local SSL_CTX* newest = nullptr;
+  static const int kHook = SSL_CTX_get_ex_new_index(
+      0, nullptr,
+      [](void* context, void*, CRYPTO_EX_DATA*, int, long, void*) {
+        newest = static_cast<SSL_CTX*>(context);
+      },
+      nullptr, nullptr);
+  newest = nullptr;
+  action();
+  check(kHook >= 0 && newest != nullptr, "nats.c makes a TLS context");
+  return newest;
+}
+
+void secure(natsOptions* options, const security::Credentials& own) {
   using security::to_pem;
-  const std::string authority = to_pem(own.certificate(security::Rank::node));
-  return natsOptions_SetSecure(options, true) == NATS_OK &&
-         natsOptions_SetCATrustedCertificates(options, authority.c_str()) == NATS_OK &&
-         natsOptions_SetExpectedHostname(options, security::kServerName) == NATS_OK &&
-         natsOptions_SetCertificatesChain(options, to_pem(own.certificate(own.rank)).c_str(),
-                                          to_pem(own.key).c_str()) == NATS_OK;
+  SSL_CTX* context = context_made_by([&] {
+    const std::string authority = to_pem(own.certificate(security::Rank::node));
+    check(natsOptions_SetSecure(options, true) == NATS_OK &&
+              natsOptions_SetCATrustedCertificates(options, authority.c_str()) == NATS_OK &&
+              natsOptions_SetExpectedHostname(options, security::kServerName) == NATS_OK &&
+              natsOptions_SetCertificatesChain(options, to_pem(own.certificate(own.rank)).c_str(),
+                                               to_pem(own.key).c_str()) == NATS_OK,
+          "nats.c takes the credentials");
+  });
+  // Before 3.11, nats.c reads without the writers' lock. So its reading thread must not answer a
+  // dead broker with an alert, which goes through their buffer. Messages carry their own lengths.
+  SSL_CTX_set_options(context, SSL_OP_IGNORE_UNEXPECTED_EOF);
 }
 
 using Options = Owned<natsOptions, natsOptions_Destroy>;
@@ -46,7 +68,7 @@ using Options = Owned<natsOptions, natsOptions_Destroy>;
 Options make_options(const security::Credentials* credentials) {
   natsOptions* options = nullptr;
   check(natsOptions_Create(&options) == NATS_OK, "there is memory for options");
-  check(credentials == nullptr || secure(options, *credentials), "nats.c takes the credentials");
+  if (credentials != nullptr) secure(options, *credentials);
   natsOptions_SetAllowReconnect(options, false);
   natsOptions_SetSendAsap(options, true);
   natsOptions_SetTimeout(options, kConnectTimeoutMs);
