@@ -1,5 +1,7 @@
 """What a facility does to a hall on purpose, during a run, with credentials in use."""
 
+import os
+import signal
 from dataclasses import replace
 
 import expect
@@ -21,6 +23,13 @@ def stop(hall, node):
     assert all(process.group != hall.pids[node] for process in processes())
 
 
+def terminate(hall, node):
+    """As systemd does. `down` would go on to kill a node that ignored this."""
+    hall.cli.note(f"terminate {node}")
+    os.kill(group := hall.pids[node], signal.SIGTERM)
+    wait_for(f"{node} to end", lambda: all(process.group != group for process in processes()))
+
+
 def await_trains(run, count=5):
     wanted = len(run.history.heard()) + count
     wait_for(f"{count} more verdicts", lambda: len(run.history.heard()) >= wanted)
@@ -38,7 +47,7 @@ def test_every_builder_storage_and_control_node_restarts_in_turn(rig):
     run = hall.record()
     for node in hall.spec.nodes(*ROLES):
         await_trains(run)
-        stop(hall, node)
+        terminate(hall, node)
         await_trains(run)
         hall.revive(node)
     finish(hall, run)
