@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <bit>
 #include <chrono>
 #include <cstdint>
@@ -39,7 +40,7 @@ class Recycler {
     void* mapped = mmap(nullptr, size, PROT_READ | PROT_WRITE,
                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
     if (mapped == MAP_FAILED) throw std::bad_alloc();
-    if (size >= kHugeFrom) madvise(mapped, size, MADV_HUGEPAGE);
+    if (size >= huge_from_) madvise(mapped, size, MADV_HUGEPAGE);
     return static_cast<std::byte*>(mapped);
   }
 
@@ -52,6 +53,8 @@ class Recycler {
     const std::scoped_lock lock(mutex_);
     list_for(size).kept += count;
   }
+
+  void prefer_huge_pages() { huge_from_ = kHugePage; }
 
   void trim() {
     std::vector<std::span<std::byte>> idle;
@@ -76,6 +79,7 @@ class Recycler {
   };
   FreeList& list_for(std::size_t size) { return lists_[std::countr_zero(size)]; }
 
+  std::atomic<std::size_t> huge_from_ = kHugeFrom;
   std::mutex mutex_;
   std::array<FreeList, 64> lists_;
 };
@@ -125,6 +129,8 @@ void keep_buffers_ready(std::size_t count, std::size_t size, std::size_t used) {
   }
   recycler().keep(count, std::bit_ceil(size));
 }
+
+void prefer_huge_pages() { recycler().prefer_huge_pages(); }
 
 void trim_recycled_buffers() { recycler().trim(); }
 

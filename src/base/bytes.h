@@ -45,6 +45,10 @@ class Bytes {
 // early if that takes long, or if the machine is short of memory.
 void keep_buffers_ready(std::size_t count, std::size_t size, std::size_t used);
 
+// Every later buffer that can fill a huge page gets huge pages. Direct I/O on small pages is split
+// into more requests, and keeps the disk busy for longer.
+void prefer_huge_pages();
+
 // Gives back to the system the recycled buffers that nobody has needed since the last call.
 void trim_recycled_buffers();
 

@@ -28,6 +28,7 @@ void ready_working_memory(const Config& config, Role role) {
     keep_buffers_ready(lay_out(run, StorageSet::first(run.storage), {}).parity.size(), usual,
                        usual);
   } else if (role == Role::storage) {
+    prefer_huge_pages();
     keep_buffers_ready(std::min(kPiecesInStorage, config.hall.storage_memory_bytes / largest),
                        largest, usual);
   }
