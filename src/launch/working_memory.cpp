@@ -25,8 +25,7 @@ void ready_working_memory(const Config& config, Role role) {
     const RunSettings run{
         .shape = shape, .storage = config.hall.storage, .redundancy = config.hall.redundancy};
     keep_buffers_ready(shape.modules, PieceWriter::buffer_bytes(shape), usual);
-    keep_buffers_ready(lay_out(run, StorageSet::first(run.storage), {}).parity.size(), usual,
-                       usual);
+    keep_buffers_ready(parity_rows(run, run.storage), usual, usual);
   } else if (role == Role::storage) {
     prefer_huge_pages();
     keep_buffers_ready(std::min(kPiecesInStorage, config.hall.storage_memory_bytes / largest),
