@@ -15,7 +15,9 @@ function(trainline_component name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
   add_library(trainline_${name} STATIC ${sources})
   set_target_properties(trainline_${name} PROPERTIES LINKER_LANGUAGE CXX)
-  target_include_directories(trainline_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  # So a folder sees the headers of its own layer, and of the layers that it links to.
+  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH layer)
+  target_include_directories(trainline_${name} PUBLIC ${layer})
   target_link_libraries(trainline_${name} PUBLIC ${ARGN})
 
   file(GLOB tests CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/unit/${name}/*.cpp)

@@ -25,14 +25,14 @@ add_library(trainline_plugin INTERFACE)
 add_library(Trainline::plugin ALIAS trainline_plugin)
 set_target_properties(trainline_plugin PROPERTIES EXPORT_NAME plugin)
 target_compile_features(trainline_plugin INTERFACE cxx_std_20)
-target_include_directories(trainline_plugin INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>
+target_include_directories(trainline_plugin INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src/basics>
                            $<INSTALL_INTERFACE:include/trainline>)
 install(TARGETS trainline_plugin EXPORT TrainlineTargets COMPONENT development)
 install(EXPORT TrainlineTargets NAMESPACE Trainline:: DESTINATION lib/cmake/Trainline
         COMPONENT development)
-install(DIRECTORY src/device_sdk src/stage_sdk DESTINATION include/trainline COMPONENT development
+install(DIRECTORY src/basics/device_sdk src/basics/stage_sdk DESTINATION include/trainline COMPONENT development
         FILES_MATCHING PATTERN *.h)
-install(FILES src/base/time.h DESTINATION include/trainline/base COMPONENT development)
+install(FILES src/basics/base/time.h DESTINATION include/trainline/base COMPONENT development)
 write_basic_package_version_file(TrainlineConfigVersion.cmake COMPATIBILITY SameMinorVersion)
 install(FILES cmake/TrainlineConfig.cmake ${PROJECT_BINARY_DIR}/TrainlineConfigVersion.cmake
         DESTINATION lib/cmake/Trainline COMPONENT development)

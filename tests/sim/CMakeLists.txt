@@ -43,31 +43,31 @@ function(plant_bug name source right wrong symptom)
                        PASS_REGULAR_EXPRESSION "FAILED: [^\n]*${symptom}")
 endfunction()
 
-plant_bug(ack_before_fsync storage/storage.cpp
+plant_bug(ack_before_fsync recording/storage/storage.cpp
   "reconciler_.note_beam()"
   "host_.send(builder, PieceAck{key, true}), reconciler_.note_beam()"
   "called saved, but not durable")
-plant_bug(ack_of_failed_fsync storage/storage.cpp
+plant_bug(ack_of_failed_fsync recording/storage/storage.cpp
   "PieceAck{key, fsynced}"
   "PieceAck{key, true}"
   "called saved, but not durable")
-plant_bug(early_release frontend/frontend.cpp
+plant_bug(early_release recording/frontend/frontend.cpp
   "entry->second.pulled = end"
   "if (end == fragment->slot.size()) buffer_.forget(pull.train)"
   "one fault cost too much")
-plant_bug(no_compare_and_swap catalog/catalog.cpp
+plant_bug(no_compare_and_swap recording/catalog/catalog.cpp
   "if (run->has_verdict(verdict.train)"
   "if (false"
   "has a second verdict")
-plant_bug(delete_before_add storage/range_repair.cpp
+plant_bug(delete_before_add recording/storage/range_repair.cpp
   "extras_can_go_ = placement_.settled() &&"
   "extras_can_go_ ="
   "no longer durable")
-plant_bug(adopt_without_redundancy control/sweeper.cpp
+plant_bug(adopt_without_redundancy recording/control/sweeper.cpp
   "survives_any_node("
   "can_rebuild("
   "called saved, but not durable")
-plant_bug(leaked_reservation builder/builder.cpp
+plant_bug(leaked_reservation recording/builder/builder.cpp
   "reserved_ -= open->second.reserved"
   ""
   "no progress after healing")

@@ -16,6 +16,7 @@ from device_halls import BUILD
 from halls import need_privileges
 
 ROOT = Path(__file__).resolve().parents[2]
+INCLUDES = [f"-I{layer}" for layer in ROOT.glob("src/*")]
 FENCE = re.compile(r"^(<!-- not run: .* -->\n)?```(\w*)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
 LANGUAGES = {"sh", "console", "python", "toml", "cpp"}
 
@@ -130,7 +131,7 @@ class Reader:
         if "#include" not in text:
             text = f"{self.given['cpp']}\nusing namespace trainline;\nvoid example() {{\n{text}}}\n"
         (self.folder / "example.cpp").write_text(text)
-        self.run("g++", "-std=c++20", "-fsyntax-only", f"-I{ROOT / 'src'}", "example.cpp")
+        self.run("g++", "-std=c++20", "-fsyntax-only", *INCLUDES, "example.cpp")
 
     def read(self):
         script = ""
