@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "catalog/layout.h"
 #include "sim/checker.h"
 #include "sim/show.h"
 
@@ -131,6 +132,13 @@ std::string Checker::leftover(unsigned node, StorageSet up) const {
       }
       if ((holders(key, Count::intact) & up).size() > 1) {
         return complain("a spare copy of " + show(key));
+      }
+      // Even as the only copy it is about to go, so its loss on its own node is not yet mended.
+      const Layout layout =
+          lay_out(run->settings, run->placement(name.range.index)->nodes, key.train);
+      const auto& homes = key.part.kind == Part::Kind::parity ? layout.parity : layout.modules;
+      if (key.part.index >= homes.size() || homes[key.part.index] != node) {
+        return complain("another node's " + show(key));
       }
     }
   }
