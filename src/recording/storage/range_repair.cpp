@@ -201,6 +201,7 @@ void RangeRepair::finish_files() {
       result_.obstacle = "a piece is not the one that the catalog names";
     }
   }
+  if (whole.empty()) return confirm();
   on_disk(
       [this, whole = std::move(whole)](Shelf& shelf) {
         for (const auto& [file, pieces] : whole) {
@@ -224,6 +225,9 @@ void RangeRepair::confirm() {
 
 // Hides, and then removes, the files that are not in this node's share.
 void RangeRepair::withdraw() {
+  // On a slow disk, even a job with nothing to do waits its turn, and the Hold waits with it.
+  const auto is_ours = [this](FileKey file) { return share_.contains(file); };
+  if (std::ranges::all_of(listing_.files | std::views::keys, is_ours)) return end();
   on_disk(
       [this](Shelf& shelf) {
         for (const auto& [file, state] : listing_.files) {
