@@ -104,6 +104,12 @@ std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
   if (overloaded * 2 > frontends.size()) {
     return Objection{for_now, "the hall is overloaded, and is still shedding trains"};
   }
+  // The builders' memory hides an overload from the front-ends for a long time.
+  const std::size_t waiting = std::ranges::count_if(
+      view.up(Role::builder), [&](NodeId node) { return view.peer(node).report.stalled; });
+  if (waiting * 2 > builders && !catalog.open_runs().empty()) {
+    return Objection{passing, "the hall is overloaded: builders still hold the last run's trains"};
+  }
   if (auto objection = lack_of_room(config, view, settings, trains)) return objection;
   if (const unsigned loading = builders_without(view, settings.dark_run); loading > 0) {
     return Objection{loading * 2 > builders ? passing : advisory,
