@@ -50,7 +50,8 @@ Duration StatusProbe::on_tick() {
 }
 
 void StatusProbe::on_dial_failed(NodeId peer, const std::string& cause) {
-  if (!exchanges_.contains(peer)) return;
+  // Silence is no refusal: the node may be cut off, or its link full.
+  if (!exchanges_.contains(peer) || cause == SocketHost::kNoAnswer) return;
   exchanges_[peer].refusal = cause;
   finish_if_all_heard();
 }

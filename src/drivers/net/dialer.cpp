@@ -6,6 +6,8 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 
+#include "net/socket_host.h"
+
 namespace trainline::net {
 namespace {
 
@@ -57,7 +59,9 @@ bool Dialer::redirect(const Address& address) {
 void Dialer::poll(Instant now) {
   now_ = now;
   if (next_lookup_ && now >= *next_lookup_) look_up();
-  if (state_ == State::connecting && now - began_ >= kConnectWithin) fail("no answer");
+  if (state_ == State::connecting && now - began_ >= kConnectWithin) {
+    fail(std::string(SocketHost::kNoAnswer));
+  }
   if (state_ == State::greeting && now - began_ >= kAnswerWithin) fail("it does not say hello");
   if (state_ == State::idle && endpoint_ && now - began_ >= kRedialEvery) connect();
 }

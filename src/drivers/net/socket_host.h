@@ -23,6 +23,8 @@ class SocketHost final : public Host {
   static constexpr std::size_t kMaxPayloadBytes = 1 << 30;
   static constexpr std::size_t kMaxClientBytes = 1 << 20;  // For either, from a client.
 
+  // The cause of a dial that was neither accepted nor refused in time.
+  static constexpr std::string_view kNoAnswer = "no answer";
   // How the cause of a failed dial begins if the peer belongs to another set of secrets.
   static constexpr std::string_view kSecretsDiffer = "the secrets differ";
 
