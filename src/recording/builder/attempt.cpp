@@ -82,7 +82,7 @@ void Attempt::on_outbid(bool stand_down) {
   if (!stand_down) {
     outbid_until_ = now() + kOutbidLease;
   } else if (whole_.empty()) {  // A whole fragment may be the only copy by now.
-    abandoned_ = Reason::overload;
+    stood_down_ = true;
   }
 }
 

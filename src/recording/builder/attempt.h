@@ -52,6 +52,8 @@ class Attempt {
   [[nodiscard]] const Verdict* proposal() const;
   // Why the train should be given up, if it should.
   [[nodiscard]] Reason abandoned() const { return abandoned_; }
+  // It leaves the train to another builder.
+  [[nodiscard]] bool stood_down() const { return stood_down_; }
 
   [[nodiscard]] bool assembling() const { return !pulled_at_; }
   [[nodiscard]] bool holds_memory() const { return assembly_ != nullptr; }
@@ -101,6 +103,7 @@ class Attempt {
   std::optional<Instant> pulled_at_;  // When it had all that it will get.
   std::optional<Verdict> verdict_;
   Reason abandoned_ = Reason::none;
+  bool stood_down_ = false;
 };
 
 }  // namespace trainline

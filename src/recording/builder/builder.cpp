@@ -210,7 +210,8 @@ Builder::Attempts::iterator Builder::begin_attempt(const Run& run, TrainId train
 
 void Builder::review(Attempts::iterator open) {
   auto& [train, state] = *open;
-  if (const Reason reason = state.attempt.abandoned(); reason != Reason::none) {
+  const Reason reason = state.attempt.abandoned();
+  if (reason != Reason::none || state.attempt.stood_down()) {
     for (unsigned module = 0; module < heard_.size(); ++module) {
       host_.send(frontend_node(module), Abandon{train, reason});
     }

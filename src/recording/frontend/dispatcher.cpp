@@ -75,6 +75,26 @@ void Dispatcher::declined(unsigned builder, TrainKey train, Fragment& fragment) 
   tend(train, fragment);
 }
 
+// A front-end that returns late may start a second attempt, which then lacks a healthy module
+// instead of that one. So between equals that each have a fragment which the other cannot get, the
+// earlier candidate wins.
+bool Dispatcher::is_outbid(unsigned builder, TrainKey train, const Fragment& fragment) const {
+  const Claim& claim = fragment.claimants.at(builder).claim;
+  const auto comes_before = [&](unsigned rival) {
+    for (unsigned rank = 0; rank < count_; ++rank) {
+      const unsigned next = candidate(train.train, count_, rank);
+      if (next == builder || next == rival) return next == rival;
+    }
+    return false;
+  };
+  return std::ranges::any_of(fragment.claimants, [&](const auto& entry) {
+    const auto& [rival, other] = entry;
+    if (other.claim.modules != claim.modules) return other.claim.modules > claim.modules;
+    return fragment.state == Fragment::State::gone && other.claim.held && !claim.held &&
+           !is_late(other, host_.now()) && comes_before(rival);
+  });
+}
+
 std::optional<unsigned> Dispatcher::surplus_claimant(TrainKey train,
                                                      const Fragment& fragment) const {
   if (policy_.second_attempts || fragment.claimants.size() < 2) return std::nullopt;

@@ -23,6 +23,8 @@ class Dispatcher {
   void set_builders(unsigned count);
   void heard_from(unsigned builder) { builders_[builder].passed_over_until = {}; }
 
+  // Whether another claimant's verdict should go before a partial one from this claimant.
+  [[nodiscard]] bool is_outbid(unsigned builder, TrainKey train, const Fragment& fragment) const;
   // Of two builders that are both making progress, the later candidate, if the policy allows one.
   [[nodiscard]] std::optional<unsigned> surplus_claimant(TrainKey train,
                                                          const Fragment& fragment) const;

@@ -102,9 +102,7 @@ void Frontend::receive(unsigned builder, const Claim& claim) {
   const bool crossed_offer = fragment.search.offered_to == builder;
   if (crossed_offer) fragment.search.offered_to.reset();
 
-  if (std::ranges::any_of(fragment.claimants, [&](const auto& it) {
-        return it.second.claim.modules > claim.modules;
-      })) {
+  if (dispatcher_.is_outbid(builder, claim.train, fragment)) {
     host_.send(builder_node(builder), Outbid{claim.train});
   }
   if (const std::optional<unsigned> rival = dispatcher_.surplus_claimant(claim.train, fragment)) {
@@ -154,7 +152,12 @@ void Frontend::receive(unsigned builder, const Abandon& abandon) {
   Fragment* fragment = buffer_.find(abandon.train);
   if (fragment == nullptr) return;
   fragment->claimants.erase(builder);
-  if (fragment->claimants.empty()) buffer_.drop(abandon.train, abandon.reason);
+  if (abandon.reason == Reason::none) {
+    // The other builder's claim may still be on its way.
+    fragment->search.resume_at = host_.now() + config_.recovery.takeover;
+  } else if (fragment->claimants.empty()) {
+    buffer_.drop(abandon.train, abandon.reason);
+  }
 }
 
 // Tells a builder that lacks the fragment what to expect.

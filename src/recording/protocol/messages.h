@@ -83,7 +83,8 @@ struct Pull {
   std::uint32_t size = 0;
 };
 
-// The builder gives the train up, and nobody should try again.
+// The builder gives the train up, and nobody should try again. With no reason, it only stands down
+// for another builder.
 struct Abandon {
   TrainKey train;
   Reason reason{};
