@@ -1,5 +1,6 @@
 // The races that the design must get right, one script each.
 
+#include "sim/process.h"
 #include "sim/script.h"
 
 namespace trainline::sim {
@@ -301,6 +302,24 @@ TEST_P(Race, ARestartedBuilderIsOfferedWhatTheOtherDeclines) {
   rest();
   EXPECT_EQ(run.tally.complete, 100U);
   EXPECT_LT(longest_wait(run), 2500ms);
+}
+
+// The rival that it stands down for has yet to claim anywhere.
+TEST_P(Race, ABuilderThatStandsDownTakesNoFragmentWithIt) {
+  Hall& hall = open();
+  bool outbid = false;
+  unsigned abandons = 0;
+  hall.network.tap = [&](NodeId from, NodeId to, const Message& message) {
+    abandons += std::holds_alternative<Abandon>(message);
+    const auto* pull = std::get_if<Pull>(&message);
+    if (pull == nullptr || std::exchange(outbid, true)) return true;
+    hall.machine(to).process->send(from, Outbid{pull->train, true}, {});
+    return true;
+  };
+  const auto& run = start(3);
+  rest();
+  EXPECT_GT(abandons, 0U);
+  EXPECT_EQ(run.tally.complete, 3U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sim, Race, kScriptSeeds);
