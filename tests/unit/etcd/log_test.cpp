@@ -113,7 +113,11 @@ TEST_F(EtcdLogTest, AppendsFailWhileTheMemberIsPausedAndThenResume) {
   signal_etcd(0, SIGSTOP);
   EXPECT_FALSE(try_append(log, "paused"));
   signal_etcd(0, SIGCONT);
-  add("resumed");
+  ASSERT_TRUE(eventually([&] { return try_append(log, "resumed"); }));
+  // The append that failed may still be committed, and later than the one that did not.
+  EXPECT_TRUE(eventually([&] {
+    return read.text.ends_with("resumed") || read.text.ends_with("resumedpaused");
+  })) << read.text;
 }
 
 TEST_F(EtcdLogTest, AReplacedLogIsReadFromItsStart) {
