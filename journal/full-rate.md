@@ -68,3 +68,14 @@ memory is slower by half or more: each input byte crossed the memory bus about 8
 
 Runs of the same program differed by 0.17, so single steps here are guided by profiles rather than
 proven by totals.
+
+## Why it is not half
+
+On Zen 3 at 1.85 GB/s the cost is 1.53 against the peer's 2.11. Half would be 1.05. Of the 1.53, about 0.35
+is the nodes' fixed cost, and by the profile roughly 0.6 is the kernel carrying 1.52 bytes over TCP for each
+byte of input. The peer has no fixed cost, parity, checksums or hit finding, and compresses a little better. So
+half needs a cheaper transport, such as larger packets or none at all within a machine, rather than more tuning.
+The first helps the peer too, and the second would not be the hall's design.
+
+The half at 10 Hz flatters Trainline. The peer costs 1.8 to 2.4 at rates that it keeps up with, and 3.6 only
+once it has filled the machine. On 8 cores the two reached 5 Hz and at least 4.5 Hz.

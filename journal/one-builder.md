@@ -23,6 +23,9 @@ Trains lost of 600 in the 100 Hz test. These are single runs, at a load of 20 to
 The last step was for the 10 Hz test, where the backlog takes new memory. A piece of 1.25 MB touched a
 whole huge page, and zeroing took 70% of the compute thread.
 
+The margin is thin. With two other halls and a linter beside it, at a load of 48, the 10 Hz test shed one
+train of 62. And storage nodes [needed their huge pages back](placement.md#repair-under-beam-on-one-machine).
+
 ## What was kept
 
 - **Only bytes from another machine go to the compute thread.** A port's window holds 0.15 ms of a

@@ -72,3 +72,9 @@ builders, at several times the messages, and were not kept.
 With 40 builders a train would need 6 s. Twenty slots that are each held for 6 s pass 3.3 trains a
 second, half of what the links add up to, so there the buffer is the limit. It is a miss for builders
 whose links are two to three times slower than the hall's.
+
+## Refusing a start
+
+At the hall's size, a start was accepted in the middle of a storage overload. It was refused only while
+front-ends overflowed, and 40 builders can hold minutes of backlog before they do. The small profile hid
+that. A start is now also refused while most builders have waited over 3 s with the last run's trains.

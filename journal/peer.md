@@ -19,7 +19,7 @@ is decoded and compared with the source.
 | Memory | malloc keeps what it has, in huge pages. Slots are freed in any order |
 | Network | Cubic, as in Trainline |
 | Disk | A thread for each file syncs, one sync serves all fragments that wait, and clean pages are dropped. Debian's libhdf5 has no direct I/O driver |
-| Warm-up | As many untimed trains as Trainline's dark run |
+| Warm-up | As many untimed trains as Trainline gets |
 
 ## Tuning
 

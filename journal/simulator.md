@@ -101,14 +101,33 @@ Each ran as `nice -n 19 simulate --seeds A..B --jobs 16`, in slices, on a busy 3
 | dc5e344 | 1..750,000 | 7 min | 1: 441307 |
 | 6704807 | 2,000,001..2,250,000 | 13 min, with 4 jobs | 0 |
 | bd6134e | 3,000,001..3,100,000 | 5 min, with 3 jobs | 0 |
+| 53c9cec | 1..1,000,000 | On 60 two-core machines | 2: 540052 and 238872 |
+| 17af3c7 | 1..1,000,000 | On 72 two-core machines | 2: 412529 and 368970 |
+| 6fb9c2f | 1..1,000,000 | On 72 two-core machines | 0 |
 
-The million had 4.06 million faults in 3,215 simulated hours, and 18.2 million complete, 1.1 million
+The first million had 4.06 million faults in 3,215 simulated hours, and 18.2 million complete, 1.1 million
 partial and 1.8 million lost trains. Losses are allowed in storms and overloads, which are 45% of the
 seeds, and after faults of the whole hall. The second run has both fixes, and adds photon runs, hit
-filtering and retuning. No seed of any run found a saved train that was not durable, wrong bytes or a
+filtering and retuning. No seed of any run found a saved train that could not be read, wrong bytes or a
 second verdict.
 
 - 445713 was the simulated client's fault, and 613450 the scrub's (both above). Each passes at 3420757
   with its fix applied.
 - In 441307 one of two builders had its clock 400 s behind, and a train took 2.9 s to be saved. We
   guessed that the other just queued. In fact it had restarted, and got no offers (above).
+- In 540052 a node said `Hold` and then silently lost a parity file. The simulator took another node's spare
+  copy for a repair, declared rest, and so stopped excusing the loss. The spare was then deleted, as it should
+  be once all have said `Hold`. That same event sends the first node on the pass that finds the loss.
+  Rest now needs each piece on its own node, and the seed passes with that change alone.
+- In 238872 a range was widened to a node whose disk took 10 s for each job. It had nothing to store for the
+  range, but queued three jobs before each `Hold`. Empty jobs are now skipped. That also changes the seed's
+  course, so its passing proves little.
+- 412529 lost a train to one short pause. The woken front-end was short of room, so it offered to another builder
+  than the rest did, and then told that one to stand down. It sent the `Abandon` that sheds a train, and a
+  front-end that the owner's claim had not yet reached dropped its fragment. Standing down now only withdraws a claim.
+- In 368970 a front-end came back 20 ms before a train left the buffers, and started a second attempt. Each
+  attempt then had one fragment that the other could not get, and the one that lacked a healthy module won. The
+  earlier candidate now wins such a tie. Only this seed has shown it; no script does.
+
+Any change to timing gives every seed a new course, so each million is a new sample. Four of the five large runs
+found something, at about two in a million, and a clean one does not mean that nothing is left.
