@@ -183,3 +183,11 @@ with 8192 in the client's copy of the file, at 220 to 250 MB/s.
 With the growing window, the default gives about 70 MB/s. I did not find what holds it there. The first
 such `fetch` of a healthy run failed with "no readable copy". A piece that waited its turn on a slow link
 was given up after a few seconds. Patience now counts from when the peer was last heard, and it passes.
+
+## A front-end's pause, on capped links
+
+The manual said that a pause shorter than `buffer_s` costs nothing, which uncapped tests had borne out. On 67
+machines at 6fb9c2f, pauses of 1.0, 1.5, 1.7, 1.8 and 1.9 s made 0, 3, 6, 8 and 9 trains partial, each without
+only that module. The manual was corrected, and the system was not. The likely cause is that all waiting
+builders pull at once and share the front-end's link, so no slot is freed for some time. Serving the oldest
+train first should drain the buffer faster than it fills, and has not been tried.
