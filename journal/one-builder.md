@@ -53,3 +53,10 @@ train of 62. And storage nodes [needed their huge pages back](placement.md#repai
 loop is then about half idle, and nothing is dropped, but the link is not full; the figures are in
 `docs/performance.md`. A grant's round trip through this rig wakes four or five CPUs and takes about
 0.45 ms, and 192 KB in each is 0.43 GB/s. A real switch has not been tried.
+
+## The 100 Hz test at full fragments
+
+The test uses a tenth of the frames, because 352 × 64 × 64 at 100 Hz is 4.6 GB/s. One try at that size, with
+5 builders on tmpfs and only the front-end that is cut off behind a veth, failed: of 500 trains, 198 lacked that
+front-end's module and 6 were shed. The first of them came before the cut, so that link was probably behind
+already. I did not measure that, nor how long the cut lasted.
