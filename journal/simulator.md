@@ -127,7 +127,7 @@ second verdict.
   front-end that the owner's claim had not yet reached dropped its fragment. Standing down now only withdraws a claim.
 - In 368970 a front-end came back 20 ms before a train left the buffers, and started a second attempt. Each
   attempt then had one fragment that the other could not get, and the one that lacked a healthy module won. The
-  earlier candidate now wins such a tie. Only this seed has shown it; no script does.
+  earlier candidate now wins such a tie. `ALateFrontendDoesNotCostAHealthyModule` fails on two of its five seeds without that.
 
 Any change to timing gives every seed a new course, so each million is a new sample. Four of the five large runs
 found something, at about two in a million, and a clean one does not mean that nothing is left.

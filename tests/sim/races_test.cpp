@@ -1,5 +1,6 @@
 // The races that the design must get right, one script each.
 
+#include "frontend/routing.h"
 #include "sim/process.h"
 #include "sim/script.h"
 
@@ -320,6 +321,35 @@ TEST_P(Race, ABuilderThatStandsDownTakesNoFragmentWithIt) {
   rest();
   EXPECT_GT(abandons, 0U);
   EXPECT_EQ(run.tally.complete, 3U);
+}
+
+// Front-end 0 returns to the second candidate just after front-end 1 has evicted the fragment that
+// the owner holds. Each attempt then lacks one module, and the healthy one must be saved.
+TEST_P(Race, ALateFrontendDoesNotCostAHealthyModule) {
+  Plan plan = small_hall();
+  plan.config.detector.shape.modules = 4;
+  plan.config.hall.builders = 2;
+  plan.network.link_timeout = 30s;
+  Hall& hall = open(plan);
+  const auto& run = start(30);
+  const auto builder = [&](unsigned rank) { return builder_node(candidate(run.first, 2, rank)); };
+  const Fault early = skew_clock(hall, frontend_node(1), 200ms);
+  const Fault from_owner = cut(hall, frontend_node(0), {builder(0)}, Way::both);
+  const Fault from_second = cut(hall, frontend_node(0), {builder(1)}, Way::both);
+  bool second_pulled = false;
+  hall.network.tap = [&](NodeId, NodeId to, const Message& message) {
+    const auto* data = std::get_if<FragmentData>(&message);
+    second_pulled |= data != nullptr && to == builder(1) && data->train.train == run.first;
+    return true;
+  };
+  until_trigger(run.first + 18);
+  suffer(from_second, 20ms);
+  until([&] { return run.has_verdict(run.first); });
+  EXPECT_TRUE(second_pulled);
+  EXPECT_EQ(verdict(run, run.first).present().members(), std::vector({1U, 2U, 3U}));
+  from_owner.heal();
+  early.heal();
+  rest();
 }
 
 INSTANTIATE_TEST_SUITE_P(Sim, Race, kScriptSeeds);
