@@ -82,7 +82,7 @@ void Attempt::on_outbid(bool stand_down) {
   if (!stand_down) {
     outbid_until_ = now() + kOutbidLease;
   } else if (whole_.empty()) {  // A whole fragment may be the only copy by now.
-    stood_down_ = true;
+    abandoned_ = Reason::none;
   }
 }
 
@@ -206,7 +206,7 @@ void Attempt::advance() {
     // The shedding rule. When most front-ends are short of room, one that overflows sheds the
     // train for all of them. Otherwise each would drop other trains, and all would be partial.
     if (overflowed_ && most_are_pressed()) abandoned_ = Reason::overload;
-    if (abandoned_ != Reason::none) return;
+    if (abandoned_) return;
     if (!admitted_) admit_if_kept();
     if (!unsettled().empty()) return;
     if (whole_.empty()) abandoned_ = why_lacking_;
@@ -229,7 +229,7 @@ void Attempt::advance() {
     const PieceWriter& piece = assembly_->piece(module);
     verdict_->pieces[module] = {static_cast<std::uint32_t>(piece.bytes().size()), piece.crc()};
   }
-  abandoned_ = Reason::none;
+  abandoned_.reset();
   release();
 }
 

@@ -50,10 +50,8 @@ class Attempt {
   [[nodiscard]] std::vector<Claim> claims() const;
   // Set once storage has everything, unless a builder with more modules should go first.
   [[nodiscard]] const Verdict* proposal() const;
-  // Why the train should be given up, if it should.
-  [[nodiscard]] Reason abandoned() const { return abandoned_; }
-  // It leaves the train to another builder.
-  [[nodiscard]] bool stood_down() const { return stood_down_; }
+  // Why the train should be given up, if it should. `Reason::none` leaves it to another builder.
+  [[nodiscard]] std::optional<Reason> abandoned() const { return abandoned_; }
 
   [[nodiscard]] bool assembling() const { return !pulled_at_; }
   [[nodiscard]] bool holds_memory() const { return assembly_ != nullptr; }
@@ -102,8 +100,7 @@ class Attempt {
   Instant outbid_until_{};
   std::optional<Instant> pulled_at_;  // When it had all that it will get.
   std::optional<Verdict> verdict_;
-  Reason abandoned_ = Reason::none;
-  bool stood_down_ = false;
+  std::optional<Reason> abandoned_;
 };
 
 }  // namespace trainline

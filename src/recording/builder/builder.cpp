@@ -210,10 +210,9 @@ Builder::Attempts::iterator Builder::begin_attempt(const Run& run, TrainId train
 
 void Builder::review(Attempts::iterator open) {
   auto& [train, state] = *open;
-  const Reason reason = state.attempt.abandoned();
-  if (reason != Reason::none || state.attempt.stood_down()) {
+  if (const std::optional<Reason> reason = state.attempt.abandoned()) {
     for (unsigned module = 0; module < heard_.size(); ++module) {
-      host_.send(frontend_node(module), Abandon{train, reason});
+      host_.send(frontend_node(module), Abandon{train, *reason});
     }
     drop(open);
     return;
