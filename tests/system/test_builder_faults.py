@@ -7,7 +7,7 @@ import expect
 import pytest
 from halls import MOMENTS, at_each_moment_in_turn, moment, scale_link
 
-from trainline_check.rig import faults
+from trainline_check.rig import faults, viewers
 from trainline_check.rig.preloads import WrongClock
 from trainline_check.rig.waiting import sleep_until, wait_for
 
@@ -55,6 +55,22 @@ def test_a_builder_killed_with_20_half_assembled_trains_costs_none(rig):
     run.await_trigger(run.first + 100)
     with rig.network.cuts(product(["frontend-0"], spec.nodes("builder"))):
         faults.kill(hall, holding(hall, "assembling_trains", 20))
+    expect.flawless(hall, run)
+
+
+@pytest.mark.hall_only
+def test_a_builder_killed_with_20_half_assembled_whole_size_trains_costs_none(rig):
+    """That is 4.6 GB/s, which needs more builders and no virtual switch. A front-end pauses."""
+    hall = rig.start(rig.spec(builders=5, rate_hz=100, trains_per_file=128))
+    run = hall.record(seconds=5)
+    run.await_trigger(run.first + 100)
+
+    def holds_20():
+        return viewers.scrape(hall, "builder-1")["builder-1"]["trainline_assembling_trains"] >= 20
+
+    with faults.paused(hall, "frontend-0"):
+        wait_for("a builder with 20 assembling trains", holds_20, 20, every_s=0.01)
+        faults.kill(hall, "builder-1")
     expect.flawless(hall, run)
 
 

@@ -104,10 +104,12 @@ def bridge(hall: Hall, *options: object) -> Iterator[Bridge]:
             process.kill()
 
 
-def scrape(hall: Hall) -> dict[str, dict[str, float]]:
-    """Each node's metrics, from the targets that `trainline metrics` lists."""
+def scrape(hall: Hall, *only: str) -> dict[str, dict[str, float]]:
+    """The metrics of these nodes, or of all, from the targets that `trainline metrics` lists."""
     nodes = {}
     for group in json.loads(hall.cli("metrics").ok().out):
+        if only and group["labels"]["instance"] not in only:
+            continue
         with DIRECT.open(f"http://{group['targets'][0]}/metrics", timeout=10) as response:
             families = text_string_to_metric_families(response.read().decode())
         samples = {sample.name: sample.value for family in families for sample in family.samples}
