@@ -352,6 +352,20 @@ TEST_P(Race, ALateFrontendDoesNotCostAHealthyModule) {
   rest();
 }
 
+TEST_P(Race, ASlowDiskIsWaitedForOnceAndNotForEachFile) {
+  Plan plan = small_hall();
+  plan.config.hall.trains_per_file = 1;
+  Hall& hall = open(plan);
+  const auto& run = start({.trains = 20, .dark = true});
+  until([&] { return run.all_decided(); });
+  const Duration began = world.now();
+  const Fault fault = slow_disk(hall, 0, 10s);
+  until([&] { return run.finished(); });
+  EXPECT_LT(to_seconds(world.now() - began), 15);
+  fault.heal();
+  rest();
+}
+
 INSTANTIATE_TEST_SUITE_P(Sim, Race, kScriptSeeds);
 
 }  // namespace

@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace trainline {
+namespace {
+
+constexpr Duration kSlowFor = 10s;
+
+}  // namespace
 
 Copies Survey::copies_of(const Verdict& verdict) const {
   Copies copies;
@@ -84,16 +89,24 @@ void Surveyor::on_tick() {
       pending.survey->silent.insert(node.first);
       return true;
     });
-    if (pending.can_do_without_the_rest(now)) pending.waiting.clear();
+    do_without_slow_nodes(pending, now);
   }
   finish_answered();
 }
 
-bool Surveyor::Pending::can_do_without_the_rest(Instant now) const {
-  return !needed.empty() && now - began > patience &&
-         std::ranges::all_of(needed, [&](const Verdict& verdict) {
-           return can_rebuild(verdict.present(), survey->copies_of(verdict));
-         });
+void Surveyor::do_without_slow_nodes(Pending& pending, Instant now) {
+  if (pending.needed.empty()) return;
+  for (const auto& entry : pending.waiting) {
+    if (now - pending.began > pending.patience) slow_until_[entry.first] = now + kSlowFor;
+  }
+  const auto is_slow = [&](const auto& entry) { return now < slow_until_[entry.first]; };
+  const auto is_in_reach = [&](const Verdict& verdict) {
+    return can_rebuild(verdict.present(), pending.survey->copies_of(verdict));
+  };
+  if (std::ranges::all_of(pending.waiting, is_slow) &&
+      std::ranges::all_of(pending.needed, is_in_reach)) {
+    pending.waiting.clear();
+  }
 }
 
 void Surveyor::finish_answered() {

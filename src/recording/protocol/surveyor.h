@@ -34,6 +34,7 @@ class Surveyor {
 
   // Ends when each of `nodes` has answered, lost its link, or stayed silent for `patience`.
   // Given `needed`, it waits longer for a node with a slow disk only if those trains depend on it.
+  // The next surveys then do not wait for that node at all, on the same condition.
   void survey(RangeKey range, StorageSet nodes, bool audit, Duration patience, Done done,
               std::vector<Verdict> needed = {});
 
@@ -52,15 +53,15 @@ class Surveyor {
     std::shared_ptr<Survey> survey;
     Instant began{};
     std::map<unsigned, Instant> waiting;  // By node: when it was last heard.
-
-    [[nodiscard]] bool can_do_without_the_rest(Instant now) const;
   };
   template <class Request>
   void ask(StorageSet nodes, Request request, Pending pending);
+  void do_without_slow_nodes(Pending& pending, Instant now);
   void finish_answered();
 
   Host& host_;
   std::map<std::uint64_t, Pending> pending_;
+  std::map<unsigned, Instant> slow_until_;  // By node.
 };
 
 }  // namespace trainline
