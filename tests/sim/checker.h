@@ -38,6 +38,7 @@ class Checker {
 
   [[nodiscard]] const Catalog& catalog() const { return catalog_; }
   [[nodiscard]] const std::map<TrainKey, Train>& trains() const { return trains_; }
+  [[nodiscard]] Duration last_start() const { return last_start_; }  // When it was committed.
   [[nodiscard]] std::vector<const Train*> trains_of(RangeKey range) const;
 
   // Why the storage nodes that are `up` are not yet as they should finally be, or "" if they are:
@@ -72,6 +73,7 @@ class Checker {
   std::map<std::uint64_t, RunId> requests_;  // RunId{} if the client heard a refusal.
   std::set<RunId> finished_;
   RunId newest_run_{};
+  Duration last_start_{};
 };
 
 }  // namespace trainline::sim

@@ -168,10 +168,14 @@ Fault Schedule::on_hall() {
   if (roll == 0) return on_all(hall_, Role::storage, pause);
   if (roll == 1) {
     Fault fault = on_all(hall_, Role::control, crash, 500ms);
-    // Front-ends cannot record a run if every node that knows of it dies as it is being started.
-    if (hall_.world.now() - start_requested_ < 100ms) {
-      const Run* run = hall_.catalog().started_by(start_request_);
-      fault.may_lose_run = run != nullptr ? run->id : RunId{raw(hall_.catalog().newest_run()) + 1};
+    // Front-ends cannot record a run if every node that knows of it dies as it is being started:
+    // while the start is on its way into the log, or from there to them.
+    const Duration now = hall_.world.now();
+    const RunId newest = hall_.catalog().newest_run();
+    if (hall_.catalog().started_by(start_request_) == nullptr && now - start_requested_ < 100ms) {
+      fault.may_lose_run = RunId{raw(newest) + 1};
+    } else if (now - hall_.checker.last_start() < 50ms) {
+      fault.may_lose_run = newest;
     }
     return fault;
   }
