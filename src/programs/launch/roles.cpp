@@ -65,9 +65,11 @@ class ControlNode final : public NodeWrapper {
     const bool broker_serving = broker_.serving();
     status["leader"] = member.leader;
     status["console"] = console_.serving();
-    status["drained"] = member.left;
+    // The member learns of a cancelled drain a little later, and must vote before it is ready.
+    const bool drained = draining_ && member.left;
+    status["drained"] = drained;
     status["ready"] =
-        (member.left || (status.value("ready", false) && member.voting)) && broker_serving;
+        (drained || (status.value("ready", false) && member.voting)) && broker_serving;
     if (!member.waiting_for.empty()) status["warnings"].push_back(member.waiting_for);
     if (!broker_serving) status["warnings"].push_back("Its NATS server is not running.");
   }
