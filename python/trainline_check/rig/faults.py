@@ -34,10 +34,10 @@ def paused(hall: Hall, *nodes: str) -> Iterator[float]:
 
 
 def pause(hall: Hall, seconds: float, *nodes: str) -> tuple[float, float]:
-    """Returns when the pause began and ended."""
+    """Returns two times between which the nodes stood still throughout."""
     with paused(hall, *nodes) as began:
         sleep_until(began + seconds)
-    return began, time.time()
+        return began, time.time()
 
 
 @contextmanager
