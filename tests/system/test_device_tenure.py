@@ -141,6 +141,18 @@ def test_a_setting_is_finished_only_when_it_is_on_disk(rig):
     hall.cli("set", MOTOR, "targetPosition", 0.1, "--wait").ok()
 
 
+def test_commands_are_applied_in_time_while_the_disk_stalls_and_survive_a_crash(rig):
+    """So many that SQLite, given each at once, would wait for a checkpoint."""
+    disk = SickDisk(rig.folder)
+    hall, motor = start(rig, wrappers={SERVER: disk.wrapper})
+    with disk.sick(600):
+        for speed in [1, 2] * 2500 + [3]:
+            motor.set("speed", speed)
+        faults.kill(hall, SERVER)
+    hall.revive(SERVER)
+    assert motor.speed == 3
+
+
 @pytest.mark.parametrize("name", ["settings.sqlite", "history.sqlite"])
 def test_files_of_another_format_are_refused_and_left_alone(rig, name):
     hall, _ = start(rig)

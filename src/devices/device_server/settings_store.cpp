@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/archive.h"
 #include "device_protocol/values.h"
 
 namespace trainline::devices {
@@ -10,6 +11,7 @@ namespace {
 constexpr std::int64_t kCommandsKept = 5'000'000;
 constexpr std::size_t kCommandsPerAnswer = 2000;
 
+// The backlog is encoded field by field, so raise this with any change to Entry or CommandRecord.
 constexpr int kFormat = 1;
 constexpr const char* kSchema = R"(
   CREATE TABLE IF NOT EXISTS settings (device TEXT, property TEXT, json TEXT,
@@ -17,15 +19,45 @@ constexpr const char* kSchema = R"(
   CREATE TABLE IF NOT EXISTS commands (device TEXT, time_ns INTEGER, who TEXT, what TEXT,
                                        status INTEGER, cause TEXT);
   CREATE INDEX IF NOT EXISTS commands_by_device ON commands (device, time_ns);
+  CREATE TABLE IF NOT EXISTS taken (id INTEGER PRIMARY KEY, last_number INTEGER);
 )";
+
+struct Entry {
+  std::string device;
+  std::map<std::string, std::string> texts;  // By property.
+  std::optional<CommandRecord> command;
+};
+
+void insert(Database& database, const Entry& entry) {
+  const auto& [device, texts, command] = entry;
+  for (const auto& [property, text] : texts) {
+    database.run("REPLACE INTO settings VALUES (?, ?, ?)", {device, property, text});
+  }
+  if (!command) return;
+  database.run("INSERT INTO commands VALUES (?, ?, ?, ?, ?, ?)",
+               {device, command->time.time_since_epoch().count(), command->who, command->what,
+                static_cast<std::int64_t>(command->status), command->cause});
+  database.run("DELETE FROM commands WHERE rowid = last_insert_rowid() - ?", {kCommandsKept});
+}
+
+std::int64_t last_taken(Database& database) {
+  std::int64_t number = 0;
+  database.run("SELECT last_number FROM taken", {}, [&](const Database::Row& row) {
+    number = row.integer(0);
+    return false;
+  });
+  return number;
+}
 
 }  // namespace
 
 SettingsStore::SettingsStore(const std::filesystem::path& file)
-    : database_(file, kFormat, kSchema) {}
+    : database_(file, kFormat, kSchema),
+      backlog_(file.string() + "-backlog", last_taken(database_),
+               std::bind_front(&SettingsStore::take, this)) {}
 
 std::map<std::string, SettingsStore::Values> SettingsStore::load() {
-  const std::lock_guard lock(mutex_);
+  const auto lock = up_to_date();
   std::map<std::string, Values> devices;
   database_.run("SELECT device, property, json FROM settings", {}, [&](const Database::Row& row) {
     if (auto value = value_from_json(nlohmann::json::parse(row.bytes(2), nullptr, false))) {
@@ -38,26 +70,34 @@ std::map<std::string, SettingsStore::Values> SettingsStore::load() {
 
 void SettingsStore::store(const std::string& device, const Values& values,
                           const std::optional<CommandRecord>& command) {
-  const std::lock_guard lock(mutex_);
+  Entry entry{device, {}, command};
+  for (const auto& [property, value] : values) entry.texts.emplace(property, to_text(value));
+  backlog_.add(to_archive(entry));
+}
+
+void SettingsStore::sync() {
+  const auto lock = up_to_date();
+  if (std::exchange(unsynced_, false)) database_.sync();
+}
+
+std::unique_lock<std::mutex> SettingsStore::up_to_date() {
+  std::unique_lock lock(mutex_);
+  backlog_.drain(std::bind_front(&SettingsStore::take, this));
+  return lock;
+}
+
+void SettingsStore::take(const Backlog::Entries& entries) {
   database_.transaction([&] {
-    for (const auto& [property, value] : values) {
-      database_.run("REPLACE INTO settings VALUES (?, ?, ?)", {device, property, to_text(value)});
+    for (const auto& [number, bytes] : entries) {
+      if (const auto entry = from_archive<Entry>(bytes)) insert(database_, *entry);
     }
-    if (!command) return;
-    database_.run("INSERT INTO commands VALUES (?, ?, ?, ?, ?, ?)",
-                  {device, command->time.time_since_epoch().count(), command->who, command->what,
-                   static_cast<std::int64_t>(command->status), command->cause});
-    database_.run("DELETE FROM commands WHERE rowid = last_insert_rowid() - ?", {kCommandsKept});
+    database_.run("REPLACE INTO taken VALUES (0, ?)", {entries.rbegin()->first});
   });
   unsynced_ = true;
 }
 
-void SettingsStore::sync() {
-  if (unsynced_.exchange(false)) database_.sync();
-}
-
 History SettingsStore::commands(const HistoryQuery& query) {
-  const std::lock_guard lock(mutex_);
+  const auto lock = up_to_date();
   History history;
   database_.run(
       "SELECT time_ns, who, what, status, cause FROM commands "

@@ -1,12 +1,12 @@
 #pragma once
 
-#include <atomic>
 #include <map>
 #include <mutex>
 #include <optional>
 #include <string>
 
 #include "device_protocol/messages.h"
+#include "device_server/backlog.h"
 #include "device_server/database.h"
 
 namespace trainline::devices {
@@ -21,6 +21,7 @@ class SettingsStore {
 
   std::map<std::string, Values> load();  // By device.
   // Both or neither. They survive the process at once, and a power cut after the next sync().
+  // Only this call never waits for the disk, as any commit of SQLite's may.
   void store(const std::string& device, const Values& values,
              const std::optional<CommandRecord>& command);
   void sync();
@@ -28,9 +29,13 @@ class SettingsStore {
   History commands(const HistoryQuery& query);
 
  private:
+  [[nodiscard]] std::unique_lock<std::mutex> up_to_date();
+  void take(const Backlog::Entries& entries);
+
   std::mutex mutex_;
   Database database_;
-  std::atomic<bool> unsynced_ = false;
+  bool unsynced_ = false;
+  Backlog backlog_;
 };
 
 }  // namespace trainline::devices

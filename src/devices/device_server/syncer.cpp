@@ -1,5 +1,6 @@
 #include "device_server/syncer.h"
 
+#include <system_error>
 #include <utility>
 
 #include "base/time.h"
@@ -22,15 +23,18 @@ std::string Syncer::failure() {
 
 void Syncer::run(const std::stop_token& stop) {
   // Never cleared: the kernel drops pages that it failed to write, and a later sync then succeeds.
-  std::string failure;
+  std::string lasting;
   std::unique_lock lock(mutex_);
   for (bool last = false; !last;) {
     wake_.wait_for(lock, stop, 1s, [this] { return !waiting_.empty(); });
     last = stop.stop_requested();
     const std::vector<Done> served = std::exchange(waiting_, {});
     lock.unlock();
+    std::string failure = lasting;
     try {
       sync_();
+    } catch (const std::system_error& error) {
+      failure = lasting = error.what();
     } catch (const std::runtime_error& error) {
       failure = error.what();
     }

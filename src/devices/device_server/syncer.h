@@ -16,7 +16,8 @@ class Syncer {
   // The failure is empty if all that was written before the call of await() is on the disk.
   using Done = std::function<void(const std::string& failure)>;
 
-  // `sync` throws std::runtime_error.
+  // `sync` throws std::system_error if data may be lost, and any other std::runtime_error if its
+  // next call may make up for it.
   explicit Syncer(std::function<void()> sync);
 
   // Those who wait are bounded by the commands that the server remembers.
