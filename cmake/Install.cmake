@@ -11,9 +11,10 @@ target_link_options(trainline PRIVATE LINKER:--disable-new-dtags)
 install(TARGETS trainline RUNTIME_DEPENDENCY_SET needed RUNTIME DESTINATION bin COMPONENT runtime)
 install(PROGRAMS ${PROJECT_BINARY_DIR}/libexec/etcd ${PROJECT_BINARY_DIR}/libexec/nats-server
         DESTINATION libexec COMPONENT runtime)
-install(DIRECTORY docs/ examples ${PROJECT_BINARY_DIR}/licenses
+# The manual keeps its place beside the README and the examples, so that links between them work.
+install(DIRECTORY docs examples ${PROJECT_BINARY_DIR}/licenses
         DESTINATION share/doc/trainline COMPONENT runtime PATTERN __pycache__ EXCLUDE)
-install(FILES LICENSE DESTINATION share/doc/trainline COMPONENT runtime)
+install(FILES README.md LICENSE DESTINATION share/doc/trainline COMPONENT runtime)
 
 # `trainline chaos` finds the checker in lib/python, in the build folder as in an installed tree.
 install(DIRECTORY python/trainline_check DESTINATION lib/python COMPONENT runtime

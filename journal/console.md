@@ -13,7 +13,7 @@ hold etcd. A picture must be under a second old, and no viewer may cost a train.
 | Threads in the control node | No second process | It shares the allocator and the fate: a failed `check` in a ledger read, or a history of five million rows, ends the coordinator |
 | A child process, as an ordinary client | Crashes and memory stay apart, and it can have a lower priority | One more process: 15 MB resident and no CPU time while idle, 57 MB after showing 12,000 devices |
 
-The child won. The code that kept NATS running now keeps both.
+The child won. The code that kept NATS running now keeps both. It follows the hall as one client, however many pages are open.
 
 ## Pushed or pulled
 
@@ -47,10 +47,24 @@ counts of trains that are coming in, against those that wait for storage, tell t
 apart. Tests with a slow fsync and with capped links confirm three of the answers on real processes.
 The rule cannot tell a front-end's link from a builder's, and does not name one slow link.
 
+The first row that applies is named.
+
+| Condition | Bottleneck |
+|---|---|
+| No control node can write | The control nodes |
+| No storage node answers | Storage |
+| A storage node is stalled, or its oldest write is over 0.5 s old | That node's disk |
+| No builder answers | The builders |
+| No front-end is over 60% full or overflowing | None |
+| Half of the builders use over 0.85 cores | Their processing |
+| More trains wait in builders than are coming in | A silent storage node, or else the links into storage |
+| Otherwise | A silent front-end, or else the links from front-ends to builders |
+
 ## Metrics
 
 prometheus-cpp would need a second list of figures, and brings its own HTTP server. The text format
 is a few lines over the status that each node already gives, so a new figure is a metric at once.
+A thread of its own serves the scrapes. The node's main thread only copies the figures out, for one scrape at a time.
 Lost trains needed a counter of their own: the sum over runs falls when a run is deleted, which
 Prometheus takes for a restart, and then alerts on all the older losses again. Prometheus 2.42 with
 the example files fired `NodeDown`, `FrontendBufferFilling`, `TrainsPartial` and `TrainsLost` on a

@@ -30,6 +30,14 @@ The asker falls back on its own rebuilder, so no helper is needed for progress o
 All askers pick the same helper for a train, which keeps the train's other missing modules for a
 while. The heir that is ahead pays for each rebuild and the other catches up, so they stay in step.
 
+## Giving way, and nodes that return
+
+While a write has been waiting for 50 ms during a run, a node reads only one piece and audits only one range at a time.
+
+A node that was out of reach and returns before a new range is sealed is put back into its placement
+at once, unless it has been stalled or blocked in the last 15 s or the range has already moved twice.
+A repair that is under way copies from a node that returns, instead of rebuilding.
+
 ## What the tests found
 
 - I first passed over a helper that left an order unanswered. The fallback then lacked that node's

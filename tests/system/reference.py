@@ -1,4 +1,4 @@
-"""The calibration in NumPy: bit for bit as docs/processing.md has it, and as a textbook would."""
+"""The calibration in NumPy: bit for bit as in docs/guide/processing.md, and as in a textbook."""
 
 import warnings
 from dataclasses import dataclass

@@ -1,4 +1,4 @@
-"""Runs the examples in README.md and docs/, as they are written.
+"""Runs the examples in README.md and docs/, as they are written, and follows their links.
 
 A block that begins with `trainline init` starts in an empty folder. Any other finds the hall that
 its page has started, or else a running one that has the page's TOML blocks. A comment
@@ -34,16 +34,9 @@ RUN = "trainline run start --trains 4 --wait\n"
 
 # What each page's text takes for granted.
 GIVEN = {
-    "commands.md": {"cpp": '#include "client/client.h"\n#include "config/load.h"'},
-    "console.md": {"sh": "trainline bridge &>bridge.log &"},
-    "devices.md": {
-        "cpp": """#include "config/load.h"
-#include "device_client/client.h"
-void show(const trainline::devices::Event&);"""
-    },
-    "files.md": {"sh": DARK + RUN + "trainline fetch 2 DIR"},
-    "operations.md": {"sh": DARK},
-    "python.md": {
+    "docs/files.md": {"sh": DARK + RUN + "trainline fetch 2 DIR"},
+    "docs/guide/console.md": {"sh": "trainline bridge &>bridge.log &"},
+    "docs/guide/python.md": {
         "toml": """[[devices]]
 name = "HLS_EXP/MOTOR/X"
 class = "motor"
@@ -53,8 +46,15 @@ name = "HLS_VAC/VALVE"
 class = "valve"
 """
     },
-    "recording.md": {"sh": DARK + RUN + RUN},
-    "writing-a-device.md": {
+    "docs/guide/recording.md": {"sh": DARK + RUN + RUN},
+    "docs/guide/scripting.md": {
+        "cpp": """#include "client/client.h"
+#include "config/load.h"
+#include "device_client/client.h"
+void show(const trainline::devices::Event&);"""
+    },
+    "docs/operations/running.md": {"sh": DARK},
+    "docs/plugins.md": {
         "cpp": """#include "config/load.h"
 #include "device_server/server.h"
 extern int plc;
@@ -72,7 +72,7 @@ class Reader:
     """Types a page's examples into a terminal."""
 
     def __init__(self, rig, page):
-        self.given = GIVEN.get(Path(page).name, {})
+        self.given = GIVEN.get(page, {})
         self.blocks = blocks_of(page)
         self.tables = [self.given.get("toml", "")]
         self.tables += [text for kind, text in self.blocks if kind == "toml"]
@@ -156,10 +156,46 @@ class Reader:
             self.need_hall()
 
 
-PAGES = ["README.md", *(f"docs/{page.name}" for page in sorted(ROOT.glob("docs/*.md")))]
+def pages_in(folder):
+    return sorted(str(page.relative_to(ROOT)) for page in (ROOT / folder).rglob("*.md"))
+
+
+def prose_of(file):
+    return FENCE.sub("", file.read_text())
+
+
+def anchors_of(file):
+    """The names that GitHub gives to a page's headings."""
+    headings = re.findall(r"^#+ (.*)", prose_of(file), re.MULTILINE)
+    return {re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings}
+
+
+def links_of(page):
+    """Each relative link and image, as the file that it leads to and its anchor."""
+    file = ROOT / page
+    for link in re.findall(r"\]\((?!\w+:)([^)]+)\)", re.sub(r"`[^`\n]*`", "", prose_of(file))):
+        path, _, anchor = link.partition("#")
+        yield (file.parent / path).resolve() if path else file, anchor
+
+
+PAGES = ["README.md", *pages_in("docs")]
 
 
 @pytest.mark.parametrize("page", [page for page in PAGES if blocks_of(page)])
 def test_the_examples_work(rig, page):
     need_privileges()  # They use the default ports.
     Reader(rig, page).read()
+
+
+def test_every_link_resolves():
+    broken = [
+        f"{page}: {target}#{anchor}"
+        for page in [*PAGES, "CHANGELOG.md", *pages_in("journal")]
+        for target, anchor in links_of(page)
+        if not target.exists() or (anchor and anchor not in anchors_of(target))
+    ]
+    assert not broken
+
+
+def test_the_readme_links_to_every_page():
+    assert {ROOT / page for page in pages_in("docs")} <= {file for file, _ in links_of("README.md")}

@@ -1,6 +1,6 @@
 #pragma once
 
-// All that a processing stage needs (docs/writing-a-stage.md). It links against nothing.
+// All that a processing stage needs (docs/plugins.md). It links against nothing.
 
 #include <cstdint>
 #include <map>

@@ -20,8 +20,8 @@ struct FrameSums {
   bool operator==(const FrameSums&) const = default;
 };
 
-// Corrects and measures one module's frames (docs/processing.md has the arithmetic). It works on
-// one row of chips at a time, which stays in L1 cache. Every path gives the same results.
+// Corrects and measures one module's frames (docs/guide/processing.md has the arithmetic). It works
+// on one row of chips at a time, which stays in L1 cache. Every path gives the same results.
 class Corrector {
  public:
   // `stored` decides which values count as clipped, and whether common mode is subtracted.
