@@ -39,8 +39,16 @@ would pass the older value to the hardware. That is not "settings survive a rest
 | Reply once a control node holds a copy in memory | Not built. One more trip through the brokers, and no help where one power cut takes the whole hall |
 | **Two answers: applied, and then finished when it is on disk** | Chosen. Moves already have two. The shell, the console and Python's assignment wait for the second; a feedback loop need not |
 
-One thread syncs for all who wait. A failed sync is never forgotten, because Linux drops the pages and lets the next one succeed. One
-commit in a few thousand checkpoints the log and waits for the disk, and so do that server's other commands.
+One thread syncs for all who wait. A failed sync is never forgotten, because Linux drops the pages and lets the next one succeed.
+
+At first each command was committed to SQLite itself. One commit in a few thousand checkpoints the log and waits for three syncs, and so
+did that server's other commands.
+
+| Option | Result |
+|---|---|
+| Checkpoint from a second connection | Not built. Under steady writes it never catches up, so the log never restarts, and the commit that does restart it still syncs its header |
+| Hold commands in memory during a checkpoint | Not built. A crash of the process would lose applied settings |
+| **Append to a backlog file, which the syncing thread moves into SQLite** | Chosen. With every sync stalled, 5,001 commands are applied in time and survive a kill; before, one of them timed out |
 
 A lost disk still loses the settings. A copy in etcd would put every write of a setting in the log that verdicts wait on.
 
