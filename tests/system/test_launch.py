@@ -145,6 +145,17 @@ def test_down_with_a_name_stops_that_node_alone_and_for_good(rig):
     assert after["storage-1"]["state"] == "down"
 
 
+def test_further_sigterms_do_not_cut_a_shutdown_short(rig):
+    hall = start(rig, "--no-restart")
+    hall.cli("down", "control-1").ok()
+    with subprocess.Popen(hall.cli.argv("node", "control-1"), env=hall.cli.env) as node:
+        try:
+            hall.await_up()
+        finally:
+            wait_for("it to end", lambda: node.terminate() or node.poll() is not None, 60, 0.001)
+    assert node.returncode == 0
+
+
 def test_up_refuses_a_machine_that_has_no_nodes(rig):
     # The address is reserved for documentation, and nothing dials it here.
     spec = rig.spec(synthetic=True)

@@ -86,10 +86,19 @@ class ControlNode final : public NodeWrapper {
   bool draining_ = false;
 };
 
+// `down` and the supervisor each send SIGTERM, and the second must not cut the shutdown short.
+// Asio keeps its handler and its pipe for as long as any set exists, and this one always will.
+void outlast_stop_signals() {
+  static auto* const kContext = new boost::asio::io_context;
+  [[maybe_unused]] static const auto* const kSignals =
+      new boost::asio::signal_set(*kContext, SIGTERM, SIGINT);
+}
+
 void serve(SocketHost& host, Node&& role) {
   Upkeep node(host.config(), host.self(), role);
   const MetricsServer metrics(host.config(), host.self(), host, node);
   boost::asio::signal_set signals(host.context(), SIGTERM, SIGINT);
+  outlast_stop_signals();
   signals.async_wait([&host](const boost::system::error_code& error, int /*number*/) {
     if (!error) host.stop();
   });
