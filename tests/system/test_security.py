@@ -215,8 +215,14 @@ def test_runs_outlast_a_change_of_secrets_and_old_ones_are_refused(rig):
     hall.cli("init", "--secrets").ok()
     hall.start()
     expect.flawless(hall, run)
-    reply = former("run", "delete", run.run, "--yes")
-    assert reply.code == 3 and "secrets differ" in reply.err
+    for code, *words in (
+        (3, "run", "delete", run.run, "--yes"),
+        (3, "drain", "builder-1"),
+        (3, "drain", "builder-1", "--cancel"),
+        (1, "reload"),
+    ):
+        reply = former(*words)
+        assert reply.code == code and "secrets differ" in reply.text, reply
 
 
 def test_etcd_admits_only_nodes_and_metrics_any_rank(rig):

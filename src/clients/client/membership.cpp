@@ -25,6 +25,12 @@ std::vector<NodeStatus> ask_role(const Config& config, Role role, Duration patie
   return query_status(config, {.nodes = std::move(nodes), .patience = patience});
 }
 
+void refuse_if_stranger(const NodeStatus& status) {
+  if (!status.is_stranger()) return;
+  throw ClientError(Kind::refused, fmt::format("{}: {}", node_name(status.node),
+                                               status.fields["cause"].get<std::string>()));
+}
+
 NodeStatus order(const Config& config, NodeId node, std::optional<Message> message) {
   return query_status(config, {.nodes = {node}, .patience = kPatience, .order = std::move(message)})
       .front();
@@ -64,6 +70,7 @@ void refuse_if_indispensable(const Config& config, NodeId node) {
   std::size_t others = 0;
   std::vector<NodeStatus> heirs;
   for (const NodeStatus& status : ask_role(config, node.role)) {
+    if (status.node == node) refuse_if_stranger(status);
     if (status.node == node && status.says("draining")) return;
     if (status.node == node || status.says("drained")) continue;
     ++others;
@@ -84,6 +91,7 @@ void refuse_if_indispensable(const Config& config, NodeId node) {
 void set_draining(const Config& config, NodeId node, bool draining) {
   const NodeStatus status = order(config, node, Drain{draining});
   if (status.answered()) return;
+  refuse_if_stranger(status);
   throw ClientError(status.state == NodeState::down ? Kind::failed : Kind::unknown,
                     fmt::format("{} is {}", node_name(node), state_name(status.state)));
 }
@@ -100,7 +108,9 @@ ReloadReport reload_hall(const Config& config) {
     const auto fail = [&](std::string_view cause) {
       report.failures.push_back(fmt::format("{}: {}", node_name(status.node), cause));
     };
-    if (status.state == NodeState::down) {
+    if (status.is_stranger()) {
+      fail(status.fields["cause"].get<std::string>());
+    } else if (status.state == NodeState::down) {
       report.down.push_back(status.node);
     } else if (!status.answered()) {
       fail("it does not answer");

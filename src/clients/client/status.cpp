@@ -7,6 +7,10 @@
 
 namespace trainline {
 
+bool NodeStatus::is_stranger() const {
+  return fields.value("cause", "").starts_with(SocketHost::kSecretsDiffer);
+}
+
 std::vector<NodeStatus> query_status(const Config& config, const StatusOptions& options) {
   StatusProbe* listener = nullptr;
   SocketHost host(

@@ -29,6 +29,8 @@ struct NodeStatus {
   nlohmann::json fields;
 
   [[nodiscard]] bool answered() const { return fields.contains("time"); }
+  // It runs, but has other secrets than this client. Its "cause" says more.
+  [[nodiscard]] bool is_stranger() const;
   [[nodiscard]] bool says(const char* flag) const {
     return fields.value(flag, nlohmann::json()) == true;
   }

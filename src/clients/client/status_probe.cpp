@@ -89,7 +89,7 @@ NodeStatus StatusProbe::judge(NodeId node) const {
     if (exchange.refusal) {
       status.state = pid ? NodeState::starting : NodeState::down;
       fields["cause"] = *exchange.refusal;
-      if (exchange.refusal->starts_with(SocketHost::kSecretsDiffer)) {
+      if (status.is_stranger()) {
         fields["warnings"].push_back("It cannot be asked, because " + *exchange.refusal + ".");
       }
     } else {
