@@ -28,10 +28,8 @@ class GrantScheduler {
   // Grants of `unit` bytes or more are multiples of it.
   GrantScheduler(Host& host, const NetworkConfig& network, std::size_t unit)
       : host_(host),
-        far_(window(network.port_queue_bytes / 4 * 3, network.port_queue_bytes / 8, unit,
-                    host.self().role == Role::client ? kClientsWire
-                                                     : kQueuesOnWire * network.port_queue_bytes)),
-        near_(window(network.port_queue_bytes == 0 ? 0 : kNearWindow, kNearGrant, unit, 0)) {}
+        far_(far_window(host.self().role, network.port_queue_bytes, unit)),
+        near_(window(network.port_queue_bytes == 0 ? 0 : kNearWindow, kLargestGrant, unit, 0)) {}
 
   // The sender has `available` bytes of the stream. A new stream starts at `from`.
   void want(NodeId sender, const Key& key, std::uint32_t from, std::uint32_t available) {
@@ -92,12 +90,14 @@ class GrantScheduler {
  private:
   // Within one machine there is no port to protect, and small grants only cost CPU.
   static constexpr std::size_t kNearWindow = 32 << 20;
-  static constexpr std::size_t kNearGrant = 4 << 20;
+  static constexpr std::size_t kLargestGrant = 4 << 20;
   static constexpr Duration kWriteOff = 100ms;
   // Senders that all stall and wake together would put these bytes in the queue after all. That
   // costs a client little, and the beam a TCP timeout.
   static constexpr std::uint64_t kQueuesOnWire = 2;
   static constexpr std::uint64_t kClientsWire = 16 << 20;
+  // A client may be far away, on a path whose round trips are mostly much longer than its least.
+  static constexpr Duration kClientsLeeway = 25ms;
 
   struct Window {
     std::uint64_t size = 0;
@@ -139,13 +139,20 @@ class GrantScheduler {
     }
   };
 
-  static Window window(std::size_t size, std::size_t grant, std::size_t unit, std::uint64_t wire) {
+  static Window far_window(Role self, std::size_t queue, std::size_t unit) {
+    return self == Role::client
+               ? window(queue / 4 * 3, queue / 8, unit, kClientsWire, kClientsLeeway)
+               : window(queue / 4 * 3, queue / 8, unit, kQueuesOnWire * queue);
+  }
+
+  static Window window(std::size_t size, std::size_t grant, std::size_t unit, std::uint64_t wire,
+                       Duration leeway = {}) {
     if (size == 0) return {UINT64_MAX / 2, UINT32_MAX, UINT32_MAX, {UINT64_MAX / 2, 0}};
     const auto rounded = [unit](std::size_t bytes) {
-      bytes = std::clamp<std::size_t>(bytes, 1, kNearGrant);
+      bytes = std::clamp<std::size_t>(bytes, 1, kLargestGrant);
       return static_cast<std::uint32_t>(bytes >= unit ? bytes / unit * unit : bytes);
     };
-    return {size, rounded(grant), rounded(2 * grant), {size, wire}};
+    return {size, rounded(grant), rounded(2 * grant), {size, wire, leeway}};
   }
 
   template <class Send>

@@ -12,10 +12,13 @@ constexpr std::uint32_t kStream = 4 << 20;
 
 class StillHost final : public Host {
  public:
+  explicit StillHost(Role role) : id{role, 0} {}
+
   Instant time{1h};
   bool near = false;
+  NodeId id;
 
-  [[nodiscard]] NodeId self() const override { return builder_node(0); }
+  [[nodiscard]] NodeId self() const override { return id; }
   Instant now() override { return time; }
   WallTime wall() override { return {}; }
   std::uint64_t random() override { return 0; }
@@ -28,6 +31,8 @@ class StillHost final : public Host {
 class GrantSchedulerTest : public testing::Test {
  protected:
   using Scheduler = GrantScheduler<int>;
+
+  explicit GrantSchedulerTest(Role role = Role::builder) : host(role) {}
 
   void grant() {
     scheduler.grant([&](const Scheduler::Grant& grant) { granted.push_back(grant); });
@@ -65,6 +70,7 @@ TEST_F(GrantSchedulerTest, SixteenSendersShareTheQueueEvenlyAndNeverOverfillIt) 
 // Sixteen senders behind one port, whose receiver stalls for 20 ms in every `stall_every`.
 class DistantSendersTest : public GrantSchedulerTest {
  protected:
+  using GrantSchedulerTest::GrantSchedulerTest;
   static constexpr double kRate = 39e6;
   struct Outcome {
     double link_used = 0;
@@ -117,6 +123,18 @@ TEST_F(DistantSendersTest, AReceiverThatWakesDoesNotOverfillTheQueue) {
   const Outcome stalling = pull_a_train(10ms, 500ms);
   EXPECT_GT(stalling.most_in_flight, kQueue);
   EXPECT_LE(stalling.most_queued, kQueue);
+}
+
+class DistantClientTest : public DistantSendersTest {
+ protected:
+  DistantClientTest() : DistantSendersTest(Role::client) {}
+};
+
+TEST_F(DistantClientTest, ALinkWhoseRoundTripWasOnceShortIsFilled) {
+  pull_a_train(1ms);
+  const Outcome slower = pull_a_train(15ms);
+  EXPECT_GT(slower.link_used, 0.95);
+  EXPECT_LT(slower.most_in_flight, kRate * 0.05);
 }
 
 TEST_F(DistantSendersTest, AShortRoundTripGetsNoMoreThanTheQueueHolds) {
