@@ -175,6 +175,20 @@ hall of this size should have a `buffer_s` of 3 or more; that was not tried.
 In one more run I gave 144 builders the wrong ports. The 16 that were left, on two machines, saved 56 of
 220 trains. The rest were in the ledger as overload, and none was partial.
 
+## Four times the nodes, each on its own machine
+
+On another day 260 machines could be had. The model and the caps are as above, at 8363e33, with credentials.
+
+| Hall | Complete | p50 / p99 / max s | Extra attempts | CPU-s per GB: builder, front-end, storage, control | Sum |
+|---|---|---|---|---|---|
+| 16/40/8, beside the large hall's idle nodes | 150 of 150 | 0.28 / 0.32 / 0.32 | 0 | 5.31, 4.24, 3.30, 0.82 | 13.7 |
+| 64/160/32 | 150 of 150 | 1.27 / 1.53 / 1.59 | 23 | 6.53, 5.46, 3.64, 0.55 | 16.2 |
+| A builder is killed and one paused for 3 s, each 0.4 s into its train, and then a storage node is killed | 270 of 270 | 1.26 / 1.64 / 2.23 | 39 | 8.24, 5.89, 7.57, 0.67 | 22.4 |
+
+The larger hall costs 18% more, or 22% without the control nodes. The hundreds of extra attempts after a fault
+came of packing the nodes, and not of the hall's size. Every pixel was right. The last run was sealed 16 s after its
+last trigger, once the dead node's share had been rebuilt.
+
 ## Fetching
 
 A client obeys `port_queue_kib` too. With the default, `fetch` ran at about 30 MB/s over these links;

@@ -50,6 +50,7 @@ A seed tells its story only on the code and scenario of its day.
 | `AStorageNodeCutOffAsARangeCloses…` | The others rebuilt the share of a node that was back, and the run finished 20 s after its return | It is placed there again at once |
 | 12122, `ALateOneCostsNoTrainOfARunThatKeepsHits` | A late retune made builders start trains again that front-ends had let go | See [calibration.md](calibration.md) |
 | 441307, `ARestartedBuilderIsOffered…` | Front-ends passed over a silent builder for 5 s, even after it had restarted | A new link counts as speaking |
+| 3490311, `ASlowDiskIsWaitedForOnce…` | Each survey waited 2 s for the same slow disk, so a dark run of 20 files took 40 to 80 s to finish | A node that one survey did without is not waited for by the next |
 | `Overload` | It reproduced the collapse of [overload.md](overload.md), and hung on a storm of offers in the first fix | See there |
 
 ## Where the simulator itself was wrong
@@ -59,8 +60,9 @@ A seed tells its story only on the code and scenario of its day.
 - It charged ledgers and snapshots at the port speed that suits 50-byte pieces, so that one took
   seconds (seeds 2177 and 37145). They now travel free.
 - It demanded no loss when all three control nodes died within milliseconds of a start, before any
-  front-end knew of the run (seeds 42945 and 80930). That is excused for 100 ms after a request, in
-  that run alone.
+  front-end knew of the run (seeds 42945 and 80930). That is excused, in that run alone, for 100 ms
+  after a request that is not yet committed, and for 50 ms after the commit. At first it was counted only from the
+  request, but a start can wait longer than that for builders to load constants.
 - It gave a run 60 s to finish on a slow disk, however many files it had (seed 32169). Each file now
   adds 5 s, if the fault is a slow disk.
 - Its client asked for 2,600 trains at once, and overran storage's bounded queue of reads (seed
@@ -104,6 +106,7 @@ Each ran as `nice -n 19 simulate --seeds A..B --jobs 16`, in slices, on a busy 3
 | 53c9cec | 1..1,000,000 | On 60 two-core machines | 2: 540052 and 238872 |
 | 17af3c7 | 1..1,000,000 | On 72 two-core machines | 2: 412529 and 368970 |
 | 6fb9c2f | 1..1,000,000 | On 72 two-core machines | 0 |
+| 8363e33 | 1,000,001..7,000,000 | 20 min, on 30 two-core machines | 9 |
 
 The first million had 4.06 million faults in 3,215 simulated hours, and 18.2 million complete, 1.1 million
 partial and 1.8 million lost trains. Losses are allowed in storms and overloads, which are 45% of the
@@ -128,6 +131,11 @@ second verdict.
 - In 368970 a front-end came back 20 ms before a train left the buffers, and started a second attempt. Each
   attempt then had one fragment that the other could not get, and the one that lacked a healthy module won. The
   earlier candidate now wins such a tie. `ALateFrontendDoesNotCostAHealthyModule` fails on two of its five seeds without that.
+- Of the nine in six million, seven were all control nodes dying 2 to 17 ms after they had committed a start, and
+  one was the slow disk (both above). Nothing can cure the first: whoever tells the front-ends can die just before.
+- The ninth, 1473848, had 3,400 files of one train each, and rot in the last of them. The scrub reads one range
+  at a time, and had not got there within the 180 s that are allowed for rest. It passes when given 400 s. Neither
+  the limit nor the scrub was changed, so such a seed can come again.
 
-Any change to timing gives every seed a new course, so each million is a new sample. Four of the five large runs
+Any change to timing gives every seed a new course, so each million is a new sample. Most of the large runs
 found something, at about two in a million, and a clean one does not mean that nothing is left.
