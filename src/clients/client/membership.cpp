@@ -36,13 +36,30 @@ NodeStatus order(const Config& config, NodeId node, std::optional<Message> messa
       .front();
 }
 
-void refuse_to_drop_working_nodes(const Config& config) {
-  std::set<std::string> dropped;
-  for (const NodeStatus& control : ask_role(config, Role::control)) {
-    for (const std::string name : control.fields.value("in_service", nlohmann::json::array())) {
-      if (const auto node = parse_node_name(name); node && !config.has(*node)) dropped.insert(name);
-    }
+// As the control nodes last heard.
+std::set<std::string> in_service(const Config& config, Duration patience = kPatience) {
+  std::set<std::string> names;
+  for (const NodeStatus& control : ask_role(config, Role::control, patience)) {
+    names.merge(control.fields.value("in_service", std::set<std::string>()));
   }
+  return names;
+}
+
+// A reload goes by the control nodes, who hear of a drain's end with the node's next report.
+void await_out_of_service(const Config& config, NodeId node) {
+  const Instant deadline = std::chrono::steady_clock::now() + kPatience;
+  while (in_service(config, 1s).contains(node_name(node)) &&
+         std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kAskEvery / 5);
+  }
+}
+
+void refuse_to_drop_working_nodes(const Config& config) {
+  std::set<std::string> dropped = in_service(config);
+  std::erase_if(dropped, [&](const std::string& name) {
+    const auto node = parse_node_name(name);
+    return !node || config.has(*node);
+  });
   if (dropped.empty()) return;
   throw ClientError(Kind::refused,
                     fmt::format("{} lacks {}, which the hall is still using; put the count back, "
@@ -146,7 +163,7 @@ void drain_node(const Config& config, NodeId node, const Watcher& watcher) {
   for (std::uint64_t most = 0;; std::this_thread::sleep_for(kAskEvery)) {
     const NodeStatus status = order(config, node, std::nullopt);
     const Instant now = std::chrono::steady_clock::now();
-    if (status.says("drained")) return;
+    if (status.says("drained")) return await_out_of_service(config, node);
     if (status.answered()) {
       if (!status.says("draining")) throw ClientError(Kind::failed, "the drain was cancelled");
       heard = now;
