@@ -3,6 +3,7 @@
 import shutil
 import time
 from contextlib import ExitStack
+from glob import glob
 
 import expect
 import h5py
@@ -271,7 +272,7 @@ def test_run_delete_asks_first_frees_the_run_and_spares_needed_constants(rig):
     hall.cli("run", "delete", doomed.run, "--yes").ok()
     hall.cli("run", "delete", dark.run, "--yes")
     data = hall.folder / "data"
-    wait_for("its files to go", lambda: not list(data.glob(f"*/*/r{doomed.run:04}/*")))
+    wait_for("its files to go", lambda: not glob(f"*/*/r{doomed.run:04}/*", root_dir=data))
     assert hall.cli("fetch", doomed.run, hall.folder / "out").code != 0
     hall.cli("down").ok()
     hall.start()

@@ -79,8 +79,12 @@ def _compare(batch: _Batch) -> tuple[int, list[str]]:
         with h5py.File(batch.offsets, "r") as calibration:
             offset = calibration["offset"][file.module]
 
+    try:
+        stored = h5py.File(file.path, "r")
+    except OSError as error:  # Repair may have withdrawn it since its index was read.
+        return 0, [f"{file.path} does not open: {error}"]
     pixels, wrong = 0, []
-    with h5py.File(file.path, "r") as stored:
+    with stored:
         data = stored[file.dataset]
         for i, train, raw in zip(batch.entries, trains, expected, strict=True):
             try:

@@ -6,6 +6,7 @@ import signal
 import subprocess
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
+from glob import glob
 from pathlib import Path
 
 from ..history import Json
@@ -74,7 +75,9 @@ class Hall:
     def stored_files(self, run: int, without: Iterable[str] = ()) -> list[Path]:
         """The run's sealed files, where they lie on the storage nodes."""
         nodes = set(self.spec.nodes("storage")) - set(without)
-        return sorted(f for n in nodes for f in self.folders[n].glob(f"runs/r{run:04}/*.h5"))
+        folders = [self.folders[node] / f"runs/r{run:04}" for node in nodes]
+        # Unlike Path.glob, it allows a folder to vanish meanwhile.
+        return sorted(it / name for it in folders for name in glob("*.h5", root_dir=it))
 
     def close(self) -> None:
         for recording in self.recordings:
