@@ -8,7 +8,7 @@ from contextlib import contextmanager, suppress
 
 from .disks import VolatileDisk
 from .hall import Hall, OwnHall
-from .processes import precise_cpu_s, processes
+from .processes import precise_cpu_s, processes, stands_still
 from .waiting import repeating, sleep_until, wait_for
 
 
@@ -27,6 +27,8 @@ def paused(hall: Hall, *nodes: str) -> Iterator[float]:
     """Yields the time at which the nodes stopped."""
     _signal(hall, nodes, signal.SIGSTOP)
     try:
+        pids = [hall.pids[node] for node in nodes]
+        wait_for(f"{nodes} to stop", lambda: all(map(stands_still, pids)), 60, 0.001)
         yield hall.cli.note(f"pause {' '.join(nodes)}")
     finally:
         _signal(hall, nodes, signal.SIGCONT)

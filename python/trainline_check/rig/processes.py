@@ -43,14 +43,26 @@ def processes() -> Iterator[Process]:
     """All but zombies."""
     for pid in filter(str.isdigit, os.listdir("/proc")):
         try:
-            head, _, tail = Path(f"/proc/{pid}/stat").read_text(errors="replace").rpartition(")")
+            name, fields = _stat(int(pid))
         except OSError:
             continue
-        fields = tail.split()
         # A process whose first thread has ended reads as a zombie while the others still run.
         if fields[0] != "Z" or int(fields[17]) > 1:
             cpu_s = (int(fields[11]) + int(fields[12])) / _TICKS_PER_S
-            yield Process(int(pid), head.partition("(")[2], int(fields[2]), cpu_s)
+            yield Process(int(pid), name, int(fields[2]), cpu_s)
+
+
+def stands_still(pid: int) -> bool:
+    """Whether it has stopped or ended. Its threads run on until one of them takes the signal."""
+    try:
+        return _stat(pid)[1][0] in "TZ"
+    except OSError:
+        return True
+
+
+def _stat(pid: int) -> tuple[str, list[str]]:
+    head, _, tail = Path(f"/proc/{pid}/stat").read_text(errors="replace").rpartition(")")
+    return head.partition("(")[2], tail.split()
 
 
 def precise_cpu_s(pid: int) -> float:

@@ -72,7 +72,10 @@ class EtcdTest : public testing::Test {
     std::ifstream(disk(node) / "etcd.pid") >> pid;
     // It may have ended, so make sure that the number is still that of a child.
     siginfo_t info{};
-    if (pid > 0 && waitid(P_PID, pid, &info, WEXITED | WNOHANG | WNOWAIT) == 0) kill(pid, signal);
+    if (pid <= 0 || waitid(P_PID, pid, &info, WEXITED | WNOHANG | WNOWAIT) != 0) return;
+    kill(pid, signal);
+    // Its threads run on until one of them takes the signal.
+    if (signal == SIGSTOP) waitid(P_PID, pid, &info, WSTOPPED | WEXITED | WNOWAIT);
   }
   std::filesystem::path disk(unsigned node) const { return config.node_dir(control_node(node)); }
 
