@@ -79,6 +79,22 @@ TEST_P(Overload, OfStoragePortsWastesNoBytesWhenMemoryIsAmple) {
   overload(Role::storage, plan);
 }
 
+TEST_P(Overload, OfOneFrontendsPortCostsOnlyWhatItCannotCarry) {
+  Plan plan = model();
+  plan.config.network.port_queue_bytes = 256;  // As in the hall, a small part of a fragment.
+  Hall& hall = open(plan);
+  const DetectorConfig& detector = hall.config.detector;
+  const double need = std::array{1.05, 1.2, 1.5, 2.0, 4.0}.at(GetParam());
+  hall.machine(frontend_node(0)).byte_time =
+      from_seconds(need * to_seconds(detector.beat.period) / detector.shape.fragment_bytes());
+  const auto& run = start(kTrains);
+  until([&] { return run.all_decided(); });
+  rest();
+  EXPECT_GE(run.tally.complete, kTrains / need * 0.9);
+  EXPECT_EQ(run.tally.lost, 0U);
+  EXPECT_EQ(run.tally.partial, run.missing_by_module[0]);
+}
+
 INSTANTIATE_TEST_SUITE_P(Sim, Overload, kScriptSeeds);
 
 }  // namespace

@@ -82,6 +82,21 @@ def test_150_percent_of_capacity_for_60_s(rig, role, record_property):
         assert usage.peak_bytes < bounds.get(node.partition("-")[0], 1e9) + spare, node
 
 
+def test_one_slow_front_end_costs_only_what_its_link_cannot_carry(rig, record_property):
+    seconds = 30
+    hall = rig.start(apart=["frontend-0"])
+    link = CAPACITY_HZ * hall.spec.shape.fragment_bytes / PAYLOAD_SHARE
+    with rig.network.capped("frontend-0", link):
+        run = hall.record(seconds=seconds)
+        run.wait()
+    expect.sound(hall, run)
+    spoiled = run.history.with_outcome("partial", "lost")
+    assert {(row.outcome, row.missing_modules) for row in spoiled} == {("partial", (0,))}
+    share = len(run.history.with_outcome("complete")) / (CAPACITY_HZ * seconds)
+    record_property("share_of_capacity", share)
+    assert share >= 0.9
+
+
 def test_a_start_is_refused_while_an_overload_drains(rig):
     hall, link = overloadable(rig, "storage")
     with overloaded(rig, hall, "storage", link / 10):

@@ -43,6 +43,9 @@ struct Fragment {
   [[nodiscard]] bool held_by_builder() const {
     return std::ranges::any_of(claimants, [](const auto& it) { return it.second.claim.held; });
   }
+  [[nodiscard]] bool being_pulled() const {
+    return std::ranges::any_of(claimants, [](const auto& it) { return it.second.pulled > 0; });
+  }
 };
 
 }  // namespace trainline

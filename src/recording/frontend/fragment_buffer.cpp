@@ -9,7 +9,7 @@ std::size_t FragmentBuffer::memory_bytes(const DetectorConfig& detector) {
 }
 
 FragmentBuffer::FragmentBuffer(Host& host, const Config& config)
-    : host_(host), slots_(config.detector.slots()) {
+    : host_(host), slots_(config.detector.slots()), catch_up_(config.detector.buffer / 2) {
   const Bytes memory = Bytes::allocate(memory_bytes(config.detector));
   const std::size_t size = config.detector.shape.fragment_bytes();
   const std::size_t stride = memory.size() / slots_;
@@ -17,6 +17,7 @@ FragmentBuffer::FragmentBuffer(Host& host, const Config& config)
 }
 
 std::optional<Bytes> FragmentBuffer::take_slot() {
+  if (free_.size() * 4 > slots_) roomy_at_ = host_.now();
   if (free_.empty()) {
     auto victim = std::ranges::find_if(
         present_, [](const auto& entry) { return entry.second->held_by_builder(); });
@@ -27,7 +28,14 @@ std::optional<Bytes> FragmentBuffer::take_slot() {
         return entry.second->claimants.empty() && !entry.second->search.offered_to;
       });
     }
-    if (victim == present_.end() && is_alone_in_falling_behind()) victim = present_.begin();
+    if (victim == present_.end() && is_alone_in_falling_behind()) {
+      // After a pause the oldest goes, so that the gap is a single one. But if the link is too
+      // slow, that would take every fragment just before its last bytes had left.
+      const bool is_lasting = host_.now() - roomy_at_ > catch_up_;
+      victim = std::ranges::find_if(present_, [&](const auto& entry) {
+        return !is_lasting || !entry.second->being_pulled();
+      });
+    }
     if (victim == present_.end()) return std::nullopt;
     drop(victim->first, Reason::overload);
   }
@@ -78,7 +86,6 @@ bool FragmentBuffer::pressed() const {
   return waiting > 1 && waiting * 5 > slots_ * 3;
 }
 
-// As after a pause. The oldest fragment then goes, so that the gap in this module is a single one.
 bool FragmentBuffer::is_alone_in_falling_behind() const {
   return !present_.empty() && std::ranges::none_of(present_, [](const auto& entry) {
     return std::ranges::any_of(entry.second->claimants,

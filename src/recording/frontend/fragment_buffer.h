@@ -19,8 +19,8 @@ class FragmentBuffer {
   FragmentBuffer(Host& host, const Config& config);
   static std::size_t memory_bytes(const DetectorConfig& detector);
 
-  // A slot for a new fragment, evicting an old one if need be. Nothing if an overloaded hall is
-  // waiting for every fragment: other modules' bytes of those trains have been spent already.
+  // A slot for a new fragment, evicting an old one if need be. Nothing if an overload has already
+  // spent bytes on the train of every old one.
   std::optional<Bytes> take_slot();
   void return_slot(Bytes slot) { free_.push_back(std::move(slot)); }
 
@@ -46,10 +46,12 @@ class FragmentBuffer {
 
   Host& host_;
   std::size_t slots_;
+  Duration catch_up_;  // A buffer that stays nearly full for longer was not filled by a pause.
   std::vector<Bytes> free_;  // The last one freed, which may be in cache, is used first.
   Fragments fragments_;
   std::map<TrainKey, Fragment*> present_;
   std::uint64_t overflows_ = 0;
+  Instant roomy_at_{};
   Instant last_overflow_{};
 };
 
