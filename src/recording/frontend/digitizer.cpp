@@ -64,7 +64,9 @@ Duration Digitizer::advance() {
     const std::optional<TrainKey> train = next_due(newest);
     read_through_ = train ? train->train - 1 : newest;
     if (!train) break;
-    if (std::optional<Bytes> slot = buffer_.take_slot()) {
+    if (newest - train->train > buffer_.slots() / 4) late_at_ = host_.now();
+    const bool after_pause = host_.now() - late_at_ < detector_.buffer / 2;
+    if (std::optional<Bytes> slot = buffer_.take_slot(after_pause)) {
       start(*train, std::move(*slot));
     } else {
       buffer_.drop(*train, Reason::overload);

@@ -53,6 +53,7 @@ class Digitizer {
   TrainId read_through_{};
   std::optional<TrainKey> reading_;
   Instant reading_since_{};
+  Instant late_at_{};  // When it last began a readout long after the trigger.
   std::uint64_t trains_read_ = 0;
   std::uint64_t bad_readouts_ = 0;
   std::string last_fault_;

@@ -10,6 +10,7 @@ struct DispatchPolicy {
   bool second_attempts = false;  // Whether two builders may work on one train.
   bool may_be_declined = false;  // By a builder that is busy, though it has the memory.
   bool owner_first = false;      // Otherwise the builder with the fewest trains.
+  bool others_first = false;     // It waits a takeover delay for a claim that their offers bring.
 };
 
 inline constexpr DispatchPolicy kAtEase{.pressed = false,
@@ -25,5 +26,12 @@ inline constexpr DispatchPolicy kPressed{.pressed = true,
                                          .second_attempts = false,
                                          .may_be_declined = false,
                                          .owner_first = false};
+
+// The other front-ends are at ease, so an offer from this one would start a second attempt.
+inline constexpr DispatchPolicy kPressedAlone = [] {
+  DispatchPolicy policy = kPressed;
+  policy.others_first = true;
+  return policy;
+}();
 
 }  // namespace trainline

@@ -38,6 +38,7 @@ void Dispatcher::on_tick() {
     survey(fragment, now);
   }
   policy_ = buffer_.pressed() ? kPressed : kAtEase;
+  if (policy_.pressed && buffer_.is_alone_in_falling_behind()) policy_ = kPressedAlone;
   for (auto& [train, fragment] : buffer_.all()) tend(train, fragment);
 }
 
@@ -57,6 +58,7 @@ void Dispatcher::tend(TrainKey train, Fragment& fragment) {
     search.offered_to.reset();
   }
   if (!fragment.claimants.empty() && !may_take_over(fragment, now)) return;
+  if (policy_.others_first && now - fragment.since < takeover_) return;
   if (now >= search.resume_at) offer_to_next(train, fragment, now);
 }
 

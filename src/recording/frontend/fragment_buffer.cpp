@@ -9,15 +9,14 @@ std::size_t FragmentBuffer::memory_bytes(const DetectorConfig& detector) {
 }
 
 FragmentBuffer::FragmentBuffer(Host& host, const Config& config)
-    : host_(host), slots_(config.detector.slots()), catch_up_(config.detector.buffer / 2) {
+    : host_(host), slots_(config.detector.slots()) {
   const Bytes memory = Bytes::allocate(memory_bytes(config.detector));
   const std::size_t size = config.detector.shape.fragment_bytes();
   const std::size_t stride = memory.size() / slots_;
   for (std::size_t slot = slots_; slot-- > 0;) free_.push_back(memory.slice(slot * stride, size));
 }
 
-std::optional<Bytes> FragmentBuffer::take_slot() {
-  if (free_.size() * 4 > slots_) roomy_at_ = host_.now();
+std::optional<Bytes> FragmentBuffer::take_slot(bool after_pause) {
   if (free_.empty()) {
     auto victim = std::ranges::find_if(
         present_, [](const auto& entry) { return entry.second->held_by_builder(); });
@@ -31,9 +30,8 @@ std::optional<Bytes> FragmentBuffer::take_slot() {
     if (victim == present_.end() && is_alone_in_falling_behind()) {
       // After a pause the oldest goes, so that the gap is a single one. But if the link is too
       // slow, that would take every fragment just before its last bytes had left.
-      const bool is_lasting = host_.now() - roomy_at_ > catch_up_;
       victim = std::ranges::find_if(present_, [&](const auto& entry) {
-        return !is_lasting || !entry.second->being_pulled();
+        return after_pause || !entry.second->being_pulled();
       });
     }
     if (victim == present_.end()) return std::nullopt;

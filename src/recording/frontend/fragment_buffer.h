@@ -21,7 +21,7 @@ class FragmentBuffer {
 
   // A slot for a new fragment, evicting an old one if need be. Nothing if an overload has already
   // spent bytes on the train of every old one.
-  std::optional<Bytes> take_slot();
+  std::optional<Bytes> take_slot(bool after_pause);
   void return_slot(Bytes slot) { free_.push_back(std::move(slot)); }
 
   Fragment& fill(TrainKey train, Bytes slot, std::vector<std::uint32_t> frame_sums);
@@ -35,23 +35,22 @@ class FragmentBuffer {
 
   // Whether most slots hold fragments that no builder has yet.
   [[nodiscard]] bool pressed() const;
+  // No builder says that most front-ends are pressed.
+  [[nodiscard]] bool is_alone_in_falling_behind() const;
   [[nodiscard]] std::size_t slots() const { return slots_; }
   [[nodiscard]] std::size_t free_slots() const { return free_.size(); }
   [[nodiscard]] std::uint64_t overflows() const { return overflows_; }
   [[nodiscard]] Instant last_overflow() const { return last_overflow_; }
 
  private:
-  [[nodiscard]] bool is_alone_in_falling_behind() const;
   void vacate(TrainKey train, Fragment& fragment);
 
   Host& host_;
   std::size_t slots_;
-  Duration catch_up_;  // A buffer that stays nearly full for longer was not filled by a pause.
   std::vector<Bytes> free_;  // The last one freed, which may be in cache, is used first.
   Fragments fragments_;
   std::map<TrainKey, Fragment*> present_;
   std::uint64_t overflows_ = 0;
-  Instant roomy_at_{};
   Instant last_overflow_{};
 };
 
