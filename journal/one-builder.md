@@ -56,7 +56,11 @@ loop is then about half idle, and nothing is dropped, but the link is not full; 
 
 ## The 100 Hz test at full fragments
 
-The test uses a tenth of the frames, because 352 × 64 × 64 at 100 Hz is 4.6 GB/s. One try at that size, with
-5 builders on tmpfs and only the front-end that is cut off behind a veth, failed: of 500 trains, 198 lacked that
-front-end's module and 6 were shed. The first of them came before the cut, so that link was probably behind
-already. I did not measure that, nor how long the cut lasted.
+The test uses a tenth of the frames, because 352 × 64 × 64 at 100 Hz is 4.6 GB/s. The first try at that size, with
+5 builders on tmpfs and the front-end that is cut off behind a veth, spoiled 204 of 500 trains. That veth barely
+carries the module: with no cut, the p99 was 1.4 s. A cut of 1.3 s then filled the buffer, the link could never catch
+up, and about 250 trains lacked the module. So many should not have, which led to
+[a fix](overload.md#one-slow-front-end).
+
+The whole-size test therefore pauses the front-end, on loopback. It passed five times in five at a load of 30 to 50,
+with the slowest train at 1.4 to 1.8 s.

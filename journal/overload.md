@@ -50,6 +50,28 @@ core was 99% busy, 1,255 of 2,400 trains were complete, none was partial, and 98
 belonged to saved trains. That run gives no share of capacity: on a shared machine the cost of a train
 varied from 37 to 53 ms between runs. Builders began 5,685 attempts, of which most stood down at once.
 
+## One slow front-end
+
+A front-end that alone falls behind evicted its oldest fragment, so that a pause would leave a single gap. If its link
+is too slow, the oldest is always the one that is nearly sent. Every test had slowed all front-ends, or none.
+
+Share of that link's capacity that ended in saved trains. Over 100% is the buffer draining after the run.
+
+| Change | Simulator: 105%, 150% and 400% of capacity | Real processes at 150%: small; hall |
+|---|---|---|
+| Evict the oldest | 36%, 9%, 13% | 17% (hall) |
+| Spare fragments that are being pulled, once overflows have lasted 1 s | 85%, 99%, 103% | |
+| The same, once the buffer has been nearly full for 1 s | 102%, 100%, 106% | 83%; 102% |
+| The same, unless a readout was late in the last second; and offer to the owner | 102%, 88%, 94% | 88% to 91% |
+| **Instead of offering, wait 0.3 s for the claim that the others' offers bring** | 102%, 103%, 107% | 107% |
+
+The first two ways of telling a slow link from a pause guessed at it from the buffer, and each guess started again
+whenever the buffer had a good moment. The digitizer knows, since only a pause makes its readouts late. The last row's
+waste was second attempts: the slow front-end's offers arrived a second late, and at other builders than the rest had chosen.
+
+Sparing pulled fragments after a pause too would cost 2, 4 and 9 trains for pauses of 1.5, 1.7 and 1.9 s on capped links,
+against 5, 8 and 11, but scattered among trains that came after it. The single gap was kept.
+
 ## What is left
 
 The share of capacity falls as the builders' own links get slower.

@@ -194,8 +194,20 @@ last trigger, once the dead node's share had been rebuilt.
 A client obeys `port_queue_kib` too. With the default, `fetch` ran at about 30 MB/s over these links;
 with 8192 in the client's copy of the file, at 220 to 250 MB/s.
 
-With the growing window, the default gives about 70 MB/s. I did not find what holds it there. The first
-such `fetch` of a healthy run failed with "no readable copy". A piece that waited its turn on a slow link
+With the growing window, the default gave 25 to 110 MB/s, depending on the machines. The gauge allows only for the
+least round trip that it has seen, and most are several times that.
+
+| A client's window | `fetch` of 1.15 GB (MB/s) | Slowest train meanwhile, against 0.9 to 1.2 s |
+|---|---|---|
+| As a builder's | 109, 87, 91 | 0.9 to 1.1 s |
+| `port_queue_kib = 8192` | | 15 s. A storage node's grants to builders wait behind its own data |
+| Plus what the link passes in 25 ms | 203, 211, 218 | Rising to 1.5 s in 16 s |
+| **The same, but only while no run is open** | As the third | As the first |
+
+The last row was not timed apart. A large fixed window would also have made surveys time out on a slow link. Through
+one 1 Gbit/s port with a 256 KB queue, the first and third both gave 117 MB/s; the third dropped 2,300 packets.
+
+The first `fetch` with a growing window of a healthy run failed with "no readable copy". A piece that waited its turn on a slow link
 was given up after a few seconds. Patience now counts from when the peer was last heard, and it passes.
 
 ## A front-end's pause, on capped links

@@ -28,8 +28,13 @@ class GrantScheduler {
   // Grants of `unit` bytes or more are multiples of it.
   GrantScheduler(Host& host, const NetworkConfig& network, std::size_t unit)
       : host_(host),
-        far_(far_window(host.self().role, network.port_queue_bytes, unit)),
+        far_(window(network.port_queue_bytes / 4 * 3, network.port_queue_bytes / 8, unit,
+                    host.self().role == Role::client ? kClientsWire
+                                                     : kQueuesOnWire * network.port_queue_bytes)),
         near_(window(network.port_queue_bytes == 0 ? 0 : kNearWindow, kLargestGrant, unit, 0)) {}
+
+  // Lets bytes queue for this long on their way, to fill a path whose round trips vary.
+  void set_leeway(Duration leeway) { far_.gauge.set_leeway(leeway); }
 
   // The sender has `available` bytes of the stream. A new stream starts at `from`.
   void want(NodeId sender, const Key& key, std::uint32_t from, std::uint32_t available) {
@@ -96,8 +101,6 @@ class GrantScheduler {
   // costs a client little, and the beam a TCP timeout.
   static constexpr std::uint64_t kQueuesOnWire = 2;
   static constexpr std::uint64_t kClientsWire = 16 << 20;
-  // A client may be far away, on a path whose round trips are mostly much longer than its least.
-  static constexpr Duration kClientsLeeway = 25ms;
 
   struct Window {
     std::uint64_t size = 0;
@@ -139,20 +142,13 @@ class GrantScheduler {
     }
   };
 
-  static Window far_window(Role self, std::size_t queue, std::size_t unit) {
-    return self == Role::client
-               ? window(queue / 4 * 3, queue / 8, unit, kClientsWire, kClientsLeeway)
-               : window(queue / 4 * 3, queue / 8, unit, kQueuesOnWire * queue);
-  }
-
-  static Window window(std::size_t size, std::size_t grant, std::size_t unit, std::uint64_t wire,
-                       Duration leeway = {}) {
+  static Window window(std::size_t size, std::size_t grant, std::size_t unit, std::uint64_t wire) {
     if (size == 0) return {UINT64_MAX / 2, UINT32_MAX, UINT32_MAX, {UINT64_MAX / 2, 0}};
     const auto rounded = [unit](std::size_t bytes) {
       bytes = std::clamp<std::size_t>(bytes, 1, kLargestGrant);
       return static_cast<std::uint32_t>(bytes >= unit ? bytes / unit * unit : bytes);
     };
-    return {size, rounded(grant), rounded(2 * grant), {size, wire, leeway}};
+    return {size, rounded(grant), rounded(2 * grant), {size, wire}};
   }
 
   template <class Send>

@@ -13,21 +13,21 @@ namespace trainline {
 // learns how much more, erring low, and paces those grants so that they do not arrive at once.
 class PortGauge {
  public:
-  // Where dropped packets do little harm, what the port passes in `leeway` also counts as room.
-  PortGauge(std::uint64_t room, std::uint64_t most_on_wire, Duration leeway = {})
-      : least_room_(static_cast<double>(room)),
-        most_on_wire_(static_cast<double>(most_on_wire)),
-        leeway_(leeway) {}
+  PortGauge(std::uint64_t room, std::uint64_t most_on_wire)
+      : least_room_(static_cast<double>(room)), most_on_wire_(static_cast<double>(most_on_wire)) {}
+
+  // Where a queue does little harm, what the port passes in this time also counts as room.
+  void set_leeway(Duration leeway) { leeway_ = leeway; }
 
   // Call before each round of grants, with the bytes that may yet reach the port.
   void update(Instant now, std::uint64_t in_flight) {
+    room_ = std::max(least_room_, std::min(rate_ * to_seconds(leeway_), most_on_wire_));
     in_flight_ = static_cast<double>(in_flight);
     const double drained = kGain * rate_ * to_seconds(now - updated_);
     queued_ = std::clamp(queued_ - drained, 0.0, in_flight_);
     updated_ = now;
     if (sampled_ < kWindowsPerSample * (room_ + on_wire(0)) || now == sample_began_) return;
     rate_ = std::max(rate_ * kDecay, sampled_ / to_seconds(now - sample_began_));
-    room_ = std::max(least_room_, std::min(rate_ * to_seconds(leeway_), most_on_wire_));
     sample_began_ = now;
     trip_before_ = std::exchange(trip_in_sample_, 1s);
     sampled_ = -in_flight_;  // Those bytes may be in a socket's buffer already.
@@ -66,7 +66,7 @@ class PortGauge {
 
   double least_room_;
   double most_on_wire_;
-  Duration leeway_;
+  Duration leeway_{};
   double room_ = least_room_;
   double rate_ = 0;  // In bytes a second, which the port has been seen to pass.
   Duration least_trip_ = 1s;

@@ -131,6 +131,7 @@ class DistantClientTest : public DistantSendersTest {
 };
 
 TEST_F(DistantClientTest, ALinkWhoseRoundTripWasOnceShortIsFilled) {
+  scheduler.set_leeway(25ms);
   pull_a_train(1ms);
   const Outcome slower = pull_a_train(15ms);
   EXPECT_GT(slower.link_used, 0.95);
