@@ -4,9 +4,22 @@ import dataclasses
 import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from statistics import median
 
 from ..history import Json, Shape
 from .usage import Usage
+
+_MOST_P50_S = 2.0
+_MOST_GROWTH_S = 0.5
+_DERIVED = (
+    "input_gb",
+    "input_gb_per_s",
+    "cpu_s_per_gb",
+    "peak_bytes",
+    "growth_s",
+    "lossless",
+    "kept_up",
+)
 
 
 @dataclass(frozen=True)
@@ -37,9 +50,9 @@ class Figures:
     lost: int
     roles: dict[str, Usage]  # Without the source's CPU time.
     source_cpu_s: float
-    trigger_to_saved: Latency | None
-    pixels_checked: int
-    violations: list[str]
+    saved_after_s: list[float]  # From each saved train's trigger, in train order.
+    pixels_checked: int = 0
+    violations: list[str] = field(default_factory=list)
     details: dict[str, float] = field(default_factory=dict)  # Each name ends in its unit.
 
     @property
@@ -63,12 +76,34 @@ class Figures:
         return sum(usage.peak_bytes for usage in self.roles.values())
 
     @property
+    def trigger_to_saved(self) -> Latency | None:
+        return Latency.of(self.saved_after_s)
+
+    @property
+    def growth_s(self) -> float:
+        """Of the median time to saved, from the first tenth of the trains to the last."""
+        times = self.saved_after_s or [0.0]
+        tenth = max(1, len(times) // 10)
+        return median(times[-tenth:]) - median(times[:tenth])
+
+    @property
     def lossless(self) -> bool:
         return self.complete == self.trains and not self.violations
 
+    @property
+    def kept_up(self) -> bool:
+        """Memory can hide too high a rate for the length of a run, but the time to saved grows."""
+        times = self.trigger_to_saved
+        flat = times is not None and times.p50 <= _MOST_P50_S and self.growth_s <= _MOST_GROWTH_S
+        return self.lossless and flat
+
     def as_json(self) -> Json:
-        derived = ("input_gb", "input_gb_per_s", "cpu_s_per_gb", "peak_bytes", "lossless")
-        return dataclasses.asdict(self) | {name: getattr(self, name) for name in derived}
+        times = self.trigger_to_saved
+        return (
+            dataclasses.asdict(self)
+            | {name: getattr(self, name) for name in _DERIVED}
+            | {"trigger_to_saved": dataclasses.asdict(times) if times else None}
+        )
 
     def __str__(self) -> str:
         shape, gb = self.shape, self.input_gb
@@ -89,6 +124,8 @@ class Figures:
                 f"input:            {self.input_gb_per_s:.3f} GB/s",
                 f"peak memory:      {_peak_gb(self.peak_bytes)} GB",
                 f"trigger to saved: {self.trigger_to_saved or 'nothing was saved'}",
+                f"kept up:          {'yes' if self.kept_up else 'no'};"
+                f" the time to saved grew by {self.growth_s:.3f} s",
                 f"cost:             {self.cpu_s_per_gb:.3f} CPU-s per GB, without the source",
             ]
         )

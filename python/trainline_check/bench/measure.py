@@ -4,9 +4,8 @@ import os
 import tempfile
 import time
 from contextlib import closing, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
-from statistics import median
 
 import h5py
 
@@ -19,11 +18,12 @@ from ..rig.namespaces import own_ports
 from ..rig.recorder import Recording
 from ..rig.spec import HallSpec
 from ..rig.waiting import wait_for
-from .figures import Figures, Latency
+from .figures import Figures
 from .usage import UsageMeter, role_of
 
 _PAUSE_S = 3
 DARK_TRAINS = 32
+CHECKS = ("always", "if-kept-up", "never")
 
 
 @dataclass(frozen=True)
@@ -35,6 +35,10 @@ class Workload:
     dark_trains: int = DARK_TRAINS
     fetch_dir: Path | None = None  # Or else data_dir.
     warm_up_trains: int = 0  # Recorded first, and not timed.
+    check: str = "always"  # When pixels are read back: one of CHECKS.
+
+    def checks(self, figures: Figures) -> bool:
+        return self.check == "always" or (self.check == "if-kept-up" and figures.kept_up)
 
     def __str__(self) -> str:
         spec = self.spec
@@ -62,6 +66,23 @@ def measure_hall(work: Workload) -> Figures:
         roles = meter.totals(role_of)
         roles["frontend"].cpu_s -= source_cpu_s
 
+        rows = (row for _, row in sorted(run.history.heard().items()))
+        complete, partial, lost = (totals[outcome] for outcome in OUTCOMES)
+        figures = Figures(
+            shape=work.spec.shape,
+            rate_hz=work.spec.rate_hz,
+            setup=str(work),
+            complete=complete,
+            partial=partial,
+            lost=lost,
+            roles=roles,
+            source_cpu_s=source_cpu_s,
+            saved_after_s=[row.latency_s for row in rows if row.saved],
+            details=_times(run) | warm_up,
+        )
+        if not work.checks(figures):
+            return figures
+
         on_disk = _bytes_on_disk(hall, run)
         # A fetch to tmpfs needs their memory.
         idle = hall.spec.nodes("frontend", "builder")
@@ -77,24 +98,12 @@ def measure_hall(work: Workload) -> Figures:
         speeds = {"fetch_gb_per_s": compressed / 1e9 / fetch_s}
         if verified:  # After a fault, repair may still be under way.
             speeds["verify_gb_per_s"] = on_disk / 1e9 / verify_s
-        saved = [row for row in run.history.heard().values() if row.saved]
-        complete, partial, lost = (totals[outcome] for outcome in OUTCOMES)
-        return Figures(
-            shape=work.spec.shape,
-            rate_hz=work.spec.rate_hz,
-            setup=str(work),
-            complete=complete,
-            partial=partial,
-            lost=lost,
-            roles=roles,
-            source_cpu_s=source_cpu_s,
-            trigger_to_saved=Latency.of(row.latency_s for row in saved),
+        sizes = _sizes(2 * judgement.pixels_checked, compressed, on_disk)
+        return replace(
+            figures,
             pixels_checked=judgement.pixels_checked,
             violations=[str(violation) for violation in judgement.violations],
-            details=_sizes(2 * judgement.pixels_checked, compressed, on_disk)
-            | _times(run)
-            | speeds
-            | warm_up,
+            details=sizes | figures.details | speeds,
         )
 
 
@@ -158,10 +167,7 @@ def _sizes(raw: int, compressed: int, on_disk: int) -> dict[str, float]:
 
 def _times(run: Recording) -> dict[str, float]:
     assert run.sealed_at is not None
-    latencies = [row.latency_s for _, row in sorted(run.history.heard().items())]
-    tenth = max(1, len(latencies) // 10)
     return {
-        "latency_growth_s": median(latencies[-tenth:]) - median(latencies[:tenth]),
         "run_start_to_first_trigger_s": run.trigger_of(run.first) - run.asked_at,
         "run_start_to_first_verdict_s": min(row.heard_at for row in run.history.heard().values())
         - run.asked_at,

@@ -11,12 +11,13 @@ import tempfile
 import time
 from collections import defaultdict
 from contextlib import closing
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
 from ..rig.namespaces import own_ports
 from ..rig.waiting import sleep_until
-from .figures import Figures, Latency
+from .figures import Figures
 from .measure import Workload
 from .peer_pipeline import Node, PeerProgram, Pipeline
 from .record import make_parser, run_benchmark
@@ -63,17 +64,9 @@ def measure(program: PeerProgram, work: Workload) -> Figures:
         source_cpu_s = sum(float(node.await_word(f"sent-{first}")[0]) for node in frontends)
         roles = meter.totals(role_of)
         roles["frontend"].cpu_s -= source_cpu_s
-        for node in [*frontends, *builders]:
-            node.kill()
-        for node in writers:
-            node.finish()
-
-        pixels, stored_bytes, violations = _check(
-            pipeline.start("check", modules, room), origin, saved_at
-        )
         whole = {train: at for train, at in saved_at.items() if len(at) == modules}
         nodes_text = f"{spec.builders} builders, {spec.storage} writers"
-        return Figures(
+        figures = Figures(
             shape=spec.shape,
             rate_hz=spec.rate_hz,
             setup=f"the peer: {nodes_text}; {work.seconds:g} s; fault: {work.fault or 'none'}",
@@ -82,9 +75,22 @@ def measure(program: PeerProgram, work: Workload) -> Figures:
             lost=count - len(saved_at),
             roles=roles,
             source_cpu_s=source_cpu_s,
-            trigger_to_saved=Latency.of(
-                max(at.values()) - train * period_s for train, at in saved_at.items()
-            ),
+            saved_after_s=[
+                max(at.values()) - train * period_s for train, at in sorted(saved_at.items())
+            ],
+        )
+        if not work.checks(figures):
+            return figures
+
+        for node in [*frontends, *builders]:
+            node.kill()
+        for node in writers:
+            node.finish()
+        pixels, stored_bytes, violations = _check(
+            pipeline.start("check", modules, room), origin, saved_at
+        )
+        return replace(
+            figures,
             pixels_checked=pixels,
             violations=violations,
             details={

@@ -15,7 +15,7 @@ from ..rig.client import CommandError
 from ..rig.replay_input import write_replay
 from ..rig.spec import HallSpec
 from .figures import Figures
-from .measure import DARK_TRAINS, Workload, measure_hall
+from .measure import CHECKS, DARK_TRAINS, Workload, measure_hall
 from .search import highest_rate
 
 _FAULTS = [f"{a}-{role}" for a in ("kill", "pause") for role in ("builder", "storage", "control")]
@@ -49,6 +49,7 @@ def make_parser(prog: str, description: str, faults: list[str]) -> argparse.Argu
     add("--source", choices=["synthetic", "replay"], default="synthetic", help="of frames")
     add("--fault", choices=faults, help="strikes one node in mid-run; a pause lasts 3 s")
     add("--search", action="store_true", help="find the highest --rate that it keeps up with")
+    add("--check", choices=CHECKS, default="always", help="when to read back every pixel")
     add("--data-dir", type=Path, default=Path(tempfile.gettempdir()), help="the disk to write to")
     add("--fetch-dir", type=Path, help="another disk for the copy that is checked")
     add("--dark-trains", type=int, default=DARK_TRAINS, help="length of the dark run")
@@ -68,22 +69,20 @@ def _search(work: Workload, measure: Measure) -> Figures | None:
             return None
         if figures.violations:
             sys.exit(f"{figures}\n\nAt {rate:g} Hz a promise was broken, so the search stops.")
-        keeps_up = _keeps_up(figures, work.spec.buffer_s)
-        outcome = f"{figures.complete} of {figures.trains} complete"
-        print(f"{rate:g} Hz: {outcome}{'' if keeps_up else ', falling behind'}", file=sys.stderr)
-        return figures if figures.lossless and keeps_up else None
+        outcome = "kept up" if figures.kept_up else "fell behind"
+        print(
+            f"{rate:g} Hz: {outcome}, {figures.complete} of {figures.trains} complete",
+            file=sys.stderr,
+        )
+        return figures if figures.kept_up else None
 
     return highest_rate(attempt, work.spec.rate_hz)
 
 
-def _keeps_up(figures: Figures, buffer_s: float) -> bool:
-    """Memory can hide a rate that is too high for the length of a run, but latency shows it."""
-    latency, growth_s = figures.trigger_to_saved, figures.details.get("latency_growth_s", 0)
-    return latency is not None and latency.p50 <= buffer_s and growth_s <= buffer_s / 4
-
-
 def _require_room(work: Workload) -> None:
-    share = _STORED_PER_INPUT + (0 if work.fetch_dir else _FETCHED_PER_INPUT)
+    share = _STORED_PER_INPUT + (
+        0 if work.fetch_dir or work.check == "never" else _FETCHED_PER_INPUT
+    )
     trains = max(work.spec.rate_hz * work.seconds, work.warm_up_trains) * share + work.dark_trains
     needed = work.spec.shape.train_bytes * trains
     if needed > (free := shutil.disk_usage(work.data_dir).free):
@@ -114,6 +113,7 @@ def _run(options: argparse.Namespace, folder: Path, measure: Measure) -> Figures
         options.dark_trains,
         options.fetch_dir,
         options.warm_up_trains,
+        options.check,
     )
     _require_room(work)
     return _search(work, measure) if options.search else measure(work)

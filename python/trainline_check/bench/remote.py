@@ -69,7 +69,7 @@ def measure_run(hall: Hall, seconds: float, processing: str, folder: Path) -> Fi
     fetch_s = time.monotonic() - began
     judgement = judge_run(run.history, hall.truth, folder)
     wait_for("`verify` to pass", lambda: run.verified() or None, _RECOVERY_S, 2)
-    saved = [row.latency_s for row in run.history.heard().values() if row.saved]
+    saved = [row.latency_s for _, row in sorted(run.history.heard().items()) if row.saved]
     complete, partial, lost = (totals[outcome] for outcome in OUTCOMES)
     return Figures(
         shape=hall.spec.shape,
@@ -80,7 +80,7 @@ def measure_run(hall: Hall, seconds: float, processing: str, folder: Path) -> Fi
         lost=lost,
         roles=roles,
         source_cpu_s=source_cpu_s,
-        trigger_to_saved=Latency.of(saved),
+        saved_after_s=saved,
         pixels_checked=judgement.pixels_checked,
         violations=[str(violation) for violation in judgement.violations],
         details={
