@@ -193,8 +193,7 @@ void parity_16_plus_3(benchmark::State& state, SimdPath path, bool cached) {
   std::iota(matrix.begin(), matrix.end(), 2);
   const std::size_t step = cached ? 32 << 10 : longest;
   for (auto _ : state) {
-    for (std::size_t at = 0; at < longest; at += step)
-      multiply(path, matrix, pieces, rows, 0, step);
+    for (std::size_t at = 0; at < longest; at += step) multiply(path, matrix, pieces, rows, step);
   }
   count_fragments(state, pieces.size());
 }

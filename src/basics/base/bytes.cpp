@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <array>
-#include <atomic>
 #include <bit>
 #include <chrono>
 #include <cstdint>
@@ -26,6 +25,8 @@ constexpr std::size_t kHugeFrom = 4 * kHugePage;
 // and the most recently freed buffer, which is the likeliest to be in cache, goes out first.
 class Recycler {
  public:
+  explicit Recycler(bool huge_pages) : huge_pages_(huge_pages) {}
+
   std::byte* take(std::size_t size) {
     {
       const std::scoped_lock lock(mutex_);
@@ -40,7 +41,7 @@ class Recycler {
     void* mapped = mmap(nullptr, size, PROT_READ | PROT_WRITE,
                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
     if (mapped == MAP_FAILED) throw std::bad_alloc();
-    if (size >= huge_from_) madvise(mapped, size, MADV_HUGEPAGE);
+    if (huge_pages_) madvise(mapped, size, MADV_HUGEPAGE);
     return static_cast<std::byte*>(mapped);
   }
 
@@ -53,8 +54,6 @@ class Recycler {
     const std::scoped_lock lock(mutex_);
     list_for(size).kept += count;
   }
-
-  void prefer_huge_pages() { huge_from_ = kHugePage; }
 
   void trim() {
     std::vector<std::span<std::byte>> idle;
@@ -79,19 +78,25 @@ class Recycler {
   };
   FreeList& list_for(std::size_t size) { return lists_[std::countr_zero(size)]; }
 
-  std::atomic<std::size_t> huge_from_ = kHugeFrom;
+  const bool huge_pages_;
   std::mutex mutex_;
   std::array<FreeList, 64> lists_;
 };
 
-Recycler& recycler() {
-  static auto* const instance = new Recycler;  // Outlives buffers that static objects hold.
-  return *instance;
+Recycler& recycler(bool huge_pages) {
+  // They outlive buffers that static objects hold.
+  static auto* const small = new Recycler(false);
+  static auto* const huge = new Recycler(true);
+  return huge_pages ? *huge : *small;
+}
+
+Recycler& recycler_for(std::size_t size, Bytes::Use use) {
+  return recycler(size >= (use == Bytes::Use::direct_io ? kHugePage : kHugeFrom));
 }
 
 }  // namespace
 
-Bytes Bytes::allocate(std::size_t size) {
+Bytes Bytes::allocate(std::size_t size, Use use) {
   if (size == 0) return {};
   if (size < kRecycleFrom) {
     const std::align_val_t alignment{size < kPage ? 64 : kPage};
@@ -100,8 +105,8 @@ Bytes Bytes::allocate(std::size_t size) {
             size};
   }
   const std::size_t rounded = std::bit_ceil(size);
-  return {{recycler().take(rounded),
-           [rounded](std::byte* buffer) { recycler().give(buffer, rounded); }},
+  Recycler& home = recycler_for(rounded, use);
+  return {{home.take(rounded), [&home, rounded](std::byte* buffer) { home.give(buffer, rounded); }},
           size};
 }
 
@@ -111,7 +116,7 @@ Bytes Bytes::copy_of(std::span<const std::byte> bytes) {
   return copy;
 }
 
-void keep_buffers_ready(std::size_t count, std::size_t size, std::size_t used) {
+void keep_buffers_ready(std::size_t count, std::size_t size, std::size_t used, Bytes::Use use) {
   constexpr std::size_t kStep = 16 * kHugePage;
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(5);
   const auto may_go_on = [deadline] {
@@ -122,16 +127,17 @@ void keep_buffers_ready(std::size_t count, std::size_t size, std::size_t used) {
   if (size < kRecycleFrom) return;
   std::vector<Bytes> buffers;
   while (buffers.size() < count && may_go_on()) {
-    std::byte* data = buffers.emplace_back(Bytes::allocate(size)).data();
+    std::byte* data = buffers.emplace_back(Bytes::allocate(size, use)).data();
     for (std::size_t done = 0; done < used && may_go_on(); done += kStep) {
       madvise(data + done, std::min(kStep, used - done), MADV_POPULATE_WRITE);
     }
   }
-  recycler().keep(count, std::bit_ceil(size));
+  const std::size_t rounded = std::bit_ceil(size);
+  recycler_for(rounded, use).keep(count, rounded);
 }
 
-void prefer_huge_pages() { recycler().prefer_huge_pages(); }
-
-void trim_recycled_buffers() { recycler().trim(); }
+void trim_recycled_buffers() {
+  for (const bool huge_pages : {false, true}) recycler(huge_pages).trim();
+}
 
 }  // namespace trainline

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <span>
 #include <string_view>
@@ -15,11 +16,15 @@ class Bytes {
  public:
   static constexpr std::size_t kPage = 4096;
 
+  // Direct I/O on small pages is split into more requests, and keeps the disk busy for longer. So a
+  // buffer for it gets huge pages as soon as it can fill one. Others must be much larger.
+  enum class Use : std::uint8_t { memory, direct_io };
+
   Bytes() = default;
   Bytes(std::shared_ptr<std::byte> data, std::size_t size) : data_(std::move(data)), size_(size) {}
 
   // Uninitialised. Buffers of a page or more are page-aligned, and large ones are recycled.
-  static Bytes allocate(std::size_t size);
+  static Bytes allocate(std::size_t size, Use use = Use::memory);
   static Bytes copy_of(std::span<const std::byte> bytes);
   static Bytes copy_of(std::string_view text) { return copy_of(std::as_bytes(std::span(text))); }
 
@@ -43,11 +48,8 @@ class Bytes {
 // Has `count` buffers of `size` waiting, with their first `used` bytes already in memory, and never
 // trims them. A page's first touch costs up to ten times as much as building a train in it. Stops
 // early if that takes long, or if the machine is short of memory.
-void keep_buffers_ready(std::size_t count, std::size_t size, std::size_t used);
-
-// Every later buffer that can fill a huge page gets huge pages. Direct I/O on small pages is split
-// into more requests, and keeps the disk busy for longer.
-void prefer_huge_pages();
+void keep_buffers_ready(std::size_t count, std::size_t size, std::size_t used,
+                        Bytes::Use use = Bytes::Use::memory);
 
 // Gives back to the system the recycled buffers that nobody has needed since the last call.
 void trim_recycled_buffers();

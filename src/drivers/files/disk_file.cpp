@@ -60,7 +60,7 @@ FileStamp DiskFile::stamp() const {
 Bytes DiskFile::read(std::uint64_t offset, std::size_t size) const {
   if (size == 0) return {};
   const std::uint64_t begin = page_floor(offset);
-  const Bytes pages = Bytes::allocate(page_ceil(offset + size) - begin);
+  const Bytes pages = Bytes::allocate(page_ceil(offset + size) - begin, Bytes::Use::direct_io);
   std::size_t done = 0;
   while (done < pages.size() && done % kPage == 0) {
     const ssize_t count = ::pread(descriptor_.get(), pages.data() + done, pages.size() - done,
@@ -117,7 +117,7 @@ bool DiskFile::try_lock() {
 }
 
 Bytes zeroed_pages(std::size_t size) {
-  Bytes pages = Bytes::allocate(page_ceil(size));
+  Bytes pages = Bytes::allocate(page_ceil(size), Bytes::Use::direct_io);
   std::ranges::fill(pages.span(), std::byte{});
   return pages;
 }

@@ -76,7 +76,7 @@ class Batch {
   void copy_staged() {
     if (staged_.empty()) return;
     const std::uint64_t begin = page_floor(staged_.front().first);
-    const Bytes pages = Bytes::allocate(page_ceil(offset_) - begin);
+    const Bytes pages = Bytes::allocate(page_ceil(offset_) - begin, Bytes::Use::direct_io);
     std::byte* next = pages.data();
     for (const auto& [offset, bytes] : staged_) {
       std::byte* const place = pages.data() + (offset - begin);

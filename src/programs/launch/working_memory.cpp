@@ -27,9 +27,8 @@ void ready_working_memory(const Config& config, Role role) {
     keep_buffers_ready(shape.modules, PieceWriter::buffer_bytes(shape), usual);
     keep_buffers_ready(parity_rows(run, run.storage), usual, usual);
   } else if (role == Role::storage) {
-    prefer_huge_pages();
     keep_buffers_ready(std::min(kPiecesInStorage, config.hall.storage_memory_bytes / largest),
-                       largest, usual);
+                       largest, usual, Bytes::Use::direct_io);
   }
 }
 

@@ -130,12 +130,12 @@ Product product_from(const GaloisMatrix& matrix, std::span<const Bytes> inputs,
 }  // namespace
 
 void multiply(SimdPath path, const GaloisMatrix& matrix, std::span<const Bytes> inputs,
-              std::span<const Bytes> outputs, std::size_t begin, std::size_t end) {
+              std::span<const Bytes> outputs, std::size_t size) {
   check(matrix.size() == inputs.size() * outputs.size(), "the matrix fits");
-  for (const Bytes& output : outputs) check(output.size() >= end, "an output has room");
-  while (begin < end && !outputs.empty()) {
-    Product product = product_from(matrix, inputs, outputs, begin, end);
-    begin += product.size;
+  for (const Bytes& output : outputs) check(output.size() >= size, "an output has room");
+  for (std::size_t done = 0; done < size && !outputs.empty();) {
+    Product product = product_from(matrix, inputs, outputs, done, size);
+    done += product.size;
     if (product.inputs.empty()) {
       for (std::uint8_t* output : product.outputs) std::fill_n(output, product.size, 0);
     } else if (path == SimdPath::avx512) {

@@ -17,9 +17,9 @@ std::uint8_t coefficient(unsigned row, unsigned piece) {
   return gf_inv((kMostPieces + row) ^ piece);
 }
 
-std::vector<Bytes> allocate_rows(std::size_t count, std::size_t length) {
+std::vector<Bytes> allocate_rows(std::size_t count, std::size_t length, Bytes::Use use) {
   std::vector<Bytes> rows(count);
-  for (Bytes& row : rows) row = Bytes::allocate(length);
+  for (Bytes& row : rows) row = Bytes::allocate(length, use);
   return rows;
 }
 
@@ -51,7 +51,8 @@ GaloisMatrix solve(std::size_t pieces, std::span<const unsigned> missing,
 
 }  // namespace
 
-std::vector<Bytes> make_parity(std::span<const Bytes> pieces, std::span<const unsigned> rows) {
+std::vector<Bytes> make_parity(std::span<const Bytes> pieces, std::span<const unsigned> rows,
+                               Bytes::Use use) {
   check(pieces.size() <= kMostPieces, "parity covers at most 64 pieces");
   GaloisMatrix matrix;
   for (const unsigned row : rows) {
@@ -62,8 +63,8 @@ std::vector<Bytes> make_parity(std::span<const Bytes> pieces, std::span<const un
   }
   std::size_t longest = 0;
   for (const Bytes& piece : pieces) longest = std::max(longest, piece.size());
-  std::vector<Bytes> outputs = allocate_rows(rows.size(), longest);
-  multiply(best_simd_path(), matrix, pieces, outputs, 0, longest);
+  std::vector<Bytes> outputs = allocate_rows(rows.size(), longest, use);
+  multiply(best_simd_path(), matrix, pieces, outputs, longest);
   return outputs;
 }
 
@@ -91,9 +92,9 @@ bool rebuild_pieces(std::span<Bytes> pieces, std::span<const std::uint32_t> size
   }
   if (rows.size() < missing.size()) return false;
 
-  const std::vector<Bytes> rebuilt = allocate_rows(missing.size(), longest_missing);
-  multiply(best_simd_path(), solve(pieces.size(), missing, rows), inputs, rebuilt, 0,
-           longest_missing);
+  const std::vector<Bytes> rebuilt =
+      allocate_rows(missing.size(), longest_missing, Bytes::Use::direct_io);
+  multiply(best_simd_path(), solve(pieces.size(), missing, rows), inputs, rebuilt, longest_missing);
   for (std::size_t i = 0; i < missing.size(); ++i) {
     pieces[missing[i]] = rebuilt[i].slice(0, sizes[missing[i]]);
   }

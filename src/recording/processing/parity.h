@@ -11,7 +11,8 @@ namespace trainline {
 // Reed-Solomon over a train's pieces, one a module. Each piece counts as padded with zeros to the
 // longest, so a missing module is an empty piece. A row does not depend on how many rows there are.
 
-std::vector<Bytes> make_parity(std::span<const Bytes> pieces, std::span<const unsigned> rows);
+std::vector<Bytes> make_parity(std::span<const Bytes> pieces, std::span<const unsigned> rows,
+                               Bytes::Use use = Bytes::Use::memory);
 
 // Fills in each piece that is empty but has a size in `sizes`, from the others and from `parity`
 // (by row). False if there are too few rows, or if their lengths do not fit.

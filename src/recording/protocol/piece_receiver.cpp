@@ -104,7 +104,7 @@ void PieceReceiver::admit(const Id& id, Transfer& transfer) {
   const PieceOffer& offer = transfer.offer;
   const std::size_t size =
       offer.max_size;  // One size, so that any freed buffer fits the next piece.
-  transfer.buffer = Bytes::allocate(size);
+  transfer.buffer = Bytes::allocate(size, Bytes::Use::direct_io);
   if (id.second.role == Role::builder) {
     *reserved_ += size;
     const auto release = [buffer = transfer.buffer, reserved = reserved_](std::byte* /*data*/) {

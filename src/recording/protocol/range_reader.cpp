@@ -36,7 +36,7 @@ bool derive(RangeKey range, const Verdict& verdict, const std::vector<Part>& wan
   for (const Part part : wanted) {
     if (!pieces.contains(part)) rows.push_back(part.index);
   }
-  const std::vector<Bytes> made = make_parity(modules, rows);
+  const std::vector<Bytes> made = make_parity(modules, rows, Bytes::Use::direct_io);
   for (std::size_t i = 0; i < rows.size(); ++i) {
     const Part part = parity_part(rows[i]);
     pieces[part] = {

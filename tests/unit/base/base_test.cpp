@@ -1,5 +1,8 @@
 #include <gmock/gmock.h>
 
+#include <filesystem>
+#include <fstream>
+
 #include "base/archive.h"
 #include "base/beat.h"
 #include "base/bytes.h"
@@ -11,6 +14,21 @@ namespace {
 
 std::span<const std::byte> bytes_of(std::string_view text) {
   return std::as_bytes(std::span(text));
+}
+
+// Whether the kernel has been asked to give this buffer huge pages.
+bool wants_huge_pages(const Bytes& bytes) {
+  const auto address = reinterpret_cast<std::uintptr_t>(bytes.data());
+  std::ifstream maps("/proc/self/smaps");
+  bool reached = false;
+  for (std::string line; std::getline(maps, line);) {
+    if (const std::size_t dash = line.find('-'); dash < line.find(' ')) {
+      reached = address < std::stoull(line.substr(dash + 1), nullptr, 16);
+    } else if (reached && line.starts_with("VmFlags:")) {
+      return line.find(" hg") != std::string::npos;
+    }
+  }
+  return false;
 }
 
 TEST(Crc, GivesTheStandardCheckValue) { EXPECT_EQ(crc32c(bytes_of("123456789")), 0xe3069283U); }
@@ -33,6 +51,16 @@ TEST(Bytes, BuffersOfAPageOrMoreArePageAligned) {
   for (const std::size_t size : {4096, 5000, 40'000, 3'000'000}) {
     EXPECT_EQ(reinterpret_cast<std::uintptr_t>(Bytes::allocate(size).data()) % Bytes::kPage, 0U);
   }
+}
+
+TEST(Bytes, OnlyDirectIoGetsHugePagesForAFewMegabytesEvenWhenBuffersAreRecycled) {
+  if (!std::filesystem::exists("/sys/kernel/mm/transparent_hugepage")) GTEST_SKIP();
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_TRUE(wants_huge_pages(Bytes::allocate(3'000'000, Bytes::Use::direct_io)));
+    EXPECT_FALSE(wants_huge_pages(Bytes::allocate(3'000'000)));
+  }
+  EXPECT_FALSE(wants_huge_pages(Bytes::allocate(500'000, Bytes::Use::direct_io)));
+  EXPECT_TRUE(wants_huge_pages(Bytes::allocate(20'000'000)));
 }
 
 TEST(BytesDeathTest, ASliceMayNotLeaveItsBuffer) {

@@ -52,8 +52,7 @@ TEST(Parity, EveryPathMultipliesAlikeAndOnlyWithinItsRange) {
   std::mt19937 random(2);
   for (unsigned round = 0; round < 300; ++round) {
     const std::size_t length = 1 + random() % (round % 10 == 0 ? 100'000 : 1500);
-    const std::size_t begin = random() % length;
-    const std::size_t end = begin + random() % (length - begin + 1);
+    const std::size_t size = random() % (length + 1);
     std::vector<Bytes> inputs(1 + random() % 20);
     for (Bytes& input : inputs) input = random_piece(random() % (2 * length), random());
     const std::size_t height = 1 + random() % 10;
@@ -65,12 +64,11 @@ TEST(Parity, EveryPathMultipliesAlikeAndOnlyWithinItsRange) {
     for (const SimdPath path : simd_paths()) {
       std::vector<Bytes> outputs(height);
       for (Bytes& output : outputs) output = Bytes::copy_of(before.span());
-      multiply(path, matrix, inputs, outputs, begin, end);
+      multiply(path, matrix, inputs, outputs, size);
       std::vector<std::string> texts;
       for (const Bytes& output : outputs) {
         texts.emplace_back(output.text());
-        ASSERT_TRUE(output.text().starts_with(before.text().substr(0, begin)));
-        ASSERT_TRUE(output.text().ends_with(before.text().substr(end)));
+        ASSERT_TRUE(output.text().ends_with(before.text().substr(size)));
       }
       if (first.empty()) first = texts;
       ASSERT_TRUE(texts == first) << simd_path_name(path);
