@@ -12,12 +12,19 @@ bool uses_disk(Host::Pool pool) { return pool == Host::Pool::write || pool == Ho
 
 void Process::run(std::unique_ptr<Node> node) {
   node_ = std::move(node);
-  after({}, [this] { tick(); });
+  tick_within({});
 }
 
-void Process::tick() {
-  const Duration wait = node_->on_tick();
-  after(wait + world_.random.between(10us, 200us), [this] { tick(); });
+void Process::tick_within(Duration wait) {
+  if (real_time() + wait >= tick_at_) return;
+  tick_at_ = real_time() + wait;
+  awake_.read(real_time());
+  awake_.set_alarm(tick_at_);
+  after(wait + world_.random.between(10us, 200us), [this, plan = ++ticks_planned_] {
+    if (plan != ticks_planned_) return;
+    tick_at_ = Instant::max();
+    tick_within(node_->on_tick());
+  });
 }
 
 void Process::resume() {

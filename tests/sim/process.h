@@ -53,9 +53,10 @@ class Process final : public Host {
   static inline const Process* acting = nullptr;
 
   [[nodiscard]] NodeId self() const override { return machine_.id; }
-  Instant now() override { return awake_.read(Instant{1h} + world_.now()); }
+  Instant now() override { return awake_.read(real_time()); }
   WallTime wall() override { return world_.wall() + machine_.clock_error; }
   std::uint64_t random() override { return world_.random.next(); }
+  void tick_within(Duration wait) override;
   void send(NodeId to, const Message& message, Bytes payload) override {
     network_.send(*this, to, message, std::move(payload));
   }
@@ -74,7 +75,7 @@ class Process final : public Host {
   };
   using Jobs = std::list<Job>;
 
-  void tick();
+  [[nodiscard]] Instant real_time() const { return Instant{1h} + world_.now(); }
   void begin(Pool pool, Jobs::iterator job);
   void finish(Pool pool, Jobs::iterator job);
   static void perform(Job& job);
@@ -84,6 +85,8 @@ class Process final : public Host {
   Machine& machine_;
   Duration job_time_;
   AwakeClock awake_;
+  Instant tick_at_ = Instant::max();
+  std::uint64_t ticks_planned_ = 0;  // Only the last plan counts.
   bool paused_ = false;
   std::vector<Action> waiting_;
   std::unique_ptr<Node> node_;

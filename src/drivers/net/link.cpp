@@ -25,6 +25,13 @@ void Link::send(Outbox::Frame frame) {
   }
 }
 
+bool Link::is_black_holed(Instant now) {
+  if (now < sound_until_) return false;
+  const std::optional<Duration> left = time_to_answer(socket_.native_handle());
+  if (left) sound_until_ = now + *left;
+  return !left;
+}
+
 void Link::close() {
   reset(socket_);
   inbox_.reset();

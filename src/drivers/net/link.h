@@ -27,7 +27,8 @@ class Link final : public std::enable_shared_from_this<Link>, private Inbox::Sin
   void start();
   // All that is sent in one turn of the loop goes out together.
   void send(Outbox::Frame frame);
-  [[nodiscard]] bool is_black_holed() { return net::is_black_holed(socket_.native_handle()); }
+  // Call it often: it asks the kernel only when the answer can have changed.
+  [[nodiscard]] bool is_black_holed(Instant now);
 
   // Both let go of every buffer. finish() first writes what the socket takes without waiting.
   void close();
@@ -46,6 +47,7 @@ class Link final : public std::enable_shared_from_this<Link>, private Inbox::Sin
   Socket socket_;
   std::optional<Inbox> inbox_;  // None once closed.
   Outbox outbox_;
+  Instant sound_until_{};
   bool writing_ = false;  // A call of write() is on its way.
   bool overflowed_ = false;
 };

@@ -26,10 +26,10 @@ namespace {
 
 namespace asio = boost::asio;
 
-// Polls keep the AwakeClock going. They share a wake-up with a tick, if one comes in time.
+// A poll shares a wake-up with a tick, if one comes in time.
 constexpr Duration kPollAfter = 40ms;
-constexpr Duration kPollBy = 60ms;
-constexpr Duration kCheckLinksEvery = 250ms;
+constexpr Duration kPollWithin = 250ms;
+constexpr Duration kDialWithin = 60ms;  // While a link is missing.
 constexpr Duration kTrimEvery = 30s;
 
 constexpr net::Inbox::Limits kFromNodes{SocketHost::kMaxMessageBytes, SocketHost::kMaxPayloadBytes};
@@ -51,10 +51,7 @@ class SocketHost::Loop final : public net::Link::Owner {
   void run(Node& node) {
     check(node_ == nullptr, "a host runs once");
     node_ = &node;
-    asio::post(context_, [this] {
-      poll();
-      tick();
-    });
+    tick_within({});
     try {
       context_.run();
     } catch (...) {
@@ -63,6 +60,8 @@ class SocketHost::Loop final : public net::Link::Owner {
     }
     wind_up();
   }
+
+  void tick_within(Duration wait) { bring_forward(tick_at_, wait); }
 
   void send(NodeId to, const Message& message, Bytes payload) {
     if (to == self_) return send_to_self(message, std::move(payload));
@@ -132,37 +131,54 @@ class SocketHost::Loop final : public net::Link::Owner {
     return peer.role == Role::client || config_.has(peer);
   }
 
-  void tick() {
-    if (now() - polled_ >= kPollAfter) poll();
-    tick_timer_.expires_after(node_->on_tick());
-    tick_timer_.async_wait([this](net::ErrorCode) { tick(); });
+  void bring_forward(Instant& deadline, Duration wait) {
+    deadline = std::min(deadline, std::chrono::steady_clock::now() + wait);
+    if (deadline < alarm_) set_alarm();
+  }
+
+  void set_alarm() {
+    alarm_ = std::min(tick_at_, poll_at_);
+    now();  // The sleep so far is judged by the last alarm.
+    clock_.set_alarm(alarm_);
+    timer_.expires_at(alarm_);
+    timer_.async_wait([this](net::ErrorCode cancelled) {
+      if (!cancelled) wake();
+    });
+  }
+
+  void wake() {
+    const Instant real = std::chrono::steady_clock::now();
+    alarm_ = Instant::min();  // It is set once, at the end.
+    if (real >= poll_at_ || now() - polled_ >= kPollAfter) poll();
+    if (real >= tick_at_) {
+      tick_at_ = Instant::max();
+      tick_within(node_->on_tick());
+    }
+    set_alarm();
   }
 
   void poll() {
     const Instant time = polled_ = now();
+    poll_at_ = std::chrono::steady_clock::now() + kPollWithin;
     if (adopt_roster(config_)) follow_roster();
     if (listener_) listener_->poll(time);
-    if (time - links_checked_ >= kCheckLinksEvery) {
-      links_checked_ = time;
-      break_black_holed_links();
-    }
+    break_black_holed_links();
     if (time - trimmed_ >= kTrimEvery) {
       trimmed_ = time;
       workers_.offload(Pool::read, trim_recycled_buffers, {});
     }
     for (auto& [peer, dialer] : dialers_) {
-      if (!peers_.contains(peer) && belongs(peer)) dialer.poll(time);
+      if (peers_.contains(peer) || !belongs(peer)) continue;
+      dialer.poll(time);
+      bring_forward(poll_at_, kDialWithin);
     }
-    poll_timer_.expires_after(kPollBy);
-    poll_timer_.async_wait([this](net::ErrorCode cancelled) {
-      if (!cancelled) poll();
-    });
   }
 
   void break_black_holed_links() {
     std::vector<NodeId> silent;
+    const Instant real = std::chrono::steady_clock::now();
     for (const auto& [id, peer] : peers_) {
-      if (peer.link->is_black_holed()) silent.push_back(id);
+      if (peer.link->is_black_holed(real)) silent.push_back(id);
     }
     for (const NodeId peer : silent) on_broken(peer, "its machine does not answer");
   }
@@ -188,6 +204,7 @@ class SocketHost::Loop final : public net::Link::Owner {
   void on_broken(NodeId peer, std::string_view cause) override {
     peers_.at(peer).link->close();
     peers_.erase(peer);
+    if (dialers_.contains(peer)) bring_forward(poll_at_, kPollAfter / 2);
     const bool routine = self_.role == Role::client || peer.role == Role::client;
     spdlog::log(routine ? spdlog::level::debug : spdlog::level::info, "link to {} is down: {}",
                 node_name(peer), cause);
@@ -210,6 +227,7 @@ class SocketHost::Loop final : public net::Link::Owner {
       send(from, StatusReply{status()}, {});
     } else {
       node_->on_message(from, message, payload);
+      if (std::holds_alternative<ReloadRequest>(message)) bring_forward(poll_at_, {});
     }
   }
 
@@ -271,15 +289,17 @@ class SocketHost::Loop final : public net::Link::Owner {
   std::mt19937_64 random_{std::uint64_t{std::random_device{}()} << 32U | std::random_device{}()};
 
   asio::io_context context_{1};
-  asio::steady_timer tick_timer_{context_};
-  asio::steady_timer poll_timer_{context_};
+  asio::steady_timer timer_{context_};
   net::Workers workers_{context_};
   std::optional<net::Listener> listener_;
   std::map<NodeId, net::Dialer> dialers_;
   std::map<NodeId, Peer> peers_;
   std::deque<std::pair<Message, Bytes>> to_self_;
   Instant polled_{};
-  Instant links_checked_{};
+  // By the real clock. The timer is set for the earlier of the two.
+  Instant tick_at_ = Instant::max();
+  Instant poll_at_ = born_;
+  Instant alarm_ = Instant::max();
   Instant trimmed_ = now();
 };
 
@@ -300,6 +320,7 @@ NodeId SocketHost::self() const { return loop_->self(); }
 Instant SocketHost::now() { return loop_->now(); }
 WallTime SocketHost::wall() { return std::chrono::system_clock::now(); }
 std::uint64_t SocketHost::random() { return loop_->random(); }
+void SocketHost::tick_within(Duration wait) { loop_->tick_within(wait); }
 bool SocketHost::linked(NodeId peer) const { return loop_->linked(peer); }
 bool SocketHost::is_near(NodeId peer) const { return loop_->is_near(peer); }
 

@@ -59,6 +59,7 @@ class SocketHost final : public Host {
   Instant now() override;
   WallTime wall() override;
   std::uint64_t random() override;
+  void tick_within(Duration wait) override;
   using Host::send;
   void send(NodeId to, const Message& message, Bytes payload) override;
   [[nodiscard]] bool linked(NodeId peer) const override;

@@ -10,7 +10,7 @@
 namespace trainline::net {
 namespace {
 
-constexpr unsigned kSilenceMs = 2500;
+constexpr Duration kLongestSilence = 2500ms;
 
 void set(int socket, int level, int option, int value) {
   setsockopt(socket, level, option, &value, sizeof value);
@@ -22,7 +22,7 @@ void tune(int socket) {
   set(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   // On a caller's socket, this lets a listener bind a port that the caller was given by chance.
   set(socket, SOL_SOCKET, SO_REUSEADDR, 1);
-  // Probes give is_black_holed() something to go by on an idle link.
+  // Probes give time_to_answer() something to go by on an idle link.
   set(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set(socket, IPPROTO_TCP, TCP_KEEPIDLE, 1);
   set(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
@@ -33,12 +33,14 @@ void tune(int socket) {
 }
 
 // TCP_USER_TIMEOUT would also break a link whose window stays shut, as a paused peer's does.
-bool is_black_holed(int socket) {
+std::optional<Duration> time_to_answer(int socket) {
   tcp_info info{};
   socklen_t size = sizeof info;
   getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
   const bool unanswered = info.tcpi_retransmits > 0 || info.tcpi_probes > 1;
-  return unanswered && std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv) > kSilenceMs;
+  const Duration silence = std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv) * 1ms;
+  if (unanswered && silence > kLongestSilence) return std::nullopt;
+  return kLongestSilence - std::min(silence, kLongestSilence);
 }
 
 bool stays_on_machine(const Socket& socket) {

@@ -11,7 +11,6 @@ namespace trainline {
 namespace {
 
 constexpr Duration kTick = 20ms;
-constexpr Duration kIdleTick = 50ms;
 constexpr Duration kProposeAgainAfter = 300ms;
 constexpr Duration kStalledAfter = 3s;
 constexpr unsigned kStalledAfterTrains = 3;
@@ -89,6 +88,7 @@ void Builder::on_message(NodeId from, const Message& message, const Bytes& paylo
     }
   } else if (from.role == Role::client) {
     desk_.on_message(from, message);
+    if (desk_.wants_alignment()) host_.tick_within(kTick);
   } else {
     mirror_.on_message(from, message, payload);
   }
@@ -119,8 +119,7 @@ Duration Builder::on_tick() {
   queue_.flush();
   queue_.run_aside();
   if (attempts_.empty()) {
-    claimed_ = host_.now();
-    return kIdleTick;
+    return constants_.is_done() && !desk_.wants_alignment() ? mirror_.rest() : kTick;
   }
   if (host_.now() - claimed_ >= config_.recovery.takeover / 4) {
     claimed_ = host_.now();
@@ -200,6 +199,8 @@ void Builder::receive(unsigned module, const Offer& offer) {
 }
 
 Builder::Attempts::iterator Builder::begin_attempt(const Run& run, TrainId train) {
+  if (attempts_.empty()) claimed_ = host_.now();
+  host_.tick_within(kTick);
   const auto open =
       attempts_
           .emplace(TrainKey{run.id, train}, Open{Attempt(context_, run, train), memory_for(run)})

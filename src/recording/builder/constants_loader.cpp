@@ -1,5 +1,6 @@
 #include "builder/constants_loader.h"
 
+#include <algorithm>
 #include <ranges>
 #include <set>
 
@@ -22,6 +23,11 @@ void ConstantsLoader::on_tick() {
   std::erase_if(sets_, [&](const auto& entry) { return !wanted.contains(entry.first); });
   for (const RunId dark : wanted) sets_[dark].modules.resize(shape_.modules);
   if (!busy_ && host_.now() >= resume_at_) load_next();
+}
+
+bool ConstantsLoader::is_done() const {
+  return !busy_ && std::ranges::all_of(sets_ | std::views::keys,
+                                       [this](RunId dark) { return find(dark) != nullptr; });
 }
 
 const std::vector<Piece>* ConstantsLoader::find(RunId dark_run) const {

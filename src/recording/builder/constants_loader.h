@@ -17,6 +17,7 @@ class ConstantsLoader {
       : host_(host), catalog_(catalog), reader_(reader), cache_(cache), shape_(shape) {}
 
   void on_tick();
+  [[nodiscard]] bool is_done() const;
   // The catalog's run numbers may mean other runs now.
   void forget_all() { sets_.clear(); }
 

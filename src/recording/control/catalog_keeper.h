@@ -22,6 +22,7 @@ class CatalogKeeper : public ReplicatedLog::Reader {
   void subscribe(NodeId node, const Subscribe& from);
   void unsubscribe(NodeId node) { subscribers_.erase(node); }
   void on_tick(bool may_compact);
+  [[nodiscard]] bool is_busy() const { return !queue_.empty() || !caught_up_; }
 
   void on_entry(std::uint64_t index, std::string_view entry) override;
   void on_snapshot(std::uint64_t index, std::string_view snapshot) override;

@@ -7,6 +7,7 @@ namespace trainline {
 namespace {
 
 constexpr Duration kTick = 10ms;
+constexpr Duration kRestingTick = 50ms;
 constexpr Duration kReportEvery = 200ms;
 
 }  // namespace
@@ -20,6 +21,7 @@ Control::Control(Host& host, const Config& config, ReplicatedLog& log, ReadingSo
                 desk_.on_command(command);
                 placer_.on_command(command);
                 count(command);
+                hurry_if_busy();
               }),
       desk_(host, config, view_, keeper_),
       scribe_(host, keeper_, devices),
@@ -43,6 +45,7 @@ void Control::on_message(NodeId from, const Message& message, const Bytes& /*pay
   } else if (!desk_.on_message(from, message)) {
     sweeper_.on_message(from, message);
   }
+  hurry_if_busy();
 }
 
 void Control::on_link(NodeId peer, bool up) {
@@ -53,13 +56,22 @@ void Control::on_link(NodeId peer, bool up) {
 Duration Control::on_tick() {
   view_.watch_clock();
   if (host_.now() - reported_ >= kReportEvery) send_report();
-  const bool coordinates = is_coordinator();
-  scribe_.on_tick(coordinates);
-  if (coordinates) placer_.on_tick();
-  sweeper_.on_tick(coordinates);
+  coordinates_ = is_coordinator();
+  scribe_.on_tick(coordinates_);
+  if (coordinates_) placer_.on_tick();
+  sweeper_.on_tick(coordinates_);
   desk_.on_tick();
-  keeper_.on_tick(coordinates);
-  return kTick;
+  keeper_.on_tick(coordinates_);
+  return is_busy() ? kTick : kRestingTick;
+}
+
+bool Control::is_busy() const {
+  return keeper_.is_busy() || desk_.is_busy() ||
+         (coordinates_ && (placer_.has_news() || scribe_.is_busy()));
+}
+
+void Control::hurry_if_busy() {
+  if (is_busy()) host_.tick_within(kTick);
 }
 
 void Control::describe(nlohmann::json& status) {

@@ -27,6 +27,8 @@ class Control : public Node {
   [[nodiscard]] bool comes_too_late(const Command& command) const;
   void count(const Command& command);
   void send_report();
+  [[nodiscard]] bool is_busy() const;
+  void hurry_if_busy();
   [[nodiscard]] ControlBeat beat() const;
   [[nodiscard]] bool is_coordinator() const;
 
@@ -39,6 +41,7 @@ class Control : public Node {
   Placer placer_;
   Sweeper sweeper_;
   Duty duty_ = Duty::serving;
+  bool coordinates_ = false;  // As of the last tick.
   Instant born_;
   Instant reported_{};
   WallTime counting_since_;

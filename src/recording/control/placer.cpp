@@ -37,7 +37,8 @@ void Placer::on_command(const Command& command) {
 
 void Placer::on_tick() {
   const Instant now = host_.now();
-  if (!changed_ && now - scanned_ < kScanEvery) return;
+  if (!changed_ && now - scanned_ < kScanEvery)
+    return host_.tick_within(scanned_ + kScanEvery - now);
   changed_ = false;
   scanned_ = now;
   std::erase_if(proposed_at_, [&](const auto& it) { return now - it.second > kProposeAgainAfter; });

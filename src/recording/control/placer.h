@@ -19,6 +19,7 @@ class Placer {
   void on_command(const Command& command);
   // Call only on the coordinator.
   void on_tick();
+  [[nodiscard]] bool has_news() const { return changed_; }
 
  private:
   struct Storages {

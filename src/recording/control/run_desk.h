@@ -19,6 +19,7 @@ class RunDesk {
   bool on_message(NodeId from, const Message& message);
   void on_command(const Command& command);
   void on_tick();
+  [[nodiscard]] bool is_busy() const { return !requests_.empty(); }
 
  private:
   struct Request {

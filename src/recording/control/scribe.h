@@ -18,6 +18,8 @@ class Scribe {
       : host_(host), keeper_(keeper), source_(source) {}
 
   void on_tick(bool coordinates);
+  // A range is waiting for its readings.
+  [[nodiscard]] bool is_busy() const { return !held_since_.empty(); }
   // Whether a decided range should not be placed yet. Never true for more than a second.
   [[nodiscard]] bool holds_back(const Run& run, std::uint32_t range);
   void add_warnings(std::vector<std::string>& warnings) const;

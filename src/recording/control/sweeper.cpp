@@ -52,7 +52,10 @@ std::optional<Verdict> adopt(const Run& run, const Survey& survey, TrainId train
 
 void Sweeper::on_tick(bool is_coordinator) {
   surveyor_.on_tick();
-  if (host_.now() - swept_ < kSweepEvery) return;
+  if (const Duration wait = swept_ + kSweepEvery - host_.now(); wait > 0ns) {
+    if (is_coordinator) host_.tick_within(wait);
+    return;
+  }
   swept_ = host_.now();
   const std::set<TrainKey> seen_before = std::exchange(seen_, {});
   if (!is_coordinator || !has_heard_enough() || !view_.knows_the_time()) return;

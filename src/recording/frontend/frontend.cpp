@@ -32,6 +32,7 @@ void Frontend::on_message(NodeId from, const Message& message, const Bytes& payl
   if (from.role != Role::builder || from.index >= config_.hall.builders) return;
   const unsigned builder = from.index;
   dispatcher_.heard_from(builder);
+  host_.tick_within(kTick);
   std::visit(Overloaded{[&](const Pull& pull) { receive(builder, pull); },
                         [&](const Claims& claims) {
                           for (const Claim& claim : claims.claims) receive(builder, claim);
@@ -60,13 +61,13 @@ void Frontend::on_link(NodeId peer, bool up) {
 
 Duration Frontend::on_tick() {
   const Duration until_trigger = digitizer_.advance();
+  mirror_.on_tick();
   if (host_.now() - tended_ >= kTick / 2) {
     tended_ = host_.now();
-    mirror_.on_tick();
     dispatcher_.on_tick();
     give_up_on_old();
   }
-  return std::min(kTick, until_trigger);
+  return std::min(buffer_.all().empty() ? mirror_.rest() : kTick, until_trigger);
 }
 
 void Frontend::describe(nlohmann::json& status) {
@@ -182,6 +183,7 @@ void Frontend::on_readout(TrainKey train) {
     buffer_.forget(train);
     return;
   }
+  host_.tick_within(kTick);
   Fragment& fragment = buffer_.expect(train);
   for (auto& [builder, claimant] : fragment.claimants) {
     claimant.since = host_.now();

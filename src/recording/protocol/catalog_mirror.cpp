@@ -8,8 +8,14 @@ constexpr Duration kSilentAfter = 700ms;
 constexpr Duration kMostLag = 150ms;    // Before another control node becomes the feed.
 constexpr Duration kSnapshotTime = 1s;  // A new feed gets this long to start.
 constexpr Duration kBarrierEvery = 300ms;
+constexpr Duration kUneasyTick = 20ms;
 
 }  // namespace
+
+bool is_routine(const Command& command) {
+  return std::holds_alternative<Decide>(command) || std::holds_alternative<Barrier>(command) ||
+         std::holds_alternative<RecordReadings>(command);
+}
 
 CatalogMirror::CatalogMirror(Host& host, unsigned control_nodes, Hooks hooks)
     : host_(host),
@@ -45,12 +51,23 @@ void CatalogMirror::on_link(NodeId peer, bool up) {
 }
 
 void CatalogMirror::on_tick() {
-  if (host_.now() - reported_ >= kReportEvery) {
-    reported_ = host_.now();
+  if (host_.now() >= report_at_) {
+    // All nodes report at the same moments, so that one wake-up of a control node serves many.
+    const Duration into_period = host_.wall().time_since_epoch() % kReportEvery;
+    report_at_ = host_.now() + kReportEvery - into_period;
     send_report();
   }
   choose_feed();
   if (!synced_ && host_.now() - barrier_sent_ >= kBarrierEvery) send_barrier();
+}
+
+Duration CatalogMirror::rest() {
+  const Instant now = host_.now();
+  Instant due = report_at_;
+  if (feed_ && usable(feed_->index))
+    due = std::min(due, controls_[feed_->index].heard + kSilentAfter);
+  if (!synced_ || lag_ || wants_snapshot_) due = std::min(due, now + kUneasyTick);
+  return std::max(due, now) - now;
 }
 
 bool CatalogMirror::in_contact() {
@@ -88,6 +105,7 @@ void CatalogMirror::receive(NodeId from, const CatalogEntry& entry) {
   catalog_.apply(entry.entry, [this](const Command& command) {
     const auto* barrier = std::get_if<Barrier>(&command);
     if (barrier != nullptr && barrier->token == barrier_) synced_ = true;
+    if (!is_routine(command)) host_.tick_within({});
     if (hooks_.on_command) hooks_.on_command(command);
   });
   if (hooks_.on_changed) hooks_.on_changed();
@@ -101,6 +119,7 @@ void CatalogMirror::receive_snapshot(const Bytes& payload) {
   }
   wants_snapshot_ = false;
   catalog_ = std::move(*catalog);
+  host_.tick_within({});
   if (hooks_.on_replaced) hooks_.on_replaced();
   if (hooks_.on_changed) hooks_.on_changed();
 }

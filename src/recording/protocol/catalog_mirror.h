@@ -10,6 +10,9 @@
 
 namespace trainline {
 
+// Commands that keep coming while the hall runs, and that give no idle node anything to do.
+bool is_routine(const Command& command);
+
 // A node's or client's copy of the catalog, fed by whichever control node is keeping up.
 // It may be behind, but it is never wrong.
 class CatalogMirror {
@@ -27,6 +30,8 @@ class CatalogMirror {
   bool on_message(NodeId from, const Message& message, const Bytes& payload);
   void on_link(NodeId peer, bool up);
   void on_tick();
+  // How long the mirror can do without a tick. It asks for one when the catalog has news.
+  [[nodiscard]] Duration rest();
 
   [[nodiscard]] const Catalog& catalog() const { return catalog_; }
   // The catalog holds all that was agreed before this mirror was made.
@@ -71,7 +76,7 @@ class CatalogMirror {
   Instant followed_{};
   std::optional<Lag> lag_;
   Instant born_;
-  Instant reported_{};
+  Instant report_at_{};
   std::uint64_t barrier_;
   Instant barrier_sent_{};
   unsigned barrier_tries_ = 0;

@@ -28,6 +28,8 @@ class Host {
   virtual Instant now() = 0;
   virtual WallTime wall() = 0;
   virtual std::uint64_t random() = 0;
+  // Brings the next tick forward, if it is further off.
+  virtual void tick_within(Duration wait) = 0;
 
   // Dropped if there is no link to `to`. A node is always linked to itself. The payload may be read
   // at any time until it arrives, so the receiver must check it against a checksum.
@@ -49,7 +51,8 @@ class Node {
   virtual void on_message(NodeId from, const Message& message, const Bytes& payload) = 0;
   // For each peer, up and down alternate, starting with up.
   virtual void on_link(NodeId peer, bool up) = 0;
-  // Returns the time until the next tick.
+  // Returns the time until the next tick. Waking costs CPU, so a node with nothing under way rests
+  // until something is due, and calls Host::tick_within when work arrives.
   virtual Duration on_tick() = 0;
   // The counts or hosts of nodes have changed in the configuration that the node was given.
   virtual void on_roster() {}

@@ -36,6 +36,7 @@ class PieceReceiver {
   void on_tick();
   Bytes landing(NodeId from, const Message& message, std::size_t size);
 
+  [[nodiscard]] bool is_idle() const { return transfers_.empty(); }
   [[nodiscard]] std::uint64_t reserved_bytes() const { return *reserved_; }
   [[nodiscard]] std::uint64_t bytes_in_flight() const { return grants_.bytes_in_flight(); }
   // When a piece or part of one last came from `sender`.

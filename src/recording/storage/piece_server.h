@@ -28,6 +28,9 @@ class PieceServer {
   bool on_message(NodeId from, const Message& message);
   void on_link(NodeId peer, bool up);
   void on_tick();
+  [[nodiscard]] bool is_idle() const {
+    return listings_.empty() && reading_ == 0 && sender_.transfers() == 0;
+  }
 
  private:
   struct Asker {

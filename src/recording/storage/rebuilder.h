@@ -33,6 +33,7 @@ class Rebuilder {
   bool on_message(NodeId from, const Message& message);
   void on_link(NodeId peer, bool up);
   void on_tick();
+  [[nodiscard]] bool is_idle() const { return jobs_.empty(); }
 
  private:
   struct Order {

@@ -80,6 +80,11 @@ void Reconciler::advance() {
   repeat_proposals();
 }
 
+Duration Reconciler::rest() const {
+  if (ranges_to_check() != 0 || !proposals_.empty() || search_again_at_) return {};
+  return config_.recovery.scrub_bytes_per_s == 0 ? Duration::max() : next_scrub_ - host_.now();
+}
+
 bool Reconciler::blocked() const {
   return std::ranges::any_of(obstacles_, [&](const auto& entry) {
     const Placement* placement = context_.catalog.placement(entry.first);
@@ -119,6 +124,7 @@ void Reconciler::queue_discarded() {
         for (const RangeKey range : *ranges) {
           if (is_discarded(context_.catalog, range)) {
             queue(range);
+            host_.tick_within({});
           }
         }
       });

@@ -28,8 +28,10 @@ class Reconciler {
   void note_beam() { beam_at_ = host_.now(); }
   [[nodiscard]] bool beam_is_on() const;
 
-  // Call often, once the mirror is synced.
+  // Call once the mirror is synced, and then often unless it can rest.
   void advance();
+  // How long it has nothing to do, unless it is told something.
+  [[nodiscard]] Duration rest() const;
 
   [[nodiscard]] bool is_working() const { return !passes_.empty(); }
   [[nodiscard]] std::size_t ranges_to_check() const {

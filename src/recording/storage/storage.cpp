@@ -52,8 +52,10 @@ Storage::Storage(Host& host, const Config& config, Shelf& shelf)
 }
 
 void Storage::on_message(NodeId from, const Message& message, const Bytes& payload) {
-  if (mirror_.on_message(from, message, payload) || reader_.on_message(from, message) ||
-      receiver_.on_message(from, message, payload) || rebuilder_.on_message(from, message)) {
+  if (mirror_.on_message(from, message, payload)) return;
+  host_.tick_within(kTick);
+  if (reader_.on_message(from, message) || receiver_.on_message(from, message, payload) ||
+      rebuilder_.on_message(from, message)) {
     return;
   }
   server_.on_message(from, message);
@@ -88,7 +90,9 @@ Duration Storage::on_tick() {
   if (!guard_.trusted()) return kTick;
   if (std::exchange(must_check_everything_, false)) reconciler_.check_everything();
   reconciler_.advance();
-  return reconciler_.is_working() ? kBusyTick : kTick;
+  if (reconciler_.is_working()) return kBusyTick;
+  if (!receiver_.is_idle() || !rebuilder_.is_idle() || !server_.is_idle()) return kTick;
+  return std::min(mirror_.rest(), std::max(reconciler_.rest(), kTick));
 }
 
 void Storage::describe(nlohmann::json& status) {

@@ -15,6 +15,7 @@ class Feed : public testing::Test, public Host {
   Instant now() override { return time; }
   WallTime wall() override { return {}; }
   std::uint64_t random() override { return 0; }
+  void tick_within(Duration /*wait*/) override {}
   [[nodiscard]] bool linked(NodeId /*peer*/) const override { return true; }
   [[nodiscard]] bool is_near(NodeId /*peer*/) const override { return true; }
   void offload(Pool /*pool*/, std::function<void()> /*work*/, Done /*done*/) override {}

@@ -23,6 +23,7 @@ class StillHost final : public Host {
   WallTime wall() override { return {}; }
   std::uint64_t random() override { return 0; }
   void send(NodeId, const Message&, Bytes) override {}
+  void tick_within(Duration /*wait*/) override {}
   [[nodiscard]] bool linked(NodeId) const override { return true; }
   [[nodiscard]] bool is_near(NodeId) const override { return near; }
   void offload(Pool, std::function<void()>, Done) override {}

@@ -15,6 +15,15 @@ TEST(AwakeClock, SkipsAPauseButNotTheTimeBetweenTicks) {
   EXPECT_EQ(clock.read(Instant{2h}) - start, 30ms + AwakeClock::kLongestStep);
 }
 
+TEST(AwakeClock, CountsAPlannedSleepButNotAPauseThatOutlastsIt) {
+  AwakeClock clock;
+  const Instant start = clock.read(Instant{1h});
+  clock.set_alarm(Instant{1h + 200ms});
+  EXPECT_EQ(clock.read(Instant{1h + 201ms}) - start, 201ms);
+  clock.set_alarm(Instant{1h + 401ms});
+  EXPECT_EQ(clock.read(Instant{2h}) - start, 401ms + AwakeClock::kLongestStep / 2);
+}
+
 TEST(Dials, NoTwoNodesDialEachOther) {
   for (const NodeId a : Config{}.nodes()) {
     for (const NodeId b : Config{}.nodes()) EXPECT_FALSE(dials(a, b) && dials(b, a));
