@@ -18,7 +18,6 @@ constexpr Duration kBatchFor = 10ms;
 constexpr Duration kOvertakeAfter = 100ms;  // An append that a dead leader swallowed hangs.
 constexpr Duration kKeepAlive = 400ms;
 constexpr Duration kUnwritableAfter = 1500ms;
-constexpr std::size_t kRecentBytes = 1 << 20;
 constexpr std::size_t kEntryOverhead = 256;
 constexpr std::size_t kCompactFrom = 512 << 10;
 
@@ -41,19 +40,6 @@ void CatalogKeeper::propose(std::vector<Command> commands) {
   flush();
 }
 
-void CatalogKeeper::subscribe(NodeId node, const Subscribe& from) {
-  subscribers_.insert(node);
-  const bool same_log = from.identity == catalog_.identity();
-  if (same_log && from.index >= catalog_.index()) return;
-  if (!same_log || catalog_.index() - from.index > recent_.size()) {
-    send_snapshot(node);
-    return;
-  }
-  for (const CatalogEntry& entry : recent_) {
-    if (entry.index > from.index) host_.send(node, entry);
-  }
-}
-
 void CatalogKeeper::on_tick(bool may_compact) {
   if (!std::exchange(started_, true)) log_.start(*this);
   const Instant now = host_.now();
@@ -73,21 +59,16 @@ void CatalogKeeper::on_entry(std::uint64_t index, std::string_view entry) {
   check(index == catalog_.index() + 1, "the log has no gaps");
   require_own_format("log entry", index, entry);
   applied_ = host_.now();
-  recent_.push_back({catalog_.history(), index, std::string(entry)});
-  const Message message = recent_.back();
-  for (const NodeId node : subscribers_) host_.send(node, message);
-
   log_bytes_ += entry.size() + kEntryOverhead;
-  recent_bytes_ += entry.size() + kEntryOverhead;
-  while (recent_bytes_ > kRecentBytes) {
-    recent_bytes_ -= recent_.front().entry.size() + kEntryOverhead;
-    recent_.pop_front();
-  }
-  catalog_.apply(entry, [this](const Command& command) {
+  CatalogEntry passed_on{catalog_.history(), index, std::string(entry)};
+  CatalogFeed::Audience audience{};
+  catalog_.apply(entry, [&](const Command& command) {
+    audience = std::max(audience, CatalogFeed::audience_of(command));
     const auto* barrier = std::get_if<Barrier>(&command);
     if (barrier != nullptr && barrier->token == own_barrier_) caught_up_ = true;
     observer_(command);
   });
+  feed_.add(std::move(passed_on), audience);
 }
 
 void CatalogKeeper::on_snapshot(std::uint64_t index, std::string_view snapshot) {
@@ -98,13 +79,11 @@ void CatalogKeeper::on_snapshot(std::uint64_t index, std::string_view snapshot) 
   }
   catalog_ = std::move(*stored);
   check(catalog_.index() == index, "a snapshot is stored under its own index");
-  recent_.clear();
-  recent_bytes_ = 0;
   log_bytes_ = 0;
   snapshot_bytes_ = snapshot.size();
   caught_up_ = false;
   own_barrier_ = host_.random();
-  for (const NodeId node : subscribers_) send_snapshot(node);
+  feed_.start_again();
 }
 
 bool CatalogKeeper::writable() const {
@@ -138,10 +117,6 @@ void CatalogKeeper::flush() {
     --appending_;
     flush();
   });
-}
-
-void CatalogKeeper::send_snapshot(NodeId node) {
-  host_.send(node, CatalogSnapshot{}, Bytes::copy_of(catalog_.snapshot()));
 }
 
 }  // namespace trainline

@@ -33,15 +33,16 @@ Control::Control(Host& host, const Config& config, ReplicatedLog& log, ReadingSo
 void Control::on_message(NodeId from, const Message& message, const Bytes& /*payload*/) {
   if (const auto* report = std::get_if<Report>(&message)) {
     view_.note(from, *report);
-    if (from.role != Role::control) host_.send(from, beat());
+    if (from.role != Role::control) answer(from, *report);
   } else if (const auto* propose = std::get_if<Propose>(&message)) {
     std::vector<Command> commands = propose->commands;
     std::erase_if(commands, [this](const Command& command) { return comes_too_late(command); });
+    keeper_.feed().on_proposal(from);
     keeper_.propose(std::move(commands));
   } else if (const auto* subscribe = std::get_if<Subscribe>(&message)) {
-    keeper_.subscribe(from, *subscribe);
+    keeper_.feed().subscribe(from, *subscribe);
   } else if (std::holds_alternative<Unsubscribe>(message)) {
-    keeper_.unsubscribe(from);
+    keeper_.feed().unsubscribe(from);
   } else if (!desk_.on_message(from, message)) {
     sweeper_.on_message(from, message);
   }
@@ -49,7 +50,7 @@ void Control::on_message(NodeId from, const Message& message, const Bytes& /*pay
 }
 
 void Control::on_link(NodeId peer, bool up) {
-  if (!up) keeper_.unsubscribe(peer);
+  if (!up) keeper_.feed().unsubscribe(peer);
   sweeper_.on_link(peer, up);
 }
 
@@ -134,8 +135,9 @@ void Control::send_report() {
   }
 }
 
-ControlBeat Control::beat() const {
-  return {keeper_.catalog().identity(), keeper_.catalog().index(), keeper_.writable()};
+void Control::answer(NodeId node, const Report& report) {
+  const std::uint64_t due = keeper_.feed().on_report(node, report);
+  host_.send(node, ControlBeat{keeper_.catalog().identity(), due, keeper_.writable()});
 }
 
 bool Control::is_coordinator() const {

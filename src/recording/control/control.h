@@ -29,7 +29,7 @@ class Control : public Node {
   void send_report();
   [[nodiscard]] bool is_busy() const;
   void hurry_if_busy();
-  [[nodiscard]] ControlBeat beat() const;
+  void answer(NodeId node, const Report& report);
   [[nodiscard]] bool is_coordinator() const;
 
   Host& host_;
