@@ -9,6 +9,7 @@ namespace {
 
 constexpr unsigned kLapseAfterTakeovers = 3;  // A claim's lease, in takeover delays.
 constexpr unsigned kMostClaimants = 3;
+constexpr std::size_t kFewFragments = 4;  // With more, a tick costs less than finding its time.
 constexpr unsigned kDeclinesPerRound = 3;
 constexpr Duration kBetweenRounds = 50ms;
 constexpr Duration kPassOver = 5s;  // For a builder that is silent, unless it speaks.
@@ -40,6 +41,28 @@ void Dispatcher::on_tick() {
   policy_ = buffer_.pressed() ? kPressed : kAtEase;
   if (policy_.pressed && buffer_.is_alone_in_falling_behind()) policy_ = kPressedAlone;
   for (auto& [train, fragment] : buffer_.all()) tend(train, fragment);
+}
+
+// Nothing is late until a takeover delay after an offer or a claim. A rest is kept well under that,
+// because a pause that begins in one counts as part of it.
+Duration Dispatcher::rest() const {
+  if (buffer_.all().empty()) return 1s;
+  if (buffer_.all().size() > kFewFragments || policy_.pressed) return {};
+  const Instant now = host_.now();
+  Instant oldest = now;
+  for (const Fragment& fragment : buffer_.all() | std::views::values) {
+    if (const auto builder = fragment.search.offered_to) {
+      if (!host_.linked(builder_node(*builder))) return {};
+      oldest = std::min(oldest, fragment.search.offered_at);
+    } else if (fragment.claimants.empty()) {
+      return {};
+    }
+    for (const auto& [builder, claimant] : fragment.claimants) {
+      if (!host_.linked(builder_node(builder)) || claimant.claim.stuck) return {};
+      oldest = std::min({oldest, claimant.since, claimant.heard});
+    }
+  }
+  return std::min(oldest + takeover_ - now, takeover_ / 3);
 }
 
 void Dispatcher::tend(TrainKey train, Fragment& fragment) {

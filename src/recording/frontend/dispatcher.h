@@ -16,6 +16,8 @@ class Dispatcher {
 
   // Lapses claims, and offers each fragment that has no builder making progress.
   void on_tick();
+  // How long no fragment needs tending, unless something is heard.
+  [[nodiscard]] Duration rest() const;
   // Does the same for one fragment.
   void tend(TrainKey train, Fragment& fragment);
   void declined(unsigned builder, TrainKey train, Fragment& fragment);

@@ -32,7 +32,6 @@ void Frontend::on_message(NodeId from, const Message& message, const Bytes& payl
   if (from.role != Role::builder || from.index >= config_.hall.builders) return;
   const unsigned builder = from.index;
   dispatcher_.heard_from(builder);
-  host_.tick_within(kTick);
   std::visit(Overloaded{[&](const Pull& pull) { receive(builder, pull); },
                         [&](const Claims& claims) {
                           for (const Claim& claim : claims.claims) receive(builder, claim);
@@ -49,6 +48,7 @@ void Frontend::on_message(NodeId from, const Message& message, const Bytes& payl
                         },
                         [](const auto& /*other*/) {}},
              message);
+  host_.tick_within(until_tending());
 }
 
 void Frontend::on_link(NodeId peer, bool up) {
@@ -57,6 +57,7 @@ void Frontend::on_link(NodeId peer, bool up) {
   if (up && peer.role == Role::builder && peer.index < config_.hall.builders) {
     dispatcher_.heard_from(peer.index);
   }
+  if (!up && peer.role == Role::builder) host_.tick_within(kTick / 2);
 }
 
 Duration Frontend::on_tick() {
@@ -67,8 +68,10 @@ Duration Frontend::on_tick() {
     dispatcher_.on_tick();
     give_up_on_old();
   }
-  return std::min(buffer_.all().empty() ? mirror_.rest() : kTick, until_trigger);
+  return std::min({mirror_.rest(), until_tending(), until_trigger});
 }
+
+Duration Frontend::until_tending() const { return std::max(dispatcher_.rest(), kTick); }
 
 void Frontend::describe(nlohmann::json& status) {
   std::vector<std::string> warnings = digitizer_.warnings();
@@ -183,13 +186,13 @@ void Frontend::on_readout(TrainKey train) {
     buffer_.forget(train);
     return;
   }
-  host_.tick_within(kTick);
   Fragment& fragment = buffer_.expect(train);
   for (auto& [builder, claimant] : fragment.claimants) {
     claimant.since = host_.now();
     answer(builder, train, fragment);
   }
   dispatcher_.tend(train, fragment);
+  host_.tick_within(until_tending());
 }
 
 void Frontend::on_command(const Command& command) {

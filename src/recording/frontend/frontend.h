@@ -27,6 +27,7 @@ class Frontend : public Node {
   void on_readout(TrainKey train);
   void on_command(const Command& command);
   void forget_closed();
+  [[nodiscard]] Duration until_tending() const;
   void give_up_on_old();
   void fill(Report& report);
   [[nodiscard]] bool overloaded();
