@@ -1,5 +1,6 @@
 #include "etcd/etcd_process.h"
 
+#include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <cerrno>
@@ -10,12 +11,21 @@
 #include "base/time.h"
 
 namespace trainline::etcd {
+namespace {
+
+constexpr Duration kTimerSlack = 1ms;
+
+}  // namespace
 
 EtcdProcess::EtcdProcess(const std::filesystem::path& program, std::vector<std::string> arguments,
                          const std::filesystem::path& log) {
   // etcd would take ETCD_* settings and an HTTP proxy from an inherited environment.
   arguments.insert(arguments.begin(), {"/usr/bin/env", "-i", "GOMAXPROCS=1", program.string()});
+  // Whenever etcd wakes, Go's monitor thread polls every 20 us. The child inherits this thread's
+  // timer slack, which stretches those naps.
+  prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
   pid_ = start_process(std::move(arguments), log, Bond::dependent);
+  prctl(PR_SET_TIMERSLACK, 0L);
 }
 
 // A leader that is asked to stop first hands over, but it would wait long for peers that are gone.
