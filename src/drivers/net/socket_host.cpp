@@ -30,6 +30,8 @@ namespace asio = boost::asio;
 constexpr Duration kPollAfter = 40ms;
 constexpr Duration kPollWithin = 250ms;
 constexpr Duration kDialWithin = 60ms;  // While a link is missing.
+// Asio sets a timer that is already due to an absolute time, which libfaketime loses.
+constexpr Duration kShortestWait = 50us;
 constexpr Duration kTrimEvery = 30s;
 
 constexpr net::Inbox::Limits kFromNodes{SocketHost::kMaxMessageBytes, SocketHost::kMaxPayloadBytes};
@@ -51,7 +53,10 @@ class SocketHost::Loop final : public net::Link::Owner {
   void run(Node& node) {
     check(node_ == nullptr, "a host runs once");
     node_ = &node;
-    tick_within({});
+    asio::post(context_, [this] {
+      poll();
+      tick();
+    });
     try {
       context_.run();
     } catch (...) {
@@ -61,7 +66,7 @@ class SocketHost::Loop final : public net::Link::Owner {
     wind_up();
   }
 
-  void tick_within(Duration wait) { bring_forward(tick_at_, wait); }
+  void tick_within(Duration wait) { bring_forward(next_tick_, wait); }
 
   void send(NodeId to, const Message& message, Bytes payload) {
     if (to == self_) return send_to_self(message, std::move(payload));
@@ -99,6 +104,12 @@ class SocketHost::Loop final : public net::Link::Owner {
     security::Rank rank{};
   };
 
+  struct Alarm {
+    asio::steady_timer timer;
+    void (Loop::*ring)() = nullptr;
+    Instant at = Instant::max();  // By the real clock.
+  };
+
   void add_dialers() {
     for (const NodeId peer : config_.nodes()) {
       if (peer == self_ || !(options_.dial ? options_.dial(peer) : dials(self_, peer))) continue;
@@ -131,35 +142,28 @@ class SocketHost::Loop final : public net::Link::Owner {
     return peer.role == Role::client || config_.has(peer);
   }
 
-  void bring_forward(Instant& deadline, Duration wait) {
-    deadline = std::min(deadline, std::chrono::steady_clock::now() + wait);
-    if (deadline < alarm_) set_alarm();
-  }
-
-  void set_alarm() {
-    alarm_ = std::min(tick_at_, poll_at_);
-    now();  // The sleep so far is judged by the last alarm.
-    clock_.set_alarm(alarm_);
-    timer_.expires_at(alarm_);
-    timer_.async_wait([this](net::ErrorCode cancelled) {
-      if (!cancelled) wake();
+  void bring_forward(Alarm& alarm, Duration wait) {
+    const Instant at = std::chrono::steady_clock::now() + std::max(wait, kShortestWait);
+    if (at >= alarm.at) return;
+    alarm.at = at;
+    now();  // The sleep so far is judged by the last plan.
+    clock_.set_alarm(std::min(next_tick_.at, next_poll_.at));
+    alarm.timer.expires_at(at);
+    alarm.timer.async_wait([this, &alarm, at](net::ErrorCode cancelled) {
+      if (!cancelled && alarm.at == at) (this->*alarm.ring)();
     });
   }
 
-  void wake() {
-    const Instant real = std::chrono::steady_clock::now();
-    alarm_ = Instant::min();  // It is set once, at the end.
-    if (real >= poll_at_ || now() - polled_ >= kPollAfter) poll();
-    if (real >= tick_at_) {
-      tick_at_ = Instant::max();
-      tick_within(node_->on_tick());
-    }
-    set_alarm();
+  void tick() {
+    next_tick_.at = Instant::max();
+    if (now() - polled_ >= kPollAfter) poll();
+    tick_within(node_->on_tick());
   }
 
   void poll() {
     const Instant time = polled_ = now();
-    poll_at_ = std::chrono::steady_clock::now() + kPollWithin;
+    next_poll_.at = Instant::max();
+    bring_forward(next_poll_, kPollWithin);
     if (adopt_roster(config_)) follow_roster();
     if (listener_) listener_->poll(time);
     break_black_holed_links();
@@ -170,7 +174,7 @@ class SocketHost::Loop final : public net::Link::Owner {
     for (auto& [peer, dialer] : dialers_) {
       if (peers_.contains(peer) || !belongs(peer)) continue;
       dialer.poll(time);
-      bring_forward(poll_at_, kDialWithin);
+      bring_forward(next_poll_, kDialWithin);
     }
   }
 
@@ -204,7 +208,7 @@ class SocketHost::Loop final : public net::Link::Owner {
   void on_broken(NodeId peer, std::string_view cause) override {
     peers_.at(peer).link->close();
     peers_.erase(peer);
-    if (dialers_.contains(peer)) bring_forward(poll_at_, kPollAfter / 2);
+    if (dialers_.contains(peer)) bring_forward(next_poll_, kPollAfter / 2);
     const bool routine = self_.role == Role::client || peer.role == Role::client;
     spdlog::log(routine ? spdlog::level::debug : spdlog::level::info, "link to {} is down: {}",
                 node_name(peer), cause);
@@ -227,7 +231,7 @@ class SocketHost::Loop final : public net::Link::Owner {
       send(from, StatusReply{status()}, {});
     } else {
       node_->on_message(from, message, payload);
-      if (std::holds_alternative<ReloadRequest>(message)) bring_forward(poll_at_, {});
+      if (std::holds_alternative<ReloadRequest>(message)) bring_forward(next_poll_, {});
     }
   }
 
@@ -289,17 +293,14 @@ class SocketHost::Loop final : public net::Link::Owner {
   std::mt19937_64 random_{std::uint64_t{std::random_device{}()} << 32U | std::random_device{}()};
 
   asio::io_context context_{1};
-  asio::steady_timer timer_{context_};
+  Alarm next_tick_{asio::steady_timer(context_), &Loop::tick};
+  Alarm next_poll_{asio::steady_timer(context_), &Loop::poll};
   net::Workers workers_{context_};
   std::optional<net::Listener> listener_;
   std::map<NodeId, net::Dialer> dialers_;
   std::map<NodeId, Peer> peers_;
   std::deque<std::pair<Message, Bytes>> to_self_;
   Instant polled_{};
-  // By the real clock. The timer is set for the earlier of the two.
-  Instant tick_at_ = Instant::max();
-  Instant poll_at_ = born_;
-  Instant alarm_ = Instant::max();
   Instant trimmed_ = now();
 };
 

@@ -9,6 +9,8 @@ constexpr Duration kMostLag = 150ms;    // Before another control node becomes t
 constexpr Duration kSnapshotTime = 1s;  // A new feed gets this long to start.
 constexpr Duration kBarrierEvery = 300ms;
 constexpr Duration kUneasyTick = 20ms;
+// Not at once, or a front-end could offer a train before its builder has heard of the run.
+constexpr Duration kNewsWithin = 10ms;
 
 }  // namespace
 
@@ -105,7 +107,7 @@ void CatalogMirror::receive(NodeId from, const CatalogEntry& entry) {
   catalog_.apply(entry.entry, [this](const Command& command) {
     const auto* barrier = std::get_if<Barrier>(&command);
     if (barrier != nullptr && barrier->token == barrier_) synced_ = true;
-    if (!is_routine(command)) host_.tick_within({});
+    if (!is_routine(command)) host_.tick_within(kNewsWithin);
     if (hooks_.on_command) hooks_.on_command(command);
   });
   if (hooks_.on_changed) hooks_.on_changed();
@@ -119,7 +121,7 @@ void CatalogMirror::receive_snapshot(const Bytes& payload) {
   }
   wants_snapshot_ = false;
   catalog_ = std::move(*catalog);
-  host_.tick_within({});
+  host_.tick_within(kNewsWithin);
   if (hooks_.on_replaced) hooks_.on_replaced();
   if (hooks_.on_changed) hooks_.on_changed();
 }
