@@ -18,6 +18,8 @@ class CatalogGuard {
   void note_change() { changed_ = true; }
   void on_tick();
 
+  // How long the disk has been busy with the mark.
+  [[nodiscard]] Duration backlog() const { return busy_ && mark_ ? host_.now() - written_ : 0ns; }
   // The catalog is known to continue the one that the disk has seen.
   [[nodiscard]] bool trusted() const { return compared_ && !alarmed(); }
   [[nodiscard]] bool alarmed() const { return alarmed_ || mirror_.forked(); }

@@ -105,8 +105,7 @@ void Storage::describe(nlohmann::json& status) {
   if (store_.since_failure() < kWarnAfterFailure) {
     warnings.push_back("its disk failed: " + store_.last_failure());
   }
-  if (store_.backlog() > kStalledAfter)
-    warnings.emplace_back("its disk does not finish its writes");
+  if (disk_hangs()) warnings.emplace_back("its disk does not finish its writes");
   status.update({{"ready", guard_.trusted() && free_bytes_ + device_ != 0},
                  {"stalled", stalled()},
                  {"warnings", warnings},
@@ -182,9 +181,13 @@ Duty Storage::duty() const {
   return ranges_to_hand_over() == 0 ? Duty::drained : Duty::draining;
 }
 
+// After a run's last train, a repair may hang in a read, and the mark is then the only write.
+bool Storage::disk_hangs() const {
+  return std::max(store_.backlog(), guard_.backlog()) > kStalledAfter;
+}
+
 bool Storage::stalled() const {
-  return guard_.alarmed() || store_.backlog() > kStalledAfter ||
-         store_.since_failure() < kStalledAfter;
+  return guard_.alarmed() || disk_hangs() || store_.since_failure() < kStalledAfter;
 }
 
 }  // namespace trainline

@@ -27,6 +27,7 @@ class Storage : public Node {
   void measure_room();
   [[nodiscard]] std::optional<std::size_t> ranges_to_hand_over() const;
   [[nodiscard]] Duty duty() const;
+  [[nodiscard]] bool disk_hangs() const;
   [[nodiscard]] bool stalled() const;
 
   Host& host_;
