@@ -1,9 +1,12 @@
 #include "device_client/requester.h"
 
+#include <algorithm>
+
 namespace trainline::devices {
 namespace {
 
 constexpr Duration kRepeatEvery = 200ms;
+constexpr Duration kFollowEvery = 1s;
 constexpr Duration kSightingLife = 2s;
 // An answer that took longer may have lain in a queue, and would make deadlines needlessly early.
 constexpr Duration kPromptAnswer = 250ms;
@@ -93,7 +96,13 @@ void Requester::on_tick(Instant now, Effects& effects) {
       entry = pending_.erase(entry);
       continue;
     }
-    if (now - pending.last_sent >= kRepeatEvery) send(id, pending, now, effects);
+    // The server tells of a command's end unasked, so one that is long under way is asked after
+    // less often. While its disk stalls there may be thousands.
+    const Duration gap =
+        pending.phase == Pending::Phase::following
+            ? std::clamp((now - pending.first_sent) / 2, kRepeatEvery, kFollowEvery)
+            : kRepeatEvery;
+    if (now - pending.last_sent >= gap) send(id, pending, now, effects);
     ++entry;
   }
 }
