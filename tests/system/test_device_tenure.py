@@ -146,11 +146,13 @@ def test_commands_are_applied_in_time_while_the_disk_stalls_and_survive_a_crash(
     disk = SickDisk(rig.folder)
     hall, motor = start(rig, wrappers={SERVER: disk.wrapper})
     with disk.sick(600):
-        for speed in [1, 2] * 2500 + [3]:
+        for speed in range(1, 51):
+            for _ in range(100):
+                motor.call("stop")
             motor.set("speed", speed)
         faults.kill(hall, SERVER)
     hall.revive(SERVER)
-    assert motor.speed == 3
+    assert motor.speed == 50
 
 
 @pytest.mark.parametrize("name", ["settings.sqlite", "history.sqlite"])
