@@ -21,6 +21,7 @@ struct Machine {
   bool slow = false;         // All its work and all its transfers take ten times as long.
   Duration disk_delay{};     // Added to each job on the disk.
   Duration compute_delay{};  // Added to each job of calibration.
+  Duration readout_delay{};  // What each readout takes, give or take a tenth.
   Duration byte_time{};      // On its port, each way. Zero for no limit.
 
   Duration sending_until{};

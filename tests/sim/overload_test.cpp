@@ -95,6 +95,20 @@ TEST_P(Overload, OfOneFrontendsPortCostsOnlyWhatItCannotCarry) {
   EXPECT_EQ(run.tally.partial, run.missing_by_module[0]);
 }
 
+TEST_P(Overload, OfAllReadoutsShedsWholeTrains) {
+  Plan plan = model();
+  plan.config.detector.shape.modules = 16;
+  Hall& hall = open(plan);
+  for (const NodeId node : all(Role::frontend)) {
+    hall.machine(node).readout_delay = hall.config.detector.beat.period * 3 / 2;
+  }
+  const auto& run = start(kTrains);
+  until([&] { return run.all_decided(); });
+  rest();
+  EXPECT_GE(run.tally.complete, kTrains / 1.5 * 0.9);
+  EXPECT_LT(run.tally.partial, kTrains * 0.02);
+}
+
 INSTANTIATE_TEST_SUITE_P(Sim, Overload, kScriptSeeds);
 
 }  // namespace

@@ -68,6 +68,8 @@ void Process::begin(Pool pool, Jobs::iterator job) {
     time = time * machine_.slowness() + machine_.disk_delay;
   } else if (pool == Pool::compute) {
     time = time / 4 * machine_.slowness() + machine_.compute_delay;
+  } else if (const Duration delay = machine_.readout_delay; delay > 0s) {
+    time = random.between(delay * 9 / 10, delay * 11 / 10);
   } else {
     time /= 10;  // A source stands for hardware, which is never slow.
   }

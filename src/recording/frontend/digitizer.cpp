@@ -63,9 +63,10 @@ Duration Digitizer::advance() {
   while (!reading_) {
     const std::optional<TrainKey> train = next_due(newest);
     read_through_ = train ? train->train - 1 : newest;
+    lag_ = train ? newest - train->train : 0;
     if (!train) break;
-    if (newest - train->train > buffer_.slots() / 4) late_at_ = host_.now();
-    const bool after_pause = host_.now() - late_at_ < detector_.buffer / 2;
+    if (behind()) behind_at_ = host_.now();
+    const bool after_pause = host_.now() - behind_at_ < detector_.buffer / 2;
     if (std::optional<Bytes> slot = buffer_.take_slot(after_pause)) {
       start(*train, std::move(*slot));
     } else {
@@ -81,6 +82,8 @@ bool Digitizer::has_passed(TrainKey train) const {
   const auto next = next_.find(train.run);
   return next != next_.end() && train.train < next->second && reading_ != train;
 }
+
+bool Digitizer::shedding() const { return host_.now() - shed_at_ < detector_.buffer * 5 / 4; }
 
 std::vector<std::string> Digitizer::warnings() {
   std::vector<std::string> found;
@@ -98,6 +101,14 @@ std::optional<TrainKey> Digitizer::next_due(TrainId newest) {
   for (const RunId id : catalog_.open_runs()) {
     const Run& run = *catalog_.find(id);
     TrainId& next = next_[id];
+    // If most front-ends must skip trains, each would miss others, and none would be whole. So all
+    // go on from the same train, once in each buffer's time.
+    const TrainId common = newest - raw(newest) % buffer_.slots();
+    if (run.contains(next) && next < (shedding() ? common : oldest) &&
+        host_.now() - overloaded_at_ < detector_.buffer) {
+      shed_at_ = host_.now();
+      next = std::max(next, common);
+    }
     next = std::max({std::min(next, newest + 1), run.first, oldest});
     const bool is_ours =
         run.settings.shape == detector_.shape && run.settings.beat == detector_.beat;

@@ -29,6 +29,13 @@ class Digitizer {
   // No run's train up to this one is still to be read out.
   [[nodiscard]] TrainId read_through() const { return read_through_; }
 
+  // Its readouts begin so late that trains will soon leave the detector unread.
+  [[nodiscard]] bool behind() const { return lag_ > 1 && lag_ * 5 > buffer_.slots() * 2; }
+  // A builder says that most front-ends are pressed.
+  void note_overload() { overloaded_at_ = host_.now(); }
+  // It has lately skipped trains, as they all do.
+  [[nodiscard]] bool shedding() const;
+
   [[nodiscard]] std::uint64_t trains_read() const { return trains_read_; }
   [[nodiscard]] std::uint64_t bad_readouts() const { return bad_readouts_; }
   // Sentences on what has lately gone wrong.
@@ -53,7 +60,10 @@ class Digitizer {
   TrainId read_through_{};
   std::optional<TrainKey> reading_;
   Instant reading_since_{};
-  Instant late_at_{};  // When it last began a readout long after the trigger.
+  std::uint64_t lag_ = 0;  // Of the last readout, in trains.
+  Instant behind_at_{};
+  Instant overloaded_at_{};
+  Instant shed_at_{};
   std::uint64_t trains_read_ = 0;
   std::uint64_t bad_readouts_ = 0;
   std::string last_fault_;

@@ -31,14 +31,14 @@ void Dispatcher::set_builders(unsigned count) {
   if (count > builders_.size()) builders_.resize(count);
 }
 
-void Dispatcher::on_tick() {
+void Dispatcher::on_tick(bool pressed) {
   const Instant now = host_.now();
   for (BuilderState& builder : builders_) builder.trains = 0;
   for (auto& [train, fragment] : buffer_.all()) {
     lapse_claims(fragment, now);
     survey(fragment, now);
   }
-  policy_ = buffer_.pressed() ? kPressed : kAtEase;
+  policy_ = pressed ? kPressed : kAtEase;
   if (policy_.pressed && buffer_.is_alone_in_falling_behind()) policy_ = kPressedAlone;
   for (auto& [train, fragment] : buffer_.all()) tend(train, fragment);
 }

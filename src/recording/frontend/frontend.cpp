@@ -65,7 +65,7 @@ Duration Frontend::on_tick() {
   mirror_.on_tick();
   if (host_.now() - tended_ >= kTick / 2) {
     tended_ = host_.now();
-    dispatcher_.on_tick();
+    dispatcher_.on_tick(buffer_.pressed() || digitizer_.behind() || digitizer_.shedding());
     give_up_on_old();
   }
   return std::min({mirror_.rest(), until_tending(), until_trigger});
@@ -95,9 +95,10 @@ void Frontend::receive(unsigned builder, const Claim& claim) {
     host_.send(builder_node(builder), Closed{claim.train});
     return;
   }
+  if (claim.overloaded) digitizer_.note_overload();
   Fragment& fragment = buffer_.expect(claim.train);
   if (fragment.state == Fragment::State::expected && digitizer_.has_passed(claim.train)) {
-    buffer_.drop(claim.train, Reason::not_read_out);
+    buffer_.drop(claim.train, digitizer_.shedding() ? Reason::overload : Reason::not_read_out);
   }
   const Instant now = host_.now();
   const auto [entry, is_new] = fragment.claimants.try_emplace(builder, Claimant{.since = now});
@@ -237,7 +238,8 @@ void Frontend::fill(Report& report) {
 }
 
 bool Frontend::overloaded() {
-  return dispatcher_.pressed() && host_.now() - buffer_.last_overflow() < config_.detector.buffer;
+  return digitizer_.shedding() ||
+         (dispatcher_.pressed() && host_.now() - buffer_.last_overflow() < config_.detector.buffer);
 }
 
 }  // namespace trainline
