@@ -72,6 +72,21 @@ waste was second attempts: the slow front-end's offers arrived a second late, an
 Sparing pulled fragments after a pause too would cost 2, 4 and 9 trains for pauses of 1.5, 1.7 and 1.9 s on capped links,
 against 5, 8 and 11, but scattered among trains that came after it. The single gap was kept.
 
+## When the readouts fall behind
+
+The search for the highest rate starved whole halls of CPU, and 90 of 128 trains came out partial. The buffers were
+empty, so no front-end was pressed: it was the readouts that lagged, and each front-end skipped other trains.
+
+| Rule | Simulator, 16 modules at 150%: complete / partial of 600 | A hall on two cores at 60 Hz |
+|---|---|---|
+| Skip to the oldest train that the detector still has | 39 / 561 | 117 / 408 |
+| A late readout counts as pressed; on falling off, skip to a multiple of half a buffer | 136 to 178 / 0 to 8 | |
+| **Once most are pressed and one falls off, skip at each multiple of the buffer, by the clock** | 386 to 392 / 0 | 176 / 0 |
+
+Capacity in the simulator is 400. The second rule looked shared, but the moment of falling off depends on each
+front-end's past, so small differences grew. Skipping begins only after a real loss, so a short stall of the
+whole hall still costs nothing.
+
 ## What is left
 
 The share of capacity falls as the builders' own links get slower.

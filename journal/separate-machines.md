@@ -201,7 +201,7 @@ least round trip that it has seen, and most are several times that.
 |---|---|---|
 | As a builder's | 109, 87, 91 | 0.9 to 1.1 s |
 | `port_queue_kib = 8192` | | 15 s. A storage node's grants to builders wait behind its own data |
-| Plus what the link passes in 25 ms | 203, 211, 218 | Rising to 1.5 s in 16 s |
+| Plus what the link passes in 25 ms | 203, 211, 218 | Rising to 5.7 s in 30 s. Two builders that were killed then each lost a train |
 | **The same, but only while no run is open** | As the third | As the first |
 
 The last row was not timed apart. A large fixed window would also have made surveys time out on a slow link. Through
