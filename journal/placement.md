@@ -48,7 +48,7 @@ eight storage nodes share one virtual disk. The rate counts module files only, f
 | Too few trains at once under beam | 4, 8 and 16 at once | Wrong: 108-128, 116 and 125-136 MB/s |
 | The disk | `/sys/block`, and the same test on tmpfs | The disk was 96-99% busy, reading 1.0-1.2 GB/s and writing 0.45. On tmpfs: 423 MB/s, with the beam's slowest train at 66 ms |
 | The disk alone, so that nothing could be done | The program of an earlier commit (a1f5e86), alternately, on a shorter run | Wrong: 178 and 205 MB/s against 143 and 123, for the same 4.8 GB read, in half as many requests |
-| Buffers under 8 MB had [lost their huge pages](one-builder.md), which splits direct I/O | Huge pages from 2 MB, on storage nodes only | Right: 210 and 229 MB/s on the shorter run, and 254 in the test. Kept |
+| Buffers under 8 MB had [lost their huge pages](one-builder.md), which splits direct I/O | Huge pages from 2 MB, for the buffers of direct I/O only | Right: 210 and 229 MB/s on the shorter run, and 254 in the test. Kept |
 
 A node's two modules are an eighth of a train, so each byte that is rebuilt costs eight that are read.
 

@@ -75,7 +75,7 @@ keep its links, because its peers' queues are still good when it wakes.
 |---|---|
 | Heartbeats in the stream | A paused process sends none |
 | `TCP_USER_TIMEOUT` | It also limits how long data may wait behind a shut window, and a paused receiver's window shuts within milliseconds. Not built |
-| Read `TCP_INFO` four times a second | Chosen. A link is dead if nothing has been heard for 2.5 s *and* a retransmission or two probes are unanswered. Keepalive supplies the probes on an idle link |
+| Read `TCP_INFO` ([only when it can matter](fixed-cost.md)) | Chosen. A link is dead if nothing has been heard for 2.5 s *and* a retransmission or two probes are unanswered. Keepalive supplies the probes on an idle link |
 
 In `tests/unit/net/outage_test.cpp`, with nftables dropping either direction of an idle or a busy link,
 both ends gave up after 2.50 s, and the link was back 0.32 s after healing. A receiver that stopped for
