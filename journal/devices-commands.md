@@ -77,3 +77,13 @@ name also has the lock file's inode and birth time. `test_device_tenure.py` star
 
 A thread for each of 100,000 devices is too many, and a fixed pool stops once that many drivers block. The executor starts with two
 threads, and adds more only when every one has been in the same job for a millisecond while others wait.
+
+## Sending a command again after a restart
+
+A client whose command named an incarnation that had ended before it was sent may send it to the new one. It took any
+answer from another, older-than-the-command incarnation as proof of that. The independent check paused a server, disowned it,
+started another elsewhere and woke the first. In the 0.3 s before that one exited, commands went back and forth, and one
+ran three times.
+
+Always answering "unknown" would be safe, but would cost a command after each quick restart. The proof was really the lock on
+the server's folder, so answers now name the folder, and a command is sent again only to a successor in the same one.

@@ -10,6 +10,7 @@ namespace trainline::devices {
 namespace {
 
 constexpr Duration kStep = 5ms;
+constexpr std::uint64_t kFolder = 1;
 
 // One client, and one server whose clock shares no origin with the client's and runs 0.1% slow.
 class Commands : public testing::TestWithParam<int> {
@@ -24,7 +25,7 @@ class Commands : public testing::TestWithParam<int> {
 
   void restart() {
     incarnation_ = Incarnation{random() | 1U};
-    gate_.emplace(incarnation_);
+    gate_.emplace(incarnation_, kFolder);
     born_ = now_;
     waiting_.clear();
   }
@@ -60,6 +61,7 @@ class Commands : public testing::TestWithParam<int> {
   Wire down{random};
   bool server_paused = false;
   bool client_paused = false;
+  std::optional<CommandGate> disowned;  // Hears every command, and answers first.
   std::vector<Fate> fates;
 
  private:
@@ -84,8 +86,11 @@ class Commands : public testing::TestWithParam<int> {
     for (const Message& message : up.receive(now_)) {
       const auto& request = std::get<Request>(message);
       const auto* command = std::get_if<Command>(&request.query);
+      if (command != nullptr && disowned && disowned->admit({"c"}, request.id, *command, 1h, out)) {
+        fates[std::stoul(command->name)].applied.push_back(now_);
+      }
       if (command == nullptr) {
-        out[{"c"}].emplace_back(Answer{request.id, {incarnation_, uptime}});
+        out[{"c"}].emplace_back(Answer{request.id, gate_->stamp(uptime)});
       } else if (gate_->admit({"c"}, request.id, *command, uptime, out)) {
         waiting_.push_back(request);
       }
@@ -140,6 +145,20 @@ TEST_P(Commands, ARestartThatEndedBeforeACommandWasSentCostsItNothing) {
   run(100ms);
   EXPECT_EQ(fates[1].told.at(0).status, Status::done);
   EXPECT_EQ(fates[1].applied.size(), 1);
+}
+
+TEST_P(Commands, ADisownedServerThatWakesMakesNoCommandRunTwice) {
+  disowned.emplace(Incarnation{2}, kFolder + 1);
+  for (int i = 0; i < 20; ++i) {
+    submit(1s);
+    run(100ms);
+  }
+  run(2s);
+  for (const Fate& fate : fates) {
+    EXPECT_LE(fate.applied.size(), 1);
+    EXPECT_TRUE(fate.applied.empty() || fate.told.at(0).status != Status::refused);
+  }
+  EXPECT_EQ(fates[0].applied.size(), 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Commands, testing::Range(0, 20));

@@ -37,6 +37,7 @@ void Requester::begin(Pending pending, const std::optional<Sighting>& sighting, 
   if (command != nullptr && sighting) {
     const Duration left = pending.deadline - sighting->arrived;
     command->incarnation = sighting->stamp.incarnation;
+    pending.folder = sighting->stamp.folder;
     command->deadline = sighting->stamp.uptime + left - left / kDriftParts;
   }
   pending.first_sent = now;
@@ -64,8 +65,9 @@ void Requester::on_answer(Answer answer, Instant now, Effects& effects) {
 
   const auto* command = std::get_if<Command>(&pending.query);
   if (command != nullptr && command->incarnation != answer.stamp.incarnation) {
-    // If the incarnation that it named had ended before it was sent, nobody has applied it.
-    if (pending.phase == Pending::Phase::sent &&
+    // If the incarnation that it named had ended before it was sent, nobody has applied it. One
+    // with another folder may have been disowned, and still be alive.
+    if (pending.phase == Pending::Phase::sent && pending.folder == answer.stamp.folder &&
         answer.stamp.uptime - answer.stamp.uptime / kDriftParts > waited) {
       return begin(std::move(pending), sighting, now, effects);
     }

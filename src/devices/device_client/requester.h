@@ -44,6 +44,7 @@ class Requester {
     Phase phase{};
     Instant first_sent{};
     Instant last_sent{};
+    std::uint64_t folder = 0;  // Of the incarnation that its command names.
   };
   struct Sighting {
     Stamp stamp;

@@ -14,7 +14,7 @@ namespace trainline::devices {
 // All that device servers and their clients say to each other. Each message travels through two
 // brokers, so any may be lost, repeated, late or out of order.
 
-inline constexpr std::uint32_t kDeviceProtocolVersion = 2;
+inline constexpr std::uint32_t kDeviceProtocolVersion = 3;
 
 enum class Incarnation : std::uint64_t {};  // One life of a server. Random, and never 0.
 
@@ -164,6 +164,7 @@ using Body = std::variant<std::monostate, Reading, Schema, History>;
 struct Stamp {
   Incarnation incarnation{};
   Duration uptime{};
+  std::uint64_t folder = 0;  // Incarnations that share one live one after another.
 };
 
 struct Answer {

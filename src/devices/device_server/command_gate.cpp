@@ -8,14 +8,16 @@ namespace trainline::devices {
 
 bool CommandGate::admit(const Peer& from, std::uint64_t id, const Command& command, Duration uptime,
                         Outbox& out) {
-  const Stamp stamp{incarnation_, uptime};
   if (command.incarnation != incarnation_) {
-    out[from].emplace_back(Answer{id, stamp, {Status::unknown, "its server has restarted"}});
+    out[from].emplace_back(
+        Answer{id, stamp(uptime), {Status::unknown, "its server has restarted"}});
     return false;
   }
   if (const auto found = entries_.find({from.name, id}); found != entries_.end()) {
     found->second.routes = from.routes;
-    if (found->second.outcome) out[from].emplace_back(Answer{id, stamp, *found->second.outcome});
+    if (const auto& outcome = found->second.outcome) {
+      out[from].emplace_back(Answer{id, stamp(uptime), *outcome});
+    }
     return false;
   }
   // A refusal is a promise that no copy was or will be applied. It cannot be given for a command
@@ -34,8 +36,7 @@ void CommandGate::settle(const Ticket& ticket, Outcome outcome, Duration uptime,
   Entry& entry = found->second;
   check(!entry.outcome || entry.outcome->underway(), "a command ends once");
   if (!outcome.underway()) forget_at_.emplace(std::max(uptime, entry.deadline) + kRetention, found);
-  out[{ticket.client, entry.routes}].emplace_back(
-      Answer{ticket.id, {incarnation_, uptime}, outcome});
+  out[{ticket.client, entry.routes}].emplace_back(Answer{ticket.id, stamp(uptime), outcome});
   entry.outcome = std::move(outcome);
 }
 

@@ -23,7 +23,11 @@ class CommandGate {
   static constexpr Duration kRetention = 15s;
   static constexpr std::size_t kCapacity = 1'000'000;
 
-  explicit CommandGate(Incarnation incarnation) : incarnation_(incarnation) {}
+  CommandGate(Incarnation incarnation, std::uint64_t folder)
+      : incarnation_(incarnation), folder_(folder) {}
+
+  // Any thread may call this at any time.
+  [[nodiscard]] Stamp stamp(Duration uptime) const { return {incarnation_, uptime, folder_}; }
 
   // True for the first copy, which the caller must settle. It must also check the deadline, at the
   // last moment before the driver is called.
@@ -42,7 +46,8 @@ class CommandGate {
     std::optional<Outcome> outcome;
   };
 
-  Incarnation incarnation_;
+  const Incarnation incarnation_;
+  const std::uint64_t folder_;
   std::map<Ticket, Entry> entries_;
   std::multimap<Duration, std::map<Ticket, Entry>::iterator> forget_at_;
 };

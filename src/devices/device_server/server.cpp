@@ -73,7 +73,8 @@ class Server::Parts {
   const Incarnation incarnation_{random_id()};
   const Directory directory_;
   FolderLock folder_lock_;
-  // After the lock: clients rely on the last incarnation having ended before this one began.
+  // After the lock: clients rely on the folder's last incarnation having ended before this one
+  // began.
   const Instant born_ = boot_clock();
   SettingsStore settings_;
   Syncer syncer_{[this] { settings_.sync(); }};
@@ -83,7 +84,7 @@ class Server::Parts {
   Executor executor_;
 
   std::mutex mutex_;
-  CommandGate gate_{incarnation_};
+  CommandGate gate_{incarnation_, std::hash<std::string>{}(folder_lock_.identity())};
   std::string disk_failure_;
   std::atomic<bool> serving_ = false;
   std::atomic<std::size_t> started_ = 0;
@@ -235,7 +236,7 @@ void Server::Parts::settle(const CommandGate::Ticket& ticket, Outcome outcome) {
 
 void Server::Parts::answer(const Peer& to, std::uint64_t id, Outcome outcome, Body body) {
   Outbox out;
-  out[to].emplace_back(Answer{id, {incarnation_, uptime()}, std::move(outcome), std::move(body)});
+  out[to].emplace_back(Answer{id, gate_.stamp(uptime()), std::move(outcome), std::move(body)});
   bus_->send(std::move(out));
 }
 
