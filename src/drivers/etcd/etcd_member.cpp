@@ -140,6 +140,7 @@ class EtcdMember::Keeper {
 
   void start(const Entry& entry) {
     spdlog::info("etcd: starting {}", describe(entry.way));
+    if (entry.way == Entry::Way::sole_survivor) disk_.prepare_to_be_copied();
     const auto listen = [this](Service service) {
       return security::url_of(config_, listen_address(config_, self_, service));
     };

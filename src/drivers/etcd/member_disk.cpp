@@ -66,6 +66,19 @@ void MemberDisk::note_cluster(std::uint64_t cluster) {
   cluster_ = cluster;
 }
 
+// A forced new cluster drops the end of the log, which etcd's store may have applied already. Until
+// the first snapshot, new members replay the log instead of copying the store, and would differ
+// from the survivor for ever. So the survivor replays it too.
+void MemberDisk::prepare_to_be_copied() {
+  const fs::path snapshots = folder_ / "member" / "snap";
+  if (!fs::exists(snapshots / "db")) return;
+  for (const fs::path& file : fs::directory_iterator(snapshots)) {
+    if (file.extension() == ".snap") return;
+  }
+  fs::rename(snapshots / "db", folder_ / "store-before-survival");
+  flush(snapshots);
+}
+
 void MemberDisk::remove_sole_survivor_mark() {
   fs::remove(sole_survivor_mark());
   flush(folder_);

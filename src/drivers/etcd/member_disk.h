@@ -26,6 +26,8 @@ class MemberDisk {
   [[nodiscard]] std::filesystem::path sole_survivor_mark() const {
     return folder_ / "sole-survivor";
   }
+  // Call before etcd starts as the sole survivor.
+  void prepare_to_be_copied();
   void remove_sole_survivor_mark();
 
  private:

@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include <random>
+#include <set>
 
 #include "test_cluster.h"
 
@@ -183,6 +184,30 @@ TEST_F(EtcdMemberTest, AfterTwoLostDisksAndAMoveTheOperatorNamesTheSurvivor) {
   std::ofstream(disk(0) / "etcd/sole-survivor").put('\n');
   start(0);
   expect_whole("first");
+}
+
+TEST_F(EtcdMemberTest, ThoseWhoCopyASurvivorHoldTheSameEntriesAsItDoes) {
+  begin();
+  append(0, "may be lost");
+  eventually([] { return false; }, 500ms);  // etcd's store has it after 100 ms.
+  crash_all();
+  fs::remove_all(disk(1));
+  fs::remove_all(disk(2));
+  std::ofstream(disk(0) / "etcd/sole-survivor").put('\n');
+  start_all();
+  ASSERT_TRUE(all_vote());
+  append(0, "last");
+
+  std::set<std::string> beginnings;
+  for (const auto& [node, member] : members) {
+    Transcript read;
+    EtcdLog log(context, gateway(node));
+    log.start(read);
+    ASSERT_TRUE(eventually([&] { return read.text.find("last") != std::string::npos; }));
+    beginnings.insert(read.text.substr(0, read.text.find("last")));
+  }
+  ASSERT_EQ(beginnings.size(), 1) << testing::PrintToString(beginnings);
+  EXPECT_TRUE(beginnings.begin()->starts_with("first"));
 }
 
 TEST_F(EtcdMemberTest, ADeadLearnerDoesNotKeepAnotherOut) {
