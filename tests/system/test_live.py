@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from contextlib import closing
 from dataclasses import replace
 from pathlib import Path
@@ -132,9 +133,13 @@ def test_twenty_viewers_of_which_half_freeze_cost_no_train(rig):
     for process in watchers[10:]:
         process.send_signal(signal.SIGSTOP)
     run = hall.cli("run", "start", "--trains", 60).ok().one()
+    # Until a slow start has committed, its first trains are shown as between runs.
+    known_from = run["first_train"] + 10 * (time.time() - run["first_trigger_at"]) + 3
     trains = []
     while not {run["last_train"]} <= set(trains):
-        if (seen := json.loads(watchers[0].stdout.readline()))["run"]:
+        seen = json.loads(watchers[0].stdout.readline())
+        if run["first_train"] <= seen["train_id"] <= run["last_train"]:
+            assert seen["run"] == run["run"] or seen["train_id"] < known_from
             trains.append(seen["train_id"])
             if len(trains) == 20:
                 faults.kill(hall, "builder-2")
