@@ -1,0 +1,35 @@
+# Rare test failures
+
+**Problem.** CI's `test` stage failed once on code that had passed by hand, and the part of the output that was kept did not name the
+test. `.ci/run` now ends with the failed tests and findings of each failed stage. Which test it was is still unknown.
+
+**Method.** The system tests ran 17 at a time, mostly two suites at once on 20 to 22 cores, beside compilers, at a load of 35 to 280. That
+made 15 whole runs (one of them CI's) and three that were cut short. The quick tests of commands ran four times more, CTest eight times
+and once under ThreadSanitizer, and the recording under ThreadSanitizer 31 times. No test failed twice, except the one that was new.
+
+| Failure | Cause | Now |
+|---|---|---|
+| No verdict after a cancelled drain and another control node's death | For up to 100 ms the node said "up" before it had begun to rejoin | It is up only once it votes |
+| `reload` refused straight after `drain` | `drain` asked the node, and `reload` the control nodes, who hear 200 ms later | `drain` waits for them |
+| ThreadSanitizer, at `down` | `down` and the supervisor each send SIGTERM. The second met a closing pipe, or killed the node in its shutdown | The handler stays |
+| "The control nodes have lost their catalog", in the stored hall | Real. `--force-new-cluster` drops the log's end, but not its effect on etcd's store. The others replayed the log, and had 75 entries against the survivor's 76. Only a client that changed its control node noticed | A survivor with no snapshot replays its log too |
+| A command timed out while a device server's disk was stalled (the new test, twice) | 5,000 unfinished settings, each asked after five times a second | Once a second. One busy core still failed one run in two, so the test now uses commands that finish at once |
+| The scrub's test could not open a file | Repair withdrew it between the judge's two looks | That is a violation like any other, and the test polls on |
+| A viewer saw 57 of 60 trains | Probably the start, which took 0.6 s: trains built before it committed are shown as between runs | The test counts by train ID |
+| clang-tidy, on a fresh machine | Tango's headers were not installed | The lint installs them |
+
+## Left as they are
+
+- Two tests failed in one stall of the disk, while other programs wrote 1 to 2 GB/s to it. A probe's `fdatasync` took 3.1 s, and etcd had
+  no leader for 3.7 s. The tests' limits do not allow for a stall of every node's disk at once.
+- On two shared cores, the first shell command of the device trial was accepted 0.18 s after its deadline as the judge reckons it. The
+  judge allows a process 1 s to start, and this one probably took longer.
+
+## Wrong guesses
+
+- **That the work beside CI's tests starves their disk.** The probe synced 20 times a second through most of a CI run's system tests,
+  with compilers at a load of 180, and never took 150 ms. The overlap stays.
+- **That tests with random frames have thin margins.** In 300 draws, no hit was missed or invented, and the noise was at most 4.7% off
+  against a limit of 6%.
+
+Linux shares the processor by session here, so `nice` does not rank one shell's jobs against another's.
