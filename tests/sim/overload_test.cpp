@@ -107,6 +107,11 @@ TEST_P(Overload, OfAllReadoutsShedsWholeTrains) {
   rest();
   EXPECT_GE(run.tally.complete, kTrains / 1.5 * 0.9);
   EXPECT_LT(run.tally.partial, kTrains * 0.02);
+  unsigned blamed = 0;
+  for (TrainId train = run.first; train <= *run.last; ++train) {
+    blamed += verdict(run, train).reason == Reason::overload;
+  }
+  EXPECT_GE(blamed, run.tally.lost * 0.95);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sim, Overload, kScriptSeeds);

@@ -66,8 +66,9 @@ Duration Digitizer::advance() {
     lag_ = train ? newest - train->train : 0;
     if (!train) break;
     if (behind()) behind_at_ = host_.now();
-    const bool after_pause = host_.now() - behind_at_ < detector_.buffer / 2;
-    if (std::optional<Bytes> slot = buffer_.take_slot(after_pause)) {
+    const bool catching_up = host_.now() - behind_at_ < detector_.buffer / 2;
+    const bool is_shed = shedding() && train->train < shed_before_;
+    if (std::optional<Bytes> slot = is_shed ? std::nullopt : buffer_.take_slot(catching_up)) {
       start(*train, std::move(*slot));
     } else {
       buffer_.drop(*train, Reason::overload);
@@ -107,7 +108,7 @@ std::optional<TrainKey> Digitizer::next_due(TrainId newest) {
     if (run.contains(next) && next < (shedding() ? common : oldest) &&
         host_.now() - overloaded_at_ < detector_.buffer) {
       shed_at_ = host_.now();
-      next = std::max(next, common);
+      shed_before_ = common;
     }
     next = std::max({std::min(next, newest + 1), run.first, oldest});
     const bool is_ours =

@@ -64,6 +64,7 @@ class Digitizer {
   Instant behind_at_{};
   Instant overloaded_at_{};
   Instant shed_at_{};
+  TrainId shed_before_{};
   std::uint64_t trains_read_ = 0;
   std::uint64_t bad_readouts_ = 0;
   std::string last_fault_;

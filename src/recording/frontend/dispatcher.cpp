@@ -31,15 +31,17 @@ void Dispatcher::set_builders(unsigned count) {
   if (count > builders_.size()) builders_.resize(count);
 }
 
-void Dispatcher::on_tick(bool pressed) {
+void Dispatcher::on_tick(bool readouts_lag) {
   const Instant now = host_.now();
   for (BuilderState& builder : builders_) builder.trains = 0;
   for (auto& [train, fragment] : buffer_.all()) {
     lapse_claims(fragment, now);
     survey(fragment, now);
   }
-  policy_ = pressed ? kPressed : kAtEase;
-  if (policy_.pressed && buffer_.is_alone_in_falling_behind()) policy_ = kPressedAlone;
+  policy_ = readouts_lag ? kPressed : kAtEase;
+  if (!readouts_lag && buffer_.pressed()) {
+    policy_ = buffer_.is_alone_in_falling_behind() ? kPressedAlone : kPressed;
+  }
   for (auto& [train, fragment] : buffer_.all()) tend(train, fragment);
 }
 

@@ -15,7 +15,7 @@ class Dispatcher {
   Dispatcher(Host& host, const Config& config, FragmentBuffer& buffer);
 
   // Lapses claims, and offers each fragment that has no builder making progress.
-  void on_tick(bool pressed);
+  void on_tick(bool readouts_lag);
   // How long no fragment needs tending, unless something is heard.
   [[nodiscard]] Duration rest() const;
   // Does the same for one fragment.

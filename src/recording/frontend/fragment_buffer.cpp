@@ -16,7 +16,7 @@ FragmentBuffer::FragmentBuffer(Host& host, const Config& config)
   for (std::size_t slot = slots_; slot-- > 0;) free_.push_back(memory.slice(slot * stride, size));
 }
 
-std::optional<Bytes> FragmentBuffer::take_slot(bool after_pause) {
+std::optional<Bytes> FragmentBuffer::take_slot(bool catching_up) {
   if (free_.empty()) {
     auto victim = std::ranges::find_if(
         present_, [](const auto& entry) { return entry.second->held_by_builder(); });
@@ -31,7 +31,7 @@ std::optional<Bytes> FragmentBuffer::take_slot(bool after_pause) {
       // After a pause the oldest goes, so that the gap is a single one. But if the link is too
       // slow, that would take every fragment just before its last bytes had left.
       victim = std::ranges::find_if(present_, [&](const auto& entry) {
-        return after_pause || !entry.second->being_pulled();
+        return catching_up || !entry.second->being_pulled();
       });
     }
     if (victim == present_.end()) return std::nullopt;

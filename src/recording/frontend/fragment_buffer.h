@@ -21,7 +21,7 @@ class FragmentBuffer {
 
   // A slot for a new fragment, evicting an old one if need be. Nothing if an overload has already
   // spent bytes on the train of every old one.
-  std::optional<Bytes> take_slot(bool after_pause);
+  std::optional<Bytes> take_slot(bool catching_up);
   void return_slot(Bytes slot) { free_.push_back(std::move(slot)); }
 
   Fragment& fill(TrainKey train, Bytes slot, std::vector<std::uint32_t> frame_sums);

@@ -65,7 +65,7 @@ Duration Frontend::on_tick() {
   mirror_.on_tick();
   if (host_.now() - tended_ >= kTick / 2) {
     tended_ = host_.now();
-    dispatcher_.on_tick(buffer_.pressed() || digitizer_.behind() || digitizer_.shedding());
+    dispatcher_.on_tick(digitizer_.behind() || digitizer_.shedding());
     give_up_on_old();
   }
   return std::min({mirror_.rest(), until_tending(), until_trigger});
@@ -75,7 +75,8 @@ Duration Frontend::until_tending() const { return std::max(dispatcher_.rest(), k
 
 void Frontend::describe(nlohmann::json& status) {
   std::vector<std::string> warnings = digitizer_.warnings();
-  if (overloaded()) warnings.emplace_back("its buffer is overflowing, so trains are being shed");
+  if (overloaded())
+    warnings.emplace_back("it cannot keep up with the beam, so trains are being shed");
   status.update({{"ready", mirror_.synced()},
                  {"stalled", digitizer_.stalled()},
                  {"warnings", warnings},
