@@ -48,7 +48,7 @@ did that server's other commands.
 |---|---|
 | Checkpoint from a second connection | Not built. Under steady writes it never catches up, so the log never restarts, and the commit that does restart it still syncs its header |
 | Hold commands in memory during a checkpoint | Not built. A crash of the process would lose applied settings |
-| **Append to a backlog file, which the syncing thread moves into SQLite** | Chosen. With every sync stalled, 5,001 commands are applied in time and survive a kill; before, one of them timed out |
+| **Append to a backlog file, which the syncing thread moves into SQLite** | Chosen. With every sync stalled, 5,001 settings are applied in time and survive a kill; before, one of them timed out. On one busy core one still timed out in one run of two, as the client asks after all that are unfinished, so that case is in the `hall` profile |
 
 A lost disk still loses the settings. A copy in etcd would put every write of a setting in the log that verdicts wait on.
 

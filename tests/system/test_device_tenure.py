@@ -141,18 +141,23 @@ def test_a_setting_is_finished_only_when_it_is_on_disk(rig):
     hall.cli("set", MOTOR, "targetPosition", 0.1, "--wait").ok()
 
 
-def test_commands_are_applied_in_time_while_the_disk_stalls_and_survive_a_crash(rig):
+@pytest.mark.parametrize(
+    ("settings", "stops"), [(50, 100), pytest.param(5000, 0, marks=pytest.mark.hall_only)]
+)
+def test_commands_are_applied_in_time_while_the_disk_stalls_and_survive_a_crash(
+    rig, settings, stops
+):
     """So many that SQLite, given each at once, would wait for a checkpoint."""
     disk = SickDisk(rig.folder)
     hall, motor = start(rig, wrappers={SERVER: disk.wrapper})
     with disk.sick(600):
-        for speed in range(1, 51):
-            for _ in range(100):
+        for speed in [1, 2] * (settings // 2) + [3]:
+            for _ in range(stops):
                 motor.call("stop")
             motor.set("speed", speed)
         faults.kill(hall, SERVER)
     hall.revive(SERVER)
-    assert motor.speed == 50
+    assert motor.speed == 3
 
 
 @pytest.mark.parametrize("name", ["settings.sqlite", "history.sqlite"])

@@ -134,12 +134,12 @@ def test_twenty_viewers_of_which_half_freeze_cost_no_train(rig):
         process.send_signal(signal.SIGSTOP)
     run = hall.cli("run", "start", "--trains", 60).ok().one()
     # Until a slow start has committed, its first trains are shown as between runs.
-    known_from = run["first_train"] + 10 * (time.time() - run["first_trigger_at"]) + 3
+    known_from = run["first_train"] + 10 * (time.time() - run["first_trigger_at"])
     trains = []
     while not {run["last_train"]} <= set(trains):
         seen = json.loads(watchers[0].stdout.readline())
         if run["first_train"] <= seen["train_id"] <= run["last_train"]:
-            assert seen["run"] == run["run"] or seen["train_id"] < known_from
+            assert seen["run"] == run["run"] or (not seen["run"] and seen["train_id"] <= known_from)
             trains.append(seen["train_id"])
             if len(trains) == 20:
                 faults.kill(hall, "builder-2")

@@ -222,7 +222,8 @@ def test_runs_outlast_a_change_of_secrets_and_old_ones_are_refused(rig):
         (1, "reload"),
     ):
         reply = former(*words)
-        assert reply.code == code and "secrets differ" in reply.text, reply
+        assert reply.code == code, reply
+        assert "secrets differ" in (reply.err if code == 3 else reply.text), reply
 
 
 def test_etcd_admits_only_nodes_and_metrics_any_rank(rig):
