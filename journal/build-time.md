@@ -33,7 +33,7 @@ Slow cores widened three races that 32 had hidden:
 
 ## Overlapping CI's stages
 
-The stages ran one after another in 20 minutes. The system tests mostly wait for the beam, while the
-sanitizer builds and clang-tidy use every core. Two stages that run halls would disturb each other's
-timeouts, so only work that needs no clock runs alongside, under `SCHED_IDLE`, with three quarters of
-the jobs. The fuzzers are only built there, since they fail an input that takes 20 s.
+The stages ran one after another in 20 minutes. The system tests mostly wait for the beam, so the sanitizer
+builds and clang-tidy were put beside them, under `SCHED_IDLE` (in dbb305a's `.ci/run`). CI then took 21.5 to 23 minutes,
+with more tests, and once failed in the system tests. The overlap was [not shown to be the cause](steady-tests.md), but
+a stall of the disk does fail tests, and the gain was small. It was removed.

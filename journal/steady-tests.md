@@ -13,7 +13,7 @@ and once under ThreadSanitizer, and the recording under ThreadSanitizer 31 times
 | `reload` refused straight after `drain` | `drain` asked the node, and `reload` the control nodes, who hear 200 ms later | `drain` waits for them |
 | ThreadSanitizer, at `down` | `down` and the supervisor each send SIGTERM. The second met a closing pipe, or killed the node in its shutdown | The handler stays |
 | "The control nodes have lost their catalog", in the stored hall | Real. `--force-new-cluster` drops the log's end, but not its effect on etcd's store. The others replayed the log, and had 75 entries against the survivor's 76. Only a client that changed its control node noticed | A survivor with no snapshot replays its log too |
-| A command timed out while a device server's disk was stalled (the new test, twice) | 5,000 unfinished settings, each asked after five times a second | Once a second. One busy core still failed one run in two, so the test now uses commands that finish at once |
+| A command timed out while a device server's disk was stalled (the new test, twice) | 5,000 unfinished settings, each asked after five times a second | Once a second. One busy core still failed one run in two, so CI uses commands that finish at once, and the `hall` profile keeps the first form |
 | The scrub's test could not open a file | Repair withdrew it between the judge's two looks | That is a violation like any other, and the test polls on |
 | A viewer saw 57 of 60 trains | Probably the start, which took 0.6 s: trains built before it committed are shown as between runs | The test counts by train ID |
 | clang-tidy, on a fresh machine | Tango's headers were not installed | The lint installs them |
@@ -28,7 +28,7 @@ and once under ThreadSanitizer, and the recording under ThreadSanitizer 31 times
 ## Wrong guesses
 
 - **That the work beside CI's tests starves their disk.** The probe synced 20 times a second through most of a CI run's system tests,
-  with compilers at a load of 180, and never took 150 ms. The overlap stays.
+  with compilers at a load of 180, and never took 150 ms.
 - **That tests with random frames have thin margins.** In 300 draws, no hit was missed or invented, and the noise was at most 4.7% off
   against a limit of 6%.
 
