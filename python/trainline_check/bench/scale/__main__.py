@@ -34,7 +34,7 @@ def main() -> None:
     add("buffer", memory.fill_buffer)
     add("shift", growth.one_shift, trains=432_000, rate=3000.0, modules=16)
     add("runs", growth.many_runs, runs=1000, modules=16)
-    add("repair", repair.repair, trains=32, rate=2.0, shrink=1)
+    add("repair", repair.repair, trains=32, rate=2.0, shrink=1, builders=8)
     add("seal", repair.seal)
     options = vars(parser.parse_args())
     options.pop("measure")(**options)

@@ -21,10 +21,10 @@ _JOB = "job".rjust(16)
 Job = Callable[[], tuple[float, float]]  # Returns bytes and seconds.
 
 
-def repair(data_dir: Path, trains: int, rate: float, shrink: int) -> None:
+def repair(data_dir: Path, trains: int, rate: float, shrink: int, builders: int) -> None:
     """Times verify, fetch and repair, alone and beside a run. With --shrink N, which needs root,
     frames are N times smaller, storage has links of 10/N Gbit/s, and speeds are multiplied by N."""
-    with _hall(data_dir, rate, shrink) as hall:
+    with _hall(data_dir, rate, shrink, builders) as hall:
         hall.take_dark(3)
         run = hall.record("--trains", trains)
         run.wait(trains / rate + 300)
@@ -67,10 +67,10 @@ def seal(data_dir: Path) -> None:
 
 
 @contextmanager
-def _hall(data_dir: Path, rate: float, shrink: int) -> Iterator[OwnHall]:
+def _hall(data_dir: Path, rate: float, shrink: int, builders: int) -> Iterator[OwnHall]:
     spec = HallSpec(
         Shape(16, 352, 512 // shrink, 128),
-        builders=8,
+        builders=builders,
         storage=8,
         rate_hz=rate,
         extra_toml="[recovery]\nscrub_mb_per_s = 0\n",
