@@ -186,21 +186,22 @@ def test_nodes_leave_the_configuration_only_when_drained_or_down(rig):
     hall = rig.start(rig.spec(control=5))
     run = hall.record()
     await_trains(run, 20)
-    fewer = {"builders": 3, "storage": 3, "control": 3}
     full = hall.spec
+    fewer = {"builders": full.builders - 1, "storage": full.storage - 1, "control": 3}
+    builder, storage = full.nodes("builder")[-1], full.nodes("storage")[-1]
     edit(rig, hall, **fewer)
     expect.warning(hall, "trainline reload")
     refusal = hall.cli("reload")
-    assert refusal.code == 3 and "storage-3" in refusal.err
+    assert refusal.code == 3 and storage in refusal.err
 
     edit(rig, hall, **vars(full))
-    for node in ("builder-3", "storage-3"):
+    for node in (builder, storage):
         hall.cli("drain", node).ok()
     for node in ("control-3", "control-4"):
         kill(hall, node)
     edit(rig, hall, **fewer)
     assert sorted(hall.cli("reload").one()["reloaded"]) == sorted(hall.spec.nodes())
-    for node in ("builder-3", "storage-3"):
+    for node in (builder, storage):
         stop(hall, node)
     wait_for("the dead members to go", lambda: len(etcd_members(hall)) == 3)
     kill(hall, "control-1")
@@ -211,7 +212,7 @@ def test_nodes_leave_the_configuration_only_when_drained_or_down(rig):
 def test_reload_names_the_nodes_that_have_another_file_or_cannot_use_theirs(rig):
     hall = rig.start(dark=False)
     copy = hall.folder / "other.toml"
-    replace(hall.spec, builders=5).write(copy, rig.base_port)
+    replace(hall.spec, builders=hall.spec.builders + 1).write(copy, rig.base_port)
     own, hall.cli.config = hall.cli.config, copy
     stale = hall.cli("reload")
     assert stale.code == 1 and "copy this one" in stale.err
