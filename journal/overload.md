@@ -106,9 +106,8 @@ while the senders stay slow, and would overfill the port when they recover. Smal
 senders ([patch](alternatives/small-grants.patch)) with ten times the storage memory gave 76% with 24
 builders, at several times the messages, and were not kept.
 
-The same thing makes a few slow builders cost more than their share. In the simulator, 16 builders on links like the
-hall's lost nothing with one at a tenth of its speed. With five at a quarter they lost 154 of 600, though the other eleven
-could have carried all; with 16 times storage's window they lost none. Smaller grants need a way to tell a slow sender from
+The same thing makes [a few slow builders](slow-builders.md) cost more than their share. With five of 16 at a quarter of
+their speed, the simulator lost 154 of 600; with 16 times storage's window it lost none. Smaller grants need a way to tell a slow sender from
 a busy machine. The patch's 30 ms does that only on a scale model, since a real 1 Gbit/s sender answers within 2 ms.
 
 With 40 builders a train would need 6 s. Twenty slots that are each held for 6 s pass 3.3 trains a

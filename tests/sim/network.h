@@ -49,7 +49,7 @@ class Network {
   std::function<bool(const Message& message)> corrupts;
 
  private:
-  static constexpr unsigned kMostMachines = 48;
+  static constexpr unsigned kMostMachines = 72;
 
   struct Packet {
     enum class Kind : std::uint8_t { hello, message, close };

@@ -4,6 +4,8 @@ On loopback a train is in its builder within milliseconds. Here each front-end, 
 node has a link of its own, on which a train takes 0.63 s, so a takeover has only its real margin.
 """
 
+from contextlib import ExitStack
+
 import expect
 import pytest
 from halls import moment, scale_link
@@ -70,3 +72,15 @@ def test_one_slow_or_cut_link_after_another_costs_no_train(rig, hall):
     for run in runs:
         expect.reads_back(hall, run)
         expect.complete(run)
+
+
+def test_a_quarter_of_the_builders_at_a_tenth_of_their_speed_cost_no_train(rig, hall):
+    run = hall.record(seconds=30)
+    run.await_trigger(moment(hall, run, "hit-burst"))
+    with ExitStack() as slowed:
+        for builder in hall.spec.nodes("builder")[::4]:
+            slowed.enter_context(rig.network.capped(builder, scale_link(hall.spec) / 10))
+        run.await_trigger(run.last, plus_s=1)
+    run.wait()
+    expect.reads_back(hall, run)
+    expect.complete(run)

@@ -148,6 +148,8 @@ bool Attempt::behind() const {
          !(pulling_ - silent_for(config.recovery.takeover)).empty();
 }
 
+bool Attempt::slow() const { return 2 * pulling_.size() > shape_.modules && behind(); }
+
 ModuleSet Attempt::silent_for(Duration span) const {
   ModuleSet silent;
   const Instant since = now() - span;

@@ -60,6 +60,8 @@ class Attempt {
   [[nodiscard]] bool stuck() const;
   // Fragments that are there to be pulled are overdue.
   [[nodiscard]] bool behind() const;
+  // It is behind with most front-ends, so the cause is not one of them.
+  [[nodiscard]] bool slow() const;
 
  private:
   [[nodiscard]] Instant now() const { return context_.delivery.host.now(); }

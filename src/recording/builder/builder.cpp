@@ -15,6 +15,7 @@ constexpr Duration kProposeAgainAfter = 300ms;
 constexpr Duration kStalledAfter = 3s;
 constexpr unsigned kStalledAfterTrains = 3;
 constexpr Duration kStalledFor = 10s;
+constexpr Duration kSlowFor = 10s;   // Then a slow builder tries another train.
 constexpr Duration kMostEarly = 5s;  // An offer from further ahead comes from a wrong clock.
 constexpr std::size_t kMostOpenTrains = 20'000;
 constexpr std::size_t kMostProposalsAtOnce = 500;
@@ -113,6 +114,7 @@ Duration Builder::on_tick() {
   desk_.on_tick();
   sampler_.on_tick(desk_.wants_alignment() && mirror_.catalog().open_runs().empty());
   for (auto it = attempts_.begin(); it != attempts_.end();) {
+    if (it->second.attempt.slow()) slow_until_ = host_.now() + kSlowFor;
     it->second.attempt.tend();
     review(it++);
   }
@@ -292,6 +294,7 @@ bool Builder::can_build(const Run& run, TrainId train) {
 // Whether another builder is likely to do better. If all say so, front-ends insist.
 bool Builder::is_busy(const Run& run) {
   return !mirror_.in_contact() || storage_.linked().size() < fewest_nodes(run.settings) ||
+         host_.now() < slow_until_ ||
          std::ranges::any_of(attempts_ | std::views::values, [](const Open& open) {
            return open.attempt.stuck() || open.attempt.behind();
          });

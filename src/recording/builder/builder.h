@@ -75,6 +75,7 @@ class Builder : public Node {
   Instant claimed_{};
   unsigned overdue_in_a_row_ = 0;  // Attempts that were overdue when they ended unfinished.
   Instant overdue_at_{};
+  Instant slow_until_{};
   std::uint64_t accepted_ = 0;
   std::uint64_t declined_ = 0;
   std::uint64_t received_bytes_ = 0;

@@ -10,6 +10,7 @@ namespace {
 using Audience = CatalogFeed::Audience;
 
 constexpr std::size_t kRecentBytes = 1 << 20;
+constexpr std::size_t kBytesBesideAnEntry = 256;
 constexpr Duration kWaitsFor = 300ms;  // Until the next report, and a margin.
 // Healthy control nodes apply an entry within this of each other. A node whose feed had not yet got
 // an entry when it reported must not take the wait until its next report for lag.
@@ -20,7 +21,9 @@ bool concerns(Audience audience, NodeId node, bool waiting) {
          (audience == Audience::frontends && node.role == Role::frontend);
 }
 
-std::size_t memory_of(const CatalogEntry& entry) { return entry.entry.size() + 256; }
+std::size_t memory_of(const CatalogEntry& entry) {
+  return entry.entry.size() + kBytesBesideAnEntry;
+}
 
 }  // namespace
 

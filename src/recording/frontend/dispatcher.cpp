@@ -102,6 +102,12 @@ void Dispatcher::declined(unsigned builder, TrainKey train, Fragment& fragment) 
   tend(train, fragment);
 }
 
+void Dispatcher::pulled_to_end(const Fragment& fragment) {
+  if (host_.now() - fragment.since < pull_time_) {
+    newest_on_time_ = std::max(newest_on_time_, fragment.since);
+  }
+}
+
 // A front-end that returns late may start a second attempt, which then lacks a healthy module
 // instead of that one. So between equals that each have a fragment which the other cannot get, the
 // earlier candidate wins.
@@ -153,9 +159,12 @@ void Dispatcher::survey(const Fragment& fragment, Instant now) {
   }
 }
 
-// When many builders are late the hall is overloaded, and second attempts would add to it.
+// When many builders are late the hall is overloaded, and second attempts would add to it. But if a
+// later fragment was pulled on time, it is only these builders that are slow.
 bool Dispatcher::may_take_over(const Fragment& fragment, Instant now) const {
-  return policy_.second_attempts && fragment.claimants.size() < kMostClaimants && few_are_late(now);
+  const bool overtaken = fragment.since < newest_on_time_ && !fragment.held_by_builder();
+  return policy_.second_attempts && fragment.claimants.size() < kMostClaimants &&
+         (overtaken || few_are_late(now));
 }
 
 bool Dispatcher::is_late(const Claimant& claimant, Instant now) const {

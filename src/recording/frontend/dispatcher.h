@@ -21,6 +21,7 @@ class Dispatcher {
   // Does the same for one fragment.
   void tend(TrainKey train, Fragment& fragment);
   void declined(unsigned builder, TrainKey train, Fragment& fragment);
+  void pulled_to_end(const Fragment& fragment);
   // Front-ends may disagree on this for a while, which costs only second attempts.
   void set_builders(unsigned count);
   void heard_from(unsigned builder) { builders_[builder].passed_over_until = {}; }
@@ -57,6 +58,7 @@ class Dispatcher {
   unsigned count_ = 0;
   std::vector<BuilderState> builders_;  // Never shrinks, as fragments may name one that has left.
   DispatchPolicy policy_ = kAtEase;
+  Instant newest_on_time_{};  // The readout of the newest fragment pulled within `pull_time_`.
   std::uint64_t takeovers_ = 0;
 };
 

@@ -152,6 +152,7 @@ void Frontend::receive(unsigned builder, const Pull& pull) {
     entry->second.heard = host_.now();
     entry->second.pulled = end;
   }
+  if (end == fragment->slot.size()) dispatcher_.pulled_to_end(*fragment);
 }
 
 void Frontend::receive(unsigned builder, const Abandon& abandon) {
