@@ -204,8 +204,10 @@ toml::table parse(const fs::path& file) {
   try {
     return toml::parse_file(file.string());
   } catch (const toml::parse_error& failure) {
-    throw ConfigError(fmt::format("{}:{}: not valid TOML in UTF-8: {}", file.string(),
-                                  failure.source().begin.line, failure.description()));
+    const bool is_bare = failure.description().ends_with("could not determine value type");
+    throw ConfigError(fmt::format(
+        "{}:{}: not valid TOML in UTF-8: {}{}", file.string(), failure.source().begin.line,
+        failure.description(), is_bare ? R"(; text goes in straight quotes, as in "data")" : ""));
   }
 }
 

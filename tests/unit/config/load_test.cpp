@@ -101,6 +101,8 @@ TEST_F(Load, NamesFileLineKeyAndCause) {
       {"[devices]\nname = 'a'", "devices:", "[[devices]]"},
       {"[[devices]]\nname = 'a'\ncount = 2", "devices.name:", "{n}"},
       {"\n[hall", ":2:", "not valid TOML"},
+      {"[hall]\ndata_dir = data", ":2:", "straight quotes"},
+      {"[hall]\ndata_dir = “data”", ":2:", "straight quotes"},
   };
   for (const auto& [text, key, cause] : cases) {
     EXPECT_THAT(refusal(text), AllOf(HasSubstr("hall.toml"), HasSubstr(key), HasSubstr(cause)));
