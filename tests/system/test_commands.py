@@ -94,6 +94,20 @@ def test_bad_usage_exits_2(rig):
     assert cli("status").code == 2
 
 
+def test_bad_usage_names_the_first_wrong_word(rig):
+    cli = rig.configure().cli
+    for words, cause in {
+        "run strat": "no command is named strat; did you mean start?",
+        "start": "no command is named start; did you mean run start?",
+        "run start --train 5": "no option is named --train; did you mean --trains?",
+        "run start --train=5": "no option is named --train; did you mean --trains?",
+        "--json status": "options go after the command's name",
+        "run start --trains 0": "--trains",
+    }.items():
+        reply = cli(*words.split())
+        assert reply.code == 2 and cause in reply.err, words
+
+
 def test_a_file_as_people_save_it_works(rig):
     hall = rig.configure(folder="mesures d'été 1")
     text = hall.cli.config.read_text().replace("buffer_s = 2.0", "buffer_s = 2")
@@ -139,6 +153,23 @@ def test_commands_fail_clearly_with_the_hall_down(rig):
     for words in ("run list", "ledger 1", "verify 1"):
         reply = cli(*words.split(), timeout_s=60)
         assert reply.code != 0 and reply.err, words
+
+
+def test_console_says_when_the_hall_is_down(rig):
+    hall = rig.configure()
+    reply = hall.cli("console")
+    assert reply.lines() and "is the hall up?" in reply.err
+    hall.start()
+    assert hall.cli("console").err == ""
+
+
+def test_devices_says_why_it_lists_none(rig):
+    cli = rig.configure().cli
+    reply = cli("devices")
+    assert reply.lines() == [] and "has no [[devices]]" in reply.err
+    cli.config.write_text(cli.config.read_text() + '\n[[devices]]\nname = "EXP/MOTOR/X"\n')
+    reply = cli("devices", "MOTOR")
+    assert reply.lines() == [] and "no device matches" in reply.err
 
 
 def test_an_unknown_run_fails(rig):

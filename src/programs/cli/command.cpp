@@ -1,7 +1,8 @@
 #include "cli/command.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
+#include <algorithm>
 #include <cstdlib>
 
 #include "config/spelling.h"
@@ -20,14 +21,44 @@ std::string full_name(const CLI::App* app) {
   return full_name(app->get_parent()) + " " + app->get_name();
 }
 
-std::string explain(const CLI::App* app, const CLI::ParseError& error) {
+std::vector<std::string> commands_of(const CLI::App* group) {
   std::vector<std::string> names;
-  for (const CLI::App* command : app->get_subcommands({})) names.push_back(command->get_name());
+  for (const CLI::App* command : group->get_subcommands({})) names.push_back(command->get_name());
+  return names;
+}
+
+std::string no_such_command(const CLI::App* group, const std::string& typed) {
+  std::string hint = did_you_mean(typed, commands_of(group));
+  for (const CLI::App* inner : group->get_subcommands({})) {
+    if (std::ranges::count(commands_of(inner), typed) == 0) continue;
+    hint = fmt::format("; did you mean {} {}?", inner->get_name(), typed);
+  }
+  return fmt::format("no command is named {}{}", typed, hint);
+}
+
+std::string no_such_option(const CLI::App* command, const std::string& typed) {
+  std::vector<std::string> names;
+  for (const CLI::Option* option : command->get_options()) {
+    for (const std::string& name : option->get_lnames()) names.push_back("--" + name);
+  }
+  return fmt::format("no option is named {}{}", typed, did_you_mean(typed, names));
+}
+
+// Names the first word that is wrong, since the parser's own complaint may only follow from it.
+std::string explain(const CLI::App* app, const CLI::ParseError& error) {
   const std::vector<std::string> extras = app->remaining();
-  if (names.empty() || extras.empty()) return error.what();
-  if (extras.front().starts_with('-')) return "options go after the command's name";
-  return fmt::format("no command is named {}{}", extras.front(),
-                     did_you_mean(extras.front(), names));
+  const std::vector<std::string> names = commands_of(app);
+  if (names.empty()) {
+    const bool is_option = !extras.empty() && extras[0].starts_with("--") && extras[0] != "--";
+    return is_option ? no_such_option(app, extras[0].substr(0, extras[0].find('='))) : error.what();
+  }
+  if (!extras.empty()) {
+    return extras[0].starts_with('-') ? "options go after the command's name"
+                                      : no_such_command(app, extras[0]);
+  }
+  if (!app->get_subcommands().empty()) return explain(app->get_subcommands().front(), error);
+  if (app->get_parent() == nullptr) return "name a command";
+  return fmt::format("name a command: {}", fmt::join(names, ", "));
 }
 
 }  // namespace
@@ -96,9 +127,8 @@ Exit Commands::run(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     // CLI11 reports --help and --version as errors with code 0.
     if (error.get_exit_code() == 0) return static_cast<Exit>(root_.exit(error));
-    const CLI::App* app = chosen(&root_);
-    return complain(Exit::usage,
-                    fmt::format("{}\nTry `{} --help`.", explain(app, error), full_name(app)));
+    return complain(Exit::usage, fmt::format("{}\nTry `{} --help`.", explain(&root_, error),
+                                             full_name(chosen(&root_))));
   } catch (const ConfigError& error) {
     return complain(Exit::usage, error.what());
   } catch (const std::exception& error) {

@@ -31,6 +31,11 @@ struct Question {
 Exit list(const Invocation& invocation, Client& client, const Patterns& arguments) {
   const auto found = client.directory().find(
       arguments.patterns.empty() ? std::vector<std::string>{"*"} : arguments.patterns);
+  if (invocation.config().devices.empty()) {
+    warn(invocation.config_file.string() + " has no [[devices]]");
+  } else if (found.empty()) {
+    warn("no device matches; a pattern is a whole name, in which * stands for anything");
+  }
   std::vector<std::string> names;
   std::size_t width = 0;
   for (const auto& device : found) width = std::max(width, names.emplace_back(device.name).size());

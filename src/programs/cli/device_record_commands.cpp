@@ -4,6 +4,7 @@
 #include <sstream>
 
 #include "cli/device_frame.h"
+#include "cli/terminal.h"
 #include "device_client/saved_settings.h"
 #include "device_protocol/values.h"
 
@@ -56,7 +57,7 @@ Exit save(const Invocation& invocation, Client& client, const Settings& settings
   if (invocation.json) {
     print_json({{"devices", saved.size()}});
   } else {
-    fmt::print("Saved the settings of {} device(s).\n", saved.size());
+    fmt::print("Saved the settings of {}.\n", count_text(saved.size(), "device"));
   }
   return Exit::done;
 }

@@ -9,6 +9,7 @@
 #include "cli/terminal.h"
 #include "config/addresses.h"
 #include "console/console.h"
+#include "launch/machine.h"
 #include "launch/node.h"
 #include "security/tls.h"
 
@@ -32,6 +33,7 @@ Exit run_console(const Invocation& invocation, const std::string& serve) {
       print_now(login_url + '\n');
     }
   }
+  if (!any_listening_node(config)) warn("no node answers, so these will not open; is the hall up?");
   return Exit::done;
 }
 
