@@ -59,6 +59,14 @@ def test_down_leaves_another_hall_alone(rig):
     assert {name: node["pid"] for name, node in hall.await_up().items()} == hall.pids
 
 
+def test_status_and_down_say_when_the_ports_are_another_halls(rig):
+    hall = start(rig)
+    other = rig.configure(hall.spec, folder="other")
+    for command in ("status", "down"):
+        assert "another hall" in other.cli(command).ok().err, command
+    assert [hall.cli(command).ok().err for command in ("status", "down", "down")] == [""] * 3
+
+
 def test_a_control_nodes_servers_are_restarted_and_die_with_it(rig):
     hall = start(rig, "--no-restart")
     for server in ("etcd", "nats-server"):
@@ -86,6 +94,17 @@ def test_up_does_not_wait_for_nodes_that_are_down_or_paused(rig):
     os.killpg(paused, signal.SIGSTOP)
     assert "builder-0" not in hall.cli("up", "--detach").one()["started"]
     assert hall.cli.status()["builder-0"]["pid"] == paused
+
+
+def test_up_first_names_the_nodes_that_know_why_they_wait(rig):
+    hall = start(rig)
+    hall.cli("down").ok()
+    hall.spec.write(hall.cli.config, rig.base_port + 20)
+
+    def first_complaint():
+        return hall.cli("up", "frontend-0", "control-0", "--detach").one()["waiting"][0]
+
+    wait_for("`up` to name the cause", lambda: "sole-survivor" in first_complaint())
 
 
 def test_simultaneous_ups_run_each_node_once(rig):

@@ -99,6 +99,9 @@ Exit down(const Invocation& invocation, const std::vector<std::string>& names) {
   } else {
     fmt::print("Stopped {}.\n", count_text(stopped, "node"));
   }
+  if (stopped == 0) {
+    if (const auto problem = other_hall_on_ports(config)) warn(*problem);
+  }
   return Exit::done;
 }
 

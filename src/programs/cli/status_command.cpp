@@ -1,11 +1,13 @@
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 
 #include "cli/client_command.h"
 #include "cli/terminal.h"
 #include "client/status.h"
 #include "launch/lock.h"
+#include "launch/machine.h"
 #include "launch/secrets.h"
 
 namespace trainline::cli {
@@ -90,6 +92,9 @@ Exit status(const Invocation& invocation, bool each_node) {
   } else {
     print_now((each_node ? node_table(statuses) : "") + role_lines(statuses) +
               warning_lines(statuses));
+  }
+  if (std::ranges::any_of(statuses, &NodeStatus::answered)) {
+    if (const auto problem = other_hall_on_ports(config)) warn(*problem);
   }
   return Exit::done;
 }

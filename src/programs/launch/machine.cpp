@@ -10,6 +10,7 @@
 
 #include "base/descriptor.h"
 #include "config/addresses.h"
+#include "launch/lock.h"
 
 namespace trainline {
 namespace {
@@ -108,6 +109,16 @@ std::optional<NodeId> any_listening_node(const Config& config) {
     if (call.get()) return node;
   }
   return std::nullopt;
+}
+
+std::optional<std::string> other_hall_on_ports(const Config& config) {
+  if (spans_hosts(config) || !running_nodes(config).empty() || !any_listening_node(config)) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "what answers on these ports is not the hall that stores in {}; if it is another hall, "
+      "commands reach that one until you stop it from its own folder, or change hall.base_port",
+      config.hall.data_dir.string());
 }
 
 bool accepts_connections(const std::string& host, std::uint16_t port) {

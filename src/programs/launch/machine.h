@@ -23,6 +23,9 @@ std::optional<std::string> busy_port(const Config& config, NodeId node);
 // A node, on any machine, that accepts a connection within half a second.
 std::optional<NodeId> any_listening_node(const Config& config);
 
+// A sentence, if the ports of a one-machine hall are held by none of its own nodes.
+std::optional<std::string> other_hall_on_ports(const Config& config);
+
 // `host` is a numeric address of this machine.
 bool accepts_connections(const std::string& host, std::uint16_t port);
 

@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <set>
+#include <utility>
 
 #include "client/status.h"
 #include "launch/lock.h"
@@ -18,11 +20,13 @@ constexpr Duration kWithoutQuorum = 1s;
 
 Instant now() { return std::chrono::steady_clock::now(); }
 
+bool warns(const NodeStatus& status) { return !status.fields.at("warnings").empty(); }
+
 std::string explain(const NodeStatus& status) {
   std::string text = fmt::format("{} is {}", node_name(status.node), state_name(status.state));
-  const nlohmann::json& warnings = status.fields.at("warnings");
-  if (!warnings.empty() && warnings.front().is_string()) {
-    text += ": " + warnings.front().get<std::string>();
+  const char* separator = ": ";
+  for (const nlohmann::json& warning : status.fields.at("warnings")) {
+    if (warning.is_string()) text += std::exchange(separator, "; ") + warning.get<std::string>();
   }
   return text;
 }
@@ -38,11 +42,13 @@ class Startup {
       note_crashes(supervisor_.tend(25ms));
       if (supervisor_.told_to_stop()) report_.failures.emplace_back("stopped while starting");
       if (!report_.failures.empty()) break;
-      const std::vector<NodeStatus> unready = survey();
+      std::vector<NodeStatus> unready = survey();
       if (unready.empty()) continue;
 
       const bool too_long = now() - began_ > kWithAllRunning;
       if (too_long || waits_for_absent_nodes(unready)) {
+        // Only the first few are shown, and most merely wait for those that know the cause.
+        std::ranges::stable_partition(unready, warns);
         std::ranges::transform(
             unready, std::back_inserter(too_long ? report_.failures : report_.waiting), explain);
         break;
