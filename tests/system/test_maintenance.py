@@ -91,12 +91,13 @@ def test_a_node_that_was_configured_but_never_started_joins_a_run(rig, node):
 
 
 @pytest.mark.parametrize(
-    "counts", [{"builders": 5, "storage": 5, "control": 5}, {"builders": 3, "storage": 3}], ids=str
+    "more", [{"builders": 1, "storage": 1, "control": 2}, {"builders": -1, "storage": -1}], ids=str
 )
-def test_the_counts_of_nodes_change_between_runs(rig, counts):
+def test_the_counts_of_nodes_change_between_runs(rig, more):
     hall = rig.start()
     old = hall.record(seconds=3)
     old.wait()
+    counts = {key: getattr(hall.spec, key) + step for key, step in more.items()}
     smaller_or_larger = replace(hall.spec, **counts)
     if leaving := set(hall.spec.nodes("storage")) - set(smaller_or_larger.nodes()):
         stop(hall, *leaving)
