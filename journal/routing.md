@@ -14,7 +14,7 @@ modulo and push, so a dead builder's share is lost.
 
 ## The design
 
-`candidate(train, builders, rank)` is the owner, `train mod N`, and then a rotation that starts
+`candidate(train, builders, rank)` is the owner, `train mod N` [times a stride](slow-builders.md), and then a rotation that starts
 one further on for each of that owner's trains. A dead builder's share lands evenly on the rest.
 
 A front-end only *offers*. The builder that accepts *claims* the train at all front-ends and pulls

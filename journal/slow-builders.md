@@ -22,28 +22,52 @@ takes 0.63 s. Each cell is trains lost, and the slowest train in seconds, for on
 | B. Take over while up to a quarter of the builders are late | 0; 1.8 | 0; 1.9 | 13; 11.9 | 87; 12.1 |
 | B, and A for 30 s | 0; 1.5 | 0; 1.6 | 0; 4.8 | 70; 12.2 |
 | C. Take over a fragment once a later one has been pulled in time | 0; 2.2 | 0; 2.2 | 32; 11.4 | 97; 13.3 |
-| **C, and A for 10 s if it is behind with most modules** | 0; 1.8 | 0; 2.0 | 0; 2.2 | 71; 12.3 |
+| C, and A for 10 s if it is behind with most modules (675428b) | 0; 1.8 | 0; 2.0 | 0; 2.2 | 71; 12.3 |
 
 B is one changed constant in `Dispatcher::few_are_late`, from 16 to 4. It does nearly as well as C, but it cannot tell
-ten slow builders from the start of a stall of all, when second attempts only add to the load. In such a stall no later
-fragment comes in on time, so C stays quiet. That is reasoning: B was not run under a general overload.
+ten slow builders from the start of a stall of all, when second attempts only add to the load. B was not run under one.
 
-C first waited for a builder's claim to hold the later fragment. On fast links the verdict comes before any such claim, so
-the last row counts the last pull instead.
+## The first fix lost trains of its own
 
-Trains that were not complete, over five seeds:
+I had tried only slow builders. A reviewer tried hiccups, and found that 675428b lost trains that the old code saved.
+A pause of all front-ends marked healthy builders as slow. The rest then took several trains each, fell behind and
+were marked too. Second attempts also made builders late, and so caused more second attempts, for as long as the run lasted.
 
-| | 10 of 40 at 1/10 | 20 of 40 at 1/4 | 6 of 24 at 1/10 | 8 of 24 at 1/4 | 5 of 16 at 1/4 |
+Each cell is trains that were not complete, for three seeds. In brackets are bytes pulled for each byte read out. Runs have
+250 to 900 trains; in the last four rows they have 400, but 600 for 675428b. The [sweep](alternatives/slow_builders_sweep.patch) has the knobs.
+
+| Case | Before | 675428b | D | D and E | **D, E and F** |
 |---|---|---|---|---|---|
-| Before | 21 to 63 | 8 to 25 | 100 to 161 | 1 to 10 | 82 to 101 |
-| Now | 0 | 0 | 0 to 3 | 1 to 5 | 64 to 79 |
+| 16 builders; all front-ends pause once for 1 s | 0 (1.00) | (1.32 to 1.37) | 0 (1.00) | 0 (1.00) | 0 (1.00) |
+| 8 builders; one pauses once for 1.5 s | 0 (1.01) | (1.20) | 0 (1.01) | 0 (1.01) | 0 (1.01) |
+| 16 builders; front-ends pause for 1.2 s in each 6 | 0 | 5 to 8 | 0 | 0 | 0 |
+| 40 builders; the same in each 4 | 0 | 1 or 2 | 0 | 0 | 0 |
+| 16 builders; half pause for 1.5 s in each 5 | 0 | 2 or 3 | 0 | 0 | 0 |
+| Every fourth of 40 at 1/10 | 0 to 14 | 0 | 0 | 0 | 0 |
+| Every second of 40 at 1/4 | 12 to 18 | 0 | 0 to 7 | 0 | 0 |
+| The first 10 of 40 at 1/10 | 41 to 66 | 3 to 52 | 5 to 35 | 3 or 4 | 0 |
+| The first 20 of 40 at 1/4 | 14 to 26 | 25 to 44 | 24 to 36 | 13 to 28 | 2 to 6 |
+
+- **D** is C, but only from a builder that has no other train. One with several is loaded rather than slow.
+- **E** is A, but only once the builder has lost the train to another. Being behind proves nothing when all are.
+- **F** gives successive trains to builders whose numbers are far apart. Ten slow neighbours had held up ten trains in a
+  row, which is half a buffer, before any later train could show that the rest were well.
+
+| Also tried | Why not |
+|---|---|
+| C only while idle builders outnumber late ones | No storm, but it lost up to 2 with half the builders pausing, and up to 18 with half of them slow |
+| C only if the builder would miss the whole buffer | The storm with 8 builders stayed |
+| Second attempts skip builders that were lately late | No better than D and E |
+| A pressed front-end counts a lately late builder as two trains busier | With 5 of 16 slow it lost 18 to 99, against 27 to 99 |
 
 ## What is left
 
-With 16 builders the front-ends soon run short of slots. They then insist, and the slow builders get their share again.
-Counting a lately late builder as two trains busier did not help: it lost 18 to 99, against 27 to 99 without.
+F only moves the worst case: some set of builders always has successive trains. With every third of 16 builders
+at a quarter of its speed, the hall lost 61 to 70 of 400 with F, 0 to 11 without, and 65 to 75 before. Racks have consecutive numbers, so F stays.
+Once front-ends run short of slots they insist, and slow builders get their share again.
 
-## A wrong guess
+## Wrong guesses
 
-I expected A alone to do it. But the loss came in the first seconds, when every slow builder holds a train at once and
-none of those is taken over.
+- **A alone would do it.** The loss came in the first seconds, when every slow builder holds a train at once and none of those
+  is taken over.
+- **In a stall of the whole hall no later fragment comes in on time, so C stays quiet.** After one short pause it fed on its own second attempts.

@@ -1,22 +1,23 @@
-// The whole hall on links like 10 GbE, where some builders' links are much slower.
+// Halls on links like 10 GbE, where builders are slow or only seem to be.
 
 #include "sim/script.h"
 
 namespace trainline::sim {
 namespace {
 
+constexpr unsigned kTrains = 300;
+
 class SlowBuilders : public Script {
  protected:
-  void expect_no_loss(unsigned one_in, int times_slower) {
-    constexpr unsigned kTrains = 300;
+  Hall& open_capped(unsigned builders) {
     Plan plan = small_hall();
     plan.config.detector.shape = {.modules = 16, .frames = 4, .rows = 16, .cols = 32};
     const std::uint64_t train_bytes = plan.config.detector.shape.train_bytes();
-    plan.config.hall.builders = 40;
+    plan.config.hall.builders = builders;
     plan.config.hall.storage = 8;
     plan.config.hall.trains_per_file = 64;
-    plan.config.hall.builder_memory_bytes = plan.config.hall.storage_memory_bytes =
-        20 * train_bytes;
+    plan.config.hall.builder_memory_bytes = 20 * train_bytes;
+    plan.config.hall.storage_memory_bytes = 20 * train_bytes;
     plan.config.network.port_queue_bytes = 2048;
     plan.network.latency = 100us;
     plan.job_time = 200us;
@@ -24,10 +25,16 @@ class SlowBuilders : public Script {
 
     const Duration byte_time = Duration(630ms) / train_bytes;
     for (const NodeId node : all(Role::frontend)) hall.machine(node).byte_time = byte_time;
+    for (const NodeId node : all(Role::builder)) hall.machine(node).byte_time = byte_time;
     // The simulated frames compress half as well as a detector's.
     for (const NodeId node : all(Role::storage)) hall.machine(node).byte_time = byte_time / 2;
+    return hall;
+  }
+
+  void expect_no_loss(const std::function<bool(unsigned)>& is_slow, int times_slower) {
+    Hall& hall = open_capped(40);
     for (const NodeId node : all(Role::builder)) {
-      hall.machine(node).byte_time = byte_time * (node.index % one_in == 0 ? times_slower : 1);
+      if (is_slow(node.index)) hall.machine(node).byte_time *= times_slower;
     }
     const auto& run = start(kTrains);
     until([&] { return run.all_decided(); });
@@ -35,10 +42,51 @@ class SlowBuilders : public Script {
     EXPECT_LT(longest_wait(run), 2500ms);
     rest();
   }
+
+  void expect_no_storm(Hall& hall, const std::vector<NodeId>& paused, Duration time,
+                       unsigned trains_apart) {
+    std::uint64_t pulled = 0;
+    hall.network.tap = [&](NodeId /*from*/, NodeId /*to*/, const Message& message) {
+      if (const auto* pull = std::get_if<Pull>(&message)) pulled += pull->size;
+      return true;
+    };
+    const auto& run = start(kTrains);
+    for (unsigned train = 30; train < kTrains - 30; train += trains_apart) {
+      until_trigger(run.first + train);
+      std::vector<Fault> faults;
+      faults.reserve(paused.size());
+      for (const NodeId node : paused) faults.push_back(pause(hall, node));
+      hall.wait(time);
+      for (const Fault& fault : faults) fault.heal();
+    }
+    until([&] { return run.all_decided(); });
+    hall.network.tap = nullptr;
+    EXPECT_EQ(run.tally.complete, kTrains);
+    EXPECT_LT(pulled, hall.config.detector.shape.train_bytes() * kTrains * 11 / 10);
+    rest();
+  }
 };
 
-TEST_P(SlowBuilders, AQuarterAtATenthOfTheirSpeedCostNoTrain) { expect_no_loss(4, 10); }
-TEST_P(SlowBuilders, HalfAtAQuarterOfTheirSpeedCostNoTrain) { expect_no_loss(2, 4); }
+TEST_P(SlowBuilders, AQuarterAtATenthOfTheirSpeedCostNoTrain) {
+  expect_no_loss([](unsigned builder) { return builder % 4 == 0; }, 10);
+}
+
+TEST_P(SlowBuilders, HalfAtAQuarterOfTheirSpeedCostNoTrain) {
+  expect_no_loss([](unsigned builder) { return builder % 2 == 0; }, 4);
+}
+
+TEST_P(SlowBuilders, TenNeighboursAtATenthOfTheirSpeedCostNoTrain) {
+  expect_no_loss([](unsigned builder) { return builder < 10; }, 10);
+}
+
+TEST_P(SlowBuilders, PausesOfAllFrontendsStartNoStorm) {
+  Hall& hall = open_capped(16);
+  expect_no_storm(hall, all(Role::frontend), 1200ms, 60);
+}
+
+TEST_P(SlowBuilders, OnePauseWithFewBuildersToSpareStartsNoStorm) {
+  expect_no_storm(open_capped(8), {builder_node(1)}, 1500ms, kTrains);
+}
 
 INSTANTIATE_TEST_SUITE_P(Sim, SlowBuilders, kScriptSeeds);
 

@@ -2,7 +2,9 @@
 how long each train took to become visible."""
 
 import argparse
+import itertools
 import json
+import math
 import signal
 import sys
 import tempfile
@@ -83,12 +85,18 @@ def _read_bridge(endpoint: str, until: float) -> list[Sighting]:
     return sightings
 
 
+def _owner(train: int, builders: int) -> str:
+    """By the rule in docs/architecture.md."""
+    stride = next(n for n in itertools.count(builders * 3 // 8) if math.gcd(n, builders) == 1)
+    return f"builder-{train * stride % builders}"
+
+
 def _strike(hall: Hall, run: Recording, fault: str, entry_s: float | None) -> None:
     train = (run.first + run.last) // 2
     if entry_s:
         # The worst moment: its owner has most of the train, and another must begin again.
         run.await_trigger(train, plus_s=0.9 * entry_s)
-        victim = f"builder-{train % hall.spec.builders}"
+        victim = _owner(train, hall.spec.builders)
     else:
         run.await_trigger(train)
         victim = faults.working_builder(hall)

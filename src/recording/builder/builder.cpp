@@ -114,7 +114,6 @@ Duration Builder::on_tick() {
   desk_.on_tick();
   sampler_.on_tick(desk_.wants_alignment() && mirror_.catalog().open_runs().empty());
   for (auto it = attempts_.begin(); it != attempts_.end();) {
-    if (it->second.attempt.slow()) slow_until_ = host_.now() + kSlowFor;
     it->second.attempt.tend();
     review(it++);
   }
@@ -236,6 +235,8 @@ void Builder::drop(Attempts::iterator open) {
   } else if (attempt.stuck() || attempt.behind()) {
     ++overdue_in_a_row_;
     overdue_at_ = host_.now();
+    // Only now, when another has done better. A hiccup of the whole hall makes every builder slow.
+    if (attempt.slow()) slow_until_ = host_.now() + kSlowFor;
   }
   attempt.release();
   reserved_ -= open->second.reserved;

@@ -159,12 +159,19 @@ void Dispatcher::survey(const Fragment& fragment, Instant now) {
   }
 }
 
-// When many builders are late the hall is overloaded, and second attempts would add to it. But if a
-// later fragment was pulled on time, it is only these builders that are slow.
+// A builder with several trains may be late because of second attempts, which would then feed
+// on themselves.
+bool Dispatcher::has_slow_builders(const Fragment& fragment) const {
+  return fragment.since < newest_on_time_ &&
+         std::ranges::all_of(fragment.claimants, [&](const auto& entry) {
+           return !entry.second.claim.held && builders_[entry.first].trains <= 1;
+         });
+}
+
+// When many builders are late the hall may be overloaded, and second attempts would add to it.
 bool Dispatcher::may_take_over(const Fragment& fragment, Instant now) const {
-  const bool overtaken = fragment.since < newest_on_time_ && !fragment.held_by_builder();
   return policy_.second_attempts && fragment.claimants.size() < kMostClaimants &&
-         (overtaken || few_are_late(now));
+         (few_are_late(now) || has_slow_builders(fragment));
 }
 
 bool Dispatcher::is_late(const Claimant& claimant, Instant now) const {
