@@ -12,6 +12,7 @@
 #include "client/client.h"
 #include "client/run_control.h"
 #include "client/run_facts.h"
+#include "launch/machine.h"
 
 namespace trainline::cli {
 namespace {
@@ -22,6 +23,13 @@ struct StartOptions {
   RunRequest request;
   bool wait = false;
 };
+
+// A run must not be started, cut short or deleted in a hall that merely has the same ports.
+Client own_halls_client(const Invocation& invocation) {
+  const Config& config = invocation.config();
+  if (const auto problem = other_hall_on_ports(config)) throw ConfigError(*problem);
+  return Client(config);
+}
 
 Exit show(const Invocation& invocation, const RunSummary& summary) {
   if (invocation.json) {
@@ -40,7 +48,7 @@ Exit wait(const Invocation& invocation, RunId run) {
 }
 
 Exit start(const Invocation& invocation, const StartOptions& options) {
-  const Run run = Client(invocation.config()).start_run(options.request);
+  const Run run = own_halls_client(invocation).start_run(options.request);
   if (invocation.json) {
     print_json_line(run_json(run));
   } else {
@@ -57,7 +65,7 @@ Exit start(const Invocation& invocation, const StartOptions& options) {
 }
 
 Exit stop(const Invocation& invocation) {
-  const std::optional<Run> run = Client(invocation.config()).stop_run();
+  const std::optional<Run> run = own_halls_client(invocation).stop_run();
   if (invocation.json) {
     print_json_line(run ? run_json(*run) : nlohmann::ordered_json{{"run", nullptr}});
   } else if (run) {
@@ -90,7 +98,7 @@ bool user_confirms(const RunSummary& summary) {
 }
 
 Exit remove(const Invocation& invocation, RunId run, bool yes) {
-  const Client client(invocation.config());
+  const Client client = own_halls_client(invocation);
   if (!yes) {
     const RunSummary summary = client.summary(run);
     require_deletable(summary.run);

@@ -112,12 +112,14 @@ std::optional<NodeId> any_listening_node(const Config& config) {
 }
 
 std::optional<std::string> other_hall_on_ports(const Config& config) {
-  if (spans_hosts(config) || !running_nodes(config).empty() || !any_listening_node(config)) {
+  const auto is_running = [&](NodeId node) { return running_pid(config, node).has_value(); };
+  if (spans_hosts(config) || std::ranges::any_of(config.nodes(), is_running) ||
+      !any_listening_node(config)) {
     return std::nullopt;
   }
   return fmt::format(
-      "what answers on these ports is not the hall that stores in {}; if it is another hall, "
-      "commands reach that one until you stop it from its own folder, or change hall.base_port",
+      "what answers on these ports is not the hall that stores in {}; if it is another hall, use "
+      "its own configuration file, or change hall.base_port in this one",
       config.hall.data_dir.string());
 }
 
