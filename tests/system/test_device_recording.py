@@ -183,3 +183,19 @@ def test_a_triggers_time_names_its_own_train(rig, rate_hz):
         assert (
             hall.train_id(as_in_the_ledger) == train == hall.train_id(as_in_the_ledger - 1e-5) + 1
         )
+
+
+def test_no_run_starts_that_would_lack_a_newly_recorded_device(rig, tmp_path):
+    hall = rig.start(dark=False)
+    table = f'\n[[devices]]\nname = "{MOTOR}"\nclass = "motor"\nrecord = true\n'
+    hall.cli.config.write_text(hall.cli.config.read_text() + table)
+    hall.cli("up", "--detach").ok()
+    refusal = hall.cli("run", "start", "--trains", 5)
+    assert refusal.code == 3 and "restart the control nodes" in refusal.err
+
+    hall.cli("down").ok()
+    hall.cli("up", "--detach").ok()
+    run = hall.record(seconds=1)
+    run.wait()
+    data = RunDirectory(run.fetch(tmp_path / "fetched"))
+    assert len(data[MOTOR, "actualPosition"].ndarray()) == 10

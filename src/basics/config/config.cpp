@@ -1,7 +1,11 @@
 #include "config/config.h"
 
+#include <nlohmann/json.hpp>
+
 #include <algorithm>
 #include <cmath>
+
+#include "base/crc.h"
 
 namespace trainline {
 
@@ -9,6 +13,22 @@ std::size_t DetectorConfig::slots() const {
   // The period is rounded to nanoseconds, which must not cost a slot.
   const double fit = to_seconds(buffer) / to_seconds(beat.period) * (1 + 1e-6);
   return std::max<std::size_t>(1, static_cast<std::size_t>(fit));
+}
+
+bool is_recorded(const DeviceGroup& group) {
+  const auto record = nlohmann::json::parse(group.options_json)["record"];
+  return record == true || (record.is_array() && !record.empty());
+}
+
+std::uint32_t recording_fingerprint(const std::vector<DeviceGroup>& groups) {
+  std::uint32_t sum = 0;
+  for (const DeviceGroup& group : groups) {
+    if (!is_recorded(group)) continue;
+    const auto record = nlohmann::json::parse(group.options_json).at("record");
+    const std::string text = nlohmann::json{group.name, group.count, record}.dump();
+    sum += crc32c(std::as_bytes(std::span(text)));
+  }
+  return sum;
 }
 
 unsigned Config::count(Role role) const {

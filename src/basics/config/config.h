@@ -91,6 +91,11 @@ struct DeviceGroup {
   std::string options_json = "{}";  // The table's other keys, which its class checks.
 };
 
+// Whether runs store its devices' values.
+bool is_recorded(const DeviceGroup& group);
+// Equal for lists that record the same values, and 0 for one that records none.
+std::uint32_t recording_fingerprint(const std::vector<DeviceGroup>& groups);
+
 struct RosterBoard;
 
 struct Config {

@@ -98,7 +98,8 @@ Run Client::start_run(const RunRequest& request) const {
   const StartRequest start{.trains = request.trains,
                            .dark = request.dark,
                            .processing = request.processing,
-                           .keep = request.keep};
+                           .keep = request.keep,
+                           .recorded_devices = recording_fingerprint(config_.devices)};
   RunId started{};
   call.perform({session.sync(kChangePatience), start_step(session, start, started)});
   return session.run(started);

@@ -38,11 +38,6 @@ bool matches(std::string_view pattern, std::string_view name) {
   return name.ends_with(pattern);
 }
 
-bool is_recorded(const DeviceGroup& group) {
-  const auto record = nlohmann::json::parse(group.options_json)["record"];
-  return record == true || (record.is_array() && !record.empty());
-}
-
 Directory::Directory(std::vector<Allotment> allotments, std::uint32_t device_servers)
     : allotments_(std::move(allotments)), device_servers_(std::max(device_servers, 1U)) {
   for (std::size_t group = 0; group < allotments_.size(); ++group) {

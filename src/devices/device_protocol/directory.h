@@ -19,9 +19,6 @@ inline bool has_wildcard(std::string_view pattern) {
   return pattern.find('*') != std::string_view::npos;
 }
 
-// Whether runs store the values of the table's devices.
-bool is_recorded(const DeviceGroup& group);
-
 // One [[devices]] table's part in deciding where devices live.
 struct Allotment {
   std::string name;  // May contain "{n}".

@@ -46,8 +46,8 @@ std::optional<Objection> lack_of_room(const Config& config, const HallView& view
     if (needed > static_cast<double>(report.free_bytes)) {
       return Objection{
           report.free_bytes == 0 ? Objection::Kind::passing : Objection::Kind::for_now,
-          fmt::format("not enough room on disk: {} has {:.3g} GB free, and the run needs about "
-                      "{:.3g} GB there",
+          fmt::format("not enough room on disk: {} has {:.2f} GB free, and the run needs about "
+                      "{:.2f} GB there",
                       node_name(node), static_cast<double>(report.free_bytes) / 1e9, needed / 1e9)};
     }
   }
@@ -77,13 +77,22 @@ RunSettings settings_for(const Config& config, const Catalog& catalog,
 
 std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
                                    const HallView& view, const RunSettings& settings,
-                                   std::optional<std::uint64_t> trains) {
+                                   const StartRequest& request) {
   using enum Objection::Kind;
+  const std::optional<std::uint64_t> trains = request.trains;
   if (trains && (*trains == 0 || *trains > kMostTrains)) {
     return Objection{final, fmt::format("a run has from 1 to {} trains", kMostTrains)};
   }
   if (const Run* other = catalog.triggering_at(view.hall_time())) {
-    return Objection{for_now, fmt::format("run {} still has triggers to come", raw(other->id))};
+    return Objection{
+        for_now, fmt::format("run {} still has triggers to come; wait for it, or use `run stop`",
+                             raw(other->id))};
+  }
+  if (request.recorded_devices != 0 &&
+      request.recorded_devices != recording_fingerprint(config.devices)) {
+    return Objection{for_now,
+                     "the hall records other devices than this configuration lists; restart the "
+                     "control nodes with this file, or restart this client if its file is older"};
   }
   if (settings.needs_constants() && settings.dark_run == RunId{}) {
     return Objection{

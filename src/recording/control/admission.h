@@ -25,7 +25,7 @@ RunSettings settings_for(const Config& config, const Catalog& catalog, const Sta
 // Why the hall should not start this run now.
 std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
                                    const HallView& view, const RunSettings& settings,
-                                   std::optional<std::uint64_t> trains);
+                                   const StartRequest& request);
 
 // The builders that are up and have not loaded this dark run's constants, or newer ones.
 unsigned builders_without(const HallView& view, RunId dark_run);

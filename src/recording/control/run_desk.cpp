@@ -85,7 +85,7 @@ std::optional<Reply> RunDesk::pursue_start(std::uint64_t id, Request& request) {
   const bool waited = host_.now() - request.received > kWaitFor;
   const RunSettings settings = settings_for(config_, catalog, start);
   const std::optional<Objection> objection =
-      keeper_.writable() ? object_to(config_, catalog, view_, settings, start.trains)
+      keeper_.writable() ? object_to(config_, catalog, view_, settings, start)
                          : Objection{Objection::Kind::passing, kNoQuorum};
 
   if (objection && !(objection->kind == Objection::Kind::advisory && waited)) {

@@ -16,7 +16,7 @@ namespace trainline {
 // All that nodes say to each other. A message marked "+ payload" is followed by bulk bytes.
 // Messages on one link arrive in order; when a link breaks, any of them may be lost.
 
-inline constexpr std::uint32_t kProtocolVersion = 4;
+inline constexpr std::uint32_t kProtocolVersion = 5;
 
 // ---- Front-end to builder
 
@@ -208,6 +208,7 @@ struct StartRequest {
   bool dark = false;
   std::optional<Processing> processing;
   Keep keep = Keep::all;
+  std::uint32_t recorded_devices = 0;  // The client's `recording_fingerprint`.
 };
 
 struct StopRequest {
