@@ -61,3 +61,19 @@ differed between those runs. What causes the remaining 6 s was not found.
 
 Fetching the offsets beside the trains gave 0.66, 1.09 and 0.93 GB/s against 0.73, 0.63 and 0.84, in turn.
 The spread follows the client's time in the kernel, from 3 to 8 s.
+
+## A new run waited behind old ones
+
+In the [independent check](independent-check.md#losing-two-disks-in-turn), a run of 15 s closed 199 s after its last trigger,
+while the hall was repairing older runs. Ranges that were never sealed did have passes of their own. But each receiver grants a
+sender's pieces in key order, which suits the beam, and so the newest run's pieces came last.
+
+A node's routine passes now start no train while one of its urgent passes is fetching. In the simulator, with 910 trains stored and a node
+dying in a run of 140, over five seeds:
+
+| | From the last verdict until the run closes (s) | Until all is repaired (s) |
+|---|---|---|
+| Before | 31 to 42 | 41 to 44 |
+| Now | 6 to 17 | 45 to 53 |
+
+So redundancy returns about a sixth later, probably because nodes fall out of step and share fewer rebuilds.

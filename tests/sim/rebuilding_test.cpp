@@ -88,6 +88,24 @@ TEST_P(Rebuilding, TheHeirsOfADeadNodeShareOneRebuildOfEachTrain) {
   rest();
 }
 
+TEST_P(Rebuilding, OfOldRunsDoesNotKeepANewOneFromClosing) {
+  record();
+  hall->network.tap = nullptr;
+  for (unsigned old = 0; old < 4; ++old) {
+    start(kTrains * 3);
+    rest();
+  }
+  const auto& run = start(kTrains * 2);
+  until_trigger(run.first + kTrains / 2);
+  const Fault fault = crash(*hall, kLost);
+  until([&] { return run.all_decided(); });
+  const Duration decided = world.now();
+  until([&] { return run.finished(); });
+  EXPECT_LT(to_seconds(world.now() - decided), 20);  // The whole repair takes twice that.
+  suffer(fault, 1s);
+  hall->await_rest(2 * kLimit);
+}
+
 TEST_P(Rebuilding, GoesOnWhenAHelperIgnoresItsOrders) {
   const auto& run = record();
   passes = [](NodeId to, const Message& message) {

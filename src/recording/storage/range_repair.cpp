@@ -128,7 +128,7 @@ void RangeRepair::resume() {
   }
   if (!errands_.empty()) survey_returned_nodes();
   filling_ = false;  // A gathering may fail at once, and call back.
-  const std::size_t most = context_.trains_at_once();
+  const std::size_t most = context_.trains_at_once(range_);
   const std::uint64_t room = context_.config.hall.storage_memory_bytes / 4;
   while (!errands_.empty() && gathering_ < most && storing_ < most * 8 && bytes_in_hand_ <= room) {
     const Errand errand = std::move(errands_.front());

@@ -26,7 +26,7 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
     PieceStore& store;
     RangeReader& reader;
     Rebuilder& rebuilder;
-    std::function<unsigned()> trains_at_once;  // How hard to work now; 0 to wait.
+    std::function<unsigned(RangeKey)> trains_at_once;  // How hard to work now; 0 to wait.
   };
   struct Result {
     std::string obstacle;             // Empty if the pass got through.
@@ -42,6 +42,7 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   void start();
   // Starts more transfers, if `trains_at_once` now allows them.
   void resume();
+  [[nodiscard]] bool is_fetching() const { return !errands_.empty() || gathering_ != 0; }
   // Null until the pass has ended.
   [[nodiscard]] const Result* result() const { return ended_ ? &result_ : nullptr; }
 

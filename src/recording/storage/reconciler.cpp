@@ -37,8 +37,14 @@ Reconciler::Reconciler(Host& host, const Config& config, CatalogMirror& mirror, 
     : host_(host),
       config_(config),
       mirror_(mirror),
-      context_{host,  config, mirror.catalog(), shelf,
-               store, reader, rebuilder,        [this] { return trains_at_once(); }},
+      context_{host,
+               config,
+               mirror.catalog(),
+               shelf,
+               store,
+               reader,
+               rebuilder,
+               [this](RangeKey range) { return trains_at_once(range); }},
       next_scrub_(host.now() + kScrubRest) {}
 
 void Reconciler::on_command(const Command& command) {
@@ -212,7 +218,16 @@ void Reconciler::repeat_proposals() {
   }
 }
 
-unsigned Reconciler::trains_at_once() const {
+// Pieces of older trains are granted first, so a range that `run wait` waits for would come last.
+unsigned Reconciler::trains_at_once(RangeKey range) const {
+  const auto goes_first = [](const Pass& pass) {
+    return pass.urgent && pass.repair->is_fetching();
+  };
+  const auto own = passes_.find(range);
+  if (own != passes_.end() && !own->second.urgent &&
+      std::ranges::any_of(passes_ | std::views::values, goes_first)) {
+    return 0;
+  }
   if (!beam_is_on()) return 16;
   return context_.store.backlog() > kYieldAtBacklog ? 0 : 4;
 }

@@ -66,7 +66,7 @@ class Reconciler {
   void start(RangeKey range, bool urgent, bool scrub);
   void scrub_next();
   void repeat_proposals();
-  [[nodiscard]] unsigned trains_at_once() const;
+  [[nodiscard]] unsigned trains_at_once(RangeKey range) const;
 
   Host& host_;
   const Config& config_;
