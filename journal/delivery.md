@@ -65,3 +65,10 @@ they stood at a1f5e86.
 ```sh
 cmake --build build --target test_sim && build/bin/test_sim --gtest_filter='*Delivery*'
 ```
+
+## Waiting again for a paused storage node
+
+A builder avoided a node for 2 s after parking its pieces, but gets a train only every 4 s. So in the
+[independent check](independent-check.md#latency) nearly every train waited for a paused node afresh. It is now avoided for up to 20 s
+while it stays silent. For a pause of 30 s in the simulator, parkings fell from 160 to 80, or to 40 with a limit of 60 s. The shorter
+limit was kept, since a healthy node that is parked by mistake may have nothing more to say to that builder.

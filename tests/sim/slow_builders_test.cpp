@@ -88,6 +88,20 @@ TEST_P(SlowBuilders, OnePauseWithFewBuildersToSpareStartsNoStorm) {
   expect_no_storm(open_capped(8), {builder_node(1)}, 1500ms, kTrains);
 }
 
+TEST_P(SlowBuilders, SeldomWaitAgainForAPausedStorageNode) {
+  Hall& hall = open_capped(40);
+  const auto& run = start(kTrains + 100);
+  until_trigger(run.first + 30);
+  suffer(pause(hall, storage_node(3)), 30s);
+  until([&] { return run.all_decided(); });
+  unsigned parkings = 0;
+  for (const NodeId node : all(Role::builder)) parkings += hall.status(node).value("parkings", 0U);
+  EXPECT_LE(parkings, 2 * 40U);
+  EXPECT_LT(longest_wait(run), 2500ms);
+  EXPECT_EQ(run.tally.complete, kTrains + 100);
+  rest();
+}
+
 INSTANTIATE_TEST_SUITE_P(Sim, SlowBuilders, kScriptSeeds);
 
 }  // namespace

@@ -82,6 +82,7 @@ void Builder::on_message(NodeId from, const Message& message, const Bytes& paylo
     grant();
     host_.is_near(from) ? queue_.run_here() : queue_.run_aside();
   } else if (from.role == Role::storage) {
+    storage_.heard_from(from.index);
     if (const auto* drain = std::get_if<Drain>(&message)) {
       storage_.set_draining(from.index, drain->draining);
     } else if (!reader_.on_message(from, message) && !sender_.on_message(from, message)) {

@@ -16,7 +16,9 @@ class StorageView {
   void on_link(unsigned node, bool up) {
     up ? linked_.insert(node) : linked_.erase(node);
     draining_.erase(node);
+    heard_from(node);
   }
+  void heard_from(unsigned node) { silent_until_[node] = {}; }
   void set_draining(unsigned node, bool draining) {
     draining ? draining_.insert(node) : draining_.erase(node);
   }
@@ -28,7 +30,7 @@ class StorageView {
     const StorageSet all = linked_;
     StorageSet quick = all - draining_;
     for (const unsigned node : all.members()) {
-      if (host_.now() < avoid_until_[node]) quick.erase(node);
+      if (host_.now() < std::max(avoid_until_[node], silent_until_[node])) quick.erase(node);
     }
     return quick.size() >= fewest_nodes(run) ? quick : all;
   }
@@ -45,7 +47,10 @@ class StorageView {
   }
 
   void avoid(StorageSet nodes) {
-    for (const unsigned node : nodes.members()) avoid_until_[node] = host_.now() + kAvoidFor;
+    for (const unsigned node : nodes.members()) {
+      avoid_until_[node] = host_.now() + kAvoidFor;
+      silent_until_[node] = host_.now() + kAvoidSilentFor;
+    }
     ++parkings_;
   }
 
@@ -65,12 +70,15 @@ class StorageView {
 
  private:
   static constexpr Duration kAvoidFor = 2s;
+  // A paused node nearly always answers its offers when it wakes, so it is seldom tried again.
+  static constexpr Duration kAvoidSilentFor = 20s;
   static constexpr Duration kRememberLate = 1s;
 
   Host& host_;
   StorageSet linked_;
   StorageSet draining_;
   std::array<Instant, StorageSet::kCapacity> avoid_until_{};
+  std::array<Instant, StorageSet::kCapacity> silent_until_{};
   std::array<Instant, StorageSet::kCapacity> late_at_{};
   Instant stored_at_{};
   Instant latest_stored_{};
