@@ -60,11 +60,26 @@ Each cell is trains that were not complete, for three seeds. In brackets are byt
 | Second attempts skip builders that were lately late | No better than D and E |
 | A pressed front-end counts a lately late builder as two trains busier | With 5 of 16 slow it lost 18 to 99, against 27 to 99 |
 
+## Halls with few builders
+
+A second reviewer compared about 450 cases with the old code. None had a storm, but two lost a train more often. Each cell is seeds
+that lost one, of 60.
+
+| Case | Before | D, E and F | E for two turns, not 10 s; D not for silent builders | **D and E only with more builders than slots** |
+|---|---|---|---|---|
+| 3 builders at 80% load; one at 1/10 for 10 s | 1 | 18 | 18 | 1 |
+| 16 builders that need 0.9 s a train; half pause for 1.5 s | 9 | 52 | 14 | 14 |
+
+Both rules spend a builder to save time, so they now need builders to spare. No more trains can be entering builders than a front-end has
+slots, which gives the threshold.
+
 ## What is left
 
-F only moves the worst case: some set of builders always has successive trains. With every third of 16 builders
-at a quarter of its speed, the hall lost 61 to 70 of 400 with F, 0 to 11 without, and 65 to 75 before. Racks have consecutive numbers, so F stays.
-Once front-ends run short of slots they insist, and slow builders get their share again.
+With 20 builders or fewer, several slow ones still cost whole trains: every third of 16 at a quarter of its speed cost 70 of 400. Once front-ends
+run short of slots they insist, and slow builders get their share again. And F only moves the worst case, since some set of builders always has
+successive trains. But racks have consecutive numbers.
+
+In such halls one bad front-end link can also cost whole trains, as it did before (`docs/promises.md`). I did not trace why.
 
 ## Wrong guesses
 

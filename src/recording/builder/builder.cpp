@@ -237,7 +237,8 @@ void Builder::drop(Attempts::iterator open) {
     ++overdue_in_a_row_;
     overdue_at_ = host_.now();
     // Only now, when another has done better. A hiccup of the whole hall makes every builder slow.
-    if (attempt.slow()) slow_until_ = host_.now() + kSlowFor;
+    const bool can_be_spared = config_.hall.builders > config_.detector.slots();
+    if (attempt.slow() && can_be_spared) slow_until_ = host_.now() + kSlowFor;
   }
   attempt.release();
   reserved_ -= open->second.reserved;

@@ -159,19 +159,21 @@ void Dispatcher::survey(const Fragment& fragment, Instant now) {
   }
 }
 
-// A builder with several trains may be late because of second attempts, which would then feed
-// on themselves.
-bool Dispatcher::has_slow_builders(const Fragment& fragment) const {
-  return fragment.since < newest_on_time_ &&
+// Second attempts must not feed on themselves. So there must be builders to spare, and one with
+// several trains does not count.
+bool Dispatcher::has_slow_builders(const Fragment& fragment, Instant now) const {
+  return count_ > buffer_.slots() && fragment.since < newest_on_time_ &&
          std::ranges::all_of(fragment.claimants, [&](const auto& entry) {
-           return !entry.second.claim.held && builders_[entry.first].trains <= 1;
+           const auto& [builder, claimant] = entry;
+           return !claimant.claim.held && now - claimant.heard <= takeover_ &&
+                  builders_[builder].trains <= 1;
          });
 }
 
 // When many builders are late the hall may be overloaded, and second attempts would add to it.
 bool Dispatcher::may_take_over(const Fragment& fragment, Instant now) const {
   return policy_.second_attempts && fragment.claimants.size() < kMostClaimants &&
-         (few_are_late(now) || has_slow_builders(fragment));
+         (few_are_late(now) || has_slow_builders(fragment, now));
 }
 
 bool Dispatcher::is_late(const Claimant& claimant, Instant now) const {

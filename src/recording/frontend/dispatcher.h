@@ -45,7 +45,7 @@ class Dispatcher {
   void lapse_claims(Fragment& fragment, Instant now);
   void survey(const Fragment& fragment, Instant now);
   // Its builders have nothing else to do, and yet a later fragment was pulled first and on time.
-  [[nodiscard]] bool has_slow_builders(const Fragment& fragment) const;
+  [[nodiscard]] bool has_slow_builders(const Fragment& fragment, Instant now) const;
   [[nodiscard]] bool may_take_over(const Fragment& fragment, Instant now) const;
   [[nodiscard]] bool is_late(const Claimant& claimant, Instant now) const;
   [[nodiscard]] bool few_are_late(Instant now) const;
