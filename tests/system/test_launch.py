@@ -68,14 +68,16 @@ def test_status_and_down_say_when_the_ports_are_another_halls(rig):
 
 
 def test_another_halls_runs_are_not_started_stopped_or_deleted(rig):
+    other = rig.start(dark=False, folder="other")
+    other.cli("down").ok()
     hall = rig.start(dark=False)
-    other = rig.configure(hall.spec, folder="other")
     run = hall.record(seconds=1)
     run.wait()
     for words in ("run start --trains 1", "run stop", f"run delete {run.run} --yes"):
         reply = other.cli(*words.split())
         assert reply.code == 2 and "another hall" in reply.err, words
     assert [listed["run"] for listed in hall.cli("run", "list").lines()] == [run.run]
+    rig.configure(hall.spec, folder="copy").cli("run", "stop").ok()
 
 
 def test_a_control_nodes_servers_are_restarted_and_die_with_it(rig):

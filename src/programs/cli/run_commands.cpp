@@ -24,10 +24,14 @@ struct StartOptions {
   bool wait = false;
 };
 
-// A run must not be started, cut short or deleted in a hall that merely has the same ports.
+// A run must not be started, cut short or deleted in a hall that merely has the same ports. A file
+// with no data of its own may be a copy of that hall's.
 Client own_halls_client(const Invocation& invocation) {
   const Config& config = invocation.config();
-  if (const auto problem = other_hall_on_ports(config)) throw ConfigError(*problem);
+  if (const auto problem = other_hall_on_ports(config)) {
+    if (std::filesystem::exists(config.hall.data_dir)) throw ConfigError(*problem);
+    warn(*problem);
+  }
   return Client(config);
 }
 

@@ -52,13 +52,18 @@ class Name {
   }
 
   [[nodiscard]] std::optional<pid_t> holder() const {
-    const Descriptor probe(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0),
-                           "socket");
+    const std::optional<pid_t> pid = probe();
+    return pid > 0 ? pid : std::nullopt;
+  }
+
+  // The pid is 0 if the holder is in a pid namespace that this process cannot see.
+  [[nodiscard]] std::optional<pid_t> probe() const {
+    const Descriptor caller(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0),
+                            "socket");
     ucred peer{};
     socklen_t size = sizeof peer;
-    // The pid is 0 if the holder is in a pid namespace that this process cannot see.
-    if (::connect(probe.get(), address(), size_) != 0 ||
-        ::getsockopt(probe.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0 || peer.pid <= 0) {
+    if (::connect(caller.get(), address(), size_) != 0 ||
+        ::getsockopt(caller.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) {
       return std::nullopt;
     }
     return peer.pid;
@@ -86,6 +91,10 @@ void register_supervisor(const Config& config) {
     if (supervisor_name(config, slot).take()) return;
   }
   throw std::runtime_error("too many `trainline up` commands are running for this hall");
+}
+
+bool is_running(const Config& config, NodeId node) {
+  return Name(config, node_name(node)).probe().has_value();
 }
 
 std::optional<pid_t> running_pid(const Config& config, NodeId node) {

@@ -19,6 +19,8 @@ void register_supervisor(const Config& config);
 
 // These do not need the process to answer, so they find a paused one too.
 std::optional<pid_t> running_pid(const Config& config, NodeId node);
+// Also true if it runs in a container whose processes cannot be seen from here.
+bool is_running(const Config& config, NodeId node);
 std::vector<pid_t> running_supervisors(const Config& config);
 // Includes nodes that the configuration no longer has.
 std::vector<pid_t> running_nodes(const Config& config);

@@ -112,8 +112,8 @@ std::optional<NodeId> any_listening_node(const Config& config) {
 }
 
 std::optional<std::string> other_hall_on_ports(const Config& config) {
-  const auto is_running = [&](NodeId node) { return running_pid(config, node).has_value(); };
-  if (spans_hosts(config) || std::ranges::any_of(config.nodes(), is_running) ||
+  const auto runs = [&](NodeId node) { return is_running(config, node); };
+  if (spans_hosts(config) || std::ranges::any_of(config.nodes(), runs) ||
       !any_listening_node(config)) {
     return std::nullopt;
   }

@@ -92,7 +92,8 @@ std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
       request.recorded_devices != recording_fingerprint(config.devices)) {
     return Objection{for_now,
                      "the hall records other devices than this configuration lists; restart the "
-                     "control nodes with this file, or restart this client if its file is older"};
+                     "control nodes and device servers with this file, or restart this client if "
+                     "its file is older"};
   }
   if (settings.needs_constants() && settings.dark_run == RunId{}) {
     return Objection{
