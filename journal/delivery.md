@@ -69,6 +69,9 @@ cmake --build build --target test_sim && build/bin/test_sim --gtest_filter='*Del
 ## Waiting again for a paused storage node
 
 A builder avoided a node for 2 s after parking its pieces, but gets a train only every 4 s. So in the
-[independent check](independent-check.md#latency) nearly every train waited for a paused node afresh. It is now avoided for up to 20 s
+[independent check](independent-check.md#latency) of ee8d516, nearly every train waited for a paused node afresh. It is now avoided for up to 20 s
 while it stays silent. For a pause of 30 s in the simulator, parkings fell from 160 to 80, or to 40 with a limit of 60 s. The shorter
 limit was kept, since a healthy node that is parked by mistake may have nothing more to say to that builder.
+
+On separate machines parkings then fell from about 290 to 80, and trains over 1.9 s from about 70 to 12 or fewer. The slowest train
+stayed at 2.1 to 2.3 s.

@@ -79,3 +79,34 @@ The first helps the peer too, and the second would not be the hall's design.
 
 The half at 10 Hz flatters Trainline. The peer costs 1.8 to 2.4 at rates that it keeps up with, and 3.6 only
 once it has filled the machine. On 8 cores the two reached 5 Hz and at least 4.5 Hz.
+
+## It depends on the machine
+
+The section above rests on the Zen 3, and on runs of the Zen 5 while it was busy. At 09f3f3e both were measured idle, three
+alternating runs each.
+
+| | Zen 3, tmpfs | Zen 5, disk |
+|---|---|---|
+| CPU-s/GB, against the peer's, where both keep up | 1.47 against 1.73 | 1.04 against 2.08 |
+| of which storage, against the peer's writers | 0.25 against 0.30 | 0.19 against 0.65 |
+| of which builders, against the peer's | 0.90 against 1.09 | 0.55 against 1.06 |
+| Highest rate, as a multiple of the peer's | 1.2 to 1.4, at an earlier commit | 2.2, on four cores |
+
+So "half needs a cheaper transport" was wrong as a general claim. Two things decide it: the encoder makes 5.7 GB/s with AVX-512 and 2.8 on
+the Zen 3, and a tmpfs takes away the peer's cost of writing through the page cache while it adds a copy to our direct writes. The Zen 5 may flatter us,
+as its page cache needs pages that the host has taken back. A machine with AVX-512 and a 4 GB/s disk would settle it, and we had none.
+
+Runs that kept up on four Zen 5 cores:
+
+| Hz | 1.8 | 2 | 2.25 | 2.5 | 2.8 | 4 | 4.5 | 5 | 5.6 |
+|---|---|---|---|---|---|---|---|---|---|
+| Trainline | | | | | | 2 of 2 | 2 of 3 | 1 of 2 | 0 of 2 |
+| The peer | 2 of 2 | 1 of 2 | 1 of 2 | 0 of 2 | 0 of 1 | | | | |
+
+In five of Trainline's nine, the untimed trains before the run lost 4 to 11 of 40. Four cores probably cannot bring in 38 GB of working memory
+in the 5 s that are allowed for it.
+
+What is left on the Zen 5 is flat. Of the busy samples at 4 Hz, encoding took about 20%, the kernel's receive copy 9%, and CRC32C, parity and the live
+measurements 2% to 3% each. The rest is the source, and a long tail of the kernel's work on packets and wake-ups.
+
+A first profile showed a fifth of the time in zeroing pages, and looked like the cure. It had caught the untimed trains instead of the run.

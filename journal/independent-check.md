@@ -39,6 +39,9 @@ The late changes at the start were queued behind 72,000 current values. The time
 the output of `watch`. Their two-core machine was nearly full in that second, so the record cannot say how much of the delay was
 Trainline's. In the next second it was 4 ms. The third pass measured 0.43 s there. The narrower subscribers stayed within 0.21 s.
 
+The author afterwards timed the same subscription on one machine, four times each way. A reader that only takes the bytes saw changes at
+most 0.08 to 0.14 s late, and one that parses each line in Python 0.47 to 0.49 s. So most of the delay is the reader's.
+
 **The machines' clocks drifted apart**, by up to 0.07 s among front-ends and 20 ms between the commanding client and a device
 server. The project's command judge assumes one clock, and on the raw times it reported 103,938 violations: commands that seemed
 to be applied after their reply. So each server's offset was taken, for every 5 s, from the fact that no command reaches a driver

@@ -64,7 +64,7 @@ The spread follows the client's time in the kernel, from 3 to 8 s.
 
 ## A new run waited behind old ones
 
-In the [independent check](independent-check.md#losing-two-disks-in-turn), a run of 15 s closed 199 s after its last trigger,
+In the [independent check](independent-check.md#losing-two-disks-in-turn) of ee8d516, a run of 15 s closed 199 s after its last trigger,
 while the hall was repairing older runs. Ranges that were never sealed did have passes of their own. But each receiver grants a
 sender's pieces in key order, which suits the beam, and so the newest run's pieces came last.
 
@@ -76,4 +76,5 @@ dying in a run of 140, over five seeds:
 | Before | 31 to 42 | 41 to 44 |
 | Now | 6 to 17 | 45 to 53 |
 
-So redundancy returns about a sixth later, probably because nodes fall out of step and share fewer rebuilds.
+So redundancy returns about a sixth later, probably because nodes fall out of step and share fewer rebuilds. On separate machines
+the 199 s became 23 s, and the whole repair took 265 s instead of 248.

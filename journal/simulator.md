@@ -107,6 +107,8 @@ Each ran as `nice -n 19 simulate --seeds A..B --jobs 16`, in slices, on a busy 3
 | 17af3c7 | 1..1,000,000 | On 72 two-core machines | 2: 412529 and 368970 |
 | 6fb9c2f | 1..1,000,000 | On 72 two-core machines | 0 |
 | 8363e33 | 1,000,001..7,000,000 | 20 min, on 30 two-core machines | 9 |
+| 10ed702 | 1..1,000,000 | On separate machines | 0 |
+| 09f3f3e | 1..1,000,000 | 85 s, on 70 two-core machines | 0 |
 
 The first million had 4.06 million faults in 3,215 simulated hours, and 18.2 million complete, 1.1 million
 partial and 1.8 million lost trains. Losses are allowed in storms and overloads, which are 45% of the
