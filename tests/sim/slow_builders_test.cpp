@@ -84,6 +84,12 @@ TEST_P(SlowBuilders, PausesOfAllFrontendsStartNoStorm) {
   expect_no_storm(hall, all(Role::frontend), 1200ms, 60);
 }
 
+// The rules for slow builders apply only where builders outnumber a buffer's slots.
+TEST_P(SlowBuilders, PausesOfAllFrontendsStartNoStormWithBuildersToSpare) {
+  Hall& hall = open_capped(40);
+  expect_no_storm(hall, all(Role::frontend), 1200ms, 40);
+}
+
 TEST_P(SlowBuilders, OnePauseWithFewBuildersToSpareStartsNoStorm) {
   expect_no_storm(open_capped(8), {builder_node(1)}, 1500ms, kTrains);
 }
