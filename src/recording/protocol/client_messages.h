@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "catalog/run.h"
+
+namespace trainline {
+
+// ---- From clients
+
+struct StartRequest {
+  std::uint64_t request = 0;
+  std::optional<std::uint64_t> trains;
+  bool dark = false;
+  std::optional<Processing> processing;
+  Keep keep = Keep::all;
+  std::uint32_t recorded_devices = 0;  // The client's `recording_fingerprint`.
+};
+
+struct StopRequest {
+  std::uint64_t request = 0;
+};
+
+// Asks whether every builder that is up has loaded this dark run's constants, or newer ones.
+struct ConstantsRequest {
+  std::uint64_t request = 0;
+  RunId dark_run{};
+};
+
+struct Reply {
+  // The command line's exit codes.
+  enum class Result : std::uint8_t { done, failed, bad_request, refused, unknown };
+  std::uint64_t request = 0;
+  Result result{};
+  RunId run{};
+  std::string cause;
+};
+
+// The node reads the hall's nodes and hosts from its file again. Its status tells the outcome.
+struct ReloadRequest {};
+
+// An operator's order to a node. A storage node passes it on to the builders.
+struct Drain {
+  bool draining = true;
+};
+
+struct StatusRequest {};
+
+struct StatusReply {
+  std::string json;
+};
+
+}  // namespace trainline

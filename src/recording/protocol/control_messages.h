@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "catalog/commands.h"
+
+namespace trainline {
+
+// ---- To and from control nodes
+
+struct Subscribe {
+  std::uint64_t identity = 0;
+  std::uint64_t index = 0;  // The last entry that the subscriber has.
+};
+
+struct Unsubscribe {};
+
+struct CatalogEntry {
+  std::uint64_t history = 0;  // The catalog's, before this entry.
+  std::uint64_t index = 0;
+  std::string entry;
+};
+
+struct CatalogSnapshot {};  // + payload
+
+// There is no reply: the sender watches the catalog, and repeats itself.
+struct Propose {
+  std::vector<Command> commands;
+};
+
+struct TrainSpan {
+  TrainId first{};
+  TrainId last{};
+  Reason dropped = Reason::none;  // none: the node is still working on these trains.
+};
+
+enum class Duty : std::uint8_t { serving, draining, drained };
+
+// Every node's heartbeat to every control node.
+struct Report {
+  WallTime now{};
+  Duration uptime{};
+  std::vector<TrainSpan> trains;  // Front-ends and builders: those with no verdict.
+  TrainId read_through{};         // Front-ends: it will read out no train up to this one.
+  RunId constants{};              // Builders: the newest dark run that it has loaded.
+  std::uint64_t free_bytes = 0;   // Storage.
+  std::uint64_t device = 0;       // Storage: which of its host's disks those are on.
+  bool overloaded = false;
+  bool stalled = false;  // It answers, but does no work.
+  bool blocked = false;  // Storage cannot get pieces that it should hold; control hears nobody.
+  Duty duty = Duty::serving;
+};
+
+// The answer to a report.
+struct ControlBeat {
+  std::uint64_t identity = 0;
+  std::uint64_t index = 0;
+  bool writable = false;  // Its appends to the log are going through.
+};
+
+}  // namespace trainline

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "catalog/keys.h"
+
+namespace trainline {
+
+// ---- Moving fragments: from a front-end to a builder
+
+// A grant of bytes.
+struct Pull {
+  TrainKey train;
+  std::uint32_t offset = 0;
+  std::uint32_t size = 0;
+};
+
+struct FragmentData {  // + payload
+  TrainKey train;
+  std::uint32_t offset = 0;
+  std::vector<std::uint32_t> frame_sums;  // Taken at readout, of the frames that end in this.
+  bool pressed = false;
+};
+
+// ---- Moving pieces: from a builder to storage, and from storage to whoever asks
+
+struct PieceOffer {
+  PieceInfo info;  // Until it is whole, only the key and the size so far.
+  std::uint32_t max_size = 0;
+  bool whole = false;
+};
+
+// A grant of bytes.
+struct PiecePull {
+  PieceKey key;
+  std::uint32_t offset = 0;
+  std::uint32_t size = 0;
+};
+
+struct PieceData {  // + payload
+  PieceKey key;
+  std::uint32_t offset = 0;
+};
+
+// From the receiver. From a storage node, `accepted` means that the piece is fsynced.
+struct PieceAck {
+  PieceKey key;
+  bool accepted = false;
+};
+
+// From the sender: it does not have the piece, or no longer wants to send it.
+struct PieceCancel {
+  PieceKey key;
+};
+
+struct PieceRequest {
+  PieceKey key;
+};
+
+}  // namespace trainline
