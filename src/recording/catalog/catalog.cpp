@@ -5,6 +5,7 @@
 
 #include "base/archive.h"
 #include "catalog/format.h"
+#include "catalog/format2.h"
 #include "catalog/layout.h"
 
 namespace trainline {
@@ -63,9 +64,13 @@ std::string encode_entry(const LogEntry& entry) { return with_format_mark(to_arc
 
 void Catalog::apply(std::string_view entry, const Observer& observer) {
   const std::optional<std::string_view> body = without_format_mark(entry);
-  const std::optional<LogEntry> decoded = body ? from_archive<LogEntry>(*body) : std::nullopt;
+  const std::optional<LogEntry> decoded =
+      body ? from_archive<LogEntry>(*body) : format2::read_entry(entry);
   if (!decoded) invariant_broken("the log holds only entries", std::source_location::current());
-  if (state_.index++ == 0) state_.identity = decoded->nonce | 1U;
+  if (state_.index++ == 0) {
+    state_.identity = decoded->nonce | 1U;
+    state_.hall = HallId{state_.identity};
+  }
   state_.history = state_.history * kHistoryMultiplier + decoded->nonce;
   state_.writer = decoded->writer;
   state_.last_index_by_writer[state_.writer] = state_.index;
@@ -79,7 +84,7 @@ std::string Catalog::snapshot() const { return with_format_mark(to_archive(state
 
 std::optional<Catalog> Catalog::from_snapshot(std::string_view snapshot) {
   const std::optional<std::string_view> body = without_format_mark(snapshot);
-  std::optional<State> state = body ? from_archive<State>(*body) : std::nullopt;
+  std::optional<State> state = body ? from_archive<State>(*body) : format2::read_snapshot(snapshot);
   if (!state) return std::nullopt;
   Catalog catalog;
   catalog.state_ = std::move(*state);
@@ -188,6 +193,7 @@ bool Catalog::execute(const StartRun& command) {
          .undecided = command.first,
          .newest_decided = command.first - 1};
   run.unread = command.first;
+  run.uid = run_uid(run.id, run.request, run.first);
   run.tunings = {tuning_at(run.first)};
   std::ranges::copy_if(state_.tunings, std::back_inserter(run.tunings), [&](const Tuning& it) {
     return it.from > run.first && run.contains(it.from);

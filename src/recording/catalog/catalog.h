@@ -28,6 +28,7 @@ class Catalog {
     std::vector<std::uint64_t> deleted_requests;  // So that a late start cannot revive a run.
     std::vector<std::uint64_t> withdrawn_requests;
     std::vector<Tuning> tunings;  // The last few, oldest first.
+    HallId hall{};
   };
   // Told of each command that took effect, and of each barrier.
   using Observer = std::function<void(const Command&)>;
@@ -39,6 +40,7 @@ class Catalog {
   static std::optional<Catalog> from_snapshot(std::string_view snapshot);
 
   [[nodiscard]] std::uint64_t identity() const { return state_.identity; }
+  [[nodiscard]] HallId hall() const { return state_.hall; }
   [[nodiscard]] std::uint64_t index() const { return state_.index; }
   [[nodiscard]] std::uint64_t history() const { return state_.history; }
   [[nodiscard]] std::uint64_t writer() const { return state_.writer; }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "catalog/format2.h"
+
 namespace trainline {
 
 bool Run::has_verdict(TrainId train) const {
@@ -74,6 +76,12 @@ LedgerBlock Run::ledger_block(std::uint32_t index) const {
     block.push_back(it->second);
   }
   return block;
+}
+
+Bytes Run::ledger_bytes(std::uint32_t index) const {
+  const LedgerBlock block = ledger_block(index);
+  if (settings.ledger_format != 2) return encode_ledger(block, readings_of(index));
+  return Bytes::copy_of(format2::write_ledger(block, readings_of(index)));
 }
 
 }  // namespace trainline

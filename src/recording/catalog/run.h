@@ -9,6 +9,7 @@
 #include "base/beat.h"
 #include "base/ids.h"
 #include "base/shape.h"
+#include "catalog/identity.h"
 #include "catalog/keys.h"
 #include "catalog/verdict.h"
 
@@ -27,6 +28,7 @@ struct RunSettings {
   std::uint32_t storage = 0;
   bool redundancy = true;
   Conversion conversion;
+  std::uint8_t ledger_format = 3;  // 2 if the run began in the format TLCAT002.
 
   [[nodiscard]] bool subtracts_common_mode() const {
     return processing == Processing::photons && conversion.common_mode;
@@ -94,6 +96,8 @@ struct Run {
   Harvest harvest;
   std::uint64_t filtered_by_older_tuning = 0;  // Trains that a late retuning came too late for.
 
+  RunUid uid{};
+
   [[nodiscard]] const Tuning& tuning_at(TrainId train) const {
     return trainline::tuning_at(tunings, train);
   }
@@ -121,9 +125,7 @@ struct Run {
   [[nodiscard]] LedgerBlock ledger_block(std::uint32_t index) const;
   [[nodiscard]] std::vector<Readings> readings_of(std::uint32_t index) const;
   // Those two, as storage keeps them. They no longer change once the range is placed.
-  [[nodiscard]] Bytes ledger_bytes(std::uint32_t index) const {
-    return encode_ledger(ledger_block(index), readings_of(index));
-  }
+  [[nodiscard]] Bytes ledger_bytes(std::uint32_t index) const;
   [[nodiscard]] bool is_placed(std::uint32_t index) const {
     return placement(index) != nullptr && placement(index)->version != 0;
   }

@@ -4,6 +4,7 @@
 
 #include "base/archive.h"
 #include "catalog/format.h"
+#include "catalog/format2.h"
 
 namespace trainline {
 namespace {
@@ -50,6 +51,10 @@ std::string_view explain(Reason reason) {
       return "too few storage nodes were reachable";
     case Reason::hall_down:
       return "the hall was down";
+    case Reason::storage_full:
+      return "the storage disks were full";
+    case Reason::builder_died:
+      return "its builder died, and no other copy was left";
   }
   return "";
 }
@@ -82,12 +87,13 @@ Bytes encode_ledger(const LedgerBlock& block, const std::vector<Readings>& readi
 
 std::optional<LedgerBlock> decode_ledger(const Bytes& bytes) {
   auto stored = read_stored(bytes);
-  return stored ? std::optional(std::move(stored->verdicts)) : std::nullopt;
+  return stored ? std::optional(std::move(stored->verdicts)) : format2::read_verdicts(bytes.text());
 }
 
 std::optional<std::vector<Readings>> decode_readings(const Bytes& ledger) {
   const auto stored = read_stored(ledger);
-  return stored ? from_archive<std::vector<Readings>>(stored->readings) : std::nullopt;
+  return stored ? from_archive<std::vector<Readings>>(stored->readings)
+                : format2::read_readings(ledger.text());
 }
 
 }  // namespace trainline

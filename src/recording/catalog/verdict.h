@@ -26,6 +26,8 @@ enum class Reason : std::uint8_t {
   no_builder,
   no_storage,
   hall_down,
+  storage_full,
+  builder_died,
 };
 
 std::string_view outcome_name(Outcome outcome);

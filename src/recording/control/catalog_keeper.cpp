@@ -22,10 +22,10 @@ constexpr std::size_t kEntryOverhead = 256;
 constexpr std::size_t kCompactFrom = 512 << 10;
 
 void require_own_format(std::string_view what, std::uint64_t index, std::string_view stored) {
-  if (without_format_mark(stored)) return;
+  if (is_readable_format(stored)) return;
   throw std::runtime_error(
       fmt::format("{} {} of the catalog was written by another version of Trainline (this one "
-                  "reads format {}). Run that version, or give the hall an empty hall.data_dir",
+                  "reads formats up to {}). Run that version",
                   what, index, kFormatMark));
 }
 
