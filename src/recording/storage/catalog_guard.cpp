@@ -1,6 +1,7 @@
 #include "storage/catalog_guard.h"
 
 #include <memory>
+#include <utility>
 
 namespace trainline {
 namespace {
@@ -11,6 +12,20 @@ constexpr std::uint64_t kForked = UINT64_MAX;
 
 }  // namespace
 
+void CatalogGuard::remember(std::function<void()> done) {
+  waiting_.push_back(std::move(done));
+  changed_ = hurried_ = true;
+  host_.tick_within({});
+}
+
+void CatalogGuard::reread() {
+  ++folder_;
+  mark_.reset();
+  waiting_.clear();
+  compared_ = alarmed_ = false;
+  changed_ = true;
+}
+
 void CatalogGuard::on_tick() {
   if (busy_) return;
   if (!mark_) {
@@ -18,9 +33,9 @@ void CatalogGuard::on_tick() {
     const auto mark = std::make_shared<CatalogMark>();
     host_.offload(
         Host::Pool::read, [mark, shelf = &shelf_] { *mark = shelf->mark(); },
-        [this, mark](const std::exception_ptr& error) {
+        [this, mark, folder = folder_](const std::exception_ptr& error) {
           busy_ = false;
-          if (!error) mark_ = *mark;
+          if (!error && folder == folder_) mark_ = *mark;
         });
     return;
   }
@@ -31,7 +46,7 @@ void CatalogGuard::on_tick() {
     compared_ = true;
     alarmed_ = !continues;
   }
-  if (host_.now() - written_ < kWriteEvery) return;
+  if (!std::exchange(hurried_, false) && host_.now() - written_ < kWriteEvery) return;
   if (alarmed()) {
     if (continues) write({mark_->writer, kForked});
   } else if (changed_) {
@@ -45,13 +60,16 @@ void CatalogGuard::write(CatalogMark mark) {
   written_ = host_.now();
   host_.offload(
       Host::Pool::write, [mark, shelf = &shelf_] { shelf->set_mark(mark); },
-      [this, mark](const std::exception_ptr& error) {
+      [this, mark, folder = folder_, covered = waiting_.size()](const std::exception_ptr& error) {
         busy_ = false;
-        if (error) {
+        if (error || folder != folder_) {
           changed_ = true;
-        } else {
-          mark_ = mark;
+          return;
         }
+        mark_ = mark;
+        for (std::size_t next = 0; next < covered; ++next) waiting_[next]();
+        waiting_.erase(waiting_.begin(), waiting_.begin() + static_cast<std::ptrdiff_t>(covered));
+        if (hurried_) host_.tick_within({});
       });
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <optional>
+#include <vector>
 
 #include "protocol/catalog_mirror.h"
 #include "storage/shelf.h"
@@ -16,6 +18,11 @@ class CatalogGuard {
 
   // The catalog has changed in a way that is worth remembering.
   void note_change() { changed_ = true; }
+  // Calls `done` once the disk remembers the catalog as it is now. After that, even a restart
+  // cannot make this node act on an older one.
+  void remember(std::function<void()> done);
+  // Another folder has taken the place of the node's. What waited to be remembered is dropped.
+  void reread();
   void on_tick();
 
   // How long the disk has been busy with the mark.
@@ -36,6 +43,9 @@ class CatalogGuard {
   bool alarmed_ = false;
   bool changed_ = true;
   Instant written_{};
+  std::vector<std::function<void()>> waiting_;  // For the next write.
+  bool hurried_ = false;
+  unsigned folder_ = 0;  // Counts rereadings, to tell which folder a finished job was for.
 };
 
 }  // namespace trainline

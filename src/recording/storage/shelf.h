@@ -9,6 +9,7 @@
 
 #include "catalog/keys.h"
 #include "catalog/run.h"
+#include "storage/labels.h"
 
 namespace trainline {
 
@@ -69,6 +70,23 @@ class Shelf {
 
   virtual CatalogMark mark() = 0;
   virtual void set_mark(CatalogMark mark) = 0;
+};
+
+// A shelf as the disk offers it: it does as it is told, to whatever folder is there. A storage node
+// uses it through GuardedShelf, which checks the labels first.
+class LabelledShelf : public Shelf {
+ public:
+  // Cheap enough for every call. A damaged label counts as none.
+  virtual Mount mount() = 0;
+  virtual void set_label(const DiskLabel& label) = 0;
+
+  // Every run that has a folder, rising.
+  virtual std::vector<RunId> run_folders() = 0;
+  virtual std::optional<RunLabel> run_label(RunId run) = 0;
+  // Makes the folder if need be. A label that is there already stays.
+  virtual void set_run_label(RunId run, const RunLabel& label) = 0;
+  // Removes the label and the folder, unless the folder has any of the run's files.
+  virtual void remove_run_folder(RunId run) = 0;
 };
 
 }  // namespace trainline
