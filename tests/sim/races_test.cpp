@@ -250,7 +250,7 @@ TEST_P(Race, ARunClosesByItselfAfterAPowerCutDuringRecoveryFromAPowerCut) {
   hall.wait(world.random.between(0s, 3s));
   suffer(on_all(hall, std::nullopt, power_off, 500ms), 5s);
   rest();
-  EXPECT_TRUE(run.interrupted);
+  EXPECT_EQ(run.end_cause, EndCause::hall_down);
   EXPECT_TRUE(reads_back(run));
 }
 

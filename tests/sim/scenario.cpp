@@ -273,7 +273,8 @@ class Scenario {
       if (weather_ == Weather::calm && run.filtered_by_older_tuning != 0) {
         world_.fail("run {} has trains that their tuning did not filter", raw(id));
       }
-      if (id > after && id != allowed.may_lose_run && run.interrupted && !due.empty()) {
+      if (id > after && id != allowed.may_lose_run && run.end_cause == EndCause::hall_down &&
+          !due.empty()) {
         world_.fail("one fault interrupted run {}", raw(id));
       }
     }

@@ -10,6 +10,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import expect
 import pytest
 
 from trainline_check.rig.client import Client, default_program
@@ -50,6 +51,34 @@ def test_down_stops_a_paused_supervisor_and_nodes_that_the_file_no_longer_has(ri
     configure(rig, builders=1)
     hall.cli("down").ok()
     assert hall.processes() == []
+
+
+@pytest.mark.parametrize(
+    ("right", "typo"),
+    [("builders", "biulders"), ("[hall]", "[hall"), ('"data"', '"dtaa"')],
+    ids=["in a key", "in the syntax", "in data_dir"],
+)
+def test_down_stops_a_hall_whose_file_has_a_typo(rig, right, typo):
+    hall = start(rig)
+    hall.cli.config.write_text(hall.cli.config.read_text().replace(right, typo))
+    assert hall.cli("down", "builder-1").one() == {"stopped": 1}
+    assert hall.cli("down").one() == {"stopped": len(hall.pids) - 1}
+    assert hall.processes() == []
+
+
+def test_status_gives_each_nodes_version(rig):
+    hall = start(rig, "--no-restart")
+    hall.cli("down", "builder-1").ok()
+    version = subprocess.check_output([default_program(), "--version"], text=True).split()[1]
+    versions = {name: node["version"] for name, node in hall.cli.status().items()}
+    assert versions == dict.fromkeys(hall.pids, version) | {"builder-1": None}
+
+
+def test_fetch_works_when_hdf5_is_told_to_lock_its_files(rig):
+    hall = rig.start(dark=False)
+    run = hall.record(seconds=1)
+    hall.cli.env["HDF5_USE_FILE_LOCKING"] = "TRUE"
+    expect.reads_back(hall, run)
 
 
 def test_down_leaves_another_hall_alone(rig):

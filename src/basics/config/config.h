@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,9 @@ struct HallConfig {
   std::uint64_t storage_memory_bytes = 2'000'000'000;  // For pieces on their way to disk.
   unsigned trains_per_file = 256;
   std::uint64_t device_history_bytes = 2'000'000'000;  // On each device server.
+  std::string id;  // Any text that tells this hall from others. See fingerprint.h.
+  // What a storage node leaves free on its disk. If unset, launch/spare_room.h works it out.
+  std::optional<std::uint64_t> keep_free_bytes;
 };
 
 // A readout fault that the source acts out on every train whose ID is a multiple of `every`.

@@ -46,6 +46,8 @@ void read_hall(Section& section, const fs::path& folder, HallConfig& hall) {
   read_bytes(section, "builder_memory_gb", hall.builder_memory_bytes, kGiga, 1e-6, 1e5);
   read_bytes(section, "storage_memory_gb", hall.storage_memory_bytes, kGiga, 1e-6, 1e5);
   read_bytes(section, "device_history_gb", hall.device_history_bytes, kGiga, 1e-3, 1e5);
+  hall.id = section.text("id").value_or("");
+  read_bytes(section, "keep_free_gb", hall.keep_free_bytes, kGiga, 0, 1e6);
   section.read("trains_per_file", hall.trains_per_file, 1, kMostTrainsPerFile);
   section.refuse_unread();
 

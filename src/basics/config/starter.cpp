@@ -4,6 +4,7 @@
 #include <toml++/toml.h>
 
 #include <algorithm>
+#include <random>
 #include <sstream>
 
 #include "config/config.h"
@@ -16,6 +17,8 @@ constexpr std::string_view kText =
 # Check this machine with `trainline doctor`, then start it with `trainline up --detach`.
 
 [hall]
+# Tells this hall from another on the same ports. Copies of this file share it.
+id = "{id}"
 # Relative to this file. A node keeps all that it stores in data_dir/NODE.
 data_dir = {data_dir}
 # The hall uses the 2,000 ports from here up.
@@ -96,6 +99,7 @@ std::string starter_config(const std::string& data_dir, const std::vector<std::s
   const auto in_gb = [](std::uint64_t bytes) { return static_cast<double>(bytes) / 1e9; };
   std::string text =
       fmt::format(fmt::runtime(kText), fmt::arg("data_dir", in_quotes(data_dir)),
+                  fmt::arg("id", fmt::format("{:08x}", std::random_device{}())),
                   fmt::arg("builders", hall.builders), fmt::arg("storage", hall.storage),
                   fmt::arg("device_servers", hall.device_servers),
                   fmt::arg("builder_memory_gb", in_gb(hall.builder_memory_bytes)),

@@ -27,6 +27,7 @@ std::vector<NodeStatus> ask_role(const Config& config, Role role, Duration patie
 
 void refuse_if_stranger(const NodeStatus& status) {
   if (!status.is_stranger()) return;
+  require_own_hall(status);
   throw ClientError(Kind::refused, fmt::format("{}: {}", node_name(status.node),
                                                status.fields["cause"].get<std::string>()));
 }
@@ -117,6 +118,7 @@ void set_draining(const Config& config, NodeId node, bool draining) {
 
 ReloadReport reload_hall(const Config& config) {
   require_operator(config);
+  require_own_hall(config);
   refuse_to_drop_working_nodes(config);
   const std::string roster = roster_of(config).fingerprint();
   ReloadReport report;

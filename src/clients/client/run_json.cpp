@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "catalog/end_cause.h"
 #include "client/run_facts.h"
 
 namespace trainline {
@@ -28,7 +29,9 @@ Json run_json(const Run& run) {
       {"dark", settings.dark},
       {"dark_run", settings.needs_constants() ? Json(raw(settings.dark_run)) : Json()},
       {"state", state_name(state_of(run, std::chrono::system_clock::now()))},
-      {"interrupted", run.interrupted},
+      {"interrupted", run.end_cause == EndCause::hall_down},
+      {"end_cause", text_of(run.end_cause).name},
+      {"end_label", text_of(run.end_cause).label},
       {"complete", run.tally.complete},
       {"partial", run.tally.partial},
       {"lost", run.tally.lost},

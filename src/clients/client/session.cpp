@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "config/addresses.h"
+#include "config/fingerprint.h"
+#include "config/load.h"
 #include "protocol/proposer.h"
 
 namespace trainline {
@@ -125,6 +127,7 @@ Session::Step Session::link_storage(Duration patience) {
 }
 
 void Session::on_dial_failed(NodeId peer, const std::string& cause) {
+  if (peer.role == Role::control && cause.starts_with(kAnotherHall)) throw ConfigError(cause);
   if (peer == control_node(0)) first_control_refusal_ = ": " + cause;
   if (peer.role == Role::storage) refused_.insert(peer.index);
 }

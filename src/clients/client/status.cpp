@@ -3,12 +3,30 @@
 #include <algorithm>
 
 #include "client/status_probe.h"
+#include "config/addresses.h"
+#include "config/fingerprint.h"
+#include "config/load.h"
 #include "net/socket_host.h"
 
 namespace trainline {
 
 bool NodeStatus::is_stranger() const {
-  return fields.value("cause", "").starts_with(SocketHost::kSecretsDiffer);
+  const std::string cause = fields.value("cause", "");
+  return cause.starts_with(SocketHost::kSecretsDiffer) || cause.starts_with(kAnotherHall);
+}
+
+void require_own_hall(const NodeStatus& status) {
+  const std::string cause = status.fields.value("cause", "");
+  if (cause.starts_with(kAnotherHall)) throw ConfigError(cause);
+}
+
+void require_own_hall(const Config& config) {
+  if (spans_hosts(config)) return;
+  std::vector<NodeId> nodes = config.nodes();
+  std::erase_if(nodes, [](NodeId node) { return node.role != Role::control; });
+  for (const NodeStatus& status : query_status(config, {.nodes = std::move(nodes)})) {
+    require_own_hall(status);
+  }
 }
 
 std::vector<NodeStatus> query_status(const Config& config, const StatusOptions& options) {

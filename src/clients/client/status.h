@@ -29,7 +29,7 @@ struct NodeStatus {
   nlohmann::json fields;
 
   [[nodiscard]] bool answered() const { return fields.contains("time"); }
-  // It runs, but has other secrets than this client. Its "cause" says more.
+  // It runs, but has other secrets than this client, or is another hall's. Its "cause" says more.
   [[nodiscard]] bool is_stranger() const;
   [[nodiscard]] bool says(const char* flag) const {
     return fields.value(flag, nlohmann::json()) == true;
@@ -49,5 +49,11 @@ struct StatusOptions {
 // Asks the nodes directly and at once, so it works whichever are down. Returns when each has
 // answered or refused, or after `patience`. The result is in the order of the nodes.
 std::vector<NodeStatus> query_status(const Config& config, const StatusOptions& options = {});
+
+// Throws ConfigError if the node that answered is another hall's.
+void require_own_hall(const NodeStatus& status);
+// The same for the control nodes. It is for clients that would otherwise wait in silence, or that
+// go to a server that has no handshake of ours.
+void require_own_hall(const Config& config);
 
 }  // namespace trainline

@@ -96,6 +96,7 @@ NodeStatus StatusProbe::judge(NodeId node) const {
       status.state = NodeState::unresponsive;
     }
   }
+  if (!fields.contains("version")) fields["version"] = nullptr;
   fields["name"] = node_name(node);
   fields["role"] = role_name(node.role);
   fields["state"] = state_name(status.state);

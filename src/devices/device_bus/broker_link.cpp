@@ -12,6 +12,7 @@
 #include <shared_mutex>
 
 #include "base/check.h"
+#include "device_bus/broker_hall.h"
 
 namespace trainline::devices {
 namespace {
@@ -90,7 +91,8 @@ struct Letter {
 
 // Outlives the link: nats.c may be about to deliver, and the thread may be stuck in a call of it.
 struct BrokerLink::Shared : std::enable_shared_from_this<Shared> {
-  void run(const std::vector<std::string>& subjects);
+  void run(const ExpectedHall& hall, const std::vector<std::string>& subjects);
+  bool is_broker_of(const ExpectedHall& hall);
   void pump(Connection& connection, const std::string& called);
 
   std::shared_ptr<const security::Credentials> credentials;
@@ -101,6 +103,8 @@ struct BrokerLink::Shared : std::enable_shared_from_this<Shared> {
   std::mutex mutex;
   std::condition_variable wake;
   std::string url;  // Empty for none.
+  Address address;
+  std::string objection;
   std::vector<Letter> queue;
   std::size_t queued_bytes = 0;
   bool stopping = false;
@@ -167,7 +171,7 @@ class BrokerLink::Connection {
 };
 
 BrokerLink::BrokerLink(const Address& broker,
-                       std::shared_ptr<const security::Credentials> credentials,
+                       std::shared_ptr<const security::Credentials> credentials, ExpectedHall hall,
                        std::vector<std::string> subjects, Handler handler)
     : shared_(std::make_shared<Shared>()) {
   static std::once_flag opened;
@@ -175,12 +179,13 @@ BrokerLink::BrokerLink(const Address& broker,
   shared_->credentials = std::move(credentials);
   shared_->handler = std::move(handler);
   redirect(broker);
-  thread_ = std::thread(&Shared::run, shared_, std::move(subjects));
+  thread_ = std::thread(&Shared::run, shared_, std::move(hall), std::move(subjects));
 }
 
 void BrokerLink::redirect(const std::optional<Address>& broker) {
   const std::lock_guard lock(shared_->mutex);
   shared_->url = broker ? fmt::format("nats://{}:{}", broker->host, broker->port) : "";
+  shared_->address = broker.value_or(Address{});
 }
 
 BrokerLink::~BrokerLink() {
@@ -199,6 +204,11 @@ void BrokerLink::await_prepared() const { shared_->prepared.wait(); }
 
 BrokerLink::Health BrokerLink::health() const { return shared_->health; }
 
+std::string BrokerLink::objection() const {
+  const std::lock_guard lock(shared_->mutex);
+  return shared_->objection;
+}
+
 void BrokerLink::publish(std::string subject, std::shared_ptr<const std::string> bytes) {
   {
     const std::lock_guard lock(shared_->mutex);
@@ -209,7 +219,18 @@ void BrokerLink::publish(std::string subject, std::shared_ptr<const std::string>
   shared_->wake.notify_one();
 }
 
-void BrokerLink::Shared::run(const std::vector<std::string>& subjects) {
+bool BrokerLink::Shared::is_broker_of(const ExpectedHall& hall) {
+  if (credentials) return true;  // TLS sees to it.
+  std::unique_lock lock(mutex);
+  const Address called = address;
+  lock.unlock();
+  const std::optional<HallFingerprint> theirs = hall_of_broker(called);
+  lock.lock();
+  objection = theirs ? hall.objection_to(*theirs) : "";
+  return theirs && objection.empty();
+}
+
+void BrokerLink::Shared::run(const ExpectedHall& hall, const std::vector<std::string>& subjects) {
   const Options options = make_options(credentials.get());
   prepared.count_down();
   while (true) {
@@ -219,7 +240,7 @@ void BrokerLink::Shared::run(const std::vector<std::string>& subjects) {
         return url;
       }();
       Connection connection;
-      bool ready = !called.empty() &&
+      bool ready = !called.empty() && is_broker_of(hall) &&
                    natsOptions_SetURL(options.get(), called.c_str()) == NATS_OK &&
                    connection.open(options.get());
       for (const auto& subject : subjects) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "config/addresses.h"
+#include "config/fingerprint.h"
 #include "security/credentials.h"
 
 namespace trainline::devices {
@@ -21,9 +22,9 @@ class BrokerLink {
   using Handler = std::function<void(std::string_view subject, std::string_view bytes)>;
   enum class Health : std::uint8_t { first_attempt, up, down };
 
-  // Without credentials the connection is plain.
+  // Without credentials the connection is plain, and is made only to a broker of `hall`.
   BrokerLink(const Address& broker, std::shared_ptr<const security::Credentials> credentials,
-             std::vector<std::string> subjects, Handler handler);
+             ExpectedHall hall, std::vector<std::string> subjects, Handler handler);
   // Gives what is queued a moment to leave, but does not wait for a server that is stuck.
   ~BrokerLink();
 
@@ -34,6 +35,8 @@ class BrokerLink {
   // Never blocks. Dropped while the link is down, or when too much is queued.
   void publish(std::string subject, std::shared_ptr<const std::string> bytes);
   [[nodiscard]] Health health() const;
+  // Why the broker that answered last is another hall's. Empty if it is not.
+  [[nodiscard]] std::string objection() const;
 
  private:
   struct Shared;

@@ -6,6 +6,7 @@
 #include <random>
 #include <span>
 
+#include "config/load.h"
 #include "config/roster.h"
 #include "device_bus/subjects.h"
 
@@ -13,6 +14,23 @@ namespace trainline::devices {
 namespace {
 
 constexpr std::ptrdiff_t kMessagesPerEnvelope = 128;
+constexpr Duration kGreetingPatience = 250ms;
+
+// A link never uses another hall's broker. This only turns the silence into a message.
+void require_own_hall(std::span<const std::unique_ptr<BrokerLink>> links) {
+  using enum BrokerLink::Health;
+  const auto count = [&](BrokerLink::Health health) {
+    return std::ranges::count(links, health, &BrokerLink::health);
+  };
+  const Instant deadline = boot_clock() + kGreetingPatience;
+  while (count(up) == 0 && count(first_attempt) != 0 && boot_clock() < deadline) {
+    std::this_thread::sleep_for(200us);
+  }
+  if (count(up) != 0) return;
+  for (const auto& link : links) {
+    if (const std::string cause = link->objection(); !cause.empty()) throw ConfigError(cause);
+  }
+}
 
 }  // namespace
 
@@ -42,6 +60,7 @@ Bus::Bus(const Config& config, Kind kind, std::string name, Handler handler)
   link_brokers();
   // Setting up TLS is slow, and must not come out of the first command's deadline.
   for (const auto& link : std::span(links_).first(link_count_)) link->await_prepared();
+  if (!credentials_) require_own_hall(std::span(links_).first(link_count_));
 }
 
 void Bus::link_brokers() {
@@ -52,8 +71,9 @@ void Bus::link_brokers() {
     if (links_[index]) {
       links_[index]->redirect(broker);
     } else if (broker) {
-      links_[index] = std::make_unique<BrokerLink>(*broker, credentials_, subjects_,
-                                                   std::bind_front(&Bus::receive, this));
+      links_[index] = std::make_unique<BrokerLink>(*broker, credentials_,
+                                                   ExpectedHall(config_, control_node(index)),
+                                                   subjects_, std::bind_front(&Bus::receive, this));
       ++link_count_;
     }
   }

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -113,7 +112,12 @@ void DiskFile::sync() {
 }
 
 bool DiskFile::try_lock() {
-  return ::flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK;
+  // Not flock: libhdf5 takes that lock on the same file if HDF5_USE_FILE_LOCKING tells it to.
+  const struct flock whole {
+    .l_type = F_WRLCK, .l_whence = SEEK_SET
+  };
+  return ::fcntl(descriptor_.get(), F_OFD_SETLK, &whole) == 0 ||
+         (errno != EAGAIN && errno != EACCES);
 }
 
 Bytes zeroed_pages(std::size_t size) {

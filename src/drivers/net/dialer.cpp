@@ -31,6 +31,7 @@ Dialer::Dialer(asio::io_context& context, const Config& config, NodeId self, Nod
       peer_(peer),
       hooks_(std::move(hooks)),
       credentials_(security::credentials_of(config)),
+      expected_hall_(config, peer),
       resolver_(context),
       socket_(context) {
   redirect(address_of(config, peer));
@@ -124,9 +125,17 @@ void Dialer::on_hello() {
   const std::string objection =
       objection_to_answer(handshake_.listener.hello, handshake_.caller.hello);
   if (!objection.empty()) return fail(objection);
-  if (!credentials_) return succeed();
+  if (!credentials_) {
+    return asio::async_read(socket_, asio::buffer(&their_fingerprint_, sizeof their_fingerprint_),
+                            then([this] { on_fingerprint(); }));
+  }
   asio::async_read(socket_, asio::buffer(&handshake_.listener.challenge, sizeof(Challenge)),
                    then([this] { on_challenge(); }));
+}
+
+void Dialer::on_fingerprint() {
+  const std::string objection = expected_hall_.objection_to(their_fingerprint_);
+  objection.empty() ? succeed() : fail(objection);
 }
 
 void Dialer::on_challenge() {

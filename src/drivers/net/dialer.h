@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "config/addresses.h"
+#include "config/fingerprint.h"
 #include "net/handshake.h"
 #include "net/sockets.h"
 
@@ -36,6 +37,7 @@ class Dialer {
   void connect();
   void greet();
   void on_hello();
+  void on_fingerprint();
   void on_challenge();
   void on_proof();
   void succeed();
@@ -47,6 +49,7 @@ class Dialer {
   NodeId peer_;
   Hooks hooks_;
   std::shared_ptr<const security::Credentials> credentials_;
+  ExpectedHall expected_hall_;
   Address address_;
   std::optional<asio::ip::address> source_;
   std::optional<Endpoint> endpoint_;
@@ -60,6 +63,7 @@ class Dialer {
   Instant now_{};
   Instant began_{};
   Handshake handshake_;
+  HallFingerprint their_fingerprint_;
   Proof own_proof_;
   Proof their_proof_;
   std::string split_;

@@ -9,6 +9,8 @@
 
 namespace trainline::net {
 
+// In a hall without credentials, the listener's hello is followed by its HallFingerprint.
+//
 // In a hall with credentials a challenge follows each hello. Then the caller sends its proof and,
 // if that holds, the listener its own. What comes after is neither encrypted nor signed.
 struct Challenge {

@@ -14,6 +14,7 @@ Listener::Listener(asio::io_context& context, const Config& config, NodeId self,
     : config_(config),
       self_(self),
       credentials_(security::credentials_of(config, security::Rank::node)),
+      fingerprint_(HallFingerprint::of(config)),
       on_connected_(std::move(on_connected)),
       acceptor_(context) {
   const std::string host = listen_host(config, self);
@@ -114,7 +115,9 @@ void Listener::answer(const Call& call, NodeId addressee) {
   Greeting& own = call->handshake.listener;
   own = greeting_between(self_, addressee, credentials_.get());
   ErrorCode ignored;
-  call->socket.send(asio::buffer(&own, own.size()), 0, ignored);
+  const std::array parts{asio::buffer(&own, own.size()),
+                         asio::buffer(&fingerprint_, credentials_ ? 0 : sizeof fingerprint_)};
+  call->socket.send(parts, 0, ignored);
 }
 
 void Listener::admit(const Call& call, security::Rank rank) {

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/time.h"
+#include "config/fingerprint.h"
 #include "net/handshake.h"
 #include "net/sockets.h"
 
@@ -55,6 +56,7 @@ class Listener {
   const Config& config_;
   NodeId self_;
   std::shared_ptr<const security::Credentials> credentials_;
+  HallFingerprint fingerprint_;
   OnConnected on_connected_;
   asio::basic_socket_acceptor<asio::ip::tcp, asio::io_context::executor_type> acceptor_;
   bool accepting_ = false;

@@ -3,6 +3,7 @@
 
 #include "cli/command.h"
 #include "cli/terminal.h"
+#include "client/status.h"
 #include "device_bus/bus.h"
 #include "device_server/tenure.h"
 #include "security/credentials.h"
@@ -30,6 +31,7 @@ Exit disown(const Invocation& invocation, const Order& order) {
     return complain(Exit::failed,
                     "this needs a node's credentials; run it on one of the hall's hosts");
   }
+  require_own_hall(config);
   bool held = false;
   try {
     held = devices::disown(config, order.server);

@@ -2,15 +2,19 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/process.h"
 #include "cli/command.h"
+#include "cli/other_hall.h"
 #include "cli/terminal.h"
 #include "client/error.h"
 #include "client/membership.h"
 #include "config/addresses.h"
+#include "launch/boot.h"
 #include "launch/down.h"
 #include "launch/lock.h"
 #include "launch/machine.h"
 #include "launch/node.h"
+#include "launch/preflight.h"
 #include "launch/up.h"
 
 namespace trainline::cli {
@@ -24,18 +28,30 @@ struct UpArguments {
   bool no_restart = false;
 };
 
-std::vector<NodeId> choose_nodes(const Config& config, const std::vector<std::string>& names) {
-  std::vector<NodeId> nodes = names.empty() ? local_nodes(config) : std::vector<NodeId>{};
+// With nobody to return to, `up` waits for its machine for ever.
+constexpr Duration kDetachedPatience = 20s;
+
+NodesFound own_nodes(const Config& config, bool detach) {
+  NodesFound found = locate_nodes(config, config.nodes());
+  if (!found.here.empty()) return found;
+  const std::string problem = config.file.string() + ": hosts: no node's host is this machine";
+  if (!found.unknown.empty()) {
+    throw NotYet(fmt::format("{}, and the name {} does not resolve", problem,
+                             address_of(config, found.unknown.front()).host));
+  }
+  // A service may start before its machine has an address.
+  if (detach) throw ConfigError(problem);
+  throw NotYet(problem);
+}
+
+std::vector<NodeId> named_nodes(const Config& config, const std::vector<std::string>& names) {
+  std::vector<NodeId> nodes;
   for (const std::string& name : names) {
     const std::string host = address_of(config, nodes.emplace_back(find_node(config, name))).host;
     if (whereabouts_of(host) != Whereabouts::here) {
       warn(fmt::format("the others look for {} at {}, which is not this machine", name, host));
     }
   }
-  if (nodes.empty()) {
-    throw ConfigError(config.file.string() + ": hosts: no node's host is this machine");
-  }
-  if (const auto problem = unreachable_nodes(config)) warn(*problem);
   return nodes;
 }
 
@@ -70,8 +86,22 @@ void introduce(const Config& config) {
 
 Exit up(const Invocation& invocation, const UpArguments& arguments) {
   const Config& config = invocation.config();
-  const UpOptions options{choose_nodes(config, arguments.names), arguments.detach,
-                          !arguments.no_restart};
+  UpOptions options{named_nodes(config, arguments.names), arguments.detach, !arguments.no_restart};
+  const auto prepare = [&] {
+    if (arguments.names.empty()) {
+      NodesFound found = own_nodes(config, arguments.detach);
+      options.nodes = std::move(found.here);
+      options.unplaced = std::move(found.unknown);
+    }
+    prepare_to_start(config, options.nodes);
+  };
+  raise_open_file_limit();
+  try {
+    wait_for_machine(prepare, arguments.detach ? kDetachedPatience : Duration::max());
+  } catch (const NotYet& cause) {
+    return complain(Exit::refused, cause.what());
+  }
+  if (const auto problem = unreachable_nodes(config)) warn(*problem);
   introduce(config);
   const bool started = bring_up(config, options, [&](const StartReport& report) {
     announce(report, options, invocation.json);
@@ -79,8 +109,7 @@ Exit up(const Invocation& invocation, const UpArguments& arguments) {
   return started ? Exit::done : Exit::failed;
 }
 
-Exit down(const Invocation& invocation, const std::vector<std::string>& names) {
-  const Config& config = invocation.config();
+std::size_t stop_configured(const Config& config, const std::vector<std::string>& names) {
   std::vector<NodeId> nodes;
   for (const std::string& name : names) {
     // It may have been taken out of the configuration already.
@@ -90,17 +119,49 @@ Exit down(const Invocation& invocation, const std::vector<std::string>& names) {
     } else if (const std::string host =
                    address_of(config, nodes.emplace_back(find_node(config, name))).host;
                whereabouts_of(host) != Whereabouts::here) {
-      return complain(Exit::usage, fmt::format("{} runs on {}; stop it there", name, host));
+      throw ConfigError(fmt::format("{} runs on {}; stop it there", name, host));
     }
   }
-  const std::size_t stopped = stop_hall(config, nodes);
+  return stop_hall(config, nodes);
+}
+
+// For a file that no longer leads to its hall. Nothing if no such process was started from it.
+std::optional<std::size_t> stop_started_from(const std::filesystem::path& file,
+                                             const std::vector<std::string>& names) {
+  const Config hall = hall_started_from(file);
+  if (running_nodes(hall).empty() && running_supervisors(hall).empty()) return std::nullopt;
+  std::vector<NodeId> nodes;
+  for (const std::string& name : names) {
+    const auto node = parse_node_name(name);
+    if (!node) return std::nullopt;
+    nodes.push_back(*node);
+  }
+  return stop_hall(hall, nodes);
+}
+
+std::size_t stop(const Invocation& invocation, const std::vector<std::string>& names) {
+  try {
+    invocation.config();
+  } catch (const ConfigError& error) {
+    const auto stopped = stop_started_from(invocation.config_file, names);
+    if (!stopped) throw;
+    warn(fmt::format("mend this before the next start: {}", error.what()));
+    return *stopped;
+  }
+  const Config& config = invocation.config();
+  if (const std::size_t stopped = stop_configured(config, names)) return stopped;
+  // The typo may be in data_dir.
+  if (const auto stopped = stop_started_from(config.file, names)) return *stopped;
+  if (!spans_hosts(config)) warn_of_other_hall(config, query_status(config, {.patience = 300ms}));
+  return 0;
+}
+
+Exit down(const Invocation& invocation, const std::vector<std::string>& names) {
+  const std::size_t stopped = stop(invocation, names);
   if (invocation.json) {
     print_json_line({{"stopped", stopped}});
   } else {
     fmt::print("Stopped {}.\n", count_text(stopped, "node"));
-  }
-  if (stopped == 0) {
-    if (const auto problem = other_hall_on_ports(config)) warn(*problem);
   }
   return Exit::done;
 }

@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "cli/client_command.h"
+#include "client/status.h"
 #include "client/tuning_json.h"
 #include "live/live_feed.h"
 #include "net/socket_host.h"
@@ -72,6 +73,7 @@ Exit live(const Invocation& in, const Options& options) {
   const bool wants_image = !options.image.empty();
   std::uint64_t left =
       options.trains.empty() ? UINT64_MAX : parse_number("--trains", options.trains, 1, UINT64_MAX);
+  require_own_hall(config);
   SocketHost host(config, SocketHost::new_client(), {.dial = LiveFeed::dials});
   const auto show = [&](const LiveTrain& train, const LiveFrames* image = nullptr) {
     auto object = train_json(train, config);

@@ -12,7 +12,6 @@
 #include "client/client.h"
 #include "client/run_control.h"
 #include "client/run_facts.h"
-#include "launch/machine.h"
 
 namespace trainline::cli {
 namespace {
@@ -23,17 +22,6 @@ struct StartOptions {
   RunRequest request;
   bool wait = false;
 };
-
-// A run must not be started, cut short or deleted in a hall that merely has the same ports. A file
-// with no data of its own may be a copy of that hall's.
-Client own_halls_client(const Invocation& invocation) {
-  const Config& config = invocation.config();
-  if (const auto problem = other_hall_on_ports(config)) {
-    if (std::filesystem::exists(config.hall.data_dir)) throw ConfigError(*problem);
-    warn(*problem);
-  }
-  return Client(config);
-}
 
 Exit show(const Invocation& invocation, const RunSummary& summary) {
   if (invocation.json) {
@@ -52,7 +40,7 @@ Exit wait(const Invocation& invocation, RunId run) {
 }
 
 Exit start(const Invocation& invocation, const StartOptions& options) {
-  const Run run = own_halls_client(invocation).start_run(options.request);
+  const Run run = Client(invocation.config()).start_run(options.request);
   if (invocation.json) {
     print_json_line(run_json(run));
   } else {
@@ -69,7 +57,7 @@ Exit start(const Invocation& invocation, const StartOptions& options) {
 }
 
 Exit stop(const Invocation& invocation) {
-  const std::optional<Run> run = own_halls_client(invocation).stop_run();
+  const std::optional<Run> run = Client(invocation.config()).stop_run();
   if (invocation.json) {
     print_json_line(run ? run_json(*run) : nlohmann::ordered_json{{"run", nullptr}});
   } else if (run) {
@@ -102,7 +90,7 @@ bool user_confirms(const RunSummary& summary) {
 }
 
 Exit remove(const Invocation& invocation, RunId run, bool yes) {
-  const Client client = own_halls_client(invocation);
+  const Client client(invocation.config());
   if (!yes) {
     const RunSummary summary = client.summary(run);
     require_deletable(summary.run);

@@ -6,12 +6,18 @@
 
 #include <map>
 
+#include "catalog/end_cause.h"
 #include "cli/terminal.h"
 #include "client/run_facts.h"
 #include "client/tuning_json.h"
 
 namespace trainline::cli {
 namespace {
+
+std::string end_label(const Run& run) {
+  const std::string_view label = text_of(run.end_cause).label;
+  return label.empty() ? "" : fmt::format(", {}", label);
+}
 
 using Json = nlohmann::ordered_json;
 
@@ -91,7 +97,7 @@ std::vector<std::string> hit_lines(const Run& run) {
 std::vector<std::string> warnings(const RunSummary& summary) {
   const Run& run = summary.run;
   std::vector<std::string> lines;
-  if (run.interrupted) lines.emplace_back("The run was cut short because the hall went down.");
+  if (const auto why = text_of(run.end_cause).sentence; !why.empty()) lines.emplace_back(why);
   if (run.settings.dark && run.finished() && !run.has_constants()) {
     lines.emplace_back("No train was saved, so this dark run gives no constants.");
   }
@@ -189,7 +195,7 @@ std::string run_table(const std::vector<Run>& runs) {
                         state_name(state_now(run)), count ? fmt::to_string(*count) : "open",
                         run.tally.complete, run.tally.partial, run.tally.lost,
                         bytes_text(static_cast<double>(run.stored_bytes)),
-                        processing_text(run.settings) + (run.interrupted ? ", interrupted" : ""));
+                        processing_text(run.settings) + end_label(run));
   }
   return text;
 }

@@ -4,10 +4,10 @@
 #include <map>
 
 #include "cli/client_command.h"
+#include "cli/other_hall.h"
 #include "cli/terminal.h"
 #include "client/status.h"
 #include "launch/lock.h"
-#include "launch/machine.h"
 #include "launch/secrets.h"
 
 namespace trainline::cli {
@@ -93,9 +93,7 @@ Exit status(const Invocation& invocation, bool each_node) {
     print_now((each_node ? node_table(statuses) : "") + role_lines(statuses) +
               warning_lines(statuses));
   }
-  if (std::ranges::any_of(statuses, &NodeStatus::answered)) {
-    if (const auto problem = other_hall_on_ports(config)) warn(*problem);
-  }
+  warn_of_other_hall(config, statuses);
   return Exit::done;
 }
 

@@ -7,6 +7,7 @@
 #include "bridge/bridge.h"
 #include "cli/client_command.h"
 #include "cli/terminal.h"
+#include "client/status.h"
 #include "config/addresses.h"
 #include "console/console.h"
 #include "launch/machine.h"
@@ -121,6 +122,7 @@ Exit run_bridge(const Invocation& invocation, const BridgeArguments& arguments) 
   } catch (const CLI::ValidationError& error) {
     return complain(Exit::usage, error.what());
   }
+  require_own_hall(config);
   bridge::serve(config, options, [&](const std::string& endpoint) {
     if (invocation.json) {
       print_json_line({{"endpoint", endpoint}, {"socket", arguments.pattern}});

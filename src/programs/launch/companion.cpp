@@ -11,6 +11,7 @@
 #include <sstream>
 
 #include "base/process.h"
+#include "config/fingerprint.h"
 #include "device_bus/subjects.h"
 #include "launch/backoff.h"
 #include "launch/machine.h"
@@ -71,8 +72,8 @@ Companion Companion::broker(const Config& config, NodeId self) {
           address,
           log,
           {bundled_program("nats-server"), "--config", write_settings(config, self), "--name",
-           node_name(self), "--addr", address.host, "--port", std::to_string(address.port), "--log",
-           log}};
+           fmt::format("{}@{}", node_name(self), HallFingerprint::of(config).text()), "--addr",
+           address.host, "--port", std::to_string(address.port), "--log", log}};
 }
 
 Companion Companion::console(const Config& config, NodeId self) {

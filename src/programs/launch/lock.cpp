@@ -52,18 +52,13 @@ class Name {
   }
 
   [[nodiscard]] std::optional<pid_t> holder() const {
-    const std::optional<pid_t> pid = probe();
-    return pid > 0 ? pid : std::nullopt;
-  }
-
-  // The pid is 0 if the holder is in a pid namespace that this process cannot see.
-  [[nodiscard]] std::optional<pid_t> probe() const {
     const Descriptor caller(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0),
                             "socket");
     ucred peer{};
     socklen_t size = sizeof peer;
+    // The pid is 0 if the holder is in a pid namespace that this process cannot see.
     if (::connect(caller.get(), address(), size_) != 0 ||
-        ::getsockopt(caller.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) {
+        ::getsockopt(caller.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0 || peer.pid <= 0) {
       return std::nullopt;
     }
     return peer.pid;
@@ -82,19 +77,33 @@ Name supervisor_name(const Config& config, unsigned slot) {
   return {config, fmt::format("up-{}", slot)};
 }
 
-}  // namespace
-
-bool lock_node(const Config& config, NodeId node) { return Name(config, node_name(node)).take(); }
-
-void register_supervisor(const Config& config) {
+void take_supervisor_name(const Config& config) {
   for (unsigned slot = 0; slot < kSupervisorSlots; ++slot) {
     if (supervisor_name(config, slot).take()) return;
   }
   throw std::runtime_error("too many `trainline up` commands are running for this hall");
 }
 
-bool is_running(const Config& config, NodeId node) {
-  return Name(config, node_name(node)).probe().has_value();
+}  // namespace
+
+Config hall_started_from(const std::filesystem::path& file) {
+  Config config;
+  const std::filesystem::path folder = std::filesystem::absolute(file).parent_path();
+  config.file = std::filesystem::weakly_canonical(folder) / file.filename();
+  config.hall.data_dir = config.file;  // No hall stores there, so the names cannot clash.
+  return config;
+}
+
+bool lock_node(const Config& config, NodeId node) {
+  if (!Name(config, node_name(node)).take()) return false;
+  // It is taken if the file was edited to start a second hall. The first then keeps the name.
+  std::ignore = Name(hall_started_from(config.file), node_name(node)).take();
+  return true;
+}
+
+void register_supervisor(const Config& config) {
+  take_supervisor_name(config);
+  take_supervisor_name(hall_started_from(config.file));
 }
 
 std::optional<pid_t> running_pid(const Config& config, NodeId node) {

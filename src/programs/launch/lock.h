@@ -17,10 +17,12 @@ namespace trainline {
 [[nodiscard]] bool lock_node(const Config& config, NodeId node);
 void register_supervisor(const Config& config);
 
+// Each process holds a second name, made from the path of its configuration file. The result finds
+// the processes by that name, whatever the file says now, and is good for nothing else.
+Config hall_started_from(const std::filesystem::path& file);
+
 // These do not need the process to answer, so they find a paused one too.
 std::optional<pid_t> running_pid(const Config& config, NodeId node);
-// Also true if it runs in a container whose processes cannot be seen from here.
-bool is_running(const Config& config, NodeId node);
 std::vector<pid_t> running_supervisors(const Config& config);
 // Includes nodes that the configuration no longer has.
 std::vector<pid_t> running_nodes(const Config& config);

@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 #include <fmt/core.h>
+#include <ifaddrs.h>
 #include <netdb.h>
 
 #include <algorithm>
@@ -10,7 +11,6 @@
 
 #include "base/descriptor.h"
 #include "config/addresses.h"
-#include "launch/lock.h"
 
 namespace trainline {
 namespace {
@@ -44,31 +44,57 @@ Addresses resolve(const std::string& host, const char* port) {
   return {::getaddrinfo(host.c_str(), port, &hints, &found) == 0 ? found : nullptr, ::freeaddrinfo};
 }
 
+// Not by binding to it: with ip_nonlocal_bind, that works for any address.
+bool is_own_address(const sockaddr* address) {
+  const auto number = [](const sockaddr* it) {
+    return ntohl(reinterpret_cast<const sockaddr_in*>(it)->sin_addr.s_addr);
+  };
+  if (number(address) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET || number(address) == INADDR_ANY) {
+    return true;
+  }
+  ifaddrs* first = nullptr;
+  if (::getifaddrs(&first) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot list this machine's addresses");
+  }
+  const std::unique_ptr<ifaddrs, decltype(&::freeifaddrs)> owner(first, ::freeifaddrs);
+  for (const ifaddrs* it = first; it != nullptr; it = it->ifa_next) {
+    if (it->ifa_addr != nullptr && it->ifa_addr->sa_family == AF_INET &&
+        number(it->ifa_addr) == number(address)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 Whereabouts whereabouts_of(const std::string& host) {
   const Addresses addresses = resolve(host, nullptr);
   if (!addresses) return Whereabouts::unknown;
   for (const addrinfo* found = addresses.get(); found != nullptr; found = found->ai_next) {
-    if (::bind(tcp_socket().get(), found->ai_addr, found->ai_addrlen) == 0) {
-      return Whereabouts::here;
-    }
+    if (is_own_address(found->ai_addr)) return Whereabouts::here;
   }
   return Whereabouts::elsewhere;
 }
 
-std::vector<NodeId> local_nodes(const Config& config) {
+NodesFound locate_nodes(const Config& config, const std::vector<NodeId>& nodes) {
   // All at once, since each name that does not resolve can take seconds.
   std::map<std::string, std::shared_future<Whereabouts>> hosts;
-  for (const NodeId node : config.nodes()) {
+  for (const NodeId node : nodes) {
     const std::string host = address_of(config, node).host;
     if (!hosts.contains(host)) hosts[host] = std::async(std::launch::async, whereabouts_of, host);
   }
-  std::vector<NodeId> nodes = config.nodes();
-  std::erase_if(nodes, [&](NodeId node) {
-    return hosts.at(address_of(config, node).host).get() != Whereabouts::here;
-  });
-  return nodes;
+  NodesFound found;
+  for (const NodeId node : nodes) {
+    const Whereabouts where = hosts.at(address_of(config, node).host).get();
+    if (where == Whereabouts::here) found.here.push_back(node);
+    if (where == Whereabouts::unknown) found.unknown.push_back(node);
+  }
+  return found;
+}
+
+std::vector<NodeId> local_nodes(const Config& config) {
+  return locate_nodes(config, config.nodes()).here;
 }
 
 std::optional<std::string> unreachable_nodes(const Config& config) {
@@ -109,18 +135,6 @@ std::optional<NodeId> any_listening_node(const Config& config) {
     if (call.get()) return node;
   }
   return std::nullopt;
-}
-
-std::optional<std::string> other_hall_on_ports(const Config& config) {
-  const auto runs = [&](NodeId node) { return is_running(config, node); };
-  if (spans_hosts(config) || std::ranges::any_of(config.nodes(), runs) ||
-      !any_listening_node(config)) {
-    return std::nullopt;
-  }
-  return fmt::format(
-      "what answers on these ports is not the hall that stores in {}; if it is another hall, use "
-      "its own configuration file, or change hall.base_port in this one",
-      config.hall.data_dir.string());
 }
 
 bool accepts_connections(const std::string& host, std::uint16_t port) {

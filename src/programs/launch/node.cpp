@@ -9,6 +9,7 @@
 #include "base/process.h"
 #include "config/load.h"
 #include "config/spelling.h"
+#include "launch/boot.h"
 #include "launch/lock.h"
 #include "launch/logs.h"
 #include "launch/preflight.h"
@@ -36,7 +37,7 @@ bool run_node(const Config& config, NodeId self) {
   // A closed socket or an oversized file is an error to handle, not a reason to die.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
-  prepare_to_start(config, {&self, 1});
+  wait_for_machine([&] { prepare_to_start(config, {&self, 1}); });
 
   const LogFile log(config.node_dir(self) / "node.log");
   spdlog::info("{} starts as process {}", node_name(self), ::getpid());

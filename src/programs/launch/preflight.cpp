@@ -3,10 +3,12 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "base/process.h"
 #include "config/load.h"
+#include "launch/boot.h"
 #include "launch/lock.h"
 #include "launch/machine.h"
 #include "launch/roles.h"
@@ -20,13 +22,18 @@ constexpr Duration kPortPatience = 2s;
 
 void make_folder(const Config& config, NodeId node) {
   const std::filesystem::path folder = config.node_dir(node);
+  require_mounted(folder);
   std::error_code error;
   std::filesystem::create_directories(folder, error);
   if (!error && ::access(folder.c_str(), W_OK) != 0) error = {errno, std::generic_category()};
-  if (error) {
-    throw ConfigError(fmt::format("{}: hall.data_dir: cannot write to {}: {}", config.file.string(),
-                                  folder.string(), error.message()));
+  if (!error) return;
+  const std::string cause = fmt::format("{}: hall.data_dir: cannot write to {}: {}",
+                                        config.file.string(), folder.string(), error.message());
+  // Anything else may be a bare mount point, or a link to a disk that has yet to come.
+  if (error == std::errc::not_a_directory || error == std::errc::filename_too_long) {
+    throw ConfigError(cause);
   }
+  throw NotYet(cause + "; is its disk mounted?");
 }
 
 }  // namespace
@@ -37,7 +44,15 @@ void prepare_to_start(const Config& config, std::span<const NodeId> nodes) {
   };
   std::vector<NodeId> starting(nodes.begin(), nodes.end());
   std::erase_if(starting, runs_elsewhere);
+  const auto is_frontend = [](NodeId node) { return node.role == Role::frontend; };
+  if (config.detector.source == DetectorConfig::Source::replay &&
+      std::ranges::any_of(starting, is_frontend)) {
+    require_mounted(config.detector.replay_file);
+  }
   check_inputs(config, starting);
+  // Before the ports are tried: from now on this file is a hall of its own, and not a copy of the
+  // one that holds them (config/fingerprint.h).
+  for (const NodeId node : starting) make_folder(config, node);
   if (!starting.empty()) prepare_secrets(config);
 
   const Instant deadline = std::chrono::steady_clock::now() + kPortPatience;
@@ -52,7 +67,6 @@ void prepare_to_start(const Config& config, std::span<const NodeId> nodes) {
       bundled_program("nats-server");
     }
   }
-  for (const NodeId node : starting) make_folder(config, node);
 }
 
 }  // namespace trainline

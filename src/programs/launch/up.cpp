@@ -7,16 +7,52 @@
 #include <array>
 #include <cstdio>
 #include <cstdlib>
+#include <future>
 
 #include "base/descriptor.h"
-#include "base/process.h"
-#include "launch/preflight.h"
+#include "launch/boot.h"
+#include "launch/machine.h"
 #include "launch/readiness.h"
 
 namespace trainline {
 namespace {
 
 using Announce = std::function<void(const StartReport&)>;
+
+// Keeps looking up the hosts whose names did not resolve. A look-up can take seconds, so it runs
+// beside the supervisor.
+class LateNames {
+ public:
+  LateNames(const Config& config, std::vector<NodeId> nodes) : config_(config) {
+    look_up(std::move(nodes));
+  }
+
+  [[nodiscard]] bool any() const { return lookup_.valid(); }
+
+  void start_those_here(Supervisor& supervisor) {
+    if (!any() || lookup_.wait_for(0s) != std::future_status::ready) return;
+    NodesFound found = lookup_.get();
+    for (const NodeId node : found.here) {
+      try {
+        require_mounted(config_.node_dir(node));
+        supervisor.start(node);
+      } catch (const std::exception& error) {
+        spdlog::warn("cannot start {} yet: {}", node_name(node), error.what());
+        found.unknown.push_back(node);
+      }
+    }
+    look_up(std::move(found.unknown));
+  }
+
+ private:
+  void look_up(std::vector<NodeId> nodes) {
+    if (nodes.empty()) return;
+    lookup_ = std::async(std::launch::async, locate_nodes, std::cref(config_), std::move(nodes));
+  }
+
+  const Config& config_;
+  std::future<NodesFound> lookup_;
+};
 
 // Nodes that did start keep running when another fails: a hall is built to work without some.
 bool supervise(const Config& config, const UpOptions& options, const Announce& announce) {
@@ -26,8 +62,12 @@ bool supervise(const Config& config, const UpOptions& options, const Announce& a
   const StartReport report = start_nodes(config, options.nodes, supervisor);
   announce(report);
   readiness.announce();
+  LateNames late(config, options.unplaced);
   while (!supervisor.idle() && !supervisor.told_to_stop()) {
-    for (const Supervisor::Crash& crash : supervisor.tend(1min)) spdlog::warn("{}", crash.story);
+    for (const Supervisor::Crash& crash : supervisor.tend(late.any() ? 1s : 60s)) {
+      spdlog::warn("{}", crash.story);
+    }
+    late.start_those_here(supervisor);
   }
   return report.failures.empty();
 }
@@ -65,8 +105,6 @@ void leave_caller(const Config& config) {
 }  // namespace
 
 bool bring_up(const Config& config, const UpOptions& options, const Announce& announce) {
-  raise_open_file_limit();
-  prepare_to_start(config, options.nodes);
   if (!options.detach) return supervise(config, options, announce);
 
   std::array<int, 2> ends{-1, -1};

@@ -11,8 +11,11 @@ struct UpOptions {
   std::vector<NodeId> nodes;
   bool detach = false;
   bool restart = true;
+  // Their host's name does not resolve yet. Each is started if it turns out to be this machine's.
+  std::vector<NodeId> unplaced;
 };
 
+// Call prepare_to_start first.
 // Starts the nodes, passes `announce` the outcome, and supervises them until they have all ended or
 // it is told to stop. With `detach`, a background process does all that, and this one returns after
 // the announcement. False if a node failed to start. No other thread may be running.

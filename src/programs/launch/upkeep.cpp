@@ -43,6 +43,8 @@ Duration Upkeep::on_tick() {
 
 void Upkeep::describe(nlohmann::json& status) {
   node_.describe(status);
+  status["version"] = TRAINLINE_VERSION;
+  status["config"] = config_.file.string();
   status["roster"] = newest_roster(config_).fingerprint();
   if (!reload_refusal_.empty()) status["reload_refusal"] = reload_refusal_;
   status["draining"] = draining_;

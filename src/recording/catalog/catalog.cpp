@@ -216,7 +216,7 @@ bool Catalog::execute(const StopRun& command) {
   const TrainId last = std::max(command.last, run->newest_decided);
   if (run->last && *run->last <= last) return false;
   run->last = last;
-  run->interrupted = command.interrupted;
+  run->end_cause = command.cause;
   close_what_is_decided(*run, last);
   return true;
 }

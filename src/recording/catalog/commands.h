@@ -29,7 +29,7 @@ struct StartRun {
 struct StopRun {
   RunId run{};
   TrainId last{};
-  bool interrupted = false;
+  EndCause cause = EndCause::stopped;
 };
 
 // Refused until every train has its verdict. Constants stay for as long as a run needs them.

@@ -69,14 +69,22 @@ struct ModuleConstants {
   std::uint32_t dark_trains = 0;  // 0 if the dark run lacks the module.
 };
 
+// Why a run's last train was lowered. Stored: add only at the end.
+enum class EndCause : std::uint8_t {
+  none,          // It has not been: the run goes on, or ends as planned.
+  hall_down,     // The whole hall went down during it.
+  stopped,       // Somebody asked.
+  storage_full,  // The storage nodes had room for no more.
+};
+
 struct Run {
   RunId id{};
   std::uint64_t request = 0;  // Makes a repeated start harmless.
   RunSettings settings;
   TrainId first{};
   std::optional<TrainId> last;  // first - 1 if it was stopped before its first trigger.
-  bool interrupted = false;     // The whole hall went down during it.
-  bool deleted = false;         // Only its constants are left.
+  EndCause end_cause = EndCause::none;
+  bool deleted = false;  // Only its constants are left.
 
   Tally tally;
   std::uint64_t stored_bytes = 0;                 // Compressed, without parity.

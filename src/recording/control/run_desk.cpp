@@ -109,7 +109,7 @@ std::optional<Reply> RunDesk::pursue_stop(std::uint64_t id, Request& request) {
                                                : keeper_.catalog().find(request.stopping);
   if (run == nullptr) return Reply{id, Result::done, {}, "no run has triggers to come"};
   request.stopping = run->id;
-  propose(request, StopRun{run->id, run->settings.beat.train_at(now), false});
+  propose(request, StopRun{run->id, run->settings.beat.train_at(now), EndCause::stopped});
   return std::nullopt;
 }
 

@@ -146,8 +146,8 @@ void Sweeper::close_interrupted(const Run& run, TrainId first_orphan) {
   const WallTime went_down = beat.trigger_of(std::max(first_orphan, run.newest_decided));
   const TrainId last =
       beat.train_at(std::min(view_.hall_time(), went_down + config_.recovery.patience));
-  if (!run.interrupted && (!run.last || last < *run.last)) {
-    keeper_.propose({StopRun{run.id, last, true}});
+  if (run.end_cause != EndCause::hall_down && (!run.last || last < *run.last)) {
+    keeper_.propose({StopRun{run.id, last, EndCause::hall_down}});
   }
 }
 

@@ -51,6 +51,8 @@ struct Report {
   bool stalled = false;  // It answers, but does no work.
   bool blocked = false;  // Storage cannot get pieces that it should hold; control hears nobody.
   Duty duty = Duty::serving;
+  std::uint64_t room_bytes = 0;  // Storage: the part of `free_bytes` that new trains may use.
+  bool full = false;             // Storage: it refuses new trains for lack of room.
 };
 
 // The answer to a report.

@@ -10,6 +10,12 @@ namespace trainline {
 
 // ---- What storage nodes hold, and repair
 
+// To every builder, when this changes and when a link comes up. While a storage node is full, it
+// refuses the pieces of new trains.
+struct StorageFull {
+  bool full = true;
+};
+
 struct HoldingsRequest {
   std::uint64_t token = 0;
   RangeKey range;

@@ -51,7 +51,7 @@ export function LedgerPage({ chosen }) {
             <td><a href="#ledger/${run.run}">Run ${run.run}</a></td>
             <td>${dated(run.first_trigger_at)}</td>
             <td>${modeOf(run)}</td>
-            <td>${run.state}${run.interrupted && ", interrupted"}</td>
+            <td>${run.state}${run.end_label && `, ${run.end_label}`}</td>
             <td>${count(run.complete)}</td>
             <td class=${run.partial ? "warn" : ""}>${count(run.partial)}</td>
             <td class=${run.lost ? "bad" : ""}>${count(run.lost)}</td>

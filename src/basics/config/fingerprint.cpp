@@ -1,0 +1,63 @@
+#include "config/fingerprint.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <xxhash.h>
+
+#include <sstream>
+
+namespace trainline {
+namespace {
+
+std::uint64_t hash_of(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
+
+// The time of birth tells a new folder from a deleted one whose inode it was given.
+std::uint64_t hash_of_folder(const std::filesystem::path& folder) {
+  struct statx found {};
+  if (::statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &found) != 0) return 0;
+  return hash_of(fmt::format("{} {} {} {} {}", found.stx_dev_major, found.stx_dev_minor,
+                             found.stx_ino, found.stx_btime.tv_sec, found.stx_btime.tv_nsec));
+}
+
+}  // namespace
+
+HallFingerprint HallFingerprint::of(const Config& config) {
+  return {hash_of(config.hall.id), hash_of((config.hall.data_dir / "").native()),
+          hash_of_folder(config.hall.data_dir)};
+}
+
+std::string HallFingerprint::text() const {
+  return fmt::format("{:x}_{:x}_{:x}", id, path, folder);
+}
+
+std::optional<HallFingerprint> HallFingerprint::parse(std::string_view text) {
+  std::istringstream in{std::string(text)};
+  HallFingerprint parsed;
+  char gap = 0;
+  in >> std::hex >> parsed.id >> gap >> parsed.path >> gap >> parsed.folder;
+  return in ? std::optional(parsed) : std::nullopt;
+}
+
+ExpectedHall::ExpectedHall(const Config& config, NodeId peer)
+    : own_(HallFingerprint::of(config)), file_(config.file) {
+  std::error_code unreadable;
+  if (std::filesystem::exists(config.node_dir(peer), unreadable)) {
+    peer_folder_ = config.node_dir(peer);
+  }
+}
+
+std::string ExpectedHall::objection_to(const HallFingerprint& theirs) const {
+  if (theirs.path == own_.path || (own_.folder != 0 && theirs.folder == own_.folder)) return {};
+  // A configuration with no data of its own is a copy of the hall's, unless its ID differs.
+  if (peer_folder_.empty() && theirs.id == own_.id) return {};
+  return fmt::format(
+      "{}: {}; use that hall's own configuration file, or change hall.base_port in {}",
+      kAnotherHall,
+      peer_folder_.empty()
+          ? "it has another hall.id"
+          : fmt::format("it does not store in {}", peer_folder_.parent_path().string()),
+      file_.string());
+}
+
+}  // namespace trainline
