@@ -61,6 +61,9 @@ class Process final : public Host {
     network_.send(*this, to, message, std::move(payload));
   }
   [[nodiscard]] bool linked(NodeId peer) const override { return network_.linked(*this, peer); }
+  [[nodiscard]] Path path_from(NodeId /*peer*/) const override {
+    return {.round_trip = network_.options().latency / 2};
+  }
   [[nodiscard]] bool is_near(NodeId peer) const override {
     return peer == self() || network_.options().one_host;
   }

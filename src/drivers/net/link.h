@@ -7,6 +7,7 @@
 #include "net/inbox.h"
 #include "net/outbox.h"
 #include "net/sockets.h"
+#include "net/tcp_info.h"
 
 namespace trainline::net {
 
@@ -29,6 +30,7 @@ class Link final : public std::enable_shared_from_this<Link>, private Inbox::Sin
   void send(Outbox::Frame frame);
   // Call it often: it asks the kernel only when the answer can have changed.
   [[nodiscard]] bool is_black_holed(Instant now);
+  [[nodiscard]] Host::Path path() { return path_of(socket_.native_handle()); }
 
   // Both let go of every buffer. finish() first writes what the socket takes without waiting.
   void close();

@@ -82,6 +82,11 @@ class SocketHost::Loop final : public net::Link::Owner {
 
   [[nodiscard]] bool linked(NodeId peer) const { return peer == self_ || peers_.contains(peer); }
 
+  [[nodiscard]] Path path_from(NodeId peer) const {
+    const auto found = peers_.find(peer);
+    return found == peers_.end() ? Path{} : found->second.link->path();
+  }
+
   [[nodiscard]] bool is_near(NodeId peer) const {
     if (peer == self_) return true;
     if (const auto found = peers_.find(peer); found != peers_.end()) return found->second.near;
@@ -323,6 +328,7 @@ WallTime SocketHost::wall() { return std::chrono::system_clock::now(); }
 std::uint64_t SocketHost::random() { return loop_->random(); }
 void SocketHost::tick_within(Duration wait) { loop_->tick_within(wait); }
 bool SocketHost::linked(NodeId peer) const { return loop_->linked(peer); }
+Host::Path SocketHost::path_from(NodeId peer) const { return loop_->path_from(peer); }
 bool SocketHost::is_near(NodeId peer) const { return loop_->is_near(peer); }
 
 void SocketHost::send(NodeId to, const Message& message, Bytes payload) {

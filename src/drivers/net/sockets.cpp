@@ -4,13 +4,10 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
-#include <algorithm>
 #include <string_view>
 
 namespace trainline::net {
 namespace {
-
-constexpr Duration kLongestSilence = 2500ms;
 
 void set(int socket, int level, int option, int value) {
   setsockopt(socket, level, option, &value, sizeof value);
@@ -30,17 +27,6 @@ void tune(int socket) {
   constexpr std::string_view kCongestionControl = "cubic";
   setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
              kCongestionControl.size());
-}
-
-// TCP_USER_TIMEOUT would also break a link whose window stays shut, as a paused peer's does.
-std::optional<Duration> time_to_answer(int socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  const bool unanswered = info.tcpi_retransmits > 0 || info.tcpi_probes > 1;
-  const Duration silence = std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv) * 1ms;
-  if (unanswered && silence > kLongestSilence) return std::nullopt;
-  return kLongestSilence - std::min(silence, kLongestSilence);
 }
 
 bool stays_on_machine(const Socket& socket) {

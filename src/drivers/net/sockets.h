@@ -2,9 +2,6 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
-#include <optional>
-
-#include "base/time.h"
 
 namespace trainline::net {
 
@@ -16,10 +13,6 @@ using Socket = asio::basic_stream_socket<asio::ip::tcp, asio::io_context::execut
 
 // Sets the options that every link has. Accepted sockets inherit them from their listener.
 void tune(int socket);
-
-// How long the peer's kernel has left to answer, at the least, or nothing if it has stopped
-// answering. That of a paused process still answers.
-std::optional<Duration> time_to_answer(int socket);
 
 bool stays_on_machine(const Socket& socket);
 

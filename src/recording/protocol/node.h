@@ -19,6 +19,12 @@ class Host {
  public:
   // Threads for work that blocks. `source` and `compute` each run one job at a time, in order.
   enum class Pool : std::uint8_t { source, write, read, compute };
+  // What the network has shown of the way that bulk bytes take from a peer.
+  struct Path {
+    Duration round_trip{};           // The shortest seen.
+    Duration loaded_round_trip{};    // Lately, while bytes were coming.
+    std::uint64_t out_of_order = 0;  // Packets that came after a gap. It rises when some are lost.
+  };
   using Done = std::function<void(std::exception_ptr)>;
 
   virtual ~Host() = default;
@@ -36,6 +42,7 @@ class Host {
   virtual void send(NodeId to, const Message& message, Bytes payload) = 0;
   void send(NodeId to, const Message& message) { send(to, message, {}); }
   [[nodiscard]] virtual bool linked(NodeId peer) const = 0;
+  [[nodiscard]] virtual Path path_from(NodeId /*peer*/) const { return {}; }
   // Whether traffic from `peer` arrives without crossing a switch port.
   [[nodiscard]] virtual bool is_near(NodeId peer) const = 0;
 
