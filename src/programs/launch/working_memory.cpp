@@ -4,7 +4,7 @@
 
 #include "base/bytes.h"
 #include "catalog/layout.h"
-#include "frontend/fragment_buffer.h"
+#include "processing/packing.h"
 #include "processing/piece.h"
 
 namespace trainline {
@@ -19,8 +19,11 @@ void ready_working_memory(const Config& config, Role role) {
   const std::size_t largest = max_piece_bytes(shape);
   const std::size_t usual = shape.fragment_bytes() * 15 / 32;  // Corrected frames, and a margin.
   if (role == Role::frontend) {
-    const std::size_t buffer = FragmentBuffer::memory_bytes(config.detector);
-    keep_buffers_ready(1, buffer, buffer);
+    // The buffer, and the fragment that is being packed.
+    const std::size_t stream = max_stream_bytes(shape);
+    const std::size_t page = PackedStream::page_bytes_for(stream);
+    keep_buffers_ready((config.detector.slots() + 1) * ((stream + page - 1) / page), page, page,
+                       PackedStream::kPageUse);
   } else if (role == Role::builder) {
     const RunSettings run{
         .shape = shape, .storage = config.hall.storage, .redundancy = config.hall.redundancy};

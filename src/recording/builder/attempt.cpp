@@ -10,6 +10,13 @@ constexpr Duration kLongestLater = 10s;
 // In takeover delays. Parking gets its turn before the whole train is handed on.
 constexpr unsigned kStuckAfterTakeovers = 3;
 
+// What a front-end may have packed the module's frames against.
+PackingReference packing_reference(const Recipe& recipe, unsigned module) {
+  if (!recipe.settings.needs_constants()) return {};
+  const Piece& constants = recipe.constants.at(module);
+  return {constants.bytes, constants.info.digest.crc};
+}
+
 }  // namespace
 
 Attempt::Attempt(const Context& context, const Run& run, TrainId train)
@@ -18,16 +25,21 @@ Attempt::Attempt(const Context& context, const Run& run, TrainId train)
       id_(attempt_with(run.tuning_at(train), context.delivery.host.random())),
       shape_(run.settings.shape),
       started_(now()),
-      intakes_(shape_.modules, FrameIntake(shape_.frame_bytes())),
       assembly_(context.analyst.begin(run, train)),
       delivery_(std::make_shared<Delivery>(context.delivery, run.settings,
                                            PieceKey{run.range_of(train), train, id_, {}})),
       keeps_all_(run.settings.keep == Keep::all),
-      asking_(ModuleSet::first(shape_.modules)) {}
+      asking_(ModuleSet::first(shape_.modules)) {
+  for (unsigned module = 0; module < shape_.modules; ++module) {
+    intakes_.push_back({std::make_shared<FragmentUnpacker>(
+        FragmentLabel{train_, module, shape_}, packing_reference(assembly_->recipe(), module))});
+  }
+}
 
-void Attempt::on_offer(unsigned module, bool pressed) {
-  if (pressed) pressed_.insert(module);
-  if (!asking_.contains(module)) return;
+void Attempt::on_offer(unsigned module, const Offer& offer) {
+  if (offer.pressed) pressed_.insert(module);
+  if (!asking_.contains(module) || offer.size <= intakes_[module].received) return;
+  intakes_[module].size = offer.size;
   asking_.erase(module);
   pulling_.insert(module);
   if (admitted_) pull(module);
@@ -39,28 +51,38 @@ void Attempt::on_data(unsigned module, const FragmentData& data, const Bytes& pa
   if (!context_.grants.expects(from, train_, data.offset, payload.size())) return;
   context_.grants.arrived(from, train_, payload.size());
   if (data.pressed) pressed_.insert(module);
-  FrameQueue::Entry entry{assembly_, module};
-  if (!intakes_[module].add(data.frame_sums, payload, entry.frames)) ask_again(module);
-  entry.last = intakes_[module].received() == shape_.fragment_bytes();
-  if (entry.last) {
+  Intake& intake = intakes_[module];
+  intake.received += payload.size();
+  if (intake.received == intake.size) {
     context_.grants.forget(from, train_);
     pulling_.erase(module);
-    whole_.insert(module);
+    checking_.insert(module);
   }
-  if (!entry.frames.empty()) {
-    ++queued_;
-    context_.queue.push(std::move(entry));
-  }
+  ++queued_;
+  context_.queue.push({assembly_, intake.unpacker, module, intake.size, data.offset, payload});
   advance();
 }
 
 void Attempt::on_assembled(const FrameQueue::Entry& entry) {
+  using Progress = FragmentUnpacker::Progress;
   if (entry.assembly != assembly_) return;
   --queued_;
-  if (keeps_all_ && !lacking_.contains(entry.module)) {
-    const PieceWriter& piece = assembly_->piece(entry.module);
-    if (entry.last || !assembly_->is_whole(entry.module)) {
-      delivery_->grow(entry.module, piece.bytes(), piece.crc(), entry.last);
+  const unsigned module = entry.module;
+  if (!lacking_.contains(module)) {
+    const bool last = entry.progress == Progress::whole;
+    if (last) {
+      check(checking_.contains(module), "a fragment is whole only once all its bytes have arrived");
+      checking_.erase(module);
+      whole_.insert(module);
+    } else if (entry.progress == Progress::damaged) {
+      intakes_[module].received = entry.next_offset;
+      checking_.erase(module);
+      pulled_at_.reset();
+      ask_again(module);
+    }
+    if (keeps_all_ && (last || !assembly_->is_whole(module))) {
+      const PieceWriter& piece = assembly_->piece(module);
+      delivery_->grow(module, piece.bytes(), piece.crc(), last);
     }
   }
   advance();
@@ -81,7 +103,7 @@ void Attempt::on_unlinked(unsigned module) {
 void Attempt::on_outbid(bool stand_down) {
   if (!stand_down) {
     outbid_until_ = now() + kOutbidLease;
-  } else if (whole_.empty()) {  // A whole fragment may be the only copy by now.
+  } else if ((whole_ | checking_).empty()) {  // A whole fragment may be the only copy by now.
     abandoned_ = Reason::none;
   }
 }
@@ -122,7 +144,8 @@ void Attempt::release() {
 }
 
 std::vector<Claim> Attempt::claims() const {
-  const ModuleSet coming = whole_ | (unsettled() - silent_for(context_.config.recovery.takeover));
+  const ModuleSet coming =
+      whole_ | checking_ | (unsettled() - silent_for(context_.config.recovery.takeover));
   std::vector<Claim> all(shape_.modules, {.train = train_,
                                           .stuck = stuck(),
                                           .overloaded = most_are_pressed(),
@@ -160,8 +183,8 @@ ModuleSet Attempt::silent_for(Duration span) const {
 }
 
 void Attempt::pull(unsigned module) {
-  context_.grants.want(frontend_node(module), train_, intakes_[module].received(),
-                       shape_.fragment_bytes());
+  context_.grants.want(frontend_node(module), train_, intakes_[module].received,
+                       intakes_[module].size);
 }
 
 // When front-ends are short of room, no byte moves until all have said that they keep the train.
@@ -211,8 +234,8 @@ void Attempt::advance() {
     if (abandoned_) return;
     if (!admitted_) admit_if_kept();
     if (!unsettled().empty()) return;
-    if (whole_.empty()) abandoned_ = why_lacking_;
-    if (whole_.empty() || (!lacking_.empty() && outbid())) return;
+    if ((whole_ | checking_).empty()) abandoned_ = why_lacking_;
+    if (abandoned_ || (!lacking_.empty() && outbid())) return;
     if (!pulled_at_) pulled_at_ = now();
     if (queued_ > 0) return;
     close();

@@ -6,7 +6,6 @@
 
 #include "builder/analyst.h"
 #include "builder/delivery.h"
-#include "builder/frame_intake.h"
 #include "builder/frame_queue.h"
 #include "protocol/grant_scheduler.h"
 
@@ -27,7 +26,7 @@ class Attempt {
 
   Attempt(const Context& context, const Run& run, TrainId train);
 
-  void on_offer(unsigned module, bool pressed);
+  void on_offer(unsigned module, const Offer& offer);
   void on_data(unsigned module, const FragmentData& data, const Bytes& payload);
   void on_assembled(const FrameQueue::Entry& entry);
   void on_lack(unsigned module, Reason reason);
@@ -64,6 +63,13 @@ class Attempt {
   [[nodiscard]] bool slow() const;
 
  private:
+  // One module's packed fragment, as it arrives.
+  struct Intake {
+    std::shared_ptr<FragmentUnpacker> unpacker;  // Only the frame queue may call it.
+    std::uint32_t size = 0;
+    std::uint32_t received = 0;
+  };
+
   [[nodiscard]] Instant now() const { return context_.delivery.host.now(); }
   [[nodiscard]] ModuleSet unsettled() const { return asking_ | pulling_; }
   [[nodiscard]] ModuleSet silent_for(Duration span) const;
@@ -81,7 +87,7 @@ class Attempt {
   AttemptId id_;
   Shape shape_;
   Instant started_;
-  std::vector<FrameIntake> intakes_;  // By module.
+  std::vector<Intake> intakes_;  // By module.
   std::shared_ptr<Assembly> assembly_;
   unsigned queued_ = 0;  // Its entries in the frame queue.
   std::shared_ptr<Delivery> delivery_;
@@ -89,9 +95,10 @@ class Attempt {
   std::shared_ptr<const Findings> findings_;  // Once it is closed.
   bool disowned_ = false;
 
-  // Each module is in one of these four.
+  // Each module is in one of these five.
   ModuleSet asking_;
   ModuleSet pulling_;
+  ModuleSet checking_;  // All its bytes have arrived, and the frame queue has yet to check some.
   ModuleSet whole_;
   ModuleSet lacking_;
   ModuleSet pressed_;

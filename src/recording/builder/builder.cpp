@@ -195,7 +195,7 @@ void Builder::receive(unsigned module, const Offer& offer) {
     open = begin_attempt(*run, offer.train.train);
     ++accepted_;
   }
-  open->second.attempt.on_offer(module, offer.pressed);
+  open->second.attempt.on_offer(module, offer);
   if (is_new) send_claims(open, std::next(open));
   review(open);
 }

@@ -8,21 +8,23 @@ constexpr std::size_t kMostWaiting = 8 << 20;
 
 }  // namespace
 
-void FrameQueue::Batch::assemble() const {
-  for (const Entry& entry : entries) {
-    for (const Bytes& frame : entry.frames) entry.assembly->add_frame(entry.module, frame.span());
+void FrameQueue::Batch::assemble() {
+  for (Entry& entry : entries) {
+    const auto add_frame = [&entry](auto frame) { entry.assembly->add_frame(entry.module, frame); };
+    entry.progress = entry.unpacker->add(entry.offset, entry.bytes, entry.stream_size, add_frame);
+    entry.next_offset = entry.unpacker->offset();
   }
 }
 
 void FrameQueue::push(Entry entry) {
-  for (const Bytes& frame : entry.frames) waiting_.bytes += frame.size();
-  waiting_.urgent = waiting_.urgent || entry.last;
+  waiting_.bytes += entry.bytes.size();
+  waiting_.urgent = waiting_.urgent || entry.offset + entry.bytes.size() == entry.stream_size;
   waiting_.entries.push_back(std::move(entry));
 }
 
 void FrameQueue::run_here() {
   if (running_) return;
-  const Batch batch = std::exchange(waiting_, {});
+  Batch batch = std::exchange(waiting_, {});
   batch.assemble();
   finish(batch);
 }
@@ -30,7 +32,7 @@ void FrameQueue::run_here() {
 void FrameQueue::run_aside() {
   if (running_ || (waiting_.bytes < kWorthAWakeUp && !waiting_.urgent)) return;
   running_ = true;
-  const auto batch = std::make_shared<const Batch>(std::exchange(waiting_, {}));
+  const auto batch = std::make_shared<Batch>(std::exchange(waiting_, {}));
   host_.offload(
       Host::Pool::compute, [batch] { batch->assemble(); },
       [this, batch](const std::exception_ptr& error) {

@@ -5,19 +5,26 @@
 #include <vector>
 
 #include "builder/assembly.h"
+#include "processing/packing.h"
 #include "protocol/node.h"
 
 namespace trainline {
 
-// Frames that have passed their checksums, on their way into their trains' assemblies. While it
-// holds frames for an assembly, that may be read only from within `assembled`.
+// Stretches of packed fragments, on their way to be checked, unpacked and added to their trains'
+// assemblies. While it holds some for an assembly, that may be read only from within `assembled`.
 class FrameQueue {
  public:
   struct Entry {
     std::shared_ptr<Assembly> assembly;
+    std::shared_ptr<FragmentUnpacker> unpacker;
     unsigned module = 0;
-    std::vector<Bytes> frames;
-    bool last = false;  // They end their fragment.
+    std::uint32_t stream_size = 0;
+    std::uint32_t offset = 0;
+    Bytes bytes;
+
+    // What came of them, by the time of `assembled`.
+    FragmentUnpacker::Progress progress{};
+    std::uint32_t next_offset = 0;  // After damage, the stream must be pulled again from here.
   };
   struct Hooks {
     std::function<void(const Entry&)> assembled;
@@ -43,7 +50,7 @@ class FrameQueue {
     std::vector<Entry> entries;
     std::size_t bytes = 0;
     bool urgent = false;
-    void assemble() const;
+    void assemble();
   };
   void finish(const Batch& batch);
 

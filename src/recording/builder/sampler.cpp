@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "builder/frame_intake.h"
+#include "processing/packing.h"
 
 namespace trainline {
 namespace {
@@ -26,11 +26,11 @@ void Sampler::on_tick(bool wanted) {
 void Sampler::on_data(unsigned module, const PeekData& data, const Bytes& payload) {
   if (!assembly_ || data.train != last_ || !awaited_.contains(module)) return;
   awaited_.erase(module);
-  const std::size_t frame_bytes = config_.detector.shape.frame_bytes();
-  std::vector<Bytes> frames;
-  if (payload.size() == assembly_->recipe().frames * frame_bytes &&
-      FrameIntake(frame_bytes).add(data.frame_sums, payload, frames)) {
-    for (const Bytes& frame : frames) assembly_->add_frame(module, frame.span());
+  FragmentLabel label{{{}, data.train}, module, config_.detector.shape};
+  label.shape.frames = assembly_->recipe().frames;
+  const auto add_frame = [&](auto frame) { assembly_->add_frame(module, frame); };
+  if (FragmentUnpacker(label).add(0, payload, payload.size(), add_frame) ==
+      FragmentUnpacker::Progress::whole) {
     whole_.insert(module);
   }
   if (awaited_.empty()) finish();

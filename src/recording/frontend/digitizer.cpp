@@ -2,13 +2,12 @@
 
 #include <fmt/core.h>
 
-#include "base/frame_sum.h"
-#include "base/stream_copy.h"
+#include "processing/packing.h"
 
 namespace trainline {
 namespace {
 
-// A slice is read out and checksummed in cache, and crosses the memory bus only on its way out.
+// A slice is read out and packed in cache, and crosses the memory bus only on its way out.
 constexpr std::size_t kSliceBytes = 128 << 10;
 constexpr Duration kWarnFor = 60s;
 
@@ -17,18 +16,19 @@ constexpr Duration kWarnFor = 60s;
 struct Digitizer::Job {
   TrainKey train;
   bool shutter_closed = false;
-  Bytes slot;
-  std::vector<std::uint32_t> frame_sums;
+  unsigned module = 0;
+  PackedStream stream;
   std::string fault;
 
   void run(Source& source, const Shape& shape) {
     const std::size_t frame_bytes = shape.frame_bytes();
     const auto step = static_cast<unsigned>(std::max<std::size_t>(1, kSliceBytes / frame_bytes));
-    const Bytes staging = Bytes::allocate(step * frame_bytes);
-    frame_sums.reserve(shape.frames);
+    const Bytes staging = Bytes::allocate(2 * step * frame_bytes);
+    FragmentPacker packer({train, module, shape});
     for (unsigned first = 0; first < shape.frames; first += step) {
       const unsigned count = std::min(step, shape.frames - first);
-      const auto slice = staging.span().first(count * frame_bytes);
+      const auto slice =
+          staging.span().subspan(first % (2 * step) * frame_bytes, count * frame_bytes);
       const Readout readout = source.read(train.train, shutter_closed, first, slice);
       if (readout.train != train.train) {
         fault = fmt::format("reported train ID {}", raw(readout.train));
@@ -39,10 +39,10 @@ struct Digitizer::Job {
         return;
       }
       for (unsigned frame = 0; frame < count; ++frame) {
-        frame_sums.push_back(frame_sum(slice.subspan(frame * frame_bytes, frame_bytes)));
+        packer.add(slice.subspan(frame * frame_bytes, frame_bytes));
       }
-      stream_copy(slice, slot.data() + first * frame_bytes);
     }
+    stream = packer.finish();
   }
 };
 
@@ -66,10 +66,8 @@ Duration Digitizer::advance() {
     lag_ = train ? newest - train->train : 0;
     if (!train) break;
     if (behind()) behind_at_ = host_.now();
-    const bool catching_up = host_.now() - behind_at_ < detector_.buffer / 2;
-    const bool is_shed = shedding() && train->train < shed_before_;
-    if (std::optional<Bytes> slot = is_shed ? std::nullopt : buffer_.take_slot(catching_up)) {
-      start(*train, std::move(*slot));
+    if (!shedding() || train->train >= shed_before_) {
+      start(*train);
     } else {
       buffer_.drop(*train, Reason::overload);
       finished_(*train);
@@ -127,11 +125,11 @@ std::optional<TrainKey> Digitizer::next_due(TrainId newest) {
   return std::nullopt;
 }
 
-void Digitizer::start(TrainKey train, Bytes slot) {
+void Digitizer::start(TrainKey train) {
   reading_ = train;
   reading_since_ = host_.now();
   const auto job = std::make_shared<Job>(
-      Job{train, catalog_.find(train.run)->settings.dark, std::move(slot), {}, {}});
+      Job{train, catalog_.find(train.run)->settings.dark, host_.self().index, {}, {}});
   host_.offload(
       Host::Pool::source,
       [job, source = &source_, shape = detector_.shape] { job->run(*source, shape); },
@@ -145,12 +143,12 @@ void Digitizer::finish(Job& job) {
   reading_.reset();
   if (job.fault.empty()) {
     ++trains_read_;
-    buffer_.fill(job.train, std::move(job.slot), std::move(job.frame_sums));
+    const bool catching_up = host_.now() - behind_at_ < detector_.buffer / 2;
+    buffer_.admit(job.train, std::move(job.stream), catching_up);
   } else {
     ++bad_readouts_;
     last_fault_ = fmt::format("the detector {} for train {}", job.fault, raw(job.train.train));
     last_fault_at_ = host_.now();
-    buffer_.return_slot(std::move(job.slot));
     buffer_.drop(job.train, Reason::bad_readout);
   }
   finished_(job.train);

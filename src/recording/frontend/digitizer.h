@@ -46,7 +46,7 @@ class Digitizer {
   struct Job;
 
   std::optional<TrainKey> next_due(TrainId newest);
-  void start(TrainKey train, Bytes slot);
+  void start(TrainKey train);
   void finish(Job& job);
 
   Host& host_;

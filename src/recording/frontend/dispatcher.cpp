@@ -21,8 +21,7 @@ Dispatcher::Dispatcher(Host& host, const Config& config, FragmentBuffer& buffer)
     : host_(host),
       buffer_(buffer),
       takeover_(config.recovery.takeover),
-      pull_time_(std::max(config.detector.buffer / 2, takeover_)),
-      fragment_bytes_(config.detector.shape.fragment_bytes()) {
+      pull_time_(std::max(config.detector.buffer / 2, takeover_)) {
   set_builders(config.hall.builders);
 }
 
@@ -71,8 +70,9 @@ void Dispatcher::tend(TrainKey train, Fragment& fragment) {
   if (fragment.state != Fragment::State::present) return;
   const Instant now = host_.now();
   Search& search = fragment.search;
-  if (std::ranges::any_of(fragment.claimants,
-                          [&](const auto& entry) { return !is_late(entry.second, now); })) {
+  if (std::ranges::any_of(fragment.claimants, [&](const auto& entry) {
+        return !is_late(fragment, entry.second, now);
+      })) {
     return;
   }
   if (search.offered_to) {
@@ -124,7 +124,7 @@ bool Dispatcher::is_outbid(unsigned builder, TrainKey train, const Fragment& fra
     const auto& [rival, other] = entry;
     if (other.claim.modules != claim.modules) return other.claim.modules > claim.modules;
     return fragment.state == Fragment::State::gone && other.claim.held && !claim.held &&
-           !is_late(other, host_.now()) && comes_before(rival);
+           !is_late(fragment, other, host_.now()) && comes_before(rival);
   });
 }
 
@@ -155,7 +155,7 @@ void Dispatcher::survey(const Fragment& fragment, Instant now) {
     ++builders_[builder].trains;
     const bool matters = fragment.state == Fragment::State::present ||
                          (fragment.state == Fragment::State::gone && claimant.claim.held);
-    if (matters && is_late(claimant, now)) builders_[builder].late_at = now;
+    if (matters && is_late(fragment, claimant, now)) builders_[builder].late_at = now;
   }
 }
 
@@ -176,11 +176,11 @@ bool Dispatcher::may_take_over(const Fragment& fragment, Instant now) const {
          (few_are_late(now) || has_slow_builders(fragment, now));
 }
 
-bool Dispatcher::is_late(const Claimant& claimant, Instant now) const {
+bool Dispatcher::is_late(const Fragment& fragment, const Claimant& claimant, Instant now) const {
   if (now - claimant.heard > takeover_ || claimant.claim.stuck) return true;
   const double due = to_seconds(now - claimant.since - takeover_) / to_seconds(pull_time_);
-  return !claimant.claim.held &&
-         static_cast<double>(claimant.pulled) < due * static_cast<double>(fragment_bytes_);
+  const double share = static_cast<double>(claimant.pulled) / std::max(fragment.size(), 1U);
+  return !claimant.claim.held && share < due;
 }
 
 bool Dispatcher::few_are_late(Instant now) const {
@@ -212,8 +212,8 @@ void Dispatcher::offer_to_next(TrainKey train, Fragment& fragment, Instant now) 
     search.offered_to = builder;
     search.offered_at = now;
     ++builders_[builder].trains;
-    host_.send(builder_node(builder),
-               Offer{train, search.insist || !policy_.may_be_declined, policy_.pressed});
+    host_.send(builder_node(builder), Offer{train, search.insist || !policy_.may_be_declined,
+                                            policy_.pressed, false, fragment.size()});
     return;
   }
 }

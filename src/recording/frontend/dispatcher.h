@@ -47,7 +47,7 @@ class Dispatcher {
   // Its builders have nothing else to do, and yet a later fragment was pulled first and on time.
   [[nodiscard]] bool has_slow_builders(const Fragment& fragment, Instant now) const;
   [[nodiscard]] bool may_take_over(const Fragment& fragment, Instant now) const;
-  [[nodiscard]] bool is_late(const Claimant& claimant, Instant now) const;
+  [[nodiscard]] bool is_late(const Fragment& fragment, const Claimant& claimant, Instant now) const;
   [[nodiscard]] bool few_are_late(Instant now) const;
   [[nodiscard]] unsigned least_loaded_rank(TrainId train) const;
   void offer_to_next(TrainKey train, Fragment& fragment, Instant now);
@@ -56,7 +56,6 @@ class Dispatcher {
   FragmentBuffer& buffer_;
   Duration takeover_;
   Duration pull_time_;  // The longest that a healthy builder needs for a fragment.
-  std::size_t fragment_bytes_;
   unsigned count_ = 0;
   std::vector<BuilderState> builders_;  // Never shrinks, as fragments may name one that has left.
   DispatchPolicy policy_ = kAtEase;

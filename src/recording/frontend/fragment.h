@@ -4,9 +4,8 @@
 #include <cstdint>
 #include <map>
 #include <optional>
-#include <vector>
 
-#include "base/bytes.h"
+#include "processing/packed_stream.h"
 #include "protocol/messages.h"
 
 namespace trainline {
@@ -33,13 +32,13 @@ struct Search {
 struct Fragment {
   enum class State : std::uint8_t { expected, present, gone };
   State state = State::expected;
-  Instant since;  // When it entered this state.
-  Bytes slot;
-  std::vector<std::uint32_t> frame_sums;
+  Instant since;        // When it entered this state.
+  PackedStream stream;  // While it is present.
   Reason why_gone = Reason::none;
   std::map<unsigned, Claimant> claimants;  // By builder. Lapsed ones are removed.
   Search search;
 
+  [[nodiscard]] std::uint32_t size() const { return stream.size(); }
   [[nodiscard]] bool held_by_builder() const {
     return std::ranges::any_of(claimants, [](const auto& it) { return it.second.claim.held; });
   }

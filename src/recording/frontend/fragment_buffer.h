@@ -2,8 +2,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
-#include <vector>
 
 #include "config/config.h"
 #include "frontend/fragment.h"
@@ -11,21 +9,19 @@
 
 namespace trainline {
 
-// A front-end's fixed set of slots, which are freed in any order, and the fragments in them.
+// The fragments that a front-end keeps, which are freed in any order. It has the bytes of
+// `buffer_s` of raw data. A slot is the bytes of one raw fragment, so it has room for `slots()`
+// fragments that do not pack, and for more that do.
 class FragmentBuffer {
  public:
   using Fragments = std::map<TrainKey, Fragment>;
 
   FragmentBuffer(Host& host, const Config& config);
-  static std::size_t memory_bytes(const DetectorConfig& detector);
 
-  // A slot for a new fragment, evicting an old one if need be. Nothing if an overload has already
-  // spent bytes on the train of every old one.
-  std::optional<Bytes> take_slot(bool catching_up);
-  void return_slot(Bytes slot) { free_.push_back(std::move(slot)); }
-
-  Fragment& fill(TrainKey train, Bytes slot, std::vector<std::uint32_t> frame_sums);
-  // Frees the fragment's slot, and remembers why for those who ask.
+  // Keeps a new fragment, and drops old ones to make room. If an overload has already spent bytes
+  // on the train of every old one, the new one is dropped instead.
+  void admit(TrainKey train, PackedStream stream, bool catching_up);
+  // Frees the fragment's bytes, and remembers why for those who ask.
   void drop(TrainKey train, Reason reason);
   void forget(TrainKey train);
 
@@ -33,21 +29,38 @@ class FragmentBuffer {
   Fragment* find(TrainKey train);
   Fragments& all() { return fragments_; }
 
+  // How much longer there is room for this fragment and for all that come after it, if trains keep
+  // coming and pack as the last one did. Zero if it is not present.
+  [[nodiscard]] Duration keep_time(TrainKey train) const;
+
   // Whether most slots hold fragments that no builder has yet.
   [[nodiscard]] bool pressed() const;
   // No builder says that most front-ends are pressed.
   [[nodiscard]] bool is_alone_in_falling_behind() const;
   [[nodiscard]] std::size_t slots() const { return slots_; }
-  [[nodiscard]] std::size_t free_slots() const { return free_.size(); }
+  [[nodiscard]] std::size_t free_slots() const { return slots_ - slots_for(load_); }
   [[nodiscard]] std::uint64_t overflows() const { return overflows_; }
   [[nodiscard]] Instant last_overflow() const { return last_overflow_; }
 
  private:
+  struct Load {
+    std::size_t fragments = 0;
+    std::size_t bytes = 0;
+
+    Load operator+(const PackedStream& stream) const {
+      return {fragments + 1, bytes + stream.footprint()};
+    }
+  };
+
+  [[nodiscard]] std::size_t slots_for(Load load) const;
+  [[nodiscard]] std::optional<TrainKey> choose_victim(bool catching_up);
   void vacate(TrainKey train, Fragment& fragment);
 
   Host& host_;
   std::size_t slots_;
-  std::vector<Bytes> free_;  // The last one freed, which may be in cache, is used first.
+  std::size_t slot_bytes_;
+  Duration period_;
+  Load load_;  // Of those that are present.
   Fragments fragments_;
   std::map<TrainKey, Fragment*> present_;
   std::uint64_t overflows_ = 0;

@@ -132,27 +132,20 @@ void Frontend::receive(unsigned builder, const Pull& pull) {
     }
     return;
   }
-  const std::size_t frame = config_.detector.shape.frame_bytes();
-  const std::size_t step = frame > kMessageBytes ? frame : kMessageBytes / frame * frame;
-  const std::size_t end = std::min(std::size_t{pull.offset} + pull.size, fragment->slot.size());
-  const auto sum_at = [&](std::size_t offset) {
-    return fragment->frame_sums.begin() + static_cast<std::ptrdiff_t>(offset / frame);
-  };
-  for (std::size_t offset = pull.offset; offset < end; offset += step) {
-    const std::size_t size = std::min(step, end - offset);
-    host_.send(builder_node(builder),
-               FragmentData{pull.train,
-                            static_cast<std::uint32_t>(offset),
-                            {sum_at(offset), sum_at(offset + size)},
-                            dispatcher_.pressed()},
-               fragment->slot.slice(offset, size));
-    sent_bytes_ += size;
+  const std::size_t end =
+      std::min<std::size_t>(std::size_t{pull.offset} + pull.size, fragment->size());
+  for (std::uint32_t offset = pull.offset; offset < end;) {
+    const Bytes bytes = fragment->stream.slice(offset, std::min(kMessageBytes, end - offset));
+    host_.send(builder_node(builder), FragmentData{pull.train, offset, dispatcher_.pressed()},
+               bytes);
+    offset += bytes.size();
+    sent_bytes_ += bytes.size();
   }
   if (const auto entry = fragment->claimants.find(builder); entry != fragment->claimants.end()) {
     entry->second.heard = host_.now();
     entry->second.pulled = end;
   }
-  if (end == fragment->slot.size()) dispatcher_.pulled_to_end(*fragment);
+  if (end == fragment->size()) dispatcher_.pulled_to_end(*fragment);
 }
 
 void Frontend::receive(unsigned builder, const Abandon& abandon) {
@@ -175,7 +168,10 @@ void Frontend::answer(unsigned builder, TrainKey train, const Fragment& fragment
       host_.send(to, Later{train});
       break;
     case Fragment::State::present:
-      host_.send(to, Offer{.train = train, .pressed = dispatcher_.pressed(), .answer = true});
+      host_.send(to, Offer{.train = train,
+                           .pressed = dispatcher_.pressed(),
+                           .answer = true,
+                           .size = fragment.size()});
       break;
     case Fragment::State::gone:
       if (fragment.held_by_builder()) host_.send(to, Outbid{train});

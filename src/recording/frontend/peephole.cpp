@@ -1,6 +1,6 @@
 #include "frontend/peephole.h"
 
-#include "base/frame_sum.h"
+#include "processing/packing.h"
 
 namespace trainline {
 namespace {
@@ -22,14 +22,23 @@ void Peephole::receive(NodeId builder, const Peek& peek, bool run_is_open) {
   ++reading_;
   host_.offload(
       Host::Pool::source,
-      [sample, peek, source = &source_, size = shape_.frame_bytes()] {
+      [sample, peek, source = &source_, shape = shape_, module = host_.self().index]() mutable {
+        const std::size_t size = shape.frame_bytes();
         const Bytes frames = Bytes::allocate(peek.frames * size);
         const Readout readout = source->read(peek.train, false, 0, frames.span());
         if (readout.train != peek.train || readout.frames != peek.frames) return;
+        shape.frames = peek.frames;
+        FragmentPacker packer({{{}, peek.train}, module, shape});
         for (unsigned frame = 0; frame < peek.frames; ++frame) {
-          sample->data.frame_sums.push_back(frame_sum(frames.span().subspan(frame * size, size)));
+          packer.add(frames.span().subspan(frame * size, size));
         }
-        sample->frames = frames;
+        const PackedStream stream = packer.finish();
+        sample->frames = Bytes::allocate(stream.size());
+        for (std::size_t offset = 0; offset < stream.size();) {
+          const Bytes part = stream.slice(offset, stream.size());
+          std::ranges::copy(part.span(), sample->frames.data() + offset);
+          offset += part.size();
+        }
       },
       [this, sample, builder](const std::exception_ptr& /*error*/) {
         --reading_;

@@ -66,9 +66,8 @@ struct Peek {
   std::uint32_t frames = 0;
 };
 
-struct PeekData {  // + payload
+struct PeekData {  // + payload: the frames, packed
   TrainId train{};
-  std::vector<std::uint32_t> frame_sums;
 };
 
 }  // namespace trainline

@@ -14,6 +14,7 @@ struct Offer {
   bool insist = false;   // Others were busy too: accept if there is memory.
   bool pressed = false;  // Most of the front-end's buffer is waiting to be pulled.
   bool answer = false;   // To a claim. It never starts an attempt, or the two could echo for ever.
+  std::uint32_t size = 0;  // Of the packed fragment.
 };
 
 // The front-end will never deliver this fragment.

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
 
 #include "catalog/keys.h"
 
@@ -16,10 +15,9 @@ struct Pull {
   std::uint32_t size = 0;
 };
 
-struct FragmentData {  // + payload
+struct FragmentData {  // + payload: any stretch of the packed fragment (processing/packing.h)
   TrainKey train;
   std::uint32_t offset = 0;
-  std::vector<std::uint32_t> frame_sums;  // Taken at readout, of the frames that end in this.
   bool pressed = false;
 };
 

@@ -61,7 +61,7 @@ TEST_F(SocketHostTest, FramesOfEverySizeArriveWholeAndInOrder) {
   for (unsigned i = 0; i < kCount; ++i) payloads.push_back(patterned(sizes[i % sizes.size()], i));
   frontend->on_loop([&] {
     for (unsigned i = 0; i < kCount; ++i) {
-      frontend->host.send(kBuilder, FragmentData{.offset = i, .frame_sums = std::vector(i * i, i)},
+      frontend->host.send(kBuilder, StatusReply{std::string(4UL * i * i, static_cast<char>(i))},
                           payloads[i]);
     }
   });
@@ -69,7 +69,8 @@ TEST_F(SocketHostTest, FramesOfEverySizeArriveWholeAndInOrder) {
   const auto messages = builder.seen().messages;
   for (unsigned i = 0; i < kCount; ++i) {
     EXPECT_EQ(messages[i].from, kFrontend);
-    EXPECT_EQ(std::get<FragmentData>(messages[i].message).frame_sums, std::vector(i * i, i));
+    EXPECT_EQ(std::get<StatusReply>(messages[i].message).json,
+              std::string(4UL * i * i, static_cast<char>(i)));
     EXPECT_TRUE(messages[i].payload.text() == patterned(sizes[i % sizes.size()], i).text()) << i;
   }
 }

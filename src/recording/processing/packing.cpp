@@ -1,0 +1,195 @@
+#include "processing/packing.h"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <utility>
+
+#include "base/frame_sum.h"
+#include "processing/bit_planes.h"
+#include "processing/constants.h"
+
+namespace trainline {
+namespace {
+
+enum class Code : std::uint16_t { as_it_is, against_offsets, against_previous };
+
+struct Header {
+  std::uint32_t body_bytes = 0;
+  Code code = Code::as_it_is;
+  std::uint16_t peak = 0;  // See PackedPlanes.
+  std::uint32_t sum = 0;
+};
+
+// After a frame that does not pack, so many are sent as they are without a try.
+constexpr unsigned kFramesBetweenTries = 15;
+
+Header header_at(const std::byte* record) {
+  Header header;
+  std::memcpy(static_cast<void*>(&header), record, sizeof header);
+  return header;
+}
+
+std::uint32_t sum_of(const FragmentLabel& label, unsigned position, std::uint32_t offsets_crc,
+                     const Header& header, std::span<const std::byte> body) {
+  const std::array<std::uint64_t, 9> facts{
+      raw(label.train.run), raw(label.train.train),
+      label.module,         position,
+      header.body_bytes,    raw(header.code),
+      header.peak,          header.code == Code::against_offsets ? offsets_crc : 0,
+      frame_sum(body)};
+  return frame_sum(std::as_bytes(std::span(facts)));
+}
+
+const std::byte* offsets_at(const Shape& shape, const Bytes& constants, unsigned position) {
+  return std::as_bytes(offsets_in(shape, constants)).data() + position * shape.frame_bytes();
+}
+
+// Memory that stays in this core's cache from one frame to the next.
+std::span<std::byte> scratch(std::size_t size) {
+  thread_local Bytes memory;
+  if (memory.size() < size) memory = Bytes::allocate(size);
+  return memory.span().first(size);
+}
+
+Bytes take_front(Bytes& bytes, std::size_t size) {
+  Bytes front = bytes.slice(0, size);
+  bytes = bytes.slice(size, bytes.size() - size);
+  return front;
+}
+
+}  // namespace
+
+std::size_t max_stream_bytes(const Shape& shape) {
+  return shape.frames * (sizeof(Header) + shape.frame_bytes());
+}
+
+FragmentPacker::FragmentPacker(const FragmentLabel& label, PackingReference reference,
+                               SimdPath path)
+    : label_(label),
+      reference_(std::move(reference)),
+      path_(path),
+      stream_(max_stream_bytes(label.shape)),
+      next_try_(reference_.constants.empty() ? 1 : 0) {}
+
+void FragmentPacker::add(std::span<const std::byte> frame) {
+  const Shape& shape = label_.shape;
+  check(frame.size() == shape.frame_bytes() && frames_ < shape.frames, "a frame fits its fragment");
+  Header header;
+  std::span<const std::byte> body = frame;
+  if (frames_ >= next_try_) {
+    const bool has_offsets = !reference_.constants.empty();
+    const std::span<std::byte> planes = scratch(planes_room(shape.frame_pixels()));
+    const auto [size, peak] = pack_planes(
+        path_, frame,
+        has_offsets ? offsets_at(shape, reference_.constants, frames_) : previous_.data(),
+        planes.data());
+    if (size < frame.size()) {
+      header = {.code = has_offsets ? Code::against_offsets : Code::against_previous, .peak = peak};
+      body = planes.first(size);
+    } else {
+      next_try_ = frames_ + 1 + kFramesBetweenTries;
+    }
+  }
+  header.body_bytes = body.size();
+  header.sum = sum_of(label_, frames_, reference_.crc, header, body);
+  stream_.append(std::as_bytes(std::span(&header, 1)));
+  stream_.append(body);
+  previous_ = frame;
+  ++frames_;
+}
+
+PackedStream FragmentPacker::finish() {
+  check(frames_ == label_.shape.frames, "a packed fragment has all its frames");
+  return std::move(stream_);
+}
+
+FragmentUnpacker::FragmentUnpacker(const FragmentLabel& label, PackingReference reference,
+                                   SimdPath path)
+    : label_(label), reference_(std::move(reference)), path_(path) {}
+
+FragmentUnpacker::Progress FragmentUnpacker::add(std::size_t offset, const Bytes& bytes,
+                                                 std::size_t stream_size, const OnFrame& on_frame) {
+  const unsigned frames = label_.shape.frames;
+  if (offset != this->offset() || frames_ == frames) return Progress::more;
+  bool sound = true;
+  for (Bytes rest = bytes; sound && !rest.empty() && frames_ < frames;) {
+    Bytes record;
+    sound = gather(rest, record);
+    if (record.empty()) break;
+    const bool ends_stream = record_offset_ + record.size() == stream_size;
+    sound = ends_stream == (frames_ + 1 == frames) && unpack(record, on_frame);
+    if (!sound) break;
+    record_offset_ += record.size();
+    ++frames_;
+  }
+  if (frames_ == frames) {
+    previous_ = {};
+    return Progress::whole;
+  }
+  if (sound && this->offset() < stream_size) return Progress::more;
+  cut_record_ = {};
+  gathered_ = 0;
+  return Progress::damaged;
+}
+
+// Takes from `bytes` what belongs to the next record, and sets `record` if that completes it. A
+// record that lies whole in `bytes` is not copied. False if its size is impossible.
+bool FragmentUnpacker::gather(Bytes& bytes, Bytes& record) {
+  const std::size_t most = sizeof(Header) + label_.shape.frame_bytes();
+  if (gathered_ == 0 && bytes.size() >= sizeof(Header)) {
+    const std::size_t size = sizeof(Header) + header_at(bytes.data()).body_bytes;
+    if (size <= std::min(most, bytes.size())) {
+      record = take_front(bytes, size);
+      return true;
+    }
+  }
+  if (cut_record_.empty()) cut_record_ = Bytes::allocate(most);
+  const auto gather_up_to = [&](std::size_t size) {
+    const Bytes part = take_front(bytes, std::min(bytes.size(), size - std::min(size, gathered_)));
+    std::ranges::copy(part.span(), cut_record_.data() + gathered_);
+    gathered_ += part.size();
+    return gathered_ >= size;
+  };
+  if (!gather_up_to(sizeof(Header))) return true;
+  const std::size_t size = sizeof(Header) + header_at(cut_record_.data()).body_bytes;
+  if (size > most) return false;
+  if (gather_up_to(size))
+    record = std::exchange(cut_record_, {}).slice(0, std::exchange(gathered_, 0));
+  return true;
+}
+
+bool FragmentUnpacker::unpack(const Bytes& record, const OnFrame& on_frame) {
+  const Shape& shape = label_.shape;
+  const Header header = header_at(record.data());
+  const Bytes body = record.slice(sizeof header, header.body_bytes);
+  if (header.sum != sum_of(label_, frames_, reference_.crc, header, body.span())) return false;
+  switch (header.code) {
+    case Code::as_it_is:
+      if (body.size() != shape.frame_bytes()) return false;
+      previous_ = body;
+      on_frame(body.span());
+      return true;
+    case Code::against_previous: {
+      const Bytes frame = Bytes::allocate(shape.frame_bytes());
+      if (previous_.empty() || !unpack_planes(path_, body.span(), previous_.data(), frame.span())) {
+        return false;
+      }
+      previous_ = frame;
+      on_frame(frame.span());
+      return true;
+    }
+    case Code::against_offsets: {
+      if (reference_.constants.empty()) return false;
+      const std::span<std::byte> frame = scratch(shape.frame_bytes());
+      const std::byte* offsets = offsets_at(shape, reference_.constants, frames_);
+      if (!unpack_planes(path_, body.span(), offsets, frame)) return false;
+      previous_ = {};
+      on_frame(frame);
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace trainline

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <span>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/shape.h"
+#include "base/simd.h"
+#include "processing/packed_stream.h"
+
+namespace trainline {
+
+// A front-end packs each fragment, without loss, into a stream of bytes that a builder unpacks.
+// The stream has one record for each frame: a header with its size and checksum, and then a body.
+// The body holds the frame's differences from a reference, in as few bits as they need
+// (bit_planes.h), or else the frame as it is. The reference is the run's dark offsets if the packer
+// has them, and otherwise the frame before. The stream is never stored.
+
+// What both ends know of a fragment. It enters each checksum, so that a record cannot pass for one
+// of another train, module or position.
+struct FragmentLabel {
+  TrainKey train;
+  unsigned module = 0;
+  Shape shape;  // `frames` is the number in this stream.
+};
+
+// One module's dark offsets.
+struct PackingReference {
+  Bytes constants;  // As in constants.h. Empty if there are none.
+  std::uint32_t crc = 0;
+};
+
+// No stream of this shape is longer, whatever its pixels.
+std::size_t max_stream_bytes(const Shape& shape);
+
+class FragmentPacker {
+ public:
+  explicit FragmentPacker(const FragmentLabel& label, PackingReference reference = {},
+                          SimdPath path = best_simd_path());
+
+  // Takes the next frame, which must stay unchanged until the one after it has been added.
+  void add(std::span<const std::byte> frame);
+
+  [[nodiscard]] unsigned frames() const { return frames_; }
+  // Call once, after the last frame.
+  PackedStream finish();
+
+ private:
+  FragmentLabel label_;
+  PackingReference reference_;
+  SimdPath path_;
+  PackedStream stream_;
+  unsigned frames_ = 0;
+  unsigned next_try_ = 0;  // Frames before this one are not worth trying to pack.
+  std::span<const std::byte> previous_;
+};
+
+// Takes a stream cut at any bytes, and gives the frames that pass their checksums.
+class FragmentUnpacker {
+ public:
+  // The frame is valid only during the call, and may have any alignment.
+  using OnFrame = std::function<void(std::span<const std::byte>)>;
+
+  enum class Progress : std::uint8_t {
+    more,     // It waits for the bytes at `offset()`.
+    whole,    // These bytes have completed the last frame.
+    damaged,  // A record is not as it was packed. `offset()` is back at the start of that record.
+  };
+
+  explicit FragmentUnpacker(const FragmentLabel& label, PackingReference reference = {},
+                            SimdPath path = best_simd_path());
+
+  // `bytes` begin at `offset` in a stream of `stream_size`. They are ignored unless they are the
+  // next ones, as is the case with those that were already on their way behind a damaged record.
+  Progress add(std::size_t offset, const Bytes& bytes, std::size_t stream_size,
+               const OnFrame& on_frame);
+
+  [[nodiscard]] std::size_t offset() const { return record_offset_ + gathered_; }
+
+ private:
+  bool gather(Bytes& bytes, Bytes& record);
+  bool unpack(const Bytes& record, const OnFrame& on_frame);
+
+  FragmentLabel label_;
+  PackingReference reference_;
+  SimdPath path_;
+  unsigned frames_ = 0;
+  std::size_t record_offset_ = 0;
+  Bytes cut_record_;  // Collects a record that arrives in several parts.
+  std::size_t gathered_ = 0;
+  Bytes previous_;
+};
+
+}  // namespace trainline
