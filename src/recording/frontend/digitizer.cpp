@@ -17,6 +17,7 @@ struct Digitizer::Job {
   TrainKey train;
   bool shutter_closed = false;
   unsigned module = 0;
+  PackingReference reference;
   PackedStream stream;
   std::string fault;
 
@@ -24,7 +25,7 @@ struct Digitizer::Job {
     const std::size_t frame_bytes = shape.frame_bytes();
     const auto step = static_cast<unsigned>(std::max<std::size_t>(1, kSliceBytes / frame_bytes));
     const Bytes staging = Bytes::allocate(2 * step * frame_bytes);
-    FragmentPacker packer({train, module, shape});
+    FragmentPacker packer({train, module, shape}, reference);
     for (unsigned first = 0; first < shape.frames; first += step) {
       const unsigned count = std::min(step, shape.frames - first);
       const auto slice =
@@ -47,11 +48,13 @@ struct Digitizer::Job {
 };
 
 Digitizer::Digitizer(Host& host, const DetectorConfig& detector, Source& source,
-                     const Catalog& catalog, FragmentBuffer& buffer, Finished finished)
+                     const Catalog& catalog, const ReferenceLoader& references,
+                     FragmentBuffer& buffer, Finished finished)
     : host_(host),
       detector_(detector),
       source_(source),
       catalog_(catalog),
+      references_(references),
       buffer_(buffer),
       finished_(std::move(finished)),
       born_(detector.beat.train_at(host.wall())) {}
@@ -128,8 +131,9 @@ std::optional<TrainKey> Digitizer::next_due(TrainId newest) {
 void Digitizer::start(TrainKey train) {
   reading_ = train;
   reading_since_ = host_.now();
+  const Run& run = *catalog_.find(train.run);
   const auto job = std::make_shared<Job>(
-      Job{train, catalog_.find(train.run)->settings.dark, host_.self().index, {}, {}});
+      Job{train, run.settings.dark, host_.self().index, references_.for_run(run)});
   host_.offload(
       Host::Pool::source,
       [job, source = &source_, shape = detector_.shape] { job->run(*source, shape); },
@@ -143,6 +147,7 @@ void Digitizer::finish(Job& job) {
   reading_.reset();
   if (job.fault.empty()) {
     ++trains_read_;
+    packed_bytes_ += job.stream.size();
     const bool catching_up = host_.now() - behind_at_ < detector_.buffer / 2;
     buffer_.admit(job.train, std::move(job.stream), catching_up);
   } else {

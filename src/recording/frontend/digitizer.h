@@ -7,6 +7,7 @@
 
 #include "catalog/catalog.h"
 #include "frontend/fragment_buffer.h"
+#include "frontend/reference_loader.h"
 #include "sources/source.h"
 
 namespace trainline {
@@ -19,7 +20,7 @@ class Digitizer {
   using Finished = std::function<void(TrainKey)>;
 
   Digitizer(Host& host, const DetectorConfig& detector, Source& source, const Catalog& catalog,
-            FragmentBuffer& buffer, Finished finished);
+            const ReferenceLoader& references, FragmentBuffer& buffer, Finished finished);
 
   // Starts the next readout if it is due. Returns the time until the next trigger.
   Duration advance();
@@ -37,6 +38,7 @@ class Digitizer {
   [[nodiscard]] bool shedding() const;
 
   [[nodiscard]] std::uint64_t trains_read() const { return trains_read_; }
+  [[nodiscard]] std::uint64_t packed_bytes() const { return packed_bytes_; }
   [[nodiscard]] std::uint64_t bad_readouts() const { return bad_readouts_; }
   // Sentences on what has lately gone wrong.
   [[nodiscard]] std::vector<std::string> warnings();
@@ -53,6 +55,7 @@ class Digitizer {
   const DetectorConfig& detector_;
   Source& source_;
   const Catalog& catalog_;
+  const ReferenceLoader& references_;
   FragmentBuffer& buffer_;
   Finished finished_;
   TrainId born_;                   // The newest train at start-up.
@@ -66,6 +69,7 @@ class Digitizer {
   Instant shed_at_{};
   TrainId shed_before_{};
   std::uint64_t trains_read_ = 0;
+  std::uint64_t packed_bytes_ = 0;  // Of the trains read.
   std::uint64_t bad_readouts_ = 0;
   std::string last_fault_;
   Instant last_fault_at_{};

@@ -21,14 +21,16 @@ Frontend::Frontend(Host& host, const Config& config, Source& source)
               {.on_command = [this](const Command& command) { on_command(command); },
                .on_replaced = [this] { forget_closed(); },
                .report = [this](Report& report) { fill(report); }}),
+      references_(host, config, mirror_.catalog()),
       buffer_(host, config),
-      digitizer_(host, config.detector, source, mirror_.catalog(), buffer_,
+      digitizer_(host, config.detector, source, mirror_.catalog(), references_, buffer_,
                  [this](TrainKey train) { on_readout(train); }),
       dispatcher_(host, config, buffer_),
       peephole_(host, config.detector.shape, source) {}
 
 void Frontend::on_message(NodeId from, const Message& message, const Bytes& payload) {
   if (mirror_.on_message(from, message, payload)) return;
+  if (from.role == Role::storage) references_.on_message(from, message, payload);
   if (from.role != Role::builder || from.index >= config_.hall.builders) return;
   const unsigned builder = from.index;
   dispatcher_.heard_from(builder);
@@ -53,6 +55,7 @@ void Frontend::on_message(NodeId from, const Message& message, const Bytes& payl
 
 void Frontend::on_link(NodeId peer, bool up) {
   mirror_.on_link(peer, up);
+  references_.on_link(peer, up);
   // A builder that has restarted says nothing until it gets an offer.
   if (up && peer.role == Role::builder && peer.index < config_.hall.builders) {
     dispatcher_.heard_from(peer.index);
@@ -68,7 +71,7 @@ Duration Frontend::on_tick() {
     dispatcher_.on_tick(digitizer_.behind() || digitizer_.shedding());
     give_up_on_old();
   }
-  return std::min({mirror_.rest(), until_tending(), until_trigger});
+  return std::min({mirror_.rest(), until_tending(), until_trigger, references_.on_tick()});
 }
 
 Duration Frontend::until_tending() const { return std::max(dispatcher_.rest(), kTick); }
@@ -84,6 +87,8 @@ void Frontend::describe(nlohmann::json& status) {
                  {"free_slots", buffer_.free_slots()},
                  {"open_trains", buffer_.all().size()},
                  {"trains_read", digitizer_.trains_read()},
+                 {"packed_bytes", digitizer_.packed_bytes()},
+                 {"dark_run", raw(references_.newest_loaded())},
                  {"bad_readouts", digitizer_.bad_readouts()},
                  {"overflows", buffer_.overflows()},
                  {"takeovers", dispatcher_.takeovers()},

@@ -36,6 +36,7 @@ class Frontend : public Node {
   const Config& config_;
   Source& source_;
   CatalogMirror mirror_;
+  ReferenceLoader references_;
   FragmentBuffer buffer_;
   Digitizer digitizer_;
   Dispatcher dispatcher_;
