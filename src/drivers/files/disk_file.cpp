@@ -31,6 +31,30 @@ FileStamp stamp_from(const struct stat& status) {
           status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec};
 }
 
+// Direct I/O passes on the block layer's own errors: ENODATA for a bad sector, and EILSEQ for a
+// failed integrity check. File systems that keep checksums add the last two.
+bool is_damage(int error) {
+  return error == EIO || error == ENODATA || error == EILSEQ || error == EBADMSG ||
+         error == EUCLEAN;
+}
+
+// One bad page fails a whole read, so a failed read is halved until only that page is given up.
+void read_pages(int descriptor, const std::filesystem::path& path, std::uint64_t offset,
+                std::span<std::byte> pages) {
+  while (!pages.empty() && offset % kPage == 0) {
+    const ssize_t count =
+        ::pread(descriptor, pages.data(), pages.size(), static_cast<off_t>(offset));
+    if (count < 0 && errno == EINTR) continue;
+    if (count < 0 && !is_damage(errno)) fail("read", path);
+    if (count == 0 || (count < 0 && pages.size() == kPage)) break;
+    const std::size_t done = count > 0 ? count : page_floor(pages.size() / 2);
+    if (count < 0) read_pages(descriptor, path, offset, pages.first(done));
+    offset += done;
+    pages = pages.subspan(done);
+  }
+  std::ranges::fill(pages, std::byte{0xff});
+}
+
 }  // namespace
 
 std::optional<FileStamp> stamp_of(const std::filesystem::path& path) {
@@ -60,16 +84,7 @@ Bytes DiskFile::read(std::uint64_t offset, std::size_t size) const {
   if (size == 0) return {};
   const std::uint64_t begin = page_floor(offset);
   const Bytes pages = Bytes::allocate(page_ceil(offset + size) - begin, Bytes::Use::direct_io);
-  std::size_t done = 0;
-  while (done < pages.size() && done % kPage == 0) {
-    const ssize_t count = ::pread(descriptor_.get(), pages.data() + done, pages.size() - done,
-                                  static_cast<off_t>(begin + done));
-    if (count < 0 && errno == EINTR) continue;
-    if (count < 0 && errno != EIO) fail("read", path_);
-    if (count <= 0) break;
-    done += count;
-  }
-  std::ranges::fill(pages.span().subspan(done), std::byte{0xff});
+  read_pages(descriptor_.get(), path_, begin, pages.span());
   return pages.slice(offset - begin, size);
 }
 

@@ -20,13 +20,16 @@ struct HoldingsRequest {
   std::uint64_t token = 0;
   RangeKey range;
   bool audit = false;  // Read and check every byte first.
+  bool more = false;   // Asks for the next page of the reply with this token.
 };
 
 struct HoldingsReply {
+  static constexpr std::size_t kMostPieces = 16384;  // Under 1 MB.
   std::uint64_t token = 0;
   std::vector<PieceInfo> pieces;
   std::vector<std::string> problems;  // Each names a file.
   bool pending = false;               // The node is still looking, and will reply again.
+  bool more = false;                  // There is another page, to be asked for.
 };
 
 // Between storage nodes. It is answered like a HoldingsRequest, with the rebuilt pieces, which can

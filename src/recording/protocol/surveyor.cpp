@@ -63,12 +63,17 @@ bool Surveyor::on_message(NodeId from, const Message& message) {
     return true;
   }
   Survey& survey = *pending.survey;
-  survey.answered.insert(from.index);
   for (const PieceInfo& info : reply->pieces) {
     Holding& entry = survey.pieces.try_emplace(info.key, Holding{info, {}}).first->second;
     if (entry.info.digest == info.digest) entry.nodes.insert(from.index);
   }
   if (!reply->problems.empty()) survey.problems[from.index] = reply->problems;
+  if (reply->more) {
+    pending.waiting[from.index] = host_.now();
+    host_.send(from, HoldingsRequest{.token = reply->token, .range = survey.range, .more = true});
+    return true;
+  }
+  survey.answered.insert(from.index);
   pending.waiting.erase(from.index);
   finish_answered();
   return true;

@@ -42,6 +42,11 @@ bool PieceServer::on_message(NodeId from, const Message& message) {
     return true;
   }
   if (const auto* request = std::get_if<HoldingsRequest>(&message)) {
+    if (request->more) {
+      auto rest = remainders_.extract({from, request->token});
+      if (rest) send_page(from, {request->token, std::move(rest.mapped().pieces)});
+      return true;
+    }
     if (listings_.size() < kMostWaiting) listings_.push_back({from, *request, host_.now()});
     start_listings();
     return true;
@@ -61,6 +66,8 @@ void PieceServer::on_tick() {
   const Instant now = host_.now();
   if (now - reassured_ < Surveyor::kReassureEvery) return;
   reassured_ = now;
+  std::erase_if(remainders_,
+                [&](const auto& it) { return now - it.second.asked > kLongestListing; });
   for (const Listing& listing : listings_) {
     if (now - listing.asked < (listing.request.audit ? kLongestAudit : kLongestListing)) {
       host_.send(listing.from, HoldingsReply{.token = listing.request.token, .pending = true});
@@ -117,6 +124,19 @@ void PieceServer::let_go(NodeId from, const PieceKey& key) {
   start_reads();
 }
 
+// A range can have a million pieces on one node. The asker fetches them page by page, so that they
+// outgrow neither a message nor what may wait on a link.
+void PieceServer::send_page(NodeId to, HoldingsReply reply) {
+  if (reply.pieces.size() > HoldingsReply::kMostPieces) {
+    std::vector<PieceInfo> rest = std::move(reply.pieces);
+    reply.pieces.assign(rest.end() - HoldingsReply::kMostPieces, rest.end());
+    rest.resize(rest.size() - HoldingsReply::kMostPieces);
+    remainders_[{to, reply.token}] = {std::move(rest), host_.now()};
+    reply.more = true;
+  }
+  host_.send(to, reply);
+}
+
 void PieceServer::start_listings() {
   std::array<std::size_t, 2> running{};
   for (const Listing& listing : listings_)
@@ -139,8 +159,8 @@ void PieceServer::start_listings() {
         },
         [this, found, listing](const std::exception_ptr& /*error*/) {
           if (!found->problems.empty()) suspect_(listing->request.range);
-          host_.send(listing->from, HoldingsReply{listing->request.token, std::move(found->pieces),
-                                                  std::move(found->problems)});
+          send_page(listing->from,
+                    {listing->request.token, std::move(found->pieces), std::move(found->problems)});
           listings_.erase(listing);
           start_listings();
         });

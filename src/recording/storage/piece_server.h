@@ -46,10 +46,15 @@ class PieceServer {
     Instant asked;
     bool started = false;
   };
+  struct Remainder {
+    std::vector<PieceInfo> pieces;
+    Instant asked;
+  };
   void start_reads();
   void read(NodeId from, const PieceKey& key);
   void let_go(NodeId from, const PieceKey& key);
   void start_listings();
+  void send_page(NodeId to, HoldingsReply reply);
 
   Host& host_;
   Shelf& shelf_;
@@ -61,6 +66,8 @@ class PieceServer {
   NodeId served_last_;
   std::size_t reading_ = 0;
   std::list<Listing> listings_;  // Past its capacity, a request goes unanswered.
+  // Of listings that take several replies, by asker and token. They expire.
+  std::map<std::pair<NodeId, std::uint64_t>, Remainder> remainders_;
   Instant reassured_{};
 };
 
