@@ -48,7 +48,8 @@ Session::Step stop_step(Session& session, RunId& stopped) {
 }
 
 void require_deletable(const Run& run) {
-  if (run.finished()) return;
+  // Not only a finished one: full disks can keep a run from being sealed.
+  if (run.all_decided()) return;
   throw ClientError(Kind::refused, fmt::format("run {0} has not finished; stop it or let it end, "
                                                "then see `trainline run wait {0}`",
                                                raw(run.id)));

@@ -43,6 +43,8 @@ void Session::perform(std::vector<Step> steps, std::function<void()> on_done) {
 void Session::on_message(NodeId from, const Message& message, const Bytes& payload) {
   if (const auto* reply = std::get_if<Reply>(&message)) {
     replies_[reply->request] = *reply;
+  } else if (const auto* status = std::get_if<StatusReply>(&message)) {
+    if (on_status) on_status(*status);
   } else if (!mirror_.on_message(from, message, payload) && !reader_.on_message(from, message)) {
     receiver_.on_message(from, message, payload);
   }

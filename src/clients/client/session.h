@@ -74,6 +74,8 @@ class Session final : public Node {
   // For a step that follows the catalog's changes.
   Catalog::Observer on_command;
   std::function<void()> on_replaced;
+  // For a step that has sent a StatusRequest.
+  std::function<void(const StatusReply&)> on_status;
 
  private:
   void observe(const Command& command);

@@ -15,6 +15,16 @@ bool NodeStatus::is_stranger() const {
   return cause.starts_with(SocketHost::kSecretsDiffer) || cause.starts_with(kAnotherHall);
 }
 
+std::optional<double> recording_left_s(const std::vector<NodeStatus>& statuses) {
+  std::optional<double> seconds;
+  for (const NodeStatus& status : statuses) {
+    const auto said = status.fields.find("recording_left_s");
+    if (said == status.fields.end() || !said->is_number()) continue;
+    if (!seconds || status.says("coordinator")) seconds = said->get<double>();
+  }
+  return seconds;
+}
+
 void require_own_hall(const NodeStatus& status) {
   const std::string cause = status.fields.value("cause", "");
   if (cause.starts_with(kAnotherHall)) throw ConfigError(cause);

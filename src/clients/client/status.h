@@ -50,6 +50,9 @@ struct StatusOptions {
 // answered or refused, or after `patience`. The result is in the order of the nodes.
 std::vector<NodeStatus> query_status(const Config& config, const StatusOptions& options = {});
 
+// For how many seconds the storage disks can go on recording, as the control nodes see it.
+std::optional<double> recording_left_s(const std::vector<NodeStatus>& statuses);
+
 // Throws ConfigError if the node that answered is another hall's.
 void require_own_hall(const NodeStatus& status);
 // The same for the control nodes. It is for clients that would otherwise wait in silence, or that

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/time_text.h"
 #include "client/run_json.h"
 #include "client/status_probe.h"
 #include "client/tuning_json.h"
@@ -119,7 +120,11 @@ class HallWatch final : public Node {
 
   void publish_nodes() {
     probe_published_ = true;
-    Json fields = pipeline_json(pipeline_.measure(probe_->statuses()));
+    const std::vector<NodeStatus> statuses = probe_->statuses();
+    Json fields = pipeline_json(pipeline_.measure(statuses));
+    if (const auto seconds = recording_left_s(statuses)) {
+      fields["recording_left"] = rough_time_text(*seconds);
+    }
     for (unsigned index = 0; index < config_.hall.control; ++index) {
       const NodeId node = control_node(index);
       fields["consoles"].push_back({{"name", node_name(node)}, {"url", url_of(config_, node)}});

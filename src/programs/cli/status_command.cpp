@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/time_text.h"
 #include "cli/client_command.h"
 #include "cli/other_hall.h"
 #include "cli/terminal.h"
@@ -48,6 +49,11 @@ std::string role_lines(const std::vector<NodeStatus>& statuses) {
   return text;
 }
 
+std::string room_line(std::optional<double> left_s) {
+  if (!left_s) return {};
+  return fmt::format("The disks have room for about {} of recording.\n", rough_time_text(*left_s));
+}
+
 // When one node fails, many others say so in the same words.
 std::string warning_lines(const std::vector<NodeStatus>& statuses) {
   std::map<std::string, std::vector<NodeId>> sayers;
@@ -85,12 +91,14 @@ Exit status(const Invocation& invocation, bool each_node) {
   const std::vector<NodeStatus> statuses =
       query_status(config, {.none_listens = is_yet_to_start(config),
                             .local_pid = [&](NodeId node) { return running_pid(config, node); }});
+  const std::optional<double> left_s = recording_left_s(statuses);
   if (invocation.json) {
     nlohmann::json nodes = nlohmann::json::array();
     for (const NodeStatus& status : statuses) nodes.push_back(status.fields);
-    print_json_line({{"nodes", nodes}});
+    print_json_line({{"nodes", nodes},
+                     {"recording_left_s", left_s ? nlohmann::json(*left_s) : nlohmann::json()}});
   } else {
-    print_now((each_node ? node_table(statuses) : "") + role_lines(statuses) +
+    print_now((each_node ? node_table(statuses) : "") + role_lines(statuses) + room_line(left_s) +
               warning_lines(statuses));
   }
   warn_of_other_hall(config, statuses);

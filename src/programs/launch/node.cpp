@@ -14,6 +14,7 @@
 #include "launch/logs.h"
 #include "launch/preflight.h"
 #include "launch/roles.h"
+#include "launch/spare_room.h"
 
 namespace trainline {
 
@@ -39,6 +40,7 @@ bool run_node(const Config& config, NodeId self) {
   std::signal(SIGXFSZ, SIG_IGN);
   wait_for_machine([&] { prepare_to_start(config, {&self, 1}); });
 
+  const SpareRoom spare_room(config, self);
   const LogFile log(config.node_dir(self) / "node.log");
   spdlog::info("{} starts as process {}", node_name(self), ::getpid());
   try {

@@ -3,55 +3,31 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <array>
 
 #include "catalog/layout.h"
-#include "config/addresses.h"
+#include "control/clock_step.h"
+#include "control/room_forecast.h"
 
 namespace trainline {
 namespace {
 
-// Typical for detector data, and a little cautious.
-constexpr double kRawCompression = 1.2;
-constexpr double kCorrectedCompression = 2.0;
-constexpr double kPhotonsCompression = 5.0;
-constexpr double kFramesPerHit = 4.0;
-constexpr Duration kOpenEndedRoom = 10s;
+constexpr Duration kOpenEndedRoom = 5s;  // It ends by itself when the room is used up.
 constexpr std::uint64_t kMostTrains = 1'000'000'000;
 
-double expected_reduction(const RunSettings& settings) {
-  constexpr std::array kCompression{kRawCompression, kCorrectedCompression, kPhotonsCompression};
-  return kCompression.at(raw(settings.processing)) *
-         (settings.keep == Keep::hits ? kFramesPerHit : 1);
-}
-
-std::optional<Objection> lack_of_room(const Config& config, const HallView& view,
-                                      const RunSettings& settings,
+std::optional<Objection> lack_of_room(const Config& config, const Catalog& catalog,
+                                      const HallView& view, const RunSettings& settings,
                                       std::optional<std::uint64_t> trains) {
-  const StorageSet working = view.working_storage();
-  const double modules = settings.shape.modules;
-  const double parity = parity_rows(settings, working.size());
-  const double count = static_cast<double>(trains.value_or(kOpenEndedRoom / settings.beat.period));
-  const double each = count * static_cast<double>(settings.shape.fragment_bytes()) *
-                      (modules + parity) / working.size() / expected_reduction(settings);
-  for (const unsigned index : working.members()) {
-    const NodeId node = storage_node(index);
-    const Report& report = view.peer(node).report;
-    const auto sharing = std::ranges::count_if(working.members(), [&](unsigned other) {
-      return other == index ||
-             (report.device != 0 && view.peer(storage_node(other)).report.device == report.device &&
-              same_host(config, node, storage_node(other)));
-    });
-    const double needed = each * static_cast<double>(sharing);
-    if (needed > static_cast<double>(report.free_bytes)) {
-      return Objection{
-          report.free_bytes == 0 ? Objection::Kind::passing : Objection::Kind::for_now,
-          fmt::format("not enough room on disk: {} has {:.2f} GB free, and the run needs about "
-                      "{:.2f} GB there",
-                      node_name(node), static_cast<double>(report.free_bytes) / 1e9, needed / 1e9)};
-    }
-  }
-  return std::nullopt;
+  const std::optional<RoomForecast> room = forecast_room(config, catalog, view, settings);
+  const auto count = static_cast<double>(
+      trains.value_or(std::max<std::uint64_t>(3, kOpenEndedRoom / settings.beat.period)));
+  if (!room || count <= room->trains) return std::nullopt;
+  // It may pass, because the files of a run that was just deleted take a moment to go.
+  return Objection{
+      Objection::Kind::passing,
+      fmt::format("not enough room on disk: {} has {:.3g} GB for trains, and the run needs about "
+                  "{:.3g} GB there; fetch and delete runs to make room",
+                  node_name(room->node), room->room_bytes / 1e9,
+                  count * room->bytes_per_train / 1e9)};
 }
 
 }  // namespace
@@ -83,6 +59,7 @@ std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
   if (trains && (*trains == 0 || *trains > kMostTrains)) {
     return Objection{final, fmt::format("a run has from 1 to {} trains", kMostTrains)};
   }
+  if (auto step = clocks_stepped_back(catalog, view)) return Objection{for_now, std::move(*step)};
   if (const Run* other = catalog.triggering_at(view.hall_time())) {
     return Objection{
         for_now, fmt::format("run {} still has triggers to come; wait for it, or use `run stop`",
@@ -99,6 +76,7 @@ std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
     return Objection{
         for_now, "this processing needs a dark run of this detector shape; take one with --dark"};
   }
+  if (auto objection = lack_of_room(config, catalog, view, settings, trains)) return objection;
   if (const unsigned working = view.working_storage().size(); working < fewest_nodes(settings)) {
     return Objection{passing,
                      fmt::format("{} of {} storage nodes are working, and {} needs {}", working,
@@ -120,7 +98,6 @@ std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
   if (waiting * 2 > builders && !catalog.open_runs().empty()) {
     return Objection{passing, "the hall is overloaded: builders still hold the last run's trains"};
   }
-  if (auto objection = lack_of_room(config, view, settings, trains)) return objection;
   if (const unsigned loading = builders_without(view, settings.dark_run); loading > 0) {
     return Objection{loading * 2 > builders ? passing : advisory,
                      fmt::format("{} builders have not loaded the constants of dark run {}",

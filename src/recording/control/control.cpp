@@ -1,4 +1,5 @@
 #include "control/control.h"
+#include "control/clock_step.h"
 
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
@@ -27,6 +28,7 @@ Control::Control(Host& host, const Config& config, ReplicatedLog& log, ReadingSo
       scribe_(host, keeper_, devices),
       placer_(host, config, view_, keeper_, scribe_),
       sweeper_(host, config, view_, keeper_),
+      room_(host, config, view_, keeper_),
       born_(host.now()),
       counting_since_(host.wall()) {}
 
@@ -61,6 +63,7 @@ Duration Control::on_tick() {
   scribe_.on_tick(coordinates_);
   if (coordinates_) placer_.on_tick();
   sweeper_.on_tick(coordinates_);
+  if (coordinates_) room_.on_tick();
   desk_.on_tick();
   keeper_.on_tick(coordinates_);
   return is_busy() ? kTick : kRestingTick;
@@ -88,6 +91,9 @@ void Control::describe(nlohmann::json& status) {
                                      node_name(frontend_node(module)), module));
     }
   }
+  if (const auto step = clocks_stepped_back(catalog, view_); step && is_coordinator()) {
+    warnings.push_back(*step);
+  }
   std::vector<std::string> in_service;
   for (const auto& [node, peer] : view_.peers()) {
     if (view_.is_up(node) && peer.report.duty != Duty::drained)
@@ -103,6 +109,7 @@ void Control::describe(nlohmann::json& status) {
                  {"lost_trains", counted_.lost},
                  {"runs", catalog.runs().size()},
                  {"open_runs", catalog.open_runs().size()}});
+  room_.describe(status, is_coordinator());
 }
 
 // A retuning of trains that front-ends may have let go could not be applied to them.

@@ -3,6 +3,7 @@
 #include "control/catalog_keeper.h"
 #include "control/hall_view.h"
 #include "control/placer.h"
+#include "control/room_watch.h"
 #include "control/run_desk.h"
 #include "control/sweeper.h"
 
@@ -40,6 +41,7 @@ class Control : public Node {
   Scribe scribe_;
   Placer placer_;
   Sweeper sweeper_;
+  RoomWatch room_;
   Duty duty_ = Duty::serving;
   bool coordinates_ = false;  // As of the last tick.
   Instant born_;

@@ -63,6 +63,14 @@ StorageSet HallView::draining_storage() const {
   return nodes;
 }
 
+StorageSet HallView::full_storage() const {
+  StorageSet nodes;
+  for (const NodeId node : up(Role::storage)) {
+    if (peer(node).report.full) nodes.insert(node.index);
+  }
+  return nodes;
+}
+
 WallTime HallView::hall_time() const {
   std::vector<Duration> ahead;
   for (const auto& [node, peer] : peers_) {

@@ -38,6 +38,8 @@ class HallView {
   // Storage nodes that are up and not stalled. Draining ones count only if too few others do.
   [[nodiscard]] StorageSet working_storage() const;
   [[nodiscard]] StorageSet draining_storage() const;
+  // Those that are up, and have no room for new trains.
+  [[nodiscard]] StorageSet full_storage() const;
 
   // The median of all clocks, so that one wrong clock shifts no run.
   [[nodiscard]] WallTime hall_time() const;

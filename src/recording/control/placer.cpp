@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/layout.h"
+#include "control/room_forecast.h"
 
 namespace trainline {
 namespace {
@@ -57,7 +58,8 @@ void Placer::on_tick() {
     for (const auto& [index, placement] : run.placements) {
       const RangeKey range{id, index};
       if (placement.version == 0 && scribe_.holds_back(run, index)) continue;
-      const StorageSet nodes = choose(range, run, placement, storages);
+      const StorageSet nodes =
+          choose(range, run, placement, without_full_nodes(range, run, placement, storages));
       if (nodes.empty() || nodes == placement.nodes || proposed_at_.contains(range)) continue;
       if (placement.sealed && placement.settled() && moving++ >= kMostMoving) continue;
       proposed_at_[range] = now;
@@ -71,6 +73,7 @@ Placer::Storages Placer::classify() {
   Storages storages{
       .working = view_.working_storage(),
       .dead = StorageSet::first(StorageSet::kCapacity) - StorageSet::first(config_.hall.storage)};
+  storages.full = view_.full_storage();
   storages.leaving = view_.draining_storage() - storages.working;
   const Duration wait = std::min(HallView::kGrace, config_.recovery.repair_after);
   for (unsigned index = 0; index < config_.hall.storage; ++index) {
@@ -83,6 +86,32 @@ Placer::Storages Placer::classify() {
     if (report.blocked) storages.blocked.insert(index);
     if (report.blocked || report.stalled) doubted_until_[index] = host_.now() + kWidenAfter;
     if (host_.now() >= doubted_until_[index]) storages.sound.insert(index);
+  }
+  return storages;
+}
+
+// A full node can still seal what it has. It is left out only if the others have room for its
+// share.
+Placer::Storages Placer::without_full_nodes(RangeKey range, const Run& run,
+                                            const Placement& placement, Storages storages) const {
+  const StorageSet full = storages.full - placement.holding;
+  const StorageSet others = storages.working - storages.full;
+  if (full.empty() || others.size() < fewest_nodes(run.settings)) return storages;
+
+  const std::uint64_t trains =
+      range.is_constants() ? 0 : (run.range_last(range.index) + 1) - run.range_first(range.index);
+  const double bytes =
+      static_cast<double>(trains) * expected_train_bytes(keeper_.catalog(), run.settings, &run);
+  const double more = share_of_node(run.settings, others.size(), bytes) -
+                      share_of_node(run.settings, others.size() + full.size(), bytes);
+  const bool have_room = std::ranges::all_of(others.members(), [&](unsigned node) {
+    return static_cast<double>(view_.peer(storage_node(node)).report.room_bytes) >= more;
+  });
+  // Once the others have begun to take its share, their room shrinks, but the choice stands.
+  const bool is_left_out = placement.version != 0 && (placement.nodes & full).empty();
+  if (!have_room && !is_left_out) return storages;
+  for (StorageSet* nodes : {&storages.working, &storages.expected, &storages.sound}) {
+    *nodes = *nodes - full;
   }
   return storages;
 }

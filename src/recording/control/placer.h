@@ -28,9 +28,12 @@ class Placer {
     StorageSet dead;      // Or no longer in the hall.
     StorageSet leaving;   // Draining, and not needed.
     StorageSet blocked;
+    StorageSet full;
     StorageSet sound;  // Working, and neither stalled nor blocked of late.
   };
   [[nodiscard]] Storages classify();
+  [[nodiscard]] Storages without_full_nodes(RangeKey range, const Run& run,
+                                            const Placement& placement, Storages storages) const;
   [[nodiscard]] StorageSet choose(RangeKey range, const Run& run, const Placement& placement,
                                   const Storages& storages);
 

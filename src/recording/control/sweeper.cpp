@@ -1,4 +1,5 @@
 #include "control/sweeper.h"
+#include "control/room_forecast.h"
 
 #include <algorithm>
 #include <ranges>
@@ -131,11 +132,18 @@ std::vector<Sweeper::Orphan> Sweeper::find_orphans(const Run& run) const {
   // A buffer that overflowed because there was nowhere to send its trains is not overload.
   Reason overflow = Reason::overload;
   if (view_.working_storage().size() < fewest_nodes(run.settings)) overflow = Reason::no_storage;
+  const bool full = is_storage_full(view_, run.settings);
+  if (full) overflow = Reason::storage_full;
   if (view_.up(Role::builder).empty()) overflow = Reason::no_builder;
   std::vector<Orphan> found;
   found.reserve(orphans.size());
   for (const auto& [train, reason] : orphans) {
-    found.push_back({train, reason == Reason::overload ? overflow : reason});
+    Orphan& orphan = found.emplace_back(Orphan{train, reason});
+    if (reason == Reason::overload) orphan.reason = overflow;
+    // Builders that cannot store their trains give them up, and decline new ones.
+    if (full && (reason == Reason::no_storage || reason == Reason::no_builder)) {
+      orphan.reason = overflow;
+    }
   }
   return found;
 }

@@ -6,6 +6,15 @@
 namespace trainline {
 
 void PieceStore::store(Piece piece, Done done) {
+  if (!ration_(piece.info)) {
+    // The disk has not failed, so the node is not stalled. As for a write, `done` comes later.
+    last_failure_ = "its disk is full";
+    host_.offload(
+        Host::Pool::write, [] {},
+        [done = std::move(done)](const std::exception_ptr& /*error*/) { done(false); });
+    return;
+  }
+  unwritten_bytes_ += piece.info.digest.size;
   const auto [entry, was_idle] = busy_.try_emplace(file_of(piece.info.key));
   entry->second.waiting.pieces.push_back(std::move(piece));
   entry->second.waiting.done.push_back(std::move(done));
@@ -49,6 +58,7 @@ void PieceStore::write_next(FileKey key) {
         } else {
           for (const Piece& piece : batch->pieces) written_bytes_ += piece.bytes.size();
         }
+        for (const Piece& piece : batch->pieces) unwritten_bytes_ -= piece.info.digest.size;
         batch->pieces.clear();
         write_next(key);
         for (const Done& done : batch->done) done(!error);

@@ -16,7 +16,11 @@ class PieceStore {
  public:
   using Done = std::function<void(bool fsynced)>;
 
-  PieceStore(Host& host, Shelf& shelf) : host_(host), shelf_(shelf) {}
+  // Takes the piece's bytes from the disk's room. False if there is none for it.
+  using Ration = std::function<bool(const PieceInfo& piece)>;
+
+  PieceStore(Host& host, Shelf& shelf, Ration ration)
+      : host_(host), shelf_(shelf), ration_(std::move(ration)) {}
 
   void store(Piece piece, Done done);
   // Takes note of an error from any use of the disk.
@@ -27,6 +31,7 @@ class PieceStore {
   [[nodiscard]] Duration backlog() const;
   [[nodiscard]] Duration since_failure() const { return host_.now() - failed_at_; }
   [[nodiscard]] const std::string& last_failure() const { return last_failure_; }
+  [[nodiscard]] std::uint64_t unwritten_bytes() const { return unwritten_bytes_; }
   [[nodiscard]] std::uint64_t written_bytes() const { return written_bytes_; }
 
  private:
@@ -42,9 +47,11 @@ class PieceStore {
 
   Host& host_;
   Shelf& shelf_;
+  Ration ration_;
   std::map<FileKey, File> busy_;
   Instant failed_at_{};
   std::string last_failure_;
+  std::uint64_t unwritten_bytes_ = 0;
   std::uint64_t written_bytes_ = 0;
 };
 

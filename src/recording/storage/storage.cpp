@@ -29,6 +29,8 @@ Storage::Storage(Host& host, const Config& config, Shelf& shelf)
                .report =
                    [this](Report& report) {
                      report.free_bytes = free_bytes_;
+                     report.room_bytes = room_.for_trains();
+                     report.full = room_.is_full();
                      report.device = device_;
                      report.stalled = stalled();
                      report.blocked = reconciler_.blocked();
@@ -37,7 +39,8 @@ Storage::Storage(Host& host, const Config& config, Shelf& shelf)
       guard_(host, mirror_, shelf),
       receiver_(host, config.network, config.hall.storage_memory_bytes),
       reader_(host, receiver_, config.hall.storage),
-      store_(host, shelf),
+      room_(config, host.self()),
+      store_(host, shelf, std::bind_front(&Storage::ration, this)),
       rebuilder_(host, reader_, config.hall.storage_memory_bytes / 2),
       reconciler_(host, config, mirror_, shelf, store_, reader_, rebuilder_),
       server_(
@@ -68,6 +71,7 @@ void Storage::on_link(NodeId peer, bool up) {
   rebuilder_.on_link(peer, up);
   server_.on_link(peer, up);
   if (up && draining_ && peer.role == Role::builder) host_.send(peer, Drain{});
+  if (up && told_full_ && peer.role == Role::builder) host_.send(peer, StorageFull{});
 }
 
 // It still takes what it is sent: builders fall back on it if too few others are left.
@@ -81,6 +85,7 @@ void Storage::set_draining(bool draining) {
 
 Duration Storage::on_tick() {
   measure_room();
+  tell_builders_of_room();
   mirror_.on_tick();
   guard_.on_tick();
   receiver_.on_tick();
@@ -105,11 +110,13 @@ void Storage::describe(nlohmann::json& status) {
   if (store_.since_failure() < kWarnAfterFailure) {
     warnings.push_back("its disk failed: " + store_.last_failure());
   }
+  if (room_.is_full()) warnings.emplace_back("its disk is full, so it takes no new trains");
   if (disk_hangs()) warnings.emplace_back("its disk does not finish its writes");
   status.update({{"ready", guard_.trusted() && free_bytes_ + device_ != 0},
                  {"stalled", stalled()},
                  {"warnings", warnings},
                  {"free_bytes", free_bytes_},
+                 {"room_bytes", std::min(free_bytes_, room_.for_trains())},
                  {"reserved_bytes", receiver_.reserved_bytes()},
                  {"granted_bytes", receiver_.bytes_in_flight()},
                  {"write_backlog_s", to_seconds(store_.backlog())},
@@ -126,7 +133,8 @@ void Storage::describe(nlohmann::json& status) {
 bool Storage::wants(const PieceKey& key) {
   const bool is_of_train =
       key.part.kind == Part::Kind::module || key.part.kind == Part::Kind::parity;
-  return is_of_train && !guard_.alarmed() && (guard_.trusted() || !mirror_.in_contact()) &&
+  return is_of_train && !room_.is_full() && !guard_.alarmed() &&
+         (guard_.trusted() || !mirror_.in_contact()) &&
          store_.since_failure() > kRefuseAfterFailure &&
          !mirror_.catalog().is_closed({key.range.run, key.train});
 }
@@ -144,6 +152,23 @@ void Storage::take(NodeId builder, Piece piece) {
   });
 }
 
+bool Storage::ration(const PieceInfo& piece) {
+  const Placement* placement = mirror_.catalog().placement(piece.key.range);
+  const bool is_closing = placement != nullptr && !placement->sealed;
+  const bool fits = piece.key.part.kind == Part::Kind::ledger ||
+                    piece.digest.size <= (is_closing ? room_.for_closing() : room_.for_trains());
+  if (fits) room_.spend(piece.digest.size);
+  return fits;
+}
+
+void Storage::tell_builders_of_room() {
+  if (told_full_ == room_.is_full()) return;
+  told_full_ = room_.is_full();
+  for (unsigned builder = 0; builder < config_.hall.builders; ++builder) {
+    host_.send(builder_node(builder), StorageFull{told_full_});
+  }
+}
+
 void Storage::measure_room() {
   if (!measured_ || host_.now() - *measured_ < kMeasureEvery) return;
   measured_.reset();
@@ -155,9 +180,10 @@ void Storage::measure_room() {
         *room = {shelf->free_bytes(), shelf->device()};
         if (draining) *ranges = shelf->ranges().size();
       },
-      [this, room, ranges](const std::exception_ptr& error) {
+      [this, room, ranges,
+       spent = room_.spent() - store_.unwritten_bytes()](const std::exception_ptr& error) {
         measured_ = host_.now();
-        if (error) store_.note_failure(error);
+        error ? store_.note_failure(error) : room_.measured(room->first, spent);
         std::tie(free_bytes_, device_) = *room;
         ranges_on_shelf_ = *ranges;
       });

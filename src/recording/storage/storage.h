@@ -4,6 +4,7 @@
 #include "storage/catalog_guard.h"
 #include "storage/piece_server.h"
 #include "storage/reconciler.h"
+#include "storage/room.h"
 
 namespace trainline {
 
@@ -24,6 +25,8 @@ class Storage : public Node {
  private:
   [[nodiscard]] bool wants(const PieceKey& key);
   void take(NodeId builder, Piece piece);
+  [[nodiscard]] bool ration(const PieceInfo& piece);
+  void tell_builders_of_room();
   void measure_room();
   [[nodiscard]] std::optional<std::size_t> ranges_to_hand_over() const;
   [[nodiscard]] Duty duty() const;
@@ -37,11 +40,13 @@ class Storage : public Node {
   CatalogGuard guard_;
   PieceReceiver receiver_;
   RangeReader reader_;
+  Room room_;
   PieceStore store_;
   Rebuilder rebuilder_;
   Reconciler reconciler_;
   PieceServer server_;
   bool draining_ = false;
+  bool told_full_ = false;
   std::optional<std::size_t> ranges_on_shelf_;  // Counted only while it drains.
   bool must_check_everything_ = true;
   std::uint64_t free_bytes_ = 0;

@@ -38,7 +38,8 @@ export function RunControl() {
 
   const total = run?.last_train != null ? ` of ${count(run.last_train - run.first_train + 1)}` : "";
   const elapsed = recording ? ` for ${span(Math.max(0, hallNow() - run.first_trigger_at))}` : "";
-  const note = run ? `${modeOf(run)} · ${run.state}${elapsed}` : "none yet";
+  const ending = run?.end_label ? `, ${run.end_label}` : "";
+  const note = run ? `${modeOf(run)} · ${run.state}${elapsed}${ending}` : "none yet";
   return html`<${Panel} id="run" title=${`Run ${run?.run ?? ""}`} note=${note} stale=${catalogStaleness()}>
     <div class="figures">
       <${Figure} label=${`complete${total}`} value=${count(run?.complete ?? 0)} />
@@ -46,6 +47,7 @@ export function RunControl() {
       <${Figure} label="lost" value=${count(run?.lost ?? 0)} tone=${run?.lost ? "bad" : ""} />
       <${Figure} label="stored" value=${bytes(run?.stored_bytes ?? 0)} />
     </div>
+    <div id="room" class="muted">Room on disk: ${live.nodes?.recording_left ? `about ${live.nodes.recording_left} of recording` : "unknown"}</div>
     <form class="controls" onSubmit=${(event) => start(event, send)}>
       <input name="trains" type="number" min="1" step="1" placeholder="trains" aria-label="Trains; empty for a run until stopped" />
       <select name="mode" aria-label="Processing">

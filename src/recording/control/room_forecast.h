@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+
+#include "catalog/catalog.h"
+#include "control/hall_view.h"
+
+namespace trainline {
+
+// How much more the storage nodes can record.
+struct RoomForecast {
+  double trains = 0;
+  // The node that limits it, with its room and what each train takes of that.
+  NodeId node;
+  double room_bytes = 0;
+  double bytes_per_train = 0;
+};
+
+// A train's compressed size without parity: as measured in `run` if that is given and has saved
+// trains, and otherwise a cautious guess.
+double expected_train_bytes(const Catalog& catalog, const RunSettings& settings, const Run* run);
+
+// The part of `bytes` of compressed frames that falls to one of `nodes`, with its part of parity.
+double share_of_node(const RunSettings& settings, unsigned nodes, double bytes);
+
+// For `run`, or for a new run with these settings. A run goes on without its fullest nodes if it
+// gets further that way. Nothing if too few storage nodes have told their room.
+std::optional<RoomForecast> forecast_room(const Config& config, const Catalog& catalog,
+                                          const HallView& view, const RunSettings& settings,
+                                          const Run* run = nullptr);
+
+// Whether so many storage nodes are full that trains with these settings cannot be stored.
+bool is_storage_full(const HallView& view, const RunSettings& settings);
+
+}  // namespace trainline

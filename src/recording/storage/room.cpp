@@ -1,0 +1,72 @@
+#include "storage/room.h"
+
+#include <algorithm>
+
+#include "config/addresses.h"
+#include "processing/piece.h"
+
+namespace trainline {
+namespace {
+
+// Generous bounds on what sealing adds to a range's files.
+constexpr std::uint64_t kBytesPerFile = 64 << 10;
+constexpr std::uint64_t kBytesPerFrame = 64;   // HDF5's chunk index, and the frame's IDs.
+constexpr std::uint64_t kBytesPerTrain = 512;  // The file's own index, or a row of the ledger.
+// The range that a run ends in, and the one before it.
+constexpr std::uint64_t kRangesToSeal = 2;
+// So that a node does not change its mind with each piece.
+constexpr std::uint64_t kPiecesToReopen = 4;
+
+std::uint64_t less(std::uint64_t bytes, std::uint64_t taken) {
+  return bytes - std::min(bytes, taken);
+}
+
+// On one node, when another is down.
+std::uint64_t most_modules(const Config& config) {
+  const unsigned nodes = std::max(config.hall.storage, 2U) - 1;
+  return (config.detector.shape.modules + nodes - 1) / nodes;
+}
+
+std::uint64_t bytes_for_indexes(const Config& config) {
+  const std::uint64_t files = most_modules(config) + 2;  // With parity and the ledger.
+  const std::uint64_t frames = most_modules(config) * config.detector.shape.frames;
+  const std::uint64_t per_train = files * kBytesPerTrain + frames * kBytesPerFrame;
+  return kRangesToSeal * (files * kBytesPerFile + config.hall.trains_per_file * per_train);
+}
+
+// A module's constants are up to twice the size of its fragment, and are stored on two nodes.
+std::uint64_t bytes_for_constants(const Config& config) {
+  return 4 * most_modules(config) * config.detector.shape.fragment_bytes();
+}
+
+}  // namespace
+
+Room::Room(const Config& config, NodeId self)
+    : not_for_pieces_(config.hall.keep_free_bytes.value_or(0) + bytes_for_indexes(config)),
+      only_for_closing_(bytes_for_constants(config)),
+      largest_piece_(max_piece_bytes(config.detector.shape)) {
+  for (unsigned index = 0; index < config.hall.storage; ++index) {
+    neighbours_ += same_host(config, self, storage_node(index)) ? 1 : 0;
+  }
+}
+
+void Room::measured(std::uint64_t free_bytes, std::uint64_t spent_before) {
+  free_ = free_bytes;
+  spent_at_measurement_ = spent_before;
+  judge();
+}
+
+void Room::spend(std::uint64_t bytes) {
+  spent_ += bytes;
+  judge();
+}
+
+std::uint64_t Room::for_trains() const { return less(for_closing(), only_for_closing_); }
+
+std::uint64_t Room::for_closing() const {
+  return less(free_, not_for_pieces_ + neighbours_ * (spent_ - spent_at_measurement_));
+}
+
+void Room::judge() { full_ = for_trains() < (full_ ? kPiecesToReopen : 1) * largest_piece_; }
+
+}  // namespace trainline

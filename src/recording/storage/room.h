@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+
+#include "config/config.h"
+
+namespace trainline {
+
+// Keeps count of a storage node's free space between two looks at its disk, and rations it.
+//
+//   |  for trains  |  for closing a run  |  for indexes  |  hall.keep_free_bytes  |  no space
+//
+// New trains and the repair of finished runs use the first part. Closing a run may take the second
+// too, for a dark run's constants and for pieces that were stored on other nodes. The third is for
+// ledgers and for the indexes that seal the files. The last is left to other nodes on this disk.
+class Room {
+ public:
+  Room(const Config& config, NodeId self);
+
+  // `spent_before` is the part of spent() that had been written when the disk was asked.
+  void measured(std::uint64_t free_bytes, std::uint64_t spent_before);
+  void spend(std::uint64_t bytes);
+  [[nodiscard]] std::uint64_t spent() const { return spent_; }
+
+  [[nodiscard]] std::uint64_t for_trains() const;
+  [[nodiscard]] std::uint64_t for_closing() const;
+  // False until the first measurement.
+  [[nodiscard]] bool is_full() const { return full_; }
+
+ private:
+  void judge();
+
+  std::uint64_t not_for_pieces_;
+  std::uint64_t only_for_closing_;
+  std::uint64_t largest_piece_;
+  unsigned neighbours_ = 0;  // The host's storage nodes, which may all be writing to this disk.
+  std::uint64_t free_ = UINT64_MAX;
+  std::uint64_t spent_ = 0;
+  std::uint64_t spent_at_measurement_ = 0;
+  bool full_ = false;
+};
+
+}  // namespace trainline
