@@ -29,3 +29,17 @@ def test_a_clock_is_off_and_then_steps_back_and_forth(rig, node, offset_s):
 
     stepping.await_trigger(stepping.last, plus_s=abs(offset_s))
     expect.flawless(hall, hall.record(seconds=1))
+
+
+def test_a_start_names_the_clocks_when_all_have_stepped_back_an_hour(rig):
+    clock = WrongClock(rig.folder, 0)
+    hall = rig.start(wrappers=dict.fromkeys(rig.base.nodes(), clock.wrapper), dark=False)
+    expect.flawless(hall, hall.record(seconds=1))
+
+    clock.step_to(-3600)
+    expect.warning(hall, "clocks have stepped back", "60 min")
+    reply = hall.cli("run", "start", "--trains", 5)
+    assert reply.code == 3 and "clocks have stepped back" in reply.err, reply
+
+    clock.step_to(0)
+    expect.flawless(hall, hall.record(seconds=1))

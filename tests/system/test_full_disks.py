@@ -1,0 +1,154 @@
+"""A full disk is an ordinary event: it is announced, the run ends cleanly, and commands work."""
+
+import shutil
+from contextlib import ExitStack, contextmanager, suppress
+
+import expect
+import pytest
+from halls import need_privileges
+
+from trainline_check.judge.run import judge_run
+from trainline_check.rig import faults
+from trainline_check.rig.disks import small_disk
+from trainline_check.rig.waiting import wait_for
+
+MB = 1_000_000
+MOTOR = '[[devices]]\nname = "MOTOR"\nclass = "motor"\n'
+
+
+def on_small_disks(rig, folders, size_bytes):
+    need_privileges()
+    disks = [rig.folder / "hall/data" / folder for folder in folders]
+    for disk in disks:
+        rig.stack.enter_context(small_disk(disk, size_bytes))
+    return disks
+
+
+@contextmanager
+def filled_by_another_program(disk):
+    filler = disk / "filler"
+    with filler.open("wb", buffering=0) as file:
+        for size in (1 << 20, 4096):
+            with suppress(OSError):
+                while file.write(bytes(size)):
+                    pass
+    yield
+    filler.unlink()
+
+
+def ended_by_full_disks(hall, run):
+    assert run.history.totals["end_cause"] == "storage_full"
+    assert run.history.listed["end_cause"] == "storage_full"
+    assert "disks were full" in hall.cli("run", "wait", run.run, as_json=False).ok().out
+    assert "full disks" in hall.cli("run", "list", as_json=False).ok().out
+
+
+def delete_and_record_again(hall, run):
+    assert "not enough room" in hall.cli("run", "start").err
+    hall.cli("run", "delete", run.run, "--yes").ok()
+    expect.flawless(hall, hall.record(seconds=1))
+
+
+@pytest.mark.parametrize("trains_per_file", [16, 256])
+def test_a_run_ends_by_itself_with_room_to_seal(rig, trains_per_file):
+    spec = rig.spec(noise=True, storage=3, rate_hz=20, trains_per_file=trains_per_file)
+    on_small_disks(rig, spec.nodes("storage"), 50 * MB)
+    hall = rig.start(spec, dark=False)
+    run = hall.record()
+    expect.warning(hall, "will be full in about", f"run {run.run}")
+    assert "room for about" in hall.cli("status", as_json=False).out
+    wait_for("a measured forecast", lambda: len(run.history.heard()) > 20)
+    promised = len(run.history.heard()) + 20 * hall.cli("status").one()["recording_left_s"]
+
+    expect.flawless(hall, run)
+    ended_by_full_disks(hall, run)
+    assert run.history.totals["complete"] > promised / 2
+    for node in spec.nodes("storage"):
+        assert shutil.disk_usage(hall.folders[node]).used > 25 * MB
+    delete_and_record_again(hall, run)
+
+
+def test_recording_leaves_room_for_the_control_and_device_nodes_on_its_disk(rig):
+    (disk,) = on_small_disks(rig, ["."], 900 * MB)
+    spec = rig.spec(
+        noise=True, storage=3, frames=176, extra_toml=MOTOR, hall_keys={"device_servers": 1}
+    )
+    hall = rig.start(spec, dark=False)
+    etcds = {process.pid for process in hall.processes() if process.name == "etcd"}
+    run = hall.record()
+    expect.flawless(hall, run)
+    ended_by_full_disks(hall, run)
+
+    assert shutil.disk_usage(disk).free > 100 * MB
+    assert etcds == {process.pid for process in hall.processes() if process.name == "etcd"}
+    hall.cli("set", "MOTOR", "targetPosition", 0.1).ok()
+    delete_and_record_again(hall, run)
+
+
+@pytest.mark.parametrize("restart", [False, True], ids=["while it runs", "while it is down"])
+def test_fetch_and_delete_work_when_another_program_has_filled_the_halls_disk(rig, restart):
+    (disk,) = on_small_disks(rig, ["."], 900 * MB)
+    hall = rig.start(rig.spec(storage=3), dark=False)
+    run = hall.record(seconds=2)
+    run.wait()
+    if restart:
+        hall.cli("down").ok()
+    with filled_by_another_program(disk):
+        if restart:
+            hall.start()
+        expect.warning(hall, "storage-0", "disk is full")
+        reply = hall.cli("run", "start")
+        assert reply.code == 3 and "not enough room" in reply.err, reply
+        expect.reads_back(hall, run)
+        hall.cli("run", "delete", run.run, "--yes").ok()
+        wait_for("its files to go", lambda: not hall.stored_files(run.run))
+    expect.flawless(hall, hall.record(seconds=1))
+
+
+def test_disks_that_fill_at_once_end_the_run_and_are_named_in_the_ledger(rig):
+    spec = rig.spec(storage=3, trains_per_file=256, extra_toml="[recovery]\npatience_s = 2")
+    disks = on_small_disks(rig, spec.nodes("storage"), 50 * MB)
+    hall = rig.start(spec, dark=False)
+    run = hall.record()
+    wait_for("some trains", lambda: len(run.history.heard()) > 10)
+    with ExitStack() as stack:
+        # So that trains are sure to be on their way when the disks fill.
+        with faults.paused(hall, *spec.nodes("storage")):
+            for disk in disks:
+                stack.enter_context(filled_by_another_program(disk))
+            run.await_trigger(run.first + len(run.history.heard()) + 5)
+        expect.reads_back(hall, run)
+        ended_by_full_disks(hall, run)
+        lost = run.history.with_outcome("lost")
+        assert {row.reason for row in lost} == {"the storage disks were full"}
+        hall.cli("run", "delete", run.run, "--yes").ok()
+        wait_for("its files to go", lambda: not hall.stored_files(run.run))
+
+
+def test_a_run_that_cannot_be_sealed_says_so_and_is_fetched_and_deleted(rig):
+    spec = rig.spec(storage=3, trains_per_file=256, extra_toml="[recovery]\npatience_s = 2")
+    disks = on_small_disks(rig, spec.nodes("storage"), 50 * MB)
+    hall = rig.start(spec, dark=False)
+    run = hall.record()
+    wait_for("some trains", lambda: len(run.history.heard()) > 20)
+    # The other two would have to take over its share.
+    faults.kill(hall, "storage-2")
+    with filled_by_another_program(disks[0]), filled_by_another_program(disks[1]):
+        reply = hall.cli("run", "wait", run.run)
+        assert reply.code == 3 and "are full" in reply.err, reply
+        run.read_ledger()
+        run.history.listed = hall.cli("run", "list").one()
+        judgement = judge_run(run.history, hall.truth, run.fetch(hall.folder / "out"))
+        assert not judgement.violations and judgement.pixels_checked, str(judgement)
+        hall.cli("run", "delete", run.run, "--yes").ok()
+        wait_for("its files to go", lambda: not list(disks[0].glob("runs/*/*")))
+
+
+def test_a_run_goes_on_without_one_small_disk(rig):
+    spec = rig.spec(noise=True, trains_per_file=256)
+    on_small_disks(rig, ["storage-1"], 8 * MB)
+    hall = rig.start(spec, dark=False)
+    run = hall.record(seconds=8)
+    expect.warning(hall, "storage-1", "disk is full")
+    expect.survives(hall, run)
+    assert run.history.listed["end_cause"] == "none"
