@@ -14,6 +14,10 @@ constexpr Duration kTimeout = 2s;
 constexpr Duration kElectionPatience = 10s;
 // How long a majority of blank nodes waits for the rest, who may have the hall's data.
 constexpr Duration kFoundingPatience = 5s;
+// A node that does not answer may be starting its etcd just now.
+constexpr Duration kStartingTakes = 1s;
+// The node whose turn it is may be unable to start its etcd.
+constexpr Duration kTurnPatience = 6s;
 // etcd has room for one learner, which may have died.
 constexpr Duration kLearnerPatience = 15s;
 
@@ -54,17 +58,20 @@ Task<Entry> Admission::find_entry(OnWaiting on_waiting) {
     entry.way = Entry::Way::sole_survivor;
     co_return entry;
   }
-  std::optional<BlankNotice> notice;
-  if (disk_.is_blank()) notice.emplace(context_, config_, self_, name_);
+  const Notice notice(context_, config_, self_, name_, disk_);
 
   Spell without_quorum;
   Spell refused;
   Spell blank_majority;
+  Spell some_silent;
+  Spell needed;
   while (true) {
     const RollCall roll = co_await call_roll(context_, config_, self_);
     if (disk_.is_blank()) {
+      const bool has_log = std::ranges::any_of(
+          roll.waiting, [](const auto& other) { return other.second.has_value(); });
       const Duration waited = blank_majority.update(
-          roll.running.empty() && 2 * (roll.blank.size() + 1) > config_.hall.control);
+          roll.running.empty() && !has_log && 2 * (roll.blank.size() + 1) > config_.hall.control);
       auto members = roll.running.empty() ? founders(roll, waited) : roll.invitation(name_);
       if (members) {
         entry = {Entry::Way::founder, std::move(*members)};
@@ -86,9 +93,20 @@ Task<Entry> Admission::find_entry(OnWaiting on_waiting) {
       on_waiting("etcd has no data here, and is waiting for the other control nodes");
     }
     const bool patient = without_quorum.update(!sponsor) < kElectionPatience;
-    if (disk_.has_log() && !(could_elect && patient)) co_return entry;
+    const bool all_answer = roll.answers() + 1 == config_.hall.control;
+    const bool is_settled = some_silent.update(!all_answer) > kStartingTakes || all_answer;
+    const bool is_own_turn =
+        needed.update(!could_elect) > kTurnPatience || (is_settled && goes_first(roll));
+    if (disk_.has_log() && (could_elect ? !patient : is_own_turn)) co_return entry;
     co_await sleep(kRetryAfter);
   }
+}
+
+bool Admission::goes_first(const RollCall& roll) const {
+  const std::uint64_t own = disk_.progress();
+  return std::ranges::none_of(roll.waiting, [&](const auto& other) {
+    return other.second > own || (other.second == own && other.first < self_);
+  });
 }
 
 std::optional<Members> Admission::founders(const RollCall& roll, Duration waited) const {

@@ -21,9 +21,11 @@ struct Entry {
 // Gets one node into the cluster, without ever letting a disk vote when that can be avoided:
 //
 //  1. If the others have a quorum, the node's old member is removed and it joins as a learner.
-//  2. Otherwise a disk with a log votes, since only that can bring the quorum back.
+//  2. Otherwise a disk with a log votes, since only that can bring the quorum back. Such disks
+//     start one at a time, the furthest first, and only until they are a majority. So two old ones
+//     cannot elect each other while a current one looks on.
 //  3. A blank disk votes only in a cluster that was founded with its ticket. The lowest of a
-//     majority of blank nodes founds one, if no member is running.
+//     majority of blank nodes founds one, if no other has a log.
 class Admission {
  public:
   using OnWaiting = std::function<void(const std::string& sentence)>;
@@ -51,6 +53,7 @@ class Admission {
   Task<std::optional<Entry>> rejoin(NodeId sponsor, bool oust_learner);
   Task<Json> ask(NodeId node, std::string path, Json request);
   [[nodiscard]] std::optional<Members> founders(const RollCall& roll, Duration waited) const;
+  [[nodiscard]] bool goes_first(const RollCall& roll) const;
   [[nodiscard]] bool is_old_self(const Member& member) const;
 
   asio::io_context& context_;

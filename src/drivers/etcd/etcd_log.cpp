@@ -26,6 +26,9 @@ Json put_request(std::string_view entry) {
   return {{"key", to_base64(kLogKey)}, {"value", to_base64(entry)}};
 }
 Json end_request() { return {{"key", to_base64(kLogKey)}, {"keys_only", true}}; }
+Json entry_request(std::uint64_t revision) {
+  return {{"key", to_base64(kLogKey)}, {"revision", std::to_string(revision)}};
+}
 Json compaction_request(std::uint64_t revision) { return {{"revision", std::to_string(revision)}}; }
 Json watch_request(std::uint64_t from) {
   return {{"create_request",
@@ -150,21 +153,40 @@ class EtcdLog::Session : public std::enable_shared_from_this<Session> {
     const std::uint64_t length =
         field(end, "kvs").empty() ? 0 : number(end["kvs"].front(), "version");
     term_ = number(header, "raft_term");
+    bool is_same = number(header, "cluster_id") == cluster_ && length >= index_ &&
+                   number(header, "revision") >= revision_;
+    if (is_same) is_same = co_await has_last_entry();
     if (reader_ == nullptr) co_return;
-    if (number(header, "cluster_id") != cluster_ || length < index_) {
-      if (index_ != 0) spdlog::error("etcd: the log has been replaced, or has gone back");
+    if (!is_same) {
+      if (index_ != 0) spdlog::warn("etcd: the log has been replaced, or has gone back");
       cluster_ = number(header, "cluster_id");
       index_ = revision_ = 0;
+      last_entry_.reset();
       forgotten_ = true;
       reader_->on_snapshot(0, {});
     }
     if (!forgotten_) co_return;
     const auto snapshot = co_await load_snapshot(gateway_, index_);
     forgotten_ = false;
+    if (!snapshot && index_ != 0) cluster_ = 0;  // Only another log can lack both.
     if (!snapshot || reader_ == nullptr) co_return;
+    last_entry_.reset();
     index_ = snapshot->index;
     revision_ = snapshot->revision;
     reader_->on_snapshot(index_, snapshot->data);
+  }
+
+  // A log that has gone back soon passes its old length again, but with other entries.
+  Task<bool> has_last_entry() {
+    if (!last_entry_) co_return true;
+    try {
+      const Json then = co_await gateway_.post("/v3/kv/range", entry_request(revision_), kTimeout);
+      co_return !field(then, "kvs").empty() && bytes(then["kvs"].front(), "value") == *last_entry_;
+    } catch (const Error& error) {
+      if (std::string_view(error.what()).find("compacted") == std::string_view::npos) throw;
+      forgotten_ = true;  // The reader is given a snapshot, and can compare that.
+      co_return true;
+    }
   }
 
   bool on_watched(const Json& result) {
@@ -178,7 +200,8 @@ class EtcdLog::Session : public std::enable_shared_from_this<Session> {
         return false;
       }
       revision_ = number(put, "mod_revision");
-      reader_->on_entry(++index_, bytes(put, "value"));
+      last_entry_ = bytes(put, "value");
+      reader_->on_entry(++index_, *last_entry_);
     }
     forgotten_ = number(result, "compact_revision") != 0;
     return !forgotten_ && field(result, "canceled") != true;
@@ -191,6 +214,7 @@ class EtcdLog::Session : public std::enable_shared_from_this<Session> {
   std::uint64_t cluster_ = 0;
   std::uint64_t index_ = 0;  // The last that the reader was given, and its revision.
   std::uint64_t revision_ = 0;
+  std::optional<std::string> last_entry_;
   bool forgotten_ = false;  // The entries after it may have been compacted away.
 
   std::map<std::uint64_t, Append> appends_;

@@ -12,8 +12,10 @@
 
 #include "config/roster.h"
 #include "etcd/admission.h"
+#include "etcd/deadlock.h"
 #include "etcd/etcd_process.h"
 #include "etcd/relay.h"
+#include "etcd/store_care.h"
 
 namespace trainline {
 
@@ -28,6 +30,7 @@ constexpr Duration kRestartAfter = 500ms;
 // It doubles with each restart that does not help, in case catching up is merely slow.
 constexpr unsigned kLeftOutChecks = 10;
 constexpr Duration kLeftOutCheckEvery = 1s;
+constexpr Duration kCareEvery = 500ms;
 
 Json address_request(std::uint64_t id, const std::string& url) {
   return {{"ID", std::to_string(id)}, {"peerURLs", Json::array({url})}};
@@ -69,7 +72,7 @@ std::string_view describe(Entry::Way way) {
 
 class EtcdMember::Keeper {
  public:
-  Keeper(Config config, NodeId self, std::filesystem::path program)
+  Keeper(Config config, NodeId self, std::filesystem::path program, std::uint64_t quota)
       : config_(std::move(config)),
         self_(self),
         program_(std::move(program)),
@@ -77,12 +80,14 @@ class EtcdMember::Keeper {
         disk_(config_.node_dir(self) / "etcd"),
         admission_(context_, config_, self, disk_),
         local_(context_, address_of(config_, self, Service::etcd_client),
-               security::client_tls(config_)) {
+               security::client_tls(config_)),
+        quota_(std::max(quota, 2 * disk_.store_bytes())) {
     if (spans_hosts(config_)) relay_.emplace(context_, local_, config_, self);
     thread_ = std::jthread([this] {
       pthread_setname_np(pthread_self(), "etcd-keeper");
       spawn(context_, keep());
       spawn(context_, follow_roster());
+      spawn(context_, care_for_store());
       context_.run();
       process_.reset();
     });
@@ -104,13 +109,17 @@ class EtcdMember::Keeper {
     while (true) {
       try {
         if (leaving_) co_await stay_away();
-        const Entry entry = co_await admission_.find_entry(on_waiting);
+        Entry entry{Entry::Way::sole_survivor};
+        if (!std::exchange(carries_on_alone_, false)) {
+          entry = co_await admission_.find_entry(on_waiting);
+        }
         start(entry);
         co_await supervise(entry.way == Entry::Way::sole_survivor);
       } catch (const std::exception& error) {
         wait_for(fmt::format("etcd cannot run: {}", error.what()));
       }
       process_.reset();
+      voting_status_ = Json();
       co_await sleep(kRestartAfter);
     }
   }
@@ -138,7 +147,41 @@ class EtcdMember::Keeper {
     }
   }
 
+  Task<> care_for_store() {
+    std::uint64_t compared_in_term = 0;
+    while (true) {
+      co_await sleep(kCareEvery);
+      const Json status = voting_status_;
+      if (status.is_null()) continue;
+      try {
+        if (is_out_of_space(status)) co_await make_room();
+        if (number(status, "raftTerm") == compared_in_term) continue;
+        const bool differs =
+            co_await differs_from_leader(context_, config_, local_, number(status, "leader"));
+        if (differs) {
+          restart_because_ = "etcd's data differs from its leader's, and is being copied afresh";
+        } else {
+          compared_in_term = number(status, "raftTerm");
+        }
+      } catch (const Error& error) {
+        spdlog::debug("etcd: its store cannot be looked after for now: {}", error.what());
+      }
+    }
+  }
+
+  // If shrinking is not enough, the rest can go only behind a new snapshot, which needs room too.
+  Task<> make_room() {
+    const std::uint64_t size = co_await shrink_store(local_);
+    if (size > quota_ / 4 * 3) {
+      quota_ = 2 * size;
+      restart_because_ = "etcd's store is full (NOSPACE), so it is restarted with a larger quota";
+    } else {
+      co_await clear_space_alarms(local_);
+    }
+  }
+
   void start(const Entry& entry) {
+    restart_because_.clear();
     spdlog::info("etcd: starting {}", describe(entry.way));
     if (entry.way == Entry::Way::sole_survivor) disk_.prepare_to_be_copied();
     const auto listen = [this](Service service) {
@@ -146,7 +189,9 @@ class EtcdMember::Keeper {
     };
     std::vector<std::string> arguments{
         "--name=" + admission_.name(),
-        "--data-dir=" + disk_.folder().string(),
+        // Not by its path, so that a folder that is mounted over it later is left alone.
+        "--data-dir=.",
+        fmt::format("--quota-backend-bytes={}", quota_),
         "--listen-peer-urls=" + listen(Service::etcd_peer),
         "--listen-client-urls=" + listen(Service::etcd_client),
         "--initial-advertise-peer-urls=" + url_of(config_, self_, Service::etcd_peer),
@@ -167,7 +212,7 @@ class EtcdMember::Keeper {
     };
     std::ranges::copy(arguments_for(entry), std::back_inserter(arguments));
     std::ranges::copy(tls_arguments(config_, self_), std::back_inserter(arguments));
-    process_.emplace(program_, std::move(arguments), log_);
+    process_.emplace(program_, std::move(arguments), disk_.folder(), log_);
     std::ofstream(config_.node_dir(self_) / "etcd.pid") << process_->pid() << '\n';
   }
 
@@ -175,13 +220,26 @@ class EtcdMember::Keeper {
   Task<> supervise(bool sole_survivor) {
     unsigned left_out = 0;
     Instant checked = std::chrono::steady_clock::now();
+    Deadlock deadlock;
     while (process_->is_running()) {
+      if (!restart_because_.empty()) {
+        wait_for(restart_because_);
+        co_return;
+      }
       const Json status = co_await local_status();
+      voting_status_ = Json();
       const std::uint64_t id = number(field(status, "header"), "member_id");
       if (number(status, "leader") != 0 && field(status, "isLearner") != true) {
         if (std::exchange(sole_survivor, false)) co_await take_over(id);
         disk_.note_cluster(number(field(status, "header"), "cluster_id"));
-        publish({.voting = true, .leader = number(status, "leader") == id});
+        disk_.note_progress(number(status, "raftIndex"));
+        voting_status_ = status;
+        publish({.voting = true,
+                 .leader = number(status, "leader") == id,
+                 .waiting_for = is_out_of_space(status)
+                                    ? "etcd's store is full (NOSPACE), and is being compacted"
+                                    : ""});
+        deadlock = {};
         left_out = 0;
         left_out_limit_ = kLeftOutChecks;
         checked = std::chrono::steady_clock::now();
@@ -204,6 +262,13 @@ class EtcdMember::Keeper {
         checked = std::chrono::steady_clock::now();
         const auto sponsor = co_await admission_.find_sponsor();
         left_out = sponsor ? left_out + 1 : 0;
+        RollCall roll = co_await call_roll(context_, config_, self_);
+        if (members.is_array()) roll.running[self_] = parse_members(members);
+        if (deadlock.falls_to(self_, config_, roll, std::chrono::steady_clock::now())) {
+          carries_on_alone_ = true;
+          wait_for("most control nodes have lost their etcd data, and will copy this one's");
+          co_return;
+        }
       }
       if (left_out >= left_out_limit_) {
         left_out_limit_ = std::min(2 * left_out_limit_, 16 * kLeftOutChecks);
@@ -254,7 +319,7 @@ class EtcdMember::Keeper {
   void publish(Status next) {
     const Status last = status();
     if (next.waiting_for != last.waiting_for && !next.left) {
-      spdlog::info("{}", next.voting ? "etcd is voting" : next.waiting_for);
+      spdlog::info("{}", next.waiting_for.empty() ? "etcd is voting" : next.waiting_for);
     }
     const std::scoped_lock lock(mutex_);
     status_ = std::move(next);
@@ -269,7 +334,11 @@ class EtcdMember::Keeper {
   MemberDisk disk_;
   Admission admission_;
   Gateway local_;
+  std::uint64_t quota_;
   std::optional<EtcdProcess> process_;
+  Json voting_status_;  // etcd's last one. Null unless it is voting.
+  std::string restart_because_;
+  bool carries_on_alone_ = false;
   unsigned left_out_limit_ = kLeftOutChecks;
 
   std::atomic<bool> leaving_ = false;
@@ -278,8 +347,9 @@ class EtcdMember::Keeper {
   std::jthread thread_;
 };
 
-EtcdMember::EtcdMember(const Config& config, NodeId self, std::filesystem::path etcd_program)
-    : keeper_(std::make_unique<Keeper>(config, self, std::move(etcd_program))) {}
+EtcdMember::EtcdMember(const Config& config, NodeId self, std::filesystem::path etcd_program,
+                       std::uint64_t quota_bytes)
+    : keeper_(std::make_unique<Keeper>(config, self, std::move(etcd_program), quota_bytes)) {}
 EtcdMember::~EtcdMember() = default;
 
 EtcdMember::Status EtcdMember::status() const { return keeper_->status(); }

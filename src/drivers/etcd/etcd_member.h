@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <memory>
 #include <string>
@@ -16,11 +17,15 @@ class EtcdMember {
     bool voting = false;  // It is a full member of a cluster that has a leader.
     bool leader = false;
     bool left = false;        // It was told to leave, and is no longer a member.
-    std::string waiting_for;  // A sentence, while it is not voting.
+    std::string waiting_for;  // A sentence, while it is not voting or cannot write.
   };
 
-  // The data and etcd's log go in the node's folder.
-  EtcdMember(const Config& config, NodeId self, std::filesystem::path etcd_program);
+  static constexpr std::uint64_t kUsualQuota = 2ULL << 30U;
+
+  // The data and etcd's log go in the node's folder. The quota is for etcd's store, and is raised
+  // if the store needs more.
+  EtcdMember(const Config& config, NodeId self, std::filesystem::path etcd_program,
+             std::uint64_t quota_bytes = kUsualQuota);
   ~EtcdMember();
 
   // Neither blocks. Any thread may call them.

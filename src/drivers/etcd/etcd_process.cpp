@@ -18,9 +18,10 @@ constexpr Duration kTimerSlack = 1ms;
 }  // namespace
 
 EtcdProcess::EtcdProcess(const std::filesystem::path& program, std::vector<std::string> arguments,
-                         const std::filesystem::path& log) {
+                         const std::filesystem::path& folder, const std::filesystem::path& log) {
   // etcd would take ETCD_* settings and an HTTP proxy from an inherited environment.
-  arguments.insert(arguments.begin(), {"/usr/bin/env", "-i", "GOMAXPROCS=1", program.string()});
+  arguments.insert(arguments.begin(), {"/usr/bin/env", "-i", "-C", folder.string(), "GOMAXPROCS=1",
+                                       absolute(program).string()});
   // Whenever etcd wakes, Go's monitor thread polls every 20 us. The child inherits this thread's
   // timer slack, which stretches those naps.
   prctl(PR_SET_TIMERSLACK, kTimerSlack.count());

@@ -11,8 +11,9 @@ namespace trainline::etcd {
 // One run of the etcd program. It ends with this object, or with the thread that made it.
 class EtcdProcess {
  public:
+  // It runs in `folder`.
   EtcdProcess(const std::filesystem::path& program, std::vector<std::string> arguments,
-              const std::filesystem::path& log);
+              const std::filesystem::path& folder, const std::filesystem::path& log);
   EtcdProcess(const EtcdProcess&) = delete;
   EtcdProcess& operator=(const EtcdProcess&) = delete;
   ~EtcdProcess();

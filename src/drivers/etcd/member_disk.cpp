@@ -15,6 +15,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kProgress =
+    "progress";  // Inside the member's data, so that it moves with it.
+constexpr const char* kPrevious = "previous-member";
+
 void flush(const fs::path& path) {
   const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC), path.c_str());
   if (fsync(file.get()) != 0)
@@ -52,6 +56,7 @@ MemberDisk::MemberDisk(fs::path folder)
     flush(folder_.parent_path());
   }
   ticket_ = fmt::format("{:x}", ticket);
+  if (fs::exists(folder_ / kPrevious)) set_aside_ = read_note(folder_ / kPrevious / kProgress);
 }
 
 // etcd makes this folder under another name, and renames it when it is whole.
@@ -64,6 +69,24 @@ void MemberDisk::note_cluster(std::uint64_t cluster) {
   if (cluster == cluster_) return;
   write_note(folder_ / "cluster", cluster);
   cluster_ = cluster;
+}
+
+std::uint64_t MemberDisk::progress() const { return read_note(folder_ / "member" / kProgress); }
+
+void MemberDisk::note_progress(std::uint64_t index) {
+  if (!progress_.is_open()) progress_.open(folder_ / "member" / kProgress);
+  progress_.clear();
+  progress_.seekp(0) << fmt::format("{:016x}", index) << std::endl;
+  if (set_aside_ && index >= *set_aside_) {
+    fs::remove_all(folder_ / kPrevious);
+    set_aside_.reset();
+  }
+}
+
+std::uint64_t MemberDisk::store_bytes() const {
+  std::error_code absent;
+  const std::uintmax_t size = fs::file_size(folder_ / "member" / "snap" / "db", absent);
+  return absent ? 0 : size;
 }
 
 // A forced new cluster drops the end of the log, which etcd's store may have applied already. Until
@@ -87,13 +110,20 @@ void MemberDisk::remove_sole_survivor_mark() {
 void MemberDisk::clear_for(std::uint64_t cluster) {
   const fs::path data = folder_ / "member";
   const fs::path discarded = folder_ / "discarded";
+  const fs::path previous = folder_ / kPrevious;
   fs::remove_all(discarded);
+  progress_.close();
+  cluster_ = read_note(folder_ / "cluster");  // Another folder may have been mounted here.
   if (has_log() && cluster_ != 0 && cluster_ != cluster) {
     const fs::path kept = folder_ / fmt::format("member-of-{:x}", cluster_);
     spdlog::error("etcd: the others are in another cluster; this disk's data is kept in {}",
                   kept.string());
     fs::remove_all(kept);
     fs::rename(data, kept);
+  } else if (has_log() && (!fs::exists(previous) || progress() > read_note(previous / kProgress))) {
+    if (fs::exists(previous)) fs::rename(previous, discarded);
+    set_aside_ = progress();
+    fs::rename(data, previous);
   } else if (fs::exists(data)) {
     fs::rename(data, discarded);  // At once, so that a crash cannot leave part of a log.
   }

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <fstream>
+#include <optional>
 #include <string>
 
 namespace trainline::etcd {
@@ -19,7 +21,13 @@ class MemberDisk {
   // As far as this disk knows, the node has never been in a cluster.
   [[nodiscard]] bool is_blank() const { return !has_log() && cluster_ == 0; }
   void note_cluster(std::uint64_t cluster);
-  // Makes room for a new member of `cluster`. The data of any other cluster is only set aside.
+  // Roughly how far etcd's log has got, by its Raft index. 0 if that is not known.
+  [[nodiscard]] std::uint64_t progress() const;
+  // Call while the member votes. Once it is as far as the data that was set aside, that goes.
+  void note_progress(std::uint64_t index);
+  [[nodiscard]] std::uint64_t store_bytes() const;
+
+  // Makes room for a new member of `cluster`. The old member's data is only set aside.
   void clear_for(std::uint64_t cluster);
 
   // An operator has declared this disk to be all that is left of the cluster.
@@ -34,6 +42,8 @@ class MemberDisk {
   std::filesystem::path folder_;
   std::string ticket_;
   std::uint64_t cluster_ = 0;
+  std::ofstream progress_;  // Kept open, so that a folder that is mounted over this one is spared.
+  std::optional<std::uint64_t> set_aside_;  // The progress of that data.
 };
 
 }  // namespace trainline::etcd

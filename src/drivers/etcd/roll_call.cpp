@@ -102,20 +102,30 @@ Task<RollCall> call_roll(asio::io_context& context, const Config& config, NodeId
     const Json said = co_await ask_peer_port(context, config, node);
     if (said.is_array()) roll.running[node] = parse_members(said);
     if (said.contains("blank")) roll.blank[node] = text(said, "blank");
+    if (said.contains("waiting")) {
+      roll.waiting[node] =
+          said["waiting"].is_null() ? std::nullopt : std::optional(number(said, "waiting"));
+    }
   }
   co_return roll;
 }
 
-BlankNotice::BlankNotice(asio::io_context& context, const Config& config, NodeId self,
-                         const std::string& name) {
+Notice::Notice(asio::io_context& context, const Config& config, NodeId self,
+               const std::string& name, const MemberDisk& disk) {
+  Json says;
+  if (disk.is_blank()) {
+    says["blank"] = name;
+  } else {
+    says["waiting"] = disk.has_log() ? Json(disk.progress()) : Json();
+  }
   const tcp::endpoint endpoint(asio::ip::make_address(listen_host(config, self)),
                                address_of(config, self, Service::etcd_peer).port);
   acceptor_ = std::make_shared<tcp::acceptor>(context, endpoint);
   const security::Tls tls = security::server_tls(config, self, security::Admit::nodes);
-  asio::co_spawn(context, answer_all(acceptor_, tls, Json{{"blank", name}}.dump()), asio::detached);
+  asio::co_spawn(context, answer_all(acceptor_, tls, says.dump()), asio::detached);
 }
 
-BlankNotice::~BlankNotice() {
+Notice::~Notice() {
   boost::system::error_code ignored;
   acceptor_->close(ignored);
 }

@@ -11,6 +11,7 @@
 
 #include "config/config.h"
 #include "etcd/gateway.h"
+#include "etcd/member_disk.h"
 
 namespace trainline::etcd {
 
@@ -30,7 +31,12 @@ std::string url_of(const Config& config, NodeId node, Service service);
 struct RollCall {
   std::map<NodeId, Members> running;    // With the members that each one knows.
   std::map<NodeId, std::string> blank;  // With the name that each one would take.
+  // Not blank, and yet to start etcd. With how far each one's log has got, if it has a log.
+  std::map<NodeId, std::optional<std::uint64_t>> waiting;
 
+  [[nodiscard]] std::size_t answers() const {
+    return running.size() + blank.size() + waiting.size();
+  }
   // Enough voters are running to elect a leader without this node.
   [[nodiscard]] bool could_elect(const Config& config) const;
   // The founding members of a cluster that has kept a seat for `name`, if it was never taken.
@@ -40,14 +46,15 @@ struct RollCall {
 Task<Json> ask_peer_port(asio::io_context& context, const Config& config, NodeId node);
 Task<RollCall> call_roll(asio::io_context& context, const Config& config, NodeId self);
 
-// Answers roll calls in etcd's place for a node whose disk is blank, until it is destroyed.
-class BlankNotice {
+// Answers roll calls in etcd's place while that is not running, until it is destroyed.
+class Notice {
  public:
-  BlankNotice(asio::io_context& context, const Config& config, NodeId self,
-              const std::string& name);
-  BlankNotice(const BlankNotice&) = delete;
-  BlankNotice& operator=(const BlankNotice&) = delete;
-  ~BlankNotice();
+  // `name` is the one that a blank node would take.
+  Notice(asio::io_context& context, const Config& config, NodeId self, const std::string& name,
+         const MemberDisk& disk);
+  Notice(const Notice&) = delete;
+  Notice& operator=(const Notice&) = delete;
+  ~Notice();
 
  private:
   std::shared_ptr<asio::ip::tcp::acceptor> acceptor_;

@@ -210,6 +210,41 @@ TEST_F(EtcdMemberTest, ThoseWhoCopyASurvivorHoldTheSameEntriesAsItDoes) {
   EXPECT_TRUE(beginnings.begin()->starts_with("first"));
 }
 
+TEST_F(EtcdMemberTest, TwoLostDisksAreCopiedFromTheThirdWithoutAnOperator) {
+  begin();
+  append(0, "may be lost");
+  for (const unsigned node : {0, 1}) {
+    crash(node);
+    fs::remove_all(disk(node));
+  }
+  start_all();
+  append(0, "second");
+  expect_whole("first");
+}
+
+TEST_F(EtcdMemberTest, TwoOldDisksDoNotElectEachOtherWhileACurrentOneRuns) {
+  begin();
+  crash(1);
+  append(0, "second");
+  signal_etcd(0, SIGSTOP);
+  copy_disk(disk(0), config.hall.data_dir / "old");
+  signal_etcd(0, SIGCONT);
+  append(0, "third");
+  crash(0);
+  copy_disk(config.hall.data_dir / "old", disk(0));
+  start_all();
+  append(1, "fourth");
+  expect_whole("third");
+}
+
+TEST_F(EtcdMemberTest, AStoreThatOutgrowsItsQuotaTakesWritesAgain) {
+  quota = 1 << 20;
+  begin(1);
+  for (unsigned entry = 0; entry < 6; ++entry) append(0, std::string(300'000, 'x'));
+  append(0, "last");
+  expect_whole("first");
+}
+
 TEST_F(EtcdMemberTest, ADeadLearnerDoesNotKeepAnotherOut) {
   begin(5);
   crash(3);

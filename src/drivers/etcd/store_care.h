@@ -1,0 +1,25 @@
+#pragma once
+
+// Checks and repairs of the store of an etcd member that is running. They throw Error.
+
+#include "config/config.h"
+#include "etcd/gateway.h"
+
+namespace trainline::etcd {
+
+// Whether this reply to /v3/maintenance/status says that some member's store has outgrown its
+// quota. The whole cluster then refuses to write.
+bool is_out_of_space(const Json& status);
+
+// Drops the history that the log's snapshot has replaced, and shrinks the store's file to what is
+// left. Returns the file's new size.
+Task<std::uint64_t> shrink_store(Gateway& member);
+
+Task<> clear_space_alarms(Gateway& member);
+
+// A member that had more of the log than a leader which was elected from old disks keeps what it
+// had, and applies the leader's entries on top. etcd does not notice that the two then differ.
+Task<bool> differs_from_leader(asio::io_context& context, const Config& config, Gateway& member,
+                               std::uint64_t leader);
+
+}  // namespace trainline::etcd
