@@ -27,6 +27,8 @@ bool PieceReceiver::on_message(NodeId from, const Message& message, const Bytes&
     receive(from, *offer);
   } else if (const auto* cancel = std::get_if<PieceCancel>(&message)) {
     end({cancel->key, from}, std::nullopt);
+  } else if (const auto* ping = std::get_if<Ping>(&message)) {
+    if (!ping->reply) host_.send(from, Ping{true});
   } else {
     return false;
   }

@@ -1,11 +1,20 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <vector>
 
 #include "catalog/verdict.h"
 
 namespace trainline {
+
+// What an attempt should do when a train has several.
+enum class Assignment : std::uint8_t {
+  lead,     // Store the train.
+  second,   // Store it too, as nobody can promise to. Its memory may still go to a new train.
+  standby,  // Keep a copy in memory, and send nothing to storage.
+  surplus,  // Give it up.
+};
 
 // ---- Front-end to builder
 
@@ -32,6 +41,12 @@ struct Later {
 struct Outbid {
   TrainKey train;
   bool stand_down = false;  // Or is as far along, and the hall cannot afford two attempts.
+};
+
+// One front-end's opinion. The builder goes by the majority.
+struct Assign {
+  TrainKey train;
+  Assignment assignment{};
 };
 
 // The train has a verdict. Either side may say it to the other.
@@ -66,4 +81,21 @@ struct Abandon {
   Reason reason{};
 };
 
+// ---- Between a client and a front-end or builder
+
+// Asks what the node remembers of a train.
+struct TraceRequest {
+  TrainKey train;
+};
+
+struct TraceEvent {
+  WallTime at{};
+  std::string text;
+};
+
+struct TraceReply {
+  std::vector<TraceEvent> events;
+};
+
 }  // namespace trainline
+

@@ -52,6 +52,11 @@ struct PieceCancel {
   PieceKey key;
 };
 
+// From a sender that has waited long for its turn, and back from a receiver that is alive.
+struct Ping {
+  bool reply = false;
+};
+
 struct PieceRequest {
   PieceKey key;
 };
