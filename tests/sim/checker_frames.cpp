@@ -1,6 +1,7 @@
 // The check that a saved train holds the right frames. Lit pixels and photons are counted by the
 // production corrector, so for those it tests the constants and the tuning, and not the arithmetic.
 
+#include "catalog/dark_runs.h"
 #include "processing/constants.h"
 #include "processing/corrector.h"
 #include "processing/piece.h"
@@ -83,9 +84,15 @@ void Checker::check_frames(const Run& run, const Train& train) {
   }
 
   std::vector<unsigned> kept;
-  const std::size_t pixels = present.size() * settings.shape.frame_pixels();
+  const Run* dark = catalog_.find(settings.dark_run);
+  const ModuleSet seen =
+      verdict.present() - (dark == nullptr ? ModuleSet{} : modules_without_dark(*dark));
+  const std::size_t pixels = settings.shape.frame_pixels();
   for (unsigned position = 0; position < settings.shape.frames; ++position) {
-    if (settings.keep == Keep::all || run.tuning_of(verdict).is_hit(lit[position], pixels)) {
+    // At most, every pixel of the other modules is lit.
+    const std::size_t most_lit = lit[position] + (settings.shape.modules - seen.size()) * pixels;
+    if (settings.keep == Keep::all ||
+        run.tuning_of(verdict).is_hit(most_lit, settings.shape.modules * pixels)) {
       kept.push_back(position);
     }
   }

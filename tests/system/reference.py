@@ -1,12 +1,11 @@
 """The calibration in NumPy: bit for bit as in docs/guide/processing.md, and as in a textbook."""
 
-import warnings
 from dataclasses import dataclass
 
 import numpy as np
 
 CHIP = 64
-LARGEST = 32767
+UNKNOWN = 65535
 
 
 @dataclass
@@ -38,25 +37,42 @@ def calibrate(dark, gain=1.0):
     return Constants(offset.astype(np.uint16), noise, mask, np.where(mask, np.float32(0), gain))
 
 
-def correct(train, constants, common_mode=False):
-    """ADU as (modules, frames, rows, cols), NaN where masked, and how many values saturated."""
+def correct(train, constants, common_mode=False, adu_per_photon=66):
+    """ADU as (modules, frames, rows, cols), NaN where masked, and which pixels saturated."""
     difference = train.astype(np.float32) - constants.offset.astype(np.float32)
-    scaled = np.rint(difference * constants.gain[:, None]).astype(float)
-    scaled[np.broadcast_to(constants.mask[:, None] != 0, scaled.shape)] = np.nan
-    saturated = np.sum(np.abs(scaled) > LARGEST)
-    adu = np.clip(scaled, -LARGEST, LARGEST)
-    for top in range(0, adu.shape[2] if common_mode else 0, CHIP):
-        for left in range(0, adu.shape[3], CHIP):
-            chip = adu[:, :, top : top + CHIP, left : left + CHIP]
-            with warnings.catch_warnings(action="ignore"):  # A chip may be wholly masked.
-                chip -= np.nanquantile(chip, 0.5, axis=(2, 3), method="lower", keepdims=True)
-    saturated += np.sum(np.abs(adu) > LARGEST)
-    return np.clip(adu, -LARGEST, LARGEST), int(saturated)
+    adu = np.rint(difference * constants.gain[:, None]).astype(float)
+    adu[np.broadcast_to(constants.mask[:, None] != 0, adu.shape)] = np.nan
+    for chip in _chips(adu) if common_mode else ():
+        chip -= common_mode_of(chip, adu_per_photon)
+    ceiling = np.where(train.max(axis=(2, 3), keepdims=True) <= 16383, 16383, 65535)
+    return adu, (train >= ceiling) & ~np.isnan(adu)
 
 
-def photons(adu, adu_per_photon):
+def _chips(adu):
+    for frame in np.ndindex(adu.shape[:2]):
+        for top in range(0, adu.shape[2], CHIP):
+            for left in range(0, adu.shape[3], CHIP):
+                yield adu[frame][top : top + CHIP, left : left + CHIP]
+
+
+def common_mode_of(chip, adu_per_photon):
+    """Only for a chip whose shift is under half a photon, or that has no peaks."""
+    dim = chip[np.abs(chip) < int(16 * adu_per_photon)].astype(int)
+    angle = dim * round(65536 / adu_per_photon)
+
+    def sum_of_cosines(angle):
+        rest = 16384 - np.abs(angle.astype(np.int16).astype(int))
+        return np.sum(rest * (11516 - (rest * rest >> 16)) >> 16) / 1855
+
+    sine, cosine = sum_of_cosines(angle - 16384), sum_of_cosines(angle)
+    if sine**2 + cosine**2 <= 14 * dim.size:
+        return 0
+    return np.rint(np.arctan2(sine, cosine) / (2 * np.pi) * adu_per_photon)
+
+
+def photons(adu, adu_per_photon, saturated=False):
     counts = np.rint(np.nan_to_num(adu).astype(np.float32) * np.float32(1 / adu_per_photon))
-    return np.maximum(counts, 0).astype(np.uint16)
+    return np.where(saturated, UNKNOWN, counts.clip(0, UNKNOWN)).astype(np.uint16)
 
 
 def lit(adu, adu_per_photon, lit_photons=0.7):
@@ -75,8 +91,7 @@ def intensity(adu, is_lit, adu_per_photon):
 def textbook_photons(train, dark, gain, bad, adu_per_photon):
     """The usual steps in float64, with none of the roundings or limits above, and NaN where bad."""
     adu = (train - np.median(dark, axis=0)) * np.where(bad, np.nan, gain)[:, None]
-    for top in range(0, adu.shape[2], CHIP):
-        for left in range(0, adu.shape[3], CHIP):
-            chip = adu[:, :, top : top + CHIP, left : left + CHIP]
-            chip -= np.nanmedian(chip, axis=(2, 3), keepdims=True)
+    for chip in _chips(adu):
+        turns = np.nansum(np.exp(2j * np.pi * chip / adu_per_photon))
+        chip -= np.angle(turns) / (2 * np.pi) * adu_per_photon
     return adu / adu_per_photon

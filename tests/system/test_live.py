@@ -93,10 +93,9 @@ def test_every_viewer_shows_values_from_all_over_the_16_bits(rig, tmp_path, mode
         assert np.nanmin(adu) < -40_000 and np.nanmax(adu) > 40_000
         expected = adu / 64.5
     if mode == "photons":
-        counts = [
-            reference.photons(reference.correct(it, constants, True)[0], 64.5) for it in blocks
-        ]
-        expected = counts + 0 * adu
+        corrected = [reference.correct(it, constants, True, 64.5) for it in blocks]
+        counts = np.array([reference.photons(it, 64.5, saturated) for it, saturated in corrected])
+        expected = np.where(counts == reference.UNKNOWN, np.nan, counts) + 0 * adu
     first = 0
     if mode in ("raw", "offset", "photons"):
         first = hall.cli("run", "start", "--processing", mode).ok().one()["first_train"]

@@ -44,7 +44,7 @@ def test_photons_with_a_gain_file_match_the_reference(rig, tmp_path):
     frames = np.array([stored(data, module, "data") for module in range(4)])
     assert frames.dtype == np.uint16 and frames.max() > 1
     for index, train in enumerate(science.true_frames(hall, run)):
-        adu, _ = reference.correct(train, constants, common_mode=True)
+        adu, _ = reference.correct(train, constants, common_mode=True, adu_per_photon=64.5)
         lit = reference.lit(adu, 64.5)
         edge = np.s_[1:2, :, 50:70, 3:77]
         assert np.array_equal(frames[:, index], reference.photons(adu, 64.5))
@@ -73,14 +73,15 @@ def test_rounding_to_whole_adu_changes_only_counts_that_were_in_doubt(rig, tmp_p
     counts = np.array([stored(data, module, "data") for module in range(4)])
     for index, train in enumerate(science.true_frames(hall, run)):
         exact = reference.textbook_photons(train, dark, gain, bad, ADU_PER_PHOTON)
-        # The offset and the product are each off by up to 0.6 ADU, and so is the chip's median.
+        # The offset and the product are each off by up to 0.6 ADU, and so is the common mode.
         off_by = np.abs(counts[:, index] - np.nan_to_num(exact).clip(0))
         assert off_by.max() <= 0.5 + 2.4 / ADU_PER_PHOTON
 
 
-@pytest.mark.parametrize("processing", ["offset", "photons"])
+@pytest.mark.parametrize("processing", ["raw", "offset", "photons"])
 def test_values_that_do_not_fit_are_counted(rig, tmp_path, processing):
     blocks = np.random.default_rng(2).integers(0, 65536, (7, 2, 3, 70, 66), np.uint16)
+    blocks[range(7), :, :, range(7), :5] = 65535
     for module in range(2):
         with h5py.File(tmp_path / f"in{module}.h5", "w") as file:
             file["data"] = blocks[:, module].reshape(-1, 70, 66)
@@ -95,9 +96,13 @@ def test_values_that_do_not_fit_are_counted(rig, tmp_path, processing):
     for index, train in enumerate(blocks[np.array(data.train_ids) % 7]):
         adu, saturated = reference.correct(train, constants, common_mode=True)
         difference = train.astype(int) - constants.offset
-        wrapped = np.sum(difference != difference.astype(np.int16))
-        expected.append(saturated if processing == "photons" else wrapped)
-        truth = reference.photons(adu, 66) if processing == "photons" else difference.astype("i2")
+        wrapped = (difference != difference.astype(np.int16)) & (processing == "offset")
+        expected.append(np.sum(saturated | wrapped))
+        truth = {
+            "raw": train,
+            "offset": difference.astype("i2"),
+            "photons": reference.photons(adu, 66, saturated),
+        }[processing]
         assert np.array_equal(stored(data, 1, "data")[index], truth[1])
     assert list(result(data, "clipped")) == expected and run["clipped"] == sum(expected) > 0
     assert "did not fit" in hall.cli("run", "show", run["run"], as_json=False).ok().out
@@ -177,7 +182,7 @@ def test_a_bad_retuning_changes_nothing(rig):
         (2, "an hour", "--hit", 1, "--from", 10**15),
     ]:
         reply = cli("tune", *words)
-        assert (reply.code, cause in reply.err) == (code, True), reply.text()
+        assert (reply.code, cause in reply.err) == (code, True), reply.text
     assert cli("tune").ok().one()["revision"] == 0
 
 

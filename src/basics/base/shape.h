@@ -24,6 +24,8 @@ inline constexpr std::uint32_t kMostTrainsPerFile = 16384;
 
 // Stands for a bad pixel in a corrected frame.
 inline constexpr std::int16_t kMaskedPixel = -32768;
+// Stands for a pixel whose photons could not be counted, because it saturated.
+inline constexpr std::uint16_t kUnknownCount = 65535;
 
 enum class Processing : std::uint8_t { raw, offset, photons };
 enum class Keep : std::uint8_t { all, hits };

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/beat.h"
 #include "base/ids.h"
 #include "base/shape.h"
 
@@ -42,6 +43,11 @@ struct Tuning {
   [[nodiscard]] bool is_hit(std::uint32_t lit, std::size_t pixels) const {
     return 100.0 * lit > hit_percent * static_cast<double>(pixels);
   }
+  // Whether it is a hit, or could be one if `unseen` more pixels were looked at.
+  [[nodiscard]] bool might_be_hit(std::uint32_t lit, std::size_t pixels, std::size_t unseen) const {
+    return 100.0 * static_cast<double>(lit + unseen) >
+           hit_percent * static_cast<double>(pixels + unseen);
+  }
   // Why it cannot be used. Empty if it can.
   [[nodiscard]] std::string flaw() const;
   bool operator==(const Tuning&) const = default;
@@ -49,6 +55,15 @@ struct Tuning {
 
 // `tunings` are oldest first. Before them, the defaults hold.
 const Tuning& tuning_at(std::span<const Tuning> tunings, TrainId train);
+
+// A tuning can be set for a train that is at most this far ahead.
+inline constexpr Duration kFurthestTuning = 1h;
+// So a tuning from a later train than this was made while train IDs were higher, as they are at a
+// higher train rate. It is in force already.
+inline TrainId tuning_horizon(const Beat& beat, TrainId now) {
+  return now + (kFurthestTuning + 1min) / beat.period + 1;
+}
+inline constexpr TrainId kNoHorizon{UINT64_MAX};
 
 // An attempt's ID names the tuning that it works with, so that every stored piece does too.
 inline AttemptId attempt_with(const Tuning& tuning, std::uint64_t random) {
@@ -61,7 +76,8 @@ inline bool was_made_with(AttemptId attempt, const Tuning& tuning) {
 // How ADU become photons. A run keeps the one that it started with.
 struct Conversion {
   double adu_per_photon = 66;
-  bool common_mode = true;  // Only `photons` runs subtract it.
+  bool common_mode = true;        // Only `photons` runs subtract it.
+  std::uint16_t ceiling_adu = 0;  // The detector's highest raw value, or 0 to go by the frames.
   bool operator==(const Conversion&) const = default;
 };
 
@@ -79,16 +95,19 @@ struct StageResult {
 
 std::string_view stage_state_name(StageResult::State state);
 
-// What a builder measured on one train, over all of its frames and the modules that are present.
+// What a builder measured on one train, over all of its frames.
 struct TrainResult {
   RunId dark_run{};  // Whose constants were used.
   std::uint32_t frames = 0;
   std::uint32_t hits = 0;
   double intensity = 0;         // Photons in lit pixels, as a mean over frames.
   std::vector<double> regions;  // The same, for each of the tuning's regions.
-  std::uint64_t clipped = 0;    // Values that did not fit the stored type.
+  std::uint64_t clipped = 0;    // Values at the detector's ceiling, or too large for an output.
   std::vector<StageResult> stages;
+  ModuleSet missing;  // Not measured: the train lacks them, or they have no constants.
 
+  // Without constants no frame is measured, and only `clipped` is known.
+  [[nodiscard]] bool is_measured() const { return frames != 0; }
   [[nodiscard]] double hit_rate() const { return frames == 0 ? 0 : 1.0 * hits / frames; }
   bool operator==(const TrainResult&) const = default;
 };

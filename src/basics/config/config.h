@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -71,7 +72,8 @@ struct ProcessingConfig {
   Conversion conversion;
   std::filesystem::path gain_file;  // Absolute once loaded. Empty: every gain is 1.
   std::string gain_dataset = "/gain";
-  std::vector<float> gain;  // (modules, rows, cols). Only storage nodes read it from the file.
+  // Reads that file as (modules, rows, cols), or throws. Set only on storage nodes that have one.
+  std::function<std::vector<float>()> read_gain;
   Duration stage_deadline = 500ms;
   std::vector<StageConfig> stages;
 };

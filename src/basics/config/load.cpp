@@ -117,6 +117,7 @@ void read_processing(Section& section, const fs::path& folder, Config& config) {
   conversion.adu_per_photon =
       section.number("adu_per_photon", 1, 32767).value_or(conversion.adu_per_photon);
   conversion.common_mode = section.flag("common_mode").value_or(conversion.common_mode);
+  conversion.ceiling_adu = section.whole("ceiling_adu", 1, UINT16_MAX).value_or(0);
   if (const auto file = section.path("gain_file")) {
     processing.gain_file = (folder / *file).lexically_normal();
   }

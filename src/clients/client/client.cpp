@@ -2,6 +2,8 @@
 
 #include <list>
 
+#include "catalog/dark_runs.h"
+#include "client/constants_control.h"
 #include "client/fetch.h"
 #include "client/ledger_feed.h"
 #include "client/retune.h"
@@ -62,14 +64,10 @@ Session::Step together(Session::Step one, Session::Step other) {
 }
 
 RunSummary summarise(const Session& session, RunId id) {
-  RunSummary summary{session.run(id)};
-  const RunSettings& settings = summary.run.settings;
-  if (settings.dark) {
-    summary.modules_without_dark = modules_without_dark(summary.run);
-  } else if (settings.needs_constants()) {
-    summary.modules_without_dark = modules_without_dark(*session.catalog().find(settings.dark_run));
-  }
-  return summary;
+  const Run& run = session.run(id);
+  const Run* dark = run.settings.dark ? &run : session.catalog().find(run.settings.dark_run);
+  if (dark == nullptr || !dark->has_constants()) return {run};
+  return {run, report_constants(session.catalog(), *dark)};
 }
 
 void require_sense(const RunRequest& request) {
@@ -101,7 +99,8 @@ Run Client::start_run(const RunRequest& request) const {
                            .keep = request.keep,
                            .recorded_devices = recording_fingerprint(config_.devices)};
   RunId started{};
-  call.perform({session.sync(kChangePatience), start_step(session, start, started)});
+  call.perform({session.sync(kChangePatience), await_constants_step(session, start),
+                start_step(session, start, started)});
   return session.run(started);
 }
 
@@ -112,6 +111,23 @@ std::optional<Run> Client::stop_run() const {
   call.perform({session.sync(kChangePatience), stop_step(session, stopped),
                 session.catch_up(kReadPatience)});
   return stopped == RunId{} ? std::nullopt : std::optional(session.run(stopped));
+}
+
+std::optional<ConstantsReport> Client::constants() const {
+  Call call(config_, watcher_);
+  call.perform({call.session.sync(kReadPatience)});
+  const Catalog& catalog = call.session.catalog();
+  const Run* dark = dark_in_use(catalog, config_.detector.shape);
+  return dark == nullptr ? std::nullopt : std::optional(report_constants(catalog, *dark));
+}
+
+ConstantsReport Client::use_constants(RunId dark_run) const {
+  require_operator(config_);
+  Call call(config_, watcher_);
+  Session& session = call.session;
+  call.perform({session.sync(kChangePatience), use_constants_step(session, dark_run),
+                constants_in_use_step(session, dark_run)});
+  return report_constants(session.catalog(), session.run(dark_run));
 }
 
 Tuning Client::tuning() const {

@@ -40,6 +40,7 @@ class Client {
   explicit Client(Config config, Watcher watcher = {})
       : config_(std::move(config)), watcher_(std::move(watcher)) {}
 
+  // Waits first for the constants of a dark run that has just ended, if the run would use them.
   [[nodiscard]] Run start_run(const RunRequest& request) const;
   // Ends the triggers of the run that has some to come, if there is one.
   [[nodiscard]] std::optional<Run> stop_run() const;
@@ -51,6 +52,12 @@ class Client {
   [[nodiscard]] RunSummary wait(RunId run) const;
   // Refused until the run has finished. Constants stay for as long as another run needs them.
   void delete_run(RunId run) const;
+
+  // The constants that new runs get, if there are any.
+  [[nodiscard]] std::optional<ConstantsReport> constants() const;
+  // Puts this dark run's constants in use, also if they are poor or old. Returns when the builders
+  // have them.
+  [[nodiscard]] ConstantsReport use_constants(RunId dark_run) const;
 
   // The newest, which may not have begun yet.
   [[nodiscard]] Tuning tuning() const;

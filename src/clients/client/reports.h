@@ -10,10 +10,19 @@
 
 namespace trainline {
 
+// Of the constants that a run applies, or that a dark run gives.
+struct ConstantsReport {
+  RunId dark_run{};
+  bool in_use = false;                  // New runs get them.
+  std::string why_unused;               // Empty if they are in use, or were and have been replaced.
+  std::vector<std::string> weaknesses;  // Clauses, such as "it has only 2 trains".
+  ModuleSet missing;                    // The modules that the dark run lacks.
+  std::uint32_t gain_crc = 0;           // Of the gain file's values, or 0 if there was none.
+};
+
 struct RunSummary {
   Run run;
-  // Those that get zero offsets, because the run's dark run (or itself, if dark) lacks them.
-  ModuleSet modules_without_dark;
+  std::optional<ConstantsReport> constants;
 };
 
 struct FetchReport {

@@ -12,8 +12,6 @@ using Kind = ClientError::Kind;
 
 // Builders usually hear of the change within this, and so repeat no work.
 constexpr Duration kNotice = 500ms;
-// Later changes must wait for one that is pending.
-constexpr Duration kFurthestAhead = 1h;
 
 void apply(const RetuneRequest& request, const Shape& shape, Tuning& tuning) {
   tuning.lit_photons = request.lit_photons.value_or(tuning.lit_photons);
@@ -52,11 +50,13 @@ class Retuning {
     if (proposer_.has_begun() && catalog.tuning_at(made_.from) == made_) return true;
     // A proposal is replaced only once the catalog can no longer accept it.
     if (!proposer_.has_begun() || catalog.newest_tuning().revision >= made_.revision ||
-        made_.from < catalog.retunable_from()) {
+        made_.from < catalog.retunable_from(horizon_)) {
       draft(catalog);
     }
     deadline_.enforce();
-    proposer_.pursue({Retune{made_}});
+    // A run from before train IDs were lowered is still closing, which takes a few seconds.
+    if (made_.from > horizon_) return false;
+    proposer_.pursue({Retune{made_, horizon_}});
     return false;
   }
 
@@ -64,7 +64,9 @@ class Retuning {
   void draft(const Catalog& catalog) {
     const DetectorConfig& detector = session_.config().detector;
     const WallTime now = session_.host().wall();
-    const TrainId earliest = std::max(catalog.retunable_from(), detector.beat.train_at(now) + 1);
+    horizon_ = tuning_horizon(detector.beat, detector.beat.train_at(now));
+    const TrainId earliest =
+        std::max(catalog.retunable_from(horizon_), detector.beat.train_at(now) + 1);
     made_ = catalog.newest_tuning();
     apply(request_, detector.shape, made_);
     ++made_.revision;
@@ -74,7 +76,7 @@ class Retuning {
                         fmt::format("it is too late for train {}; the earliest is now {}",
                                     raw(made_.from), raw(earliest)));
     }
-    if (request_.from && made_.from > detector.beat.train_at(now + kFurthestAhead)) {
+    if (request_.from && made_.from > detector.beat.train_at(now + kFurthestTuning)) {
       throw ClientError(Kind::bad_request,
                         fmt::format("train {} is more than an hour away", raw(made_.from)));
     }
@@ -83,6 +85,7 @@ class Retuning {
   Session& session_;
   RetuneRequest request_;
   Tuning& made_;
+  TrainId horizon_{};
   Proposer proposer_;
   Deadline deadline_;
 };

@@ -44,15 +44,6 @@ std::uint32_t decided_ranges(const Run& run) {
   return run.newest_decided < run.first ? 0 : run.range_of(run.newest_decided).index + 1;
 }
 
-ModuleSet modules_without_dark(const Run& dark) {
-  ModuleSet modules;
-  for (unsigned module = 0; module < dark.constants.size(); ++module) {
-    const ModuleConstants& constants = dark.constants[module];
-    if (constants.digest.size != 0 && constants.dark_trains == 0) modules.insert(module);
-  }
-  return modules;
-}
-
 std::string trains_of(const Run& run, std::uint32_t range) {
   return fmt::format("trains {} to {}", raw(run.range_first(range)), raw(run.range_last(range)));
 }

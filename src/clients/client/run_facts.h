@@ -24,8 +24,6 @@ Keep keep_named(std::string_view name);
 std::optional<std::uint64_t> train_count(const Run& run);
 // How many ranges there are up to the run's newest verdict.
 std::uint32_t decided_ranges(const Run& run);
-// The modules for which a dark run had no frames, and so gives zero offsets.
-ModuleSet modules_without_dark(const Run& dark);
 
 // "trains 100 to 355"
 std::string trains_of(const Run& run, std::uint32_t range);

@@ -34,6 +34,7 @@ Json result_json(const TrainResult& result, const Tuning& tuning) {
           {"intensity", result.intensity},
           {"regions", regions},
           {"clipped", result.clipped},
+          {"missing_modules", result.missing.members()},
           {"stages", stages}};
 }
 

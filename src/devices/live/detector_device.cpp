@@ -17,6 +17,7 @@ constexpr Duration kPatience = 5s;  // For a measurement's next train.
 
 std::string values_property(const std::string& stage) { return "stage_" + stage; }
 std::string state_property(const std::string& stage) { return "outcome_" + stage; }
+std::string listed(ModuleSet modules) { return fmt::to_string(fmt::join(modules.members(), ",")); }
 
 // The feed runs on a thread of its own, and hands each train to the driver as a job.
 class Detector : public Driver {
@@ -33,8 +34,8 @@ class Detector : public Driver {
   }
   ~Detector() override { host_.stop(); }
 
-  Progress write(std::string_view /*alignment*/, const Value& value) override {
-    aligning_ = std::get<bool>(value);
+  Progress write(std::string_view property, const Value& value) override {
+    if (property == "alignment") aligning_ = std::get<bool>(value);
     state_wishes();
     return Progress::finished;
   }
@@ -58,6 +59,8 @@ class Detector : public Driver {
     double frames = 0;
     double hits = 0;
     double photons = 0;
+    ModuleSet missing;      // From the trains that were averaged.
+    ModuleSet passed_over;  // From the trains since the last of those.
   };
 
   void take(const LiveTrain& train, bool newest) {
@@ -65,10 +68,17 @@ class Detector : public Driver {
     if (newest) show(train, *train.result);
     if (!measurement_ || train.train <= measurement_->after) return;
     Measurement& sums = *measurement_;
+    if (!train.result->missing.empty() && device_.value("allowMissingModules") != Value(true)) {
+      sums.passed_over = sums.passed_over | train.result->missing;
+      return;
+    }
+    sums.passed_over = {};
+    sums.missing = sums.missing | train.result->missing;
     sums.frames += train.result->frames;
     sums.hits += train.result->hits;
     sums.photons += train.result->intensity * train.result->frames;
     if (++sums.trains < sums.wanted) return expect_train();
+    publish_change("meanMissingModules", listed(sums.missing));
     device_.publish("meanHitRate", sums.hits / sums.frames);
     device_.publish("meanIntensity", sums.photons / sums.frames);
     end({});
@@ -82,6 +92,7 @@ class Detector : public Driver {
     publish_change("tuning", std::int64_t{train.tuning.revision});
     publish_change("regionNames", fmt::to_string(fmt::join(names, ",")));
     publish_change("frames", std::int64_t{result.frames});
+    publish_change("missingModules", listed(result.missing));
     publish_change("clipped", static_cast<std::int64_t>(result.clipped));
     device_.publish("hits", std::int64_t{result.hits});
     device_.publish("hitRate", result.hit_rate());
@@ -103,7 +114,13 @@ class Detector : public Driver {
 
   void expect_train() {
     device_.after(kPatience + config_->detector.beat.period, [this, turn = ++turn_] {
-      if (turn == turn_) end("no results come: they need a dark run, a builder and a front-end");
+      if (turn != turn_ || !measurement_) return;
+      const ModuleSet missing = measurement_->passed_over;
+      end(missing.empty()
+              ? "no results come: they need a dark run, a builder and a front-end"
+              : fmt::format("the results lack module {}; to measure with the other modules, set "
+                            "allowMissingModules",
+                            listed(missing)));
     });
   }
 
@@ -136,25 +153,32 @@ Schema schema_for(const Config& config) {
   };
   Schema schema{
       .help = "What the builders measured on the newest train.",
-      .properties = {shown("trainId", Type::integer,
-                           "The train that the other values are of. It changes last."),
-                     shown("runNumber", Type::integer, "0 between runs."),
-                     shown("frames", Type::integer, "How many were looked at."),
-                     shown("hits", Type::integer, "How many frames are hits."),
-                     shown("hitRate", Type::number, "Hits over frames."),
-                     shown("intensity", Type::number, "In the lit pixels of a mean frame.",
-                           "photons"),
-                     shown("regions", Type::numbers, "The intensity in each region.", "photons"),
-                     shown("regionNames", Type::text, "Separated by commas."),
-                     shown("clipped", Type::integer, "Values that do not fit the stored type."),
-                     shown("tuning", Type::integer, "The revision of the thresholds and regions."),
-                     shown("meanHitRate", Type::number, "Over the trains of the last `measure`."),
-                     shown("meanIntensity", Type::number, "Over the trains of the last `measure`.",
-                           "photons"),
-                     {.name = "alignment",
-                      .type = Type::boolean,
-                      .access = Access::target,
-                      .help = "Keeps the results coming between runs."}},
+      .properties =
+          {shown("trainId", Type::integer,
+                 "The train that the other values are of. It changes last."),
+           shown("runNumber", Type::integer, "0 between runs."),
+           shown("frames", Type::integer, "How many were looked at."),
+           shown("hits", Type::integer, "How many frames are hits."),
+           shown("hitRate", Type::number, "Hits over frames."),
+           shown("intensity", Type::number, "In the lit pixels of a mean frame.", "photons"),
+           shown("regions", Type::numbers, "The intensity in each region.", "photons"),
+           shown("regionNames", Type::text, "Separated by commas."),
+           shown("clipped", Type::integer, "Values that saturated."),
+           shown("missingModules", Type::text, "Those that the results lack, separated by commas."),
+           shown("tuning", Type::integer, "The revision of the thresholds and regions."),
+           shown("meanHitRate", Type::number, "Over the trains of the last `measure`."),
+           shown("meanIntensity", Type::number, "Over the trains of the last `measure`.",
+                 "photons"),
+           shown("meanMissingModules", Type::text, "Those that the last `measure` lacks."),
+           {.name = "allowMissingModules",
+            .type = Type::boolean,
+            .access = Access::setting,
+            .initial = false,
+            .help = "Lets `measure` average results that lack modules."},
+           {.name = "alignment",
+            .type = Type::boolean,
+            .access = Access::target,
+            .help = "Keeps the results coming between runs."}},
       .commands = {{.name = "measure",
                     .arguments = {{.name = "trains", .type = Type::integer, .limits = {1, 1e6}}},
                     .help = "Averages trains that are triggered from now on, also between runs."},

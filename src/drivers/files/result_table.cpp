@@ -16,6 +16,8 @@ using hdf5::write_array;
 
 constexpr double kUnknown = std::numeric_limits<double>::quiet_NaN();
 
+bool is_measured(const Verdict& verdict) { return verdict.result && verdict.result->is_measured(); }
+
 template <class Pick>
 void write_column(hid_t group, const char* name, const LedgerBlock& verdicts, Pick pick) {
   std::vector<std::invoke_result_t<Pick, const Verdict&>> column;
@@ -79,20 +81,25 @@ void write_results(hid_t group, const Run& run, const LedgerBlock& verdicts) {
     write_column(group, name, verdicts, pick);
   };
   const auto measured = [&](const char* name, auto field, auto unknown) {
-    column(name,
-           [&](const Verdict& it) { return it.result ? std::invoke(field, *it.result) : unknown; });
+    column(name, [&](const Verdict& it) {
+      return is_measured(it) ? std::invoke(field, *it.result) : unknown;
+    });
   };
   const auto tuned = [&](const char* name, auto field) {
     column(name, [&](const Verdict& it) { return run.tuning_of(it).*field; });
   };
   column("trainId", [](const Verdict& it) { return raw(it.train); });
-  column("known", [](const Verdict& it) -> std::uint8_t { return it.result ? 1 : 0; });
+  column("known", [](const Verdict& it) -> std::uint8_t { return is_measured(it) ? 1 : 0; });
+  column("missingModules", [&](const Verdict& it) {
+    const ModuleSet measured = is_measured(it) ? it.present() - it.result->missing : ModuleSet{};
+    return (ModuleSet::first(run.settings.shape.modules) - measured).bits;
+  });
   measured(
       "darkRun", [](const TrainResult& it) { return raw(it.dark_run); }, 0U);
   measured("hits", &TrainResult::hits, 0U);
   measured("hitRate", &TrainResult::hit_rate, kUnknown);
   measured("intensity", &TrainResult::intensity, kUnknown);
-  measured("clipped", &TrainResult::clipped, std::uint64_t{0});
+  column("clipped", [](const Verdict& it) { return it.result ? it.result->clipped : 0; });
   tuned("tuning", &Tuning::revision);
   tuned("litPhotons", &Tuning::lit_photons);
   tuned("hitPercent", &Tuning::hit_percent);

@@ -4,8 +4,10 @@
 #include <fstream>
 
 #include "cli/client_command.h"
+#include "client/run_facts.h"
 #include "client/status.h"
 #include "client/tuning_json.h"
+#include "files/part_file.h"
 #include "live/live_feed.h"
 #include "net/socket_host.h"
 
@@ -51,6 +53,7 @@ void print_text(const LiveTrain& train) {
   for (const StageResult& stage : result.stages) {
     text += fmt::format("  {}: {}", stage.name, stage_state_name(stage.state));
   }
+  if (!result.missing.empty()) text += fmt::format("  WITHOUT {}", modules_text(result.missing));
   if (result.clipped != 0) text += fmt::format("  {} values clipped", result.clipped);
   fmt::print("{}\n", text);
 }
@@ -62,10 +65,14 @@ void save_image(const std::filesystem::path& path, const LiveFrames& frames, con
   const std::string header =
       fmt::format("{{'descr': '<f4', 'fortran_order': False, 'shape': ({}, {}, {})}}",
                   shape.modules, shape.rows, shape.cols);
-  std::ofstream file(path, std::ios::binary);
+  // A failure must leave an earlier image alone. A pipe or a device cannot be replaced.
+  std::optional<PartFile> part;
+  if (!exists(path) || is_regular_file(path)) part.emplace(weakly_canonical(absolute(path)));
+  std::ofstream file(part ? part->disk().path() : path, std::ios::binary);
   file << kPrefix << fmt::format("{:<117}\n", header);
   file.write(reinterpret_cast<const char*>(pixels.data()), std::ssize(pixels) * 4);
   if (!file.flush()) throw std::runtime_error(fmt::format("cannot write {}", path.string()));
+  if (part) part->finish();
 }
 
 Exit live(const Invocation& in, const Options& options) {

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "catalog/end_cause.h"
+#include "cli/constants_text.h"
 #include "cli/terminal.h"
 #include "client/run_facts.h"
 #include "client/tuning_json.h"
@@ -106,11 +107,12 @@ std::vector<std::string> warnings(const RunSummary& summary) {
                                 device, trains));
   }
   if (run.harvest.clipped != 0) {
-    lines.push_back(fmt::format("{} did not fit the stored type, and {}.",
-                                count_text(run.harvest.clipped, "value"),
-                                run.settings.processing == Processing::offset
-                                    ? "wrapped around, which adding the offset undoes"
-                                    : "saturated"));
+    lines.push_back(fmt::format(
+        "{} reached the detector's ceiling or did not fit 16 bits. {}",
+        count_text(run.harvest.clipped, "value"),
+        run.settings.processing == Processing::photons
+            ? fmt::format("Their counts are unknown, and are stored as {}.", kUnknownCount)
+            : "They are stored without loss, but results may understate them."));
   }
   if (run.filtered_by_older_tuning != 0) {
     lines.push_back(
@@ -121,12 +123,14 @@ std::vector<std::string> warnings(const RunSummary& summary) {
     lines.push_back(
         fmt::format("Stage {} has no result for {}.", stage, count_text(trains, "train")));
   }
-  if (!summary.modules_without_dark.empty()) {
-    lines.push_back(
-        fmt::format("Dark run {} has no frames of {}, so the offsets there are zero, and no pixel "
-                    "counts as good.",
-                    raw(run.settings.dark ? run.id : run.settings.dark_run),
-                    modules_text(summary.modules_without_dark)));
+  if (const std::uint64_t partial = run.tally.partial; partial != 0 && run.harvest.frames != 0) {
+    lines.push_back(fmt::format(
+        "The hits and intensities of {} are of fewer modules.{}", count_text(partial, "train"),
+        run.settings.keep == Keep::hits ? " Every frame that might be a hit was kept." : ""));
+  }
+  if (summary.constants) {
+    std::ranges::copy(constants_warnings(*summary.constants, run.settings.dark),
+                      std::back_inserter(lines));
   }
   return lines;
 }
@@ -150,7 +154,8 @@ Json summary_json(const RunSummary& summary) {
   object["stage_misses"] = run.harvest.stage_misses;
   for (const Tuning& tuning : tunings_used(run)) object["tunings"].push_back(tuning_json(tuning));
   object["missing_by_module"] = run.missing_by_module;
-  object["modules_without_dark"] = summary.modules_without_dark.members();
+  object["modules_without_dark"] = summary.constants.value_or(ConstantsReport{}).missing.members();
+  object["constants"] = summary.constants ? constants_json(*summary.constants) : Json();
   object["warnings"] = warnings(summary);
   return object;
 }
@@ -179,7 +184,7 @@ std::string summary_text(const RunSummary& summary) {
                            bytes_text(raw_bytes(run)), raw_bytes(run) / stored,
                            run.settings.redundancy ? "plus parity" : "with no redundancy")});
   }
-  if (run.has_constants()) add_field(text, "Constants", {"stored"});
+  if (summary.constants) add_field(text, "Constants", {constants_text(*summary.constants)});
   add_field(text, "Warning", warnings(summary));
   return text;
 }

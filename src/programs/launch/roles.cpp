@@ -166,7 +166,9 @@ void serve_role(const Config& config, NodeId self) {
     case Role::storage: {
       DiskShelf shelf(config.node_dir(self));
       Config with_gain = config;
-      with_gain.processing.gain = read_gain_file(config);
+      if (!config.processing.gain_file.empty()) {
+        with_gain.processing.read_gain = [&config] { return read_gain_file(config); };
+      }
       SocketHost host(with_gain, self);
       serve(host, Storage(host, host.config(), shelf));
       break;

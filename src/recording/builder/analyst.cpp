@@ -9,10 +9,11 @@ std::unique_ptr<Assembly> Analyst::begin(const Run& run, TrainId train) const {
 std::unique_ptr<Assembly> Analyst::begin_sample(TrainId train, unsigned frames) const {
   const RunSettings settings{.shape = config_.detector.shape,
                              .conversion = config_.processing.conversion};
-  return begin({{{}, train}, settings, catalog_.tuning_at(train), frames});
+  const Tuning& tuning = catalog_.tuning_at(train, tuning_horizon(config_.detector.beat, train));
+  return begin({{{}, train}, settings, tuning, frames});
 }
 
-// Raw frames are stored without constants, but are measured with the newest ones at hand.
+// Raw frames are stored without constants, but are measured with those that are in use.
 std::unique_ptr<Assembly> Analyst::begin(Recipe recipe) const {
   const RunSettings& settings = recipe.settings;
   const RunId dark = settings.needs_constants() ? settings.dark_run : constants_.newest_loaded();
@@ -30,11 +31,17 @@ std::shared_ptr<const Findings> Analyst::conclude(Assembly& assembly, ModuleSet 
   for (const unsigned module : present.members()) {
     train->pieces[module] = assembly.piece(module).bytes();
   }
-  auto findings = std::make_shared<Findings>(Findings{true, {}, train->live.hits});
+  auto findings =
+      std::make_shared<Findings>(Findings{true, {}, assembly.possible_hits(train->live)});
+  if (const std::uint64_t clipped = assembly.clipped(present); clipped != 0) {
+    findings->result = TrainResult{.clipped = clipped};  // All that is known without constants.
+  }
   const auto finish = [this, train, findings](std::vector<StageResult> stages) {
-    if (train->live.result) train->live.result->stages = std::move(stages);
+    if (train->live.result) {
+      train->live.result->stages = std::move(stages);
+      findings->result = train->live.result;
+    }
     findings->pending = false;
-    findings->result = train->live.result;
     desk_.publish(train);
   };
   if (Bytes corrected = assembly.take_corrected(); !corrected.empty()) {

@@ -14,7 +14,7 @@ namespace trainline {
 struct Findings {
   bool pending = false;  // Stages are still at work.
   std::optional<TrainResult> result;
-  std::vector<std::uint32_t> hits;
+  std::vector<std::uint32_t> hits;  // And frames that missing modules could have made hits.
 };
 
 // Decides how each train is processed, and takes what comes of it through the stages to viewers.

@@ -2,12 +2,29 @@
 
 #include <limits>
 
+#include "processing/ceiling.h"
+#include "processing/constants.h"
+
 namespace trainline {
+
+ModuleSet Recipe::calibrated() const {
+  ModuleSet modules;
+  for (unsigned module = 0; module < constants.size(); ++module) {
+    if (has_dark_frames(settings.shape, constants[module].bytes)) modules.insert(module);
+  }
+  return modules;
+}
+
+ModuleSet Recipe::unstorable() const {
+  if (settings.processing != Processing::photons) return {};
+  return ModuleSet::first(settings.shape.modules) - calibrated();
+}
 
 Assembly::Assembly(Recipe recipe, Bytes corrected)
     : recipe_(std::move(recipe)), shape_(recipe_.settings.shape), corrected_(std::move(corrected)) {
   const Processing processing = recipe_.settings.processing;
   if (processing == Processing::photons) photons_.resize(shape_.frame_pixels());
+  const ModuleSet calibrated = recipe_.calibrated();
   modules_.reserve(shape_.modules);
   for (unsigned module = 0; module < shape_.modules; ++module) {
     const Piece applied = processing == Processing::raw ? Piece{} : recipe_.constants.at(module);
@@ -15,6 +32,7 @@ Assembly::Assembly(Recipe recipe, Bytes corrected)
     modules_.push_back({PieceWriter(shape_, offsets, applied.info.digest.crc)});
     if (!photons_.empty()) modules_.back().writer.record_constants(applied.info.digest.crc);
     if (!recipe_.constants.empty()) modules_.back().corrector = recipe_.corrector(module);
+    modules_.back().calibrated = calibrated.contains(module);
   }
 }
 
@@ -37,6 +55,11 @@ void Assembly::add_frame(unsigned module, std::span<const std::byte> frame) {
     state.adu += sums.adu;
     for (std::size_t i = 0; i < sums.regions.size(); ++i) state.regions[i] += sums.regions[i];
   }
+  if (!state.calibrated) {
+    const std::uint16_t highest = highest_in(best_simd_path(), frame);
+    const std::uint16_t ceiling = ceiling_for(recipe_.settings.conversion.ceiling_adu, highest);
+    if (highest >= ceiling) state.clipped += count_at_ceiling(best_simd_path(), frame, ceiling);
+  }
   if (!photons_.empty()) state.writer.add_frame(std::as_bytes(std::span(photons_)));
   ++state.frames;
   if (is_whole(module)) state.writer.finish();
@@ -52,32 +75,51 @@ LiveTrain Assembly::measure(ModuleSet present) const {
                  .adu_per_photon = recipe_.settings.conversion.adu_per_photon};
   if (recipe_.constants.empty()) return live;
 
+  const ModuleSet measured = present & recipe_.calibrated();
   TrainResult result{.dark_run = recipe_.constants.front().info.key.range.run,
-                     .frames = live.frames};
+                     .frames = live.frames,
+                     .clipped = clipped(present),
+                     .missing = ModuleSet::first(shape_.modules) - measured};
   const auto mean_photons = [&](std::uint64_t adu) {
     return static_cast<double>(adu) / live.adu_per_photon / live.frames;
   };
   live.lit.resize(live.frames);
-  for (const unsigned module : present.members()) {
+  for (const unsigned module : measured.members()) {
     const Module& state = modules_[module];
     for (unsigned frame = 0; frame < live.frames; ++frame) live.lit[frame] += state.lit[frame];
-    result.clipped += state.clipped;
     result.intensity += mean_photons(state.adu);
   }
   for (std::size_t i = 0; i < tuning.regions.size(); ++i) {
     const Region& region = tuning.regions[i];
-    result.regions.push_back(region.fits(shape_) && present.contains(region.module)
+    result.regions.push_back(region.fits(shape_) && measured.contains(region.module)
                                  ? mean_photons(modules_[region.module].regions[i])
                                  : std::numeric_limits<double>::quiet_NaN());
   }
   for (unsigned frame = 0; frame < live.frames; ++frame) {
-    if (tuning.is_hit(live.lit[frame], present.size() * shape_.frame_pixels())) {
+    if (tuning.is_hit(live.lit[frame], measured.size() * shape_.frame_pixels())) {
       live.hits.push_back(frame);
     }
   }
   result.hits = live.hits.size();
   live.result = std::move(result);
   return live;
+}
+
+std::uint64_t Assembly::clipped(ModuleSet present) const {
+  std::uint64_t count = 0;
+  for (const unsigned module : present.members()) count += modules_[module].clipped;
+  return count;
+}
+
+std::vector<std::uint32_t> Assembly::possible_hits(const LiveTrain& live) const {
+  if (!live.result) return {};
+  const std::size_t unseen = live.result->missing.size() * shape_.frame_pixels();
+  const std::size_t seen = shape_.modules * shape_.frame_pixels() - unseen;
+  std::vector<std::uint32_t> positions;
+  for (unsigned frame = 0; frame < live.frames; ++frame) {
+    if (live.tuning.might_be_hit(live.lit[frame], seen, unseen)) positions.push_back(frame);
+  }
+  return positions;
 }
 
 void Assembly::keep_only(ModuleSet present, std::span<const std::uint32_t> positions) {

@@ -18,6 +18,10 @@ struct Recipe {
   unsigned frames = 0;           // Fewer than a train has, between runs.
   std::vector<Piece> constants;  // By module. With none, nothing is corrected or measured.
 
+  // The modules whose frames can be corrected and measured.
+  [[nodiscard]] ModuleSet calibrated() const;
+  // Those that the train must do without, because their photons cannot be counted.
+  [[nodiscard]] ModuleSet unstorable() const;
   [[nodiscard]] Corrector corrector(unsigned module) const {
     return {settings.shape,      module, constants[module].bytes, settings.processing,
             settings.conversion, tuning};
@@ -40,6 +44,10 @@ class Assembly {
 
   // What these modules, which are whole, show together.
   [[nodiscard]] LiveTrain measure(ModuleSet present) const;
+  // Their values at the detector's ceiling, or too large for an output. This needs no constants.
+  [[nodiscard]] std::uint64_t clipped(ModuleSet present) const;
+  // The train's hits, and the frames that could be hits if all modules had been measured.
+  [[nodiscard]] std::vector<std::uint32_t> possible_hits(const LiveTrain& live) const;
   void keep_only(ModuleSet present, std::span<const std::uint32_t> positions);
   Bytes take_corrected() { return std::exchange(corrected_, {}); }
 
@@ -47,6 +55,7 @@ class Assembly {
   struct Module {
     PieceWriter writer;
     std::optional<Corrector> corrector;
+    bool calibrated = false;
     unsigned frames = 0;
     std::vector<std::uint32_t> lit;  // By frame.
     std::uint64_t clipped = 0;

@@ -4,6 +4,8 @@
 #include <ranges>
 #include <set>
 
+#include "catalog/dark_runs.h"
+
 namespace trainline {
 namespace {
 
@@ -13,7 +15,9 @@ constexpr Duration kRetryAfter = 30ms;
 
 void ConstantsLoader::on_tick() {
   std::set<RunId> wanted;
-  if (const Run* dark = catalog_.newest_dark(shape_)) wanted.insert(dark->id);
+  const Run* in_use = dark_in_use(catalog_, shape_);
+  in_use_ = in_use == nullptr ? RunId{} : in_use->id;
+  if (in_use != nullptr) wanted.insert(in_use_);
   for (const RunId run : catalog_.open_runs()) {
     const RunSettings& settings = catalog_.find(run)->settings;
     if (settings.needs_constants() && settings.shape == shape_) {
@@ -35,13 +39,6 @@ const std::vector<Piece>* ConstantsLoader::find(RunId dark_run) const {
   return found != sets_.end() && found->second.loaded.size() == shape_.modules
              ? &found->second.modules
              : nullptr;
-}
-
-RunId ConstantsLoader::newest_loaded() const {
-  for (const RunId dark : sets_ | std::views::reverse | std::views::keys) {
-    if (find(dark) != nullptr) return dark;
-  }
-  return {};
 }
 
 void ConstantsLoader::load_next() {

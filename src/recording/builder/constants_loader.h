@@ -9,7 +9,7 @@
 
 namespace trainline {
 
-// Keeps loaded the constants of the newest dark run, and of every run that is still open.
+// Keeps loaded the constants of the dark run in use, and of every run that is still open.
 class ConstantsLoader {
  public:
   ConstantsLoader(Host& host, const Catalog& catalog, RangeReader& reader, ConstantsCache& cache,
@@ -23,7 +23,8 @@ class ConstantsLoader {
 
   // By module. Null until all are loaded.
   [[nodiscard]] const std::vector<Piece>* find(RunId dark_run) const;
-  [[nodiscard]] RunId newest_loaded() const;
+  // The dark run in use, once its constants are loaded.
+  [[nodiscard]] RunId newest_loaded() const { return find(in_use_) == nullptr ? RunId{} : in_use_; }
 
  private:
   struct Set {
@@ -42,6 +43,7 @@ class ConstantsLoader {
   ConstantsCache& cache_;
   Shape shape_;
   std::map<RunId, Set> sets_;
+  RunId in_use_{};
   unsigned turn_ = host_.self().index;  // Builders on one host start at different modules.
   bool busy_ = false;
   Instant resume_at_{};

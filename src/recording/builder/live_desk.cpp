@@ -28,7 +28,9 @@ void render_frame(const Recipe& recipe, unsigned module, unsigned position,
   const Bytes& constants = recipe.constants[module].bytes;
   const PixelMaps maps = pixel_maps_in(settings.shape, constants);
   if (settings.processing == Processing::photons) {
-    std::ranges::copy(stored, out.begin());
+    std::ranges::transform(stored, out.begin(), [](std::uint16_t count) {
+      return count == kUnknownCount ? kNoValue : static_cast<float>(count);
+    });
   } else {
     const auto offsets = offsets_in(settings.shape, constants).subspan(position * out.size());
     const bool subtracted = settings.processing == Processing::offset;

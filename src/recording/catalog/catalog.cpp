@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/archive.h"
+#include "catalog/dark_runs.h"
 #include "catalog/format.h"
 #include "catalog/format2.h"
 #include "catalog/layout.h"
@@ -149,12 +150,7 @@ bool Catalog::is_closed(TrainKey key) const {
   return !run->contains(key.train) || run->has_verdict(key.train);
 }
 
-const Run* Catalog::newest_dark(const Shape& shape) const {
-  for (const Run& run : state_.runs | std::views::reverse | std::views::values) {
-    if (!run.deleted && run.settings.shape == shape && run.has_constants()) return &run;
-  }
-  return nullptr;
-}
+const Run* Catalog::newest_dark(const Shape& shape) const { return dark_in_use(*this, shape); }
 
 Run* Catalog::live_run(RunId run) {
   const auto found = state_.runs.find(run);
@@ -194,6 +190,7 @@ bool Catalog::execute(const StartRun& command) {
          .newest_decided = command.first - 1};
   run.unread = command.first;
   run.uid = run_uid(run.id, run.request, run.first);
+  forget_tunings_beyond(command.horizon);
   run.tunings = {tuning_at(run.first)};
   std::ranges::copy_if(state_.tunings, std::back_inserter(run.tunings), [&](const Tuning& it) {
     return it.from > run.first && run.contains(it.from);
@@ -325,8 +322,20 @@ bool Catalog::execute(const RecordReadings& command) {
   return true;
 }
 
-TrainId Catalog::retunable_from() const {
-  TrainId newest = newest_tuning().from;
+const Tuning& Catalog::tuning_at(TrainId train, TrainId horizon) const {
+  const Tuning& newest = newest_tuning();
+  return newest.from > horizon ? newest : trainline::tuning_at(state_.tunings, train);
+}
+
+// After train IDs have been lowered, only the newest tuning matters, and it holds for every train.
+void Catalog::forget_tunings_beyond(TrainId horizon) {
+  if (newest_tuning().from <= horizon) return;
+  state_.tunings.erase(state_.tunings.begin(), std::prev(state_.tunings.end()));
+  state_.tunings.front().from = {};
+}
+
+TrainId Catalog::retunable_from(TrainId horizon) const {
+  TrainId newest = newest_tuning().from > horizon ? TrainId{} : newest_tuning().from;
   for (const RunId run : open_runs_) {
     if (find(run)->tally.total() != 0) newest = std::max(newest, find(run)->newest_decided);
   }
@@ -335,16 +344,26 @@ TrainId Catalog::retunable_from() const {
 
 bool Catalog::execute(const Retune& command) {
   const Tuning& tuning = command.tuning;
-  if (tuning.revision != newest_tuning().revision + 1 || tuning.from < retunable_from() ||
-      !tuning.flaw().empty()) {
+  if (tuning.revision != newest_tuning().revision + 1 ||
+      tuning.from < retunable_from(command.horizon) || !tuning.flaw().empty()) {
     return false;
   }
+  forget_tunings_beyond(command.horizon);
   if (state_.tunings.size() == kMostTunings) state_.tunings.erase(state_.tunings.begin());
   state_.tunings.push_back(tuning);
   for (const RunId id : open_runs_) {
     Run& run = state_.runs.at(id);
     if (!run.last || tuning.from <= *run.last) run.tunings.push_back(tuning);
   }
+  return true;
+}
+
+bool Catalog::execute(const UseConstants& command) {
+  Run* run = live_run(command.run);
+  if (run == nullptr || command.choice != next_choice(*this) || !why_unusable(*run).empty()) {
+    return false;
+  }
+  run->choice = {command.choice, state_.newest_run};
   return true;
 }
 

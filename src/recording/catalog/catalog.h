@@ -52,12 +52,12 @@ class Catalog {
   // The runs that have a train without a verdict, or no last train yet.
   [[nodiscard]] const std::set<RunId>& open_runs() const { return open_runs_; }
 
-  [[nodiscard]] const Tuning& tuning_at(TrainId train) const {
-    return trainline::tuning_at(state_.tunings, train);
+  [[nodiscard]] const Tuning& tuning_at(TrainId train, TrainId horizon = kNoHorizon) const;
+  [[nodiscard]] const Tuning& newest_tuning() const {
+    return trainline::tuning_at(state_.tunings, kNoHorizon);
   }
-  [[nodiscard]] const Tuning& newest_tuning() const { return tuning_at(TrainId{UINT64_MAX}); }
   // The first train from which a Retune can still take effect.
-  [[nodiscard]] TrainId retunable_from() const;
+  [[nodiscard]] TrainId retunable_from(TrainId horizon) const;
 
   [[nodiscard]] const Run* find(RunId run) const;
   [[nodiscard]] const Run* started_by(std::uint64_t request) const;
@@ -82,8 +82,10 @@ class Catalog {
   bool execute(const RecordReadings& command);
   bool execute(const Retune& command);
   bool execute(const WithdrawStart& command);
+  bool execute(const UseConstants& command);
 
   [[nodiscard]] bool is_spent(std::uint64_t request) const;
+  void forget_tunings_beyond(TrainId horizon);
   Run* live_run(RunId run);
   Placement* find_placement(RangeKey range);
   void close_what_is_decided(Run& run, TrainId train);

@@ -23,6 +23,7 @@ struct StartRun {
   RunSettings settings;
   TrainId first{};
   std::optional<TrainId> last;
+  TrainId horizon = kNoHorizon;  // See tuning_horizon.
 };
 
 // Lowers the run's last train, but never below one that has a verdict.
@@ -73,6 +74,7 @@ struct RecordReadings {
 // verdict.
 struct Retune {
   Tuning tuning;
+  TrainId horizon = kNoHorizon;  // See tuning_horizon.
 };
 
 // Takes effect only if the request has started no run. From then on it never will.
@@ -80,8 +82,14 @@ struct WithdrawStart {
   std::uint64_t request = 0;
 };
 
+// Puts a dark run's constants in use. Takes effect only as the next choice, and if they are usable.
+struct UseConstants {
+  RunId run{};
+  std::uint32_t choice = 0;
+};
+
 using Command = std::variant<Barrier, StartRun, StopRun, DeleteRun, Decide, Place, Hold,
-                             RecordConstants, RecordReadings, Retune, WithdrawStart>;
+                             RecordConstants, RecordReadings, Retune, WithdrawStart, UseConstants>;
 
 // One append to the replicated log.
 struct LogEntry {

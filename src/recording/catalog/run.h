@@ -67,6 +67,15 @@ struct Harvest {
 struct ModuleConstants {
   Digest digest;                  // Size 0 until they are computed.
   std::uint32_t dark_trains = 0;  // 0 if the dark run lacks the module.
+  std::optional<float> noise;     // In ADU, that most pixels stay within. Unknown from one train.
+  std::uint32_t gain_crc = 0;     // Of all modules' gains, as the computing node read them. Or 0.
+  std::string gain_error;         // Why that node could not read them.
+};
+
+// An operator has put a dark run in use.
+struct DarkChoice {
+  std::uint32_t number = 0;  // Counts the hall's choices. 0 if the run was never chosen.
+  RunId over{};              // No dark run up to this one replaces it.
 };
 
 // Why a run's last train was lowered. Stored: add only at the end.
@@ -105,6 +114,7 @@ struct Run {
   std::uint64_t filtered_by_older_tuning = 0;  // Trains that a late retuning came too late for.
 
   RunUid uid{};
+  DarkChoice choice;
 
   [[nodiscard]] const Tuning& tuning_at(TrainId train) const {
     return trainline::tuning_at(tunings, train);

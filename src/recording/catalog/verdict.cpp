@@ -55,6 +55,8 @@ std::string_view explain(Reason reason) {
       return "the storage disks were full";
     case Reason::builder_died:
       return "its builder died, and no other copy was left";
+    case Reason::no_constants:
+      return "the dark run lacks the module, so its photons cannot be counted";
   }
   return "";
 }

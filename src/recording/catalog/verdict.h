@@ -28,6 +28,7 @@ enum class Reason : std::uint8_t {
   hall_down,
   storage_full,
   builder_died,
+  no_constants,  // The run stores photons, and its dark run lacks the module.
 };
 
 std::string_view outcome_name(Outcome outcome);

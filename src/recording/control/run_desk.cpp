@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "catalog/dark_runs.h"
 #include "control/admission.h"
 
 namespace trainline {
@@ -24,11 +25,11 @@ bool RunDesk::on_message(NodeId from, const Message& message) {
   } else if (const auto* stop = std::get_if<StopRequest>(&message)) {
     accept(from, stop->request, std::nullopt);
   } else if (const auto* ask = std::get_if<ConstantsRequest>(&message)) {
-    // A dark run that is no longer the newest, or is of another shape, is loaded by nobody.
-    const Run* newest = keeper_.catalog().newest_dark(config_.detector.shape);
+    // A dark run that is not in use is loaded by nobody.
+    const Run* in_use = dark_in_use(keeper_.catalog(), config_.detector.shape);
     const Run* asked = keeper_.catalog().find(ask->dark_run);
     const bool loaded = asked != nullptr && asked->finished() &&
-                        (newest != asked || builders_without(view_, ask->dark_run) == 0);
+                        (in_use != asked || builders_without(view_, ask->dark_run) == 0);
     host_.send(from, loaded ? Reply{ask->request, Result::done, ask->dark_run, {}}
                             : Reply{ask->request, Result::refused, ask->dark_run,
                                     "builders are still loading its constants"});
@@ -97,7 +98,7 @@ std::optional<Reply> RunDesk::pursue_start(std::uint64_t id, Request& request) {
   const TrainId first = settings.beat.train_at(view_.hall_time() + kLead) + 1;
   std::optional<TrainId> last;
   if (start.trains) last = first + (*start.trains - 1);
-  propose(request, StartRun{id, settings, first, last});
+  propose(request, StartRun{id, settings, first, last, tuning_horizon(settings.beat, first)});
   return std::nullopt;
 }
 

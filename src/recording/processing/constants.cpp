@@ -181,4 +181,16 @@ PixelMaps pixel_maps_in(const Shape& shape, const Bytes& constants) {
           {reinterpret_cast<const std::uint32_t*>(first + 2 * pixels), pixels}};
 }
 
+bool has_dark_frames(const Shape& shape, const Bytes& constants) {
+  return (pixel_maps_in(shape, constants).mask.front() & kNoDark) == 0;
+}
+
+float noise_level_in(const Shape& shape, const Bytes& constants) {
+  const std::span<const float> noise = pixel_maps_in(shape, constants).noise;
+  std::vector<float> sorted(noise.begin(), noise.end());
+  const auto level = sorted.begin() + (std::ssize(sorted) - 1) * 9 / 10;
+  std::ranges::nth_element(sorted, level);
+  return *level;
+}
+
 }  // namespace trainline

@@ -41,4 +41,9 @@ Bytes compute_constants(const Shape& shape, std::span<const Bytes> dark_pieces,
 std::span<const std::uint16_t> offsets_in(const Shape& shape, const Bytes& constants);
 PixelMaps pixel_maps_in(const Shape& shape, const Bytes& constants);
 
+// False if the dark run had no frames of the module. Its offsets are then 0, and all pixels masked.
+bool has_dark_frames(const Shape& shape, const Bytes& constants);
+// The noise that nine in ten of the module's pixels stay within, in ADU.
+float noise_level_in(const Shape& shape, const Bytes& constants);
+
 }  // namespace trainline

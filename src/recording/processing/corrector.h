@@ -13,8 +13,8 @@ namespace trainline {
 
 struct FrameSums {
   std::uint32_t lit = 0;
-  std::uint32_t clipped = 0;
-  std::uint64_t adu = 0;                                      // In lit pixels.
+  std::uint32_t clipped = 0;  // Pixels at the detector's ceiling, or too large for an output.
+  std::uint64_t adu = 0;      // In lit pixels.
   std::array<std::uint64_t, Tuning::kMostRegions> regions{};  // The same.
 
   bool operator==(const FrameSums&) const = default;
@@ -24,12 +24,12 @@ struct FrameSums {
 // on one row of chips at a time, which stays in L1 cache. Every path gives the same results.
 class Corrector {
  public:
-  // `stored` decides which values count as clipped, and whether common mode is subtracted.
+  // `stored` decides which values are too large, and whether common mode is subtracted.
   Corrector(const Shape& shape, unsigned module, Bytes constants, Processing stored,
             const Conversion& conversion, const Tuning& tuning, SimdPath path = best_simd_path());
 
-  // The frame may have any alignment. `corrected` (ADU, or kMaskedPixel) and `photons` are each
-  // filled, unless they are empty.
+  // The frame may have any alignment. `corrected` (ADU, or kMaskedPixel) and `photons` (counts, or
+  // kUnknownCount) are each filled, unless they are empty.
   [[nodiscard]] FrameSums correct(std::span<const std::byte> frame, unsigned position,
                                   std::span<std::int16_t> corrected = {},
                                   std::span<std::uint16_t> photons = {}) const;
@@ -38,8 +38,9 @@ class Corrector {
     Shape shape;
     Bytes constants;
     Processing stored{};
+    Conversion conversion;
     bool common_mode = false;
-    std::int16_t lit_above = 0;
+    std::int32_t lit_above = 0;
     float photons_per_adu = 0;
     std::vector<Region> regions;
     std::vector<std::uint32_t> unit_gains;  // See glance.h. It may be empty.

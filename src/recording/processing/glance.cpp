@@ -21,10 +21,12 @@ void glance_portably(const Stretch& in, std::int16_t above, Light& light) {
     std::uint16_t pixel = 0;
     std::memcpy(&pixel, in.raw + 2 * i, 2);
     const int difference = pixel - in.offsets[i];
+    light.highest = std::max(light.highest, pixel);
     light.extreme |= std::abs(difference) > 32767;
     const float scaled = static_cast<float>(difference) * in.gains[i];
     if (scaled <= static_cast<float>(above)) continue;
-    const auto adu = std::min(std::lrint(scaled), 32767L);
+    const auto adu = std::lrint(scaled);
+    light.extreme |= adu > 32767;
     light.lit += adu > above ? 1 : 0;
     light.adu += adu > above ? adu : 0;
   }
@@ -39,13 +41,23 @@ template <class Vector>
   return sum;
 }
 
+template <class Vector>
+[[gnu::always_inline]] inline std::uint16_t highest_lane(const Vector& vector) {
+  std::array<std::uint16_t, sizeof(Vector) / 2> lanes{};
+  std::memcpy(lanes.data(), &vector, sizeof vector);
+  std::uint16_t highest = 0;
+  for (const std::uint16_t lane : lanes) highest = std::max(highest, lane);
+  return highest;
+}
+
 [[TRAINLINE_AVX2]] __m256i scale(__m128i excess, const float* gains) {
   const __m256 values = _mm256_cvtepi32_ps(_mm256_cvtepu16_epi32(excess));
   return _mm256_cvtps_epi32(_mm256_mul_ps(values, _mm256_loadu_ps(gains)));
 }
 
 struct NarrowSums {
-  __m256i distances{};
+  __m256i distances{};  // A lane's top bit is set once it has met an extreme value.
+  __m256i highest{};
   __m256i lit{};
   __m256i negated_adu{};
 
@@ -55,6 +67,7 @@ struct NarrowSums {
     const __m256i offsets = _mm256_loadu_si256(reinterpret_cast<const __m256i*>(in.offsets + i));
     const __m256i excess = _mm256_subs_epu16(raw, offsets);
     distances |= excess | _mm256_subs_epu16(offsets, raw);
+    highest = _mm256_max_epu16(highest, raw);
     return excess;
   }
   [[TRAINLINE_AVX2]] void add(__m256i adu, __m256i is_lit) {
@@ -64,6 +77,7 @@ struct NarrowSums {
   [[TRAINLINE_AVX2]] void add_to(Light& light) const {
     light.lit += add_lanes(_mm256_madd_epi16(lit, _mm256_set1_epi16(1)));
     light.adu += add_lanes(_mm256_abs_epi32(negated_adu));
+    light.highest = std::max(light.highest, highest_lane(highest));
     light.extreme |= _mm256_movemask_epi8(_mm256_srai_epi16(distances, 15)) != 0;
   }
 };
@@ -77,6 +91,7 @@ struct NarrowSums {
     const __m256i adu =
         _mm256_packs_epi32(scale(_mm256_castsi256_si128(excess), in.gains + i),
                            scale(_mm256_extracti128_si256(excess, 1), in.gains + i + 8));
+    sums.distances |= _mm256_add_epi16(adu, _mm256_set1_epi16(1));  // The packing saturates.
     sums.add(adu, _mm256_cmpgt_epi16(adu, _mm256_set1_epi16(above)));
   }
   sums.add_to(light);
@@ -92,6 +107,7 @@ struct NarrowSums {
 
 struct WideSums {
   __m512i distances{};
+  __m512i highest{};
   __m512i adu{};
   std::uint64_t lit = 0;
 
@@ -101,6 +117,7 @@ struct WideSums {
     const __m512i offsets = _mm512_loadu_si512(in.offsets + i);
     const __m512i excess = _mm512_subs_epu16(raw, offsets);
     distances |= excess | _mm512_subs_epu16(offsets, raw);
+    highest = _mm512_max_epu16(highest, raw);
     return excess;
   }
   [[TRAINLINE_AVX512]] void add(__m512i values, __mmask32 is_lit) {
@@ -111,6 +128,7 @@ struct WideSums {
   [[TRAINLINE_AVX512]] void add_to(Light& light) const {
     light.lit += lit;
     light.adu += add_lanes(adu);
+    light.highest = std::max(light.highest, highest_lane(highest));
     light.extreme |= _mm512_movepi16_mask(distances) != 0;
   }
 };
@@ -124,6 +142,7 @@ struct WideSums {
     const __m512i adu = _mm512_packs_epi32(
         scale(_mm512_maskz_extracti64x4_epi64(0xFF, excess, 0), in.gains + i),
         scale(_mm512_maskz_extracti64x4_epi64(0xFF, excess, 1), in.gains + i + 16));
+    sums.distances |= _mm512_add_epi16(adu, _mm512_set1_epi16(1));
     sums.add(adu, _mm512_cmpgt_epi16_mask(adu, _mm512_set1_epi16(above)));
   }
   sums.add_to(light);
@@ -132,7 +151,7 @@ struct WideSums {
 
 constexpr std::size_t kWordPixels = 32;  // In a word of unit gains.
 
-// These two take whole words, and leave `light` wrong if they find it extreme.
+// These two take whole words.
 
 [[TRAINLINE_AVX2]] void glance_with_avx2(const Stretch& in, const std::uint32_t* unit_gains,
                                          std::int16_t above, Light& light) {

@@ -23,8 +23,9 @@ struct Stretch {
 
 struct Light {
   std::uint64_t lit = 0;
-  std::uint64_t adu = 0;  // In the lit pixels.
-  bool extreme = false;   // A pixel is more than 32767 from its offset.
+  std::uint64_t adu = 0;      // In the lit pixels.
+  std::uint16_t highest = 0;  // Raw value.
+  bool extreme = false;       // A value may not fit 16 signed bits. The sums are then wrong.
 };
 
 // Measures pixels without keeping their corrected values or subtracting common mode, which is all
@@ -36,7 +37,7 @@ Light glance(SimdPath path, const Stretch& stretch, std::int16_t above);
 // time.
 std::vector<std::uint32_t> unit_gains_in(std::span<const float> gains);
 
-// The same as `glance`, given those bits for the stretch. If it is extreme, the sums are wrong.
+// The same as `glance`, given those bits for the stretch.
 Light glance(SimdPath path, const Stretch& stretch, std::span<const std::uint32_t> unit_gains,
              std::int16_t above);
 

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/crc.h"
 #include "processing/constants.h"
 
 namespace trainline {
@@ -16,7 +17,7 @@ struct Job : std::enable_shared_from_this<Job> {
   RangeReader& reader;
   RunId dark_run{};
   unsigned module = 0;
-  std::vector<float> gain;
+  std::function<std::vector<float>()> read_gain;  // Empty if every gain is 1.
   std::function<void(std::optional<Calibration>)> done;
 
   std::uint32_t next_range = 0;
@@ -67,15 +68,34 @@ struct Job : std::enable_shared_from_this<Job> {
                   });
   }
 
+  // Notes in `record` which gains they are, so that the catalog can tell if modules got different
+  // ones. A failure goes there too: the dark run then finishes and says why it is not used.
+  std::vector<float> gain_of_module(const Shape& shape, ModuleConstants& record) const {
+    if (!read_gain) return {};
+    try {
+      const std::vector<float> all = read_gain();
+      record.gain_crc = crc32c(std::as_bytes(std::span(all)));
+      const auto own = std::span(all).subspan(module * shape.frame_pixels(), shape.frame_pixels());
+      return {own.begin(), own.end()};
+    } catch (const std::runtime_error& error) {
+      record.gain_error = error.what();
+      return {};
+    }
+  }
+
   void compute(const Shape& shape) {
     const auto self = shared_from_this();
     host.offload(
         Host::Pool::compute,
         [self, shape] {
-          const Bytes constants = compute_constants(shape, self->pieces, self->gain);
-          const Digest digest = digest_of(constants);
-          self->result = {{{constants_key(self->dark_run, self->module), digest}, constants},
-                          {digest, static_cast<std::uint32_t>(self->pieces.size())}};
+          ModuleConstants& record = self->result.record;
+          const Bytes constants =
+              compute_constants(shape, self->pieces, self->gain_of_module(shape, record));
+          record.digest = digest_of(constants);
+          record.dark_trains = self->pieces.size();
+          if (record.dark_trains > 1) record.noise = noise_level_in(shape, constants);
+          self->result.piece = {{constants_key(self->dark_run, self->module), record.digest},
+                                constants};
         },
         [self](const std::exception_ptr& error) {
           self->done(error ? std::nullopt : std::optional(std::move(self->result)));
@@ -92,10 +112,8 @@ void calibrate(Host& host, const Config& config, const Catalog& catalog, RangeRe
   job->dark_run = dark_run;
   job->module = module;
   const Run* run = catalog.find(dark_run);
-  if (const std::span gain(config.processing.gain);
-      !gain.empty() && run != nullptr && run->settings.shape == config.detector.shape) {
-    const std::size_t pixels = config.detector.shape.frame_pixels();
-    std::ranges::copy(gain.subspan(module * pixels, pixels), std::back_inserter(job->gain));
+  if (run != nullptr && run->settings.shape == config.detector.shape) {
+    job->read_gain = config.processing.read_gain;
   }
   job->done = std::move(done);
   job->advance();

@@ -4,6 +4,8 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 #include "processing/constants.h"
 #include "samples.h"
 
@@ -16,6 +18,12 @@ struct Output {
   Pixels photons;
   bool operator==(const Output&) const = default;
 };
+
+// What does not fit the 16 bits of an output counts as clipped only if there is that output.
+bool agree(FrameSums without_output, const FrameSums& with_output) {
+  without_output.clipped = std::max(without_output.clipped, with_output.clipped);
+  return without_output == with_output;
+}
 
 Bytes constants_for(const Shape& shape, double pedestal) {
   std::vector<Bytes> darks;
@@ -44,11 +52,13 @@ TEST(Corrector, GivesTheSameOnEveryPathWithOrWithoutOutput) {
           for (const SimdPath path : simd_paths()) {
             const Corrector corrector(shape, 0, constants, stored, {}, tuning, path);
             const auto bytes = std::as_bytes(std::span(frame));
-            Output out{{}, std::vector<std::int16_t>(count), Pixels(count)};
+            Output out{{},
+                       std::vector<std::int16_t>(count),
+                       Pixels(stored == Processing::photons ? count : 0)};
             out.sums = corrector.correct(bytes, 0, out.corrected, out.photons);
             if (!first) first = out;
             ASSERT_TRUE(out == first) << simd_path_name(path);
-            ASSERT_TRUE(corrector.correct(bytes, 0) == out.sums) << simd_path_name(path);
+            ASSERT_TRUE(agree(corrector.correct(bytes, 0), out.sums)) << simd_path_name(path);
           }
         }
       }
@@ -74,10 +84,43 @@ TEST(Corrector, GainsOfOnlyOneAndZeroGiveTheSameAsTheFullCorrection) {
             const Corrector corrector(shape, 0, constants, stored, {}, {}, path);
             const FrameSums sums = corrector.correct(bytes, 5);
             EXPECT_GT(sums.lit, 0U);
-            EXPECT_TRUE(sums == corrector.correct(bytes, 5, corrected)) << simd_path_name(path);
+            EXPECT_TRUE(agree(sums, corrector.correct(bytes, 5, corrected)))
+                << simd_path_name(path);
           }
         }
       }
+    }
+  }
+}
+
+TEST(Corrector, CountsGoodPixelsAtTheCeilingInEveryMode) {
+  const Shape shape{1, 8, 70, 66};
+  const std::size_t count = shape.frame_pixels();
+  std::vector<float> gain(count, 1);
+  gain[7] = 0;
+  const std::vector darks{piece_of(shape, Pixels(8 * count, 5000))};
+  const Bytes constants = compute_constants(shape, darks, gain);
+  struct Case {
+    std::uint16_t configured, highest;
+    unsigned clipped;
+  };
+  for (const Case it : {Case{0, 16382, 0}, Case{0, 16383, 3}, Case{0, 30000, 0}, Case{0, 65535, 3},
+                        Case{12000, 12001, 3}, Case{20000, 16383, 0}}) {
+    Pixels frame(count, 5000);
+    frame[0] = frame[7] = frame[600] = frame[count - 1] = it.highest;
+    const auto bytes = std::as_bytes(std::span(frame));
+    for (const SimdPath path : simd_paths()) {
+      const auto corrector = [&](Processing stored) {
+        return Corrector(shape, 0, constants, stored, {.ceiling_adu = it.configured}, {}, path);
+      };
+      EXPECT_EQ(corrector(Processing::raw).correct(bytes, 0).clipped, it.clipped);
+      // The bad pixel is stored too, and wraps around.
+      EXPECT_EQ(corrector(Processing::offset).correct(bytes, 0).clipped,
+                it.clipped + (it.highest == 65535 ? 1 : 0));
+      Pixels photons(count);
+      EXPECT_EQ(corrector(Processing::photons).correct(bytes, 0, {}, photons).clipped, it.clipped);
+      EXPECT_EQ(photons[600], it.clipped == 0 ? std::lrint((it.highest - 5000) / 66.0) : 65535);
+      EXPECT_EQ(photons[7], 0);
     }
   }
 }

@@ -1,0 +1,161 @@
+#include "catalog/dark_runs.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+
+namespace trainline {
+namespace {
+
+constexpr double kMostNoiseRatio = 2.5;
+// Without it, any noise would be many times that of frames that are all alike.
+constexpr double kLeastNoiseAdu = 1;
+// In photons. More noise than this means light, or a detector that cannot count photons.
+constexpr double kSuspectNoise = 0.5;
+
+// The fewest that any module has, of those that have some.
+unsigned trains_of(const Run& dark) {
+  unsigned fewest = 0;
+  for (const ModuleConstants& module : dark.constants) {
+    if (fewest == 0 || (module.dark_trains != 0 && module.dark_trains < fewest)) {
+      fewest = module.dark_trains;
+    }
+  }
+  return fewest;
+}
+
+std::string few_trains(const Run& dark) {
+  const unsigned trains = trains_of(dark);
+  return fmt::format("it has only {} train{}, and needs {} or more", trains, trains == 1 ? "" : "s",
+                     kLeastDarkTrains);
+}
+
+std::string listed(ModuleSet modules) {
+  return fmt::format("module{} {}", modules.size() == 1 ? "" : "s",
+                     fmt::join(modules.members(), ", "));
+}
+
+std::string lacks_modules(const Run& dark) {
+  return fmt::format("it has no frames of {}", listed(modules_without_dark(dark)));
+}
+
+// Each module is compared with the same one of `in_use`, if that has a known noise.
+ModuleSet noisy_modules(const Run& dark, const Run* in_use) {
+  ModuleSet noisy;
+  for (unsigned module = 0; module < dark.constants.size(); ++module) {
+    const std::optional<float> before =
+        in_use == nullptr ? std::nullopt : in_use->constants[module].noise;
+    const double most = before ? kMostNoiseRatio * std::max<double>(*before, kLeastNoiseAdu)
+                               : kSuspectNoise * dark.settings.conversion.adu_per_photon;
+    if (dark.constants[module].noise.value_or(0) > most) noisy.insert(module);
+  }
+  return noisy;
+}
+
+std::string too_noisy(const Run& dark, ModuleSet noisy) {
+  float highest = 0;
+  for (const unsigned module : noisy.members()) {
+    highest = std::max(highest, dark.constants[module].noise.value_or(0));
+  }
+  return fmt::format("the noise of {} is as high as {:.1f} ADU, as if light fell on the detector",
+                     listed(noisy), highest);
+}
+
+bool is_dark_of(const Run& run, const Shape& shape) {
+  return run.settings.dark && !run.deleted && run.settings.shape == shape;
+}
+
+const Run* last_chosen(const Catalog& catalog, const Shape& shape) {
+  const Run* chosen = nullptr;
+  for (const Run& run : catalog.runs() | std::views::values) {
+    if (run.choice.number > (chosen == nullptr ? 0 : chosen->choice.number) &&
+        is_dark_of(run, shape)) {
+      chosen = &run;
+    }
+  }
+  return chosen;
+}
+
+}  // namespace
+
+ModuleSet modules_without_dark(const Run& dark) {
+  ModuleSet modules;
+  for (unsigned module = 0; module < dark.constants.size(); ++module) {
+    const ModuleConstants& constants = dark.constants[module];
+    if (constants.digest.size != 0 && constants.dark_trains == 0) modules.insert(module);
+  }
+  return modules;
+}
+
+std::string why_unusable(const Run& dark) {
+  if (!dark.settings.dark) return "it is not a dark run";
+  if (!dark.has_constants()) return dark.finished() ? "no train was saved" : "it has not finished";
+  for (const ModuleConstants& module : dark.constants) {
+    if (!module.gain_error.empty()) {
+      return fmt::format("a storage node could not read the gains ({})", module.gain_error);
+    }
+  }
+  const auto differs = [&](const ModuleConstants& module) {
+    return module.gain_crc != dark.constants.front().gain_crc;
+  };
+  if (std::ranges::any_of(dark.constants, differs)) {
+    return "its modules got their gains from different files, so give every storage node the same "
+           "processing.gain_file and take another dark run";
+  }
+  return {};
+}
+
+std::vector<std::string> weaknesses_of(const Run& dark) {
+  std::vector<std::string> clauses;
+  if (trains_of(dark) < kLeastDarkTrains) clauses.push_back(few_trains(dark));
+  if (!modules_without_dark(dark).empty()) clauses.push_back(lacks_modules(dark));
+  if (const ModuleSet noisy = noisy_modules(dark, nullptr); !noisy.empty()) {
+    clauses.push_back(too_noisy(dark, noisy));
+  }
+  return clauses;
+}
+
+std::vector<std::string> why_worse(const Run& dark, const Run& in_use) {
+  std::vector<std::string> clauses;
+  if (trains_of(dark) < std::min(kLeastDarkTrains, trains_of(in_use))) {
+    clauses.push_back(few_trains(dark));
+  }
+  if (modules_without_dark(dark).size() > modules_without_dark(in_use).size()) {
+    clauses.push_back(lacks_modules(dark));
+  }
+  if (const ModuleSet noisy = noisy_modules(dark, &in_use); !noisy.empty()) {
+    clauses.push_back(too_noisy(dark, noisy));
+  }
+  return clauses;
+}
+
+const Run* dark_in_use(const Catalog& catalog, const Shape& shape) {
+  const Run* in_use = last_chosen(catalog, shape);
+  const RunId overruled = in_use == nullptr ? RunId{} : in_use->choice.over;
+  for (const Run& run : catalog.runs() | std::views::values) {
+    if (run.id <= overruled || !is_dark_of(run, shape) || !why_unusable(run).empty()) continue;
+    if (in_use == nullptr || why_worse(run, *in_use).empty()) in_use = &run;
+  }
+  return in_use;
+}
+
+const Run* pending_dark(const Catalog& catalog, const Shape& shape) {
+  const Run* in_use = dark_in_use(catalog, shape);
+  const RunId settled = in_use == nullptr ? RunId{} : std::max(in_use->id, in_use->choice.over);
+  for (const Run& run : catalog.runs() | std::views::reverse | std::views::values) {
+    if (run.id <= settled) break;
+    if (is_dark_of(run, shape) && !run.has_constants() && !run.finished()) return &run;
+  }
+  return nullptr;
+}
+
+std::uint32_t next_choice(const Catalog& catalog) {
+  std::uint32_t last = 0;
+  for (const Run& run : catalog.runs() | std::views::values) {
+    last = std::max(last, run.choice.number);
+  }
+  return last + 1;
+}
+
+}  // namespace trainline

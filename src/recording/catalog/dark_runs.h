@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "catalog/catalog.h"
+
+// Which dark run's constants new runs get. The answer follows from the runs in the catalog alone,
+// so every node gives the same one.
+namespace trainline {
+
+// A dark run with fewer trains than this gives offsets that add noticeably to the noise.
+inline constexpr unsigned kLeastDarkTrains = 8;
+
+// The modules of which a dark run has no frames.
+ModuleSet modules_without_dark(const Run& dark);
+
+// Why this run's constants can never be used. Empty if they can.
+std::string why_unusable(const Run& dark);
+
+// What is poor about a dark run by itself, as clauses such as "it has only 2 trains".
+std::vector<std::string> weaknesses_of(const Run& dark);
+
+// How `dark` is clearly worse than `in_use`, as such clauses. Empty if it may replace it.
+std::vector<std::string> why_worse(const Run& dark, const Run& in_use);
+
+// Beginning with the dark run that an operator chose last, or else with the first, each later one
+// takes over unless it is clearly worse. Null if no dark run of this shape has usable constants.
+const Run* dark_in_use(const Catalog& catalog, const Shape& shape);
+
+// A dark run that may yet take over, once its constants have been computed.
+const Run* pending_dark(const Catalog& catalog, const Shape& shape);
+
+// Whether a run that is asked for in this way applies constants, if there are any.
+inline bool may_use_constants(bool dark, std::optional<Processing> processing, Keep keep) {
+  return !dark && (processing != Processing::raw || keep != Keep::all);
+}
+
+// The number of the next UseConstants.
+std::uint32_t next_choice(const Catalog& catalog);
+
+}  // namespace trainline
