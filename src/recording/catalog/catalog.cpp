@@ -150,8 +150,6 @@ bool Catalog::is_closed(TrainKey key) const {
   return !run->contains(key.train) || run->has_verdict(key.train);
 }
 
-const Run* Catalog::newest_dark(const Shape& shape) const { return dark_in_use(*this, shape); }
-
 Run* Catalog::live_run(RunId run) {
   const auto found = state_.runs.find(run);
   return found == state_.runs.end() || found->second.deleted ? nullptr : &found->second;

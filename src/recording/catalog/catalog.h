@@ -67,8 +67,6 @@ class Catalog {
   [[nodiscard]] const Placement* placement(RangeKey range) const;
   // The train has a verdict, or has been cut from its run. This never becomes false again.
   [[nodiscard]] bool is_closed(TrainKey key) const;
-  // The newest dark run of this shape whose constants are stored.
-  [[nodiscard]] const Run* newest_dark(const Shape& shape) const;
 
  private:
   static bool execute(const Barrier& command);

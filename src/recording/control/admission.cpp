@@ -4,8 +4,10 @@
 
 #include <algorithm>
 
+#include "catalog/dark_runs.h"
 #include "catalog/layout.h"
 #include "control/clock_step.h"
+#include "control/constants_admission.h"
 #include "control/room_forecast.h"
 
 namespace trainline {
@@ -34,7 +36,7 @@ std::optional<Objection> lack_of_room(const Config& config, const Catalog& catal
 
 RunSettings settings_for(const Config& config, const Catalog& catalog,
                          const StartRequest& request) {
-  const Run* dark = request.dark ? nullptr : catalog.newest_dark(config.detector.shape);
+  const Run* dark = request.dark ? nullptr : dark_in_use(catalog, config.detector.shape);
   const Processing processing =
       request.processing.value_or(dark == nullptr ? Processing::raw : Processing::offset);
   RunSettings settings{.shape = config.detector.shape,
@@ -72,10 +74,6 @@ std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
                      "control nodes and device servers with this file, or restart this client if "
                      "its file is older"};
   }
-  if (settings.needs_constants() && settings.dark_run == RunId{}) {
-    return Objection{
-        for_now, "this processing needs a dark run of this detector shape; take one with --dark"};
-  }
   if (auto objection = lack_of_room(config, catalog, view, settings, trains)) return objection;
   if (const unsigned working = view.working_storage().size(); working < fewest_nodes(settings)) {
     return Objection{passing,
@@ -83,6 +81,7 @@ std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
                                  settings.storage, settings.redundancy ? "redundancy" : "a run",
                                  fewest_nodes(settings))};
   }
+  if (auto objection = lack_of_constants(catalog, view, settings, request)) return objection;
   const std::vector<NodeId> frontends = view.up(Role::frontend);
   const std::size_t builders = view.up(Role::builder).size();
   if (frontends.empty()) return Objection{passing, "no front-end is up"};
@@ -108,7 +107,7 @@ std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
 
 unsigned builders_without(const HallView& view, RunId dark_run) {
   return std::ranges::count_if(view.up(Role::builder), [&](NodeId node) {
-    return view.peer(node).report.constants < dark_run;
+    return dark_run != RunId{} && view.peer(node).report.constants != dark_run;
   });
 }
 

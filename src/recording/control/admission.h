@@ -27,7 +27,7 @@ std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
                                    const HallView& view, const RunSettings& settings,
                                    const StartRequest& request);
 
-// The builders that are up and have not loaded this dark run's constants, or newer ones.
+// The builders that are up and do not yet have this dark run's constants as the ones in use.
 unsigned builders_without(const HallView& view, RunId dark_run);
 
 }  // namespace trainline
