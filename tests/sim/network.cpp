@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/lanes.h"
 #include "sim/process.h"
 #include "sim/show.h"
 
@@ -22,9 +23,9 @@ Trace level_of(const Message& message) {
 // tiny beside a train, so they travel free.
 std::int64_t bulk_bytes(const Message& message, const Bytes& payload) {
   const auto* piece = std::get_if<PieceData>(&message);
-  const bool is_bulk = piece != nullptr ? piece->key.part.kind != Part::Kind::ledger
-                                        : std::holds_alternative<FragmentData>(message);
-  return is_bulk ? static_cast<std::int64_t>(payload.size()) : 0;
+  const bool counts = piece != nullptr ? piece->key.part.kind != Part::Kind::ledger
+                                       : std::holds_alternative<FragmentData>(message);
+  return counts ? static_cast<std::int64_t>(payload.size()) : 0;
 }
 
 }  // namespace
@@ -65,11 +66,12 @@ void Network::on_died(Process& process) {
   for (Socket& socket : sockets_) {
     if (socket.process != &process || !socket.open) continue;
     socket.open = false;
-    socket.incoming.clear();
+    socket.discard_incoming();
     // What the process had queued but not yet written dies with it.
-    auto& unsent = socket.peer->incoming;
-    while (!unsent.empty() && unsent.back().arrives > world_.now() && world_.random.percent(70)) {
-      unsent.pop_back();
+    for (auto& [pumping, unsent] : socket.peer->lanes) {
+      while (!unsent.empty() && unsent.back().arrives > world_.now() && world_.random.percent(70)) {
+        unsent.pop_back();
+      }
     }
     if (machine.powered) transmit(socket, {Packet::Kind::close});
   }
@@ -126,33 +128,36 @@ void Network::transmit(Socket& from, Packet&& packet) {
   packet.arrives += latency * (world_.random.percent(1) ? 10 : 1) *
                     std::max(sender.slowness(), receiver.slowness());
 
+  const bool is_beam = carries_beam(sender.id, receiver.id) && is_bulk(packet.message);
+  Lane& lane = to.lanes[is_beam ? 1 : 0];
   if (spare_packets_.empty()) spare_packets_.emplace_back();
-  to.incoming.splice(to.incoming.end(), spare_packets_, spare_packets_.begin());
-  to.incoming.back() = std::move(packet);
-  if (to.incoming.size() > kMostQueued) {
+  lane.incoming.splice(lane.incoming.end(), spare_packets_, spare_packets_.begin());
+  lane.incoming.back() = std::move(packet);
+  if (lane.incoming.size() > kMostQueued) {
     world_.fail("a storm of messages from {} to {}", sender.name, receiver.name);
   }
-  wake(to);
+  wake(to, lane);
 }
 
-void Network::wake(Socket& socket) {
-  if (socket.pumping || socket.incoming.empty()) return;
-  socket.pumping = true;
-  world_.after(socket.incoming.front().arrives - world_.now(), [this, &socket] { pump(socket); });
+void Network::wake(Socket& socket, Lane& lane) {
+  if (lane.pumping || lane.incoming.empty()) return;
+  lane.pumping = true;
+  world_.after(lane.incoming.front().arrives - world_.now(),
+               [this, &socket, &lane] { pump(socket, lane); });
 }
 
-void Network::pump(Socket& socket) {
+void Network::pump(Socket& socket, Lane& lane) {
   Process& process = *socket.process;
   if (!process.running()) {
-    process.after({}, [this, &socket] { pump(socket); });
+    process.after({}, [this, &socket, &lane] { pump(socket, lane); });
     return;
   }
   Process::acting = &process;
-  socket.pumping = false;
+  lane.pumping = false;
   const Machine& sender = socket.peer->process->machine();
-  if (socket.incoming.empty() || route(sender, process.machine()).cuts != 0) return;
+  if (lane.incoming.empty() || route(sender, process.machine()).cuts != 0) return;
 
-  Packet& first = socket.incoming.front();
+  Packet& first = lane.incoming.front();
   if (!first.payload.empty() && first.landing.empty()) {
     // Other things may happen between a message's header and the end of its payload.
     first.landing = process.node().landing(sender.id, first.message, first.payload.size());
@@ -161,12 +166,12 @@ void Network::pump(Socket& socket) {
     first.arrives = world_.now() + world_.random.between({}, options_.latency / 4);
   } else {
     std::list<Packet> taken;
-    taken.splice(taken.end(), socket.incoming, socket.incoming.begin());
+    taken.splice(taken.end(), lane.incoming, lane.incoming.begin());
     deliver(socket, first);
     first.payload = first.landing = {};
     spare_packets_.splice(spare_packets_.begin(), taken);
   }
-  wake(socket);
+  wake(socket, lane);
 }
 
 void Network::deliver(Socket& socket, const Packet& packet) {
@@ -203,7 +208,7 @@ void Network::greet(Socket& socket) {
 void Network::hang_up(Socket& socket) {
   if (!socket.open) return;
   socket.open = false;
-  socket.incoming.clear();
+  socket.discard_incoming();
   transmit(socket, {Packet::Kind::close});
 
   const Machine& here = socket.process->machine();
@@ -234,7 +239,7 @@ void Network::mend(const Machine& from, const Machine& to) {
   if (--route(from, to).cuts != 0) return;
   for (Socket& socket : sockets_) {
     if (&socket.process->machine() == &to && &socket.peer->process->machine() == &from) {
-      wake(socket);
+      for (Lane& lane : socket.lanes) wake(socket, lane);
     }
   }
   if (!open_both_ways(from, to)) return;
@@ -251,7 +256,7 @@ bool Network::open_both_ways(const Machine& a, const Machine& b) const {
 void Network::reset(const Machine& a, const Machine& b) {
   Socket* socket = route(a, b).socket;
   if (socket == nullptr || &a == &b) return;
-  socket->peer->incoming.clear();
+  socket->peer->discard_incoming();
   socket->process->after({}, [this, socket] { hang_up(*socket); });
 }
 

@@ -59,13 +59,20 @@ class Network {
     Bytes payload;
     Bytes landing;  // Set while the payload is being received.
   };
-  // One end of a connection.
+  struct Lane {
+    bool pumping = false;  // An action will deliver the first of `incoming`.
+    std::list<Packet> incoming;
+  };
+  // One end of a link.
   struct Socket {
     Process* process = nullptr;
     Socket* peer = nullptr;
     bool open = true;
-    bool pumping = false;  // An action will deliver the first of `incoming`.
-    std::list<Packet> incoming;
+    std::array<Lane, 2> lanes;  // Messages, and the beam's bytes, which messages may overtake.
+
+    void discard_incoming() {
+      for (Lane& lane : lanes) lane.incoming.clear();
+    }
   };
   struct Route {
     Socket* socket = nullptr;  // The link that the node has been told of.
@@ -79,8 +86,8 @@ class Network {
   void dial_soon(Process& from, Machine& to);
   void dial(Process& from, Machine& to);
   void transmit(Socket& from, Packet&& packet);
-  void wake(Socket& socket);
-  void pump(Socket& socket);
+  void wake(Socket& socket, Lane& lane);
+  void pump(Socket& socket, Lane& lane);
   void greet(Socket& socket);
   void deliver(Socket& socket, const Packet& packet);
   void hang_up(Socket& socket);

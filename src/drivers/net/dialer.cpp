@@ -115,6 +115,7 @@ void Dialer::greet() {
   }
   state_ = State::greeting;
   handshake_.caller = greeting_between(self_, peer_, credentials_.get());
+  if (for_messages_) handshake_.caller.hello.lane = Lane::bulk;
   asio::async_write(socket_, asio::buffer(&handshake_.caller, handshake_.caller.size()),
                     then([] {}));
   asio::async_read(socket_, asio::buffer(&handshake_.listener.hello, sizeof(Hello)),
@@ -158,10 +159,16 @@ void Dialer::on_proof() {
 
 void Dialer::succeed() {
   ++attempt_;
+  if (!for_messages_ && carries_beam(self_, peer_)) {
+    for_messages_ = std::move(socket_);
+    return connect();
+  }
   state_ = State::idle;
   logged_cause_.clear();
   split_.clear();
-  hooks_.on_connected(std::move(socket_));
+  std::optional<Socket> first = std::exchange(for_messages_, std::nullopt);
+  hooks_.on_connected(first ? Connections{std::move(*first), std::move(socket_)}
+                            : Connections{std::move(socket_)});
 }
 
 void Dialer::fail(const std::string& cause) {
@@ -175,6 +182,8 @@ void Dialer::fail(const std::string& cause) {
   ++attempt_;
   state_ = State::idle;
   reset(socket_);
+  if (for_messages_) reset(*for_messages_);
+  for_messages_.reset();
   if (hooks_.on_failed) hooks_.on_failed(cause);
 }
 

@@ -12,12 +12,12 @@
 
 namespace trainline::net {
 
-// Calls one peer until it has a connection that has shaken hands. It must last for as long
-// as the loop runs.
+// Calls one peer until it has the connections of a link, one after the other. It must last for as
+// long as the loop runs.
 class Dialer {
  public:
   struct Hooks {
-    std::function<void(Socket)> on_connected;
+    std::function<void(Connections)> on_connected;
     std::function<void(const std::string& cause)> on_failed;
   };
 
@@ -58,6 +58,7 @@ class Dialer {
   std::optional<Instant> next_lookup_;  // None for a numeric address, or during a lookup.
 
   Socket socket_;
+  std::optional<Socket> for_messages_;  // While the bulk connection is being made.
   State state_ = State::idle;
   unsigned attempt_ = 0;
   Instant now_{};

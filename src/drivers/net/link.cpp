@@ -3,6 +3,12 @@
 #include <boost/asio/post.hpp>
 
 namespace trainline::net {
+namespace {
+
+constexpr std::size_t kWorthWaitingFor = 32 << 10;
+constexpr std::size_t kLongestWait = 512 << 10;
+
+}  // namespace
 
 Link::Link(Owner& owner, NodeId peer, Socket socket, Inbox::Limits limits)
     : owner_(owner), peer_(peer), socket_(std::move(socket)) {
@@ -59,12 +65,20 @@ void Link::read() {
   const auto [body, window] = inbox_->space();
   const std::array buffers{asio::mutable_buffer(body.data(), body.size()),
                            asio::mutable_buffer(window.data(), window.size())};
+  wake_at(body.size() >= kWorthWaitingFor ? std::min(body.size(), kLongestWait) : 1);
   socket_.async_read_some(buffers, [self = shared_from_this()](ErrorCode error, std::size_t size) {
     if (!self->inbox_) return;
     if (error) return self->fail(error == asio::error::eof ? "it hung up" : error.message());
     if (const auto problem = self->inbox_->received(size)) return self->fail(*problem);
     self->read();
   });
+}
+
+// Otherwise each packet of a payload would wake the loop.
+void Link::wake_at(std::size_t bytes) {
+  if (std::exchange(wake_at_, bytes) == bytes) return;
+  ErrorCode ignored;
+  socket_.set_option(Socket::receive_low_watermark(static_cast<int>(bytes)), ignored);
 }
 
 void Link::write_soon() {

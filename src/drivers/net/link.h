@@ -40,6 +40,7 @@ class Link final : public std::enable_shared_from_this<Link>, private Inbox::Sin
   Bytes landing(const Message& message, std::size_t size) override;
   void deliver(const Message& message, const Bytes& payload) override;
   void read();
+  void wake_at(std::size_t bytes);
   void write_soon();
   void write();
   void fail(std::string_view cause);
@@ -50,6 +51,7 @@ class Link final : public std::enable_shared_from_this<Link>, private Inbox::Sin
   std::optional<Inbox> inbox_;  // None once closed.
   Outbox outbox_;
   Instant sound_until_{};
+  std::size_t wake_at_ = 1;
   bool writing_ = false;  // A call of write() is on its way.
   bool overflowed_ = false;
 };

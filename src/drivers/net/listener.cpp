@@ -41,6 +41,7 @@ void Listener::poll(Instant now) {
 void Listener::close() {
   acceptor_.close();
   while (!strangers_.empty()) drop_oldest();
+  awaiting_bulk_.clear();
 }
 
 std::string Listener::split() const { return now_ < split_until_ ? split_ : ""; }
@@ -122,7 +123,21 @@ void Listener::answer(const Call& call, NodeId addressee) {
 
 void Listener::admit(const Call& call, security::Rank rank) {
   strangers_.remove(call);
-  on_connected_(call->handshake.caller.hello.sender(), std::move(call->socket), call->order, rank);
+  const Hello& hello = call->handshake.caller.hello;
+  const NodeId peer = hello.sender();
+  if (!carries_beam(self_, peer)) {
+    return on_connected_(peer, {std::move(call->socket)}, call->order, rank);
+  }
+  // After a pause, calls that the peer has given up are still waiting to be read.
+  const auto first = awaiting_bulk_.find(peer);
+  if (first != awaiting_bulk_.end() && call->order < first->second->order) return;
+  if (hello.lane == Lane::messages) {
+    awaiting_bulk_[peer] = call;
+  } else if (first != awaiting_bulk_.end()) {
+    const Call messages = awaiting_bulk_.extract(first).mapped();
+    on_connected_(peer, {std::move(messages->socket), std::move(call->socket)}, messages->order,
+                  rank);
+  }
 }
 
 void Listener::refuse(const Call& call, const std::string& objection) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <string>
 
@@ -19,7 +20,8 @@ class Listener {
   static constexpr Duration kHelloWithin = 2s;
 
   // `order` rises with each connection that is accepted.
-  using OnConnected = std::function<void(NodeId peer, Socket, std::uint64_t order, security::Rank)>;
+  using OnConnected =
+      std::function<void(NodeId peer, Connections, std::uint64_t order, security::Rank)>;
 
   // Throws std::runtime_error if the port cannot be had.
   Listener(asio::io_context& context, const Config& config, NodeId self, OnConnected on_connected);
@@ -60,7 +62,8 @@ class Listener {
   OnConnected on_connected_;
   asio::basic_socket_acceptor<asio::ip::tcp, asio::io_context::executor_type> acceptor_;
   bool accepting_ = false;
-  std::list<Call> strangers_;  // Oldest first.
+  std::list<Call> strangers_;             // Oldest first.
+  std::map<NodeId, Call> awaiting_bulk_;  // The first connection of a link that has two.
   std::uint64_t accepted_ = 0;
   Instant now_{};
   Instant quiet_until_{};  // A refused node calls ten times a second.

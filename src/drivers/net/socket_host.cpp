@@ -75,16 +75,16 @@ class SocketHost::Loop final : public net::Link::Owner {
     const std::string encoded = encode_message(message);
     check(encoded.size() <= kMaxMessageBytes && payload.size() <= kMaxPayloadBytes,
           "a frame is within the size limits");
-    const bool checked =
-        std::holds_alternative<FragmentData>(message) || std::holds_alternative<PieceData>(message);
-    peer->second.link->send({encoded, std::move(payload), checked});
+    const bool bulk = is_bulk(message);
+    net::Link& link = bulk ? peer->second.for_bulk() : *peer->second.links.front();
+    link.send({.message = encoded, .payload = std::move(payload), .checked = bulk});
   }
 
   [[nodiscard]] bool linked(NodeId peer) const { return peer == self_ || peers_.contains(peer); }
 
   [[nodiscard]] Path path_from(NodeId peer) const {
     const auto found = peers_.find(peer);
-    return found == peers_.end() ? Path{} : found->second.link->path();
+    return found == peers_.end() ? Path{} : found->second.for_bulk().path();
   }
 
   [[nodiscard]] bool is_near(NodeId peer) const {
@@ -103,10 +103,12 @@ class SocketHost::Loop final : public net::Link::Owner {
 
  private:
   struct Peer {
-    std::shared_ptr<net::Link> link;
-    std::uint64_t order = 0;  // Among accepted connections.
+    std::vector<std::shared_ptr<net::Link>> links;  // By lane. If one breaks, all are closed.
+    std::uint64_t order = 0;                        // Among accepted connections.
     bool near = false;
     security::Rank rank{};
+
+    [[nodiscard]] net::Link& for_bulk() const { return *links.back(); }
   };
 
   struct Alarm {
@@ -119,8 +121,8 @@ class SocketHost::Loop final : public net::Link::Owner {
     for (const NodeId peer : config_.nodes()) {
       if (peer == self_ || !(options_.dial ? options_.dial(peer) : dials(self_, peer))) continue;
       net::Dialer::Hooks hooks;
-      hooks.on_connected = [this, peer](net::Socket socket) {
-        on_connected(peer, std::move(socket), 0, security::Rank::node);
+      hooks.on_connected = [this, peer](net::Connections connections) {
+        on_connected(peer, std::move(connections), 0, security::Rank::node);
       };
       if (options_.on_dial_failed) hooks.on_failed = std::bind_front(options_.on_dial_failed, peer);
       dialers_.try_emplace(peer, context_, config_, self_, peer, std::move(hooks));
@@ -187,12 +189,14 @@ class SocketHost::Loop final : public net::Link::Owner {
     std::vector<NodeId> silent;
     const Instant real = std::chrono::steady_clock::now();
     for (const auto& [id, peer] : peers_) {
-      if (peer.link->is_black_holed(real)) silent.push_back(id);
+      const auto is_silent = [real](const auto& link) { return link->is_black_holed(real); };
+      if (std::ranges::any_of(peer.links, is_silent)) silent.push_back(id);
     }
     for (const NodeId peer : silent) on_broken(peer, "its machine does not answer");
   }
 
-  void on_connected(NodeId peer, net::Socket socket, std::uint64_t order, security::Rank rank) {
+  void on_connected(NodeId peer, net::Connections connections, std::uint64_t order,
+                    security::Rank rank) {
     if (!belongs(peer)) return;  // It left the roster during the handshake.
     if (const auto old = peers_.find(peer); old != peers_.end()) {
       // After a pause, calls that the peer has given up are still waiting to be read.
@@ -200,18 +204,22 @@ class SocketHost::Loop final : public net::Link::Owner {
       on_broken(peer, "it has called again");
     }
     const bool near = self_.role == Role::client || peer.role == Role::client
-                          ? net::stays_on_machine(socket)
+                          ? net::stays_on_machine(connections.messages)
                           : same_host(config_, self_, peer);
-    const auto link = std::make_shared<net::Link>(
-        *this, peer, std::move(socket), peer.role == Role::client ? kFromClients : kFromNodes);
-    peers_.emplace(peer, Peer{link, order, near, rank});
-    link->start();
+    auto& links = peers_.emplace(peer, Peer{{}, order, near, rank}).first->second.links;
+    const auto open = [&](net::Socket socket) {
+      const auto limits = peer.role == Role::client ? kFromClients : kFromNodes;
+      links.emplace_back(std::make_shared<net::Link>(*this, peer, std::move(socket), limits))
+          ->start();
+    };
+    open(std::move(connections.messages));
+    if (connections.bulk) open(std::move(*connections.bulk));
     spdlog::debug("link to {} is up", node_name(peer));
     node_->on_link(peer, true);
   }
 
   void on_broken(NodeId peer, std::string_view cause) override {
-    peers_.at(peer).link->close();
+    for (const auto& link : peers_.at(peer).links) link->close();
     peers_.erase(peer);
     if (dialers_.contains(peer)) bring_forward(next_poll_, kPollAfter / 2);
     const bool routine = self_.role == Role::client || peer.role == Role::client;
@@ -283,7 +291,9 @@ class SocketHost::Loop final : public net::Link::Owner {
   // Lets go of all that belongs to the node, which is destroyed before the host is.
   void wind_up() {
     if (listener_) listener_->close();
-    for (const auto& [id, peer] : peers_) peer.link->finish();
+    for (const auto& [id, peer] : peers_) {
+      for (const auto& link : peer.links) link->finish();
+    }
     peers_.clear();
     workers_.stop();
     to_self_.clear();

@@ -14,7 +14,7 @@ class io_context;
 
 namespace trainline {
 
-// The production Host: one TCP connection to each peer, served by the thread that calls run().
+// The production Host: a TCP link to each peer, served by the thread that calls run().
 // It answers StatusRequest itself. Only stop() and post() may be called from other threads.
 class SocketHost final : public Host {
  public:

@@ -2,6 +2,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <optional>
 
 namespace trainline::net {
 
@@ -10,6 +11,12 @@ using ErrorCode = boost::system::error_code;
 using Endpoint = asio::ip::tcp::endpoint;
 // Naming the executor spares every operation a type-erased call.
 using Socket = asio::basic_stream_socket<asio::ip::tcp, asio::io_context::executor_type>;
+
+// The connections of one link, once they have shaken hands.
+struct Connections {
+  Socket messages;
+  std::optional<Socket> bulk;
+};
 
 // Sets the options that every link has. Accepted sockets inherit them from their listener.
 void tune(int socket);

@@ -24,7 +24,7 @@ std::string objection_to_dialect(const Hello& hello, bool secured) {
 }  // namespace
 
 Hello Hello::between(NodeId sender, NodeId receiver) {
-  return {kMagic,       kProtocolVersion,   raw(sender.role),
+  return {kMagic,       kProtocolVersion,   raw(sender.role), Lane::messages,
           sender.index, raw(receiver.role), receiver.index};
 }
 

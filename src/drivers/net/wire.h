@@ -7,8 +7,12 @@
 
 #include "base/ids.h"
 #include "config/config.h"
+#include "protocol/lanes.h"
 
 namespace trainline::net {
+
+// What a connection carries (protocol/lanes.h).
+enum class Lane : std::uint16_t { messages, bulk };
 
 // A connection opens with the dialler's hello and then the listener's. Its layout never changes, so
 // that any two versions can tell each other why they will not talk.
@@ -19,7 +23,8 @@ struct Hello {
 
   std::array<char, 8> magic{};
   std::uint32_t version = 0;
-  std::uint32_t sender_role = 0;
+  std::uint16_t sender_role = 0;
+  Lane lane = Lane::messages;
   std::uint32_t sender_index = 0;
   std::uint32_t receiver_role = 0;
   std::uint32_t receiver_index = 0;

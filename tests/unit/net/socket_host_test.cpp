@@ -32,6 +32,15 @@ class SocketHostTest : public testing::Test {
     asio::read(socket, asio::buffer(&hello, sizeof hello));
     return socket;
   }
+  static Hello builders_hello(net::Lane lane) {
+    Hello hello = Hello::between(kBuilder, kFrontend);
+    hello.lane = lane;
+    return hello;
+  }
+  net::Connections link_to_frontend() {
+    return {greet_frontend(builders_hello(net::Lane::messages)),
+            greet_frontend(builders_hello(net::Lane::bulk))};
+  }
   static bool is_dropped(net::Socket& socket) {
     socket.non_blocking(true);
     return eventually([&] {
@@ -101,13 +110,17 @@ TEST_F(SocketHostTest, ALinkComesBackAfterARestart) {
 }
 
 TEST_F(SocketHostTest, ANewerConnectionReplacesTheOlderButNotTheReverse) {
-  net::Socket first = greet_frontend(Hello::between(kBuilder, kFrontend));
-  net::Socket late = call_frontend();
-  const net::Socket third = greet_frontend(Hello::between(kBuilder, kFrontend));
-  EXPECT_TRUE(is_dropped(first));
-  const Hello hello = Hello::between(kBuilder, kFrontend);
-  asio::write(late, asio::buffer(&hello, sizeof hello));
-  EXPECT_TRUE(is_dropped(late));
+  net::Connections first = link_to_frontend();
+  std::array late{call_frontend(), call_frontend()};
+  const net::Connections third = link_to_frontend();
+  EXPECT_TRUE(is_dropped(first.messages));
+  EXPECT_TRUE(is_dropped(first.bulk.value()));
+  for (const net::Lane lane : {net::Lane::messages, net::Lane::bulk}) {
+    Hello hello = builders_hello(lane);
+    asio::write(late.at(raw(lane)), asio::buffer(&hello, sizeof hello));
+    asio::read(late.at(raw(lane)), asio::buffer(&hello, sizeof hello));
+  }
+  for (net::Socket& socket : late) EXPECT_TRUE(is_dropped(socket));
   EXPECT_TRUE(frontend->sees_links(kBuilder, {true, false, true}));
 }
 
@@ -168,21 +181,36 @@ TEST_F(SocketHostTest, StrayAndSilentConnectionsAreDropped) {
 
 TEST_F(SocketHostTest, AnOversizedOrUndecodableFrameBreaksTheLink) {
   for (const net::FramePrefix prefix : {net::FramePrefix{~0U, 0}, {4, ~0U}, {0, 0}}) {
-    net::Socket socket = greet_frontend(Hello::between(kBuilder, kFrontend));
-    asio::write(socket, asio::buffer(&prefix, sizeof prefix));
-    EXPECT_TRUE(is_dropped(socket));
+    net::Connections link = link_to_frontend();
+    asio::write(link.messages, asio::buffer(&prefix, sizeof prefix));
+    EXPECT_TRUE(is_dropped(link.messages));
+    EXPECT_TRUE(is_dropped(link.bulk.value()));
   }
   EXPECT_TRUE(frontend->seen().messages.empty());
 }
 
 TEST_F(SocketHostTest, APeerThatNeverReadsLosesItsLinkAndFreesThePayloads) {
-  const net::Socket deaf = greet_frontend(Hello::between(kBuilder, kFrontend));
+  const net::Connections deaf = link_to_frontend();
   const auto buffer = std::make_shared<std::array<std::byte, 16 << 20>>();
   for (int i = 0; i < 200; ++i) {
     frontend->send(kBuilder, FragmentData{}, Bytes({buffer, buffer->data()}, buffer->size()));
   }
   EXPECT_TRUE(frontend->sees_links(kBuilder, {true, false}));
   EXPECT_EQ(buffer.use_count(), 1);
+}
+
+TEST_F(SocketHostTest, AMessageDoesNotWaitBehindBulkBytes) {
+  net::Connections link = link_to_frontend();
+  ASSERT_TRUE(frontend->sees_links(kBuilder, {true}));
+  frontend->send(kBuilder, FragmentData{}, patterned(64 << 20));  // Nobody reads these.
+  frontend->send(kBuilder, Drain{});
+  HallFingerprint fingerprint;
+  net::FramePrefix prefix;
+  asio::read(link.messages, std::array{asio::buffer(&fingerprint, sizeof fingerprint),
+                                       asio::buffer(&prefix, sizeof prefix)});
+  std::string message(prefix.message_bytes, '\0');
+  asio::read(link.messages, asio::buffer(message));
+  EXPECT_EQ(message, encode_message(Drain{}));
 }
 
 TEST_F(SocketHostTest, ATakenPortIsNamed) {
