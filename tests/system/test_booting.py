@@ -9,7 +9,6 @@ from contextlib import contextmanager
 import pytest
 from halls import need_privileges
 
-from trainline_check.rig.disks import small_disk
 from trainline_check.rig.namespaces import own_mounts
 from trainline_check.rig.waiting import wait_for
 
@@ -90,7 +89,8 @@ def test_nothing_is_written_beneath_a_disk_that_is_yet_to_be_mounted(rig, words)
     own_copy(rig, "fstab", f"/dev/data {data} ext4 nofail 0 2\n")
     with waiting(hall, *words, cause="not mounted"):
         assert not list(data.iterdir())
-        rig.stack.enter_context(small_disk(data, 4_000_000_000))
+        subprocess.run(["mount", "-t", "tmpfs", "none", data], check=True)
+        rig.stack.callback(subprocess.run, ["umount", "--lazy", data], check=True)
         wait_for("an answer", lambda: "uptime_s" in hall.cli.status()["storage-0"])
 
 

@@ -9,10 +9,12 @@ from threading import Thread
 import device_halls
 import pytest
 from device_halls import BUILD, MOTOR
+from halls import need_privileges
 from playwright.sync_api import expect
 from science import RADIAL
 
 from trainline_check.rig import faults, viewers
+from trainline_check.rig.disks import small_disk
 
 MARKUP = "<img src=x onerror=alert(1)>&amp;\"'</td><script>alert(2)</script> é%41#?+"
 STALE = re.compile(r"\bstale\b")
@@ -193,3 +195,16 @@ def test_another_page_in_the_same_browser_starts_no_run(rig, page):
     )
     assert attempts == ["rejected"] * 3
     assert hall.cli("run", "list").lines() == []
+
+
+def test_the_page_gives_the_recording_time_left_and_why_a_run_ended(rig, page):
+    need_privileges()
+    spec = rig.spec(noise=True, storage=3)
+    for node in spec.nodes("storage"):
+        rig.stack.enter_context(small_disk(rig.folder / "hall/data" / node, 20_000_000))
+    hall = rig.start(spec, dark=False)
+    page.goto(viewers.console_url(hall))
+    expect(page.locator("#room")).to_contain_text(re.compile(r"about \d+ s of recording"))
+    hall.record()
+    expect(page.locator("#alarms")).to_contain_text("full")
+    expect(page.locator("#run .note")).to_contain_text("finished, ended by full disks")

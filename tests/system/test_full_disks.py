@@ -97,6 +97,7 @@ def test_fetch_and_delete_work_when_another_program_has_filled_the_halls_disk(ri
         if restart:
             hall.start()
         expect.warning(hall, "storage-0", "disk is full")
+        wait_for("the forecast", lambda: hall.cli("status").one()["recording_left_s"] == 0)
         reply = hall.cli("run", "start")
         assert reply.code == 3 and "not enough room" in reply.err, reply
         expect.reads_back(hall, run)
@@ -137,9 +138,10 @@ def test_a_run_that_cannot_be_sealed_says_so_and_is_fetched_and_deleted(rig):
         reply = hall.cli("run", "wait", run.run)
         assert reply.code == 3 and "are full" in reply.err, reply
         run.read_ledger()
-        run.history.listed = hall.cli("run", "list").one()
+        run.history.listed = run.history.totals = hall.cli("run", "list").one()
         judgement = judge_run(run.history, hall.truth, run.fetch(hall.folder / "out"))
         assert not judgement.violations and judgement.pixels_checked, str(judgement)
+        assert hall.cli("verify", run.run).code in (0, 1)
         hall.cli("run", "delete", run.run, "--yes").ok()
         wait_for("its files to go", lambda: not list(disks[0].glob("runs/*/*")))
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "client/run_facts.h"
+#include "client/seal_watch.h"
 #include "protocol/petition.h"
 
 namespace trainline {
@@ -15,6 +16,9 @@ constexpr Duration kSuspectOutage = 1s;
 constexpr Duration kAskBuildersEvery = 50ms;
 // A run this near its last trigger counts as draining: a stop takes effect a moment ahead.
 constexpr Duration kAboutToEnd = 1s;
+constexpr Duration kBeforeReadingUnsealed = 2s;
+// Long enough for the coordinator to place the files on other nodes, if those have room.
+constexpr Duration kBeforeGivingUpOnSeal = 15s;
 
 // True if the control nodes are what the caller is waiting for.
 bool ride_out_outage(Session& session, RunId run) {
@@ -43,10 +47,22 @@ std::string obstacle_of(const Run& run, WallTime now) {
 
 }  // namespace
 
-Session::Step finish_step(Session& session, RunId id) {
-  return [&session, id] {
+Session::Step finish_step(Session& session, RunId id, Unsealed unsealed) {
+  return [&session, id, unsealed, watch = SealWatch(session)]() mutable {
     const Run& run = session.run(id);
     if (run.finished()) return true;
+    const bool will_do = unsealed == Unsealed::will_do;
+    const StorageSet full =
+        watch.full_nodes_in_the_way(run, will_do ? kBeforeReadingUnsealed : kBeforeGivingUpOnSeal);
+    if (!full.empty() && will_do) return true;
+    if (!full.empty()) {
+      throw ClientError(
+          Kind::refused,
+          fmt::format(
+              "run {} has ended, but its files cannot be sealed because the disks of {} are "
+              "full; it can be fetched and deleted, and is sealed once there is room",
+              raw(id), storage_names(full)));
+    }
     session.report(
         {Progress::Stage::recording, run.tally.total(), train_count(run), run.stored_bytes});
     if (!ride_out_outage(session, id)) session.waiting_for(obstacle_of(run, session.host().wall()));
@@ -55,7 +71,7 @@ Session::Step finish_step(Session& session, RunId id) {
 }
 
 Session::Step drain_step(Session& session, RunId id) {
-  return [&session, id, finish = finish_step(session, id)] {
+  return [&session, id, finish = finish_step(session, id, Unsealed::will_do)] {
     if (state_of(session.run(id), session.host().wall() + kAboutToEnd) == RunState::recording) {
       throw ClientError(Kind::refused,
                         fmt::format("run {0} is still recording; use `trainline run stop` or "

@@ -4,10 +4,14 @@
 
 namespace trainline {
 
+// What a step makes of a run that has all its verdicts, but that full disks keep from being sealed.
+// For drain_step, it will do.
+enum class Unsealed : std::uint8_t { refused, will_do };
+
 // The steps that wait for a run. Each needs a synced session, and rides out a control outage.
 
 // Ends when every train has its verdict and the files are sealed.
-Session::Step finish_step(Session& session, RunId run);
+Session::Step finish_step(Session& session, RunId run, Unsealed unsealed = Unsealed::refused);
 
 // The same, but refuses a run that still has triggers to come.
 Session::Step drain_step(Session& session, RunId run);
