@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/dark_runs.h"
 #include "processing/piece.h"
 #include "sim/schedule.h"
 #include "sim/show.h"
@@ -176,9 +177,12 @@ class Scenario {
     if (stopped && random_.percent(60)) request.trains.reset();
     if (random_.percent(15)) request.processing = Processing::raw;
     // These need a dark run, which a deletion that is still on its way may take.
-    const bool may_filter = !request.dark && !erased_ &&
-                            hall_.catalog().newest_dark(hall_.config.detector.shape) != nullptr;
-    if (may_filter && random_.percent(30)) request.processing = Processing::photons;
+    const Run* dark = dark_in_use(hall_.catalog(), hall_.config.detector.shape);
+    const bool may_filter = !request.dark && !erased_ && dark != nullptr;
+    // A run that stores photons is refused unless every module has constants.
+    if (may_filter && random_.percent(30) && modules_without_dark(*dark).empty()) {
+      request.processing = Processing::photons;
+    }
     if (may_filter && random_.percent(50)) request.keep = Keep::hits;
     const Duration began = world_.now();
     while (!world_.failed()) {

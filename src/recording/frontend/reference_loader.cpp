@@ -1,5 +1,7 @@
 #include "frontend/reference_loader.h"
 
+#include "catalog/dark_runs.h"
+
 namespace trainline {
 namespace {
 
@@ -61,7 +63,7 @@ std::map<RunId, Digest> ReferenceLoader::wanted() const {
   const auto want = [&](RunId id) {
     if (const Run* dark = with_constants(id)) digests[id] = dark->constants[module_].digest;
   };
-  if (const Run* dark = catalog_.newest_dark(shape_)) want(dark->id);
+  if (const Run* dark = dark_in_use(catalog_, shape_)) want(dark->id);
   for (const RunId id : catalog_.open_runs()) {
     const RunSettings& settings = catalog_.find(id)->settings;
     if (settings.needs_constants()) want(settings.dark_run);

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "catalog/dark_runs.h"
+
 namespace trainline {
 namespace {
 
@@ -185,7 +187,7 @@ TEST_F(CatalogTest, AnOffsetRunNeedsStoredConstants) {
   EXPECT_FALSE(run().finished());
   EXPECT_FALSE(start(kFirst + 1, kFirst + 1, offset_settings()));
   settle({kOne, RangeKey::kConstants});
-  EXPECT_EQ(catalog.newest_dark(settings().shape), &run());
+  EXPECT_EQ(dark_in_use(catalog, settings().shape), &run());
   EXPECT_FALSE(apply(RecordConstants{kOne, 0, {{9, 9}, 1}}));
   EXPECT_TRUE(start(kFirst + 1, kFirst + 1, offset_settings()));
 }
@@ -197,7 +199,7 @@ TEST_F(CatalogTest, ConstantsOutliveTheirDarkRunForAsLongAsARunNeedsThem) {
   EXPECT_TRUE(apply(DeleteRun{kOne}));
   EXPECT_TRUE(run().has_constants());
   EXPECT_EQ(catalog.placement({kOne, 0}), nullptr);
-  EXPECT_EQ(catalog.newest_dark(settings().shape), nullptr);
+  EXPECT_EQ(dark_in_use(catalog, settings().shape), nullptr);
 
   EXPECT_FALSE(apply(DeleteRun{kTwo})) << "a train is still open";
   apply(Decide{kTwo, saved(kFirst + 1)});
