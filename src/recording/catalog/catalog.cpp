@@ -79,6 +79,8 @@ void Catalog::apply(std::string_view entry, const Observer& observer) {
     const bool took_effect = std::visit([&](const auto& it) { return execute(it); }, command);
     if (took_effect && observer) observer(command);
   }
+  // A snapshot of TLCAT002 lists no deletions, and its log must give the same catalog.
+  if (!body) state_.deleted_runs.clear();
 }
 
 std::string Catalog::snapshot() const { return with_format_mark(to_archive(state_)); }
@@ -220,6 +222,7 @@ bool Catalog::execute(const DeleteRun& command) {
   Run* run = live_run(command.run);
   if (run == nullptr || !run->all_decided()) return false;
   remember(state_.deleted_requests, run->request);
+  state_.deleted_runs[run->id] = run->uid;
   run->deleted = true;
   run->verdicts.clear();
   run->readings.clear();

@@ -29,6 +29,7 @@ class Catalog {
     std::vector<std::uint64_t> withdrawn_requests;
     std::vector<Tuning> tunings;  // The last few, oldest first.
     HallId hall{};
+    std::map<RunId, RunUid> deleted_runs;  // The orders on which storage deletes, kept for ever.
   };
   // Told of each command that took effect, and of each barrier.
   using Observer = std::function<void(const Command&)>;
@@ -49,6 +50,7 @@ class Catalog {
   [[nodiscard]] bool continues(std::uint64_t writer, std::uint64_t index) const;
   [[nodiscard]] RunId newest_run() const { return state_.newest_run; }
   [[nodiscard]] const std::map<RunId, Run>& runs() const { return state_.runs; }
+  [[nodiscard]] const std::map<RunId, RunUid>& deleted_runs() const { return state_.deleted_runs; }
   // The runs that have a train without a verdict, or no last train yet.
   [[nodiscard]] const std::set<RunId>& open_runs() const { return open_runs_; }
 
