@@ -32,3 +32,18 @@ Integers and booleans are written as f64, so that unknown is NaN and cannot be r
 
 A row for each change would be 22,000 indexed inserts a second on the busiest server. A row is instead one second of one of 16 buckets
 of devices. All values are written again every ten minutes, which bounds the search for the one in force at a given time.
+
+## A server that is paused
+
+The horizon was the server's time, so a server that woke from a pause vouched for the whole pause with its old values. A motor at
+5 mm/s was stored as known, up to 20 mm off. Marking every value unknown for every pause is simple, but a loaded machine stalls for
+150 ms now and then, and most values stand still. Any driver that polls more often than the pause lasted is overdue when the server
+wakes. So the server holds its horizon back for half the pause (0.1 to 1 s), and marks the changes of that time as late. Only those
+properties are unknown for the pause.
+
+## Large values
+
+An entry was capped at 400 KiB, and the largest values were silently dropped to fit. The cap came from etcd's default request limit,
+which the hall had long since raised to 16 MiB. Every entry also repeated every value, twice a second. Now a value that stands still
+is stored once in each range, nothing is dropped, and a configuration whose one train could pass 8 MiB is refused. Arrays that change
+with every train still go through the catalog to every node; they would be better off as pieces on storage.

@@ -75,3 +75,11 @@ Tango sends each event at once, so at low rates its median delay is the better o
   sanitizer cannot see; by a reading of the code, that can drop a connection, which the protocol repairs. An external event loop would put all
   calls on one thread, but in 3.4.1 the ping timer then frees the TLS state under a read that is waiting, so it was not built.
 - ThreadSanitizer found that the bus and the server took their locks in opposite orders during start-up. The bus now listens only when told.
+
+## Current values in parts
+
+A stream began with one snapshot of all its devices. For 300,000 counters that was 79 MB, over the brokers' limit, and for 100,000 the
+first changes waited behind 600,000 current values. Cutting the snapshot into messages would mend only the first. Instead a batch
+*introduces* a few devices, and carries the changes of those that are known already. A stream's position is then two numbers, and
+the repair of holes covers both. The client asks for more only as its reader takes them, so a change waits behind some ten thousand
+events at most, however many devices there are.

@@ -35,27 +35,28 @@ void subscribe(const Config& config, const std::vector<std::string>& patterns) {
   const double began = now();
   devices::Client client(config);
   devices::Subscription subscription = client.watch(patterns);
-  subscription.await_current();
-  print({{"subscribe_s", now() - began}});
-
   std::mutex mutex;
   Tally tally;
   std::int64_t marks = 0;
+  const auto count = [&](const Event& event, double received) {
+    marks += event.property.empty() ? 1 : 0;
+    if (event.property != "count") return;
+    const auto value = std::get<std::int64_t>(event.reading.value);
+    if (event.kind == Event::Kind::current) {
+      tally.set_current(number_of(event.device), value);
+    } else {
+      tally.add(number_of(event.device), value, to_seconds(event.reading.time), received);
+    }
+  };
+  subscription.read_current([&](const Event& event) { count(event, now()); });
+  print({{"subscribe_s", now() - began}});
+
   const std::jthread reader([&](const std::stop_token& stop) {
     while (!stop.stop_requested()) {
       const std::vector<Event>& events = subscription.next(500ms);
       const double received = now();
       const std::lock_guard lock(mutex);
-      for (const Event& event : events) {
-        marks += event.property.empty() ? 1 : 0;
-        if (event.property != "count") continue;
-        const auto count = std::get<std::int64_t>(event.reading.value);
-        if (event.kind == Event::Kind::current) {
-          tally.set_current(number_of(event.device), count);
-        } else {
-          tally.add(number_of(event.device), count, to_seconds(event.reading.time), received);
-        }
-      }
+      for (const Event& event : events) count(event, received);
     }
   });
   for (double from = 0, to = 0; std::cin >> from >> to;) {

@@ -8,7 +8,7 @@ from concurrent.futures import Future
 from typing import Any, Self
 
 from .device import Device
-from .errors import Failed
+from .errors import Failed, Interrupted
 from .hall import Hall
 from .records import LedgerRow
 from .run import Run
@@ -81,14 +81,31 @@ class Motor(Signal):
 
     def __init__(self, device: Device, name: str | None = None) -> None:
         super().__init__(device, "actualPosition", name or re.sub(r"\W+", "_", device.name))
+        self._paused = threading.Event()  # Each move has its own.
 
     def set(self, value: Any) -> Status:
-        return Status(self.device.set("targetPosition", value).wait)
+        self._paused = paused = threading.Event()
+        move = self.device.set("targetPosition", value)
+
+        def wait() -> None:
+            try:
+                move.wait()
+            except Interrupted:
+                if not paused.is_set():
+                    raise
+
+        return Status(wait)
 
     def locate(self) -> dict[str, float]:
         return {"setpoint": self.device.targetPosition, "readback": self.device.actualPosition}
 
     def stop(self, success: bool = True) -> None:
+        """With `success`, as when a scan is paused, the move's status does not fail.
+
+        The RunEngine gives the move again when it resumes.
+        """
+        if success:
+            self._paused.set()
         self.device.call("stop")
 
 
@@ -145,6 +162,7 @@ class Detector:
         self._ended: Exception | None = None
         self._step: dict[str, int] = {}
         self._step_time = 0.0
+        self._newest = range(0)  # The trains of the last trigger.
 
     def stage(self) -> list[Self]:
         self.run = self._hall.start_run(**self._run_options)
@@ -181,18 +199,23 @@ class Detector:
         if not (self._staged and self.run):
             raise RuntimeError(f"{self.name} is not staged")
         first, number = max(self._hall.train_id() + 1, self.run.first_train), self.run.number
-        return Status(lambda: self._collect(number, range(first, first + self._trains)))
+        with self._changed:
+            self._newest = trains = range(first, first + self._trains)
+            self._changed.notify_all()
+        return Status(lambda: self._collect(number, trains))
 
     def _collect(self, run: int, trains: range) -> None:
         def decided() -> bool:
             return all(train in self._verdicts for train in reversed(trains))
 
         with self._changed:
-            self._changed.wait_for(lambda: decided() or self._ended)
+            self._changed.wait_for(lambda: decided() or self._ended or trains is not self._newest)
+            if trains is not self._newest:  # The scan was paused, and takes this step again.
+                return
             if self._ended and not decided():
                 raise self._ended
             rows = [self._verdicts[train] for train in trains]
-            self._verdicts = {t: row for t, row in self._verdicts.items() if t > trains[-1]}
+            self._verdicts = {t: row for t, row in self._verdicts.items() if t >= trains[0]}
         lost = [row for row in rows if row.outcome == "lost"]
         if lost and not self._allow_lost:
             raise Failed(f"train {lost[0].train_id} was lost: {lost[0].reason}")

@@ -78,18 +78,18 @@ class Hall:
         """Writes the settings that differ, and with `move` the positions, and returns them.
 
         It tries them all, and then raises an ExceptionGroup if any was refused or did not finish.
+        That exception, or a KeyboardInterrupt, has a note of each value that was written.
         """
         options = _core.CommandOptions(self.timeout, "", self.who)
-        results = self._core.restore(_plain_settings(saved), move, options)
-        errors = []
-        for row, outcome in results:
-            try:
-                check(outcome)
-            except TrainlineError as error:
-                error.add_note(f"while restoring {row[1]} of {row[0]}")
-                errors.append(error)
-        if errors:
-            raise ExceptionGroup("some settings were not restored", errors)
+        results: list[tuple[tuple[Any, ...], tuple[int, str, str]]] = []
+        try:
+            self._core.restore(_plain_settings(saved), move, options, results)
+            _check_restored(results)
+        except (KeyboardInterrupt, ExceptionGroup) as error:
+            for (device, name, value, was, _), (exit_code, _, _) in results:
+                if exit_code == 0:
+                    error.add_note(f"wrote {device} {name}: {was!r:.80} -> {value!r:.80}")
+            raise
         return [Difference(*row) for row, _ in results]
 
     def train_id(self, at: float | None = None) -> int:
@@ -127,6 +127,18 @@ class Hall:
 
     def __repr__(self) -> str:
         return f"<Hall {self._file}: {len(self._core.find(['*']))} devices>"
+
+
+def _check_restored(results: Iterable[tuple[tuple[Any, ...], tuple[int, str, str]]]) -> None:
+    errors = []
+    for row, outcome in results:
+        try:
+            check(outcome)
+        except TrainlineError as error:
+            error.add_note(f"while restoring {row[1]} of {row[0]}")
+            errors.append(error)
+    if errors:
+        raise ExceptionGroup("some settings were not restored", errors)
 
 
 def _names(properties: Iterable[str]) -> list[str]:

@@ -11,31 +11,35 @@ from .errors import Failed
 from .records import LedgerRow
 
 
-@dataclass(frozen=True)
+@dataclass(unsafe_hash=True)
 class Run:
-    """A run as it was when this object was made. `refresh` and `wait` return newer ones."""
+    """A run. `wait`, `refresh`, `fetch` and the end of `follow` bring its fields up to date."""
 
     _config: _core.Config = field(repr=False, compare=False)
     number: int
     first_train: int
-    last_train: int | None  # None while it is open-ended.
+    last_train: int | None = field(compare=False)  # None while it is open-ended.
     processing: str
     dark: bool
-    state: Literal["recording", "draining", "finished"]
-    complete: int
-    partial: int
-    lost: int
+    state: Literal["recording", "draining", "finished"] = field(compare=False)
+    complete: int = field(compare=False)
+    partial: int = field(compare=False)
+    lost: int = field(compare=False)
 
     @classmethod
     def _of(cls, config: _core.Config, run: _core.Run) -> Self:
         return cls(config, *run.fields())
 
+    def _update(self, run: _core.Run) -> Self:
+        vars(self).update(vars(self._of(self._config, run)))
+        return self
+
     def refresh(self) -> Self:
-        return self._of(self._config, _core.run(self._config, self.number))
+        return self._update(_core.run(self._config, self.number))
 
     def wait(self) -> Self:
         """Returns when every train has its verdict and the files are sealed."""
-        return self._of(self._config, _core.wait(self._config, self.number))
+        return self._update(_core.wait(self._config, self.number))
 
     def ledger(self) -> list[LedgerRow]:
         """The verdicts so far, in train order."""
@@ -64,6 +68,7 @@ class Run:
                 if isinstance(page, Exception):
                     raise page
                 yield from (LedgerRow(*row) for row in page)
+            self.refresh()
         finally:
             abandoned.set()
 
@@ -71,6 +76,7 @@ class Run:
         """Gathers the run's files, for `extra_data.RunDirectory`."""
         if losses := _core.fetch(self._config, self.number, folder):
             raise Failed("; ".join(losses))
+        self.refresh()
         return Path(folder)
 
     def verify(self) -> list[str]:

@@ -1,4 +1,4 @@
-// A device whose driver misbehaves on command.
+// A device whose driver misbehaves on command, and one that takes any command at once.
 
 #include <thread>
 
@@ -14,6 +14,7 @@ class Awkward : public Driver {
   Progress call(std::string_view command, std::span<const Value> arguments) override {
     if (command == "throw") throw std::runtime_error("the cable is out");
     if (command == "refuse") throw Refusal("the hardware said no");
+    if (command == "stop") return Progress::finished;
     const Duration span = from_seconds(std::get<double>(arguments[0]));
     if (command == "dieUnderway") {
       device_.after(span, [] { throw std::runtime_error("the motor burnt out"); });
@@ -40,6 +41,14 @@ TRAINLINE_DEVICE_PLUGIN(classes) {
                           {.name = "refuse"},
                           {.name = "block", .arguments = {{.name = "seconds"}}},
                           {.name = "dieUnderway", .arguments = {{.name = "seconds"}}}}},
+            [](Context& device) { return std::make_unique<Awkward>(device); }};
+  };
+  classes["stage"] = [](Options& /*options*/) -> Blueprint {
+    return {{.properties = {{.name = "aim", .access = Access::target},
+                            {.name = "level", .access = Access::setting},
+                            {.name = "serial", .type = Type::integer, .access = Access::setting}},
+             .commands = {{.name = "stop", .arguments = {{.name = "label"}}},
+                          {.name = "block", .arguments = {{.name = "seconds"}}}}},
             [](Context& device) { return std::make_unique<Awkward>(device); }};
   };
 }

@@ -35,7 +35,8 @@ class Commands : public testing::TestWithParam<int> {
     const std::size_t number = fates.size();
     fates.push_back({now_ + timeout});
     requester_.submit(
-        "server", Command{.name = std::to_string(number)}, timeout,
+        "server", Command{.device = std::to_string(number), .name = std::to_string(number)},
+        timeout,
         [this, number](const Outcome& outcome, const Body&) {
           fates[number].told.push_back(outcome);
         },

@@ -20,7 +20,12 @@ class Streams : public testing::TestWithParam<int> {
   Streams() {
     restart();
     Outbox out;
-    feed_.emplace(1, Feed::Plan{"server", {{"watched/*"}}, {kDevices.begin(), kDevices.end() - 1}},
+    feed_.emplace(1,
+                  Feed::Plan{"server",
+                             {{"watched/*"}},
+                             {kDevices.begin(), kDevices.end() - 1},
+                             false,
+                             GetParam() % 2 == 0 ? 1U : 1000U},
                   now_, out);
     up.send(out, now_);
   }
@@ -75,7 +80,7 @@ class Streams : public testing::TestWithParam<int> {
       if (const auto* batch = std::get_if<Batch>(&message)) {
         feed_->on_batch(*batch, now_, {events, out});
       } else {
-        feed_->on_snapshot(std::get<Snapshot>(message), now_, {events, out});
+        feed_->on_begin(std::get<Begin>(message), now_, {events, out});
       }
     }
     feed_->on_tick(now_, {events, out});
@@ -145,7 +150,7 @@ TEST(Publisher, SendsASilentSubscriberOneWindowAndThenForgetsIt) {
   const Publisher::Limits limits;
   Publisher publisher(Incarnation{1}, limits);
   publisher.add_device("a", kProperties, {0}, {});
-  publisher.on_open({"frozen"}, {1, 1, {{"*"}}, Incarnation{1}, 0}, {});
+  publisher.on_open({"frozen"}, {1, 1, {{"*"}}, Incarnation{1}, 0, 1}, {});
   std::size_t sent = 0;
   for (Instant now{}; publisher.streams() != 0; now += 100ms) {
     ASSERT_LT(now, Instant{11s});
@@ -157,6 +162,43 @@ TEST(Publisher, SendsASilentSubscriberOneWindowAndThenForgetsIt) {
   }
   EXPECT_GE(sent, limits.window_bytes);
   EXPECT_LE(sent, limits.window_bytes + limits.batch_bytes);
+}
+
+TEST(Publisher, SendsChangesWhileItStillIntroducesDevicesAndOnlyAsFastAsTheyAreTaken) {
+  Publisher publisher(Incarnation{1}, {});
+  for (int n = 0; n < 100'000; ++n) publisher.add_device(std::to_string(n), kProperties, {0}, {});
+  publisher.on_open({"c"}, {1, 1, {{"*"}}}, {});
+  const std::vector<Message> first = publisher.flush({}, {}).at({"c"});
+  const auto& last = std::get<Batch>(first.back());
+  EXPECT_LT(last.known + last.introduced.size(), 5000);
+
+  publisher.publish(0, 1, {});
+  publisher.publish(99'999, 1, {});
+  const std::vector<Message> second = publisher.flush({}, {}).at({"c"});
+  ASSERT_EQ(second.size(), 1);
+  const auto& batch = std::get<Batch>(second[0]);
+  EXPECT_EQ(batch.changes.size(), 1);
+  EXPECT_TRUE(batch.introduced.empty() && !batch.as_of);
+}
+
+TEST(Publisher, VouchesForNoValueUntilItsDriversHaveCaughtUpWithAPause) {
+  Publisher publisher(Incarnation{1}, {});
+  publisher.add_device("a", kProperties, {0}, {});
+  publisher.on_open({"c"}, {1, 1, {{"*"}}}, {});
+  const WallTime start(1h);
+  const auto change_at = [&](Duration since) {
+    publisher.publish(0, 1, start + since);
+    return std::get<Batch>(publisher.flush({}, start + since).at({"c"}).back());
+  };
+  change_at(0ms);
+  const Batch before = change_at(50ms);
+  EXPECT_FALSE(before.changes.at(0).late);
+  const Batch woken = change_at(250ms);
+  EXPECT_TRUE(woken.changes.at(0).late);
+  EXPECT_EQ(woken.as_of, before.as_of);
+  const Batch after = change_at(360ms);
+  EXPECT_FALSE(after.changes.at(0).late);
+  EXPECT_EQ(after.as_of, start + 360ms);
 }
 
 }  // namespace

@@ -1,7 +1,11 @@
 """A hall with devices, and the Python package as the build left it."""
 
+import os
+import signal
+import subprocess
 import sys
 import time
+from contextlib import contextmanager
 
 from trainline_check.rig.client import default_program
 from trainline_check.rig.waiting import wait_for
@@ -13,6 +17,7 @@ import trainline  # noqa: E402
 
 SERVERS = [f"device-server-{index}" for index in range(3)]
 MOTOR, OTHER_MOTOR, VALVE, CAMERA = "HLS/MOTOR/0", "HLS/MOTOR/1", "HLS/VALVE", "HLS/CAMERA"
+PLUGIN = BUILD / "tests/device_plugins/libawkward.so"
 
 TABLES = f"""
 [[devices]]
@@ -36,7 +41,7 @@ class = "camera"
 name = "AWKWARD/{{n}}"
 class = "awkward"
 count = 150
-plugin = "{BUILD}/tests/device_plugins/libawkward.so"
+plugin = "{PLUGIN}"
 
 [[devices]]
 name = "HEATER"
@@ -56,6 +61,11 @@ zipf = 1.1
 """
 
 
+def plugged(name, device_class, keys=""):
+    """A table of a class of tests/device_plugins."""
+    return f'[[devices]]\nname = "{name}"\nclass = "{device_class}"\nplugin = "{PLUGIN}"\n{keys}\n'
+
+
 def spec(rig, tables=TABLES):
     return rig.spec(extra_toml=tables, hall_keys={"device_servers": len(SERVERS)})
 
@@ -65,6 +75,22 @@ def start(rig, tables=TABLES):
     hall = rig.start(spec(rig, tables), dark=False)
     hall.await_up(SERVERS)
     return hall, trainline.connect(hall.cli.config)
+
+
+def python(script, *arguments):
+    """A process that can import the package. Its output is a pipe."""
+    argv = [sys.executable, "-P", "-c", script, *arguments]
+    environment = os.environ | {"PYTHONPATH": str(BUILD / "python")}
+    return subprocess.Popen(argv, stdout=subprocess.PIPE, text=True, env=environment)
+
+
+@contextmanager
+def frozen(process):
+    process.send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        process.send_signal(signal.SIGCONT)
 
 
 def await_value(device, name, value):

@@ -44,6 +44,13 @@ name = "{REFUSER}"
 class = "awkward"
 plugin = "{device_halls.BUILD}/tests/device_plugins/libawkward.so"
 applied_log = true
+
+[[devices]]
+name = "STAGE/{{n}}"
+class = "stage"
+count = 3
+plugin = "{device_halls.BUILD}/tests/device_plugins/libawkward.so"
+applied_log = true
 """
 
 
@@ -193,7 +200,7 @@ class Trial:
     def _needless_refusals(self):
         """A system that refused everything would keep every other promise."""
         for user in self.commanders:
-            for command in filter(lambda command: command.code, user.commands()):
+            for command in filter(lambda it: it.code and not it.cancelled, user.commands()):
                 server = server_of(command.device, self.size.servers)
                 if not any(
                     outage.covers(server, command.given_at, command.ended_at)

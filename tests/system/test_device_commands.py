@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import device_halls
 import expect
 import pytest
-from device_halls import CAMERA, MOTOR, OTHER_MOTOR, SERVERS, VALVE, await_value, trainline
+from device_halls import CAMERA, MOTOR, OTHER_MOTOR, PLUGIN, SERVERS, VALVE, await_value, trainline
 
 from trainline_check.rig import faults
 
@@ -176,9 +176,12 @@ def test_settings_are_saved_compared_and_restored(rig, tmp_path):
     hall.cli("settings", "restore", file, "--move").ok()
     assert devices[OTHER_MOTOR].actualPosition == 0
 
-    with pytest.raises(trainline.Invalid, match="out of range"):
-        devices.restore({MOTOR: {"speed": 7}, OTHER_MOTOR: {"speed": -1}})
-    assert devices[MOTOR].speed == 10
+    with pytest.raises(ExceptionGroup) as raised:
+        devices.restore({MOTOR: {"speed": -1}, OTHER_MOTOR: {"speed": 7}})
+    (error,) = raised.value.exceptions
+    assert isinstance(error, trainline.Invalid) and "out of range" in str(error)
+    assert raised.value.__notes__ == [f"wrote {OTHER_MOTOR} speed: 10.0 -> 7.0"]
+    assert (devices[MOTOR].speed, devices[OTHER_MOTOR].speed) == (10, 7)
 
 
 def test_drivers_that_block_or_throw_affect_only_their_own_devices(rig):
@@ -283,6 +286,9 @@ def test_a_client_of_another_protocol_version_is_named(rig):
         ('name = "A/*"', "no *"),
         ('name = "A"\n[[devices]]\nname = "A"', "two are named"),
         ('name = "A//B"\nrecord = true', "cannot be recorded"),
+        ('name = "A/./B"\nrecord = true', "cannot be recorded"),
+        ('name = "trainId/B"\nrecord = true', "cannot be recorded"),
+        (f'class = "awkward"\nplugin = "{PLUGIN}"\ncount = 65\nrecord = true', "fewer properties"),
     ],
 )
 def test_a_bad_table_starts_nothing(rig, table, cause):

@@ -106,4 +106,5 @@ def test_commands_and_updates_keep_their_promises_through_every_kind_of_fault(ri
     with trial.phase("all brokers paused"), trial.outage(RESUME_S):
         faults.pause(hall, FAULT_S, *hall.spec.nodes("control"))
     assert_held(trial)
+    assert any(command.cancelled for command in trial.commands)
     assert trial.codes[4] and trial.marks["stale"] and trial.marks["gap"]

@@ -49,6 +49,38 @@ def test_commands(command, log, fault):
     assert found == ([True] if fault else [])
 
 
+MOVE = replace(SET, timeout_s=5, ended_at=13, client="a", kind="move")
+LATER = replace(MOVE, value=8, given_at=11)
+STOP = replace(LATER, client="b", kind="stop")
+CANCELLED = replace(MOVE, code=3, cancelled=True)
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "applied", "fault"),
+    [
+        (MOVE, LATER, [7, 8], None),
+        (MOVE, LATER, [8, 7], "overtaken"),
+        (MOVE, replace(LATER, client="b"), [8, 7], None),
+        (MOVE, replace(LATER, given_at=10.01), [8, 7], None),
+        (MOVE, STOP, [7, 8], None),
+        (MOVE, STOP, [8, 7], "outlived"),
+        (replace(MOVE, kind="setting"), replace(STOP, client="a"), [8, 7], None),
+        (CANCELLED, STOP, [8], None),
+        (CANCELLED, LATER, [8], "no cause"),
+        (replace(CANCELLED, kind="setting"), STOP, [8], "no cause"),
+        (replace(CANCELLED, given_at=14, ended_at=15), STOP, [8], "no cause"),
+    ],
+)
+def test_order(first, second, applied, fault):
+    log = [
+        line
+        for turn, value in enumerate(applied)
+        for line in driver("accepted", "applied", at=12 + turn / 10, value=value)
+    ]
+    found = [fault in str(violation) for violation in judge_commands([first, second], log)]
+    assert found == ([True] if fault else [])
+
+
 def change(value, at=None, delay_s=0.01, name="count", **more):
     at = 10 + value / 100 if at is None else at
     return at + delay_s, [{"device": DEVICE, "property": name, "value": value, "time": at, **more}]

@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+import threading
 
 import device_halls
 import expect
@@ -10,8 +11,8 @@ import numpy as np
 import pytest
 from bluesky import RunEngine
 from bluesky.plans import scan
-from bluesky.utils import FailedStatus
-from device_halls import MOTOR, OTHER_MOTOR, SERVERS, VALVE, trainline
+from bluesky.utils import FailedStatus, RunEngineInterrupted
+from device_halls import MOTOR, OTHER_MOTOR, SERVERS, VALVE, await_value, plugged, trainline
 from extra_data import RunDirectory
 from extra_data.components import AGIPD1M
 from extra_data.validation import RunValidator
@@ -91,6 +92,57 @@ def test_a_device_that_falls_silent_is_warned_of_and_its_values_are_marked_unkno
     assert len(warnings) == 1 and f"{OTHER_MOTOR} was silent for {(~known).sum()} " in warnings[0]
 
 
+def test_a_motor_whose_server_is_frozen_has_its_true_position_or_none(rig, tmp_path):
+    hall, devices = device_halls.start(rig)
+    motor, speed = devices[MOTOR], 5
+    motor.speed = speed
+    run = devices.start_run()
+    motor.set("targetPosition", 100)
+    began = motor.read("state").time
+    for frozen_s in (4, 0.9, 0.4):
+        await_trains(run, devices, 15)
+        faults.pause(hall, frozen_s, SERVERS[0])
+    await_trains(run, devices, 15)
+    devices.stop_run()
+    data = open_run(run.wait(), tmp_path / "fetched")
+
+    triggers = np.array([row.triggered_at for row in run.ledger()])
+    truth = np.clip((triggers - began) * speed, 0, 100)
+    known = data[MOTOR, "actualPosition.known"].ndarray().astype(bool)
+    behind_s = np.abs(truth - data[MOTOR, "actualPosition"].ndarray())[known] / speed
+    # The motor reports every 50 ms, and its server overlooks a pause of under 150 ms.
+    assert behind_s.max() < 0.25
+    assert known.sum() >= 30 and known[-5:].any()
+
+
+def test_large_arrays_long_integers_and_odd_names_are_all_stored(rig, tmp_path):
+    odd = ["A/../B", "IOC:m1.RBV", "é <b>%s {x}", "INDEX", "RUN/first", "-"]
+    tables = plugged("CURVE/{n}", "awkward", "count = 8\nrecord = true")
+    tables += "".join(plugged(name, "stage", "record = true") for name in odd)
+    _, devices = device_halls.start(rig, tables)
+    curves = devices.devices("CURVE/*")
+    for n, device in enumerate(curves):
+        device.curve = np.arange(8000) + n
+    for n, name in enumerate(odd):
+        devices[name].serial = 2**62 + n
+    run = devices.start_run()
+    for step in range(1, 6):
+        await_trains(run, devices, 2)
+        for device in curves[:6]:
+            device.curve = np.arange(8000) * step
+    await_trains(run, devices, 10)
+    devices.stop_run()
+    run.wait()
+    assert (run.state, run.complete, run.lost) == ("finished", len(run.ledger()), 0)
+
+    data = open_run(run, tmp_path / "fetched")
+    for device in curves:
+        expected = values_by_history(device, "curve", run.ledger())
+        assert np.array_equal(data[device.name, "curve"].ndarray(), expected)
+    for n, name in enumerate(odd):
+        assert set(data[name, "serial"].ndarray().tolist()) == {2**62 + n}
+
+
 def test_the_ledger_file_lists_lost_and_partial_trains(rig, tmp_path):
     hall = rig.start(dark=False)
     runs = trainline.connect(hall.cli.config)
@@ -136,6 +188,35 @@ def test_bluesky_scans_a_motor_against_the_detector(rig, tmp_path):
     with pytest.raises(FailedStatus):
         engine(scan([detector], motor, 90, 100, 2))
     assert [run.state for run in devices.runs()] == ["finished"] * 2
+
+
+@pytest.mark.parametrize("way", ["pause", "suspend"])
+def test_a_scan_that_is_held_up_during_a_move_resumes_and_finishes(rig, way):
+    from trainline.bluesky import Detector, Motor
+
+    _, devices = device_halls.start(rig)
+    device, engine, steps = devices[MOTOR], RunEngine(), []
+    device.speed = 0.1
+
+    async def hasten():
+        device.speed = 100
+
+    def hold_up():
+        await_value(device, "state", "MOVING")
+        engine.request_pause() if way == "pause" else engine.request_suspend(hasten)
+
+    threading.Thread(target=hold_up).start()
+    plan = scan([Detector(devices)], Motor(device, "x"), 10, 12, 3)
+    note = {"event": lambda _, doc: steps.append(doc["data"]["x"])}
+    if way == "pause":
+        with pytest.raises(RunEngineInterrupted):
+            engine(plan, note)
+        assert device.state == "ON" and device.actualPosition < 10
+        device.speed = 100
+        engine.resume()
+    else:
+        engine(plan, note)
+    assert steps == [10, 11, 12]
 
 
 def test_a_notebook_can_complete_names_and_show_devices(rig):

@@ -42,6 +42,27 @@ def caught_up(devices, subscription):
     return events_until(subscription, last)
 
 
+def test_a_server_with_more_current_values_than_a_message_holds_can_be_watched(rig):
+    count = 300_000
+    hall = rig.configure(
+        rig.spec(extra_toml=device_halls.counters(count, 1000), hall_keys={"device_servers": 1})
+    )
+    hall.revive(*hall.spec.nodes("control"), SERVERS[0])
+    current, changed_at = 0, None
+
+    with device_halls.trainline.connect(hall.cli.config).subscribe("*") as subscription:
+
+        def all_are_in():
+            nonlocal current, changed_at
+            for event in subscription.poll(0.1):
+                current += event.kind == "current"
+                changed_at = changed_at or (event.kind == "change" and current)
+            return current >= 6 * count
+
+        wait_for("every current value", all_are_in, 240, 0)
+    assert 0 < changed_at < 6 * count, "changes waited for all the current values"
+
+
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_losing_any_one_broker_is_invisible(rig, fault):
     hall, devices = device_halls.start(rig, device_halls.counters(DEVICES, 10_000))

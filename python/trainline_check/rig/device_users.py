@@ -153,7 +153,7 @@ def current_counts(hall: OwnHall, devices: int) -> dict[str, int]:
     """What a new subscriber is told first."""
     counts: dict[str, int] = {}
     with ExitStack() as stack:
-        argv = hall.cli.argv("watch", "*", "--property", "count")
+        argv = hall.cli.argv("watch", "LOAD/*", "--property", "count")
         watch = stack.enter_context(subprocess.Popen(argv, stdout=subprocess.PIPE))
         stack.callback(watch.kill)
         (limit := threading.Timer(60, watch.kill)).start()

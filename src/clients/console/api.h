@@ -12,7 +12,6 @@ struct Call {
   const Config& config;
   DeviceWatch& devices;
   Json arguments;  // An object. Those of a read are all texts.
-  std::string who;
 };
 
 // Blocks. It throws ClientError or devices::Error if the hall says no, and std::invalid_argument or
@@ -22,7 +21,9 @@ using Endpoints = std::map<std::string, Endpoint>;  // By path.
 
 // These change nothing, and answer GET.
 const Endpoints& reads();
-// All that changes the hall. These answer POST.
+// These change the hall, and answer POST.
 const Endpoints& commands();
+// So do these, which make a device's command of the arguments, or throw Json::exception.
+const std::map<std::string, devices::Command (*)(const Json&)>& device_commands();
 
 }  // namespace trainline::console

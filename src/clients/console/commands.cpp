@@ -5,7 +5,6 @@
 #include "client/run_json.h"
 #include "client/tuning_json.h"
 #include "console/api.h"
-#include "device_protocol/values.h"
 
 namespace trainline::console {
 namespace {
@@ -52,43 +51,35 @@ Json tune(const Call& call) {
   return tuning_json(Client(call.config).retune(request));
 }
 
-Json conclude(const devices::Outcome& outcome) {
-  if (outcome.status != devices::Status::done) throw devices::Error(outcome.status, outcome.cause);
-  if (outcome.completion == devices::Completion::unknown) {
-    throw devices::Error(devices::Status::unknown, "applied, but " + outcome.cause);
-  }
-  return {{"outcome", devices::status_name(outcome.status)},
-          {"completion", devices::completion_name(outcome.completion)},
-          {"cause", outcome.cause}};
-}
-
 // Values come as the operator typed them, and the device's server reads them as its types.
-Json set(const Call& call) {
-  const Json& given = call.arguments;
-  return conclude(call.devices.client()
-                      ->set(given.at("device"), given.at("property"),
-                            given.at("value").get<std::string>(),
-                            {.typed_in = true, .who = call.who})
-                      .secured());
+devices::Command set(const Json& given) {
+  return {.verb = devices::Command::Verb::set,
+          .device = given.at("device"),
+          .name = given.at("property"),
+          .arguments = {given.at("value").get<std::string>()},
+          .typed_in = true};
 }
 
-Json call_device(const Call& call) {
-  const Json& given = call.arguments;
+devices::Command call_device(const Json& given) {
   const auto texts = given.value("arguments", std::vector<std::string>{});
-  return conclude(call.devices.client()
-                      ->call(given.at("device"), given.at("command"), {texts.begin(), texts.end()},
-                             {.typed_in = true, .who = call.who})
-                      .secured());
+  return {.verb = devices::Command::Verb::call,
+          .device = given.at("device"),
+          .name = given.at("command"),
+          .arguments = {texts.begin(), texts.end()},
+          .typed_in = true};
 }
 
 }  // namespace
 
 const Endpoints& commands() {
-  static const Endpoints kCommands{{"/api/run/start", start_run},
-                                   {"/api/run/stop", stop_run},
-                                   {"/api/tune", tune},
-                                   {"/api/device/set", set},
-                                   {"/api/device/call", call_device}};
+  static const Endpoints kCommands{
+      {"/api/run/start", start_run}, {"/api/run/stop", stop_run}, {"/api/tune", tune}};
+  return kCommands;
+}
+
+const std::map<std::string, devices::Command (*)(const Json&)>& device_commands() {
+  static const std::map<std::string, devices::Command (*)(const Json&)> kCommands{
+      {"/api/device/set", set}, {"/api/device/call", call_device}};
   return kCommands;
 }
 

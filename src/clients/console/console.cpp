@@ -12,9 +12,11 @@
 #include "client/error.h"
 #include "console/api.h"
 #include "console/assets.h"
+#include "console/device_commands.h"
 #include "console/guard.h"
 #include "console/hall_watch.h"
 #include "console/login.h"
+#include "device_bus/bus.h"
 #include "device_protocol/values.h"
 #include "security/ticket.h"
 
@@ -24,7 +26,7 @@ namespace {
 using devices::Status;
 
 constexpr int kNiceness = 5;
-constexpr unsigned kThreads = 8;  // For reads, and as many for commands.
+constexpr unsigned kThreads = 8;  // For reads, and as many for commands to runs.
 constexpr unsigned kMostReads = 128;
 
 http::Response json_response(unsigned status, const Json& body) {
@@ -36,6 +38,27 @@ http::Response failure(Status status, const std::string& cause) {
   constexpr std::array kCodes{200U, 409U, 400U, 503U, 504U};
   return json_response(kCodes.at(raw(status)),
                        {{"outcome", devices::status_name(status)}, {"cause", cause}});
+}
+
+http::Response response_to(const devices::Outcome& outcome) {
+  if (outcome.status != Status::done) return failure(outcome.status, outcome.cause);
+  if (outcome.completion == devices::Completion::unknown) {
+    return failure(Status::unknown, "applied, but " + outcome.cause);
+  }
+  return json_response(200, {{"outcome", devices::status_name(outcome.status)},
+                             {"completion", devices::completion_name(outcome.completion)},
+                             {"cause", outcome.cause}});
+}
+
+double clock_seconds() { return to_seconds(devices::boot_clock().time_since_epoch()); }
+
+// When a command was given: when it reached this machine, or earlier if its `given_at` says so, by
+// /api/clock. Removes that argument.
+Instant take_given_at(Json& arguments, const http::Request& request) {
+  const double arrived = clock_seconds() - to_seconds(request.waited);
+  const double claimed = arguments.value("given_at", arrived);
+  arguments.erase("given_at");
+  return Instant(from_seconds(std::clamp(claimed, arrived - 3600, arrived)));
 }
 
 http::Response perform(Endpoint endpoint, const Call& call) {
@@ -117,7 +140,8 @@ class Console {
     if (const auto objection = objection_to(request, names_)) {
       return respond(json_response(403, {{"outcome", "refused"}, {"cause", *objection}}));
     }
-    const bool is_command = commands().contains(request.path);
+    const bool is_command =
+        commands().contains(request.path) || device_commands().contains(request.path);
     if (credentials_) {
       if (request.path == kLoginPath) return respond(log_in(request, *credentials_));
       const auto rank = rank_of(request, *credentials_);
@@ -132,6 +156,9 @@ class Console {
       return respond({.status = 405, .body = is_command ? "Use POST.\n" : "Use GET.\n"});
     }
     if (is_command) return command(request, respond);
+    if (request.path == "/api/clock") {
+      return respond(json_response(200, {{"seconds", clock_seconds()}}));
+    }
     if (reads().contains(request.path)) return read(request, respond);
     respond(request.path == "/api/live" ? http::Response{.dialogue = viewer()}
                                         : page(request.path));
@@ -158,15 +185,28 @@ class Console {
   void command(const http::Request& request, const http::Respond& respond) {
     // Every command is a flat object, and copying a deeply nested one would overflow the stack.
     const auto shallow = [](int depth, Json::parse_event_t, Json&) { return depth <= 2; };
-    const Call call{config_, devices_,
-                    Json::parse(request.body, shallow, /*allow_exceptions=*/false),
-                    "console@" + request.peer};
+    Call call{config_, devices_, Json::parse(request.body, shallow, /*allow_exceptions=*/false)};
     if (!call.arguments.is_object()) {
       return respond(failure(Status::invalid, "the body must be a JSON object"));
     }
-    commands_.add(
-        [call, endpoint = commands().at(request.path)] { return perform(endpoint, call); },
-        respond);
+    try {
+      const Instant given_at = take_given_at(call.arguments, request);
+      if (device_commands().contains(request.path)) {
+        devices::Command command = device_commands().at(request.path)(call.arguments);
+        command.who = "console@" + request.peer;
+        command.given_at = given_at;
+        return device_commands_.submit(
+            std::move(command), [respond](const auto& outcome) { respond(response_to(outcome)); });
+      }
+      commands_.add(
+          [call, given_at, endpoint = commands().at(request.path)] {
+            const bool late = devices::boot_clock() - given_at >= devices::kDefaultTimeout;
+            return late ? failure(Status::refused, kTooLate) : perform(endpoint, call);
+          },
+          respond);
+    } catch (const Json::exception& error) {
+      respond(failure(Status::invalid, error.what()));
+    }
   }
 
   const Config& config_;
@@ -174,6 +214,7 @@ class Console {
   std::vector<std::string> names_;
   Bulletin bulletin_;
   DeviceWatch devices_;
+  DeviceCommands device_commands_{devices_};
   Standby hall_;
   Lane reads_{kMostReads};
   Lane commands_{kThreads};  // A command never waits its turn: one that came late would surprise.

@@ -18,6 +18,8 @@ namespace {
 constexpr std::size_t kMaxWildcardPatterns = 100;
 constexpr std::size_t kMaxHistoryRows = 5'000'000;
 constexpr std::size_t kMaxRequestBytes = 1 << 20;
+// Of current values in one batch from each of a subscription's servers together: some 3,000 events.
+constexpr std::size_t kIntroductionBytes = 128 << 10;
 
 std::string user_at_host() {
   passwd entry{};
@@ -59,6 +61,10 @@ Expected unwrap(Body body) {
 Outcome Receipt::secured() const {
   if (applied.completion != Completion::storing) return applied;
   if (ended.wait_for(timeout) == std::future_status::ready) return ended.get();
+  return not_seen_on_disk();
+}
+
+Outcome not_seen_on_disk() {
   return {Status::done, "its server has not confirmed that it is on disk", Completion::unknown};
 }
 
@@ -239,6 +245,7 @@ Subscription Client::watch(const std::vector<std::string>& patterns, WatchOption
     plan.server = server;
     plan.selection.properties = options.properties;
     plan.horizons = options.horizons;
+    plan.introduction_bytes = static_cast<std::uint32_t>(kIntroductionBytes / by_server.size());
     plans.push_back(std::move(plan));
   }
   auto mailbox = std::make_unique<Mailbox>();
@@ -251,12 +258,11 @@ std::map<std::string, DeviceReadings> Client::read(const std::vector<std::string
                                                    std::vector<std::string> properties) {
   Subscription subscription = watch(patterns, {.properties = std::move(properties)});
   std::map<std::string, DeviceReadings> devices;
-  subscription.await_current();
-  for (const Event& event : subscription.next(0s)) {
+  subscription.read_current([&](const Event& event) {
     DeviceReadings& readings = devices[std::string(event.device)];
     if (event.kind == Event::Kind::stale) readings.clear();
     if (!event.property.empty()) readings[std::string(event.property)] = event.reading;
-  }
+  });
   return devices;
 }
 

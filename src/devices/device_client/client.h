@@ -35,6 +35,9 @@ struct Receipt {
   [[nodiscard]] Outcome secured() const;
 };
 
+// The end of a setting that was applied, and still `storing` when its timeout ran out again.
+Outcome not_seen_on_disk();
+
 struct WatchOptions {
   std::vector<std::string> properties;  // Empty: all.
   bool horizons = false;

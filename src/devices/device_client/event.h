@@ -21,6 +21,8 @@ struct Event {
   std::string_view device;
   std::string_view property;
   Reading reading;
+  bool late =
+      false;  // Of a change: its server was paused, so it may have happened before its time.
 };
 
 }  // namespace trainline::devices

@@ -25,51 +25,54 @@ Peer Feed::peer(Instant now) const {
   return {plan_.server, now < wide_until_ ? kAllRoutes : kAnyTwoRoutes};
 }
 
-std::string_view Feed::intern(std::string name) { return *names_.insert(std::move(name)).first; }
-
 void Feed::open(Instant now, Outbox& out) {
-  out[peer(now)].emplace_back(Open{stream_, ++round_, plan_.selection, incarnation_, position_});
+  out[peer(now)].emplace_back(Open{stream_, ++round_, plan_.selection, incarnation_, position_,
+                                   static_cast<std::uint32_t>(known_.size()),
+                                   plan_.introduction_bytes});
   opened_ = now;
 }
 
 void Feed::close(Outbox& out) const { out[{plan_.server}].emplace_back(Close{stream_}); }
 
-void Feed::on_snapshot(Snapshot snapshot, Instant now, const Sink& sink) {
+void Feed::on_begin(const Begin& begin, Instant now, const Sink& sink) {
   const bool first = incarnation_ == Incarnation{};
-  const bool restarted = !first && snapshot.incarnation != incarnation_;
-  const bool resumed = !first && !restarted;
-  if (snapshot.round <= spent_round_ || (resumed && snapshot.position < position_)) return;
-  if (restarted && !stale_) mark_stale(sink.events);
+  const bool resumed = begin.incarnation == incarnation_;
+  if (begin.round <= spent_round_ || (resumed && begin.position < position_)) return;
+  if (!first && !resumed && !stale_) mark_stale(sink.events);
   if (!resumed) slots_.clear();
-
-  devices_.clear();
-  const auto is_news = [&](const PropertySnapshot& property) {
-    return !resumed || property.latest.number > position_;
-  };
-  for (DeviceSnapshot& device : snapshot.devices) {
-    const std::string_view name = devices_.emplace_back(intern(std::move(device.name)));
-    if (!first && std::ranges::any_of(device.properties, is_news)) {
-      sink.events.push_back({Event::Kind::gap, name});
-    }
-    for (PropertySnapshot& property : device.properties) {
-      if (!is_news(property)) continue;
-      Slot& slot = slots_[property.latest.slot];
-      slot = {name, intern(std::move(property.name)), std::move(property.latest.reading)};
-      sink.events.push_back({Event::Kind::current, name, slot.property, slot.reading});
-    }
-  }
-  incarnation_ = snapshot.incarnation;
-  position_ = acknowledged_ = snapshot.position;
+  known_.clear();
+  introducing_ = true;
+  incarnation_ = begin.incarnation;
+  position_ = acknowledged_ = begin.position;
+  acknowledged_known_ = 0;
   spent_round_ = round_;
   heard_ = now;
-  stale_ = false;
   hole_since_.reset();
-  caught_up(snapshot.as_of, sink.events);
+}
+
+// Tells only what is new, if the device was known before.
+void Feed::introduce(DeviceSnapshot device, std::vector<Event>& events) {
+  const auto [interned, is_new] = device_names_.insert(std::move(device.name));
+  const std::string_view name = known_.emplace_back(*interned);
+  introducing_ = true;
+  bool owes_gap = !is_new;
+  for (PropertySnapshot& property : device.properties) {
+    const auto [found, added] = slots_.try_emplace(property.latest.slot);
+    Slot& slot = found->second;
+    if (!added && slot.number == property.latest.number) continue;
+    if (std::exchange(owes_gap, false)) events.push_back({Event::Kind::gap, name});
+    slot = {name, *property_names_.insert(std::move(property.name)).first, property.latest.number,
+            std::move(property.latest.reading)};
+    events.push_back({Event::Kind::current, name, slot.property, slot.reading});
+  }
 }
 
 void Feed::on_batch(Batch batch, Instant now, const Sink& sink) {
-  if (batch.incarnation != incarnation_ || batch.through < position_) return;
-  if (batch.after > position_) {
+  if (batch.incarnation != incarnation_ || batch.through < position_ ||
+      batch.known < known_.size()) {
+    return;
+  }
+  if (batch.after > position_ || batch.known > known_.size()) {
     if (!hole_since_) hole_since_ = now;
     if (sink.backlogged) heard_ = now;
     return;
@@ -80,12 +83,14 @@ void Feed::on_batch(Batch batch, Instant now, const Sink& sink) {
     if (found == slots_.end()) continue;
     unacknowledged_bytes_ += weight(change);
     Slot& slot = found->second;
+    slot.number = change.number;
     slot.reading = change.reading;
     slot.stale = false;
     sink.events.push_back(
-        {Event::Kind::change, slot.device, slot.property, std::move(change.reading)});
+        {Event::Kind::change, slot.device, slot.property, std::move(change.reading), change.late});
   }
-  if (batch.through > position_) hole_since_.reset();
+  for (DeviceSnapshot& device : batch.introduced) introduce(std::move(device), sink.events);
+  if (batch.through > position_ || !batch.introduced.empty()) hole_since_.reset();
   position_ = batch.through;
   heard_ = now;
   stale_ = false;
@@ -94,6 +99,8 @@ void Feed::on_batch(Batch batch, Instant now, const Sink& sink) {
 }
 
 void Feed::caught_up(WallTime as_of, std::vector<Event>& events) {
+  settled_ = true;
+  if (std::exchange(introducing_, false)) devices_ = known_;
   if (std::exchange(refreshing_, false)) {
     for (auto& [id, slot] : slots_) {
       if (!std::exchange(slot.stale, false)) continue;
@@ -104,25 +111,29 @@ void Feed::caught_up(WallTime as_of, std::vector<Event>& events) {
 }
 
 void Feed::mark_stale(std::vector<Event>& events) {
-  stale_ = refreshing_ = true;
+  stale_ = refreshing_ = settled_ = true;
   for (auto& [id, slot] : slots_) slot.stale = true;
   for (const std::string_view device : devices_) events.push_back({Event::Kind::stale, device});
 }
 
 void Feed::acknowledge(Instant now, const Sink& sink) {
-  const bool much = !sink.backlogged && unacknowledged_bytes_ >= kAckBytes;
-  if (!much && now - acknowledged_at_ < kAckEvery) return;
+  if (incarnation_ == Incarnation{}) return;
+  const bool wants_changes = !sink.backlogged && unacknowledged_bytes_ >= kAckBytes;
+  const bool wants_devices =
+      introducing_ && !sink.backlogged && !sink.busy && acknowledged_known_ != known_.size();
+  if (!wants_changes && !wants_devices && now - acknowledged_at_ < kAckEvery) return;
   if (!sink.backlogged) {
     acknowledged_ = position_;
     unacknowledged_bytes_ = 0;
+    if (!sink.busy) acknowledged_known_ = static_cast<std::uint32_t>(known_.size());
   }
   acknowledged_at_ = now;
-  sink.out[peer(now)].emplace_back(Ack{stream_, incarnation_, acknowledged_});
+  sink.out[peer(now)].emplace_back(Ack{stream_, incarnation_, acknowledged_, acknowledged_known_});
 }
 
 void Feed::on_tick(Instant now, const Sink& sink) {
   if (!stale_ && now - heard_ >= kStaleAfter) mark_stale(sink.events);
-  if (incarnation_ != Incarnation{}) acknowledge(now, sink);
+  acknowledge(now, sink);
   if (sink.backlogged) return;
   if (now - std::max(heard_, opened_) >= kSilence) {
     wide_until_ = now + kWideFor;

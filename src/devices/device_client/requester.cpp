@@ -1,6 +1,9 @@
 #include "device_client/requester.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "base/check.h"
 
 namespace trainline::devices {
 namespace {
@@ -12,18 +15,30 @@ constexpr Duration kSightingLife = 2s;
 constexpr Duration kPromptAnswer = 250ms;
 // Two machines' clocks run at the same rate to within one part in this many.
 constexpr int kDriftParts = 500;
+constexpr unsigned kMostNarrowings = 20;
 
 }  // namespace
 
 void Requester::submit(std::string server, Query query, Duration timeout, Done done, Instant now,
                        Effects& effects) {
-  std::optional<Sighting> sighting;
-  if (const auto found = sightings_.find(server);
-      found != sightings_.end() && now - found->second.arrived < kSightingLife) {
-    sighting = found->second;
+  Pending pending{std::move(server), std::move(query), std::move(done), now + timeout};
+  if (auto* command = std::get_if<Command>(&pending.query)) {
+    last_given_ = std::max(last_given_ + 1ns, now);
+    if (command->given_at == Instant{} || command->given_at > now) command->given_at = last_given_;
+    Line& line = lines_[command->device];
+    if (line.begun != 0 && !command->is_stop()) return line.queued.push_back(std::move(pending));
+    ++line.begun;
   }
-  begin({std::move(server), std::move(query), std::move(done), now + timeout}, sighting, now,
-        effects);
+  const auto sighting = recent_sighting(pending.server, now);
+  begin(std::move(pending), sighting, now, effects);
+  advance_lines(now, effects);
+}
+
+std::optional<Requester::Sighting> Requester::recent_sighting(const std::string& server,
+                                                              Instant now) const {
+  const auto found = sightings_.find(server);
+  if (found == sightings_.end() || now - found->second.arrived >= kSightingLife) return {};
+  return found->second;
 }
 
 void Requester::begin(Pending pending, const std::optional<Sighting>& sighting, Instant now,
@@ -35,6 +50,7 @@ void Requester::begin(Pending pending, const std::optional<Sighting>& sighting, 
     return give_up(pending, pending.server + " did not answer in time", effects);
   }
   if (command != nullptr && sighting) {
+    narrow_given(pending, *sighting);
     const Duration left = pending.deadline - sighting->arrived;
     command->incarnation = sighting->stamp.incarnation;
     pending.folder = sighting->stamp.folder;
@@ -45,6 +61,47 @@ void Requester::begin(Pending pending, const std::optional<Sighting>& sighting, 
   send(id, pending_.emplace(id, std::move(pending)).first->second, now, effects);
 }
 
+void Requester::narrow_given(Pending& pending, const Sighting& sighting) {
+  auto& command = std::get<Command>(pending.query);
+  UptimeSpan& given = command.given;
+  if (command.incarnation != sighting.stamp.incarnation) given = {};
+  const Duration least = command.given_at - sighting.arrived;
+  const Duration most = command.given_at - sighting.asked;
+  const Duration uptime = sighting.stamp.uptime;
+  given.earliest = std::max(given.earliest, uptime + least - abs(least) / kDriftParts);
+  given.latest = std::min(given.latest, uptime + most + abs(most) / kDriftParts);
+  // If it stays unclear which came first, the stop wins.
+  if (pending.narrowings >= kMostNarrowings) given.latest = given.earliest;
+}
+
+void Requester::leave_line(const Pending& pending) {
+  const auto* command = std::get_if<Command>(&pending.query);
+  if (command == nullptr || pending.phase == Pending::Phase::queued ||
+      pending.phase == Pending::Phase::following) {
+    return;
+  }
+  Line& line = lines_.at(command->device);
+  check(line.begun != 0, "a command leaves its line once");
+  if (--line.begun == 0) freed_.push_back(command->device);
+}
+
+void Requester::advance_lines(Instant now, Effects& effects) {
+  while (!freed_.empty()) {
+    const auto found = lines_.find(freed_.back());
+    freed_.pop_back();
+    Line& line = found->second;
+    if (line.queued.empty()) {
+      lines_.erase(found);
+      continue;
+    }
+    Pending next = std::move(line.queued.front());
+    line.queued.pop_front();
+    ++line.begun;
+    const auto sighting = recent_sighting(next.server, now);
+    begin(std::move(next), sighting, now, effects);
+  }
+}
+
 void Requester::send(std::uint64_t id, Pending& pending, Instant now, Effects& effects) {
   const Peer peer{pending.server, now == pending.first_sent ? kAnyTwoRoutes : kAllRoutes};
   effects.out[peer].emplace_back(
@@ -53,10 +110,15 @@ void Requester::send(std::uint64_t id, Pending& pending, Instant now, Effects& e
 }
 
 void Requester::on_answer(Answer answer, Instant now, Effects& effects) {
+  take_answer(std::move(answer), now, effects);
+  advance_lines(now, effects);
+}
+
+void Requester::take_answer(Answer answer, Instant now, Effects& effects) {
   auto entry = pending_.extract(answer.id);
   if (!entry) return;
   Pending& pending = entry.mapped();
-  const Sighting sighting{answer.stamp, now};
+  const Sighting sighting{answer.stamp, pending.first_sent, now};
   const Duration waited = now - pending.first_sent;
   if (waited < kPromptAnswer) sightings_.insert_or_assign(pending.server, sighting);
   if (pending.phase == Pending::Phase::greeting) {
@@ -74,6 +136,11 @@ void Requester::on_answer(Answer answer, Instant now, Effects& effects) {
     return give_up(pending, pending.server + " has restarted", effects);
   }
 
+  if (answer.outcome.too_close_to_tell && pending.narrowings++ < kMostNarrowings) {
+    return begin(std::move(pending), sighting, now, effects);
+  }
+
+  leave_line(pending);
   const bool underway = answer.outcome.underway();
   if (!underway && pending.phase == Pending::Phase::sent &&
       answer.outcome.completion == Completion::interrupted) {
@@ -107,15 +174,28 @@ void Requester::on_tick(Instant now, Effects& effects) {
     if (now - pending.last_sent >= gap) send(id, pending, now, effects);
     ++entry;
   }
+  for (auto& [device, line] : lines_) {
+    std::erase_if(line.queued, [&](const Pending& queued) {
+      if (now < queued.deadline) return false;
+      give_up(queued, "an earlier command to its device had no answer in time", effects);
+      return true;
+    });
+  }
+  advance_lines(now, effects);
 }
 
 void Requester::give_up_all(Effects& effects) {
   for (const auto& [id, pending] : std::exchange(pending_, {})) {
     give_up(pending, "the client was closed", effects);
   }
+  for (const auto& [device, line] : std::exchange(lines_, {})) {
+    for (const Pending& queued : line.queued) give_up(queued, "the client was closed", effects);
+  }
+  freed_.clear();
 }
 
 void Requester::give_up(const Pending& pending, const std::string& cause, Effects& effects) {
+  leave_line(pending);
   Outcome outcome{Status::refused, cause};
   if (pending.phase == Pending::Phase::following) {
     outcome = {Status::done, cause + ", so its end is unknown", Completion::unknown};

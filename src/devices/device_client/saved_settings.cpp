@@ -34,13 +34,29 @@ class Schemas {
   std::map<std::size_t, Schema> by_group_;
 };
 
-const Value& current(const std::map<std::string, DeviceReadings>& devices,
-                     const std::string& device, const std::string& property) {
+const DeviceReadings& readings_of(const std::map<std::string, DeviceReadings>& devices,
+                                  const std::string& device) {
   const auto found = devices.find(device);
-  if (found == devices.end() || !found->second.contains(property)) {
-    throw Error(Status::refused, fmt::format("the server of {} is out of reach", device));
+  if (found != devices.end() && !found->second.empty()) return found->second;
+  throw Error(Status::refused, fmt::format("the server of {} is out of reach", device));
+}
+
+const Value& current(const DeviceReadings& readings, const Property& property) {
+  const auto found = readings.find(property.name);
+  if (found != readings.end()) return found->second.value;
+  throw Error(Status::refused, fmt::format("its server has not given {}", property.name));
+}
+
+// Fills in all of `difference` but its names.
+void compare(Difference& difference, const DeviceReadings& readings, Schemas& schemas) {
+  const Property& property = schemas.writable(difference.device, difference.property);
+  difference.now = current(readings, property);
+  difference.moves = property.access == Access::target;
+  try {
+    difference.saved = admit_value(property, difference.saved, false);
+  } catch (const std::invalid_argument& error) {
+    throw Error(Status::invalid, difference.device + ": " + error.what());
   }
-  return found->second.at(property).value;
 }
 
 }  // namespace
@@ -50,52 +66,39 @@ SavedSettings save_settings(Client& client, const std::vector<std::string>& patt
   SavedSettings saved;
   const auto devices = client.read(patterns);
   for (const std::string& device : std::views::keys(devices)) {
+    const DeviceReadings& readings = readings_of(devices, device);
     for (const Property& property : schemas.properties(device)) {
       if (property.access == Access::read_only) continue;
-      const Value& value = current(devices, device, property.name);
+      const Value& value = current(readings, property);
       if (type_of(value) != Type::unknown) saved[device][property.name] = value;
     }
   }
   return saved;
 }
 
-std::vector<Difference> compare_settings(Client& client, const SavedSettings& saved) {
+std::vector<Difference> compare_settings(
+    Client& client, const SavedSettings& saved,
+    const std::function<void(const Difference&, const Error&)>& on_error) {
   Schemas schemas(client);
   std::vector<std::string> names;
   for (const std::string& device : std::views::keys(saved)) {
-    names.push_back(client.locate(device).name);
+    if (client.directory().locate(device)) names.push_back(device);
   }
   const auto devices = client.read(names);
   std::vector<Difference> differences;
   for (const auto& [device, values] : saved) {
-    for (const auto& [name, value] : values) {
-      const Property& property = schemas.writable(device, name);
+    for (const auto& [property, value] : values) {
+      Difference difference{device, property, value};
       try {
-        Difference found{device, name, admit_value(property, value, false),
-                         current(devices, device, name), property.access == Access::target};
-        if (found.saved != found.now) differences.push_back(std::move(found));
-      } catch (const std::invalid_argument& error) {
-        throw Error(Status::invalid, device + ": " + error.what());
+        compare(difference, readings_of(devices, client.locate(device).name), schemas);
+        if (difference.saved != difference.now) differences.push_back(std::move(difference));
+      } catch (const Error& error) {
+        if (!on_error) throw;
+        on_error(difference, error);
       }
     }
   }
   return differences;
-}
-
-std::vector<Restored> restore_settings(Client& client, const SavedSettings& saved, bool move,
-                                       const CommandOptions& options) {
-  std::vector<Difference> differences = compare_settings(client, saved);
-  if (!move) std::erase_if(differences, std::mem_fn(&Difference::moves));
-  std::ranges::stable_sort(differences, {}, &Difference::moves);
-  std::vector<Receipt> receipts;
-  for (const Difference& each : differences) {
-    receipts.push_back(client.set(each.device, each.property, each.saved, options));
-  }
-  std::vector<Restored> restored;
-  for (std::size_t at = 0; at < differences.size(); ++at) {
-    restored.push_back({std::move(differences[at]), receipts[at].ended.get()});
-  }
-  return restored;
 }
 
 std::string format_settings(const SavedSettings& saved) {

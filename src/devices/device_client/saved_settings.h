@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -19,19 +20,14 @@ struct Difference {
   bool moves = false;  // Restoring it would move something.
 };
 
-// These throw Error unless every device that they need can be read, and has those properties.
+// Throws Error unless every matching device can be read.
 SavedSettings save_settings(Client& client, const std::vector<std::string>& patterns);
-std::vector<Difference> compare_settings(Client& client, const SavedSettings& saved);
 
-struct Restored {
-  Difference difference;
-  Outcome outcome;  // Of a move, once it has ended.
-};
-
-// Writes the settings that differ. Then, only with `move`, the targets, all at once. It carries on
-// past a refusal, but writes nothing if a saved value is of the wrong type or out of range.
-std::vector<Restored> restore_settings(Client& client, const SavedSettings& saved, bool move,
-                                       const CommandOptions& options = {});
+// A saved value cannot be compared if its device or property does not exist, if the property does
+// not admit it, or if the server is out of reach. It goes to `on_error`; without one, this throws.
+std::vector<Difference> compare_settings(
+    Client& client, const SavedSettings& saved,
+    const std::function<void(const Difference&, const Error&)>& on_error = {});
 
 // As JSON: {"DEVICE": {"PROPERTY": VALUE}}. Parsing throws Error.
 std::string format_settings(const SavedSettings& saved);

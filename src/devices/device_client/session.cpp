@@ -12,6 +12,7 @@ namespace trainline::devices {
 namespace {
 
 constexpr Duration kTick = 20ms;
+constexpr Duration kReaderAtWork = 1s;  // For this long after it last took events.
 
 }  // namespace
 
@@ -72,9 +73,9 @@ void Session::with_feed(std::uint64_t stream, Effects& effects, Step step) {
   const auto found = streams_.find(stream);
   if (found == streams_.end()) return;
   auto [mailbox, feed] = found->second;
-  const bool was_settled = feed->settled();
-  step(*feed, Feed::Sink{mailbox->events, effects.out, mailbox->bytes > kMailboxBytes});
-  if (mailbox->weighed == mailbox->events.size() && was_settled == feed->settled()) return;
+  const bool busy = mailbox->bytes > kBusyBytes && boot_clock() - mailbox->taken_at < kReaderAtWork;
+  step(*feed, Feed::Sink{mailbox->events, effects.out, mailbox->bytes > kMailboxBytes, busy});
+  if (mailbox->weighed == mailbox->events.size()) return;
   if (mailbox->weighed == 0 && mailbox->on_events) mailbox->on_events();
   for (; mailbox->weighed < mailbox->events.size(); ++mailbox->weighed) {
     mailbox->bytes +=
@@ -88,10 +89,9 @@ void Session::on_messages(std::vector<Message> messages) {
   Effects effects;
   const Overloaded handle{
       [&](Answer& answer) { requester_.on_answer(std::move(answer), boot_clock(), effects); },
-      [&](Snapshot& snapshot) {
-        with_feed(snapshot.stream, effects, [&](Feed& feed, const Feed::Sink& sink) {
-          feed.on_snapshot(std::move(snapshot), awake(), sink);
-        });
+      [&](Begin& begin) {
+        with_feed(begin.stream, effects,
+                  [&](Feed& feed, const Feed::Sink& sink) { feed.on_begin(begin, awake(), sink); });
       },
       [&](Batch& batch) {
         with_feed(batch.stream, effects, [&](Feed& feed, const Feed::Sink& sink) {
@@ -153,16 +153,21 @@ void Session::take(Mailbox& mailbox, std::vector<Event>& events, Duration timeou
   mailbox.changed.wait_for(lock, timeout,
                            [&] { return mailbox.closed || !mailbox.events.empty(); });
   events.swap(mailbox.events);
+  const bool was_busy = mailbox.bytes > kBusyBytes;
   mailbox.weighed = mailbox.bytes = 0;
+  mailbox.taken_at = boot_clock();
+  if (!was_busy || mailbox.closed) return;
+  Effects effects;
+  for (auto& [stream, feed] : mailbox.feeds) {
+    feed.acknowledge(awake(), {mailbox.events, effects.out});
+  }
+  perform(lock, std::move(effects));
 }
 
-void Session::await_settled(Mailbox& mailbox) {
-  std::unique_lock lock(mutex_);
-  mailbox.changed.wait(lock, [&] {
-    return mailbox.closed || std::ranges::all_of(mailbox.feeds, [](const auto& feed) {
-             return feed.second.settled();
-           });
-  });
+bool Session::settled(const Mailbox& mailbox) {
+  const std::lock_guard lock(mutex_);
+  return mailbox.closed ||
+         std::ranges::all_of(mailbox.feeds, [](const auto& feed) { return feed.second.settled(); });
 }
 
 }  // namespace trainline::devices

@@ -21,6 +21,7 @@ struct Mailbox {
   std::vector<Event> events;
   std::size_t weighed = 0;  // How many of the events `bytes` counts.
   std::size_t bytes = 0;
+  Instant taken_at{};  // When its reader last asked for events.
   bool closed = false;
   std::condition_variable changed;
   std::function<void()> on_events;
@@ -31,6 +32,8 @@ class Session {
  public:
   // Past this, a mailbox's feeds stop asking for more.
   static constexpr std::size_t kMailboxBytes = 16 << 20;
+  // Past this, they ask for no more current values, as long as its reader is at work.
+  static constexpr std::size_t kBusyBytes = 256 << 10;
 
   // True in the child of a process that has had a session. It has nats.c's state but not its
   // threads, so it can neither use nor destroy a session, nor make one.
@@ -45,7 +48,7 @@ class Session {
   void open(Mailbox& mailbox, std::vector<Feed::Plan>&& plans);
   void close(Mailbox& mailbox);
   void take(Mailbox& mailbox, std::vector<Event>& events, Duration timeout);
-  void await_settled(Mailbox& mailbox);
+  [[nodiscard]] bool settled(const Mailbox& mailbox);
 
  private:
   using Effects = Requester::Effects;

@@ -20,7 +20,12 @@ const std::vector<Event>& Subscription::next(Duration timeout) {
   return taken_;
 }
 
-void Subscription::await_current() { session_->await_settled(*mailbox_); }
+void Subscription::read_current(const std::function<void(const Event&)>& visit) {
+  for (bool settled = false; !settled;) {
+    settled = session_->settled(*mailbox_);
+    for (const Event& event : next(settled ? 0ms : 20ms)) visit(event);
+  }
+}
 
 void Subscription::close() {
   if (!Session::forked()) session_->close(*mailbox_);

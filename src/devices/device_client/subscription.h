@@ -22,8 +22,8 @@ class Subscription {
   // The events so far, or none after `timeout`. They last until the next call. One thread at a
   // time.
   const std::vector<Event>& next(Duration timeout);
-  // Returns when every device's current values, or its stale mark, have come.
-  void await_current();
+  // Passes on the events until every device has had its current values, or its stale mark.
+  void read_current(const std::function<void(const Event&)>& visit);
   // Any thread may call it. It wakes next().
   void close();
 

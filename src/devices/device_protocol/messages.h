@@ -14,7 +14,7 @@ namespace trainline::devices {
 // All that device servers and their clients say to each other. Each message travels through two
 // brokers, so any may be lost, repeated, late or out of order.
 
-inline constexpr std::uint32_t kDeviceProtocolVersion = 3;
+inline constexpr std::uint32_t kDeviceProtocolVersion = 4;
 
 enum class Incarnation : std::uint64_t {};  // One life of a server. Random, and never 0.
 
@@ -25,6 +25,7 @@ enum class Incarnation : std::uint64_t {};  // One life of a server. Random, and
 struct Change {
   std::uint64_t number = 0;
   std::uint32_t slot = 0;  // One property of one device.
+  bool late = false;  // Published as the server woke from a pause: it may have happened earlier.
   Reading reading;
 };
 
@@ -33,13 +34,16 @@ struct Selection {
   std::vector<std::string> properties;  // Empty: all.
 };
 
-// Starts a stream, or takes it back to `position`. If the server cannot, it sends a snapshot.
+// Starts a stream, or takes it back to `position` and `known`. If the server cannot, it sends
+// Begin.
 struct Open {
   std::uint64_t stream = 0;
   std::uint64_t round = 0;  // Rises with each Open of the stream.
   Selection selection;
   Incarnation incarnation{};
   std::uint64_t position = 0;
+  std::uint32_t known = 0;
+  std::uint32_t introduction_bytes = 0;  // The weight of current values that it wants in a batch.
 };
 
 // Makes room in the stream's window, and renews its lease.
@@ -47,6 +51,7 @@ struct Ack {
   std::uint64_t stream = 0;
   Incarnation incarnation{};
   std::uint64_t position = 0;
+  std::uint32_t known = 0;
 };
 
 struct Close {
@@ -63,23 +68,28 @@ struct DeviceSnapshot {
   std::vector<PropertySnapshot> properties;
 };
 
-struct Snapshot {
+// The stream starts afresh at `position`, with no device known.
+struct Begin {
   std::uint64_t stream = 0;
   std::uint64_t round = 0;
   Incarnation incarnation{};
   std::uint64_t position = 0;
-  WallTime as_of{};
-  std::vector<DeviceSnapshot> devices;
 };
 
-// The selected changes in (after, through]. An empty one is the stream's heartbeat.
+// A stream introduces its devices a few at a time, in the server's order, and carries the changes
+// of those that are known already. So no message grows with the number of devices, and no change
+// waits behind the current values of all the others. An empty batch is the stream's heartbeat.
 struct Batch {
   std::uint64_t stream = 0;
   Incarnation incarnation{};
+  std::uint32_t known = 0;  // How many devices earlier batches have introduced.
   std::uint64_t after = 0;
   std::uint64_t through = 0;
-  std::optional<WallTime> as_of;  // If the server had nothing newer: its time then.
-  std::vector<Change> changes;
+  // If all devices are now known, and the server had nothing newer: the time up to which it vouches
+  // for their values.
+  std::optional<WallTime> as_of;
+  std::vector<Change> changes;             // Of the known devices, in (after, through].
+  std::vector<DeviceSnapshot> introduced;  // The next devices, as they were at `through`.
 };
 
 // What a change counts for in a stream's window.
@@ -105,6 +115,12 @@ struct HistoryQuery {
   WallTime to{};
 };
 
+// A moment lies between these two readings of a server's uptime.
+struct UptimeSpan {
+  Duration earliest = Duration::min();
+  Duration latest = Duration::max();
+};
+
 struct Command {
   enum class Verb : std::uint8_t { set, call, lock, unlock };
   Verb verb{};
@@ -117,6 +133,11 @@ struct Command {
   // Only this incarnation may apply it, and only until its uptime reaches the deadline.
   Incarnation incarnation{};
   Duration deadline{};
+  // When it was given, so that a stop can cancel it: by its client's clock, and by that uptime.
+  Instant given_at{};
+  UptimeSpan given;
+
+  [[nodiscard]] bool is_stop() const { return verb == Verb::call && name == "stop"; }
 };
 
 using Query = std::variant<Hello, Get, Describe, HistoryQuery, Command>;
@@ -137,6 +158,9 @@ struct Outcome {
   Status status = Status::done;
   std::string cause;
   Completion completion = Completion::finished;
+  // Of a refused move: a stop arrived within `Command::given`. The client may narrow that span, and
+  // send the move again.
+  bool too_close_to_tell = false;
 
   // Another outcome will follow.
   [[nodiscard]] bool underway() const {
@@ -174,7 +198,7 @@ struct Answer {
   Body body;
 };
 
-using Message = std::variant<Open, Ack, Close, Snapshot, Batch, Request, Answer>;
+using Message = std::variant<Open, Ack, Close, Begin, Batch, Request, Answer>;
 
 // A set of brokers, as bits.
 using Routes = std::uint32_t;

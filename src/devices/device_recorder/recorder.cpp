@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
+#include <ranges>
 
 namespace trainline::devices {
 namespace {
@@ -12,13 +13,16 @@ constexpr Duration kPatience = 700ms;
 // The longest outage of the catalog after which the values are still there to record.
 constexpr Duration kMemory = 2min;
 constexpr Duration kSilentAfter = 1500ms;
-constexpr std::size_t kMaxReadingsBytes = 400 << 10;  // etcd refuses an entry of 1.5 MB.
+// Of the changes in one entry of the catalog's log. One train's values are never split, and
+// check_classes() keeps those within an entry too.
+constexpr std::size_t kMostChangedBytes = 3 << 20;
 
-std::size_t size_of(const Readings& readings) {
+std::size_t changed_bytes(const Readings& readings) {
   std::size_t bytes = 0;
   for (const Series& series : readings.series) {
-    bytes += 16 + series.device.size() + series.property.size() + series.unit.size();
-    for (const Series::Step& step : series.steps) bytes += 32 + payload_bytes(step.reading.value);
+    for (const Series::Step& step : series.steps | std::views::drop(1)) {
+      bytes += 32 + payload_bytes(step.reading.value);
+    }
   }
   return bytes;
 }
@@ -94,17 +98,8 @@ Readings Recorder::sample_all(const Beat& beat, TrainId first, TrainId last) con
 
 Readings Recorder::sample(const Beat& beat, TrainId first, TrainId last) const {
   Readings readings = sample_all(beat, first, last);
-  while (size_of(readings) > kMaxReadingsBytes && readings.last > first) {
+  while (changed_bytes(readings) > kMostChangedBytes) {
     readings = sample_all(beat, first, first + (readings.last - first) / 2);
-  }
-  // One train's values are too large: the largest are given up.
-  while (size_of(readings) > kMaxReadingsBytes) {
-    const auto bytes = [](const Series& series) {
-      return payload_bytes(series.steps[0].reading.value);
-    };
-    Series& largest = *std::ranges::max_element(readings.series, {}, bytes);
-    if (bytes(largest) == 0) break;
-    largest.steps[0].reading = {};
   }
   return readings;
 }

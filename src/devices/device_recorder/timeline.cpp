@@ -44,7 +44,7 @@ void Timeline::on_event(const Event& event) {
   const auto device = devices_.find(event.device);
   if (event.property.empty() || device == devices_.end()) return;
   Track& track = device->second.tracks[std::string(event.property)];
-  if (event.kind == Event::Kind::current) {
+  if (event.kind == Event::Kind::current || event.late) {
     if (event.reading.time == track.newest) return;
     // It may have had other values since its server last vouched for it.
     const WallTime vouched = std::max(horizons_.at(device->second.server), track.newest);

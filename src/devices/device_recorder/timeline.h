@@ -13,7 +13,8 @@ namespace trainline::devices {
 
 // The recent past of some devices, from a subscription with horizons. A value counts as known at
 // a time only if its server has vouched for all changes up to then, none of them was skipped, and
-// the device's driver was working. Free of sockets and clocks.
+// the device's driver was working. One that changed as its server woke from a pause is unknown
+// during the pause. Free of sockets and clocks.
 class Timeline {
  public:
   // Only the last change before each of the beat's triggers is kept.

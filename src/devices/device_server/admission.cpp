@@ -79,9 +79,17 @@ void check_form(const Group& group, Command& command) {
   throw std::invalid_argument("the command is of no known kind");
 }
 
+CommandQueue::Kind kind_of(const Group& group, const Command& command) {
+  if (command.is_stop()) return CommandQueue::Kind::stop;
+  const bool moves = command.verb == Verb::set
+                         ? target_of(group, command).access == Access::target
+                         : command.verb == Verb::call && command.name != kResetCommand;
+  return moves ? CommandQueue::Kind::move : CommandQueue::Kind::other;
+}
+
 std::string obstacle(const Group& group, const Command& command, State state,
                      const std::string& lock) {
-  const bool is_stop = command.verb == Verb::call && command.name == "stop";
+  const bool is_stop = command.is_stop();
   if (!lock.empty() && lock != command.lock && !is_stop) {
     return fmt::format("{} is locked by \"{}\"", command.device, lock);
   }

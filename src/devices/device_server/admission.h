@@ -3,6 +3,7 @@
 #include <string>
 
 #include "device_protocol/messages.h"
+#include "device_server/command_queue.h"
 #include "device_server/groups.h"
 
 namespace trainline::devices {
@@ -14,6 +15,10 @@ inline constexpr double kLongestLockSeconds = 7 * 24 * 3600;
 // Gives the arguments their declared types. Throws std::invalid_argument if no state of the device
 // would allow the command.
 void check_form(const Group& group, Command& command);
+
+// What a well-formed command is to a stop. A move is a write to a target, or any call but `stop`
+// and `reset`, since the server cannot know which of a driver's commands set something going.
+CommandQueue::Kind kind_of(const Group& group, const Command& command);
 
 // Why a well-formed command is refused for now, or "". `lock` is the device's, or "".
 std::string obstacle(const Group& group, const Command& command, State state,

@@ -49,7 +49,12 @@ Backlog::Entries Backlog::Half::read() const {
 void Backlog::Half::drain(const Take& take) {
   if (!entries.empty()) take(entries);
   entries.clear();
-  if (std::exchange(bytes, 0) != 0) std::filesystem::resize_file(path, 0);
+  if (std::exchange(bytes, 0) != 0) truncate();
+}
+
+// Never by its path, which leads to another file once a disk is mounted over the folder.
+void Backlog::Half::truncate() const {
+  if (ftruncate(file.get(), 0) != 0) throw std::system_error(errno, std::generic_category(), path);
 }
 
 Backlog::Backlog(const std::filesystem::path& stem, std::int64_t taken, const Take& take)
@@ -61,7 +66,7 @@ Backlog::Backlog(const std::filesystem::path& stem, std::int64_t taken, const Ta
     take(left);
     last_ = left.rbegin()->first;
   }
-  for (const Half& half : halves_) std::filesystem::resize_file(half.path, 0);
+  for (const Half& half : halves_) half.truncate();
 }
 
 void Backlog::add(std::string entry) {

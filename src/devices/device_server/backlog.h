@@ -34,6 +34,7 @@ class Backlog {
     explicit Half(const std::string& name);
     [[nodiscard]] Entries read() const;
     void drain(const Take& take);
+    void truncate() const;
 
     std::string path;
     Descriptor file;

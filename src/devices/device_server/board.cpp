@@ -6,7 +6,7 @@ namespace trainline::devices {
 namespace {
 
 constexpr Duration kBatchEvery = 2ms;
-constexpr Duration kIdleFlushEvery = 50ms;
+constexpr Duration kIdleFlushEvery = PauseWatch::kShortestPause / 3;
 constexpr Duration kRecordAllEvery = 10min;
 
 }  // namespace
@@ -24,8 +24,9 @@ void Board::stop() {
 }
 
 void Board::publish(std::uint32_t slot, Value value) {
-  const WallTime wall = std::chrono::system_clock::now();
-  with([&](Publisher& publisher) { publisher.publish(slot, std::move(value), wall); });
+  with([&](Publisher& publisher) {
+    publisher.publish(slot, std::move(value), std::chrono::system_clock::now());
+  });
 }
 
 Reading Board::read(std::uint32_t slot) {

@@ -47,6 +47,15 @@ void Executor::post(Strand& strand, Job job) {
   work_ready_.notify_one();
 }
 
+void Executor::post_first(Strand& strand, Job job) {
+  {
+    const std::lock_guard lock(*mutex_);
+    strand.jobs.push_front(std::move(job));
+    if (!std::exchange(strand.scheduled, true)) ready_.push_front({&strand, Clock::now()});
+  }
+  work_ready_.notify_one();
+}
+
 void Executor::post_after(Duration delay, Strand& strand, Job job) {
   const Instant due = Clock::now() + delay;
   const std::lock_guard lock(*mutex_);

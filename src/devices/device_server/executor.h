@@ -35,6 +35,8 @@ class Executor {
   ~Executor();  // Waits for the jobs that are running.
 
   void post(Strand& strand, Job job);
+  // Ahead of the strand's waiting jobs and, if it had none, of the other strands.
+  void post_first(Strand& strand, Job job);
   // Timers fire in rounds, a millisecond apart.
   void post_after(Duration delay, Strand& strand, Job job);
 

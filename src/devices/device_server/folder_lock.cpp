@@ -10,15 +10,18 @@
 namespace trainline::devices {
 namespace {
 
+constexpr const char* kLockFile = "devices.lock";
+
 Descriptor open_in(const std::filesystem::path& folder) {
   std::filesystem::create_directories(folder);
-  const std::filesystem::path file = folder / "devices.lock";
+  const std::filesystem::path file = folder / kLockFile;
   return {open(file.c_str(), O_CREAT | O_RDWR | O_CLOEXEC, 0644), file.c_str()};
 }
 
 }  // namespace
 
-FolderLock::FolderLock(const std::filesystem::path& folder) : file_(open_in(folder)) {
+FolderLock::FolderLock(const std::filesystem::path& folder)
+    : folder_(folder), file_(open_in(folder)) {
   const auto require = [&](bool succeeded, std::string_view hint = "") {
     if (succeeded) return;
     throw std::system_error(errno, std::generic_category(),
@@ -40,6 +43,16 @@ FolderLock::FolderLock(const std::filesystem::path& folder) : file_(open_in(fold
   const statx_timestamp born =
       (facts.stx_mask & STATX_BTIME) != 0 ? facts.stx_btime : statx_timestamp{};
   identity_ = fmt::format("{:016x}-{}-{}.{:09}", token, facts.stx_ino, born.tv_sec, born.tv_nsec);
+}
+
+std::string FolderLock::displacement() const {
+  struct stat held {};
+  struct stat found {};
+  if (fstat(file_.get(), &held) != 0) return "";
+  const bool same = stat((folder_ / kLockFile).c_str(), &found) == 0
+                        ? held.st_dev == found.st_dev && held.st_ino == found.st_ino
+                        : errno != ENOENT;
+  return same ? "" : folder_.string() + " is no longer the folder that this server started on";
 }
 
 }  // namespace trainline::devices

@@ -14,8 +14,11 @@ class FolderLock {
 
   // The same for all who take this lock in turn, and different for a copy of the folder.
   [[nodiscard]] const std::string& identity() const { return identity_; }
+  // Not empty once the folder's path leads elsewhere, as when a disk is mounted over it.
+  [[nodiscard]] std::string displacement() const;
 
  private:
+  std::filesystem::path folder_;
   Descriptor file_;
   std::string identity_;
 };

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
+#include <array>
 #include <cctype>
 #include <ranges>
 #include <set>
@@ -24,6 +25,9 @@ using nlohmann::json;
 
 constexpr std::size_t kMaxNameBytes = 200;
 constexpr std::size_t kMaxRecorded = 250;
+constexpr std::array kIndexNames = {"/trainId/", "/timestamp/", "/flag/", "/origin/"};
+// One train's values are one entry in the catalog's log, which takes 16 MiB.
+constexpr std::size_t kMaxRecordedBytes = 128 * kMaxValueBytes;
 constexpr std::uint64_t kMaxDevices = 2'000'000;
 
 // The library stays loaded, because drivers and their exceptions refer to its code.
@@ -142,15 +146,34 @@ void check_recordable(const Config& config) {
   }
   std::string_view before = "*";
   for (const std::string& path : paths) {
-    if (path.find("//") != std::string::npos || path.find("/./") != std::string::npos ||
-        path.starts_with(std::exchange(before, path))) {
-      throw std::invalid_argument(
-          fmt::format("[[devices]]: \"{}\" cannot be recorded: a part of its name is empty or "
-                      "\".\", or it lies "
-                      "under another recorded device",
-                      path.substr(1, path.size() - 2)));
-    }
+    const auto refuse_if = [&](bool wrong, std::string_view cause) {
+      if (!wrong) return;
+      throw std::invalid_argument(fmt::format("[[devices]]: \"{}\" cannot be recorded: {}",
+                                              path.substr(1, path.size() - 2), cause));
+    };
+    const auto has = [&](std::string_view part) { return path.find(part) != std::string::npos; };
+    refuse_if(has("//") || has("/./"), R"(a part of its name is empty or ".")");
+    refuse_if(path.starts_with(std::exchange(before, path)),
+              "it lies under another recorded device");
+    refuse_if(std::ranges::any_of(kIndexNames,
+                                  [&](std::string_view name) { return path.starts_with(name); }),
+              "the index of a run's files has an entry of that name");
   }
+}
+
+// The most that the recorded values of one device of the table can take.
+std::size_t recorded_bytes(const DeviceGroup& table, const Group& group) {
+  constexpr std::size_t kSmallValueBytes = 64;
+  if (!is_recorded(table)) return 0;
+  const json record = json::parse(table.options_json).at("record");
+  std::size_t bytes = 0;
+  for (std::size_t at = 0; at + kCommonProperties < group.properties().size(); ++at) {
+    const Property& property = group.properties()[at];
+    if (record.is_array() && std::ranges::count(record, json(property.name)) == 0) continue;
+    const bool large = property.type == Type::text || property.type == Type::numbers;
+    bytes += large ? kMaxValueBytes : kSmallValueBytes + table.name.size() + property.name.size();
+  }
+  return bytes;
 }
 
 [[noreturn]] void blame(const DeviceGroup& table, const std::exception& error) {
@@ -178,9 +201,16 @@ Group load_group(const Config& config, const DeviceGroup& table, const Classes& 
 }
 
 void check_classes(const Config& config) {
+  std::size_t bytes = 0;
   for (const DeviceGroup& table : config.devices) {
-    if (!json::parse(table.options_json).contains("server")) load_group(config, table);
+    if (json::parse(table.options_json).contains("server")) continue;
+    bytes += table.count * recorded_bytes(table, load_group(config, table));
   }
+  if (bytes <= kMaxRecordedBytes) return;
+  throw std::invalid_argument(fmt::format(
+      "[[devices]]: the recorded values may take {} KiB for each train, and at most {} can be "
+      "stored. Each text or array counts as {} KiB; list fewer properties under `record`",
+      bytes >> 10, kMaxRecordedBytes >> 10, kMaxValueBytes >> 10));
 }
 
 void check_devices(const Config& config) {

@@ -13,7 +13,6 @@ namespace {
 
 using Verb = Command::Verb;
 
-constexpr unsigned kMaxWaitingCommands = 256;
 // Stored beside the settings, under names that no property can have.
 constexpr const char* kStoredLock = "lock name";
 constexpr const char* kStoredLockEnd = "lock end";
@@ -67,6 +66,7 @@ HostedDevice::HostedDevice(const Services& services, const Group& group,
 
 void HostedDevice::start(std::function<void()> started) {
   services_.executor.post(strand_, [this, started = std::move(started)] {
+    started_ = true;
     watch_lock();
     make_driver();
     started();
@@ -109,15 +109,32 @@ void HostedDevice::submit(CommandGate::Ticket ticket, Command command) {
   } catch (const std::invalid_argument& error) {
     return services_.settle(ticket, {Status::invalid, error.what()});
   }
-  if (waiting_commands_ >= kMaxWaitingCommands) {
-    return services_.settle(ticket, {Status::refused, name_ + " has too many commands waiting"});
+  const CommandQueue::Kind kind = kind_of(group_, command);
+  const bool stops = kind == CommandQueue::Kind::stop;
+  std::unique_lock lock(mutex_);
+  const auto refused = queue_.push({ticket, std::move(command), kind}, services_.uptime());
+  if (stops) services_.stop_mark.note_stop();
+  lock.unlock();
+  if (refused.empty() || refused.back().entry.ticket != ticket) {
+    const Executor::Job job = [this] { run_next(); };
+    stops&& started_ ? services_.executor.post_first(strand_, job)
+                     : services_.executor.post(strand_, job);
   }
-  ++waiting_commands_;
-  services_.executor.post(strand_,
-                          [this, ticket = std::move(ticket), command = std::move(command)] {
-                            --waiting_commands_;
-                            run(ticket, command);
-                          });
+  for (const auto& [entry, outcome] : refused) {
+    if (!outcome.too_close_to_tell) {
+      store({}, CommandRecord{wall_clock(), entry.command.who, summarise(entry.command),
+                              outcome.status, outcome.cause});
+    }
+    services_.settle(entry.ticket, outcome);
+  }
+}
+
+// There is one such job for each command that joined the queue, also if a stop has cancelled it.
+void HostedDevice::run_next() {
+  std::unique_lock lock(mutex_);
+  const std::optional<CommandQueue::Entry> next = queue_.pop();
+  lock.unlock();
+  if (next) run(next->ticket, next->command);
 }
 
 void HostedDevice::run(const CommandGate::Ticket& ticket, const Command& command) {

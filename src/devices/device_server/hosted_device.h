@@ -8,10 +8,11 @@
 #include "device_protocol/directory.h"
 #include "device_server/applied_log.h"
 #include "device_server/board.h"
-#include "device_server/command_gate.h"
+#include "device_server/command_queue.h"
 #include "device_server/executor.h"
 #include "device_server/groups.h"
 #include "device_server/settings_store.h"
+#include "device_server/stop_mark.h"
 #include "device_server/syncer.h"
 
 namespace trainline::devices {
@@ -22,6 +23,7 @@ struct Services {
   Executor& executor;
   SettingsStore& settings;
   Syncer& syncer;  // Of the settings.
+  StopMark& stop_mark;
   AppliedLog& applied_log;
   std::function<Duration()> uptime;
   std::function<void(const CommandGate::Ticket&, Outcome)> settle;
@@ -61,6 +63,7 @@ class HostedDevice final : public Context {
 
  private:
   void make_driver();
+  void run_next();
   void run(const CommandGate::Ticket& ticket, const Command& command);
   Outcome drive(const CommandGate::Ticket& ticket, const Command& command,
                 SettingsStore::Values& to_store);
@@ -81,11 +84,12 @@ class HostedDevice final : public Context {
   unsigned index_;
   std::uint32_t first_slot_ = 0;
   Executor::Strand strand_{&name_};
-  std::atomic<unsigned> waiting_commands_ = 0;
+  std::atomic<bool> started_ = false;
   std::atomic<bool> blocked_ = false;
   std::atomic<unsigned> generation_ = 0;  // Jobs of a driver that has thrown do not run.
 
-  mutable std::mutex mutex_;  // For the image, and for working out the alarm.
+  mutable std::mutex mutex_;  // For the queue and the image, and for working out the alarm.
+  CommandQueue queue_{services_.stop_mark.before_start()};
   std::shared_ptr<const Image> image_;
 
   // Only on the strand.

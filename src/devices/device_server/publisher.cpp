@@ -7,6 +7,8 @@
 namespace trainline::devices {
 namespace {
 
+constexpr std::size_t kIntroductionsAhead = 2;  // Batches with current values that await an Ack.
+
 std::size_t footprint(const Change& change) {
   return sizeof change + payload_bytes(change.reading.value);
 }
@@ -18,7 +20,8 @@ std::uint32_t Publisher::add_device(std::string name, const std::vector<Property
   const auto first_slot = static_cast<std::uint32_t>(latest_.size());
   time_ = std::max(time_, wall);
   for (Value& value : values) {
-    latest_.push_back({0, static_cast<std::uint32_t>(latest_.size()), {time_, std::move(value)}});
+    latest_.push_back(
+        {0, static_cast<std::uint32_t>(latest_.size()), false, {time_, std::move(value)}});
   }
   by_name_.emplace(name, devices_.size());
   devices_.push_back({std::move(name), &properties, first_slot});
@@ -27,7 +30,8 @@ std::uint32_t Publisher::add_device(std::string name, const std::vector<Property
 
 void Publisher::publish(std::uint32_t slot, Value value, WallTime wall) {
   time_ = std::max(time_ + 1ns, wall);
-  latest_[slot] = {++head_, slot, {time_, std::move(value)}};
+  pauses_.observe(wall);
+  latest_[slot] = {++head_, slot, pauses_.in_doubt(), {time_, std::move(value)}};
   log_.push_back(latest_[slot]);
   log_bytes_ += footprint(log_.back());
 }
@@ -80,9 +84,12 @@ void Publisher::on_open(const Peer& from, const Open& open, Instant now) {
   Stream& stream = found->second;
   stream.peer = from;
   stream.round = open.round;
-  stream.wants_snapshot =
-      open.incarnation != incarnation_ || open.position < tail() || open.position > head_;
+  stream.begins = open.incarnation != incarnation_ || open.position < tail() ||
+                  open.position > head_ || open.known > stream.devices.size();
   stream.sent = stream.scanned = open.position;
+  stream.known = open.known;
+  stream.introduction_bytes = std::min<std::size_t>(open.introduction_bytes, limits_.batch_bytes);
+  stream.introductions.clear();
   stream.unacknowledged.clear();
   stream.window_used = 0;
   stream.heard = stream.beat_due = now;
@@ -98,64 +105,77 @@ void Publisher::on_ack(const Peer& from, const Ack& ack, Instant now) {
     if (sent.through <= ack.position) stream.window_used -= sent.bytes;
     return sent.through <= ack.position;
   });
+  std::erase_if(stream.introductions, [&](std::uint32_t known) { return known <= ack.known; });
 }
 
 void Publisher::on_close(const Peer& from, const Close& close) {
   streams_.erase({from.name, close.stream});
 }
 
-Snapshot Publisher::snapshot(Stream& stream) {
-  Snapshot snapshot{stream.id, stream.round, incarnation_, head_, time_};
-  for (const std::uint32_t device : stream.devices) {
-    DeviceSnapshot& shot = snapshot.devices.emplace_back(DeviceSnapshot{devices_[device].name});
-    std::uint32_t slot = devices_[device].first_slot;
-    for (const Property& property : *devices_[device].properties) {
-      if (stream.selected[slot]) shot.properties.push_back({property.name, latest_[slot]});
+void Publisher::add_changes(Stream& stream, Batch& batch) const {
+  const std::size_t first_unknown_slot = stream.known < stream.devices.size()
+                                             ? devices_[stream.devices[stream.known]].first_slot
+                                             : stream.selected.size();
+  std::size_t bytes = 0;
+  auto change = log_.end() - static_cast<std::ptrdiff_t>(head_ - stream.scanned);
+  for (; change != log_.end() && bytes < limits_.batch_bytes; ++change, ++stream.scanned) {
+    if (change->slot >= first_unknown_slot || !stream.selected[change->slot]) continue;
+    batch.changes.push_back(*change);
+    bytes += weight(*change);
+  }
+  if (bytes != 0) stream.unacknowledged.push_back({stream.scanned, bytes});
+  stream.window_used += bytes;
+}
+
+void Publisher::introduce(Stream& stream, Batch& batch) const {
+  std::size_t bytes = 0;
+  while (stream.known < stream.devices.size() && bytes <= stream.introduction_bytes) {
+    const Device& device = devices_[stream.devices[stream.known++]];
+    DeviceSnapshot& snapshot = batch.introduced.emplace_back(DeviceSnapshot{device.name});
+    bytes += device.name.size();
+    for (std::uint32_t slot = device.first_slot; const Property& property : *device.properties) {
+      if (stream.selected[slot]) {
+        snapshot.properties.push_back({property.name, latest_[slot]});
+        bytes += weight(latest_[slot]);
+      }
       ++slot;
     }
   }
-  stream.wants_snapshot = false;
-  stream.sent = stream.scanned = head_;
-  return snapshot;
+  if (!batch.introduced.empty()) stream.introductions.push_back(stream.known);
 }
 
 void Publisher::send_batches(Stream& stream, Instant now, Outbox& out) {
+  if (std::exchange(stream.begins, false)) {
+    stream.sent = stream.scanned = head_;
+    stream.known = 0;
+    out[stream.peer].emplace_back(Begin{stream.id, stream.round, incarnation_, head_});
+  }
   if (stream.scanned < tail()) {
-    // The subscriber sees a hole, opens again, and is given a snapshot.
+    // The subscriber sees a hole, opens again, and begins afresh.
     stream.sent = stream.scanned = head_;
     stream.beat_due = now;
   }
-  do {
-    Batch batch{stream.id, incarnation_, stream.sent};
-    std::size_t bytes = 0;
-    if (stream.window_used < limits_.window_bytes) {
-      auto change = log_.end() - static_cast<std::ptrdiff_t>(head_ - stream.scanned);
-      for (; change != log_.end() && bytes < limits_.batch_bytes; ++change, ++stream.scanned) {
-        if (!stream.selected[change->slot]) continue;
-        batch.changes.push_back(*change);
-        bytes += weight(*change);
-      }
-    }
-    if (bytes == 0 && now < stream.beat_due) return;
+  for (;;) {
+    Batch batch{stream.id, incarnation_, stream.known, stream.sent};
+    if (stream.window_used < limits_.window_bytes) add_changes(stream, batch);
+    const bool up_to_date = stream.scanned == head_;
+    if (up_to_date && stream.introductions.size() < kIntroductionsAhead) introduce(stream, batch);
+    if (batch.changes.empty() && batch.introduced.empty() && now < stream.beat_due) return;
     batch.through = stream.sent = stream.scanned;
-    if (stream.scanned == head_) batch.as_of = time_;
-    if (bytes != 0) stream.unacknowledged.push_back({batch.through, bytes});
-    stream.window_used += bytes;
+    if (up_to_date && stream.known == stream.devices.size()) batch.as_of = vouched_;
     stream.beat_due = now + limits_.heartbeat;
     out[stream.peer].emplace_back(std::move(batch));
-  } while (stream.scanned != head_);
+  }
 }
 
 Outbox Publisher::flush(Instant now, WallTime wall) {
   time_ = std::max(time_, wall);
+  pauses_.observe(wall);
+  if (!pauses_.in_doubt()) vouched_ = time_;
   Outbox out;
   for (auto entry = streams_.begin(); entry != streams_.end();) {
     Stream& stream = entry->second;
-    if (stream.wants_snapshot) {
-      out[stream.peer].emplace_back(snapshot(stream));
-    } else {
-      send_batches(stream, now, out);
-    }
+    send_batches(stream, now, out);
     entry = now - stream.heard > limits_.lease ? streams_.erase(entry) : std::next(entry);
   }
   trim();

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "device_protocol/outbox.h"
+#include "device_server/pause_watch.h"
 
 namespace trainline::devices {
 
@@ -64,9 +65,12 @@ class Publisher {
     std::uint64_t round = 0;
     std::vector<std::uint32_t> devices;
     std::vector<bool> selected;  // By slot.
-    bool wants_snapshot = false;
-    std::uint64_t sent = 0;     // The last batch's `through`.
-    std::uint64_t scanned = 0;  // Nothing in (sent, scanned] is selected.
+    bool begins = false;
+    std::size_t introduction_bytes = 0;
+    std::uint32_t known = 0;                   // How many of `devices` have been introduced.
+    std::vector<std::uint32_t> introductions;  // `known` after each that is unacknowledged.
+    std::uint64_t sent = 0;                    // The last batch's `through`.
+    std::uint64_t scanned = 0;                 // Nothing in (sent, scanned] is selected.
     std::vector<Sent> unacknowledged;
     std::size_t window_used = 0;
     Instant heard{};
@@ -74,7 +78,8 @@ class Publisher {
   };
 
   void select(Stream& stream, const Selection& selection) const;
-  Snapshot snapshot(Stream& stream);
+  void add_changes(Stream& stream, Batch& batch) const;
+  void introduce(Stream& stream, Batch& batch) const;
   void send_batches(Stream& stream, Instant now, Outbox& out);
   void trim();
   // The log holds the changes in (tail, head].
@@ -89,6 +94,8 @@ class Publisher {
   std::size_t log_bytes_ = 0;
   std::uint64_t head_ = 0;
   WallTime time_{};
+  PauseWatch pauses_;
+  WallTime vouched_{};  // `time_` at the last flush at which no value was in doubt.
   std::map<std::pair<std::string, std::uint64_t>, Stream> streams_;
 };
 

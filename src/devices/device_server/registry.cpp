@@ -76,6 +76,14 @@ void Registry::add(const std::string& key, const std::string& deed) {
   members_->post("put", {{"key", etcd::to_base64(kRoot + key)}, {"value", etcd::to_base64(deed)}});
 }
 
+std::string Registry::folder_token(const std::string& server, const std::string& offered) {
+  const std::string key = etcd::to_base64("device-folders/" + server);
+  const Json found = members_->post("range", {{"key", key}});
+  for (const Json& pair : etcd::field(found, "kvs")) return etcd::bytes(pair, "value");
+  members_->post("put", {{"key", key}, {"value", etcd::to_base64(offered)}});
+  return offered;
+}
+
 std::size_t Registry::remove(const std::string& prefix) {
   for (unsigned tried = 1;; ++tried) {
     try {

@@ -28,6 +28,8 @@ class Registry {
   void add(const std::string& key, const std::string& deed);
   // Tries each control node in turn. Returns how many keys went.
   std::size_t remove(const std::string& prefix);
+  // The token of that server's folder (folder_owner.h). If there is none yet, it becomes `offered`.
+  std::string folder_token(const std::string& server, const std::string& offered);
 
  private:
   class Members;

@@ -28,6 +28,7 @@ class Server::Parts {
         const Classes& classes)
       : directory_(config),
         folder_lock_(folder),
+        folder_owner_(folder, name),
         settings_(folder / "settings.sqlite"),
         applied_log_(folder / "applied.jsonl") {
     HistoryStore history(folder / "history.sqlite", host_devices(config, name, classes),
@@ -43,11 +44,8 @@ class Server::Parts {
     }
     archivist_.emplace(std::move(history), settings_, std::bind_front(&Parts::answer, this));
     bus_.emplace(config, Bus::Kind::server, name, std::bind_front(&Parts::on_messages, this));
-    board_.start({[this](Outbox out) { bus_->send(std::move(out)); },
-                  [this](std::vector<Change> changes) { archivist_->record(std::move(changes)); }});
     bus_->listen();
-    tenure_.emplace(config, directory_, name, incarnation_,
-                    Holder::this_process(folder_lock_.identity()));
+    tenure_.emplace(config, directory_, name, incarnation_, holder_, folder_owner_);
     ticker_ = std::jthread([this](const std::stop_token& stop) { keep_house(stop); });
   }
 
@@ -55,7 +53,8 @@ class Server::Parts {
   void describe(nlohmann::json& status);
   std::string conflict() {
     const Tenure::Standing standing = tenure_->standing();
-    return standing.kind == Tenure::Standing::Kind::denied ? standing.cause : "";
+    return standing.kind == Tenure::Standing::Kind::denied ? standing.cause
+                                                           : folder_lock_.displacement();
   }
 
  private:
@@ -73,10 +72,15 @@ class Server::Parts {
   const Incarnation incarnation_{random_id()};
   const Directory directory_;
   FolderLock folder_lock_;
+  const FolderOwner folder_owner_;
+  const Holder holder_ = Holder::this_process(folder_lock_.identity());
   // After the lock: clients rely on the folder's last incarnation having ended before this one
   // began.
   const Instant born_ = boot_clock();
   SettingsStore settings_;
+  // What earlier lives stored, until the devices have taken it.
+  std::map<std::string, SettingsStore::Values> stored_ = settings_.load();
+  StopMark stop_mark_{settings_, stored_[StopMark::kOwner], holder_.boot, born_};
   Syncer syncer_{[this] { settings_.sync(); }};
   AppliedLog applied_log_;
   std::map<std::size_t, Group> groups_;
@@ -94,6 +98,7 @@ class Server::Parts {
                            executor_,
                            settings_,
                            syncer_,
+                           stop_mark_,
                            applied_log_,
                            [this] { return uptime(); },
                            std::bind_front(&Parts::settle, this),
@@ -113,7 +118,7 @@ std::vector<HistoryStore::Name> Server::Parts::host_devices(const Config& config
                                                             const std::string& name,
                                                             const Classes& classes) {
   const std::vector<DeviceGroup>& tables = config.devices;
-  auto stored = settings_.load();
+  auto stored = std::exchange(stored_, {});
   std::vector<HistoryStore::Name> slots;
   for (const Directory::Entry& entry : directory_.hosted_by(name)) {
     if (!groups_.contains(entry.group)) {
@@ -161,6 +166,9 @@ void Server::Parts::keep_house(const std::stop_token& stop) {
     const Tenure::Standing::Kind standing = tenure_->standing().kind;
     if (standing == Tenure::Standing::Kind::denied) serving_ = false;
     if (serving_ || standing != Tenure::Standing::Kind::held || bus_->brokers_up() == 0) continue;
+    // Only now is the folder known to be this server's, so that its history may be trimmed.
+    board_.start({[this](Outbox out) { bus_->send(std::move(out)); },
+                  [this](std::vector<Change> changes) { archivist_->record(std::move(changes)); }});
     for (auto& [name, device] : devices_) device->start([this] { ++started_; });
     serving_ = true;
   }

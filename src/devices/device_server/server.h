@@ -25,8 +25,8 @@ class Server {
 
   // Sets "ready", adds to "warnings", and adds figures.
   void describe(nlohmann::json& status);
-  // Not empty once another server has been found to hold one of these devices. This one then
-  // takes no commands, and must be destroyed.
+  // Not empty once another server has been found to hold one of these devices, or the folder
+  // to be another's. This one must then be destroyed.
   [[nodiscard]] std::string conflict();
 
  private:

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "config/addresses.h"
+#include "device_bus/bus.h"
 
 namespace trainline::devices {
 namespace {
@@ -22,12 +23,14 @@ constexpr const char* kNoQuorum =
 }  // namespace
 
 Tenure::Tenure(const Config& config, const Directory& directory, const std::string& server,
-               Incarnation incarnation, Holder holder)
+               Incarnation incarnation, Holder holder, FolderOwner folder)
     : one_machine_(!spans_hosts(config)),
+      server_(server),
       prefix_(fmt::format("{}/{:016x}/", server, raw(incarnation))),
       holder_(std::move(holder)),
       devices_(directory.hosted_by(server)),
       deeds_(deeds_for(devices_, directory, holder_)),
+      folder_(std::move(folder)),
       registry_(config),
       standing_{Kind::waiting, kNoQuorum},
       thread_([this](const std::stop_token& stop) { keep(stop); }) {}
@@ -52,6 +55,11 @@ void Tenure::keep(const std::stop_token& stop) {
   std::optional<Instant> give_up_at;
   while (standing.kind != Kind::denied && !stop.stop_requested()) {
     try {
+      if (!owns_folder()) {
+        const std::lock_guard lock(mutex_);
+        standing_ = {Kind::denied, folder_.foreign_cause()};
+        return;
+      }
       const bool complete = registry_.count(prefix_) == deeds_.size();
       confirmed = confirmed && complete;
       for (std::size_t part = 0; !complete && part < deeds_.size(); ++part) {
@@ -76,6 +84,16 @@ void Tenure::keep(const std::stop_token& stop) {
     const Duration pause = standing.kind == Kind::held ? kConfirmEvery : kRetryEvery;
     wake_.wait_for(lock, stop, pause, [] { return false; });
   }
+}
+
+bool Tenure::owns_folder() {
+  if (folder_checked_) return true;
+  const bool unowned = folder_.token().empty();
+  const std::string token = registry_.folder_token(
+      server_, unowned ? fmt::format("{:016x}", random_id()) : folder_.token());
+  if (unowned) folder_.adopt(token);
+  folder_checked_ = token == folder_.token();
+  return folder_checked_;
 }
 
 // Of two servers that share a device, the one whose last deed is later sees all of the other's.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "device_server/deed.h"
+#include "device_server/folder_owner.h"
 #include "device_server/registry.h"
 
 namespace trainline::devices {
@@ -24,7 +25,7 @@ class Tenure {
   };
 
   Tenure(const Config& config, const Directory& directory, const std::string& server,
-         Incarnation incarnation, Holder holder);
+         Incarnation incarnation, Holder holder, FolderOwner folder);
 
   // Once held, it stays so, whatever the network does, unless the server is disowned and replaced.
   [[nodiscard]] Standing standing();
@@ -33,13 +34,17 @@ class Tenure {
 
  private:
   void keep(const std::stop_token& stop);
+  bool owns_folder();
   std::string find_obstacle();
 
   const bool one_machine_;
+  const std::string server_;
   const std::string prefix_;  // Of this incarnation's keys.
   const Holder holder_;
   const std::vector<Directory::Entry> devices_;
   const std::vector<Deed> deeds_;
+  FolderOwner folder_;
+  bool folder_checked_ = false;
   Registry registry_;
 
   std::mutex mutex_;

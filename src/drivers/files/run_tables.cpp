@@ -30,6 +30,7 @@ using hdf5::write_array;
 constexpr const char* kLedgerSource = "HLS_DAQ/LEDGER/0:output/ledger";
 constexpr const char* kResultsSource = "HLS_DAQ/RESULTS/0:output/results";
 constexpr double kUnknown = std::numeric_limits<double>::quiet_NaN();
+constexpr std::int64_t kExactInFloat = std::int64_t{1} << std::numeric_limits<double>::digits;
 
 std::string table_name(const Run& run, const char* table) {
   return exdf_name({run.id, 0}, run.settings.processing, table);
@@ -75,19 +76,21 @@ using Column = std::vector<const Reading*>;
 
 struct Stretch {
   const Series* series;
+  TrainId first;
   TrainId last;
 };
 
 Column spread(const Run& run, const std::vector<Stretch>& stretches) {
   Column column(*run.last + 1 - run.first);
-  for (const auto& [series, last] : stretches) {
-    TrainId end = std::min(last, *run.last) + 1;
-    for (auto step = series->steps.rbegin(); step != series->steps.rend(); ++step) {
-      const bool known = devices::type_of(step->reading.value) != Type::unknown;
-      for (TrainId train = std::max(step->from, run.first); known && train < end; ++train) {
-        column[train - run.first] = &step->reading;
+  const Reading* in_force = nullptr;
+  for (const auto& [series, first, last] : stretches) {
+    auto step = series->steps.begin();
+    for (TrainId train = first; train <= std::min(last, *run.last); ++train) {
+      for (; step != series->steps.end() && step->from <= train; ++step) {
+        const bool known = devices::type_of(step->reading.value) != Type::unknown;
+        in_force = known ? &step->reading : nullptr;
       }
-      end = std::min(end, step->from);
+      if (train >= run.first) column[train - run.first] = in_force;
     }
   }
   return column;
@@ -96,7 +99,8 @@ Column spread(const Run& run, const std::vector<Stretch>& stretches) {
 // What the whole run's values of a property need.
 struct Form {
   bool is_text = false;
-  std::size_t width = 0;  // Of its longest array.
+  bool needs_64_bits = false;  // It has an integer that a float cannot hold.
+  std::size_t width = 0;       // Of its longest array.
   WallTime first_time;
 };
 
@@ -106,6 +110,9 @@ Form form_of(const Column& column, WallTime start) {
     if (reading == nullptr) continue;
     form.first_time = std::min(form.first_time, reading->time);
     form.is_text |= devices::type_of(reading->value) == Type::text;
+    if (const auto* whole = std::get_if<std::int64_t>(&reading->value)) {
+      form.needs_64_bits |= *whole > kExactInFloat || *whole < -kExactInFloat;
+    }
     if (const auto* list = std::get_if<std::vector<double>>(&reading->value)) {
       form.width = std::max(form.width, list->size());
     }
@@ -133,6 +140,15 @@ void write_numbers(hid_t group, std::span<const Reading* const> column, std::siz
   dataset.close();
 }
 
+void write_integers(hid_t group, std::span<const Reading* const> column) {
+  std::vector<std::int64_t> integers;
+  for (const Reading* reading : column) {
+    const auto* whole = reading != nullptr ? std::get_if<std::int64_t>(&reading->value) : nullptr;
+    integers.push_back(whole != nullptr ? *whole : std::numeric_limits<std::int64_t>::min());
+  }
+  write_array(group, "value", H5T_NATIVE_INT64, integers.data(), integers.size());
+}
+
 void write_property(hid_t group, std::span<const Reading* const> column, const Form& form) {
   std::vector<std::uint8_t> known;
   std::vector<std::uint64_t> timestamps;
@@ -147,6 +163,7 @@ void write_property(hid_t group, std::span<const Reading* const> column, const F
   }
   write_array(group, "known", known);
   write_array(group, "timestamp", timestamps);
+  if (form.needs_64_bits) return write_integers(group, column);
   form.is_text ? hdf5::write_texts(group, "value", texts)
                : write_numbers(group, column, form.width);
 }
@@ -161,7 +178,7 @@ fs::path export_readings(const fs::path& folder, const Run& run,
   std::map<std::string, std::map<std::string, std::vector<Stretch>>> devices;
   for (const Readings& part : readings) {
     for (const Series& series : part.series) {
-      devices[series.device][series.property].push_back({&series, part.last});
+      devices[series.device][series.property].push_back({&series, part.first, part.last});
     }
   }
   std::vector<ExdfSource> sources;

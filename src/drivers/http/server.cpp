@@ -1,5 +1,6 @@
 #include "http/server.h"
 
+#include <netinet/tcp.h>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/beast.hpp>
 #include <boost/url/parse.hpp>
@@ -37,6 +38,14 @@ Request translate(const Wire& wire, std::string peer) {
     request.headers[boost::to_lower_copy(std::string(field.name_string()))] = field.value();
   }
   return request;
+}
+
+Duration since_last_arrival(tcp::socket& socket) {
+  constexpr Duration kKernelTick = 10ms;  // At its coarsest.
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::max<Duration>(info.tcpi_last_data_recv * 1ms - kKernelTick, 0s);
 }
 
 class Conversation : public std::enable_shared_from_this<Conversation> {
@@ -112,7 +121,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
       });
     };
     try {
-      handler_(translate(parser_->get(), peer.address().to_string()), respond);
+      Request request = translate(parser_->get(), peer.address().to_string());
+      request.waited = since_last_arrival(stream_.next_layer().socket());
+      handler_(std::move(request), respond);
     } catch (const std::exception& failure) {
       respond({.status = 500, .body = failure.what()});
     }

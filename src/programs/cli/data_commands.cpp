@@ -2,11 +2,10 @@
 
 #include <nlohmann/json.hpp>
 
-#include <atomic>
-#include <csignal>
 #include <memory>
 
 #include "cli/client_command.h"
+#include "cli/deferred_signals.h"
 #include "cli/terminal.h"
 #include "client/client.h"
 #include "client/run_facts.h"
@@ -15,22 +14,6 @@ namespace trainline::cli {
 namespace {
 
 namespace fs = std::filesystem;
-
-std::atomic<int> caught_signal = 0;
-
-// Puts off SIGINT and SIGTERM until its end, so that a fetch can remove its unfinished files.
-class DeferredSignals {
- public:
-  DeferredSignals() {
-    for (const int number : {SIGINT, SIGTERM}) {
-      std::signal(number, [](int caught) { caught_signal = caught; });
-    }
-  }
-  ~DeferredSignals() {
-    for (const int number : {SIGINT, SIGTERM}) std::signal(number, SIG_DFL);
-    if (caught_signal != 0) std::raise(caught_signal);
-  }
-};
 
 std::vector<std::string> names_of(StorageSet nodes) {
   std::vector<std::string> names;
@@ -43,10 +26,10 @@ std::string silence_text(StorageSet silent) {
 }
 
 FetchReport fetch_with_progress(const Config& config, RunId run, const fs::path& folder) {
-  const DeferredSignals deferred;
+  const DeferredSignals deferred;  // So that it can remove its unfinished files.
   ProgressBar bar;
   Watcher watcher = bar.watcher();
-  watcher.cancelled = [] { return caught_signal != 0; };
+  watcher.cancelled = DeferredSignals::caught;
   return Client(config, watcher).fetch(run, folder);
 }
 

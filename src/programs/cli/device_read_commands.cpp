@@ -3,10 +3,10 @@
 
 #include <algorithm>
 #include <cmath>
-#include <fstream>
 #include <ranges>
 
 #include "cli/device_frame.h"
+#include "cli/replace_file.h"
 #include "device_protocol/values.h"
 
 namespace trainline::cli {
@@ -120,12 +120,11 @@ Exit describe(const Invocation& invocation, Client& client, const Question& ques
 
 Exit image(const Invocation& invocation, Client& client, const Question& question) {
   const devices::Image image = client.image(question.device, question.timeout);
-  std::ofstream file(question.file, std::ios::binary);
-  file << fmt::format("P5 {} {} 65535\n", image.cols, image.rows);
+  std::string pgm = fmt::format("P5 {} {} 65535\n", image.cols, image.rows);
   for (const std::uint16_t pixel : image.pixels) {
-    file.put(static_cast<char>(pixel >> 8U)).put(static_cast<char>(pixel));
+    pgm += {static_cast<char>(pixel >> 8U), static_cast<char>(pixel)};
   }
-  if (!file.flush()) throw std::system_error(errno, std::generic_category(), question.file);
+  replace_file(question.file, pgm);
   if (invocation.json) print_json({{"number", image.number}, {"time", to_seconds(image.time)}});
   return Exit::done;
 }

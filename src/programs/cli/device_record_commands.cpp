@@ -3,9 +3,11 @@
 #include <fstream>
 #include <sstream>
 
+#include "cli/deferred_signals.h"
 #include "cli/device_frame.h"
+#include "cli/replace_file.h"
 #include "cli/terminal.h"
-#include "device_client/saved_settings.h"
+#include "device_client/restore.h"
 #include "device_protocol/values.h"
 
 namespace trainline::cli {
@@ -51,9 +53,7 @@ json row(const Difference& difference) {
 
 Exit save(const Invocation& invocation, Client& client, const Settings& settings) {
   const devices::SavedSettings saved = save_settings(client, settings.patterns);
-  if (!(std::ofstream(settings.file) << devices::format_settings(saved) << std::flush)) {
-    throw std::system_error(errno, std::generic_category(), settings.file);
-  }
+  replace_file(settings.file, devices::format_settings(saved));
   if (invocation.json) {
     print_json({{"devices", saved.size()}});
   } else {
@@ -78,8 +78,7 @@ Exit compare(const Invocation& invocation, Client& client, const Settings& setti
 Exit restore(const Invocation& invocation, Client& client, const Settings& settings) {
   const devices::SavedSettings saved = read_settings(settings.file);
   Exit worst = Exit::done;
-  for (const auto& [each, outcome] :
-       restore_settings(client, saved, settings.move, settings.options)) {
+  const auto report = [&](const Difference& each, const devices::Outcome& outcome) {
     worst = std::max(worst, exit_of_end(outcome));
     if (invocation.json) {
       json line = row(each);
@@ -89,11 +88,18 @@ Exit restore(const Invocation& invocation, Client& client, const Settings& setti
       fmt::print("{}  {}  {} -> {}  {}  {}\n", each.device, each.property, to_text(each.now),
                  to_text(each.saved), end_name(outcome), outcome.cause);
     }
+    std::fflush(stdout);
+  };
+  const DeferredSignals deferred;  // So that every write that has begun is listed.
+  const auto [not_begun, targets_left] = restore_settings(
+      client, saved, {settings.move, settings.options, report, DeferredSignals::caught});
+  if (not_begun != 0) {
+    return complain(Exit::refused, fmt::format("interrupted; {} not written",
+                                               count_text(not_begun, "other value")));
   }
-  if (settings.move || worst != Exit::done) return worst;
-  const auto left = std::ranges::count_if(compare_settings(client, saved), &Difference::moves);
-  if (left == 0) return worst;
-  return complain(worst, fmt::format("{} position(s) still differ; --move restores them", left));
+  if (targets_left == 0) return worst;
+  return complain(worst,
+                  fmt::format("{} position(s) still differ; --move restores them", targets_left));
 }
 
 devices::HistoryQuery plan(const Lookup& lookup, Beat beat) {

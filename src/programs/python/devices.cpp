@@ -6,7 +6,7 @@
 #include <unordered_map>
 
 #include "base/overloaded.h"
-#include "device_client/saved_settings.h"
+#include "device_client/restore.h"
 #include "device_protocol/values.h"
 #include "python/bindings.h"
 
@@ -169,6 +169,23 @@ void bind_queries(py::class_<Client>& client) {
       });
 }
 
+// Appends to `rows` as it goes, so that the caller has them after Ctrl-C too.
+void restore(Client& client, const SavedSettings& saved, bool move, const CommandOptions& options,
+             py::list& rows) {
+  const auto report = [&](const Difference& each, const Outcome& outcome) {
+    const py::gil_scoped_acquire acquire;
+    rows.append(py::make_tuple(to_python(each), to_python(outcome)));
+  };
+  std::optional<py::error_already_set> interruption;
+  const auto interrupted = [&] {
+    const py::gil_scoped_acquire acquire;
+    if (!interruption && PyErr_CheckSignals() != 0) interruption.emplace();
+    return interruption.has_value();
+  };
+  unlocked([&] { return restore_settings(client, saved, {move, options, report, interrupted}); });
+  if (interruption) throw std::move(*interruption);
+}
+
 void bind_commands(py::module_& module, py::class_<Client>& client) {
   py::class_<CommandOptions>(module, "CommandOptions")
       .def(py::init([](double timeout, std::string lock, std::string who) {
@@ -203,15 +220,7 @@ void bind_commands(py::module_& module, py::class_<Client>& client) {
              }
              return rows;
            })
-      .def("restore",
-           [](Client& self, const SavedSettings& saved, bool move, const CommandOptions& options) {
-             py::list rows;
-             for (const auto& each :
-                  unlocked([&] { return restore_settings(self, saved, move, options); })) {
-               rows.append(py::make_tuple(to_python(each.difference), to_python(each.outcome)));
-             }
-             return rows;
-           });
+      .def("restore", restore);
 }
 
 }  // namespace

@@ -18,7 +18,7 @@ struct Series {
   std::string device;
   std::string property;
   std::string unit;
-  std::vector<Step> steps;  // The first is from the first train. Its value may be unknown.
+  std::vector<Step> steps;  // Until the first, the value of the train before `Readings` holds.
 };
 
 // The recorded devices' values for consecutive trains of one range. They are kept with the range's

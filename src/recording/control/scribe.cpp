@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "control/repeats.h"
+
 namespace trainline {
 namespace {
 
@@ -46,7 +48,9 @@ void Scribe::record(const Run& run, WallTime horizon) {
     return;
   }
   proposed_[run.id] = {first, host_.now()};
-  keeper_.propose({RecordReadings{run.id, source_->sample(beat, first, last)}});
+  Readings readings = source_->sample(beat, first, last);
+  drop_repeats(readings, run);
+  keeper_.propose({RecordReadings{run.id, std::move(readings)}});
 }
 
 bool Scribe::holds_back(const Run& run, std::uint32_t range) {

@@ -17,7 +17,7 @@ TEST(Subjects, OnlyAnObserversOwnQuestionsAreOnItsChannel) {
   EXPECT_EQ(channel(observer, {Request{1, Get{}}, Open{}, Ack{}, Close{}}), allowed);
   EXPECT_NE(channel(observer, {Request{1, Get{}}, Request{2, Command{}}}), allowed);
   EXPECT_NE(channel(operator_peer, {Request{1, Get{}}}), allowed);
-  for (const Message& of_server : {Message{Answer{}}, {Batch{}}, {Snapshot{}}}) {
+  for (const Message& of_server : {Message{Answer{}}, {Batch{}}, {Begin{}}}) {
     EXPECT_NE(channel(observer, {Ack{}, of_server}), allowed);
     EXPECT_NE(channel(operator_peer, {of_server}), subjects_allowed_to(Rank::operator_).publish);
   }

@@ -22,7 +22,12 @@ class HistoryOnDisk : public testing::Test {
   // Each value is its own time.
   static std::vector<Change> changes(std::uint32_t slot, std::int64_t first, std::int64_t last) {
     std::vector<Change> made;
-    for (auto n = first; n <= last; ++n) made.push_back({0, slot, {WallTime(Duration(n)), n}});
+    for (auto n = first; n <= last; ++n) {
+      Change& change = made.emplace_back();
+      change.slot = slot;
+      change.reading.time = WallTime(Duration(n));
+      change.reading.value = n;
+    }
     return made;
   }
 

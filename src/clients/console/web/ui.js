@@ -1,5 +1,6 @@
 // What all panels share. Text reaches the page only through `html`, which never parses it as markup.
 
+import { command, request } from "./requests.js";
 import { useEffect, useState } from "./vendor/hooks.js";
 import htm from "./vendor/htm.js";
 import { h } from "./vendor/preact.js";
@@ -60,11 +61,11 @@ export function useRead(path, query, seconds) {
       let pause = seconds;
       try {
         if (document.hidden) return (timer = setTimeout(read, 250));
-        const response = await fetch(url, { signal: AbortSignal.timeout(15000) });
-        const body = await response.json();
-        if (!response.ok) throw new Error(body.cause);
+        const { ok, body } = await request(url, {}, 15000);
+        if (!ok) throw new Error(body.cause);
         if (!over) setState({ url, data: body });
       } catch (error) {
+        if (error.name === "AbortError") return over || (timer = setTimeout(read, 250));
         pause ??= 5;
         const cause = error.name === "Error" ? error.message : "the console does not answer";
         if (!over) setState((old) => ({ ...(old.url === url && old), url, error: cause }));
@@ -86,20 +87,7 @@ export function useCommand() {
   const [last, setLast] = useState(null);
   async function send(path, body, describe) {
     setLast({ tone: "muted", text: "Sending…" });
-    let answer;
-    let ok = false;
-    try {
-      const response = await fetch(`api/${path}`, {
-        method: "POST",
-        headers: { "Content-Type": "application/json" },
-        body: JSON.stringify(body),
-        signal: AbortSignal.timeout(60000),
-      });
-      answer = await response.json();
-      ok = response.ok;
-    } catch {
-      answer = { outcome: "unknown", cause: "the console gave no answer" };
-    }
+    const { ok, body: answer } = await command(path, body);
     const at = clock(Date.now() / 1000);
     if (ok) setLast({ tone: "good", text: `${at} ${describe(answer)}` });
     else if (answer.outcome === "unknown") {

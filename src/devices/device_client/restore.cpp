@@ -1,0 +1,156 @@
+#include "device_client/restore.h"
+
+#include <algorithm>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+
+#include "device_bus/bus.h"
+
+namespace trainline::devices {
+namespace {
+
+constexpr std::size_t kUnansweredPerServer = 1024;
+constexpr Duration kPoll = 50ms;
+
+// Outcomes on their way from the client's threads to the restoring one.
+class Answers {
+ public:
+  using Batch = std::vector<std::pair<std::size_t, Outcome>>;
+
+  void add(std::size_t write, const Outcome& outcome) {
+    const std::lock_guard lock(mutex_);
+    batch_.emplace_back(write, outcome);
+    arrived_.notify_one();
+  }
+
+  Batch take() {
+    std::unique_lock lock(mutex_);
+    arrived_.wait_for(lock, kPoll, [this] { return !batch_.empty(); });
+    return std::exchange(batch_, {});
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable arrived_;
+  Batch batch_;
+};
+
+class Restoration {
+ public:
+  // One device's writes are next to each other.
+  Restoration(Client& client, const RestoreOptions& options, Instant given_at,
+              std::vector<Difference> writes)
+      : client_(client), options_(options), given_at_(given_at), writes_(std::move(writes)) {}
+
+  // Returns how many writes were not begun.
+  std::size_t run() {
+    for (const bool moves : {false, true}) {
+      for (std::size_t write = 0; write < writes_.size(); ++write) {
+        if (writes_[write].moves == moves && !follows_another(write)) {
+          server_of(write).ready.push_back(write);
+        }
+      }
+      for (begin_writes(); unanswered_ != 0; begin_writes()) take_answers();
+    }
+    // Settings reach their disks in a moment. Moves may take long, so they are not waited for.
+    const auto is_storing = [](const auto& open) {
+      return open.second.completion == Completion::storing;
+    };
+    while (!underway_.empty() && !options_.interrupted()) take_answers();
+    const Instant patience_ends = boot_clock() + options_.command.timeout;
+    while (std::ranges::any_of(underway_, is_storing) && boot_clock() < patience_ends) {
+      take_answers();
+    }
+    for (const auto& [write, outcome] : underway_) options_.report(writes_[write], outcome);
+    return writes_.size() - begun_;
+  }
+
+ private:
+  struct Server {
+    std::deque<std::size_t> ready;
+    std::size_t unanswered = 0;
+  };
+
+  [[nodiscard]] bool follows_another(std::size_t write) const {
+    return write > 0 && write < writes_.size() &&
+           writes_[write].device == writes_[write - 1].device &&
+           writes_[write].moves == writes_[write - 1].moves;
+  }
+
+  Server& server_of(std::size_t write) {
+    return servers_[client_.locate(writes_[write].device).server];
+  }
+
+  void begin_writes() {
+    if (options_.interrupted()) return;
+    for (auto& [name, server] : servers_) {
+      for (; !server.ready.empty() && server.unanswered < kUnansweredPerServer;
+           ++server.unanswered) {
+        begin(server.ready.front());
+        server.ready.pop_front();
+      }
+    }
+  }
+
+  void begin(std::size_t write) {
+    const Difference& each = writes_[write];
+    ++begun_;
+    ++unanswered_;
+    client_.submit(Command{.verb = Command::Verb::set,
+                           .device = each.device,
+                           .name = each.property,
+                           .arguments = {each.saved},
+                           .lock = options_.command.lock,
+                           .who = options_.command.who,
+                           .given_at = given_at_},
+                   options_.command.timeout,
+                   [answers = answers_, write](const Outcome& outcome, const Body&) {
+                     answers->add(write, outcome);
+                   });
+  }
+
+  void take_answers() {
+    for (auto& [write, outcome] : answers_->take()) {
+      if (underway_.erase(write) == 0) {
+        Server& server = server_of(write);
+        --server.unanswered;
+        --unanswered_;
+        if (follows_another(write + 1)) server.ready.push_front(write + 1);
+      }
+      if (outcome.underway()) {
+        underway_.emplace(write, std::move(outcome));
+      } else {
+        options_.report(writes_[write], outcome);
+      }
+    }
+  }
+
+  Client& client_;
+  const RestoreOptions& options_;
+  Instant given_at_;
+  std::vector<Difference> writes_;
+  std::map<std::string, Server> servers_;
+  std::map<std::size_t, Outcome> underway_;
+  std::size_t begun_ = 0;
+  std::size_t unanswered_ = 0;
+  std::shared_ptr<Answers> answers_ = std::make_shared<Answers>();
+};
+
+}  // namespace
+
+RestoreSummary restore_settings(Client& client, const SavedSettings& saved,
+                                const RestoreOptions& options) {
+  const Instant given_at = boot_clock();  // A stop from now on cancels that device's move.
+  std::vector<Difference> writes =
+      compare_settings(client, saved, [&](const Difference& each, const Error& error) {
+        options.report(each, {error.status, error.what()});
+      });
+  RestoreSummary summary;
+  if (!options.move) summary.targets_left = std::erase_if(writes, std::mem_fn(&Difference::moves));
+  std::ranges::stable_sort(writes, {}, &Difference::moves);
+  summary.not_begun = Restoration(client, options, given_at, std::move(writes)).run();
+  return summary;
+}
+
+}  // namespace trainline::devices
