@@ -49,7 +49,8 @@ def judge_commands(commands: Iterable[Command], applied_log: Iterable[Json]) -> 
             yield Violation(Promise.DEVICES, f"{command} {fault}")
         if command.client:
             by_device[command.device].append(command)
-        applied_at |= {command.value: line["time"] for line in lines if line["event"] == "applied"}
+        if times := [line["time"] for line in lines if line["event"] == "applied"]:
+            applied_at[command.value] = times[0]
     for value in calls:
         yield Violation(Promise.DEVICES, f"a driver got {value}, which nobody sent")
     for given in by_device.values():

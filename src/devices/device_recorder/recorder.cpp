@@ -16,6 +16,8 @@ constexpr Duration kSilentAfter = 1500ms;
 // Of the changes in one entry of the catalog's log. One train's values are never split, and
 // check_classes() keeps those within an entry too.
 constexpr std::size_t kMostChangedBytes = 3 << 20;
+// Only devices in programs of their own, whose classes that check cannot see, can pass this.
+constexpr std::size_t kMostFirstBytes = 10 << 20;
 
 std::size_t changed_bytes(const Readings& readings) {
   std::size_t bytes = 0;
@@ -25,6 +27,21 @@ std::size_t changed_bytes(const Readings& readings) {
     }
   }
   return bytes;
+}
+
+// The devices that do not fit count as silent, so that the run's summary names them.
+void limit_first_values(Readings& readings) {
+  std::size_t bytes = 0;
+  for (Series& series : readings.series) {
+    const std::size_t size = payload_bytes(series.steps.front().reading.value);
+    if (bytes + size <= kMostFirstBytes) {
+      bytes += size;
+      continue;
+    }
+    series.steps = {{readings.first, {}}};
+    std::erase_if(readings.silences, [&](const auto& it) { return it.device == series.device; });
+    readings.silences.push_back({series.device, readings.last + 1 - readings.first});
+  }
 }
 
 }  // namespace
@@ -101,6 +118,7 @@ Readings Recorder::sample(const Beat& beat, TrainId first, TrainId last) const {
   while (changed_bytes(readings) > kMostChangedBytes) {
     readings = sample_all(beat, first, first + (readings.last - first) / 2);
   }
+  limit_first_values(readings);
   return readings;
 }
 

@@ -28,6 +28,8 @@ constexpr std::size_t kMaxRecorded = 250;
 constexpr std::array kIndexNames = {"/trainId/", "/timestamp/", "/flag/", "/origin/"};
 // One train's values are one entry in the catalog's log, which takes 16 MiB.
 constexpr std::size_t kMaxRecordedBytes = 128 * kMaxValueBytes;
+// A range's values are in its ledger block, which travels whole, in at most 1 GiB.
+constexpr std::size_t kMaxRecordedRangeBytes = 900'000'000;
 constexpr std::uint64_t kMaxDevices = 2'000'000;
 
 // The library stays loaded, because drivers and their exceptions refer to its code.
@@ -161,20 +163,28 @@ void check_recordable(const Config& config) {
   }
 }
 
-// The most that the recorded values of one device of the table can take.
-std::size_t recorded_bytes(const DeviceGroup& table, const Group& group) {
-  constexpr std::size_t kSmallValueBytes = 64;
-  if (!is_recorded(table)) return 0;
-  const json record = json::parse(table.options_json).at("record");
-  std::size_t bytes = 0;
-  for (std::size_t at = 0; at + kCommonProperties < group.properties().size(); ++at) {
-    const Property& property = group.properties()[at];
-    if (record.is_array() && std::ranges::count(record, json(property.name)) == 0) continue;
-    const bool large = property.type == Type::text || property.type == Type::numbers;
-    bytes += large ? kMaxValueBytes : kSmallValueBytes + table.name.size() + property.name.size();
+// What the recorded devices' values may take for one train.
+struct RecordedSize {
+  static constexpr std::size_t kStepBytes = 32;
+  static constexpr std::size_t kNameBytes = 256;
+  static constexpr std::size_t kBusyTextBytes = 1024;  // Of a text that changes with every train.
+
+  std::size_t whole = 0;    // With all values, and their names.
+  std::size_t changes = 0;  // If every value changes with every train.
+
+  void add(const DeviceGroup& table, const Group& group) {
+    if (!is_recorded(table)) return;
+    const json record = json::parse(table.options_json).at("record");
+    for (std::size_t at = 0; at + kCommonProperties < group.properties().size(); ++at) {
+      const Property& property = group.properties()[at];
+      if (record.is_array() && std::ranges::count(record, json(property.name)) == 0) continue;
+      const std::size_t array = property.type == Type::numbers ? kMaxValueBytes : 0;
+      const bool text = property.type == Type::text;
+      whole += table.count * (kNameBytes + (text ? kMaxValueBytes : array));
+      changes += table.count * (kStepBytes + (text ? kBusyTextBytes : array));
+    }
   }
-  return bytes;
-}
+};
 
 [[noreturn]] void blame(const DeviceGroup& table, const std::exception& error) {
   throw std::invalid_argument(fmt::format("[[devices]] \"{}\": {}", table.name, error.what()));
@@ -201,16 +211,24 @@ Group load_group(const Config& config, const DeviceGroup& table, const Classes& 
 }
 
 void check_classes(const Config& config) {
-  std::size_t bytes = 0;
+  RecordedSize size;
   for (const DeviceGroup& table : config.devices) {
-    if (json::parse(table.options_json).contains("server")) continue;
-    bytes += table.count * recorded_bytes(table, load_group(config, table));
+    if (!json::parse(table.options_json).contains("server")) {
+      size.add(table, load_group(config, table));
+    }
   }
-  if (bytes <= kMaxRecordedBytes) return;
-  throw std::invalid_argument(fmt::format(
-      "[[devices]]: the recorded values may take {} KiB for each train, and at most {} can be "
-      "stored. Each text or array counts as {} KiB; list fewer properties under `record`",
-      bytes >> 10, kMaxRecordedBytes >> 10, kMaxValueBytes >> 10));
+  if (size.whole > kMaxRecordedBytes) {
+    throw std::invalid_argument(fmt::format(
+        "[[devices]]: the recorded values may take {} KiB for each train, and at most {} can be "
+        "stored. Each text or array counts as {} KiB; list fewer properties under `record`",
+        size.whole >> 10, kMaxRecordedBytes >> 10, kMaxValueBytes >> 10));
+  }
+  if (size.changes * config.hall.trains_per_file > kMaxRecordedRangeBytes) {
+    throw std::invalid_argument(fmt::format(
+        "[[devices]]: the recorded values may outgrow a file; lower hall.trains_per_file to {}, or "
+        "list fewer properties under `record`",
+        kMaxRecordedRangeBytes / size.changes));
+  }
 }
 
 void check_devices(const Config& config) {
