@@ -1,0 +1,42 @@
+# Full disks
+
+## The problem
+
+Three storage nodes on 50 MB each, and an open-ended run: the disks filled, the last range could not be sealed, and the run stayed
+`draining`. `fetch` waited for the seal, `run delete` wanted a finished run, and so nothing could make room. On one
+machine etcd shared the disk and died too. The ledger said "too few storage nodes were reachable".
+
+There were three separate causes: nobody looked ahead, nothing was held back, and the two commands that make room depended on a write.
+
+## The design
+
+1. **Storage rations its disk** (`storage/room.h`). It subtracts what it writes between two measurements, times the storage nodes on its
+   host, since they may share the disk. Being full is a state of its own and not a disk failure: a failure makes a node
+   "stalled", the placer then moves its share to the others, and they are nearly full too.
+2. **The coordinator ends the run** (`control/room_watch.cpp`) when the room is less than 1.5 times the trains on their way plus one second's worth.
+3. **`fetch` and `delete` need verdicts, not seals.** So whatever defeats 1 and 2 strands nothing.
+4. **Space is held against other programs** (`launch/spare_room.cpp`).
+
+## Options
+
+These were weighed by reasoning; only the chosen one was built.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| End the run when the first node is full, or the last? | The forecast tries leaving out the fullest 0, 1, 2… nodes, and takes the longest result | The first: one disk filled by a stranger would end a run, where today it costs no train. The last: equal disks fill within a train of each other, pieces are parked, and moving them back needs room that is gone |
+| Keep room for a node's death at the very end? | Only once a node is out | Always: with 3 nodes and one long file it halves the usable disk. Point 3 covers the case |
+| Drop the trains in flight when a stranger fills the disks? | They wait `patience_s` | At once: the run would close 45 s sooner, but deleting another run in that time saves them |
+| Protect etcd with a ballast file alone? | Ballast, and blocks allocated ahead in etcd's database | Ballast alone is freed after the disk is full, and etcd dies on its first failed write. A program that keeps writing also takes whatever is freed |
+| Fixed room for control nodes? | Capped at an eighth of the disk | 768 MB for three would forbid any recording on a small disk, where etcd has already allocated 128 MB each for its log |
+
+## Wrong guesses
+
+- I first counted the trains on their way as triggered minus decided. After a power cut that is every train since, so a run
+  would have been ended for "full disks" instead of "the hall was down". They are now counted from the nodes' reports.
+- With no room kept for the neighbours, the one-machine test left 33 MB of 900 free. Worse, the ballast that the nodes gave up after a restart on a full disk
+  was at once offered to recording.
+
+## Clocks that step back
+
+A start was refused with "run 1 still has triggers to come". Recording anyway would give two runs the same train IDs, which readers that join
+runs by train ID cannot tell apart. So the start is still refused, and the refusal and `status` name the clocks and the remedies.
