@@ -3,6 +3,7 @@
 Each test has its own network namespace, and its own copies of the files in /etc that it changes.
 """
 
+import os
 import subprocess
 from contextlib import contextmanager
 
@@ -100,3 +101,14 @@ def test_up_waits_for_the_disk_that_its_data_folder_links_to(rig):
     with waiting(hall, "up", cause="is its disk mounted?"):
         disk.mkdir()
         hall.await_up()
+
+
+def test_root_starts_no_node_in_the_services_folder(rig):
+    need_privileges()
+    hall = rig.configure(rig.spec(synthetic=True))
+    own_copy(rig, "passwd", "root:x:0:0::/:/bin/sh\ntrainline:x:999:999::/:/bin/false\n")
+    (data := hall.folder / "data").mkdir()
+    os.chown(data, 999, 999)
+    reply = hall.cli("up", "--detach")
+    assert reply.code == 2 and "systemctl" in reply.err, reply
+    assert not list(data.iterdir())

@@ -1,6 +1,8 @@
 #include "launch/preflight.h"
 
 #include <fmt/core.h>
+#include <pwd.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -19,6 +21,19 @@ namespace {
 
 // A process that was just killed holds its ports until the kernel has freed its memory.
 constexpr Duration kPortPatience = 2s;
+
+void refuse_root_in_services_folder(const Config& config) {
+  const passwd* service = ::geteuid() == 0 ? ::getpwnam("trainline") : nullptr;
+  struct stat folder {};
+  if (service == nullptr || service->pw_uid == 0 ||
+      ::stat(config.hall.data_dir.c_str(), &folder) != 0 || folder.st_uid != service->pw_uid) {
+    return;
+  }
+  throw ConfigError(
+      fmt::format("{} belongs to the user trainline, who could not write to the files that root "
+                  "would leave there; use `systemctl start trainline@NODE`",
+                  config.hall.data_dir.string()));
+}
 
 void make_folder(const Config& config, NodeId node) {
   const std::filesystem::path folder = config.node_dir(node);
@@ -49,6 +64,7 @@ void prepare_to_start(const Config& config, std::span<const NodeId> nodes) {
       std::ranges::any_of(starting, is_frontend)) {
     require_mounted(config.detector.replay_file);
   }
+  if (!starting.empty()) refuse_root_in_services_folder(config);
   check_inputs(config, starting);
   // Before the ports are tried: from now on this file is a hall of its own, and not a copy of the
   // one that holds them (config/fingerprint.h).
