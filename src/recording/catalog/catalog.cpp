@@ -68,19 +68,52 @@ void Catalog::apply(std::string_view entry, const Observer& observer) {
   const std::optional<LogEntry> decoded =
       body ? from_archive<LogEntry>(*body) : format2::read_entry(entry);
   if (!decoded) invariant_broken("the log holds only entries", std::source_location::current());
-  if (state_.index++ == 0) {
-    state_.identity = decoded->nonce | 1U;
-    state_.hall = HallId{state_.identity};
-  }
+  if (state_.index++ == 0) state_.identity = decoded->nonce | 1U;
   state_.history = state_.history * kHistoryMultiplier + decoded->nonce;
+  if (state_.index == 1) state_.hall = HallId{state_.identity};
+  if (!continues(decoded->basis)) return;
   state_.writer = decoded->writer;
-  state_.last_index_by_writer[state_.writer] = state_.index;
+  std::uint64_t& last_index = state_.last_index_by_writer[state_.writer];
+  last_index = std::max(last_index, state_.index);
+  // Of the old format, every entry counts as a change, since its snapshots do not say which did.
+  if (!body) {
+    state_.hall = HallId{state_.identity};
+    note_change();
+  }
   for (const Command& command : decoded->commands) {
     const bool took_effect = std::visit([&](const auto& it) { return execute(it); }, command);
+    if (took_effect && body) note_change(command);
     if (took_effect && observer) observer(command);
   }
   // A snapshot of TLCAT002 lists no deletions, and its log must give the same catalog.
   if (!body) state_.deleted_runs.clear();
+}
+
+void Catalog::note_change() {
+  state_.last_change = log_end();
+  ++state_.changes;
+}
+
+void Catalog::note_change(const Command& command) {
+  std::visit(
+      [this]<class Kind>(const Kind& it) {
+        if (std::is_same_v<Kind, Barrier> || std::is_same_v<Kind, Restore> ||
+            std::is_same_v<Kind, Confirm>) {
+          return;
+        }
+        note_change();
+        RunId run = std::is_same_v<Kind, StartRun> ? state_.newest_run : RunId{};
+        if constexpr (requires { it.run; }) run = it.run;
+        if constexpr (requires { it.range; }) run = it.range.run;
+        const auto found = state_.runs.find(run);
+        if (found != state_.runs.end()) found->second.last_change = state_.last_change;
+      },
+      command);
+}
+
+Stamp Catalog::log_end() const {
+  const auto found = state_.last_index_by_writer.find(state_.writer);
+  return {state_.writer, found == state_.last_index_by_writer.end() ? 0 : found->second};
 }
 
 std::string Catalog::snapshot() const { return with_format_mark(to_archive(state_)); }

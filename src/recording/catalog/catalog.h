@@ -18,7 +18,7 @@ namespace trainline {
 class Catalog {
  public:
   struct State {
-    std::uint64_t identity = 0;  // Differs if the log was lost and begun again.
+    std::uint64_t identity = 0;  // Changes with each Confirm.
     std::uint64_t index = 0;     // How many entries have been applied.
     std::uint64_t history = 0;   // A hash of those entries' nonces.
     std::uint64_t writer = 0;    // Of the last entry.
@@ -29,7 +29,11 @@ class Catalog {
     std::vector<std::uint64_t> withdrawn_requests;
     std::vector<Tuning> tunings;  // The last few, oldest first.
     HallId hall{};
-    std::map<RunId, RunUid> deleted_runs;  // The orders on which storage deletes, kept for ever.
+    std::map<RunId, RunUid> deleted_runs;     // The orders on which storage deletes, kept for ever.
+    Stamp last_change;                        // The last entry that did more than pass a barrier.
+    std::uint64_t changes = 0;                // How many such there have been.
+    std::uint64_t era = 0;                    // How often it has been confirmed.
+    std::map<Digest, std::string> restoring;  // The parts so far of copies that are on their way.
   };
   // Told of each command that took effect, and of each barrier.
   using Observer = std::function<void(const Command&)>;
@@ -48,6 +52,16 @@ class Catalog {
   // Whether this catalog continues one whose entry `index` was `writer`'s. A log that has gone back
   // soon passes its old length again, but with other writers.
   [[nodiscard]] bool continues(std::uint64_t writer, std::uint64_t index) const;
+  [[nodiscard]] bool continues(Stamp stamp) const { return continues(stamp.writer, stamp.index); }
+  // Whether this catalog has all that `other` has.
+  [[nodiscard]] bool covers(const Catalog& other) const;
+  // The last entry that was not ignored.
+  [[nodiscard]] Stamp log_end() const;
+  [[nodiscard]] Stamp last_change() const { return state_.last_change; }
+  [[nodiscard]] std::uint64_t era() const { return state_.era; }
+  [[nodiscard]] std::uint64_t changes() const { return state_.changes; }
+  // How much of this copy has come with Restore so far.
+  [[nodiscard]] std::size_t restored_bytes(Digest whole) const;
   [[nodiscard]] RunId newest_run() const { return state_.newest_run; }
   [[nodiscard]] const std::map<RunId, Run>& runs() const { return state_.runs; }
   [[nodiscard]] const std::map<RunId, RunUid>& deleted_runs() const { return state_.deleted_runs; }
@@ -82,6 +96,13 @@ class Catalog {
   bool execute(const RecordReadings& command);
   bool execute(const Retune& command);
   bool execute(const WithdrawStart& command);
+  bool execute(const Restore& command);
+  bool execute(const Confirm& command);
+  bool execute(const SkipRunNumbers& command);
+
+  void note_change();
+  void note_change(const Command& command);
+  void take_in(const Catalog& other);
   bool execute(const UseConstants& command);
 
   [[nodiscard]] bool is_spent(std::uint64_t request) const;
@@ -93,6 +114,10 @@ class Catalog {
   State state_;
   std::set<RunId> open_runs_;
 };
+
+inline Testimony testimony_of(const Catalog& catalog) {
+  return {catalog.hall(), catalog.last_change(), catalog.era(), catalog.changes()};
+}
 
 std::string encode_entry(const LogEntry& entry);
 

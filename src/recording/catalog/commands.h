@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <variant>
 #include <vector>
 
@@ -88,14 +89,36 @@ struct UseConstants {
   std::uint32_t choice = 0;
 };
 
+// One part of another node's copy of the catalog, as a snapshot. With the last part, the catalog
+// takes in all that the copy knows and it does not. It takes effect only then.
+struct Restore {
+  Digest whole;
+  std::uint64_t offset = 0;
+  std::string part;
+};
+
+// The witnesses know nothing that the catalog lacks, so it may be served. It gets a new identity,
+// which makes every mirror take a snapshot. A new hall gets its ID.
+struct Confirm {
+  std::uint64_t identity = 0;   // It takes effect only on the catalog that has this one.
+  std::vector<Stamp> given_up;  // Forgotten for good, by an operator's decision.
+};
+
+// No run will get a number up to this one.
+struct SkipRunNumbers {
+  RunId through{};
+};
+
 using Command = std::variant<Barrier, StartRun, StopRun, DeleteRun, Decide, Place, Hold,
-                             RecordConstants, RecordReadings, Retune, WithdrawStart, UseConstants>;
+                             RecordConstants, RecordReadings, Retune, WithdrawStart, UseConstants,
+                             Restore, Confirm, SkipRunNumbers>;
 
 // One append to the replicated log.
 struct LogEntry {
   std::uint64_t nonce = 0;  // The first entry's becomes the catalog's identity.
   std::vector<Command> commands;
   std::uint64_t writer = 0;  // Drawn anew each time that a control node begins to read the log.
+  Stamp basis;  // The last entry that its writer had read. A log that lacks it ignores this one.
 };
 
 }  // namespace trainline

@@ -57,7 +57,11 @@ template <class T>
 void upgrade(T& /*value*/) {}
 void upgrade(RunSettings& settings) { settings.ledger_format = 2; }
 void upgrade(Run& run) { run.uid = run_uid(run.id, run.request, run.first); }
-void upgrade(Catalog::State& state) { state.hall = HallId{state.identity}; }
+void upgrade(Catalog::State& state) {
+  state.hall = HallId{state.identity};
+  state.last_change = {state.writer, state.index};
+  state.changes = state.index;
+}
 
 // These two archives differ from the usual ones only in how many fields of a struct they take.
 struct Reader : cereal::InputArchive<Reader, cereal::AllowEmptyClassElision> {

@@ -14,6 +14,29 @@ enum class HallId : std::uint64_t {};
 // RunUid{} means that it is not known.
 enum class RunUid : std::uint64_t {};
 
+// Names one entry of the log. A log that has gone back uses its indexes again, but never with the
+// same writer.
+struct Stamp {
+  std::uint64_t writer = 0;
+  std::uint64_t index = 0;
+  bool operator==(const Stamp&) const = default;
+};
+
+// How far a node has seen the catalog get.
+struct Testimony {
+  HallId hall{};  // None if it has no copy. `last_change` may then be the mark of release 0.1.0.
+  Stamp last_change;
+  std::uint64_t era = 0;
+  std::uint64_t changes = 0;
+  RunId highest_folder{};  // Storage: the highest run number on its disk.
+
+  // Of two catalogs that have parted, the one that prevails where they disagree.
+  [[nodiscard]] bool outranks(const Testimony& other) const {
+    return era != other.era ? era > other.era : changes > other.changes;
+  }
+  bool operator==(const Testimony&) const = default;
+};
+
 // `request` is the random number of the request that started the run. Stored: never change this.
 constexpr RunUid run_uid(RunId run, std::uint64_t request, TrainId first) {
   std::uint64_t hash = 0;

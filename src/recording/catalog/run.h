@@ -114,6 +114,7 @@ struct Run {
   std::uint64_t filtered_by_older_tuning = 0;  // Trains that a late retuning came too late for.
 
   RunUid uid{};
+  Stamp last_change;
   DarkChoice choice;
 
   [[nodiscard]] const Tuning& tuning_at(TrainId train) const {
