@@ -81,7 +81,7 @@ constexpr bool dials(NodeId from, NodeId to) {
   }
   if (to.role == Role::control) return true;
   if (from.role == Role::builder) return to.role == Role::frontend || to.role == Role::storage;
-  return from.role == Role::client && to.role == Role::storage;
+  return (from.role == Role::client || from.role == Role::frontend) && to.role == Role::storage;
 }
 
 }  // namespace trainline
