@@ -3,3 +3,6 @@ find_package(benchmark REQUIRED)
 add_executable(bench_processing processing_bench.cpp)
 target_link_libraries(bench_processing PRIVATE trainline_builder trainline_sources
                                                benchmark::benchmark)
+
+add_executable(bench_packing ${PROJECT_SOURCE_DIR}/journal/alternatives/packing_three_ways.cpp)
+target_link_libraries(bench_packing PRIVATE trainline_processing trainline_sources)

@@ -45,13 +45,15 @@ struct Glitch {
 
 struct DetectorConfig {
   enum class Source : std::uint8_t { synthetic, replay };
+  enum class Scene : std::uint8_t { sparse, bright, noise };
   Shape shape;
   Beat beat;
   Duration buffer = 2s;
   Source source = Source::synthetic;
   std::string replay_file;  // Absolute once loaded; "{module}" is still in it.
   std::string replay_dataset = "/data";
-  std::uint64_t seed = 1;  // Of the synthetic detector.
+  std::uint64_t seed = 1;       // Of the synthetic detector.
+  Scene scene = Scene::sparse;  // What it sees while its shutter is open.
   std::vector<Glitch> glitches;
   // If a motor is named, synthetic hits are likeliest when it is at `sample_position`.
   std::string sample_motor;

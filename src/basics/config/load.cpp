@@ -89,6 +89,8 @@ void read_detector(Section& section, const fs::path& folder, DetectorConfig& det
       (folder / section.path("replay_file").value_or("input/module{module}.h5")).lexically_normal();
   detector.replay_dataset = section.text("replay_dataset").value_or(detector.replay_dataset);
   section.read("seed", detector.seed, 0, 1'000'000'000'000'000);
+  detector.scene = static_cast<DetectorConfig::Scene>(
+      section.choice("scene", {"sparse", "bright", "noise"}).value_or(0));
   detector.sample_motor = section.text("sample_motor").value_or("");
   detector.sample_position = section.number("sample_position", -1e9, 1e9).value_or(0);
   detector.sample_width = section.number("sample_width", 1e-9, 1e9).value_or(1);

@@ -2,6 +2,7 @@
 
 #include <immintrin.h>
 
+#include <array>
 #include <cstring>
 
 namespace trainline {
@@ -113,7 +114,56 @@ void write_portable(const DarkSignal& signal, std::size_t from, std::byte* out) 
   return i;
 }
 
+// Each word holds two pixels. Returns the number of the first pixel that it has left.
+template <class Words>
+[[gnu::always_inline]] inline std::size_t add_uniform(const UniformSignal& given, std::size_t from,
+                                                      std::byte* pixels) {
+  constexpr std::size_t kLanes = sizeof(Words) / 4;
+  const UniformSignal signal = given;  // Stores of bytes could otherwise alias it.
+  std::array<std::uint32_t, kLanes> counters{};
+  for (std::size_t lane = 0; lane < kLanes; ++lane) {
+    counters[lane] = signal.key + ((signal.first_pixel + from) / 2 + lane) * kStep;
+  }
+  Words counter{};
+  std::memcpy(&counter, counters.data(), sizeof counter);
+  const Words most = Words{} + signal.most;
+  std::size_t i = from;
+  for (; i + 2 * kLanes <= signal.pixels; i += 2 * kLanes) {
+    Words random{};
+    Words unused{};
+    hash(counter, signal.key, random, unused);
+    counter += static_cast<std::uint32_t>(kLanes * kStep);
+    Words pair{};
+    std::memcpy(&pair, pixels + 2 * i, sizeof pair);
+    const Words low = (pair + ((random & 0xFFFFU) * signal.range >> 16U)) & 0xFFFFU;
+    const Words high = ((pair >> 16U) + ((random >> 16U) * signal.range >> 16U)) & 0xFFFFU;
+    pair = (low < most ? low : most) | (high < most ? high : most) << 16U;
+    std::memcpy(pixels + 2 * i, &pair, sizeof pair);
+  }
+  return i;
+}
+
+[[TRAINLINE_AVX2]] std::size_t add_uniform_avx2(const UniformSignal& signal, std::byte* pixels) {
+  return add_uniform<Words8>(signal, 0, pixels);
+}
+[[TRAINLINE_AVX512]] std::size_t add_uniform_avx512(const UniformSignal& signal,
+                                                    std::byte* pixels) {
+  return add_uniform<Words16>(signal, 0, pixels);
+}
+
 }  // namespace
+
+void add_uniform_signal(SimdPath path, const UniformSignal& signal, std::byte* pixels) {
+  std::size_t done = 0;
+  if (path == SimdPath::avx512) done = add_uniform_avx512(signal, pixels);
+  if (path == SimdPath::avx2) done = add_uniform_avx2(signal, pixels);
+  done = add_uniform<std::uint32_t>(signal, done, pixels);
+  if (done == signal.pixels) return;
+  std::array<std::byte, 4> pair{pixels[2 * done], pixels[2 * done + 1]};
+  add_uniform<std::uint32_t>({signal.key, signal.first_pixel + done, 2, signal.range, signal.most},
+                             0, pair.data());
+  std::memcpy(pixels + 2 * done, pair.data(), 2);
+}
 
 void write_dark_signal(SimdPath path, const DarkSignal& signal, std::byte* out) {
   std::size_t written = 0;

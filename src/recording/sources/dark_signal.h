@@ -23,4 +23,15 @@ struct DarkSignal {
 
 void write_dark_signal(SimdPath path, const DarkSignal& signal, std::byte* out);
 
+// A random amount for each pixel of a stretch. The sum wraps at 65536, and then stops at `most`.
+struct UniformSignal {
+  std::uint64_t key;
+  std::size_t first_pixel;  // Even.
+  std::size_t pixels;
+  std::uint32_t range;  // Amounts are below this, which is at most 65536.
+  std::uint16_t most;
+};
+
+void add_uniform_signal(SimdPath path, const UniformSignal& signal, std::byte* pixels);
+
 }  // namespace trainline

@@ -34,8 +34,14 @@ constexpr unsigned kHitPercentInBurst = 20;
 constexpr unsigned kHitPercentOtherwise = 2;
 constexpr unsigned kHitPercentOnSample = 80;
 
+// In the bright scene, four stretches in five get up to this much light, and the fifth lies in
+// shadow. These figures make frames shrink as little as measured ones do (journal/packing.md).
+constexpr unsigned kGlareAdu = 7900;
+constexpr std::size_t kStretchPixels = 128;
+constexpr std::size_t kStretchesPerShadow = 5;
+
 // Keeps the random streams apart.
-enum Stream : std::uint64_t { pixels, cells, burst, hit, brightness, darkness, photons };
+enum Stream : std::uint64_t { pixels, cells, burst, hit, brightness, darkness, photons, glare };
 
 // A number of photons whose mean is `per_million` of `pixels`, give or take a half for the pulse.
 std::uint64_t draw_photon_count(Dice& dice, std::uint64_t per_million, std::uint64_t pixels) {
@@ -99,7 +105,7 @@ Readout SyntheticSource::read(TrainId train, bool shutter_closed, unsigned first
   for (unsigned i = 0; i < count; ++i) {
     std::byte* frame = frames.data() + i * shape_.frame_bytes();
     write_dark(train, first_frame + i, frame);
-    if (!shutter_closed) add_photons(train, first_frame + i, frame);
+    if (!shutter_closed) expose(train, first_frame + i, frame);
   }
   return {train, count};
 }
@@ -129,6 +135,19 @@ void SyntheticSource::write_dark(TrainId train, unsigned position, std::byte* fr
         .first_pixel = static_cast<std::uint32_t>(first),
         .pixels = static_cast<std::uint32_t>(std::min(kRowsAtOnce, shape_.rows - row) * cols)};
     write_dark_signal(path_, signal, frame + 2 * first);
+  }
+}
+
+void SyntheticSource::expose(TrainId train, unsigned position, std::byte* frame) const {
+  using Scene = DetectorConfig::Scene;
+  const std::size_t size = shape_.frame_pixels();
+  const std::uint64_t key = Dice{seed_, glare, module_, raw(train), position}.next();
+  if (scene_ == Scene::noise) return add_uniform_signal(path_, {key, 0, size, 65536, 65535}, frame);
+  add_photons(train, position, frame);
+  if (scene_ != Scene::bright) return;
+  for (std::size_t first = 0; first < size; first += kStretchesPerShadow * kStretchPixels) {
+    const std::size_t lit = std::min(size - first, (kStretchesPerShadow - 1) * kStretchPixels);
+    add_uniform_signal(path_, {key, first, lit, kGlareAdu, kSaturation}, frame + 2 * first);
   }
 }
 

@@ -19,6 +19,7 @@ class SyntheticSource final : public Source {
   SyntheticSource(const Shape& shape, std::uint64_t seed, unsigned module,
                   SimdPath path = best_simd_path());
 
+  void show(DetectorConfig::Scene scene) { scene_ = scene; }
   // From now on, hits come as often as the sample is in the beam when a train is first read.
   void follow(Overlap overlap) { overlap_ = std::move(overlap); }
 
@@ -27,12 +28,14 @@ class SyntheticSource final : public Source {
 
  private:
   void write_dark(TrainId train, unsigned position, std::byte* frame);
+  void expose(TrainId train, unsigned position, std::byte* frame) const;
   void add_photons(TrainId train, unsigned position, std::byte* frame) const;
 
   Shape shape_;
   std::uint64_t seed_;
   unsigned module_;
   SimdPath path_;
+  DetectorConfig::Scene scene_ = DetectorConfig::Scene::sparse;
   Overlap overlap_;
   unsigned hit_percent_ = 0;  // Of the train being read.
   std::vector<std::int16_t> pedestal_;

@@ -124,6 +124,22 @@ TEST(Synthetic, HitsComeInBursts) {
   EXPECT_NEAR(busy, 800, 250);
 }
 
+TEST(Synthetic, EverySceneIsTheSameOnEveryPath) {
+  const Shape shape{1, 2, 7, 151};
+  for (const auto scene : {DetectorConfig::Scene::bright, DetectorConfig::Scene::noise}) {
+    SyntheticSource portable(shape, 1, 0, SimdPath::portable);
+    const Pixels dark = frame_of(portable, shape, kTrain, 1, true);
+    portable.show(scene);
+    EXPECT_EQ(frame_of(portable, shape, kTrain, 1, true), dark);
+    for (const SimdPath path : simd_paths()) {
+      SyntheticSource source(shape, 1, 0, path);
+      source.show(scene);
+      EXPECT_EQ(frame_of(source, shape, kTrain, 1, false),
+                frame_of(portable, shape, kTrain, 1, false));
+    }
+  }
+}
+
 TEST(Source, CountsTheCpuTimeOfItsReads) {
   const auto source = open_source({.shape = kShape}, 0);
   EXPECT_EQ(source->cpu_seconds(), 0);
