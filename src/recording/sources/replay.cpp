@@ -1,5 +1,6 @@
 #include "sources/replay.h"
 
+#include <algorithm>
 #include <cstring>
 
 #include "sources/replay_file.h"
@@ -8,17 +9,21 @@ namespace trainline {
 
 ReplaySource::ReplaySource(const DetectorConfig& detector, unsigned module)
     : shape_(detector.shape) {
-  const ReplayFile file(detector, module);
-  trains_ = file.trains();
-  images_ = Bytes::allocate(file.bytes());
-  file.read(images_.span());
+  const ReplayFiles files(detector, module);
+  images_ = Bytes::allocate(files.images() * shape_.frame_bytes());
+  files.read(images_.span());
 }
 
 Readout ReplaySource::read(TrainId train, bool /*shutter_closed*/, unsigned first_frame,
                            std::span<std::byte> frames) {
   const unsigned count = frames_to_read(shape_, first_frame, frames);
-  const std::size_t first_image = raw(train) % trains_ * shape_.frames + first_frame;
-  std::memcpy(frames.data(), images_.data() + first_image * shape_.frame_bytes(), frames.size());
+  const std::size_t size = shape_.frame_bytes();
+  const std::size_t images = images_.size() / size;
+  const std::size_t block = raw(train) % std::max<std::size_t>(1, images / shape_.frames);
+  for (unsigned i = 0; i < count; ++i) {
+    const std::size_t image = (block * shape_.frames + first_frame + i) % images;
+    std::memcpy(frames.data() + i * size, images_.data() + image * size, size);
+  }
   return {train, count};
 }
 

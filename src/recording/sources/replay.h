@@ -16,7 +16,6 @@ class ReplaySource final : public Source {
 
  private:
   Shape shape_;
-  std::size_t trains_;
   Bytes images_;
 };
 

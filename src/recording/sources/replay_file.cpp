@@ -2,46 +2,72 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <hdf5.h>
+#include <fnmatch.h>
 #include <unistd.h>
 
-#include <array>
 #include <boost/algorithm/string/replace.hpp>
-#include <cerrno>
+#include <cstring>
+#include <optional>
+#include <regex>
 #include <stdexcept>
-#include <system_error>
-#include <vector>
 
 #include "base/check.h"
+#include "sources/hdf5_input.h"
 
 namespace trainline {
 namespace {
 
-// Null if the call that returned `id` failed.
-std::shared_ptr<const hid_t> own(hid_t id) {
-  if (id < 0) return nullptr;
-  return {new hid_t(id), [](const hid_t* owned) {
-            H5Idec_ref(*owned);
-            delete owned;
-          }};
+namespace fs = std::filesystem;
+using namespace hdf5_input;
+
+// Wide values are converted about so many at a time.
+constexpr std::size_t kPixelsAtOnce = 4 << 20;
+
+std::string for_module(std::string pattern, unsigned module) {
+  boost::replace_all(pattern, "{module}", std::to_string(module));
+  boost::replace_all(pattern, "{module:02}", fmt::format("{:02}", module));
+  return pattern;
 }
 
-// The root cause of the last call's failure.
-std::string hdf5_error() {
-  std::string cause;
-  const auto innermost = [](unsigned depth, const H5E_error2_t* error, void* out) -> herr_t {
-    if (depth == 0) *static_cast<std::string*>(out) = error->desc;
-    return 0;
-  };
-  H5Ewalk2(H5E_DEFAULT, H5E_WALK_UPWARD, innermost, &cause);
-  return cause;
+// In order of name. A `*` in the file's name matches anything, unless a file has that very name.
+std::vector<fs::path> files_matching(const fs::path& pattern) {
+  std::vector<fs::path> found;
+  std::error_code error;
+  if (pattern.filename().string().find('*') != std::string::npos && !fs::exists(pattern, error)) {
+    for (const auto& entry : fs::directory_iterator(pattern.parent_path(), error)) {
+      if (fnmatch(pattern.filename().c_str(), entry.path().filename().c_str(), FNM_PERIOD) == 0) {
+        found.push_back(entry.path());
+      }
+    }
+  }
+  std::ranges::sort(found);
+  return found.empty() ? std::vector{pattern} : found;
 }
 
-std::string type_name(hid_t type) {
-  const std::size_t bits = 8 * H5Tget_size(type);
-  switch (H5Tget_class(type)) {
+// Runs `work`, and puts `subject` before the cause of its failure.
+template <class Work>
+auto about(const std::string& subject, Work work) {
+  try {
+    return work();
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format("{}: {}", subject, error.what()));
+  }
+}
+
+void check_fits_memory(std::size_t images, const Shape& shape) {
+  const std::size_t memory = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  if (images <= memory / 2 / shape.frame_bytes()) return;
+  throw std::runtime_error(fmt::format(
+      "replay keeps its {} images in memory, and they exceed half of this machine's {:.1f} GB",
+      images, static_cast<double>(memory) / 1e9));
+}
+
+std::string type_name(hid_t dataset) {
+  const Handle type = own(H5Dget_type(dataset));
+  const std::size_t bits = 8 * H5Tget_size(*type);
+  switch (H5Tget_class(*type)) {
     case H5T_INTEGER:
-      return fmt::format("{}int{}", H5Tget_sign(type) == H5T_SGN_NONE ? "u" : "", bits);
+      return fmt::format("{}int{}", H5Tget_sign(*type) == H5T_SGN_NONE ? "u" : "", bits);
     case H5T_FLOAT:
       return fmt::format("float{}", bits);
     default:
@@ -49,89 +75,178 @@ std::string type_name(hid_t type) {
   }
 }
 
-}  // namespace
-
-ReplayFile::ReplayFile(const DetectorConfig& detector, unsigned module)
-    : shape_(detector.shape),
-      path_(boost::replace_all_copy(detector.replay_file, "{module}", std::to_string(module))),
-      name_(detector.replay_dataset) {
-  H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
-  open();
-  check_type();
-  check_shape();
-  check_filters();
-}
-
-void ReplayFile::open() {
-  if (access(path_.c_str(), R_OK) != 0) refuse_file(std::generic_category().message(errno));
-  if (!std::filesystem::is_regular_file(path_)) refuse_file("it is not a file");
-  const Handle file = own(H5Fopen(path_.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT));
-  if (!file) refuse_file(fmt::format("it cannot be opened as HDF5 ({})", hdf5_error()));
-  dataset_ = own(H5Oopen(*file, name_.c_str(), H5P_DEFAULT));  // Keeps the file open.
-  if (!dataset_) refuse_dataset("there is no such dataset");
-  if (H5Iget_type(*dataset_) != H5I_DATASET) refuse_dataset("it is not a dataset");
-}
-
-void ReplayFile::check_type() const {
-  const std::string type = type_name(*own(H5Dget_type(*dataset_)));
-  if (type != "uint16") refuse_dataset(fmt::format("its type is {}, but must be uint16", type));
-}
-
-void ReplayFile::check_shape() {
-  const Handle space = own(H5Dget_space(*dataset_));
-  std::vector<hsize_t> sizes(H5Sget_simple_extent_ndims(*space));
-  H5Sget_simple_extent_dims(*space, sizes.data(), nullptr);
-  if (sizes.size() != 3 || sizes[1] != shape_.rows || sizes[2] != shape_.cols) {
-    refuse_dataset(fmt::format(
-        "its shape is ({}), but detector.rows and detector.cols call for (images, {}, {})",
-        fmt::join(sizes, ", "), shape_.rows, shape_.cols));
-  }
-  images_ = sizes[0];
-  if (images_ < shape_.frames) {
-    refuse_dataset(fmt::format("it has {} images, fewer than detector.frames_per_train = {}",
-                               images_, shape_.frames));
-  }
-  if (images_ % shape_.frames != 0) {
-    refuse_dataset(fmt::format("it has {} images, not a multiple of detector.frames_per_train = {}",
-                               images_, shape_.frames));
-  }
-  const std::size_t memory = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  if (images_ > memory / 2 / shape_.frame_bytes()) {
-    refuse_dataset(fmt::format(
-        "replay keeps its {} images in memory, and they exceed half of this machine's {:.1f} GB",
-        images_, static_cast<double>(memory) / 1e9));
+// Reads `count` entries of the last axis that `start` names, and all of the axes after it.
+void read_part(hid_t dataset, std::vector<hsize_t> start, hsize_t count, hid_t type, void* out) {
+  std::vector<hsize_t> counts = sizes_of(dataset);
+  std::fill_n(counts.begin(), start.size(), 1);
+  if (!start.empty()) counts[start.size() - 1] = count;
+  start.resize(counts.size());
+  const Handle in_file = own(H5Dget_space(dataset));
+  H5Sselect_hyperslab(*in_file, H5S_SELECT_SET, start.data(), nullptr, counts.data(), nullptr);
+  const Handle in_memory =
+      own(H5Screate_simple(static_cast<int>(counts.size()), counts.data(), nullptr));
+  if (H5Dread(dataset, type, *in_memory, *in_file, H5P_DEFAULT, out) < 0) {
+    throw std::runtime_error(fmt::format("it cannot be read ({})", last_error()));
   }
 }
 
-void ReplayFile::check_filters() const {
-  const Handle properties = own(H5Dget_create_plist(*dataset_));
-  for (int i = 0; i < H5Pget_nfilters(*properties); ++i) {
-    std::array<char, 64> name{};
-    const H5Z_filter_t filter = H5Pget_filter2(*properties, i, nullptr, nullptr, nullptr,
-                                               name.size(), name.data(), nullptr);
-    if (H5Zfilter_avail(filter) <= 0) {
-      refuse_dataset(fmt::format(
-          "it is compressed with filter {} ({}), which is not installed; save it with gzip or "
-          "without compression",
-          filter, name.data()));
+// What was subtracted from the frames of a fetched `offset` run (docs/files.md).
+class StoredOffsets {
+ public:
+  // Nothing unless these are such frames.
+  static std::optional<StoredOffsets> of(hid_t frames, const Shape& shape) {
+    const std::string name = name_of(frames);
+    std::smatch match;
+    if (type_name(frames) != "int16" ||
+        H5Aexists_by_name(frames, "/", "trainline_format", H5P_DEFAULT) <= 0 ||
+        !std::regex_match(name, match, std::regex(R"((.*/(\d{1,2})CH0:xtdf/image/)data)"))) {
+      return std::nullopt;
+    }
+    StoredOffsets found;
+    found.module_ = std::stoul(match[2]);
+    const Handle cells = open_dataset(frames, match.str(1) + "cellId");
+    if (sizes_of(*cells) != std::vector{sizes_of(frames).front()}) {
+      throw std::runtime_error("it has not one cellId for each image");
+    }
+    found.cells_.resize(sizes_of(*cells).front());
+    read_part(*cells, {}, 0, H5T_NATIVE_UINT16, found.cells_.data());
+    const fs::path path = file_of(frames).parent_path() / "calibration/offset.h5";
+    found.subject_ = fmt::format(
+        "it is from an offset run, and needs the offsets that `trainline fetch` writes to {}",
+        path.string());
+    about(found.subject_, [&] {
+      found.offsets_ = open_dataset(*open_file(path), "/offset");
+      const std::vector<hsize_t> sizes = sizes_of(*found.offsets_);
+      if (sizes.size() != 4 || sizes[0] <= found.module_ || sizes[2] != shape.rows ||
+          sizes[3] != shape.cols) {
+        throw std::runtime_error("they are of another detector");
+      }
+    });
+    return found;
+  }
+
+  void add_to(std::size_t image, std::span<std::int64_t> values) const {
+    std::vector<std::uint16_t> offsets(values.size());
+    about(subject_, [&] {
+      read_part(*offsets_, {module_, cells_[image]}, 1, H5T_NATIVE_UINT16, offsets.data());
+    });
+    for (std::size_t i = 0; i < values.size(); ++i) {
+      values[i] = static_cast<std::uint16_t>(values[i] + offsets[i]);
     }
   }
+
+ private:
+  Handle offsets_;
+  std::string subject_;
+  hsize_t module_ = 0;
+  std::vector<std::uint16_t> cells_;  // Each image's position in its train.
+};
+
+}  // namespace
+
+class ReplayFiles::Dataset {
+ public:
+  Dataset(const fs::path& path, const std::string& name, const Shape& shape)
+      : shape_(shape),
+        subject_(fmt::format("detector.replay_dataset: \"{}\" in {}", name, path.string())) {
+    const Handle file =
+        about("detector.replay_file: " + path.string(), [&] { return open_file(path); });
+    about(subject_, [&] {
+      dataset_ = open_dataset(*file, name);
+      type_ = type_name(*dataset_);
+      if (type_.find("int") == std::string::npos) {
+        throw std::runtime_error(fmt::format("its type is {}, but pixels must be integers", type_));
+      }
+      count_images();
+      check_complete(*dataset_);
+      if (images_ > 0) offsets_ = StoredOffsets::of(*dataset_, shape);
+    });
+  }
+
+  [[nodiscard]] std::size_t images() const { return images_; }
+  [[nodiscard]] const std::string& subject() const { return subject_; }
+
+  // With no `out`, it only checks the values.
+  void read(std::byte* out) const {
+    about(subject_, [&] {
+      if (type_ != "uint16" && type_ != "uint8") return convert(out);
+      if (out != nullptr && images_ > 0) read_part(*dataset_, {}, 0, H5T_NATIVE_UINT16, out);
+    });
+  }
+
+ private:
+  // Axes of length 1 between the images and the rows, as in (images, 1, rows, cols), do no harm.
+  void count_images() {
+    const std::vector<hsize_t> sizes = sizes_of(*dataset_);
+    const std::size_t rank = sizes.size();
+    if (rank < 2 || sizes[rank - 2] != shape_.rows || sizes[rank - 1] != shape_.cols ||
+        (rank > 3 &&
+         std::any_of(&sizes[1], &sizes[rank - 2], [](hsize_t size) { return size != 1; }))) {
+      throw std::runtime_error(fmt::format(
+          "its shape is ({}), but detector.rows and detector.cols call for (images, {}, {})",
+          fmt::join(sizes, ", "), shape_.rows, shape_.cols));
+    }
+    is_one_image_ = rank == 2;
+    images_ = is_one_image_ ? 1 : sizes[0];
+    check_fits_memory(images_, shape_);
+  }
+
+  void convert(std::byte* out) const {
+    const std::size_t pixels = shape_.frame_pixels();
+    const std::size_t step = std::max<std::size_t>(1, kPixelsAtOnce / pixels);
+    std::vector<std::int64_t> values(std::min(step, images_) * pixels);
+    for (std::size_t image = 0; image < images_; ++image) {
+      if (image % step == 0) {
+        read_part(*dataset_, is_one_image_ ? std::vector<hsize_t>{} : std::vector<hsize_t>{image},
+                  std::min(step, images_ - image), H5T_NATIVE_INT64, values.data());
+      }
+      const auto frame = std::span(values).subspan(image % step * pixels, pixels);
+      if (offsets_) offsets_->add_to(image, frame);
+      for (std::size_t i = 0; i < pixels; ++i) {
+        const auto pixel = static_cast<std::uint16_t>(frame[i]);
+        if (pixel != frame[i]) {
+          throw std::runtime_error(
+              fmt::format("its {} value {} (image {}, row {}, column {}) does not fit a pixel, "
+                          "which holds 0 to 65535",
+                          type_, frame[i], image, i / shape_.cols, i % shape_.cols));
+        }
+        if (out != nullptr) std::memcpy(out + 2 * (image * pixels + i), &pixel, 2);
+      }
+    }
+  }
+
+  Shape shape_;
+  std::string subject_;
+  Handle dataset_;
+  std::string type_;
+  bool is_one_image_ = false;
+  std::size_t images_ = 0;
+  std::optional<StoredOffsets> offsets_;
+};
+
+ReplayFiles::ReplayFiles(const DetectorConfig& detector, unsigned module) : shape_(detector.shape) {
+  for (const fs::path& path : files_matching(for_module(detector.replay_file, module))) {
+    images_ +=
+        datasets_.emplace_back(path, for_module(detector.replay_dataset, module), shape_).images();
+  }
+  about(datasets_.back().subject(), [this] {
+    if (images_ == 0) throw std::runtime_error("it has no images");
+    check_fits_memory(images_, shape_);
+  });
 }
 
-void ReplayFile::read(std::span<std::byte> images) const {
-  check(images.size() == bytes(), "the buffer fits the dataset");
-  if (H5Dread(*dataset_, H5T_NATIVE_UINT16, H5S_ALL, H5S_ALL, H5P_DEFAULT, images.data()) < 0) {
-    refuse_dataset(fmt::format("it cannot be read ({})", hdf5_error()));
+ReplayFiles::~ReplayFiles() = default;
+
+void ReplayFiles::read(std::span<std::byte> images) const {
+  check(images.size() == images_ * shape_.frame_bytes(), "the buffer fits the images");
+  for (const Dataset& dataset : datasets_) {
+    dataset.read(images.data());
+    images = images.subspan(dataset.images() * shape_.frame_bytes());
   }
 }
 
-void ReplayFile::refuse_file(std::string_view cause) const {
-  throw std::runtime_error(fmt::format("detector.replay_file: {}: {}", path_, cause));
-}
-
-void ReplayFile::refuse_dataset(std::string_view cause) const {
-  throw std::runtime_error(
-      fmt::format("detector.replay_dataset: \"{}\" in {}: {}", name_, path_, cause));
+void ReplayFiles::check_values() const {
+  for (const Dataset& dataset : datasets_) dataset.read(nullptr);
 }
 
 }  // namespace trainline

@@ -1,41 +1,32 @@
 #pragma once
 
 #include <cstddef>
-#include <cstdint>
-#include <memory>
 #include <span>
-#include <string>
-#include <string_view>
+#include <vector>
 
 #include "config/config.h"
 
 namespace trainline {
 
-// One module's replay dataset, checked against the detector. Everything here throws
-// std::runtime_error with the key, the file and the cause.
-class ReplayFile {
+// The images that one module replays: those of one dataset, in each of the files that
+// `replay_file` matches. Everything here throws std::runtime_error with the key, the file and the
+// cause.
+class ReplayFiles {
  public:
-  ReplayFile(const DetectorConfig& detector, unsigned module);
+  ReplayFiles(const DetectorConfig& detector, unsigned module);
+  ~ReplayFiles();
 
-  [[nodiscard]] std::size_t trains() const { return images_ / shape_.frames; }
-  [[nodiscard]] std::size_t bytes() const { return images_ * shape_.frame_bytes(); }
-  // Reads every image, in this machine's byte order.
+  [[nodiscard]] std::size_t images() const { return images_; }
+  // Reads every image, as uint16 in this machine's byte order.
   void read(std::span<std::byte> images) const;
+  // Makes sure that every value fits, without keeping any.
+  void check_values() const;
 
  private:
-  using Handle = std::shared_ptr<const std::int64_t>;
-
-  void open();
-  void check_type() const;
-  void check_shape();
-  void check_filters() const;
-  [[noreturn]] void refuse_file(std::string_view cause) const;
-  [[noreturn]] void refuse_dataset(std::string_view cause) const;
+  class Dataset;
 
   Shape shape_;
-  std::string path_;
-  std::string name_;
-  Handle dataset_;
+  std::vector<Dataset> datasets_;
   std::size_t images_ = 0;
 };
 

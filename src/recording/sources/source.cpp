@@ -57,6 +57,7 @@ std::unique_ptr<Source> open_source(const DetectorConfig& detector, unsigned mod
     source = std::make_unique<ReplaySource>(detector, module);
   } else {
     auto synthetic = std::make_unique<SyntheticSource>(detector.shape, detector.seed, module);
+    synthetic->show(detector.scene);
     synthetic->follow(std::move(overlap));
     source = std::move(synthetic);
   }
@@ -68,7 +69,8 @@ std::unique_ptr<Source> open_source(const DetectorConfig& detector, unsigned mod
 }
 
 void check_source(const DetectorConfig& detector, unsigned module) {
-  if (detector.source == DetectorConfig::Source::replay) const ReplayFile file(detector, module);
+  if (detector.source == DetectorConfig::Source::replay)
+    ReplayFiles(detector, module).check_values();
 }
 
 }  // namespace trainline

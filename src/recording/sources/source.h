@@ -38,7 +38,7 @@ using Overlap = std::function<double()>;
 // Throws std::runtime_error, naming the key and the cause, if the source cannot be opened.
 std::unique_ptr<Source> open_source(const DetectorConfig& detector, unsigned module,
                                     Overlap overlap = {});
-// The same checks, without loading any data.
+// The same checks, without keeping any data.
 void check_source(const DetectorConfig& detector, unsigned module);
 
 }  // namespace trainline

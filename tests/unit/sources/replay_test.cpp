@@ -51,10 +51,10 @@ class Replay : public testing::Test {
                            .replay_file = dir_ / "m{module}.h5"};
 };
 
-TEST_F(Replay, TrainsLoopOverTheBlocksInEitherByteOrder) {
-  for (const hid_t type : {H5T_STD_U16LE, H5T_STD_U16BE}) {
+TEST_F(Replay, TrainsLoopOverTheBlocksOfAnyIntegerType) {
+  for (const hid_t type : {H5T_STD_U16LE, H5T_STD_U16BE, H5T_STD_I8LE, H5T_STD_I32BE}) {
     for (const H5Z_filter_t filter : {H5Z_FILTER_NONE, H5Z_FILTER_DEFLATE}) {
-      save({6, 1, 3}, type, filter);
+      save({7, 1, 3}, type, filter);
       const auto source = open_source(detector_, 7);
       std::filesystem::remove(path_);
       std::vector<std::uint16_t> frame(3);
@@ -77,18 +77,14 @@ TEST_F(Replay, AFileThatCannotBeOpenedIsNamed) {
 }
 
 TEST_F(Replay, ADatasetThatDoesNotFitIsNamed) {
-  save({2, 1, 3}, H5T_STD_I16LE);
-  expect_refusal("replay_dataset", "is int16");
+  save({0, 1, 3}, H5T_STD_U16LE);
+  expect_refusal("replay_dataset", "no images");
   save({2, 1, 3}, H5T_IEEE_F32LE);
   expect_refusal("replay_dataset", "float32");
   save({2, 3, 1}, H5T_STD_U16LE);
   expect_refusal("detector.rows", "(2, 3, 1)");
   save({6}, H5T_STD_U16LE);
   expect_refusal("replay_dataset", "(6)");
-  save({1, 1, 3}, H5T_STD_U16LE);
-  expect_refusal("frames_per_train", "fewer");
-  save({5, 1, 3}, H5T_STD_U16LE);
-  expect_refusal("frames_per_train", "multiple");
   save({2, 1, 3}, H5T_STD_U16LE, 300);
   expect_refusal("replay_dataset", "filter 300");
   detector_.replay_dataset = "/other/data";
