@@ -29,6 +29,11 @@ struct ConstantsRequest {
   RunId dark_run{};
 };
 
+// Restores the catalog from the storage nodes that are there, without waiting for the others.
+struct RecoverRequest {
+  std::uint64_t request = 0;
+};
+
 struct Reply {
   // The command line's exit codes.
   enum class Result : std::uint8_t { done, failed, bad_request, refused, unknown };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -51,15 +52,23 @@ struct Report {
   bool stalled = false;  // It answers, but does no work.
   bool blocked = false;  // Storage cannot get pieces that it should hold; control hears nobody.
   Duty duty = Duty::serving;
-  std::uint64_t room_bytes = 0;  // Storage: the part of `free_bytes` that new trains may use.
-  bool full = false;             // Storage: it refuses new trains for lack of room.
+  std::uint64_t room_bytes = 0;        // Storage: the part of `free_bytes` that new trains may use.
+  bool full = false;                   // Storage: it refuses new trains for lack of room.
+  std::optional<Testimony> testimony;  // Nothing until it has read its copy of the catalog.
+  Stamp log_end;                       // Control: the last entry that it has read.
 };
 
 // The answer to a report.
 struct ControlBeat {
   std::uint64_t identity = 0;
   std::uint64_t index = 0;
-  bool writable = false;  // Its appends to the log are going through.
+  bool writable = false;  // Its appends to the log are going through, and its catalog is served.
+  std::string hindrance;  // Why it is not served, if the log itself works.
 };
+
+// A control node asks for all that a node's testimony stands for.
+struct WitnessCopyRequest {};
+
+struct WitnessCopy {};  // + payload: a snapshot
 
 }  // namespace trainline

@@ -28,7 +28,8 @@ using Message =
                  CatalogEntry, CatalogSnapshot, Propose, Report, ControlBeat, StartRequest,
                  StopRequest, ConstantsRequest, Reply, StatusRequest, StatusReply, Watch,
                  FramesRequest, LiveTrain, FramesReply, Peek, PeekData, RebuildRequest,
-                 ReloadRequest, Drain, StorageFull, KeepRequest, KeepPromise, SalvageRequest>;
+                 ReloadRequest, Drain, StorageFull, KeepRequest, KeepPromise, SalvageRequest,
+                 WitnessCopyRequest, WitnessCopy, RecoverRequest>;
 
 std::string encode_message(const Message& message);
 std::optional<Message> decode_message(std::string_view bytes);
