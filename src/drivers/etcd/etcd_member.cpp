@@ -36,6 +36,8 @@ Json address_request(std::uint64_t id, const std::string& url) {
   return {{"ID", std::to_string(id)}, {"peerURLs", Json::array({url})}};
 }
 
+Json marker_request() { return {{"key", to_base64("promoted")}}; }
+
 std::vector<std::string> arguments_for(const Entry& entry) {
   if (entry.way == Entry::Way::sole_survivor) return {"--force-new-cluster"};
   if (entry.way == Entry::Way::from_disk) return {"--initial-cluster-state=existing"};
@@ -114,7 +116,7 @@ class EtcdMember::Keeper {
           entry = co_await admission_.find_entry(on_waiting);
         }
         start(entry);
-        co_await supervise(entry.way == Entry::Way::sole_survivor);
+        co_await supervise(entry.way);
       } catch (const std::exception& error) {
         wait_for(fmt::format("etcd cannot run: {}", error.what()));
       }
@@ -181,6 +183,7 @@ class EtcdMember::Keeper {
   }
 
   void start(const Entry& entry) {
+    disk_.require_same_folder();
     restart_because_.clear();
     spdlog::info("etcd: starting {}", describe(entry.way));
     if (entry.way == Entry::Way::sole_survivor) disk_.prepare_to_be_copied();
@@ -217,7 +220,7 @@ class EtcdMember::Keeper {
   }
 
   // Returns when etcd has ended, or has to be started afresh.
-  Task<> supervise(bool sole_survivor) {
+  Task<> supervise(Entry::Way way) {
     unsigned left_out = 0;
     Instant checked = std::chrono::steady_clock::now();
     Deadlock deadlock;
@@ -230,7 +233,9 @@ class EtcdMember::Keeper {
       voting_status_ = Json();
       const std::uint64_t id = number(field(status, "header"), "member_id");
       if (number(status, "leader") != 0 && field(status, "isLearner") != true) {
-        if (std::exchange(sole_survivor, false)) co_await take_over(id);
+        if (way == Entry::Way::sole_survivor) co_await take_over(id);
+        if (way == Entry::Way::learner) co_await make_promotion_last();
+        way = Entry::Way::from_disk;
         disk_.note_cluster(number(field(status, "header"), "cluster_id"));
         disk_.note_progress(number(status, "raftIndex"));
         voting_status_ = status;
@@ -285,6 +290,16 @@ class EtcdMember::Keeper {
       co_return co_await local_.post("/v3/maintenance/status", Json::object(), kTimeout);
     } catch (const Error&) {
       co_return Json();
+    }
+  }
+
+  // A disk records that an entry is committed only with the next one. Until then, a power cut would
+  // leave this member a learner, without the vote that the others may need.
+  Task<> make_promotion_last() {
+    try {
+      co_await local_.post("/v3/kv/put", marker_request(), kTimeout);
+    } catch (const Error& error) {
+      spdlog::debug("etcd: the next write will record the promotion: {}", error.what());
     }
   }
 

@@ -59,6 +59,19 @@ MemberDisk::MemberDisk(fs::path folder)
   if (fs::exists(folder_ / kPrevious)) set_aside_ = read_note(folder_ / kPrevious / kProgress);
 }
 
+// A folder that has merely been emptied is still this node's.
+bool MemberDisk::is_same_folder() const {
+  const std::uint64_t found = read_note(folder_ / "ticket");
+  return found == 0 || fmt::format("{:x}", found) == ticket_;
+}
+
+void MemberDisk::require_same_folder() const {
+  if (is_same_folder()) return;
+  throw std::runtime_error(fmt::format(
+      "another folder has taken the place of {}, and is left untouched; restart this node",
+      folder_.string()));
+}
+
 // etcd makes this folder under another name, and renames it when it is whole.
 bool MemberDisk::has_log() const {
   const fs::path wal = folder_ / "member" / "wal";
@@ -67,6 +80,7 @@ bool MemberDisk::has_log() const {
 
 void MemberDisk::note_cluster(std::uint64_t cluster) {
   if (cluster == cluster_) return;
+  require_same_folder();
   write_note(folder_ / "cluster", cluster);
   cluster_ = cluster;
 }
@@ -74,10 +88,10 @@ void MemberDisk::note_cluster(std::uint64_t cluster) {
 std::uint64_t MemberDisk::progress() const { return read_note(folder_ / "member" / kProgress); }
 
 void MemberDisk::note_progress(std::uint64_t index) {
-  if (!progress_.is_open()) progress_.open(folder_ / "member" / kProgress);
+  if (!progress_.is_open() && is_same_folder()) progress_.open(folder_ / "member" / kProgress);
   progress_.clear();
   progress_.seekp(0) << fmt::format("{:016x}", index) << std::endl;
-  if (set_aside_ && index >= *set_aside_) {
+  if (set_aside_ && index >= *set_aside_ && is_same_folder()) {
     fs::remove_all(folder_ / kPrevious);
     set_aside_.reset();
   }
@@ -108,17 +122,17 @@ void MemberDisk::remove_sole_survivor_mark() {
 }
 
 void MemberDisk::clear_for(std::uint64_t cluster) {
+  require_same_folder();
   const fs::path data = folder_ / "member";
   const fs::path discarded = folder_ / "discarded";
   const fs::path previous = folder_ / kPrevious;
   fs::remove_all(discarded);
   progress_.close();
-  cluster_ = read_note(folder_ / "cluster");  // Another folder may have been mounted here.
   if (has_log() && cluster_ != 0 && cluster_ != cluster) {
-    const fs::path kept = folder_ / fmt::format("member-of-{:x}", cluster_);
+    fs::path kept = folder_ / fmt::format("member-of-{:x}", cluster_);
+    while (fs::exists(kept)) kept += "+";
     spdlog::error("etcd: the others are in another cluster; this disk's data is kept in {}",
                   kept.string());
-    fs::remove_all(kept);
     fs::rename(data, kept);
   } else if (has_log() && (!fs::exists(previous) || progress() > read_note(previous / kProgress))) {
     if (fs::exists(previous)) fs::rename(previous, discarded);

@@ -21,6 +21,8 @@ class MemberDisk {
   // As far as this disk knows, the node has never been in a cluster.
   [[nodiscard]] bool is_blank() const { return !has_log() && cluster_ == 0; }
   void note_cluster(std::uint64_t cluster);
+  // Throws if another folder has been mounted or moved to the path since this object was made.
+  void require_same_folder() const;
   // Roughly how far etcd's log has got, by its Raft index. 0 if that is not known.
   [[nodiscard]] std::uint64_t progress() const;
   // Call while the member votes. Once it is as far as the data that was set aside, that goes.
@@ -39,6 +41,8 @@ class MemberDisk {
   void remove_sole_survivor_mark();
 
  private:
+  [[nodiscard]] bool is_same_folder() const;
+
   std::filesystem::path folder_;
   std::string ticket_;
   std::uint64_t cluster_ = 0;
