@@ -78,6 +78,24 @@ make_venv() {
   cp scripts/requirements.txt build/venv/requirements.txt
 }
 
+BITSHUFFLE=build/bitshuffle/hdf5plugin/plugins/libh5bshuf.so
+
+# Builds the pipeline that the benchmarks compare Trainline with.
+build_peer() {
+  install_packages scripts/packages.txt
+  make_venv
+  configure build -DCMAKE_BUILD_TYPE=Release
+  compile build peer_node
+
+  # Binary packages of bitshuffle stop at SSE2. Built from source, it uses all that this CPU has.
+  [[ ! -f $BITSHUFFLE ]] || return 0
+  say "Building bitshuffle for this CPU"
+  HDF5PLUGIN_NATIVE=True HDF5PLUGIN_OPENMP=False \
+    HDF5PLUGIN_STRIP=blosc,blosc2,bzip2,fcidecomp,htj2k,lz4,sperr,sz,sz3,zfp,zstd \
+    build/venv/bin/pip install --quiet --disable-pip-version-check --no-cache-dir --no-deps \
+    --no-binary hdf5plugin --target build/bitshuffle hdf5plugin==7.1.0 >&2
+}
+
 # run_ctest FOLDER [CTEST_OPTION...]
 run_ctest() {
   ctest --test-dir "$1" -j "$(nproc)" --output-on-failure --no-tests=error --timeout 1200 "${@:2}"

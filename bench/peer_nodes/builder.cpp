@@ -33,7 +33,7 @@ void run_builder(const Setup& setup) {
   }
   const int queue = kQueuedFragments * setup.messages_per_fragment();
   zmq::context_t context;
-  zmq::socket_t frontends = bind_pull(context, setup.builder_address(setup.index), queue);
+  zmq::socket_t frontends = bind_pull(context, setup.own_address(Role::builder), queue);
   std::vector<zmq::socket_t> writers;
   for (unsigned i = 0; i < setup.config.hall.storage; ++i) {
     writers.push_back(connect_push(context, setup.writer_address(i), queue));

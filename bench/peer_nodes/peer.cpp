@@ -8,6 +8,7 @@
 #include <iostream>
 
 #include "base/check.h"
+#include "config/addresses.h"
 
 namespace trainline::peer {
 namespace {
@@ -22,6 +23,10 @@ void use_cubic() {
   }
 }
 
+std::string endpoint(const Address& address) {
+  return fmt::format("tcp://{}:{}", address.host, address.port);
+}
+
 }  // namespace
 
 unsigned Setup::frames_per_message() const {
@@ -33,11 +38,15 @@ int Setup::messages_per_fragment() const {
 }
 
 std::string Setup::builder_address(unsigned builder) const {
-  return fmt::format("tcp://127.0.0.1:{}", config.hall.base_port + builder);
+  return endpoint(address_of(config, builder_node(builder)));
 }
 
 std::string Setup::writer_address(unsigned writer) const {
-  return builder_address(config.hall.builders + writer);
+  return endpoint(address_of(config, storage_node(writer)));
+}
+
+std::string Setup::own_address(Role role) const {
+  return endpoint(listen_address(config, {role, index}, Service::node));
 }
 
 std::filesystem::path Setup::offsets_file(unsigned module) const {

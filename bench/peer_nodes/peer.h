@@ -25,6 +25,7 @@ struct Setup {
   [[nodiscard]] int messages_per_fragment() const;
   [[nodiscard]] std::string builder_address(unsigned builder) const;
   [[nodiscard]] std::string writer_address(unsigned writer) const;
+  [[nodiscard]] std::string own_address(Role role) const;  // To listen on.
   [[nodiscard]] std::filesystem::path offsets_file(unsigned module) const;
   [[nodiscard]] std::filesystem::path data_file(unsigned module) const;
 };

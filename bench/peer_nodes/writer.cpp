@@ -81,7 +81,7 @@ void run_writer(const Setup& setup) {
   }
   zmq::context_t context;
   zmq::socket_t builders =
-      bind_pull(context, setup.writer_address(setup.index), setup.messages_per_fragment());
+      bind_pull(context, setup.own_address(Role::storage), setup.messages_per_fragment());
   builders.set(zmq::sockopt::rcvtimeo, 200);
   const TrainId first_train = await_start();
 

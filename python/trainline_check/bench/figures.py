@@ -10,7 +10,7 @@ from ..history import Json, Shape
 from .usage import Usage
 
 _MOST_P50_S = 2.0
-_MOST_GROWTH_S = 0.5
+_MOST_GROWTH_S = 0.25
 _DERIVED = (
     "input_gb",
     "input_gb_per_s",
@@ -81,10 +81,18 @@ class Figures:
 
     @property
     def growth_s(self) -> float:
-        """Of the median time to saved, from the first tenth of the trains to the last."""
-        times = self.saved_after_s or [0.0]
-        tenth = max(1, len(times) // 10)
-        return median(times[-tenth:]) - median(times[:tenth])
+        """Of the median time to saved, from the second quarter of the trains to the last.
+
+        The first quarter is left out, since its trains find the links empty.
+        """
+        times = self.saved_after_s
+        if not (quarter := len(times) // 4):
+            return 0.0
+        return median(times[-quarter:]) - median(times[quarter : 2 * quarter])
+
+    @property
+    def flat(self) -> bool:
+        return self.growth_s <= _MOST_GROWTH_S
 
     @property
     def lossless(self) -> bool:
@@ -94,8 +102,7 @@ class Figures:
     def kept_up(self) -> bool:
         """Memory can hide too high a rate for the length of a run, but the time to saved grows."""
         times = self.trigger_to_saved
-        flat = times is not None and times.p50 <= _MOST_P50_S and self.growth_s <= _MOST_GROWTH_S
-        return self.lossless and flat
+        return self.lossless and self.flat and times is not None and times.p50 <= _MOST_P50_S
 
     def as_json(self) -> Json:
         times = self.trigger_to_saved

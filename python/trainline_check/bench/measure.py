@@ -43,7 +43,7 @@ class Workload:
     def __str__(self) -> str:
         spec = self.spec
         nodes = f"{spec.builders} builders, {spec.storage} storage, {spec.control} control"
-        source = "replay" if spec.replay_file else "synthetic"
+        source = "replay" if spec.replay_file else "bright" if spec.bright else "synthetic"
         return f"{nodes}; {source} source; {self.seconds:g} s; fault: {self.fault or 'none'}"
 
 

@@ -1,9 +1,12 @@
 """The processes of the peer pipeline, whose program is in bench/peer_nodes."""
 
+import argparse
 import os
 import subprocess
 import threading
-from collections.abc import Iterable
+import time
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -11,6 +14,9 @@ from ..rig.waiting import wait_for
 
 # ZeroMQ allocates each message. These make malloc keep its memory, in huge pages.
 _MALLOC = ("mmap_max=0", f"trim_threshold={1 << 40}", f"top_pad={64 << 20}", "hugetlb=1")
+_QUIET_S = 10  # With nothing saved for this long after the run, the rest is lost.
+
+SavedAt = dict[int, dict[int, float]]  # By train, then by module.
 
 
 @dataclass(frozen=True)
@@ -19,6 +25,21 @@ class PeerProgram:
     bitshuffle: Path
     block_pixels: int
     message_bytes: int
+
+    @staticmethod
+    def add_options(parser: argparse._ActionsContainer) -> None:
+        add = parser.add_argument
+        add("--message-kib", type=int, default=4096, help="of raw frames in one ZeroMQ message")
+        add("--block-pixels", type=int, default=16384, help="that bitshuffle takes at a time")
+        add("--bitshuffle", type=Path, help="the HDF5 plugin that holds the library")
+        add("--peer-program", type=Path, help="bench/peer_nodes, built")
+
+    @classmethod
+    def of(cls, options: argparse.Namespace) -> "PeerProgram":
+        if not (options.peer_program and options.bitshuffle):
+            raise OSError("the peer needs --peer-program and --bitshuffle")
+        message_bytes = options.message_kib << 10
+        return cls(options.peer_program, options.bitshuffle, options.block_pixels, message_bytes)
 
 
 class Node:
@@ -54,10 +75,13 @@ class Node:
     def tell(self, numbers: Iterable[int]) -> None:
         print(*numbers, file=self.process.stdin, flush=True)
 
-    def finish(self) -> None:
-        """Closes its input, and waits until it has ended well."""
+    def hang_up(self) -> None:
         assert self.process.stdin
         self.process.stdin.close()
+
+    def finish(self) -> None:
+        """Closes its input, and waits until it has ended well."""
+        self.hang_up()
         self._reader.join()
         if self.process.wait() != 0:
             raise OSError(f"the peer's {self.name} ended with {self.process.returncode}")
@@ -79,7 +103,7 @@ class Pipeline:
         self._config = config
         self._nodes: list[Node] = []
 
-    def start(self, role: str, count: int, trains: int) -> list[Node]:
+    def start(self, role: str, indices: Iterable[int], trains: int) -> list[Node]:
         program = self._program
         options = {
             "config": self._config,
@@ -89,10 +113,49 @@ class Pipeline:
             "message-bytes": program.message_bytes,
         }
         argv = [str(program.path), *(f"--{name}={value}" for name, value in options.items()), role]
-        for index in range(count):
-            self._nodes.append(Node(f"{role}-{index}", [*argv, str(index)]))
-        return self._nodes[-count:]
+        nodes = [Node(f"{role}-{index}", [*argv, str(index)]) for index in indices]
+        self._nodes += nodes
+        return nodes
 
     def close(self) -> None:
         for node in self._nodes:
             node.kill()
+
+
+def await_saved(writers: list[Node], first: int, fragments: int) -> list[list[str]]:
+    """Call it once the run is sent. Returns the train, module and time of each saved fragment."""
+    lines: list[list[str]] = []
+    progress_at = time.monotonic()
+    while len(lines) < fragments and time.monotonic() < progress_at + _QUIET_S:
+        time.sleep(0.1)
+        before = len(lines)
+        lines = [line for node in writers for line in node.said("saved") if int(line[0]) >= first]
+        if len(lines) > before:
+            progress_at = time.monotonic()
+    return lines
+
+
+def by_train(lines: Iterable[list[str]]) -> SavedAt:
+    saved_at: SavedAt = defaultdict(dict)
+    for train, module, at in lines:
+        saved_at[int(train)][int(module)] = float(at)
+    return saved_at
+
+
+def check_files(
+    checkers: Mapping[int, Node], first: int, saved_at: SavedAt
+) -> tuple[int, int, list[str]]:
+    """Takes a checker for each module. Returns the pixels checked, their bytes, and any flaws."""
+    for module, node in checkers.items():
+        node.tell([first, *sorted(train for train, at in saved_at.items() if module in at)])
+    for node in checkers.values():
+        node.hang_up()
+    pixels, stored_bytes, violations = 0, 0, []
+    for module, node in checkers.items():
+        node.finish()
+        checked, wrong_frames, size = map(int, node.await_word("checked"))
+        pixels += checked
+        stored_bytes += size
+        if wrong_frames:
+            violations.append(f"module {module} has {wrong_frames} wrong frames")
+    return pixels, stored_bytes, violations

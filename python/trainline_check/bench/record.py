@@ -22,6 +22,7 @@ _FAULTS = [f"{a}-{role}" for a in ("kill", "pause") for role in ("builder", "sto
 _REPLAY_BLOCKS = 11
 _STORED_PER_INPUT = 0.55  # With parity.
 _FETCHED_PER_INPUT = 0.45
+_BRIGHT_PER_ORDINARY = 1.8
 
 
 Measure = Callable[[Workload], Figures]
@@ -47,6 +48,7 @@ def make_parser(prog: str, description: str, faults: list[str]) -> argparse.Argu
     add("--trains-per-file", type=int, default=256, help="of each module")
     add("--builder-memory-gb", type=float, default=16, help="the most that one builder reserves")
     add("--source", choices=["synthetic", "replay"], default="synthetic", help="of frames")
+    add("--bright", action="store_true", help="synthetic frames that shrink only 1.27 to 1")
     add("--fault", choices=faults, help="strikes one node in mid-run; a pause lasts 3 s")
     add("--search", action="store_true", help="find the highest --rate that it keeps up with")
     add("--check", choices=CHECKS, default="always", help="when to read back every pixel")
@@ -83,6 +85,7 @@ def _require_room(work: Workload) -> None:
     share = _STORED_PER_INPUT + (
         0 if work.fetch_dir or work.check == "never" else _FETCHED_PER_INPUT
     )
+    share *= _BRIGHT_PER_ORDINARY if work.spec.bright else 1
     trains = max(work.spec.rate_hz * work.seconds, work.warm_up_trains) * share + work.dark_trains
     needed = work.spec.shape.train_bytes * trains
     if needed > (free := shutil.disk_usage(work.data_dir).free):
@@ -104,6 +107,7 @@ def _run(options: argparse.Namespace, folder: Path, measure: Measure) -> Figures
         trains_per_file=options.trains_per_file,
         replay_file=write_replay(folder, shape, _REPLAY_BLOCKS) if replay else None,
         hall_keys={"builder_memory_gb": options.builder_memory_gb},
+        bright=options.bright,
     )
     work = Workload(
         spec,

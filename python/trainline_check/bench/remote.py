@@ -59,7 +59,7 @@ def measure_run(hall: Hall, seconds: float, processing: str, folder: Path) -> Fi
     run = hall.record("--processing", processing, seconds=seconds)
     print(f"run {run.run}, first trigger at {run.trigger_of(run.first):.1f}", flush=True)
     limit_s = seconds + _RECOVERY_S
-    totals = wait_for("the run to close", lambda: _totals(run, limit_s), limit_s)
+    totals = wait_for("the run to close", lambda: totals_of(run, limit_s), limit_s)
     after = hall.cli.status()
     roles, source_cpu_s = _usage(before, after)
     _print_timeline(run)
@@ -85,13 +85,13 @@ def measure_run(hall: Hall, seconds: float, processing: str, folder: Path) -> Fi
         violations=[str(violation) for violation in judgement.violations],
         details={
             "fetch_s": fetch_s,
-            "extra_attempts": _growth(before, after, "accepted_trains") - len(run.history.ledger),
-            "parkings": _growth(before, after, "parkings"),
+            "extra_attempts": growth(before, after, "accepted_trains") - len(run.history.ledger),
+            "parkings": growth(before, after, "parkings"),
         },
     )
 
 
-def _totals(run: Recording, limit_s: float) -> Json | None:
+def totals_of(run: Recording, limit_s: float) -> Json | None:
     """None if `run wait` lost touch with the hall, as it does when every control node is down."""
     try:
         return run.wait(limit_s)
@@ -108,7 +108,7 @@ def _survivors(before: dict[str, Json], after: dict[str, Json]) -> Iterator[tupl
             yield first, last
 
 
-def _growth(before: dict[str, Json], after: dict[str, Json], counter: str) -> float:
+def growth(before: dict[str, Json], after: dict[str, Json], counter: str) -> float:
     pairs = _survivors(before, after)
     return float(sum(last.get(counter, 0) - first.get(counter, 0) for first, last in pairs))
 
@@ -118,7 +118,7 @@ def _usage(before: dict[str, Json], after: dict[str, Json]) -> tuple[dict[str, U
     for first, last in _survivors(before, after):
         source = last.get("source_cpu_s", 0) - first.get("source_cpu_s", 0)
         roles[last["role"]].cpu_s += last["cpu_s"] - first["cpu_s"] - source
-    return roles, _growth(before, after, "source_cpu_s")
+    return roles, growth(before, after, "source_cpu_s")
 
 
 def _print_timeline(run: Recording) -> None:

@@ -20,7 +20,15 @@ def judge_files(run: RunHistory, paths: Iterable[Path]) -> tuple[list[ModuleFile
             files += read_index(path)
         except (OSError, KeyError) as error:
             violations.append(Violation(Promise.SAVED, f"{path} does not open: {error}"))
+    sound, flaws = judge_indexes(run, files)
+    return sound, violations + flaws
 
+
+def judge_indexes(
+    run: RunHistory, files: list[ModuleFile]
+) -> tuple[list[ModuleFile], list[Violation]]:
+    """As `judge_files`, for files whose indexes have been read, perhaps on other machines."""
+    violations: list[Violation] = []
     sound = []
     for file in files:
         flaws = list(_judge_form(run, file))

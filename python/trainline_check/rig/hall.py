@@ -87,10 +87,12 @@ class Hall:
 class OwnHall(Hall):
     """A hall that the rig configures in `folder`, starts and stops. Crashed nodes stay down."""
 
-    def __init__(self, spec: HallSpec, folder: Path, base_port: int) -> None:
+    def __init__(
+        self, spec: HallSpec, folder: Path, base_port: int, program: Path | None = None
+    ) -> None:
         folder.mkdir(parents=True, exist_ok=True)
         spec.write(folder / "hall.toml", base_port)
-        super().__init__(spec, Client(folder / "hall.toml"))
+        super().__init__(spec, Client(folder / "hall.toml", program))
         self.folder = folder
         self.cli.env[_MARK] = str(folder)
         # What to put before `trainline node NAME`, for the nodes that `up` is not to start.

@@ -21,6 +21,7 @@ class HallSpec:
     hall_keys: Mapping[str, object] = field(default_factory=dict)  # More keys for [hall].
     hosts: Mapping[str, str] = field(default_factory=dict)
     extra_toml: str = ""
+    bright: bool = False  # Synthetic frames that shrink as little as measured ones do.
 
     def nodes(self, *roles: str) -> list[str]:
         """The data-path and control nodes, or those with these roles."""
@@ -50,6 +51,8 @@ class HallSpec:
             "train_rate_hz": self.rate_hz,
             "buffer_s": self.buffer_s,
         }
+        if self.bright:
+            detector["bright"] = True
         if self.replay_file:
             detector |= {"source": "replay", "replay_file": self.replay_file}
         tables = [_table("hall", hall), _table("hosts", self.hosts), _table("detector", detector)]

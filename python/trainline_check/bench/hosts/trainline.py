@@ -1,0 +1,201 @@
+"""Starts a hall on the hosts, records one run, and checks it where it is stored."""
+
+import json
+import shutil
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import closing
+from dataclasses import asdict
+from pathlib import Path
+
+from ...history import OUTCOMES, Json, Row, RunHistory
+from ...judge.files import judge_indexes
+from ...judge.ledger import judge_ledger
+from ...judge.pixels import judge_pixels
+from ...judge.run_file import ModuleFile, read_index
+from ...rig.client import CommandError
+from ...rig.hall import Hall, OwnHall
+from ...rig.recorder import Recording
+from ...rig.spec import HallSpec
+from ...rig.waiting import sleep_until, wait_for
+from ..figures import Figures
+from ..remote import growth, totals_of
+from . import recording
+from .step import Step
+
+_REFUSED = 3  # The exit code of a command that may succeed later.
+_PATIENCE_S = 120
+_TRACED_TRAINS = 5
+
+
+def measure(step: Step) -> Iterator[Json]:
+    return recording.record_or_search(step, _record)
+
+
+def _record(step: Step, spec: HallSpec) -> Json | None:
+    party = step.party
+    start_at = time.time() + step.options.start_after_s
+    with (
+        recording.own_folder(step) as folder,
+        closing(OwnHall(spec, folder, recording.base_port(step), step.options.program)) as mine,
+        closing(_Operator(step, Hall(spec, mine.cli))) as operator,
+    ):
+        try:
+            mine.launch(*step.layout.nodes_on(party.me))
+            sample_run = party.from_chair("prepared", lambda: operator.prepare(start_at))
+            with recording.host_meter(step, mine.pids) as used:
+                party.from_chair("recorded", operator.record)
+            hosts = party.meet("used", used)
+            if run := party.from_chair("verified", lambda: operator.conclude(hosts)):
+                operator.judge(_check_own_files(step, mine, run, sample_run))
+        finally:
+            if logs := _log_folder(step):
+                for log in folder.glob("*.log"):
+                    shutil.copy(log, logs)
+    return recording.summary(step, operator.figures, hosts) if party.is_chair else None
+
+
+class _Operator:
+    """What the client does. On the other hosts it stays idle."""
+
+    figures: Figures
+
+    def __init__(self, step: Step, hall: Hall) -> None:
+        self._step, self._hall = step, hall
+        self._began = time.time()
+        self._ready_s = 0.0
+        self._run: Recording | None = None
+        self._before: dict[str, Json] = {}
+
+    def prepare(self, start_at: float) -> int:
+        """Returns a run of one train, from which `fetch` gets the offsets quickly."""
+        hall = self._hall
+        hall.await_up()
+        self._start("--dark", "--trains", self._step.options.dark_trains).wait()
+        sample = self._start("--processing", "offset", "--trains", 1)
+        sample.wait()
+        if trains := recording.warm_up_trains(self._step):
+            warm_up = self._start("--processing", "offset", "--trains", trains)
+            warm_up.wait()
+            hall.cli("run", "delete", warm_up.run, "--yes").ok()
+        self._ready_s = time.time() - self._began
+        sleep_until(start_at)
+        self._before = hall.cli.status()
+        return sample.run
+
+    def record(self) -> None:
+        trains = recording.timed_trains(self._step, self._hall.spec)
+        self._run = run = self._start("--processing", "offset", "--trains", trains)
+        limit_s = self._step.options.seconds + 3 * _PATIENCE_S
+        wait_for("the run to close", lambda: totals_of(run, limit_s), limit_s)
+
+    def conclude(self, hosts: dict[str, Json]) -> Json | None:
+        """Works out the figures. Returns the run, if its files are to be checked."""
+        run, spec, after = self._run, self._hall.spec, self._hall.cli.status()
+        assert run and run.history.totals and run.sealed_at
+        source_cpu_s = growth(self._before, after, "source_cpu_s")
+        complete, partial, lost = (run.history.totals[outcome] for outcome in OUTCOMES)
+        rows = [row for _, row in sorted(run.history.heard().items())]
+        flaws = Counter(f"{r.outcome}: {r.reason}" for r in rows if r.outcome != "complete")
+        self.figures = Figures(
+            shape=spec.shape,
+            rate_hz=spec.rate_hz,
+            setup=f"{self._step.options.program}, {spec.builders} builders, {spec.storage} storage",
+            complete=complete,
+            partial=partial,
+            lost=lost,
+            roles=recording.usage_by_role(hosts, source_cpu_s),
+            source_cpu_s=source_cpu_s,
+            saved_after_s=[row.latency_s for row in rows if row.saved],
+            violations=[str(violation) for violation in judge_ledger(run.history)],
+            details={
+                "extra_attempts": growth(self._before, after, "accepted_trains")
+                - complete
+                - partial,
+                "parkings": growth(self._before, after, "parkings"),
+                **flaws,
+                "ready_after_s": self._ready_s,
+                "first_trigger_at": run.trigger_of(run.first),
+                "sealed_after_s": run.sealed_at - run.trigger_of(run.last),
+            },
+        )
+        if logs := _log_folder(self._step):
+            self._keep_story(run, after, logs)
+        if not recording.wants_check(self._step, self.figures):
+            return None
+        wait_for("`verify` to pass", run.verified, _PATIENCE_S, 1)
+        return {"started": run.history.started, "ledger": list(map(asdict, run.history.ledger))}
+
+    def judge(self, hosts: dict[str, Json]) -> None:
+        """Takes what `_check_own_files` returned."""
+        if self._run is None:
+            return
+        # For a while after a repair, two nodes may hold the same file.
+        files = {Path(f["path"]).name: f for host in hosts.values() for f in host["files"]}
+        indexes = [ModuleFile(**file | {"shape": tuple(file["shape"])}) for file in files.values()]
+        _, flaws = judge_indexes(self._run.history, indexes)
+        self.figures.violations += map(str, flaws)
+        for host in hosts.values():
+            self.figures.pixels_checked += host["pixels"]
+            self.figures.violations += host["wrong"]
+        if stored := sum(host["bytes"] for host in hosts.values()):
+            self.figures.details["raw_per_stored"] = 2 * self.figures.pixels_checked / stored
+
+    def close(self) -> None:
+        self._hall.close()
+
+    def _keep_story(self, run: Recording, status: dict[str, Json], folder: Path) -> None:
+        """Keeps all that it was told, each node's status, and why the worst trains were late."""
+        cli = self._hall.cli
+        cli.history.save(folder / "history.json")
+        (folder / "status.json").write_text(json.dumps({"before": self._before, "after": status}))
+        rows = run.history.heard().values()
+        worst = sorted(rows, key=lambda row: (row.outcome != "complete", row.latency_s))
+        traces = (cli("trace", run.run, r.train_id, as_json=False) for r in worst[-_TRACED_TRAINS:])
+        (folder / "traces.txt").write_text("\n".join(trace.text for trace in traces))
+
+    def _start(self, *options: object) -> Recording:
+        def attempt() -> Recording | None:
+            try:
+                return self._hall.record(*options)
+            except CommandError as error:
+                if error.code != _REFUSED:  # As it is while builders load the constants.
+                    raise
+                return None
+
+        return wait_for("the hall to accept a run", attempt, _PATIENCE_S)
+
+
+def _check_own_files(step: Step, mine: OwnHall, run: Json, sample_run: int) -> dict[str, Json]:
+    """Each host compares the files that it stores with the source. Returns all hosts' findings."""
+    nodes = [node for node in mine.pids if node.startswith("storage")]
+    history = RunHistory(
+        mine.spec.shape, run["started"], ledgers=[[Row(**r) for r in run["ledger"]]]
+    )
+    with tempfile.TemporaryDirectory(prefix="trainline-offsets-") as fetched:
+        if nodes:
+            mine.cli("fetch", sample_run, fetched).ok()
+        step.party.meet("fetched")
+        mine.kill_everything()  # So that no file moves while it is read.
+        folders = [mine.folder / "data" / node / f"runs/r{history.run:04}" for node in nodes]
+        paths = [path for folder in folders for path in folder.glob("*.h5")]
+        files = [file for path in paths for file in read_index(path)]
+        offsets = Path(fetched, "calibration", "offset.h5")
+        pixels, wrong = judge_pixels(history, files, mine.truth, offsets) if files else (0, [])
+    findings = {
+        "files": [asdict(file) | {"path": str(file.path)} for file in files],
+        "bytes": sum(path.stat().st_size for path in paths),
+        "pixels": pixels,
+        "wrong": [str(violation) for violation in wrong],
+    }
+    return step.party.meet("checked", findings)
+
+
+def _log_folder(step: Step) -> Path | None:
+    if not step.options.logs:
+        return None
+    folder: Path = step.options.logs / f"step-{step.party.step}"
+    folder.mkdir(parents=True, exist_ok=True)
+    return folder
