@@ -104,7 +104,7 @@ large samples and scalar AVX2 loop, in alternating runs.
 | Pure noise | 5.7 | 4.9 | 1.00 | 1.3 | 1.00 |
 
 The portable path makes 1.4. Ours stays. The loser is
-[library_encoder.cpp](alternatives/library_encoder.cpp).
+[library_encoder.cpp](../bench/codec/library_encoder.cpp), which `bench_codec` still measures.
 
 - AVX2 reaches 4 GB/s only on the usual frames and an undisturbed core. Its loop is bound by about
   85 vector operations for 32 pixels, and bright frames need it for both planes.

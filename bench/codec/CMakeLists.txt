@@ -1,7 +1,5 @@
 find_package(benchmark REQUIRED)
 
-set(alternatives ${PROJECT_SOURCE_DIR}/journal/alternatives)
-add_executable(bench_codec codec_bench.cpp ${alternatives}/library_encoder.cpp)
-target_include_directories(bench_codec PRIVATE ${alternatives})
+add_executable(bench_codec codec_bench.cpp library_encoder.cpp)
 target_link_libraries(bench_codec PRIVATE trainline_processing trainline_sources
                                           benchmark::benchmark)

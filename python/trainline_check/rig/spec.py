@@ -52,7 +52,7 @@ class HallSpec:
             "buffer_s": self.buffer_s,
         }
         if self.bright:
-            detector["bright"] = True
+            detector["scene"] = "bright"
         if self.replay_file:
             detector |= {"source": "replay", "replay_file": self.replay_file}
         tables = [_table("hall", hall), _table("hosts", self.hosts), _table("detector", detector)]

@@ -7,7 +7,7 @@
 
 namespace trainline {
 
-// ChunkEncoder's job done by ISA-L's deflate at level 1. bench/codec builds and measures it.
+// ChunkEncoder's job done by ISA-L's deflate at level 1, for comparison.
 class LibraryEncoder {
  public:
   LibraryEncoder();
