@@ -1,4 +1,5 @@
 #include "control/sweeper.h"
+#include "control/adoption.h"
 #include "control/room_forecast.h"
 
 #include <algorithm>
@@ -14,43 +15,6 @@ constexpr std::size_t kMostOrphans = 10'000;  // In one sweep of one run.
 
 }  // namespace
 
-std::optional<Verdict> adopt(const Run& run, const Survey& survey, TrainId train) {
-  const RunSettings& settings = run.settings;
-  const unsigned modules = settings.shape.modules;
-  std::map<AttemptId, Verdict> attempts;
-  std::map<AttemptId, ModuleSet> covered;  // By parity.
-  for (auto it = survey.pieces.lower_bound({survey.range, train, {}, {}});
-       it != survey.pieces.end() && it->first.train == train; ++it) {
-    const PieceInfo& info = it->second.info;
-    Verdict& verdict = attempts[info.key.attempt];
-    verdict.pieces.resize(modules);
-    verdict.frames = info.frames;
-    if (info.key.part.kind == Part::Kind::parity) {
-      covered[info.key.attempt] = info.modules;
-    } else if (info.key.part.index < modules) {
-      verdict.pieces[info.key.part.index] = info.digest;
-    }
-  }
-  std::optional<Verdict> best;
-  for (auto& [attempt, verdict] : attempts) {
-    const ModuleSet present = verdict.present();
-    const bool complete = present.size() == modules;
-    verdict.train = train;
-    verdict.attempt = attempt;
-    verdict.outcome = complete ? Outcome::complete : Outcome::partial;
-    verdict.reason = complete ? Reason::none : Reason::frontend_silent;
-    const bool whole = settings.redundancy
-                           ? !present.empty() && covered[attempt] == present &&
-                                 survives_any_node(present, survey.copies_of(verdict))
-                           : complete;
-    // Of equals the last wins, which has the newest tuning.
-    if (whole && run.is_in_tune(verdict) && (!best || present.size() >= best->present().size())) {
-      best = verdict;
-    }
-  }
-  return best;
-}
-
 void Sweeper::on_tick(bool is_coordinator) {
   surveyor_.on_tick();
   if (const Duration wait = swept_ + kSweepEvery - host_.now(); wait > 0ns) {
@@ -59,6 +23,7 @@ void Sweeper::on_tick(bool is_coordinator) {
   }
   swept_ = host_.now();
   const std::set<TrainKey> seen_before = std::exchange(seen_, {});
+  std::erase_if(salvaging_, [&](const auto& it) { return keeper_.catalog().is_closed(it.first); });
   if (!is_coordinator || !has_heard_enough() || !view_.knows_the_time()) return;
 
   std::map<RangeKey, std::vector<Orphan>> due;
@@ -166,9 +131,22 @@ void Sweeper::decide(const Survey& survey, const std::vector<Orphan>& orphans) {
   for (const Orphan& orphan : orphans) {
     if (!seen_.contains({run->id, orphan.train})) continue;  // Someone has spoken up meanwhile.
     const Verdict lost{.train = orphan.train, .outcome = Outcome::lost, .reason = orphan.reason};
-    commands.emplace_back(Decide{run->id, adopt(*run, survey, orphan.train).value_or(lost)});
+    const Adoption adoption = adopt(*run, survey, orphan.train);
+    if (adoption.readable && salvage(*run, survey, *adoption.readable)) continue;
+    commands.emplace_back(Decide{run->id, adoption.safe.value_or(lost)});
   }
   keeper_.propose(std::move(commands));
+}
+
+// Has storage add the parity that the builder did not. False once that has taken too long.
+bool Sweeper::salvage(const Run& run, const Survey& survey, const Verdict& verdict) {
+  const Instant since = salvaging_.try_emplace({run.id, verdict.train}, host_.now()).first->second;
+  if (host_.now() - since > config_.recovery.patience) return false;
+  const StorageSet nodes = view_.working_storage() & survey.answered;
+  for (const auto& [node, request] : plan_salvage(run, survey, verdict, nodes)) {
+    host_.send(storage_node(node), request);
+  }
+  return true;
 }
 
 }  // namespace trainline

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -9,9 +9,6 @@
 #include "protocol/surveyor.h"
 
 namespace trainline {
-
-// A saved verdict for a train of which storage holds a whole attempt, if there is one.
-std::optional<Verdict> adopt(const Run& run, const Survey& survey, TrainId train);
 
 // The coordinator's verdicts on the trains that no front-end and no builder holds. They are the
 // only source of lost verdicts, and come only after storage has been asked for a whole attempt.
@@ -36,6 +33,7 @@ class Sweeper {
   [[nodiscard]] std::vector<Orphan> find_orphans(const Run& run) const;
   void close_interrupted(const Run& run, TrainId first_orphan);
   void decide(const Survey& survey, const std::vector<Orphan>& orphans);
+  bool salvage(const Run& run, const Survey& survey, const Verdict& verdict);
 
   Host& host_;
   const Config& config_;
@@ -44,6 +42,7 @@ class Sweeper {
   Surveyor surveyor_;
   std::set<TrainKey> seen_;  // The orphans of the last sweep.
   std::set<RangeKey> surveying_;
+  std::map<TrainKey, Instant> salvaging_;  // Since when.
   Instant swept_{};
 };
 

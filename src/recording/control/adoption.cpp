@@ -1,0 +1,75 @@
+#include "control/adoption.h"
+
+namespace trainline {
+namespace {
+
+// The attempts of which storage has every module. Only parity can say that a partial one has no
+// more.
+std::vector<Verdict> whole_attempts(const Run& run, const Survey& survey, TrainId train) {
+  const unsigned modules = run.settings.shape.modules;
+  std::map<AttemptId, Verdict> attempts;
+  std::map<AttemptId, ModuleSet> covered;  // By parity.
+  for (auto it = survey.pieces.lower_bound({survey.range, train, {}, {}});
+       it != survey.pieces.end() && it->first.train == train; ++it) {
+    const PieceInfo& info = it->second.info;
+    Verdict& verdict = attempts[info.key.attempt];
+    verdict.pieces.resize(modules);
+    verdict.frames = info.frames;
+    if (info.key.part.kind == Part::Kind::parity) {
+      covered[info.key.attempt] = info.modules;
+    } else if (info.key.part.index < modules) {
+      verdict.pieces[info.key.part.index] = info.digest;
+    }
+  }
+  std::vector<Verdict> whole;
+  for (auto& [attempt, verdict] : attempts) {
+    const ModuleSet present = verdict.present();
+    const bool complete = present.size() == modules;
+    verdict.train = train;
+    verdict.attempt = attempt;
+    verdict.outcome = complete ? Outcome::complete : Outcome::partial;
+    verdict.reason = complete ? Reason::none : Reason::frontend_silent;
+    if (!present.empty() && (complete || covered[attempt] == present) && run.is_in_tune(verdict)) {
+      whole.push_back(verdict);
+    }
+  }
+  return whole;
+}
+
+unsigned modules_in(const std::optional<Verdict>& verdict) {
+  return verdict ? verdict->present().size() : 0;
+}
+
+}  // namespace
+
+Adoption adopt(const Run& run, const Survey& survey, TrainId train) {
+  Adoption found;
+  for (const Verdict& verdict : whole_attempts(run, survey, train)) {
+    const bool is_safe =
+        !run.settings.redundancy || survives_any_node(verdict.present(), survey.copies_of(verdict));
+    std::optional<Verdict>& best = is_safe ? found.safe : found.readable;
+    // Of equals the last wins, which has the newest tuning.
+    if (verdict.present().size() >= modules_in(best)) best = verdict;
+  }
+  if (modules_in(found.readable) <= modules_in(found.safe)) found.readable.reset();
+  return found;
+}
+
+std::map<unsigned, SalvageRequest> plan_salvage(const Run& run, const Survey& survey,
+                                                const Verdict& verdict, StorageSet nodes) {
+  if (nodes.size() < fewest_nodes(run.settings)) return {};
+  const Copies copies = survey.copies_of(verdict);
+  SalvageRequest request{.range = survey.range, .verdict = verdict};
+  for (const auto& [part, holders] : copies) {
+    request.sources.push_back(survey.pieces.at(verdict.key(survey.range, part)));
+  }
+  std::map<unsigned, SalvageRequest> requests;
+  const Layout layout = lay_out(run.settings, nodes, verdict.train);
+  for (const auto& [part, node] : layout.parts(verdict.present())) {
+    if (copies.contains(part) && copies.at(part).contains(node)) continue;
+    requests.try_emplace(node, request).first->second.wanted.push_back(part);
+  }
+  return requests;
+}
+
+}  // namespace trainline
