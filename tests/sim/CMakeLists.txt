@@ -60,10 +60,14 @@ plant_bug(no_compare_and_swap recording/catalog/catalog.cpp
   "if (false"
   "has a second verdict")
 plant_bug(delete_before_add recording/storage/range_repair.cpp
-  "extras_can_go_ = placement_.settled() &&"
-  "extras_can_go_ ="
+  "extras_can_go_ = is_settled_ && is_promised"
+  "extras_can_go_ = true"
   "no longer durable")
-plant_bug(adopt_without_redundancy recording/control/sweeper.cpp
+plant_bug(withdraw_on_the_catalogs_word recording/storage/range_repair.cpp
+  "extras_can_go_ = is_settled_ && is_promised"
+  "extras_can_go_ = is_settled_"
+  "a deletion has destroyed")
+plant_bug(adopt_without_redundancy recording/control/adoption.cpp
   "survives_any_node("
   "can_rebuild("
   "called saved, but not durable")

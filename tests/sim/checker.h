@@ -28,7 +28,8 @@ class Checker {
   Checker(World& world, std::deque<Disk>& disks) : world_(world), disks_(disks) {}
 
   void on_commit(std::string_view entry);
-  void on_dropped(RangeKey range) { check_range(range); }
+  // A node has deleted pieces of the range, of which these were sound.
+  void on_dropped(RangeKey range, const std::vector<PieceKey>& sound);
   void on_visible(unsigned node, FileKey name, const Disk::File& file);
   // What a client was told.
   void on_started(std::uint64_t request, RunId run);
@@ -59,6 +60,7 @@ class Checker {
   void check_range(RangeKey range);
 
   [[nodiscard]] StorageSet holders(const PieceKey& key, Count count) const;
+  [[nodiscard]] bool exists_anywhere(const PieceKey& key) const;
   [[nodiscard]] const Piece* any_copy(const PieceKey& key, Digest digest) const;
   [[nodiscard]] std::string exposure(const Run& run, const Train& train, StorageSet up,
                                      Count count) const;

@@ -15,7 +15,7 @@ namespace trainline::sim {
 StorageSet Checker::holders(const PieceKey& key, Count count) const {
   StorageSet nodes;
   for (unsigned node = 0; node < disks_.size(); ++node) {
-    if (disks_[node].intact(key) != nullptr ||
+    if ((!disks_[node].image().is_strangers && disks_[node].intact(key) != nullptr) ||
         (count == Count::also_destroyed && disks_[node].destroyed.contains(key))) {
       nodes.insert(node);
     }
@@ -25,7 +25,7 @@ StorageSet Checker::holders(const PieceKey& key, Count count) const {
 
 const Piece* Checker::any_copy(const PieceKey& key, Digest digest) const {
   for (const Disk& disk : disks_) {
-    const Piece* piece = disk.intact(key);
+    const Piece* piece = disk.image().is_strangers ? nullptr : disk.intact(key);
     if (const auto lost = disk.destroyed.find(key); !piece && lost != disk.destroyed.end()) {
       piece = &lost->second;
     }
@@ -92,6 +92,39 @@ std::string Checker::exposure(RangeKey range, StorageSet up, Count count) const 
 void Checker::check_range(RangeKey range) {
   const std::string why = exposure(range, StorageSet::first(disks_.size()), Count::also_destroyed);
   if (!why.empty()) world_.fail("no longer durable: {}", why);
+}
+
+bool Checker::exists_anywhere(const PieceKey& key) const {
+  return std::ranges::any_of(disks_, [&](const Disk& disk) {
+    return (!disk.image().is_strangers && disk.intact(key) != nullptr) ||
+           (disk.aside && disk.aside->intact(key) != nullptr);
+  });
+}
+
+// However many disks are damaged or misplaced, a saved train stays recoverable for as long as
+// enough of its bytes exist anywhere: no deletion takes it from enough pieces to too few.
+void Checker::on_dropped(RangeKey range, const std::vector<PieceKey>& sound) {
+  const Run* run = catalog_.find(range.run);
+  if (run == nullptr || run->deleted) return check_range(range);
+  for (const Train* train : trains_of(range)) {
+    const Verdict& verdict = train->verdict;
+    unsigned before = 0;
+    unsigned after = 0;
+    for (unsigned index = 0; index < verdict.pieces.size(); ++index) {
+      for (const Part part : {module_part(index), parity_part(index)}) {
+        if (!verdict.has({part})) continue;
+        const PieceKey key = verdict.key(range, part);
+        const bool exists = exists_anywhere(key);
+        after += exists ? 1 : 0;
+        before += exists || std::ranges::count(sound, key) != 0 ? 1 : 0;
+      }
+    }
+    if (before >= verdict.present().size() && after < verdict.present().size()) {
+      return world_.fail("no longer durable: a deletion has destroyed {}",
+                         show(TrainKey{run->id, verdict.train}));
+    }
+  }
+  check_range(range);
 }
 
 std::string Checker::misfiled(const Run& run, std::uint32_t range, StorageSet up) const {

@@ -1,7 +1,9 @@
 #include "sim/disk.h"
 
 #include <algorithm>
+#include <set>
 #include <stdexcept>
+#include <utility>
 
 #include "sim/show.h"
 
@@ -25,7 +27,32 @@ void Disk::mourn(const File& file) {
 
 void Disk::replace(Image image) {
   for (const auto& [name, file] : image_.files) mourn(file);
-  image_ = std::move(image);
+  exchange(std::move(image));
+}
+
+Disk::Image Disk::exchange(Image image) {
+  harmed = true;
+  ++place_;
+  return std::exchange(image_, std::move(image));
+}
+
+void Disk::cover_with(Image image) {
+  aside = image_;
+  replace(std::move(image));
+}
+
+// As with a backup that brings a file back under a second name, neither's pieces are lost.
+void Disk::uncover() {
+  const Image cover = exchange(std::exchange(aside, std::nullopt).value());
+  if (cover.is_strangers) return;
+  image_.run_labels.insert(cover.run_labels.begin(), cover.run_labels.end());
+  for (const auto& [name, file] : cover.files) {
+    for (const auto& [key, record] : file.records) {
+      if (record.damaged || intact(key) != nullptr) continue;
+      image_.files[name].records[key] = record;
+      image_.files[name].state = State::open;
+    }
+  }
 }
 
 void Disk::rot(const PieceKey& key) {
@@ -40,15 +67,16 @@ void Disk::lose(FileKey file) {
   image_.files.erase(file);
 }
 
-const Piece* Disk::intact(const PieceKey& key) const {
-  const auto file = image_.files.find(file_of(key));
-  if (file == image_.files.end()) return nullptr;
+const Piece* Disk::Image::intact(const PieceKey& key) const {
+  const auto file = files.find(file_of(key));
+  if (file == files.end()) return nullptr;
   const auto record = file->second.records.find(key);
   const bool good = record != file->second.records.end() && !record->second.damaged;
   return good ? &record->second.piece : nullptr;
 }
 
 bool Disk::write_fails(bool needs_room) {
+  if (image_.is_strangers) world_.fail("{} writes to another hall's folder", name_);
   if (writes_left_ == 0U) return true;
   if (writes_left_) --*writes_left_;
   return health == Health::failing || (health == Health::full && needs_room);
@@ -146,8 +174,11 @@ void Disk::seal(FileKey name, std::span<const PieceKey> keep,
   }
   write(true, [&] {
     File& file = image_.files[name];
+    std::vector<PieceKey> sound;
     const auto dropped = std::erase_if(file.records, [&](const auto& record) {
-      return std::ranges::find(keep, record.first) == keep.end();
+      if (std::ranges::find(keep, record.first) != keep.end()) return false;
+      if (!record.second.damaged) sound.push_back(record.first);
+      return true;
     });
     file.contents = contents;
     if (file.state == State::open) file.state = State::sealed;
@@ -155,7 +186,7 @@ void Disk::seal(FileKey name, std::span<const PieceKey> keep,
       world_.note("{} seals {}, keeping {} and dropping {}", name_, show(name), keep.size(),
                   dropped);
     }
-    if (dropped != 0) on_dropped(name.range);
+    if (dropped != 0) on_dropped(name.range, sound);
     if (file.state == State::visible) on_visible(name, file);
   });
 }
@@ -179,9 +210,14 @@ void Disk::set_visible(FileKey name, bool visible) {
 void Disk::remove(FileKey name) {
   between_calls();
   write(false, [&] {
-    if (image_.files.erase(name) == 0) return;
+    const auto file = image_.files.extract(name);
+    if (!file) return;
+    std::vector<PieceKey> sound;
+    for (const auto& [key, record] : file.mapped().records) {
+      if (!record.damaged) sound.push_back(key);
+    }
     if (world_.traces(Trace::events)) world_.note("{} removes {}", name_, show(name));
-    on_dropped(name.range);
+    on_dropped(name.range, sound);
   });
 }
 
@@ -194,6 +230,33 @@ CatalogMark Disk::mark() {
 
 void Disk::set_mark(CatalogMark mark) {
   write(false, [&] { image_.mark = mark; });
+}
+
+void Disk::set_label(const DiskLabel& label) {
+  write(true, [&] { image_.label = image_.label.value_or(label); });
+}
+
+std::vector<RunId> Disk::run_folders() {
+  std::set<RunId> runs;
+  for (const RangeKey range : ranges()) runs.insert(range.run);
+  for (const auto& [run, label] : image_.run_labels) runs.insert(run);
+  return {runs.begin(), runs.end()};
+}
+
+std::optional<RunLabel> Disk::run_label(RunId run) {
+  const auto found = image_.run_labels.find(run);
+  return found == image_.run_labels.end() ? std::nullopt : std::optional(found->second);
+}
+
+void Disk::set_run_label(RunId run, const RunLabel& label) {
+  between_calls();
+  write(true, [&] { image_.run_labels.try_emplace(run, label); });
+}
+
+void Disk::remove_run_folder(RunId run) {
+  const auto file = image_.files.lower_bound({{run, 0}, {}});
+  if (file != image_.files.end() && file->first.range.run == run) return;
+  write(false, [&] { image_.run_labels.erase(run); });
 }
 
 }  // namespace trainline::sim

@@ -11,7 +11,7 @@
 namespace trainline::sim {
 
 // A storage node's disk, in memory. It holds only what would survive a power cut.
-class Disk final : public Shelf {
+class Disk final : public LabelledShelf {
  public:
   struct Record {
     Piece piece;
@@ -26,6 +26,11 @@ class Disk final : public Shelf {
   struct Image {
     std::map<FileKey, File> files;
     CatalogMark mark;
+    std::optional<DiskLabel> label;
+    std::map<RunId, RunLabel> run_labels;
+    bool is_strangers = false;  // It is another hall's, and any change to it fails the world.
+
+    [[nodiscard]] const Piece* intact(const PieceKey& key) const;
   };
   enum class Health : std::uint8_t { good, full, failing };
 
@@ -39,6 +44,12 @@ class Disk final : public Shelf {
   void remount();
   // Swaps in an empty or old image.
   void replace(Image image);
+  // Puts another folder in this one's place, and returns this one. Nothing is destroyed.
+  Image exchange(Image image);
+  // Likewise, but this one waits `aside`, out of the node's sight.
+  void cover_with(Image image);
+  // Brings it back, with the files that the node has meanwhile put into the other.
+  void uncover();
   void rot(const PieceKey& key);
   void lose(FileKey file);
 
@@ -49,11 +60,13 @@ class Disk final : public Shelf {
 
   [[nodiscard]] const Image& image() const { return image_; }
   // Null unless the piece is there and undamaged.
-  [[nodiscard]] const Piece* intact(const PieceKey& key) const;
+  [[nodiscard]] const Piece* intact(const PieceKey& key) const { return image_.intact(key); }
   // Pieces that a fault destroyed and that have not been stored again.
   std::map<PieceKey, Piece> destroyed;
-  bool harmed = false;                       // Since the hall was last at rest.
-  std::function<void(RangeKey)> on_dropped;  // The node has deleted pieces of this range.
+  std::optional<Image> aside;
+  bool harmed = false;  // Since the hall was last at rest.
+  // The node has deleted pieces of this range, of which these were intact.
+  std::function<void(RangeKey, const std::vector<PieceKey>&)> on_dropped;
   std::function<void(FileKey, const File&)> on_visible;
 
   // ---- Shelf
@@ -70,6 +83,12 @@ class Disk final : public Shelf {
   std::uint64_t device() override { return std::hash<std::string>{}(name_); }
   CatalogMark mark() override;
   void set_mark(CatalogMark mark) override;
+  Mount mount() override { return {image_.label, place_}; }
+  void set_label(const DiskLabel& label) override;
+  std::vector<RunId> run_folders() override;
+  std::optional<RunLabel> run_label(RunId run) override;
+  void set_run_label(RunId run, const RunLabel& label) override;
+  void remove_run_folder(RunId run) override;
 
  private:
   [[nodiscard]] bool write_fails(bool needs_room);
@@ -80,6 +99,7 @@ class Disk final : public Shelf {
   World& world_;
   std::string name_;
   Image image_;
+  std::uint64_t place_ = 0;
   std::optional<unsigned> writes_left_;
 };
 

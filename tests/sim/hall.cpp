@@ -67,7 +67,9 @@ Hall::Hall(World& world, Plan chosen)
     if (node.role != Role::storage) continue;
     Disk& disk = disks.emplace_back(world, added.name);
     disk.between_calls = [&added] { added.process->interleave(); };
-    disk.on_dropped = [this](RangeKey range) { checker.on_dropped(range); };
+    disk.on_dropped = [this](RangeKey range, const std::vector<PieceKey>& sound) {
+      checker.on_dropped(range, sound);
+    };
     disk.on_visible = [this, node](FileKey name, const Disk::File& file) {
       checker.on_visible(node.index, name, file);
     };

@@ -4,6 +4,7 @@
 
 #include "catalog/dark_runs.h"
 #include "processing/piece.h"
+#include "sim/operator.h"
 #include "sim/schedule.h"
 #include "sim/show.h"
 
@@ -97,7 +98,9 @@ class Scenario {
     introduce();
     hall_.await_rest(kRestWithin);
     for (unsigned rounds = random_.pick({1, 1, 1, 2, 2, 3}); rounds > 0; --rounds) {
+      const std::vector<Disk::Image> backup = back_up();
       if (!world_.failed()) play_round();
+      if (!world_.failed() && weather_ != Weather::calm && random_.percent(20)) blunder(backup);
     }
     Result result{world_.failure(), world_.fingerprint(), world_.now(), {}, schedule_.count()};
     for (const auto& [key, train] : hall_.checker.trains()) count_in(result.trains, train.verdict);
@@ -145,6 +148,37 @@ class Scenario {
     if (weather_ <= Weather::single) check_cost(before);
     if (weather_ != Weather::calm && random_.percent(12)) lose_a_storage_node();
     if (random_.percent(20)) read_back();
+  }
+
+  [[nodiscard]] std::vector<Disk::Image> back_up() const {
+    std::vector<Disk::Image> images;
+    for (const Disk& disk : hall_.disks) images.push_back(disk.image());
+    return images;
+  }
+
+  // An operator's mistake (operator.h), at rest or during a run, and perhaps in a storm.
+  void blunder(const std::vector<Disk::Image>& backup) {
+    if (hall_.storage_up().size() != hall_.disks.size()) return;
+    world_.note("OPERATOR'S ROUND");
+    const unsigned trains = random_.between(1, 12);
+    const Duration span = hall_.config.detector.beat.period * trains + 600ms;
+    schedule_.begin_round(span);
+    schedule_.spare_disks();
+    if (weather_ >= Weather::storm && random_.percent(50)) storm(span);
+    const bool during_a_run = random_.percent(50);
+    if (during_a_run) {
+      record(trains);
+      hall_.wait(random_.between(0s, span));
+    }
+    const Fault mistake = draw_mistake(hall_, backup);
+    const Duration lasts = random_.between(0s, random_.pick<Duration>({1s, 5s, 20s}));
+    const Duration over = world_.now() + lasts + mistake.heals_within;
+    world_.after(lasts, mistake.heal);
+    if (random_.percent(20)) erase_a_run();
+    if (!during_a_run && random_.percent(60)) record(trains);
+    hall_.wait(std::max<Duration>(over - world_.now(), 0s) + 1ms);
+    settle();
+    if (random_.percent(30)) read_back();
   }
 
   void storm(Duration span) {

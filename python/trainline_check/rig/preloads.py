@@ -1,5 +1,6 @@
 """Faults that a preloaded library acts out inside a node: a sick disk, and a wrong clock."""
 
+import struct
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -12,13 +13,32 @@ def _replace(file: Path, text: str) -> None:
     file.with_suffix(".new").rename(file)
 
 
+def _build(name: str, folder: Path) -> Path:
+    library, source = folder / f"{name}.so", Path(__file__).with_name(f"{name}.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-O2", "-o", library, source], check=True)
+    return library
+
+
+class BadSector:
+    """Start a node under `wrapper`, and its disk can develop a bad sector."""
+
+    def __init__(self, folder: Path) -> None:
+        self._order = folder / "bad-sector"
+        library = _build("bad_sector", folder)
+        self.wrapper = ["env", f"LD_PRELOAD={library}", f"BAD_SECTOR={self._order}"]
+
+    def spoil(self, file: Path, offset: int, error: int) -> None:
+        """Reads of that place fail with this errno until it is overwritten. It must hold data."""
+        there = file.read_bytes()[offset : offset + 64]
+        self._order.write_bytes(struct.pack("qq64s", error, offset, there))
+
+
 class SickDisk:
     """Start a node under `wrapper`, and its fsyncs obey this object."""
 
     def __init__(self, folder: Path) -> None:
         self._order = folder / "fsync-order"
-        library, source = folder / "sick_fsync.so", Path(__file__).with_name("sick_fsync.c")
-        subprocess.run(["cc", "-shared", "-fPIC", "-O2", "-o", library, source], check=True)
+        library = _build("sick_fsync", folder)
         self.wrapper = ["env", f"LD_PRELOAD={library}", f"SICK_FSYNC={self._order}"]
 
     @contextmanager

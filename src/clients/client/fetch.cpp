@@ -8,6 +8,7 @@
 #include "client/ledger_pages.h"
 #include "client/range_fetch.h"
 #include "client/run_facts.h"
+#include "files/label_file.h"
 #include "files/names.h"
 #include "files/run_tables.h"
 
@@ -157,7 +158,11 @@ Session::Step prepare_folder_step(Session& session, RunId run, fs::path folder) 
     }
     for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
       const std::string name = entry.path().filename();
-      if (!is_of_another_run(name, session.run(run))) continue;
+      const RunLabel owner = label_of(session.catalog().hall(), session.run(run));
+      if (!is_of_another_run(name, session.run(run)) &&
+          !(is_exdf_name(name) && names_another_run(entry.path(), owner))) {
+        continue;
+      }
       throw ClientError(ClientError::Kind::bad_request,
                         fmt::format("{} holds {}, which is not part of run {}; readers would mix "
                                     "the two, so choose another folder",

@@ -4,9 +4,11 @@
 
 namespace trainline {
 
-FileLane::FileLane(Host& host, std::filesystem::path folder, FileKey key, FileContents contents)
+FileLane::FileLane(Host& host, std::filesystem::path folder, FileKey key, FileContents contents,
+                   RunLabel owner)
     : host_(host),
-      target_(std::make_shared<Target>(Target{std::move(folder), key, std::move(contents)})) {}
+      target_(
+          std::make_shared<Target>(Target{std::move(folder), key, std::move(contents), owner})) {}
 
 void FileLane::add(Piece piece) {
   queued_bytes_ += piece.bytes.size();
@@ -26,8 +28,8 @@ void FileLane::advance() {
       Host::Pool::write,
       [target = target_, pieces = std::exchange(queue_, {}), last = closed_] {
         if (!target->file) {
-          target->file =
-              std::make_unique<ExportFile>(target->folder, target->key, target->contents);
+          target->file = std::make_unique<ExportFile>(target->folder, target->key, target->contents,
+                                                      target->owner);
         }
         for (const Piece& piece : pieces) target->file->add(piece);
         if (last) target->finished = target->file->finish();

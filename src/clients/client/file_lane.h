@@ -17,7 +17,8 @@ namespace trainline {
 // If it is destroyed before it has finished, it leaves no file.
 class FileLane {
  public:
-  FileLane(Host& host, std::filesystem::path folder, FileKey key, FileContents contents);
+  FileLane(Host& host, std::filesystem::path folder, FileKey key, FileContents contents,
+           RunLabel owner);
 
   void add(Piece piece);
   // No more pieces will come.
@@ -35,6 +36,7 @@ class FileLane {
     std::filesystem::path folder;
     FileKey key;
     FileContents contents;
+    RunLabel owner;
     std::unique_ptr<ExportFile> file;
     std::optional<std::filesystem::path> finished;
   };

@@ -21,7 +21,8 @@ RangeFetch::RangeFetch(Session& session, RangeKey range, LedgerBlock saved,
     : session_(session), range_(range), saved_(std::move(saved)), report_(report) {
   for (unsigned module = 0; module < session.run(range.run).settings.shape.modules; ++module) {
     lanes_.try_emplace(module, session.host(), folder, FileKey{range, module_part(module)},
-                       contents_of(session.catalog(), range.run, saved_, module));
+                       contents_of(session.catalog(), range.run, saved_, module),
+                       label_of(session.catalog().hall(), session.run(range.run)));
   }
 }
 

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include <boost/container_hash/hash.hpp>
+
 #include <algorithm>
 #include <list>
 #include <map>
@@ -40,7 +42,7 @@ bool is_possible(FileKey file) { return std::ranges::count(possible_files(file.r
 // At most one PieceFile for each key, of which the least recently used are forgotten.
 class DiskShelf::Files {
  public:
-  explicit Files(const fs::path& node_dir) : folders(node_dir) {}
+  explicit Files(const fs::path& node_dir) : label(node_dir), folders(node_dir) {}
 
   std::shared_ptr<PieceFile> get(FileKey key) {
     const std::scoped_lock lock(mutex_);
@@ -61,6 +63,7 @@ class DiskShelf::Files {
     return places_.contains(key);
   }
 
+  LabelFile<DiskLabel> label;
   RunFolders folders;
 
  private:
@@ -119,7 +122,11 @@ ShelfListing DiskShelf::list(RangeKey range, bool audit) {
   for (const FileKey file : possible_files(range)) {
     // A file that is being renamed can slip between the look-ups, but it is then remembered.
     if (std::ranges::any_of(possible_names(file), exists) || files_->remembers(file)) {
-      files_->get(file)->list(audit, listing);
+      try {
+        files_->get(file)->list(audit, listing);
+      } catch (const Unrecognised& stranger) {
+        listing.problems.emplace_back(stranger.what());
+      }
     }
   }
   std::ranges::sort(listing.pieces);
@@ -145,6 +152,36 @@ std::uint64_t DiskShelf::device() {
   struct stat status {};
   return ::stat(node_dir_.c_str(), &status) == 0 ? status.st_dev + 1 : 0;
 }
+
+// A label's file tells a copy of the folder from the folder itself. Without one, the folder must.
+Mount DiskShelf::mount() {
+  auto [label, stamp] = files_->label.get();
+  if (!stamp) {
+    fs::create_directories(node_dir_);
+    struct stat status {};
+    if (::stat(node_dir_.c_str(), &status) != 0) {
+      throw std::system_error(errno, std::generic_category(),
+                              "cannot look up " + node_dir_.string());
+    }
+    stamp = FileStamp{.device = status.st_dev, .inode = status.st_ino};
+  }
+  return {label, boost::hash_value(std::tie(stamp->device, stamp->inode, stamp->modified_ns))};
+}
+
+void DiskShelf::set_label(const DiskLabel& label) {
+  files_->label.set(label);
+  sync_folder(node_dir_ / "..");
+}
+
+std::vector<RunId> DiskShelf::run_folders() { return files_->folders.runs(); }
+
+std::optional<RunLabel> DiskShelf::run_label(RunId run) { return files_->folders.label(run); }
+
+void DiskShelf::set_run_label(RunId run, const RunLabel& label) {
+  files_->folders.set_label(run, label);
+}
+
+void DiskShelf::remove_run_folder(RunId run) { files_->folders.remove(run); }
 
 CatalogMark DiskShelf::mark() {
   const std::scoped_lock lock(mark_mutex_);

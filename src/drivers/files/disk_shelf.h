@@ -10,7 +10,7 @@ namespace trainline {
 
 // The Shelf of a real disk: one file for each FileKey, in node_dir/runs/rNNNN/.
 // docs/files.md describes the files. Only one process may use a node's folder.
-class DiskShelf final : public Shelf {
+class DiskShelf final : public LabelledShelf {
  public:
   explicit DiskShelf(std::filesystem::path node_dir);
   ~DiskShelf() override;
@@ -27,6 +27,13 @@ class DiskShelf final : public Shelf {
   std::uint64_t device() override;
   CatalogMark mark() override;
   void set_mark(CatalogMark mark) override;
+
+  Mount mount() override;
+  void set_label(const DiskLabel& label) override;
+  std::vector<RunId> run_folders() override;
+  std::optional<RunLabel> run_label(RunId run) override;
+  void set_run_label(RunId run, const RunLabel& label) override;
+  void remove_run_folder(RunId run) override;
 
  private:
   class Files;

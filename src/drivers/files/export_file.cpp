@@ -66,6 +66,7 @@ struct ExportFile::State {
 
   FileKey key;
   FileContents contents;
+  std::optional<RunLabel> owner;
   PartFile file;
   Log log;
   std::uint64_t end = 0;
@@ -73,8 +74,11 @@ struct ExportFile::State {
   std::size_t waiting_bytes = 0;
 };
 
-ExportFile::ExportFile(const fs::path& folder, FileKey key, FileContents contents)
-    : state_(std::make_unique<State>(folder, key, std::move(contents))) {}
+ExportFile::ExportFile(const fs::path& folder, FileKey key, FileContents contents,
+                       const std::optional<RunLabel>& owner)
+    : state_(std::make_unique<State>(folder, key, std::move(contents))) {
+  state_->owner = owner;
+}
 
 ExportFile::~ExportFile() = default;
 
@@ -87,7 +91,7 @@ void ExportFile::add(const Piece& piece) {
 
 fs::path ExportFile::finish() {
   state_->write_waiting();
-  write_seal(state_->file.disk(), state_->key, state_->log, state_->contents);
+  write_seal(state_->file.disk(), state_->key, state_->log, state_->contents, state_->owner);
   return state_->file.finish();
 }
 

@@ -15,7 +15,8 @@ namespace trainline {
 // One module's HDF5 file of one range.
 class ExportFile {
  public:
-  ExportFile(const std::filesystem::path& folder, FileKey key, FileContents contents);
+  ExportFile(const std::filesystem::path& folder, FileKey key, FileContents contents,
+             const std::optional<RunLabel>& owner = std::nullopt);
   ~ExportFile();  // Removes an unfinished file.
 
   // The module's piece of one of `contents.trains`. The caller has checked it against its digest.

@@ -21,6 +21,10 @@ std::runtime_error keeps_changing(const fs::path& path) {
   return std::runtime_error(path.string() + " keeps changing while it is being read");
 }
 
+Unrecognised of_another_run(const fs::path& path) {
+  return Unrecognised{path.string() + " is a file of another run or hall. Move it away"};
+}
+
 }  // namespace
 
 PieceFile::PieceFile(RunFolders& folders, FileKey key)
@@ -100,7 +104,7 @@ void PieceFile::seal(std::span<const PieceKey> keep, const std::optional<FileCon
   }
   std::optional<Seal> seal;
   try {
-    seal = write_seal(file, key_, log_, contents);
+    seal = write_seal(file, key_, log_, contents, folders_.label(key_.range.run));
     commit(file, file.stamp().size);
   } catch (const std::runtime_error&) {
     roll_back(file, end_of(log_));
@@ -129,7 +133,9 @@ void PieceFile::remove() {
   forget();
   problems_.clear();
   for (const std::string& name : possible_names(key_)) {
-    if (stamp_of(folder_ / name)) fs::remove(folder_ / name);
+    if (!stamp_of(folder_ / name)) continue;
+    require_own(DiskFile(folder_ / name, DiskFile::Mode::existing));
+    fs::remove(folder_ / name);
   }
   folders_.sync_removal(key_.range.run);
 }
@@ -150,6 +156,7 @@ std::optional<DiskFile> PieceFile::open() {
   }
   DiskFile file(folder_ / names.front(), DiskFile::Mode::existing);
   if (name_ != names.front() || stamp_ != file.stamp()) load(file, names.front());
+  require_own(log_, path());
   for (const std::string& twin : std::span(names).subspan(1)) absorb(file, folder_ / twin);
   return file;
 }
@@ -176,7 +183,23 @@ std::optional<DiskFile> PieceFile::open_for(Need need, Lock& lock) {
   throw keeps_changing(path());
 }
 
+void PieceFile::require_own(const DiskFile& file) {
+  const std::optional<RunLabel> owner = folders_.label(key_.range.run);
+  if (owner && names_another_run(file, *owner)) throw of_another_run(file.path());
+}
+
+// A file from before labels names no run, but its train IDs give it away.
+void PieceFile::require_own(const Log& log, const fs::path& file) {
+  if (log.records.empty()) return;
+  const std::optional<RunLabel> owner = folders_.label(key_.range.run);
+  if (owner &&
+      !(owner->fits(log.records.begin()->first) && owner->fits(log.records.rbegin()->first))) {
+    throw of_another_run(file);
+  }
+}
+
 void PieceFile::load(const DiskFile& file, const std::string& name) {
+  require_own(file);
   const FileStamp stamp = file.stamp();
   const bool says_sealed = name != open_name(key_);
   const auto seal = says_sealed ? read_seal(file, key_) : std::nullopt;
@@ -208,14 +231,18 @@ void PieceFile::load(const DiskFile& file, const std::string& name) {
 // Restoring a backup can leave one file under two names. Neither's pieces may be lost.
 void PieceFile::absorb(DiskFile& file, const fs::path& twin) {
   if (twin == path()) return;
+  const DiskFile other(twin, DiskFile::Mode::existing);
+  require_own(other);
+  const Log others = scan_log(other, key_, other.stamp().size);
+  require_own(others, twin);
   spdlog::warn("{} is a second copy of {}; merging them", twin.string(), path().string());
   reopen();
   if (!checked_) {
     file.sync();
     take_scan(scan_log(file, key_, stamp_.size), stamp_.size);
+    require_own(log_, path());
   }
-  const DiskFile other(twin, DiskFile::Mode::existing);
-  for (const auto& [key, record] : scan_log(other, key_, other.stamp().size).records) {
+  for (const auto& [key, record] : others.records) {
     if (log_.records.contains(key)) continue;
     if (const auto piece = read_record(other, record.piece_offset(), record.info)) {
       append(file, {&*piece, 1});
@@ -254,6 +281,7 @@ bool PieceFile::scan(DiskFile& file, Lock& lock) {
     reopen();
   }
   take_scan(std::move(scanned), end);
+  require_own(log_, path());
   if (!seal_) sync_name();
   return true;
 }
@@ -287,7 +315,13 @@ void PieceFile::forget() {
 void PieceFile::append(DiskFile& file, std::span<const Piece> pieces) {
   reopen();
   const std::uint64_t size = stamp_.size;
+  const std::optional<RunLabel> owner = size == 0 ? folders_.label(key_.range.run) : std::nullopt;
   try {
+    if (owner) {
+      const Bytes first_page = zeroed_pages(kPage);
+      mark_first_page(first_page, *owner);
+      file.write(0, {&first_page, 1});
+    }
     std::vector<Record> records = append_records(file, append_offset(size), pieces);
     commit(file, page_ceil(records.back().end()));
     for (Record& record : records) log_.add(std::move(record));

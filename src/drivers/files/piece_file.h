@@ -17,6 +17,9 @@ namespace trainline {
 // It holds no descriptor between calls. Each call looks the file up by name, and trusts what it
 // remembers only if the file's stamp is the one that this object left. So forgetting the whole
 // object is always safe, and a call that fails half-way needs no undoing.
+//
+// A file that is not of the run which its folder's label names is left as it is: every call on it
+// throws Unrecognised.
 class PieceFile {
  public:
   PieceFile(RunFolders& folders, FileKey key);
@@ -49,6 +52,8 @@ class PieceFile {
   bool scan(DiskFile& file, Lock& lock);
   void take_scan(Log scanned, std::uint64_t end);
   void forget();
+  void require_own(const DiskFile& file);
+  void require_own(const Log& log, const std::filesystem::path& file);
 
   void append(DiskFile& file, std::span<const Piece> pieces);
   void roll_back(DiskFile& file, std::uint64_t size);

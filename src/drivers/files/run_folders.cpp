@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "files/names.h"
@@ -62,6 +63,38 @@ std::vector<RangeKey> RunFolders::ranges() {
     ranges.insert(ranges.end(), listing.ranges.begin(), listing.ranges.end());
   }
   return ranges;
+}
+
+std::vector<RunId> RunFolders::runs() const {
+  std::vector<RunId> runs;
+  for (const auto& folder : entries_of(runs_)) {
+    const auto run = parse_run_folder_name(folder.path().filename().native());
+    if (run) runs.push_back(*run);
+  }
+  std::ranges::sort(runs);
+  return runs;
+}
+
+LabelFile<RunLabel>& RunFolders::label_file(RunId run) {
+  const std::scoped_lock lock(labels_mutex_);
+  return labels_.try_emplace(run, path(run)).first->second;
+}
+
+void RunFolders::set_label(RunId run, const RunLabel& label) {
+  {
+    const std::scoped_lock lock(mutex_);
+    if (fs::create_directories(path(run))) anchored_.erase(run);
+  }
+  label_file(run).set(label);
+}
+
+void RunFolders::remove(RunId run) {
+  for (const auto& file : entries_of(path(run))) {
+    if (parse_file_name(run, file.path().filename().native())) return;
+  }
+  fs::remove(path(run) / kLabelName += ".part");
+  fs::remove(path(run) / kLabelName);
+  sync_removal(run);
 }
 
 DiskFile RunFolders::create(RunId run, const std::string& name) {

@@ -10,6 +10,7 @@
 
 #include "catalog/keys.h"
 #include "files/disk_file.h"
+#include "files/label_file.h"
 
 namespace trainline {
 
@@ -21,6 +22,13 @@ class RunFolders {
   [[nodiscard]] std::filesystem::path path(RunId run) const;
   // The ranges that any file is named after, in order. Reads only folders that have changed.
   std::vector<RangeKey> ranges();
+  // Those that have a folder, in order.
+  [[nodiscard]] std::vector<RunId> runs() const;
+
+  std::optional<RunLabel> label(RunId run) { return label_file(run).get().label; }
+  void set_label(RunId run, const RunLabel& label);
+  // Removes the label and the folder, unless the folder has any of the run's files.
+  void remove(RunId run);
 
   // Makes the folders above it too. Syncs nothing.
   DiskFile create(RunId run, const std::string& name);
@@ -38,12 +46,15 @@ class RunFolders {
   };
 
   bool is_anchored(RunId run);
+  LabelFile<RunLabel>& label_file(RunId run);
 
   std::filesystem::path runs_;
   std::mutex mutex_;
   std::set<RunId> anchored_;  // The folders above these have been synced since they were made.
   std::mutex listings_mutex_;
   std::map<RunId, Listing> listings_;
+  std::mutex labels_mutex_;
+  std::map<RunId, LabelFile<RunLabel>> labels_;
 };
 
 }  // namespace trainline

@@ -6,6 +6,7 @@
 
 #include "files/checked_archive.h"
 #include "files/exdf.h"
+#include "files/label_file.h"
 
 namespace trainline {
 namespace {
@@ -58,7 +59,7 @@ std::uint64_t end_of(const Log& log) {
 }
 
 Seal write_seal(DiskFile& file, FileKey key, const Log& log,
-                const std::optional<FileContents>& contents) {
+                const std::optional<FileContents>& contents, const std::optional<RunLabel>& owner) {
   Seal seal{.key = key, .log_end = end_of(log), .contents = encode_contents(contents)};
   for (const auto& [piece, record] : log.records) {
     seal.entries.push_back({record.offset, record.info});
@@ -71,6 +72,7 @@ Seal write_seal(DiskFile& file, FileKey key, const Log& log,
 
   const Bytes first_page = zeroed_pages(kPage);
   std::ranges::copy(hdf5.superblock, first_page.data());
+  if (owner) mark_first_page(first_page, *owner);
   seal.first_page_crc = crc32c(first_page.span());
 
   // The footer ends a page, so the padding goes before the index and counts as metadata.

@@ -41,7 +41,8 @@ std::uint64_t end_of(const Log& log);
 // Clears all but the log's records from the file, and adds the rest. Does not sync. Wherever it is
 // cut short, those records are intact.
 Seal write_seal(DiskFile& file, FileKey key, const Log& log,
-                const std::optional<FileContents>& contents);
+                const std::optional<FileContents>& contents,
+                const std::optional<RunLabel>& owner = std::nullopt);
 
 // Reads only the footer and the index. Nothing if they are damaged, or belong to another file.
 std::optional<Seal> read_seal(const DiskFile& file, FileKey key);

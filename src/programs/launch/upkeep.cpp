@@ -1,6 +1,7 @@
 #include "launch/upkeep.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -13,10 +14,20 @@ namespace {
 // The first node of a hall cannot become ready, and must not hold up its machine's boot for ever.
 constexpr Duration kReadyAnywayAfter = 30s;
 
+std::pair<std::uint64_t, std::uint64_t> identity_of(const std::filesystem::path& folder) {
+  struct stat status {};
+  if (::stat(folder.c_str(), &status) != 0) return {};
+  return {status.st_dev, status.st_ino};
+}
+
 }  // namespace
 
 Upkeep::Upkeep(const Config& config, NodeId self, Node& node)
-    : config_(config), self_(self), node_(node), mark_(config.node_dir(self) / "drain") {
+    : config_(config),
+      self_(self),
+      node_(node),
+      mark_(config.node_dir(self) / "drain"),
+      folder_(identity_of(mark_.parent_path())) {
   if (std::filesystem::exists(mark_)) drain(true);
 }
 
@@ -47,6 +58,13 @@ void Upkeep::describe(nlohmann::json& status) {
   status["config"] = config_.file.string();
   status["roster"] = newest_roster(config_).fingerprint();
   if (!reload_refusal_.empty()) status["reload_refusal"] = reload_refusal_;
+  // A storage node reads its folder's label, and says more.
+  const bool keeps_data = self_.role == Role::control || self_.role == Role::device_server;
+  if (keeps_data && identity_of(mark_.parent_path()) != folder_) {
+    status["warnings"].push_back(
+        "its folder was mounted over, moved or removed after it started, so it is not using what "
+        "is there now. If data_dir was mounted late, stop the whole hall and start it again");
+  }
   status["draining"] = draining_;
   status["drained"] = draining_ && status.value("drained", false);
 }

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <string>
+#include <utility>
 
 #include "config/config.h"
 #include "launch/readiness.h"
@@ -47,6 +48,7 @@ class Upkeep final : public NodeWrapper {
   NodeId self_;
   Node& node_;
   std::filesystem::path mark_;
+  std::pair<std::uint64_t, std::uint64_t> folder_;  // The device and inode that it started with.
   bool draining_ = false;
   std::string reload_refusal_;
   Readiness readiness_;

@@ -1,11 +1,15 @@
 #pragma once
 
+#include <fmt/core.h>
+
 #include <cstdint>
 #include <optional>
 #include <stdexcept>
+#include <string>
 
 #include "catalog/identity.h"
 #include "catalog/keys.h"
+#include "catalog/run.h"
 
 namespace trainline {
 
@@ -47,6 +51,16 @@ struct RunLabel {
   }
   bool operator==(const RunLabel&) const = default;
 };
+
+inline RunLabel label_of(HallId hall, const Run& run) {
+  return {hall, run.uid, run.first, run.settings.trains_per_file};
+}
+
+// As people see an identity, in labels and in messages.
+template <class Identity>
+std::string in_hex(Identity identity) {
+  return fmt::format("{:016x}", raw(identity));
+}
 
 // Thrown instead of using a folder or file that is somebody else's. The disk itself is well.
 class Unrecognised : public std::runtime_error {

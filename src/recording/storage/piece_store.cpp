@@ -22,10 +22,12 @@ void PieceStore::store(Piece piece, Done done) {
 }
 
 void PieceStore::note_failure(const std::exception_ptr& error) {
-  failed_at_ = host_.now();
   try {
     std::rethrow_exception(error);
+  } catch (const Unrecognised& cause) {
+    last_failure_ = cause.what();
   } catch (const std::exception& cause) {
+    failed_at_ = host_.now();
     last_failure_ = cause.what();
   }
 }

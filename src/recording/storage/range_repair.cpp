@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "storage/calibration.h"
 
@@ -24,10 +25,15 @@ void RangeRepair::on_listed() {
     return withdraw();
   }
   if (placement_.version == 0 || run() == nullptr) return end();
-  extras_can_go_ = placement_.settled() && placement_.nodes.size() >= fewest_nodes(run()->settings);
+  run_ = run()->uid;
+  parity_rows_ = parity_rows(run()->settings, placement_.nodes.size());
+  is_settled_ = placement_.settled() && placement_.nodes.size() >= fewest_nodes(run()->settings);
 
   const unsigned self = context_.host.self().index;
-  if (!placement_.nodes.contains(self)) return withdraw();
+  if (!placement_.nodes.contains(self)) {
+    weigh_extras();
+    return withdraw();
+  }
   if (!range_.is_constants()) return get_ledger();
 
   share_ = share_of_constants(*run(), placement_, self);
@@ -193,6 +199,7 @@ void RangeRepair::keep(const Piece& piece) {
 
 // A file that moves shows under its .h5 name on its new node once the old one is to let go of it.
 void RangeRepair::finish_files() {
+  weigh_extras();
   std::map<FileKey, std::vector<PieceKey>> whole;
   for (const auto& [file, share] : share_) {
     if (std::ranges::all_of(share.pieces, [&](const PieceInfo& it) { return holds(it); })) {
@@ -220,11 +227,74 @@ void RangeRepair::confirm() {
   if (!placement_.holding.contains(self)) {
     result_.to_propose.emplace_back(Hold{range_, placement_.version, self});
   }
-  withdraw();
+  verify_for_askers();
+}
+
+// A listing trusts a sealed file's index, so the pieces that others would delete are read too.
+void RangeRepair::verify_for_askers() {
+  std::erase_if(brief_.askers, [this](const Handover::Asker& asker) {
+    return asker.request.run != run_ || asker.request.version != placement_.version;
+  });
+  if (brief_.askers.empty()) return withdraw();
+  on_disk(
+      [this](Shelf& shelf) {
+        for (const FileShare& file : share_ | std::views::values) {
+          for (const PieceInfo& piece : file.pieces) {
+            const auto asks = [&](const auto& asker) { return asker.request.includes(piece.key); };
+            if (std::ranges::any_of(brief_.askers, asks) && !shelf.read(piece.key)) {
+              result_.obstacle = "a piece that another node wants to give up is damaged here";
+            }
+          }
+        }
+        result_.to_promise = brief_.askers;
+      },
+      &RangeRepair::withdraw, Host::Pool::read);
+}
+
+void RangeRepair::weigh_extras() {
+  const std::optional<KeepRequest> wanted = extras();
+  const bool is_promised = !wanted || (brief_.promised && brief_.promised->includes(*wanted));
+  extras_can_go_ = is_settled_ && is_promised;
+  if (is_settled_ && !extras_can_go_) result_.to_ask = wanted;
+}
+
+// What this node has beyond its share, if anything.
+std::optional<KeepRequest> RangeRepair::extras() const {
+  std::set<PieceKey> own_parity;
+  if (const auto file = share_.find({range_, parity_part(0)}); file != share_.end()) {
+    for (const PieceInfo& piece : file->second.pieces) own_parity.insert(piece.key);
+  }
+  const auto is_extra = [this](FileKey file) { return !share_.contains(file); };
+  bool any = std::ranges::any_of(listing_.files | std::views::keys, is_extra);
+  KeepRequest request{.range = range_, .run = run_, .version = placement_.version};
+  for (const PieceKey& key : held_ | std::views::keys) {
+    const bool is_parity = key.part.kind == Part::Kind::parity;
+    const bool is_others_parity = is_parity && !own_parity.contains(key) && is_winning(key);
+    if (key.part.kind == Part::Kind::ledger || !(is_extra(file_of(key)) || is_others_parity)) {
+      continue;
+    }
+    any = true;
+    request.first = std::min(request.first, key.train);
+    request.last = std::max(request.last, key.train);
+    request.parity = request.parity || is_parity;
+    if (!is_parity) request.modules.insert(key.part.index);
+    // No node keeps a row that the layout has no use for, so the rest of the train must be sound.
+    if (is_parity && key.part.index >= parity_rows_) {
+      request.modules = ModuleSet::first(ModuleSet::kCapacity);
+    }
+  }
+  return any ? std::optional(request) : std::nullopt;
+}
+
+bool RangeRepair::is_winning(const PieceKey& key) const {
+  if (ledger_.empty()) return false;
+  const std::size_t row = key.train - ledger_.front().train;
+  return row < ledger_.size() && ledger_[row].saved() && ledger_[row].attempt == key.attempt;
 }
 
 // Hides, and then removes, the files that are not in this node's share.
 void RangeRepair::withdraw() {
+  if (!result_.obstacle.empty()) return end();
   // On a slow disk, even a job with nothing to do waits its turn, and the Hold waits with it.
   const auto is_ours = [this](FileKey file) { return share_.contains(file); };
   if (std::ranges::all_of(listing_.files | std::views::keys, is_ours)) return end();
@@ -244,10 +314,11 @@ void RangeRepair::withdraw() {
 }
 
 // The node's thread leaves this object alone while `work` runs.
-void RangeRepair::on_disk(std::function<void(Shelf&)> work, void (RangeRepair::*then)()) {
+void RangeRepair::on_disk(std::function<void(Shelf&)> work, void (RangeRepair::*then)(),
+                          Host::Pool pool) {
   const auto self = shared_from_this();
   context_.host.offload(
-      audit_ ? Host::Pool::read : Host::Pool::write,
+      audit_ ? Host::Pool::read : pool,
       [self, work = std::move(work), shelf = &context_.shelf] { work(*shelf); },
       [self, then](const std::exception_ptr& error) {
         if (!error) return (*self.*then)();
@@ -262,7 +333,7 @@ bool RangeRepair::holds(const PieceInfo& wanted) const {
   return found != held_.end() && (wanted.digest.size == 0 || found->second == wanted.digest);
 }
 
-// Parity rows of other nodes are kept until those have them.
+// Parity rows of other nodes are kept until those have promised to keep them.
 std::vector<PieceKey> RangeRepair::pieces_to_keep(FileKey file, const FileShare& share) const {
   std::vector<PieceKey> keys;
   if (file.part.kind != Part::Kind::parity || extras_can_go_) {
@@ -270,11 +341,7 @@ std::vector<PieceKey> RangeRepair::pieces_to_keep(FileKey file, const FileShare&
     return keys;
   }
   for (const PieceKey& key : held_ | std::views::keys) {
-    const std::size_t row = key.train - ledger_.front().train;
-    if (file_of(key) == file && row < ledger_.size() && ledger_[row].saved() &&
-        ledger_[row].attempt == key.attempt) {
-      keys.push_back(key);
-    }
+    if (file_of(key) == file && is_winning(key)) keys.push_back(key);
   }
   return keys;
 }

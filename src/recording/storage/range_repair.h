@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/range_reader.h"
+#include "storage/handover.h"
 #include "storage/piece_store.h"
 #include "storage/rebuilder.h"
 #include "storage/share.h"
@@ -14,8 +15,9 @@
 namespace trainline {
 
 // One pass that makes this node hold exactly its share of one range: it lists, fetches or rebuilds
-// what is missing, and seals. It deletes a winning piece only under a placement that every member
-// has confirmed, and a losing one only because a verdict names another.
+// what is missing, and seals. It deletes a winning piece only when its run is deleted, or on the
+// promises of the nodes that are to keep the range (handover.h). A losing piece goes because a
+// verdict names another.
 class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
  public:
   struct Context {
@@ -31,13 +33,15 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   struct Result {
     std::string obstacle;             // Empty if the pass got through.
     std::vector<Command> to_propose;  // Until the catalog shows them.
+    std::vector<Handover::Asker> to_promise;
+    std::optional<KeepRequest> to_ask;  // What this node must have promises for, to give it up.
     std::vector<std::string> damage;
     std::uint64_t held_bytes = 0;
     std::uint64_t repaired_bytes = 0;
   };
 
-  RangeRepair(const Context& context, RangeKey range, bool audit)
-      : context_(context), range_(range), audit_(audit) {}
+  RangeRepair(const Context& context, RangeKey range, bool audit, Handover::Brief brief)
+      : context_(context), range_(range), audit_(audit), brief_(std::move(brief)) {}
 
   void start();
   // Starts more transfers, if `trains_at_once` now allows them.
@@ -61,8 +65,13 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   void keep(const Piece& piece);
   void finish_files();
   void withdraw();
-  void on_disk(std::function<void(Shelf&)> work, void (RangeRepair::*then)());
+  void on_disk(std::function<void(Shelf&)> work, void (RangeRepair::*then)(),
+               Host::Pool pool = Host::Pool::write);
   void confirm();
+  void verify_for_askers();
+  void weigh_extras();
+  [[nodiscard]] std::optional<KeepRequest> extras() const;
+  [[nodiscard]] bool is_winning(const PieceKey& key) const;
   void end() { ended_ = true; }
   [[nodiscard]] bool holds(const PieceInfo& wanted) const;
   [[nodiscard]] std::vector<PieceKey> pieces_to_keep(FileKey file, const FileShare& share) const;
@@ -71,7 +80,11 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   const Context& context_;
   RangeKey range_;
   bool audit_;
+  Handover::Brief brief_;
   Placement placement_;
+  RunUid run_{};
+  unsigned parity_rows_ = 0;
+  bool is_settled_ = false;  // On enough nodes.
   bool extras_can_go_ = false;
   ShelfListing listing_;
   std::map<PieceKey, Digest> held_;

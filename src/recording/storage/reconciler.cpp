@@ -32,8 +32,8 @@ bool is_moot(const Catalog& catalog, const Command& command) {
 
 }  // namespace
 
-Reconciler::Reconciler(Host& host, const Config& config, CatalogMirror& mirror, Shelf& shelf,
-                       PieceStore& store, RangeReader& reader, Rebuilder& rebuilder)
+Reconciler::Reconciler(Host& host, const Config& config, CatalogMirror& mirror, CatalogGuard& guard,
+                       Shelf& shelf, PieceStore& store, RangeReader& reader, Rebuilder& rebuilder)
     : host_(host),
       config_(config),
       mirror_(mirror),
@@ -45,6 +45,11 @@ Reconciler::Reconciler(Host& host, const Config& config, CatalogMirror& mirror, 
                reader,
                rebuilder,
                [this](RangeKey range) { return trains_at_once(range); }},
+      handover_(host, mirror.catalog(), guard,
+                [this](RangeKey range) {
+                  queue(range);
+                  host_.tick_within({});
+                }),
       next_scrub_(host.now() + kScrubRest) {}
 
 void Reconciler::on_command(const Command& command) {
@@ -84,6 +89,14 @@ void Reconciler::advance() {
   if (beam_is_on()) next_scrub_ = std::max(next_scrub_, now + kScrubRest);
   if (passes_.empty() && now >= next_scrub_) scrub_next();
   repeat_proposals();
+}
+
+void Reconciler::wind_down() {
+  for (const Pass& pass : passes_ | std::views::values) pass.repair->resume();
+  std::erase_if(passes_, [](const auto& it) { return it.second.repair->result() != nullptr; });
+  handover_.forget_own_requests();
+  obstacles_.clear();
+  proposals_.clear();
 }
 
 Duration Reconciler::rest() const {
@@ -158,6 +171,7 @@ void Reconciler::collect_ended() {
     }
     if (result->obstacle.empty()) {
       obstacles_.erase(range);
+      handover_.end_pass(range, result->to_promise, result->to_ask);
       proposals_.erase(range);
       proposals_.emplace(range, Proposal{result->to_propose, {host_, mirror_}});
     } else {
@@ -185,7 +199,8 @@ void Reconciler::start_from(std::set<RangeKey>& queue, bool urgent) {
 }
 
 void Reconciler::start(RangeKey range, bool urgent, bool scrub) {
-  const auto repair = std::make_shared<RangeRepair>(context_, range, scrub);
+  const auto repair =
+      std::make_shared<RangeRepair>(context_, range, scrub, handover_.begin_pass(range));
   passes_[range] = {repair, urgent, scrub, is_discarded(context_.catalog, range)};
   repair->start();
 }

@@ -17,10 +17,15 @@ namespace trainline {
 // (range_repair.h); this class decides which ranges get one, and when.
 class Reconciler {
  public:
-  Reconciler(Host& host, const Config& config, CatalogMirror& mirror, Shelf& shelf,
-             PieceStore& store, RangeReader& reader, Rebuilder& rebuilder);
+  Reconciler(Host& host, const Config& config, CatalogMirror& mirror, CatalogGuard& guard,
+             Shelf& shelf, PieceStore& store, RangeReader& reader, Rebuilder& rebuilder);
 
   void on_command(const Command& command);
+  // True if the message was for the reconciler.
+  bool on_message(NodeId from, const Message& message) {
+    return handover_.on_message(from, message);
+  }
+  void on_link(NodeId peer, bool up) { handover_.on_link(peer, up); }
   // Goes over every range in the catalog or on the shelf.
   void check_everything();
   void suspect(RangeKey range);
@@ -30,6 +35,8 @@ class Reconciler {
 
   // Call once the mirror is synced, and then often unless it can rest.
   void advance();
+  // Call instead while the folder may not be changed. Passes end, and what they found is dropped.
+  void wind_down();
   // How long it has nothing to do, unless it is told something.
   [[nodiscard]] Duration rest() const;
 
@@ -72,6 +79,7 @@ class Reconciler {
   const Config& config_;
   CatalogMirror& mirror_;
   RangeRepair::Context context_;
+  Handover handover_;
   std::set<RangeKey> urgent_;  // Never sealed: `run wait` is waiting.
   std::set<RangeKey> routine_;
   std::map<RangeKey, Instant> delayed_;

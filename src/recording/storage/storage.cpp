@@ -15,17 +15,22 @@ constexpr Duration kMeasureEvery = 500ms;
 
 }  // namespace
 
-Storage::Storage(Host& host, const Config& config, Shelf& shelf)
+Storage::Storage(Host& host, const Config& config, LabelledShelf& disk)
     : host_(host),
       config_(config),
-      shelf_(shelf),
+      shelf_(disk, host.self().index),
       mirror_(host, config.hall.control,
               {.on_command =
                    [this](const Command& command) {
                      if (!std::holds_alternative<Barrier>(command)) guard_.note_change();
+                     custody_.on_command(command);
                      if (!must_check_everything_) reconciler_.on_command(command);
                    },
-               .on_replaced = [this] { must_check_everything_ = true; },
+               .on_replaced =
+                   [this] {
+                     custody_.on_replaced();
+                     must_check_everything_ = true;
+                   },
                .report =
                    [this](Report& report) {
                      report.free_bytes = free_bytes_;
@@ -36,16 +41,22 @@ Storage::Storage(Host& host, const Config& config, Shelf& shelf)
                      report.blocked = reconciler_.blocked();
                      report.duty = duty();
                    }}),
-      guard_(host, mirror_, shelf),
+      guard_(host, mirror_, shelf_),
+      custody_(host, mirror_, guard_, disk, shelf_,
+               {.is_busy = [this] { return reconciler_.is_working(); },
+                .on_changed = [this] { must_check_everything_ = true; }}),
       receiver_(host, config.network, config.hall.storage_memory_bytes),
       reader_(host, receiver_, config.hall.storage),
       room_(config, host.self()),
-      store_(host, shelf, std::bind_front(&Storage::ration, this)),
+      store_(host, shelf_, std::bind_front(&Storage::ration, this)),
       rebuilder_(host, reader_, config.hall.storage_memory_bytes / 2),
-      reconciler_(host, config, mirror_, shelf, store_, reader_, rebuilder_),
+      reconciler_(host, config, mirror_, guard_, shelf_, store_, reader_, rebuilder_),
       server_(
-          host, shelf, rebuilder_, [this](RangeKey range) { reconciler_.suspect(range); },
-          [this] { return reconciler_.beam_is_on() && store_.backlog() > kPressedAtBacklog; }) {
+          host, shelf_, rebuilder_, [this](RangeKey range) { reconciler_.suspect(range); },
+          [this] { return reconciler_.beam_is_on() && store_.backlog() > kPressedAtBacklog; }),
+      salvage_(
+          rebuilder_, store_, [this](const PieceKey& key) { return wants(key); },
+          [this](const PieceKey& key) { on_stored(key); }) {
   receiver_.set_handler(
       Role::builder, {.wanted = [this](NodeId /*from*/, const PieceKey& key) { return wants(key); },
                       .ended =
@@ -58,7 +69,8 @@ void Storage::on_message(NodeId from, const Message& message, const Bytes& paylo
   if (mirror_.on_message(from, message, payload)) return;
   host_.tick_within(kTick);
   if (reader_.on_message(from, message) || receiver_.on_message(from, message, payload) ||
-      rebuilder_.on_message(from, message)) {
+      rebuilder_.on_message(from, message) || reconciler_.on_message(from, message) ||
+      salvage_.on_message(from, message)) {
     return;
   }
   server_.on_message(from, message);
@@ -69,6 +81,7 @@ void Storage::on_link(NodeId peer, bool up) {
   receiver_.on_link(peer, up);
   reader_.on_link(peer, up);
   rebuilder_.on_link(peer, up);
+  reconciler_.on_link(peer, up);
   server_.on_link(peer, up);
   if (up && draining_ && peer.role == Role::builder) host_.send(peer, Drain{});
   if (up && told_full_ && peer.role == Role::builder) host_.send(peer, StorageFull{});
@@ -88,11 +101,16 @@ Duration Storage::on_tick() {
   tell_builders_of_room();
   mirror_.on_tick();
   guard_.on_tick();
+  custody_.on_tick();
   receiver_.on_tick();
   reader_.on_tick();
   rebuilder_.on_tick();
   server_.on_tick();
-  if (!guard_.trusted()) return kTick;
+  if (!may_act()) {
+    reconciler_.wind_down();
+    must_check_everything_ = true;
+    return kTick;
+  }
   if (std::exchange(must_check_everything_, false)) reconciler_.check_everything();
   reconciler_.advance();
   if (reconciler_.is_working()) return kBusyTick;
@@ -101,8 +119,9 @@ Duration Storage::on_tick() {
 }
 
 void Storage::describe(nlohmann::json& status) {
-  std::vector<std::string> warnings = reconciler_.warnings();
-  if (guard_.alarmed()) {
+  std::vector<std::string> warnings = custody_.warnings();
+  std::ranges::move(reconciler_.warnings(), std::back_inserter(warnings));
+  if (guard_.alarmed() && !custody_.is_somebody_elses()) {
     warnings.emplace_back(
         "the control nodes have lost their data or gone back in time, so this node stores and "
         "deletes nothing");
@@ -112,29 +131,34 @@ void Storage::describe(nlohmann::json& status) {
   }
   if (room_.is_full()) warnings.emplace_back("its disk is full, so it takes no new trains");
   if (disk_hangs()) warnings.emplace_back("its disk does not finish its writes");
-  status.update({{"ready", guard_.trusted() && free_bytes_ + device_ != 0},
-                 {"stalled", stalled()},
-                 {"warnings", warnings},
-                 {"free_bytes", free_bytes_},
-                 {"room_bytes", std::min(free_bytes_, room_.for_trains())},
-                 {"reserved_bytes", receiver_.reserved_bytes()},
-                 {"granted_bytes", receiver_.bytes_in_flight()},
-                 {"write_backlog_s", to_seconds(store_.backlog())},
-                 {"written_bytes", store_.written_bytes()},
-                 {"repaired_bytes", reconciler_.repaired_bytes()},
-                 {"scrubbed_bytes", reconciler_.scrubbed_bytes()},
-                 {"ranges_to_check", reconciler_.ranges_to_check()}});
+  status.update(
+      {{"ready", (may_act() || custody_.is_somebody_elses()) && free_bytes_ + device_ != 0},
+       {"stalled", stalled()},
+       {"warnings", warnings},
+       {"free_bytes", free_bytes_},
+       {"room_bytes", std::min(free_bytes_, room_.for_trains())},
+       {"reserved_bytes", receiver_.reserved_bytes()},
+       {"granted_bytes", receiver_.bytes_in_flight()},
+       {"write_backlog_s", to_seconds(store_.backlog())},
+       {"written_bytes", store_.written_bytes()},
+       {"repaired_bytes", reconciler_.repaired_bytes()},
+       {"scrubbed_bytes", reconciler_.scrubbed_bytes()},
+       {"ranges_to_check", reconciler_.ranges_to_check()}});
+  if (const std::optional<DiskLabel>& label = custody_.label()) {
+    status["folder"] = {{"hall", in_hex(label->hall)},
+                        {"node", node_name(storage_node(label->node))},
+                        {"disk", in_hex(label->disk)}};
+  }
   if (const auto left = ranges_to_hand_over()) {
     status.update({{"ranges_to_hand_over", *left}, {"drained", *left == 0}});
   }
 }
 
-// A node that starts while the control nodes are down cannot check the catalog, but takes pieces.
+// A node that starts while the control nodes are down cannot check the catalog, but goes on taking
+// the pieces of a run that it was recording.
 bool Storage::wants(const PieceKey& key) {
-  const bool is_of_train =
-      key.part.kind == Part::Kind::module || key.part.kind == Part::Kind::parity;
-  return is_of_train && !room_.is_full() && !guard_.alarmed() &&
-         (guard_.trusted() || !mirror_.in_contact()) &&
+  return is_of_train(key.part) && custody_.has_place_for(key) && !room_.is_full() &&
+         !guard_.alarmed() && (guard_.trusted() || !mirror_.in_contact()) &&
          store_.since_failure() > kRefuseAfterFailure &&
          !mirror_.catalog().is_closed({key.range.run, key.train});
 }
@@ -148,9 +172,16 @@ void Storage::take(NodeId builder, Piece piece) {
   reconciler_.note_beam();
   store_.store(std::move(piece), [this, builder, key](bool fsynced) {
     host_.send(builder, PieceAck{key, fsynced});
-    if (mirror_.catalog().is_closed({key.range.run, key.train})) reconciler_.suspect(key.range);
+    on_stored(key);
   });
 }
+
+// The range's repair pass may have come and gone while the piece was on its way.
+void Storage::on_stored(const PieceKey& key) {
+  if (mirror_.catalog().is_closed({key.range.run, key.train})) reconciler_.suspect(key.range);
+}
+
+bool Storage::may_act() const { return guard_.trusted() && custody_.standing() == Standing::own; }
 
 bool Storage::ration(const PieceInfo& piece) {
   const Placement* placement = mirror_.catalog().placement(piece.key.range);
@@ -189,9 +220,9 @@ void Storage::measure_room() {
       });
 }
 
-// A range leaves the shelf only once the catalog shows that others hold all of it.
+// A range leaves the shelf only once others have promised to keep all of it.
 std::optional<std::size_t> Storage::ranges_to_hand_over() const {
-  if (!draining_ || !ranges_on_shelf_ || !guard_.trusted()) return std::nullopt;
+  if (!draining_ || !ranges_on_shelf_ || !may_act()) return std::nullopt;
   if (*ranges_on_shelf_ != 0) return ranges_on_shelf_;
   std::size_t owed = receiver_.reserved_bytes() == 0 ? 0 : 1;
   for (const auto& [id, run] : mirror_.catalog().runs()) {
@@ -213,7 +244,8 @@ bool Storage::disk_hangs() const {
 }
 
 bool Storage::stalled() const {
-  return guard_.alarmed() || disk_hangs() || store_.since_failure() < kStalledAfter;
+  return guard_.alarmed() || custody_.is_somebody_elses() || disk_hangs() ||
+         store_.since_failure() < kStalledAfter;
 }
 
 }  // namespace trainline

@@ -2,16 +2,18 @@
 
 #include "protocol/catalog_mirror.h"
 #include "storage/catalog_guard.h"
+#include "storage/custody.h"
 #include "storage/piece_server.h"
 #include "storage/reconciler.h"
 #include "storage/room.h"
+#include "storage/salvage.h"
 
 namespace trainline {
 
 // Takes builders' pieces, and acknowledges each only once it is fsynced.
 class Storage : public Node {
  public:
-  Storage(Host& host, const Config& config, Shelf& shelf);
+  Storage(Host& host, const Config& config, LabelledShelf& disk);
 
   void on_message(NodeId from, const Message& message, const Bytes& payload) override;
   void on_link(NodeId peer, bool up) override;
@@ -25,6 +27,9 @@ class Storage : public Node {
  private:
   [[nodiscard]] bool wants(const PieceKey& key);
   void take(NodeId builder, Piece piece);
+  void on_stored(const PieceKey& key);
+  // The catalog is trusted, and the folder is this node's own.
+  [[nodiscard]] bool may_act() const;
   [[nodiscard]] bool ration(const PieceInfo& piece);
   void tell_builders_of_room();
   void measure_room();
@@ -35,9 +40,10 @@ class Storage : public Node {
 
   Host& host_;
   const Config& config_;
-  Shelf& shelf_;
+  GuardedShelf shelf_;
   CatalogMirror mirror_;
   CatalogGuard guard_;
+  Custody custody_;
   PieceReceiver receiver_;
   RangeReader reader_;
   Room room_;
@@ -45,6 +51,7 @@ class Storage : public Node {
   Rebuilder rebuilder_;
   Reconciler reconciler_;
   PieceServer server_;
+  Salvage salvage_;
   bool draining_ = false;
   bool told_full_ = false;
   std::optional<std::size_t> ranges_on_shelf_;  // Counted only while it drains.

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/catalog_mirror.h"
+#include "storage/catalog_guard.h"
+#include "storage/guarded_shelf.h"
+
+namespace trainline {
+
+// Keeps track of whose folder a storage node has. It tells the guarded shelf what the catalog says,
+// watches for another folder taking the node's path, and has each one examined before it is used.
+class Custody {
+ public:
+  struct Hooks {
+    // Whether work that began on the previous folder is still under way. The next one waits for it.
+    std::function<bool()> is_busy;
+    // The folder has turned out to be the node's own, or has ceased to be.
+    std::function<void()> on_changed;
+  };
+
+  Custody(Host& host, const CatalogMirror& mirror, CatalogGuard& guard, LabelledShelf& disk,
+          GuardedShelf& shelf, Hooks hooks);
+
+  void on_command(const Command& command);
+  // The catalog has jumped to a snapshot.
+  void on_replaced() { knows_catalog_ = false; }
+  void on_tick();
+
+  [[nodiscard]] Standing standing() const { return found_.standing; }
+  // The node must leave the folder as it is.
+  [[nodiscard]] bool is_somebody_elses() const { return standing() >= Standing::misplaced; }
+  [[nodiscard]] const std::optional<DiskLabel>& label() const { return found_.mount.label; }
+  // The highest run number that has a folder, whether it is recognised or not.
+  [[nodiscard]] RunId highest_run() const { return found_.highest_run; }
+  // Whether the shelf would store this piece of a train.
+  [[nodiscard]] bool has_place_for(const PieceKey& key) const;
+  [[nodiscard]] std::vector<std::string> warnings() const;
+
+ private:
+  void learn_catalog();
+  void look();
+  void on_looked(const Mount& mount);
+  void examine();
+  void on_examined(GuardedShelf::Findings found);
+  void lose_standing();
+  [[nodiscard]] std::string say_whose() const;
+
+  Host& host_;
+  const CatalogMirror& mirror_;
+  CatalogGuard& guard_;
+  LabelledShelf& disk_;
+  GuardedShelf& shelf_;
+  Hooks hooks_;
+
+  bool knows_catalog_ = false;
+  HallId hall_{};
+  std::optional<Mount> seen_;  // The guard's mark was read after this was.
+  GuardedShelf::Findings found_;
+  bool was_vouched_for_ = false;    // At the last examination.
+  std::optional<DiskId> own_disk_;  // The last that was the node's own.
+  std::optional<DiskId> hidden_disk_;
+  bool busy_ = false;
+  Instant look_at_{};
+  Instant examine_at_{};
+};
+
+}  // namespace trainline

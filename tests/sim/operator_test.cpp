@@ -1,0 +1,127 @@
+// Operators' mistakes, and the promises on which storage nodes delete.
+
+#include "sim/operator.h"
+
+#include "sim/script.h"
+
+namespace trainline::sim {
+namespace {
+
+using testing::HasSubstr;
+
+class Operator : public Script {
+ protected:
+  Hall& open_with_four() {
+    Plan plan = small_hall();
+    plan.config.hall.storage = 4;
+    plan.config.detector.shape.modules = 4;
+    plan.config.recovery.scrub_bytes_per_s = 0;
+    return open(plan);
+  }
+};
+
+std::size_t pieces_on(const Disk& disk) {
+  std::size_t count = 0;
+  for (const auto& [name, file] : disk.image().files) count += file.records.size();
+  return count;
+}
+
+TEST_P(Operator, SwappedFoldersAreReadAndNamed) {
+  Hall& hall = open_with_four();
+  const trainline::Run& run = start(12);
+  rest();
+  const Fault fault = swap_folders(hall, {1, 0, 3, 2}, Change::under_the_nodes);
+  hall.wait(5s);
+  EXPECT_THAT(warnings(Role::storage), HasSubstr("its folder belongs to storage-3"));
+  EXPECT_TRUE(reads_back(run));
+  fault.heal();
+  rest();
+  hall.wait(2s);
+  EXPECT_EQ(warnings(Role::storage), "");
+}
+
+// Each write of the migration is a chance for the power to fail.
+TEST_P(Operator, ReleasedFoldersGainTheirLabelsThroughAnyNumberOfCrashes) {
+  Hall& hall = open_with_four();
+  for (unsigned runs = 0; runs < 3; ++runs) {
+    start(5);
+    rest();
+  }
+  swap_released_folders(hall, {1, 2, 3, 0});
+  for (unsigned crashes = 0; crashes < 200; ++crashes) {
+    hall.wait(world.random.between(0ms, 60ms));
+    power_off(hall, storage_node(world.random.below(4))).heal();
+  }
+  rest();
+  for (unsigned node = 0; node < 4; ++node) {
+    const Disk::Image& image = hall.disks[node].image();
+    EXPECT_EQ(image.label.value().hall, hall.catalog().hall());
+    EXPECT_EQ(image.label.value().node, node);
+    EXPECT_EQ(image.run_labels.size(), 3);
+  }
+}
+
+// The catalog says that the others hold the range. But two of their pieces of one train have
+// rotted, so the stale copy on the node that comes back is what makes the train whole again.
+TEST_P(Operator, ASpareCopyGoesOnlyWhenItsKeeperHasReadItsOwn) {
+  Hall& hall = open_with_four();
+  const trainline::Run& run = start(4);
+  rest();
+  const Fault away = crash(hall, storage_node(0));
+  until([&] {
+    const Placement& placement = *run.placement(0);
+    return placement.settled() && !placement.nodes.contains(0);
+  });
+  hall.wait(5s);
+  for (Disk& disk : hall.disks) {
+    if (&disk == &hall.disks[0]) continue;
+    for (const unsigned module : {0, 1, 2}) {
+      disk.rot(verdict(run, run.first).key({run.id, 0}, module_part(module)));
+    }
+  }
+  away.heal();
+  until([&] { return pieces_on(hall.disks[0]) == 0; });
+  EXPECT_TRUE(reads_back(run));
+}
+
+TEST_P(Operator, NothingIsDeletedWhileAKeeperDoesNotPromise) {
+  Hall& hall = open_with_four();
+  const trainline::Run& run = start(4);
+  rest();
+  const std::size_t held = pieces_on(hall.disks[0]);
+  const Fault away = crash(hall, storage_node(0));
+  until([&] { return run.placement(0)->settled() && !run.placement(0)->nodes.contains(0); });
+  hall.network.tap = [](NodeId from, NodeId to, const Message& message) {
+    return from != storage_node(2) || to != storage_node(0) ||
+           !std::holds_alternative<KeepPromise>(message);
+  };
+  away.heal();
+  hall.wait(20s);
+  EXPECT_EQ(pieces_on(hall.disks[0]), held);
+
+  hall.network.tap = [](NodeId, NodeId, const Message&) { return true; };
+  hall.network.reset(hall.machine(storage_node(0)), hall.machine(storage_node(2)));
+  rest();
+  EXPECT_EQ(pieces_on(hall.disks[0]), 0);
+}
+
+TEST_P(Operator, ATrainWithoutParityIsGivenSomeAndSaved) {
+  Hall& hall = open_with_four();
+  hall.network.tap = [](NodeId from, NodeId /*to*/, const Message& message) {
+    const auto* offer = std::get_if<PieceOffer>(&message);
+    return from.role != Role::builder || offer == nullptr ||
+           offer->info.key.part.kind != Part::Kind::parity;
+  };
+  const trainline::Run& run = start(3);
+  until_trigger(run.first + 5);
+  on_all(hall, Role::frontend, crash).heal();
+  on_all(hall, Role::builder, crash).heal();
+  rest();
+  EXPECT_EQ(run.tally.complete, 3);
+  EXPECT_TRUE(reads_back(run));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Operator, kScriptSeeds);
+
+}  // namespace
+}  // namespace trainline::sim
