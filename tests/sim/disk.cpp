@@ -75,11 +75,22 @@ const Piece* Disk::Image::intact(const PieceKey& key) const {
   return good ? &record->second.piece : nullptr;
 }
 
+std::uint64_t Disk::used_bytes() const {
+  std::uint64_t bytes = 0;
+  for (const auto& [name, file] : image_.files) {
+    if (file.state != State::open) bytes += kPageBytes;
+    for (const auto& [key, record] : file.records) bytes += kPageBytes + record.piece.bytes.size();
+  }
+  return bytes;
+}
+
 bool Disk::write_fails(bool needs_room) {
   if (image_.is_strangers) world_.fail("{} writes to another hall's folder", name_);
   if (writes_left_ == 0U) return true;
   if (writes_left_) --*writes_left_;
-  return health == Health::failing || (health == Health::full && needs_room);
+  const bool lacks_room = needs_room && free_bytes() < kPageBytes;
+  ran_out = ran_out || lacks_room;
+  return health == Health::failing || lacks_room;
 }
 
 // A write that fails may have taken effect all the same.
@@ -221,7 +232,10 @@ void Disk::remove(FileKey name) {
   });
 }
 
-std::uint64_t Disk::free_bytes() { return health == Health::full ? 0 : 1ULL << 40U; }
+std::uint64_t Disk::free_bytes() {
+  if (health == Health::full) return 0;
+  return capacity ? *capacity - std::min(*capacity, used_bytes()) : 1ULL << 40U;
+}
 
 CatalogMark Disk::mark() {
   begin_read();

@@ -39,6 +39,11 @@ class Disk final : public LabelledShelf {
   // ---- For faults
 
   Health health = Health::good;
+  // Each piece takes a page more than its size, and so does each seal.
+  static constexpr std::uint64_t kPageBytes = 4096;
+  std::optional<std::uint64_t> capacity;
+  [[nodiscard]] std::uint64_t used_bytes() const;
+  bool ran_out = false;  // A write has failed because the capacity was reached.
   // Power fails within the next few writes, which leaves the last one absent, torn or whole.
   void doom() { writes_left_ = world_.random.below(4); }
   void remount();
