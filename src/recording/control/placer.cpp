@@ -98,17 +98,15 @@ Placer::Storages Placer::without_full_nodes(RangeKey range, const Run& run,
   const StorageSet others = storages.working - storages.full;
   if (full.empty() || others.size() < fewest_nodes(run.settings)) return storages;
 
-  const std::uint64_t trains =
-      range.is_constants() ? 0 : (run.range_last(range.index) + 1) - run.range_first(range.index);
-  const double bytes =
-      static_cast<double>(trains) * expected_train_bytes(keeper_.catalog(), run.settings, &run);
-  const double more = share_of_node(run.settings, others.size(), bytes) -
-                      share_of_node(run.settings, others.size() + full.size(), bytes);
-  const bool have_room = std::ranges::all_of(others.members(), [&](unsigned node) {
-    return static_cast<double>(view_.peer(storage_node(node)).report.room_bytes) >= more;
-  });
   // Once the others have begun to take its share, their room shrinks, but the choice stands.
   const bool is_left_out = placement.version != 0 && (placement.nodes & full).empty();
+  const std::uint64_t trains =
+      range.is_constants() ? 0 : (run.range_last(range.index) + 1) - run.range_first(range.index);
+  const auto costs = train_costs(keeper_.catalog(), run.settings, &run, others);
+  const bool have_room = std::ranges::all_of(costs, [&](const auto& entry) {
+    return static_cast<double>(view_.peer(storage_node(entry.first)).report.room_bytes) >=
+           static_cast<double>(trains) * entry.second.taken_over;
+  });
   if (!have_room && !is_left_out) return storages;
   for (StorageSet* nodes : {&storages.working, &storages.expected, &storages.sound}) {
     *nodes = *nodes - full;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <limits>
 #include <ranges>
 
 #include "catalog/layout.h"
@@ -16,6 +17,10 @@ constexpr double kCorrectedCompression = 2.0;
 constexpr double kPhotonsCompression = 5.0;
 constexpr double kFramesPerHit = 4.0;
 constexpr double kPaddingBytes = 4096;  // Each piece is written as whole pages.
+constexpr double kIndexBytesPerFrame = 48;
+constexpr double kBytesPerFile = 16 << 10;
+// While the end is this far off, it is not worth trying every smaller set of nodes.
+constexpr double kFarOffTrains = 10'000;
 
 double saved_trains(const Run& run) {
   return static_cast<double>(run.tally.complete + run.tally.partial);
@@ -30,38 +35,6 @@ double unsealed_trains(const Run& run) {
   return static_cast<double>(
       std::ranges::count_if(run.verdicts | std::views::values, &Verdict::saved));
 }
-
-struct Disk {
-  NodeId node;
-  double room_bytes = 0;
-  double sharers = 1;  // Storage nodes that write to it.
-};
-
-// Those of the storage nodes that a run can count on, the fullest first.
-std::optional<std::vector<Disk>> disks_in_use(const Config& config, const HallView& view) {
-  const StorageSet leaving = view.draining_storage() - view.working_storage();
-  std::vector<Disk> disks;
-  for (const unsigned index : (StorageSet::first(config.hall.storage) - leaving).members()) {
-    const NodeId node = storage_node(index);
-    if (view.silence(node) > HallView::kGrace) continue;
-    const Report& report = view.peer(node).report;
-    if (report.device != 0) {
-      disks.push_back({node, report.full ? 0 : static_cast<double>(report.room_bytes)});
-    } else if (!report.stalled) {
-      return std::nullopt;  // It is starting, or this node is.
-    }
-  }
-  for (Disk& disk : disks) {
-    disk.sharers = static_cast<double>(std::ranges::count_if(disks, [&](const Disk& other) {
-      return view.peer(other.node).report.device == view.peer(disk.node).report.device &&
-             same_host(config, disk.node, other.node);
-    }));
-  }
-  std::ranges::stable_sort(disks, {}, [](const Disk& it) { return it.room_bytes / it.sharers; });
-  return disks;
-}
-
-}  // namespace
 
 double expected_train_bytes(const Catalog& catalog, const RunSettings& settings, const Run* run) {
   if (run != nullptr && saved_trains(*run) > 0) return measured_train_bytes(*run);
@@ -79,33 +52,88 @@ double expected_train_bytes(const Catalog& catalog, const RunSettings& settings,
   return guess;
 }
 
-double share_of_node(const RunSettings& settings, unsigned nodes, double bytes) {
-  const unsigned modules = settings.shape.modules;
-  const unsigned most_modules = (modules + nodes - 1) / nodes;
-  const double mean_pieces = static_cast<double>(modules + parity_rows(settings, nodes)) / nodes;
-  return std::max<double>(most_modules, mean_pieces) * bytes / modules;
+// The storage nodes that a run can count on.
+std::optional<StorageSet> nodes_in_use(const Config& config, const HallView& view) {
+  const StorageSet leaving = view.draining_storage() - view.working_storage();
+  StorageSet nodes;
+  for (const unsigned index : (StorageSet::first(config.hall.storage) - leaving).members()) {
+    if (view.silence(storage_node(index)) > HallView::kGrace) continue;
+    const Report& report = view.peer(storage_node(index)).report;
+    if (report.device != 0) {
+      nodes.insert(index);
+    } else if (!report.stalled) {
+      return std::nullopt;  // It is starting, or this node is.
+    }
+  }
+  return nodes;
+}
+
+// Until the first of these nodes is full. Files are sealed on them alone, so they must also take
+// over the pieces of the `unsealed` trains that lie on other nodes.
+RoomForecast forecast_on(const Config& config, const HallView& view,
+                         const std::map<unsigned, NodeCost>& costs, double unsealed) {
+  RoomForecast least{.trains = std::numeric_limits<double>::infinity()};
+  for (const unsigned index : costs | std::views::keys) {
+    const NodeId node = storage_node(index);
+    const Report& report = view.peer(node).report;
+    NodeCost on_disk;
+    for (const auto& [other, cost] : costs) {
+      if (view.peer(storage_node(other)).report.device == report.device &&
+          same_host(config, node, storage_node(other))) {
+        on_disk.stored += cost.stored;
+        on_disk.taken_over += cost.taken_over;
+      }
+    }
+    const double room = report.full ? 0 : static_cast<double>(report.room_bytes);
+    const double trains = std::max(0.0, room - unsealed * on_disk.taken_over) / on_disk.stored;
+    // Of those with no room to spare, a full one is the first to be left out.
+    if (std::pair(trains, room) < std::pair(least.trains, least.room_bytes)) {
+      least = {trains, node, room, on_disk.stored};
+    }
+  }
+  return least;
+}
+
+}  // namespace
+
+std::map<unsigned, NodeCost> train_costs(const Catalog& catalog, const RunSettings& settings,
+                                         const Run* run, StorageSet nodes) {
+  const Shape& shape = settings.shape;
+  const double file_bytes = kBytesPerFile / settings.trains_per_file;
+  const double piece_bytes = expected_train_bytes(catalog, settings, run) / shape.modules +
+                             kPaddingBytes + kIndexBytesPerFrame * shape.frames + file_bytes;
+  std::map<unsigned, NodeCost> costs;
+  for (const unsigned node : nodes.members()) costs[node].stored = file_bytes;  // The ledger.
+  // Parity goes round the nodes, so the layout repeats after so many trains.
+  const unsigned cycle = settings.storage;
+  const ModuleSet modules = ModuleSet::first(shape.modules);
+  for (TrainId train{}; raw(train) < cycle; ++train) {
+    const auto usual = lay_out(settings, StorageSet::first(settings.storage), train).parts(modules);
+    for (const auto& [part, node] : lay_out(settings, nodes, train).parts(modules)) {
+      costs[node].stored += piece_bytes / cycle;
+      const auto home = usual.find(part);
+      if (home == usual.end() || home->second != node)
+        costs[node].taken_over += piece_bytes / cycle;
+    }
+  }
+  return costs;
 }
 
 std::optional<RoomForecast> forecast_room(const Config& config, const Catalog& catalog,
                                           const HallView& view, const RunSettings& settings,
                                           const Run* run) {
-  const std::optional<std::vector<Disk>> disks = disks_in_use(config, view);
-  if (!disks) return std::nullopt;
-  const double train_bytes =
-      expected_train_bytes(catalog, settings, run) + kPaddingBytes * settings.shape.modules;
+  std::optional<StorageSet> nodes = nodes_in_use(config, view);
   const double unsealed = run == nullptr ? 0 : unsealed_trains(*run);
-
   std::optional<RoomForecast> best;
-  for (auto disk = disks->begin(); disks->end() - disk >= fewest_nodes(settings); ++disk) {
-    const auto nodes = static_cast<unsigned>(disks->end() - disk);
-    const double share = share_of_node(settings, nodes, train_bytes);
-    // Files are sealed on the nodes that are left, which must first take over the others' pieces.
-    const double takeover =
-        unsealed * std::max(0.0, share - share_of_node(settings, settings.storage, train_bytes));
-    const double trains = std::max(0.0, disk->room_bytes / disk->sharers - takeover) / share;
-    if (!best || trains > best->trains) {
-      best = {trains, disk->node, disk->room_bytes, share * disk->sharers};
+  while (nodes && nodes->size() >= fewest_nodes(settings)) {
+    const RoomForecast next =
+        forecast_on(config, view, train_costs(catalog, settings, run, *nodes), unsealed);
+    if (!best || next.trains > best->trains) {
+      best = next;
+    } else if (best->trains > kFarOffTrains) {
+      break;
     }
+    nodes->erase(next.node.index);
   }
   return best;
 }

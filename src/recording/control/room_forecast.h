@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "catalog/catalog.h"
@@ -16,12 +17,17 @@ struct RoomForecast {
   double bytes_per_train = 0;
 };
 
-// A train's compressed size without parity: as measured in `run` if that is given and has saved
-// trains, and otherwise a cautious guess.
-double expected_train_bytes(const Catalog& catalog, const RunSettings& settings, const Run* run);
+// What one train of a run costs a storage node, in bytes.
+struct NodeCost {
+  double stored = 0;  // If the run is laid out on the given nodes.
+  double taken_over =
+      0;  // The part of that which the node would not hold if all nodes were in use.
+};
 
-// The part of `bytes` of compressed frames that falls to one of `nodes`, with its part of parity.
-double share_of_node(const RunSettings& settings, unsigned nodes, double bytes);
+// For each of `nodes`. A train's size is as measured in `run` if that is given and has saved
+// trains, and otherwise a cautious guess.
+std::map<unsigned, NodeCost> train_costs(const Catalog& catalog, const RunSettings& settings,
+                                         const Run* run, StorageSet nodes);
 
 // For `run`, or for a new run with these settings. A run goes on without its fullest nodes if it
 // gets further that way. Nothing if too few storage nodes have told their room.

@@ -82,6 +82,11 @@ std::vector<Sweeper::Orphan> Sweeper::find_orphans(const Run& run) const {
     const bool in_the_dark = beat.trigger_of(train) < now - longest_uptime;
     orphans[train] = in_the_dark ? Reason::hall_down : Reason::not_read_out;
   }
+  // Each builder in turn would wait for room for the whole patience, so the limit is applied here.
+  const bool full = is_storage_full(view_, run.settings);
+  const std::map<TrainId, Reason> overdue(
+      orphans.begin(),
+      full ? orphans.upper_bound(beat.train_at(now - config_.recovery.patience)) : orphans.begin());
   for (const TrainSpan& span : spans) {
     const auto begin = orphans.lower_bound(span.first);
     const auto end = span.last < span.first ? begin : orphans.upper_bound(span.last);
@@ -93,11 +98,13 @@ std::vector<Sweeper::Orphan> Sweeper::find_orphans(const Run& run) const {
       }
     }
   }
+  for (const auto& [train, reason] : overdue) {
+    orphans[train] = reason == Reason::hall_down ? reason : Reason::storage_full;
+  }
 
   // A buffer that overflowed because there was nowhere to send its trains is not overload.
   Reason overflow = Reason::overload;
   if (view_.working_storage().size() < fewest_nodes(run.settings)) overflow = Reason::no_storage;
-  const bool full = is_storage_full(view_, run.settings);
   if (full) overflow = Reason::storage_full;
   if (view_.up(Role::builder).empty()) overflow = Reason::no_builder;
   std::vector<Orphan> found;
