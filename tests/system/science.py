@@ -1,7 +1,9 @@
 """What the tests of processing share: a hall's true frames, and its fetched runs."""
 
+import json
 import subprocess
 
+import h5py
 import numpy as np
 from device_halls import BUILD
 from extra_data import RunDirectory
@@ -30,6 +32,20 @@ def record(hall, trains, *options):
     return started | summary
 
 
+def begin(rig, hall, *words, prefix=()):
+    """A command that runs while the test goes on."""
+    argv = [*prefix, *hall.cli.argv(*words)]
+    process = rig.stack.enter_context(subprocess.Popen(argv, stdout=subprocess.PIPE))
+    rig.stack.callback(process.kill)
+    return process
+
+
+def answer_of(process):
+    out, _ = process.communicate(timeout=120)
+    assert process.returncode == 0
+    return json.loads(out)
+
+
 def true_frames(hall, run):
     """uint16 (trains, modules, frames, rows, cols), as the source made them."""
     shape, count = hall.spec.shape, run["last_train"] - run["first_train"] + 1
@@ -47,6 +63,12 @@ def fetch(hall, run, folder):
     hall.cli("fetch", run["run"], folder).ok()
     RunValidator(str(folder)).validate()
     return RunDirectory(folder)
+
+
+def constants_in(folder, name):
+    """The `gain`, `noise` or `mask` of a fetched run."""
+    with h5py.File(folder / "calibration/pixels.h5") as file:
+        return file[name][:]
 
 
 def result(data, key):

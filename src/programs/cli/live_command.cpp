@@ -1,13 +1,12 @@
 #include <fmt/format.h>
 
 #include <cstdio>
-#include <fstream>
 
 #include "cli/client_command.h"
+#include "cli/replace_file.h"
 #include "client/run_facts.h"
 #include "client/status.h"
 #include "client/tuning_json.h"
-#include "files/part_file.h"
 #include "live/live_feed.h"
 #include "net/socket_host.h"
 
@@ -65,14 +64,9 @@ void save_image(const std::filesystem::path& path, const LiveFrames& frames, con
   const std::string header =
       fmt::format("{{'descr': '<f4', 'fortran_order': False, 'shape': ({}, {}, {})}}",
                   shape.modules, shape.rows, shape.cols);
-  // A failure must leave an earlier image alone. A pipe or a device cannot be replaced.
-  std::optional<PartFile> part;
-  if (!exists(path) || is_regular_file(path)) part.emplace(weakly_canonical(absolute(path)));
-  std::ofstream file(part ? part->disk().path() : path, std::ios::binary);
-  file << kPrefix << fmt::format("{:<117}\n", header);
-  file.write(reinterpret_cast<const char*>(pixels.data()), std::ssize(pixels) * 4);
-  if (!file.flush()) throw std::runtime_error(fmt::format("cannot write {}", path.string()));
-  if (part) part->finish();
+  std::string contents = fmt::format("{}{:<117}\n", kPrefix, header);
+  contents.append(reinterpret_cast<const char*>(pixels.data()), pixels.size_bytes());
+  replace_file(path, contents);
 }
 
 Exit live(const Invocation& in, const Options& options) {

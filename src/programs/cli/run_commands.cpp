@@ -40,7 +40,9 @@ Exit wait(const Invocation& invocation, RunId run) {
 }
 
 Exit start(const Invocation& invocation, const StartOptions& options) {
-  const Run run = Client(invocation.config()).start_run(options.request);
+  ProgressBar bar;
+  const Run run = Client(invocation.config(), bar.watcher()).start_run(options.request);
+  bar.clear();
   if (invocation.json) {
     print_json_line(run_json(run));
   } else {

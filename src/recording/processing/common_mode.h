@@ -1,21 +1,11 @@
 #pragma once
 
-#include <cstddef>
-#include <cstdint>
-
-#include "base/simd.h"
+#include "processing/chip_sums.h"
 
 namespace trainline {
 
-inline constexpr std::size_t kChipSide = 64;
-
-// At most kChipSide rows and columns of a frame, in ADU above the offsets, or kMaskedPixel.
-struct Chip {
-  const std::int16_t* first = nullptr;
-  std::size_t rows = 0;
-  std::size_t cols = 0;
-  std::size_t stride = 0;
-};
+// No common mode that is found is further from zero than this many photons.
+inline constexpr int kMostCommonMode = 15;
 
 // A chip's common mode: the shift, in ADU, that the electronics have added to all of its pixels.
 //

@@ -9,6 +9,7 @@
 #include "processing/common_mode.h"
 #include "processing/constants.h"
 #include "processing/glance.h"
+#include "processing/narrow_values.h"
 
 // The loops are plain C++ that the compiler vectorises, once for each path. Their sums are of
 // integers, and no multiply is fused with an add, so the vector width changes no result.
@@ -58,23 +59,17 @@ TRAINLINE_INLINE void apply_constants(const std::byte* __restrict raw,
   }
 }
 
-// Leaves in `stripe`, for each pixel of this row of chips, the common mode of its chip.
-TRAINLINE_INLINE void find_common_modes(SimdPath path, const Corrector::Plan& plan,
-                                        const Stretch& in, std::int16_t* stripe) {
-  apply_constants(in.raw, in.offsets, in.gains, in.count, stripe);
-  const std::size_t cols = plan.shape.cols;
-  const std::size_t rows = in.count / cols;
-  for (std::size_t left = 0; left < cols; left += kChipSide) {
-    const Chip chip{stripe + left, rows, std::min(kChipSide, cols - left), cols};
-    const auto level =
-        static_cast<std::int16_t>(common_mode_of(path, chip, plan.conversion.adu_per_photon));
-    const auto fill = [&](std::size_t width) __attribute__((always_inline)) {
-      for (std::size_t row = 0; row < rows; ++row) {
-        std::fill_n(stripe + row * cols + left, width, level);
-      }
-    };
-    chip.cols == kChipSide ? fill(kChipSide) : fill(chip.cols);
-  }
+// Calls `change` on each value of a chip.
+template <class Change>
+TRAINLINE_INLINE void for_chip(std::int16_t* first, const Chip& chip, Change change) {
+  const auto do_rows = [&](std::size_t cols) __attribute__((always_inline)) {
+    for (std::size_t row = 0; row < chip.rows; ++row) {
+#pragma GCC unroll 1
+      for (std::size_t col = 0; col < cols; ++col) change(first[row * chip.stride + col]);
+    }
+  };
+  // A width that is known needs no code for the rest of a vector.
+  chip.cols == kChipSide ? do_rows(kChipSide) : do_rows(chip.cols);
 }
 
 // The whole correction, in 32 bits. Gains are at most 50, so no step can overflow.
@@ -143,37 +138,112 @@ struct Task {
   [[nodiscard]] std::span<const std::byte> raw() const { return {frame.raw, 2 * frame.count}; }
 };
 
-TRAINLINE_INLINE FrameSums correct_frame(const Task& task) {
-  const Corrector::Plan& plan = task.plan;
-  const std::size_t cols = plan.shape.cols;
-  const std::int32_t ceiling =
-      ceiling_for(plan.conversion.ceiling_adu, highest_in(task.path, task.raw()));
-  if (!plan.common_mode) std::fill_n(task.stripe, kChipSide * cols, 0);
-  FrameSums sums;
-  for (std::size_t top = 0; top < plan.shape.rows; top += kChipSide) {
-    const std::size_t rows = std::min(kChipSide, plan.shape.rows - top);
-    const std::size_t at = top * cols;
-    const Stretch in = task.frame.part(at, rows * cols);
-    if (plan.common_mode) find_common_modes(task.path, plan, in, task.stripe);
-    const FrameSums part = correct_into_outputs(
-        plan, ceiling,
-        {in, task.stripe, task.corrected == nullptr ? nullptr : task.corrected + at,
-         task.photons == nullptr ? nullptr : task.photons + at});
-    sums.lit += part.lit;
-    sums.adu += part.adu;
-    sums.clipped += part.clipped;
-    for (std::size_t index = 0; index < plan.regions.size(); ++index) {
-      const Region& region = plan.regions[index];
-      const std::size_t end = std::min<std::size_t>(top + rows, region.row + region.rows);
-      for (std::size_t row = std::max<std::size_t>(top, region.row); row < end; ++row) {
-        const std::size_t first = (row - top) * cols + region.col;
-        const Pixels line{in.part(first, region.cols), task.stripe + first};
-        sums.regions[index] += correct_pixels<false, false>(plan, ceiling, line).adu;
+// Corrects a frame one row of chips at a time. Such a row is called a stripe.
+class FrameCorrection {
+ public:
+  explicit FrameCorrection(const Task& task) : task_(task), plan_(task.plan) {}
+
+  TRAINLINE_INLINE FrameSums run() {
+    const std::size_t cols = plan_.shape.cols;
+    for (top_ = 0; top_ < plan_.shape.rows; top_ += kChipSide) {
+      rows_ = std::min(kChipSide, plan_.shape.rows - top_);
+      const std::size_t at = top_ * cols;
+      pixels_ = {task_.frame.part(at, rows_ * cols), task_.stripe,
+                 task_.corrected == nullptr ? nullptr : task_.corrected + at,
+                 task_.photons == nullptr ? nullptr : task_.photons + at};
+      scale_stripe() ? finish_in_16_bits() : finish_in_32_bits();
+    }
+    return sums_;
+  }
+
+ private:
+  // Fills the stripe with ADU. True if no pixel is clipped, and each will fit 16 bits to the end.
+  TRAINLINE_INLINE bool scale_stripe() {
+    const Stretch& in = pixels_.in;
+    if (!has_narrow_loops(task_.path, in.count)) {
+      if (plan_.common_mode) apply_constants(in.raw, in.offsets, in.gains, in.count, task_.stripe);
+      return false;
+    }
+    const Extent extent = scale_to_narrow(task_.path, in, task_.stripe);
+    const double most_common_mode = kMostCommonMode * plan_.conversion.adu_per_photon;
+    return extent.largest_adu + (plan_.common_mode ? most_common_mode : 0) < kLargest &&
+           (extent.highest_raw < ceiling_for(plan_.conversion.ceiling_adu, 0) ||
+            extent.highest_raw < ceiling());
+  }
+
+  // Calls `change` on each value of the stripe, with the common mode of its chip.
+  template <class Change>
+  TRAINLINE_INLINE void with_common_mode(Change change) {
+    const std::size_t cols = plan_.shape.cols;
+    for (std::size_t left = 0; left < cols; left += kChipSide) {
+      const Chip chip{task_.stripe + left, rows_, std::min(kChipSide, cols - left), cols};
+      const auto level = static_cast<std::int16_t>(
+          plan_.common_mode ? common_mode_of(task_.path, chip, plan_.conversion.adu_per_photon)
+                            : 0);
+      for_chip(task_.stripe + left, chip, [=](std::int16_t& value) { change(value, level); });
+    }
+  }
+
+  TRAINLINE_INLINE void finish_in_16_bits() {
+    if (plan_.common_mode) {
+      with_common_mode([](std::int16_t& value, std::int16_t level) {
+        value = value == kMaskedPixel ? value : static_cast<std::int16_t>(value - level);
+      });
+    }
+    const std::span<const std::int16_t> adu(task_.stripe, pixels_.in.count);
+    const auto above = static_cast<std::int16_t>(std::min(plan_.lit_above, kLargest));
+    const Light light =
+        count_narrow(task_.path, adu, above, plan_.photons_per_adu, pixels_.photons);
+    sums_.lit += light.lit;
+    sums_.adu += light.adu;
+    if (pixels_.corrected != nullptr) std::ranges::copy(adu, pixels_.corrected);
+    add_regions([&](std::size_t first, std::size_t count) __attribute__((always_inline)) {
+      std::uint32_t sum = 0;
+      for (const std::int16_t value : adu.subspan(first, count)) sum += value > above ? value : 0;
+      return sum;
+    });
+  }
+
+  TRAINLINE_INLINE void finish_in_32_bits() {
+    with_common_mode([](std::int16_t& value, std::int16_t level) { value = level; });
+    const FrameSums part = correct_into_outputs(plan_, ceiling(), pixels_);
+    sums_.lit += part.lit;
+    sums_.adu += part.adu;
+    sums_.clipped += part.clipped;
+    add_regions([&](std::size_t first, std::size_t count) __attribute__((always_inline)) {
+      const Pixels line{pixels_.in.part(first, count), task_.stripe + first};
+      return correct_pixels<false, false>(plan_, ceiling(), line).adu;
+    });
+  }
+
+  // `lit_adu` sums the lit pixels in a part of one of the stripe's rows.
+  template <class LitAdu>
+  TRAINLINE_INLINE void add_regions(LitAdu lit_adu) {
+    for (std::size_t index = 0; index < plan_.regions.size(); ++index) {
+      const Region& region = plan_.regions[index];
+      const std::size_t end = std::min<std::size_t>(top_ + rows_, region.row + region.rows);
+      for (std::size_t row = std::max<std::size_t>(top_, region.row); row < end; ++row) {
+        sums_.regions[index] += lit_adu((row - top_) * plan_.shape.cols + region.col, region.cols);
       }
     }
   }
-  return sums;
-}
+
+  // It takes a pass over the frame, which few frames need.
+  std::uint16_t ceiling() {
+    if (ceiling_ == 0) {
+      ceiling_ = ceiling_for(plan_.conversion.ceiling_adu, highest_in(task_.path, task_.raw()));
+    }
+    return ceiling_;
+  }
+
+  const Task& task_;
+  const Corrector::Plan& plan_;
+  std::size_t top_ = 0;  // Of the present stripe, as are the next two.
+  std::size_t rows_ = 0;
+  Pixels pixels_;
+  std::uint16_t ceiling_ = 0;
+  FrameSums sums_;
+};
 
 // Nothing if the frame has values that need more than 16 bits.
 std::optional<FrameSums> glance_at_frame(const Task& task) {
@@ -197,9 +267,13 @@ std::optional<FrameSums> glance_at_frame(const Task& task) {
   return sums;
 }
 
-FrameSums correct_portably(const Task& task) { return correct_frame(task); }
-[[TRAINLINE_AVX2]] FrameSums correct_with_avx2(const Task& task) { return correct_frame(task); }
-[[TRAINLINE_AVX512]] FrameSums correct_with_avx512(const Task& task) { return correct_frame(task); }
+FrameSums correct_portably(const Task& task) { return FrameCorrection(task).run(); }
+[[TRAINLINE_AVX2]] FrameSums correct_with_avx2(const Task& task) {
+  return FrameCorrection(task).run();
+}
+[[TRAINLINE_AVX512]] FrameSums correct_with_avx512(const Task& task) {
+  return FrameCorrection(task).run();
+}
 
 }  // namespace
 

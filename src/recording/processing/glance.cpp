@@ -3,11 +3,11 @@
 #include <immintrin.h>
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 #include <cstring>
 
 #include "base/check.h"
+#include "processing/lanes.h"
 
 // A pixel under its offset is never lit, nor is a bad one, whose gain is 0. So the vector loops can
 // subtract with saturation, and need no mask. They leave what does not fill a vector.
@@ -30,24 +30,6 @@ void glance_portably(const Stretch& in, std::int16_t above, Light& light) {
     light.lit += adu > above ? 1 : 0;
     light.adu += adu > above ? adu : 0;
   }
-}
-
-template <class Vector>
-[[gnu::always_inline]] inline std::uint64_t add_lanes(const Vector& vector) {
-  std::array<std::uint32_t, sizeof(Vector) / 4> lanes{};
-  std::memcpy(lanes.data(), &vector, sizeof vector);
-  std::uint32_t sum = 0;
-  for (const std::uint32_t lane : lanes) sum += lane;
-  return sum;
-}
-
-template <class Vector>
-[[gnu::always_inline]] inline std::uint16_t highest_lane(const Vector& vector) {
-  std::array<std::uint16_t, sizeof(Vector) / 2> lanes{};
-  std::memcpy(lanes.data(), &vector, sizeof vector);
-  std::uint16_t highest = 0;
-  for (const std::uint16_t lane : lanes) highest = std::max(highest, lane);
-  return highest;
 }
 
 [[TRAINLINE_AVX2]] __m256i scale(__m128i excess, const float* gains) {

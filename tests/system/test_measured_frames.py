@@ -1,0 +1,52 @@
+"""The main job on measured frames, which are other people's and lie beside the repository."""
+
+from pathlib import Path
+
+import expect
+import h5py
+import numpy as np
+import pytest
+import science
+from exposures import Exposures
+
+from trainline_check.rig import faults
+
+REAL = Path(__file__).resolve().parents[3] / "shared" / "real"
+
+pytestmark = pytest.mark.skipif(not REAL.is_dir(), reason="needs ../shared/real")
+
+
+def test_jungfrau_frames_read_back_through_a_builders_and_a_storage_nodes_death(rig, tmp_path):
+    with h5py.File(REAL / "jungfrau.h5") as file:
+        raw = file["raw"][:]
+    for module in range(2):
+        with h5py.File(tmp_path / f"module{module}.h5", "w") as file:
+            file["data"] = np.roll(raw, module, axis=0)
+    sizes = {"modules": 2, "frames": 1, "rows": 512, "cols": 1024}
+    hall = rig.start(rig.spec(replay_file=f"{tmp_path}/module{{module}}.h5", **sizes), dark=False)
+    plain = hall.record(seconds=1)
+    expect.flawless(hall, plain)
+    hall.take_dark()
+
+    run = hall.record(seconds=6)
+    run.await_trigger(run.first + 10)
+    faults.kill(hall, faults.working_builder(hall))
+    run.await_trigger(run.first + 35, plus_s=0.01)
+    faults.kill(hall, "storage-1")
+    for recording in (run, plain):
+        expect.reads_back(hall, recording)
+        expect.complete(recording)
+    assert run.history.started["processing"] == "offset"
+
+
+def test_a_powder_pattern_keeps_its_photons(rig, tmp_path, record_property):
+    with h5py.File(REAL / "AgBehenate_228.hdf5") as file:
+        photons = file["entry/data/data"][:].clip(0, 880)  # With the pedestal, these fit 16 bits.
+    hall = Exposures(rig, 1, 4, *photons.shape, common_mode=6).calibrate_and_play(photons)
+    run = science.record(hall, 1, "--processing", "photons")
+    counts = science.stored(science.fetch(hall, run, tmp_path / "run"), 0, "data")[0]
+
+    record_property("kept", float(counts.mean() / photons.mean()))
+    assert run["clipped"] == 0
+    assert counts.sum(axis=(1, 2)) == pytest.approx(photons.sum(), rel=0.01)
+    assert np.abs(counts - photons).max() <= 1
