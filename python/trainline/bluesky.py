@@ -7,6 +7,7 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from typing import Any, Self
 
+from . import _core
 from .device import Device
 from .errors import Failed, Interrupted
 from .hall import Hall
@@ -162,11 +163,13 @@ class Detector:
         self._ended: Exception | None = None
         self._step: dict[str, int] = {}
         self._step_time = 0.0
+        self._clock_ahead = 0.0  # The hall's, of this machine's.
         self._newest = range(0)  # The trains of the last trigger.
 
     def stage(self) -> list[Self]:
         self.run = self._hall.start_run(**self._run_options)
         self._staged = True
+        self._clock_ahead = _core.clock_ahead(self._hall._config)
         self._verdicts, self._ended = {}, None
         self._follower = threading.Thread(target=self._follow, args=(self.run,), daemon=True)
         self._follower.start()
@@ -198,7 +201,8 @@ class Detector:
     def trigger(self) -> Status:
         if not (self._staged and self.run):
             raise RuntimeError(f"{self.name} is not staged")
-        first, number = max(self._hall.train_id() + 1, self.run.first_train), self.run.number
+        triggered = self._hall.train_id(time.time() + self._clock_ahead)
+        first, number = max(triggered + 1, self.run.first_train), self.run.number
         with self._changed:
             self._newest = trains = range(first, first + self._trains)
             self._changed.notify_all()

@@ -284,6 +284,8 @@ def test_a_client_of_another_protocol_version_is_named(rig):
         ('class = "motor"\nrecord = ["position"]', "record names position"),
         ('class = "x"\nplugin = "absent.so"', "absent.so"),
         ('name = "A/*"', "no *"),
+        ('server = "device-server-3"', "the last is device-server-2"),
+        ('server = "device-server-1"\nclass = "motr"', "no class"),
         ('name = "A"\n[[devices]]\nname = "A"', "two are named"),
         ('name = "A//B"\nrecord = true', "cannot be recorded"),
         ('name = "A/./B"\nrecord = true', "cannot be recorded"),

@@ -18,6 +18,7 @@ from extra_data.components import AGIPD1M
 from extra_data.validation import RunValidator
 
 from trainline_check.rig import faults
+from trainline_check.rig.preloads import WrongClock
 
 LEDGER = "HLS_DAQ/LEDGER/0:output"
 
@@ -219,6 +220,27 @@ def test_a_scan_that_is_held_up_during_a_move_resumes_and_finishes(rig, way):
     assert steps == [10, 11, 12]
 
 
+SCAN = """
+import sys, trainline
+from bluesky import RunEngine
+from bluesky.plans import scan
+from trainline.bluesky import Detector, Motor
+hall = trainline.connect(sys.argv[1])
+show = lambda _, doc: print(doc["data"]["detector_first_train"])
+RunEngine()(scan([Detector(hall)], Motor(hall[sys.argv[2]]), 5, 15, 3), {"event": show})
+"""
+
+
+def test_a_scan_from_a_machine_whose_clock_is_behind_takes_no_train_of_a_move(rig, tmp_path):
+    hall, devices = device_halls.start(rig)
+    environment = os.environ | {"PYTHONPATH": str(device_halls.BUILD / "python")}
+    argv = [*WrongClock(tmp_path, -3).wrapper, sys.executable, "-c", SCAN, hall.cli.config, MOTOR]
+    trains = subprocess.check_output(argv, env=environment, text=True, timeout=120).split()
+    data = open_run(devices.runs()[-1], tmp_path / "fetched")
+    positions = dict(zip(data.train_ids, data[MOTOR, "actualPosition"].ndarray(), strict=True))
+    assert [positions[int(train)] for train in trains] == [5, 10, 15]
+
+
 def test_a_notebook_can_complete_names_and_show_devices(rig):
     _, devices = device_halls.start(rig)
     assert MOTOR in devices._ipython_key_completions_() and MOTOR in devices
@@ -270,11 +292,9 @@ def test_no_run_starts_that_would_lack_a_newly_recorded_device(rig, tmp_path):
     hall = rig.start(dark=False)
     table = f'\n[[devices]]\nname = "{MOTOR}"\nclass = "motor"\nrecord = true\n'
     hall.cli.config.write_text(hall.cli.config.read_text() + table)
-    hall.cli("up", "--detach").ok()
     refusal = hall.cli("run", "start", "--trains", 5)
-    assert refusal.code == 3 and "restart the control nodes" in refusal.err
+    assert refusal.code == 3 and "trainline reload" in refusal.err
 
-    hall.cli("down").ok()
     hall.cli("up", "--detach").ok()
     run = hall.record(seconds=1)
     run.wait()

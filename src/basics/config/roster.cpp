@@ -7,6 +7,22 @@
 #include "config/load.h"
 
 namespace trainline {
+namespace {
+
+std::string fingerprint_of(unsigned device_servers, const std::vector<DeviceGroup>& devices) {
+  if (devices.empty()) return "none";
+  std::string tables;
+  for (const auto& [name, device_class, count, options] : devices) {
+    tables += fmt::format("{}\n{}\n{}\n{}\n", name, device_class, count, options);
+  }
+  return fmt::format("{}/{:08x}", device_servers, crc32c(std::as_bytes(std::span(tables))));
+}
+
+}  // namespace
+
+std::string devices_fingerprint(const Config& config) {
+  return fingerprint_of(config.hall.device_servers, config.devices);
+}
 
 std::string Roster::fingerprint() const {
   std::string places;
@@ -16,11 +32,13 @@ std::string Roster::fingerprint() const {
 }
 
 Roster roster_of(const Config& config) {
-  return {config.hall.builders, config.hall.storage, config.hall.control, config.hosts};
+  return {config.hall.builders, config.hall.storage,        config.hall.control,
+          config.hosts,         config.hall.device_servers, config.devices};
 }
 
-void reload_roster(const Config& config, NodeId self) {
-  const Config next = load_config(config.file);
+void reload_roster(const Config& config, NodeId self,
+                   const std::function<void(const Config&)>& check_devices) {
+  Config next = load_config(config.file);
   const auto refuse_if = [&](bool wrong, std::string_view cause) {
     if (wrong) throw ConfigError(fmt::format("{}: {}", config.file.string(), cause));
   };
@@ -32,9 +50,19 @@ void reload_roster(const Config& config, NodeId self) {
   refuse_if(spans_hosts(next) != spans_hosts(config),
             "a hall moves between one machine and several only while it is down");
 
+  const Roster before = newest_roster(config);
+  // Another number of servers would move devices from under those that are running.
+  if (!before.devices.empty() && next.hall.device_servers != before.device_servers) {
+    next.hall.device_servers = before.device_servers;
+    next.devices = before.devices;
+  }
+  const bool same_devices =
+      devices_fingerprint(next) == fingerprint_of(before.device_servers, before.devices);
+  if (same_devices && roster_of(next).fingerprint() == before.fingerprint()) return;
+  if (!same_devices) check_devices(next);
+
   RosterBoard& board = *config.roster_board;
   const std::scoped_lock lock(board.mutex);
-  if (roster_of(next) == board.newest) return;
   board.newest = roster_of(next);
   ++board.revision;
 }
@@ -52,6 +80,8 @@ bool adopt_roster(Config& config) {
   config.hall.storage = roster.storage;
   config.hall.control = roster.control;
   config.hosts = std::move(roster.hosts);
+  config.hall.device_servers = roster.device_servers;
+  config.devices = std::move(roster.devices);
   return true;
 }
 

@@ -114,6 +114,27 @@ void set_draining(const Config& config, NodeId node, bool draining) {
                     fmt::format("{} is {}", node_name(node), state_name(status.state)));
 }
 
+bool has_other_devices(const Config& config, const NodeStatus& status) {
+  const std::string tables = devices_fingerprint(config);
+  return status.fields.value("device_tables", tables) != tables;
+}
+
+// A device server must claim its new devices, and start their drivers.
+void await_devices(const Config& config, std::vector<NodeStatus>& statuses) {
+  const Instant deadline = std::chrono::steady_clock::now() + kPatience;
+  for (NodeStatus& status : statuses) {
+    const auto is_adding = [&] {
+      const bool starting = status.node.role == Role::device_server && !status.says("ready");
+      return status.answered() && !status.fields.contains("reload_refusal") &&
+             (has_other_devices(config, status) || starting);
+    };
+    while (is_adding() && std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(20ms);
+      status = order(config, status.node, std::nullopt);
+    }
+  }
+}
+
 }  // namespace
 
 ReloadReport reload_hall(const Config& config) {
@@ -122,8 +143,9 @@ ReloadReport reload_hall(const Config& config) {
   refuse_to_drop_working_nodes(config);
   const std::string roster = roster_of(config).fingerprint();
   ReloadReport report;
-  for (const NodeStatus& status :
-       query_status(config, {.patience = kPatience, .order = ReloadRequest{}})) {
+  auto statuses = query_status(config, {.patience = kPatience, .order = ReloadRequest{}});
+  await_devices(config, statuses);
+  for (const NodeStatus& status : statuses) {
     const auto fail = [&](std::string_view cause) {
       report.failures.push_back(fmt::format("{}: {}", node_name(status.node), cause));
     };
@@ -137,6 +159,12 @@ ReloadReport reload_hall(const Config& config) {
       fail(status.fields["reload_refusal"].get<std::string>());
     } else if (status.fields.value("roster", "") != roster) {
       fail("its file has other nodes or hosts; copy this one to its machine");
+    } else if (has_other_devices(config, status)) {
+      fail(
+          "it has other [[devices]] or device_servers; copy this file to its machine, and restart "
+          "it if device_servers has changed");
+    } else if (status.fields.contains("device_shortfall")) {
+      fail(status.fields["device_shortfall"].get<std::string>());
     } else {
       report.reloaded.push_back(status.node);
     }
@@ -147,7 +175,7 @@ ReloadReport reload_hall(const Config& config) {
 bool needs_reload(const Config& config) {
   const std::string roster = roster_of(config).fingerprint();
   return std::ranges::any_of(ask_role(config, Role::control, 300ms), [&](const NodeStatus& status) {
-    return status.fields.value("roster", roster) != roster;
+    return status.fields.value("roster", roster) != roster || has_other_devices(config, status);
   });
 }
 

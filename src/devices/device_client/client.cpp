@@ -71,6 +71,9 @@ Outcome not_seen_on_disk() {
 Client::Client(const Config& config)
     : config_(config), directory_(config), user_(user_at_host()), session_(open_session(config)) {}
 
+Client::Client(const Config& config, const Client& older)
+    : config_(config), directory_(config), user_(older.user_), session_(older.session_) {}
+
 const std::string& Client::class_of(const Directory::Entry& device) const {
   return config_.devices.at(device.group).device_class;
 }

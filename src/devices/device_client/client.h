@@ -56,6 +56,8 @@ class Client {
   using Callback = std::function<void(const Outcome&, Body)>;
 
   explicit Client(const Config& config);
+  // Knows the devices of a newer configuration of the same hall, and shares `older`'s connection.
+  Client(const Config& config, const Client& older);
 
   [[nodiscard]] const Directory& directory() const { return directory_; }
   [[nodiscard]] const std::string& class_of(const Directory::Entry& device) const;

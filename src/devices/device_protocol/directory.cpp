@@ -7,6 +7,8 @@
 #include <charconv>
 #include <unordered_set>
 
+#include "base/crc.h"
+
 namespace trainline::devices {
 namespace {
 
@@ -53,9 +55,13 @@ Directory::Directory(const Config& config) : Directory(allot(config), config.hal
 
 Directory::Entry Directory::entry(std::size_t group, std::uint32_t index) const {
   const Allotment& allotment = allotments_[group];
+  const bool spread = allotment.server == kAnyServer;
+  const std::uint32_t first =
+      spread ? crc32c(std::as_bytes(std::span(allotment.name))) % device_servers_ : 0;
   return {boost::replace_all_copy(allotment.name, kNumber, std::to_string(index)), group, index,
-          allotment.server.empty() ? node_name({Role::device_server, index % device_servers_})
-                                   : allotment.server};
+          spread || allotment.server.empty()
+              ? node_name({Role::device_server, (first + index) % device_servers_})
+              : allotment.server};
 }
 
 std::optional<Directory::Entry> Directory::locate(std::string_view device) const {

@@ -23,8 +23,12 @@ inline bool has_wildcard(std::string_view pattern) {
 struct Allotment {
   std::string name;  // May contain "{n}".
   std::uint32_t count = 0;
-  std::string server;  // Empty: spread over the device servers.
+  // Empty: device n is on device server n, modulo their number. kAnyServer: likewise, but counted
+  // from a server that follows from the name, so that tables of one device spread out too.
+  std::string server;
 };
+
+inline constexpr std::string_view kAnyServer = "*";
 
 // Which server drives which device. Servers and clients work it out alike, from the configuration.
 class Directory {

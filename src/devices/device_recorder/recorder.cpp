@@ -19,6 +19,15 @@ constexpr std::size_t kMostChangedBytes = 3 << 20;
 // Only devices in programs of their own, whose classes that check cannot see, can pass this.
 constexpr std::size_t kMostFirstBytes = 10 << 20;
 
+// Empty for all.
+std::vector<std::string> recorded_properties(const DeviceGroup& table) {
+  const nlohmann::json record = nlohmann::json::parse(table.options_json).at("record");
+  if (!record.is_array()) return {};
+  std::vector<std::string> properties = record;
+  properties.emplace_back("state");
+  return properties;
+}
+
 std::size_t changed_bytes(const Readings& readings) {
   std::size_t bytes = 0;
   for (const Series& series : readings.series) {
@@ -46,32 +55,49 @@ void limit_first_values(Readings& readings) {
 
 }  // namespace
 
-std::unique_ptr<Recorder> Recorder::open(const Config& config) {
-  if (std::ranges::none_of(config.devices, is_recorded)) return nullptr;
-  return std::make_unique<Recorder>(config);
+void Recorder::reload(const Config& config) {
+  if (std::ranges::none_of(config.devices, is_recorded)) return tables_.clear();
+  client_ = client_ ? std::make_unique<Client>(config, *client_) : std::make_unique<Client>(config);
+  beat_ = config.detector.beat;
+
+  std::vector<bool> recorded;
+  std::ranges::transform(config.devices, std::back_inserter(recorded), is_recorded);
+  std::map<std::string, Directory::Entry> unwatched;
+  client_->directory().for_each([&](const Directory::Entry& entry) {
+    if (recorded[entry.group]) unwatched.emplace(entry.name, entry);
+  });
+  std::erase_if(tables_, [&](const Table& table) {
+    for (std::size_t at = 0; at < table.devices.size(); ++at) {
+      const auto found = unwatched.find(table.devices[at]);
+      if (found == unwatched.end() || found->second.server != table.servers[at] ||
+          recorded_properties(config.devices[found->second.group]) != table.properties) {
+        return true;
+      }
+    }
+    for (const std::string& device : table.devices) unwatched.erase(device);
+    return false;
+  });
+
+  std::map<std::size_t, std::vector<Directory::Entry>> by_group;
+  for (const auto& [name, entry] : unwatched) by_group[entry.group].push_back(entry);
+  for (const auto& [group, entries] : by_group) {
+    add_table(entries, recorded_properties(config.devices[group]));
+  }
 }
 
-Recorder::Recorder(const Config& config) : client_(config) {
-  const std::vector<DeviceGroup>& groups = config.devices;
-  std::vector<bool> recorded;
-  std::ranges::transform(groups, std::back_inserter(recorded), is_recorded);
-  std::map<std::size_t, std::vector<std::string>> by_group;
-  client_.directory().for_each([&](const Directory::Entry& entry) {
-    if (recorded[entry.group]) by_group[entry.group].push_back(entry.name);
-  });
-  for (auto& [group, devices] : by_group) {
-    const nlohmann::json record = nlohmann::json::parse(groups[group].options_json).at("record");
-    std::vector<std::string> properties;
-    if (record.is_array()) {
-      properties = record;
-      properties.emplace_back("state");
-    }
-    Subscription subscription = client_.watch(devices, {properties, true});
-    Timeline timeline(config.detector.beat);
-    for (const auto& device : devices) timeline.add_device(device, client_.locate(device).server);
-    tables_.push_back(
-        {std::move(devices), std::move(properties), std::move(subscription), std::move(timeline)});
+void Recorder::add_table(const std::vector<Directory::Entry>& entries,
+                         std::vector<std::string> properties) {
+  std::vector<std::string> devices;
+  std::vector<std::string> servers;
+  Timeline timeline(beat_);
+  for (const Directory::Entry& entry : entries) {
+    devices.push_back(entry.name);
+    servers.push_back(entry.server);
+    timeline.add_device(entry.name, entry.server);
   }
+  Subscription subscription = client_->watch(devices, {properties, true});
+  tables_.push_back({std::move(devices), std::move(servers), std::move(properties),
+                     std::move(subscription), std::move(timeline)});
 }
 
 // Asks its devices in turn, until one answers.
@@ -79,8 +105,8 @@ void Recorder::describe(Table& table) {
   if (!table.schema.valid()) {
     const auto answer = std::make_shared<std::promise<Body>>();
     table.schema = answer->get_future();
-    client_.submit(Describe{table.devices[table.asked++ % table.devices.size()]}, 1s,
-                   [answer](const Outcome&, Body body) { answer->set_value(std::move(body)); });
+    client_->submit(Describe{table.devices[table.asked++ % table.devices.size()]}, 1s,
+                    [answer](const Outcome&, Body body) { answer->set_value(std::move(body)); });
   }
   if (table.schema.wait_for(0s) != std::future_status::ready) return;
   const Body body = table.schema.get();

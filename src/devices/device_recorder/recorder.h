@@ -1,6 +1,7 @@
 #pragma once
 
 #include <future>
+#include <list>
 #include <memory>
 
 #include "control/reading_source.h"
@@ -12,10 +13,12 @@ namespace trainline::devices {
 // Watches the devices whose tables have the key `record`.
 class Recorder final : public ReadingSource {
  public:
-  // Null if the configuration records no device.
-  static std::unique_ptr<Recorder> open(const Config& config);
-  explicit Recorder(const Config& config);
+  explicit Recorder(const Config& config) { reload(config); }
 
+  // Records what this configuration lists. Tables that it leaves unchanged keep their past.
+  void reload(const Config& config);
+
+  [[nodiscard]] bool has_devices() const override { return !tables_.empty(); }
   WallTime advance(WallTime now) override;
   [[nodiscard]] Readings sample(const Beat& beat, TrainId first, TrainId last) const override;
   [[nodiscard]] std::vector<std::string> silent() const override;
@@ -23,6 +26,7 @@ class Recorder final : public ReadingSource {
  private:
   struct Table {
     std::vector<std::string> devices;
+    std::vector<std::string> servers;     // Of each device.
     std::vector<std::string> properties;  // Empty: all.
     Subscription subscription;
     Timeline timeline;  // Of its own, as a horizon speaks only for one subscription.
@@ -31,11 +35,13 @@ class Recorder final : public ReadingSource {
     std::size_t asked = 0;
   };
 
+  void add_table(const std::vector<Directory::Entry>& entries, std::vector<std::string> properties);
   void describe(Table& table);
   [[nodiscard]] Readings sample_all(const Beat& beat, TrainId first, TrainId last) const;
 
-  Client client_;
-  std::vector<Table> tables_;
+  std::unique_ptr<Client> client_;  // Null until a device is recorded.
+  std::list<Table> tables_;
+  Beat beat_{};
   WallTime now_{};
 };
 

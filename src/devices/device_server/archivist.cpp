@@ -26,6 +26,11 @@ Archivist::~Archivist() {
   thread_.join();
 }
 
+void Archivist::add_slots(const std::vector<HistoryStore::Name>& slots) {
+  const std::lock_guard lock(mutex_);
+  new_slots_.insert(new_slots_.end(), slots.begin(), slots.end());
+}
+
 void Archivist::record(std::vector<Change> changes) {
   const std::lock_guard lock(mutex_);
   if (unwritten_bytes_ > kMaxUnwrittenBytes) {
@@ -53,6 +58,7 @@ void Archivist::run() {
   for (bool last = false; !last;) {
     wake_.wait_for(lock, kWriteEvery, [this] { return stopping_ || !queries_.empty(); });
     last = stopping_;
+    history_.add_slots(std::exchange(new_slots_, {}));
     auto batches = std::exchange(unwritten_, {});
     unwritten_bytes_ = 0;
     const auto queries = queries_;

@@ -20,6 +20,7 @@ class Archivist {
   Archivist(HistoryStore history, SettingsStore& settings, Reply reply);
   ~Archivist();  // Writes what is left.
 
+  void add_slots(const std::vector<HistoryStore::Name>& slots);
   // If the disk falls far behind, changes are dropped, and problem() says so.
   void record(std::vector<Change> changes);
   // Copies of a query that is waiting or being answered are ignored.
@@ -38,6 +39,7 @@ class Archivist {
 
   std::mutex mutex_;
   std::condition_variable wake_;
+  std::vector<HistoryStore::Name> new_slots_;
   std::vector<std::vector<Change>> unwritten_;
   std::size_t unwritten_bytes_ = 0;
   std::uint64_t dropped_ = 0;

@@ -39,6 +39,12 @@ void Board::record_now() {
   record();
 }
 
+void Board::record_all() {
+  const std::lock_guard lock(mutex_);
+  record();
+  sinks_.record(publisher_.latest());
+}
+
 void Board::record() {
   std::vector<Change> changes;
   publisher_.copy_since(std::exchange(recorded_, publisher_.head()), changes);

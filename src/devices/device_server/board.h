@@ -28,6 +28,7 @@ class Board {
   Reading read(std::uint32_t slot);
   // Hands the changes so far to `record` without waiting for the next batch.
   void record_now();
+  void record_all();  // The current values.
 
   // Runs `action` on the publisher, and then has it flushed.
   template <class Action>

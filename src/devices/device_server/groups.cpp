@@ -23,6 +23,7 @@ namespace {
 
 using nlohmann::json;
 
+constexpr std::string_view kServerPrefix = "device-server-";
 constexpr std::size_t kMaxNameBytes = 200;
 constexpr std::size_t kMaxRecorded = 250;
 constexpr std::array kIndexNames = {"/trainId/", "/timestamp/", "/flag/", "/origin/"};
@@ -87,7 +88,7 @@ void check_recorded(const json& record, const Group* group) {
 Group load(const Config& config, const DeviceGroup& table, Classes classes) {
   classes.merge(built_in_classes());
   classes.emplace("detector", detector_class(config));
-  Group group;
+  Group group{.definition = definition_of(table)};
   std::map<std::string, Value> values;
   const json keys = json::parse(table.options_json);
   for (const auto& [key, option] : keys.items()) {
@@ -119,7 +120,26 @@ Group load(const Config& config, const DeviceGroup& table, Classes classes) {
   return group;
 }
 
-void check_table(const DeviceGroup& table) {
+// Whether device servers host its devices, and not a program of the user's own.
+bool is_on_device_servers(const DeviceGroup& table) {
+  const std::string server = json::parse(table.options_json).value("server", "");
+  return server.empty() || server == kAnyServer || server.starts_with(kServerPrefix);
+}
+
+void check_server(const Config& config, const json& server) {
+  if (server.is_null() || server == kAnyServer) return;
+  if (!server.is_string() || !is_endpoint_name(server.get<std::string>())) {
+    throw std::invalid_argument(R"(server must be "*", or a name of letters, digits, - and _)");
+  }
+  const std::string name = server;
+  const auto node = parse_node_name(name);
+  if (name.starts_with(kServerPrefix) && !(node && config.has(*node))) {
+    throw std::invalid_argument(fmt::format("there is no {}; the last is {}{}", name, kServerPrefix,
+                                            config.hall.device_servers - 1));
+  }
+}
+
+void check_table(const Config& config, const DeviceGroup& table) {
   const bool plain = std::ranges::all_of(
       table.name, [](unsigned char c) { return c >= ' ' && c != 127 && c != '*'; });
   if (table.name.empty() || table.name.size() > kMaxNameBytes || !plain) {
@@ -127,10 +147,7 @@ void check_table(const DeviceGroup& table) {
         fmt::format("a name has 1 to {} bytes, and no * or control character", kMaxNameBytes));
   }
   json options = json::parse(table.options_json);
-  const json server = options["server"];
-  if (!server.is_null() && (!server.is_string() || !is_endpoint_name(server.get<std::string>()))) {
-    throw std::invalid_argument("server must be a name of letters, digits, - and _");
-  }
+  check_server(config, options["server"]);
   check_recorded(options["record"], nullptr);
 }
 
@@ -202,6 +219,13 @@ std::uint32_t Group::find(Common property) const {
   return properties().size() - kCommonProperties + static_cast<std::size_t>(property);
 }
 
+std::string definition_of(const DeviceGroup& table) {
+  json keys = json::parse(table.options_json);
+  keys.erase("server");
+  keys.erase("record");
+  return table.device_class + keys.dump();
+}
+
 Group load_group(const Config& config, const DeviceGroup& table, const Classes& extra) {
   try {
     return load(config, table, extra);
@@ -213,7 +237,7 @@ Group load_group(const Config& config, const DeviceGroup& table, const Classes& 
 void check_classes(const Config& config) {
   RecordedSize size;
   for (const DeviceGroup& table : config.devices) {
-    if (!json::parse(table.options_json).contains("server")) {
+    if (is_on_device_servers(table)) {
       size.add(table, load_group(config, table));
     }
   }
@@ -239,7 +263,7 @@ void check_devices(const Config& config) {
       if (total > kMaxDevices) {
         throw std::invalid_argument(fmt::format("a hall has at most {} devices", kMaxDevices));
       }
-      check_table(table);
+      check_table(config, table);
     } catch (const std::exception& error) {
       blame(table, error);
     }

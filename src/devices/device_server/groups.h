@@ -19,6 +19,7 @@ inline constexpr std::string_view kResetCommand = "reset";
 struct Group {
   Blueprint blueprint;  // Its schema has the common properties too.
   bool applied_log = false;
+  std::string definition;
 
   // Nothing if there is no such property.
   [[nodiscard]] std::optional<std::uint32_t> find(std::string_view property) const;
@@ -27,6 +28,9 @@ struct Group {
     return blueprint.schema.properties;
   }
 };
+
+// All of a table that its drivers depend on. If it changes, they must be made afresh.
+std::string definition_of(const DeviceGroup& table);
 
 // `extra` adds to the built-in classes and to those of the table's plugin.
 // Throws std::invalid_argument, naming the table and the cause.

@@ -50,10 +50,15 @@ HistoryStore::HistoryStore(const std::filesystem::path& file, std::vector<Name> 
                            std::uint64_t max_bytes)
     : database_(file, kFormat, kSchema), slots_(std::move(slots)), max_bytes_(max_bytes) {}
 
+void HistoryStore::add_slots(const std::vector<Name>& slots) {
+  slots_.insert(slots_.end(), slots.begin(), slots.end());
+}
+
 void HistoryStore::append(std::vector<std::vector<Change>> batches) {
   if (batches.empty()) return;
   std::vector<std::vector<Reading>> by_slot(slots_.size());
   for (Change& change : std::views::join(batches)) {
+    if (change.slot >= by_slot.size()) continue;
     through_ = std::max(through_, change.reading.time);
     by_slot[change.slot].push_back(std::move(change.reading));
   }

@@ -21,6 +21,7 @@ class HistoryStore {
 
   // `slots` names each slot. Past `max_bytes`, the oldest blocks go.
   HistoryStore(const std::filesystem::path& file, std::vector<Name> slots, std::uint64_t max_bytes);
+  void add_slots(const std::vector<Name>& slots);  // Until then, their changes are ignored.
 
   // Survives a power cut once it has returned. Changes may be repeated: appending all current
   // values now and then bounds the search for the one in force at a given time.

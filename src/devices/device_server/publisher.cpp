@@ -49,22 +49,30 @@ void Publisher::trim() {
   }
 }
 
-void Publisher::select(Stream& stream, const Selection& selection) const {
-  for (const std::string& pattern : selection.patterns) {
+// Adds the matching devices among those that have come since the last call.
+void Publisher::select(Stream& stream) const {
+  const std::uint32_t first = std::exchange(stream.examined, devices_.size());
+  std::vector<std::uint32_t> found;
+  std::erase_if(stream.selection.patterns, [&](const std::string& pattern) {
     if (has_wildcard(pattern)) {
-      for (std::uint32_t device = 0; device < devices_.size(); ++device) {
-        if (matches(pattern, devices_[device].name)) stream.devices.push_back(device);
+      for (std::uint32_t device = first; device < devices_.size(); ++device) {
+        if (matches(pattern, devices_[device].name)) found.push_back(device);
       }
-    } else if (const auto found = by_name_.find(pattern); found != by_name_.end()) {
-      stream.devices.push_back(found->second);
+      return false;
     }
-  }
-  std::ranges::sort(stream.devices);
-  stream.devices.erase(std::ranges::unique(stream.devices).begin(), stream.devices.end());
+    const auto named = by_name_.find(pattern);
+    if (named != by_name_.end()) found.push_back(named->second);
+    return named != by_name_.end();
+  });
+  stream.selection.patterns.shrink_to_fit();
+  std::ranges::sort(found);
+  found.erase(std::ranges::unique(found).begin(), found.end());
+  if (found.empty()) return;
 
   stream.selected.resize(latest_.size());
-  const auto& wanted = selection.properties;
-  for (const std::uint32_t device : stream.devices) {
+  const auto& wanted = stream.selection.properties;
+  for (const std::uint32_t device : found) {
+    stream.devices.push_back(device);
     std::uint32_t slot = devices_[device].first_slot;
     for (const Property& property : *devices_[device].properties) {
       stream.selected[slot++] = wanted.empty() || std::ranges::count(wanted, property.name) != 0;
@@ -77,7 +85,8 @@ void Publisher::on_open(const Peer& from, const Open& open, Instant now) {
   if (found == streams_.end()) {
     if (streams_.size() >= limits_.streams) return;
     found = streams_.emplace(std::pair(from.name, open.stream), Stream{.id = open.stream}).first;
-    select(found->second, open.selection);
+    found->second.selection = open.selection;
+    select(found->second);
   } else if (open.round <= found->second.round) {
     return;
   }
@@ -175,6 +184,7 @@ Outbox Publisher::flush(Instant now, WallTime wall) {
   Outbox out;
   for (auto entry = streams_.begin(); entry != streams_.end();) {
     Stream& stream = entry->second;
+    if (stream.examined != devices_.size()) select(stream);
     send_batches(stream, now, out);
     entry = now - stream.heard > limits_.lease ? streams_.erase(entry) : std::next(entry);
   }

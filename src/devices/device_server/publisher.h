@@ -63,6 +63,8 @@ class Publisher {
     Peer peer;
     std::uint64_t id = 0;
     std::uint64_t round = 0;
+    Selection selection;         // Without the names that have been found.
+    std::uint32_t examined = 0;  // How many of the server's devices it has been matched against.
     std::vector<std::uint32_t> devices;
     std::vector<bool> selected;  // By slot.
     bool begins = false;
@@ -77,7 +79,7 @@ class Publisher {
     Instant beat_due{};
   };
 
-  void select(Stream& stream, const Selection& selection) const;
+  void select(Stream& stream) const;
   void add_changes(Stream& stream, Batch& batch) const;
   void introduce(Stream& stream, Batch& batch) const;
   void send_batches(Stream& stream, Instant now, Outbox& out);

@@ -3,15 +3,16 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
-#include <unordered_map>
+#include <condition_variable>
 
 #include "base/overloaded.h"
+#include "config/roster.h"
 #include "device_bus/bus.h"
 #include "device_server/admission.h"
 #include "device_server/archivist.h"
 #include "device_server/folder_lock.h"
-#include "device_server/hosted_device.h"
 #include "device_server/image_server.h"
+#include "device_server/inventory.h"
 #include "device_server/tenure.h"
 
 namespace trainline::devices {
@@ -19,6 +20,7 @@ namespace {
 
 constexpr Duration kTick = 50ms;
 constexpr Duration kBlocked = 3s;
+constexpr Duration kClaimAgainAfter = 500ms;
 
 }  // namespace
 
@@ -26,30 +28,36 @@ class Server::Parts {
  public:
   Parts(const Config& config, const std::string& name, const std::filesystem::path& folder,
         const Classes& classes)
-      : directory_(config),
-        folder_lock_(folder),
+      : folder_lock_(folder),
         folder_owner_(folder, name),
         settings_(folder / "settings.sqlite"),
-        applied_log_(folder / "applied.jsonl") {
-    HistoryStore history(folder / "history.sqlite", host_devices(config, name, classes),
+        applied_log_(folder / "applied.jsonl"),
+        devices_fingerprint_(devices_fingerprint(config)),
+        inventory_(services_, name, classes) {
+    Inventory::Added added = inventory_.add(inventory_.plan(config), std::exchange(stored_, {}));
+    HistoryStore history(folder / "history.sqlite", std::move(added.slots),
                          config.hall.device_history_bytes);
     if (const auto node = parse_node_name(name); node && node->role == Role::device_server) {
       images_.emplace(
           Address{listen_host(config, *node), address_of(config, *node, Service::stream).port},
           security::server_tls(config, *node, security::Admit::any_rank),
           [this](const std::string& device) {
-            const auto found = devices_.find(device);
-            return found == devices_.end() ? nullptr : found->second->image();
+            const HostedDevice* found = inventory_.find(device);
+            return found == nullptr ? nullptr : found->image();
           });
     }
     archivist_.emplace(std::move(history), settings_, std::bind_front(&Parts::answer, this));
     bus_.emplace(config, Bus::Kind::server, name, std::bind_front(&Parts::on_messages, this));
     bus_->listen();
-    tenure_.emplace(config, directory_, name, incarnation_, holder_, folder_owner_);
-    ticker_ = std::jthread([this](const std::stop_token& stop) { keep_house(stop); });
+    tenure_.emplace(config, Directory(config), name, incarnation_, holder_, folder_owner_);
+    ticker_ = std::jthread([this, first = std::move(added.devices)](const std::stop_token& stop) {
+      keep_house(stop, first);
+    });
+    reloader_ = std::jthread([this](const std::stop_token& stop) { follow_reloads(stop); });
   }
 
   bool stop();
+  void reload(const Config& config);
   void describe(nlohmann::json& status);
   std::string conflict() {
     const Tenure::Standing standing = tenure_->standing();
@@ -58,9 +66,14 @@ class Server::Parts {
   }
 
  private:
-  std::vector<HistoryStore::Name> host_devices(const Config& config, const std::string& name,
-                                               const Classes& classes);
-  void keep_house(const std::stop_token& stop);
+  void keep_house(const std::stop_token& stop, const std::vector<HostedDevice*>& first);
+  void start(const std::vector<HostedDevice*>& devices);
+  void follow_reloads(const std::stop_token& stop);
+  struct Shortfall {
+    std::string cause;  // Empty if the server now drives just what the configuration says.
+    bool passing = false;
+  };
+  Shortfall grow(const Config& config);
   void on_messages(const Peer& from, std::vector<Message> messages);
   void on_request(const Peer& from, Request request);
   void on_command(const Peer& from, std::uint64_t id, Command command);
@@ -70,7 +83,6 @@ class Server::Parts {
   [[nodiscard]] Duration uptime() const { return boot_clock() - born_; }
 
   const Incarnation incarnation_{random_id()};
-  const Directory directory_;
   FolderLock folder_lock_;
   const FolderOwner folder_owner_;
   const Holder holder_ = Holder::this_process(folder_lock_.identity());
@@ -83,13 +95,16 @@ class Server::Parts {
   StopMark stop_mark_{settings_, stored_[StopMark::kOwner], holder_.boot, born_};
   Syncer syncer_{[this] { settings_.sync(); }};
   AppliedLog applied_log_;
-  std::map<std::size_t, Group> groups_;
   Board board_{incarnation_};
   Executor executor_;
 
   std::mutex mutex_;
   CommandGate gate_{incarnation_, std::hash<std::string>{}(folder_lock_.identity())};
   std::string disk_failure_;
+  std::condition_variable_any reload_wanted_;
+  std::shared_ptr<const Config> wanted_;  // Until all of its devices are hosted.
+  std::string devices_fingerprint_;       // Of the last configuration that was tried.
+  std::string shortfall_;                 // Of that one.
   std::atomic<bool> serving_ = false;
   std::atomic<std::size_t> started_ = 0;
   std::atomic<std::uint64_t> commands_ = 0;
@@ -106,37 +121,70 @@ class Server::Parts {
                              const std::lock_guard lock(mutex_);
                              disk_failure_ = cause;
                            }};
-  std::unordered_map<std::string, std::unique_ptr<HostedDevice>> devices_;
+  Inventory inventory_;
   std::optional<ImageServer> images_;
   std::optional<Bus> bus_;
   std::optional<Archivist> archivist_;
   std::optional<Tenure> tenure_;
   std::jthread ticker_;
+  std::jthread reloader_;
 };
 
-std::vector<HistoryStore::Name> Server::Parts::host_devices(const Config& config,
-                                                            const std::string& name,
-                                                            const Classes& classes) {
-  const std::vector<DeviceGroup>& tables = config.devices;
-  auto stored = std::exchange(stored_, {});
-  std::vector<HistoryStore::Name> slots;
-  for (const Directory::Entry& entry : directory_.hosted_by(name)) {
-    if (!groups_.contains(entry.group)) {
-      groups_.emplace(entry.group, load_group(config, tables[entry.group], classes));
-    }
-    const Group& group = groups_.at(entry.group);
-    auto& device = devices_[entry.name];
-    if (device) throw std::invalid_argument("two devices are named " + entry.name);
-    device = std::make_unique<HostedDevice>(services_, group, entry, stored[entry.name]);
-    for (const Property& property : group.properties()) {
-      slots.push_back({device->name(), property.name});
+void Server::Parts::reload(const Config& config) {
+  const std::lock_guard lock(mutex_);
+  wanted_ = std::make_shared<const Config>(config);
+  reload_wanted_.notify_one();
+}
+
+void Server::Parts::follow_reloads(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  while (reload_wanted_.wait(lock, stop, [this] { return wanted_ != nullptr; }) &&
+         !stop.stop_requested()) {
+    const std::shared_ptr<const Config> config = wanted_;
+    lock.unlock();
+    Shortfall shortfall = grow(*config);
+    lock.lock();
+    devices_fingerprint_ = devices_fingerprint(*config);
+    shortfall_ = std::move(shortfall.cause);
+    if (shortfall.passing) {
+      reload_wanted_.wait_for(lock, stop, kClaimAgainAfter, [&] { return wanted_ != config; });
+    } else if (wanted_ == config) {
+      wanted_.reset();
     }
   }
-  return slots;
+}
+
+Server::Parts::Shortfall Server::Parts::grow(const Config& config) {
+  if (!serving_) return {"it will add new devices once it has started", true};
+  try {
+    Inventory::Plan plan = inventory_.plan(config);
+    const std::string outdated = plan.outdated;
+    if (!plan.devices.empty()) {
+      auto stored = settings_.load();
+      std::string obstacle = tenure_->extend(Directory(config), plan.devices);
+      if (!obstacle.empty()) return {std::move(obstacle), true};
+      const Inventory::Added added = inventory_.add(std::move(plan), std::move(stored));
+      archivist_->add_slots(added.slots);
+      board_.record_all();
+      start(added.devices);
+    }
+    if (outdated.empty()) return {};
+    return {
+        fmt::format("it drives {} as before until it is restarted, though the configuration "
+                    "has changed, moved or removed that device",
+                    outdated)};
+  } catch (const std::exception& error) {
+    return {fmt::format("it cannot add the new devices: {}", error.what())};
+  }
+}
+
+void Server::Parts::start(const std::vector<HostedDevice*>& devices) {
+  for (HostedDevice* device : devices) device->start([this] { ++started_; });
 }
 
 // Whether all drivers have returned.
 bool Server::Parts::stop() {
+  reloader_ = {};
   ticker_ = {};
   serving_ = false;
   bus_->stop_listening();
@@ -146,19 +194,20 @@ bool Server::Parts::stop() {
   archivist_.reset();
   images_.reset();
   if (idle) {
-    devices_.clear();
+    inventory_.clear();
     tenure_->hand_back();
   }
   return idle;
 }
 
-void Server::Parts::keep_house(const std::stop_token& stop) {
+void Server::Parts::keep_house(const std::stop_token& stop,
+                               const std::vector<HostedDevice*>& first) {
   std::vector<std::string> blocked;
   for (; !stop.stop_requested(); std::this_thread::sleep_for(kTick)) {
     // Only if it was so a tick ago too: after a pause of the process, any call looks long.
     const auto blocked_before = std::exchange(blocked, executor_.blocked_for(kBlocked));
     for (const std::string& name : blocked) {
-      if (std::ranges::binary_search(blocked_before, name)) devices_.at(name)->mark_blocked();
+      if (std::ranges::binary_search(blocked_before, name)) inventory_.find(name)->mark_blocked();
     }
     std::unique_lock lock(mutex_);
     gate_.on_tick(uptime());
@@ -169,7 +218,7 @@ void Server::Parts::keep_house(const std::stop_token& stop) {
     // Only now is the folder known to be this server's, so that its history may be trimmed.
     board_.start({[this](Outbox out) { bus_->send(std::move(out)); },
                   [this](std::vector<Change> changes) { archivist_->record(std::move(changes)); }});
-    for (auto& [name, device] : devices_) device->start([this] { ++started_; });
+    start(first);
     serving_ = true;
   }
 }
@@ -190,10 +239,9 @@ void Server::Parts::on_messages(const Peer& from, std::vector<Message> messages)
 }
 
 HostedDevice& Server::Parts::require_device(const std::string& name) {
-  const auto found = devices_.find(name);
-  if (found != devices_.end()) return *found->second;
+  if (HostedDevice* device = inventory_.find(name)) return *device;
   throw std::invalid_argument(fmt::format(
-      "its server has no device \"{:.200}\"; was it started with another configuration?", name));
+      "its server has no device \"{:.200}\"; if it is new, run `trainline reload`", name));
 }
 
 void Server::Parts::on_request(const Peer& from, Request request) {
@@ -250,8 +298,8 @@ void Server::Parts::answer(const Peer& to, std::uint64_t id, Outcome outcome, Bo
 
 void Server::Parts::describe(nlohmann::json& status) {
   const std::vector<std::string> blocked = executor_.blocked_for(kBlocked);
-  status["ready"] = serving_ && started_ + blocked.size() >= devices_.size();
-  status["devices"] = devices_.size();
+  status["ready"] = serving_ && started_ + blocked.size() >= inventory_.size();
+  status["devices"] = inventory_.size();
   status["commands"] = commands_.load();
   status["brokers"] = bus_->brokers_up();
   board_.with([&](const Publisher& publisher) {
@@ -280,6 +328,8 @@ void Server::Parts::describe(nlohmann::json& status) {
     warnings.push_back(problem);
   }
   const std::lock_guard lock(mutex_);
+  status["device_tables"] = devices_fingerprint_;
+  if (!shortfall_.empty()) warnings.push_back(status["device_shortfall"] = shortfall_);
   if (!disk_failure_.empty()) warnings.push_back("a setting was not stored: " + disk_failure_);
 }
 
@@ -290,6 +340,8 @@ Server::Server(const Config& config, const std::string& name, const std::filesys
 Server::~Server() {
   if (!parts_->stop()) std::ignore = parts_.release();
 }
+
+void Server::reload(const Config& config) { parts_->reload(config); }
 
 void Server::describe(nlohmann::json& status) { parts_->describe(status); }
 

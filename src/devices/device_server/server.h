@@ -23,6 +23,10 @@ class Server {
   // If a driver is blocked, this waits a second and then leaves it, and its memory, behind.
   ~Server();
 
+  // Goes on to add the devices that `config` has for it and that it lacks. Those that it drives
+  // already are left as they are. It does not block: describe() tells how that ends.
+  void reload(const Config& config);
+
   // Sets "ready", adds to "warnings", and adds figures.
   void describe(nlohmann::json& status);
   // Not empty once another server has been found to hold one of these devices, or the folder

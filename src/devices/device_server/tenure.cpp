@@ -28,12 +28,34 @@ Tenure::Tenure(const Config& config, const Directory& directory, const std::stri
       server_(server),
       prefix_(fmt::format("{}/{:016x}/", server, raw(incarnation))),
       holder_(std::move(holder)),
-      devices_(directory.hosted_by(server)),
-      deeds_(deeds_for(devices_, directory, holder_)),
+      claims_{make_claim(0, directory, directory.hosted_by(server))},
       folder_(std::move(folder)),
       registry_(config),
       standing_{Kind::waiting, kNoQuorum},
       thread_([this](const std::stop_token& stop) { keep(stop); }) {}
+
+std::string Tenure::extend(const Directory& directory, std::vector<Directory::Entry> devices) {
+  const std::lock_guard lock(registry_mutex_);
+  Claim claim = make_claim(claims_.size(), directory, std::move(devices));
+  try {
+    registry_.remove(claim.prefix);  // What a try that was cut short may have left.
+    std::string obstacle = secure(claim);
+    if (obstacle.empty()) {
+      claims_.push_back(std::move(claim));
+    } else {
+      registry_.remove(claim.prefix);
+    }
+    return obstacle;
+  } catch (const std::runtime_error& error) {
+    return fmt::format("{} ({})", kNoQuorum, error.what());
+  }
+}
+
+Tenure::Claim Tenure::make_claim(std::size_t number, const Directory& directory,
+                                 std::vector<Directory::Entry> devices) const {
+  std::vector<Deed> deeds = deeds_for(devices, directory, holder_);
+  return {fmt::format("{}{}/", prefix_, number), std::move(devices), std::move(deeds)};
+}
 
 Tenure::Standing Tenure::standing() {
   const std::lock_guard lock(mutex_);
@@ -43,7 +65,7 @@ Tenure::Standing Tenure::standing() {
 void Tenure::hand_back() {
   thread_ = {};
   try {
-    if (!deeds_.empty()) registry_.remove(prefix_);
+    if (claims_.size() > 1 || !claims_[0].deeds.empty()) registry_.remove(prefix_);
   } catch (const std::runtime_error&) {
     // As when the whole hall stops at once. The next server on this folder or machine removes them.
   }
@@ -51,7 +73,6 @@ void Tenure::hand_back() {
 
 void Tenure::keep(const std::stop_token& stop) {
   Standing standing = this->standing();
-  bool confirmed = false;  // The deeds in the registry are the ones that were found to be first.
   std::optional<Instant> give_up_at;
   while (standing.kind != Kind::denied && !stop.stop_requested()) {
     try {
@@ -60,13 +81,8 @@ void Tenure::keep(const std::stop_token& stop) {
         standing_ = {Kind::denied, folder_.foreign_cause()};
         return;
       }
-      const bool complete = registry_.count(prefix_) == deeds_.size();
-      confirmed = confirmed && complete;
-      for (std::size_t part = 0; !complete && part < deeds_.size(); ++part) {
-        registry_.add(fmt::format("{}{}/", prefix_, part), encode_deed(deeds_[part]));
-      }
-      std::string obstacle = confirmed ? "" : find_obstacle();
-      confirmed = obstacle.empty();
+      std::string obstacle = secure_all();
+      const bool confirmed = obstacle.empty();
       const Instant now = std::chrono::steady_clock::now();
       if (!give_up_at) give_up_at = now + kPatience;
       const bool hopeless = standing.kind == Kind::held || now >= *give_up_at;
@@ -86,7 +102,27 @@ void Tenure::keep(const std::stop_token& stop) {
   }
 }
 
+std::string Tenure::secure(Claim& claim) {
+  const bool complete = registry_.count(claim.prefix) == claim.deeds.size();
+  claim.confirmed = claim.confirmed && complete;
+  for (std::size_t part = 0; !complete && part < claim.deeds.size(); ++part) {
+    registry_.add(fmt::format("{}{}/", claim.prefix, part), encode_deed(claim.deeds[part]));
+  }
+  std::string obstacle = claim.confirmed ? "" : find_obstacle(claim);
+  claim.confirmed = obstacle.empty();
+  return obstacle;
+}
+
+std::string Tenure::secure_all() {
+  const std::lock_guard lock(registry_mutex_);
+  for (Claim& claim : claims_) {
+    if (std::string obstacle = secure(claim); !obstacle.empty()) return obstacle;
+  }
+  return "";
+}
+
 bool Tenure::owns_folder() {
+  const std::lock_guard lock(registry_mutex_);
   if (folder_checked_) return true;
   const bool unowned = folder_.token().empty();
   const std::string token = registry_.folder_token(
@@ -97,14 +133,17 @@ bool Tenure::owns_folder() {
 }
 
 // Of two servers that share a device, the one whose last deed is later sees all of the other's.
-std::string Tenure::find_obstacle() {
+std::string Tenure::find_obstacle(const Claim& claim) {
   const std::vector<Registry::Entry> entries = registry_.list();
   const auto is_own = [&](const Registry::Entry& entry) { return entry.key.starts_with(prefix_); };
-  if (std::ranges::count_if(entries, is_own) != std::ssize(deeds_)) {
+  const auto is_claims = [&](const Registry::Entry& entry) {
+    return entry.key.starts_with(claim.prefix);
+  };
+  if (std::ranges::count_if(entries, is_claims) != std::ssize(claim.deeds)) {
     throw std::runtime_error("its deeds have just been removed");
   }
   std::uint64_t own_order = 0;
-  for (const auto& entry : entries | std::views::filter(is_own)) {
+  for (const auto& entry : entries | std::views::filter(is_claims)) {
     own_order = std::max(own_order, entry.order);
   }
 
@@ -119,7 +158,7 @@ std::string Tenure::find_obstacle() {
     if (entry.order > own_order || !obstacle.empty()) continue;
     if (!deed) {
       obstacle = fmt::format("{} holds devices by a deed in another release's format", server);
-    } else if (const auto device = deed->any_of(devices_)) {
+    } else if (const auto device = deed->any_of(claim.devices)) {
       obstacle = fmt::format("{} already drives {}, as process {} on {}", server, *device,
                              deed->holder.pid, deed->holder.host);
     } else {

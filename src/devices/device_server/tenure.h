@@ -29,20 +29,36 @@ class Tenure {
 
   // Once held, it stays so, whatever the network does, unless the server is disowned and replaced.
   [[nodiscard]] Standing standing();
+  // Claims more devices, once it is held. Returns why they cannot be had for now, or "". Blocks.
+  std::string extend(const Directory& directory, std::vector<Directory::Entry> devices);
   // Call when no driver is left, or ever will be. If the registry is out of reach, the deeds stay.
   void hand_back();
 
  private:
+  // Devices that were claimed together.
+  struct Claim {
+    std::string prefix;  // Of its deeds' keys.
+    std::vector<Directory::Entry> devices;
+    std::vector<Deed> deeds;
+    bool confirmed = false;  // The deeds in the registry are the ones that were found to be first.
+  };
+
+  [[nodiscard]] Claim make_claim(std::size_t number, const Directory& directory,
+                                 std::vector<Directory::Entry> devices) const;
   void keep(const std::stop_token& stop);
   bool owns_folder();
-  std::string find_obstacle();
+  // These return what stands in the claim's way, or "". They throw if the registry is out of reach.
+  std::string secure(Claim& claim);
+  std::string secure_all();
+  std::string find_obstacle(const Claim& claim);
 
   const bool one_machine_;
   const std::string server_;
   const std::string prefix_;  // Of this incarnation's keys.
   const Holder holder_;
-  const std::vector<Directory::Entry> devices_;
-  const std::vector<Deed> deeds_;
+
+  std::mutex registry_mutex_;
+  std::vector<Claim> claims_;
   FolderOwner folder_;
   bool folder_checked_ = false;
   Registry registry_;

@@ -9,6 +9,7 @@
 #include "base/process.h"
 #include "builder/builder.h"
 #include "config/load.h"
+#include "config/roster.h"
 #include "control/control.h"
 #include "device_recorder/recorder.h"
 #include "device_server/groups.h"
@@ -36,13 +37,14 @@ namespace {
 class ControlNode final : public NodeWrapper {
  public:
   ControlNode(SocketHost& host, const Config& config)
-      : member_(config, host.self(), bundled_program("etcd")),
+      : config_(config),
+        member_(config, host.self(), bundled_program("etcd")),
         broker_(Companion::broker(config, host.self())),
         console_(Companion::console(config, host.self())),
         log_(host.context(), address_of(config, host.self(), Service::etcd_client),
              security::client_tls(config)),
-        recorder_(devices::Recorder::open(config)),
-        control_(host, config, log_, recorder_.get()) {}
+        recorder_(config),
+        control_(host, config, log_, &recorder_) {}
 
   Duration on_tick() override {
     control_.set_duty(!draining_              ? Duty::serving
@@ -52,6 +54,7 @@ class ControlNode final : public NodeWrapper {
   }
   void on_roster() override {
     NodeWrapper::on_roster();
+    recorder_.reload(config_);
     console_.restart();
   }
   void set_draining(bool draining) override {
@@ -63,6 +66,7 @@ class ControlNode final : public NodeWrapper {
     NodeWrapper::describe(status);
     const EtcdMember::Status member = member_.status();
     const bool broker_serving = broker_.serving();
+    status["device_tables"] = devices_fingerprint(config_);
     status["leader"] = member.leader;
     status["console"] = console_.serving();
     // The member learns of a cancelled drain a little later, and must vote before it is ready.
@@ -77,11 +81,12 @@ class ControlNode final : public NodeWrapper {
  private:
   Node& inner() override { return control_; }
 
+  const Config& config_;  // The host's, which follows a reload.
   EtcdMember member_;
   Companion broker_;
   Companion console_;
   EtcdLog log_;
-  std::unique_ptr<devices::Recorder> recorder_;
+  devices::Recorder recorder_;
   Control control_;
   bool draining_ = false;
 };

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "config/roster.h"
+#include "launch/roles.h"
 
 namespace trainline {
 namespace {
@@ -72,10 +73,14 @@ void Upkeep::describe(nlohmann::json& status) {
 void Upkeep::reload() {
   reload_refusal_.clear();
   try {
-    reload_roster(config_, self_);
+    reload_roster(config_, self_, [this](const Config& next) {
+      if (self_.role == Role::control || self_.role == Role::device_server) {
+        check_inputs(next, {&self_, 1});
+      }
+    });
   } catch (const std::exception& error) {
     reload_refusal_ = error.what();
-    spdlog::warn("keeps its list of nodes: {}", reload_refusal_);
+    spdlog::warn("keeps its nodes and devices: {}", reload_refusal_);
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include "client/client.h"
 #include "client/run_facts.h"
+#include "client/status.h"
 #include "python/bindings.h"
 
 namespace py = pybind11;
@@ -45,6 +46,24 @@ void ledger(const Config& config, std::uint32_t run, bool follow,
       });
 }
 
+// By how many seconds the front-ends' clocks may be ahead of this machine's; 0 if they seem to
+// agree.
+double clock_ahead(const Config& config) {
+  const auto now = [] { return to_seconds(std::chrono::system_clock::now()); };
+  StatusOptions options;
+  std::ranges::copy_if(config.nodes(), std::back_inserter(options.nodes),
+                       [](NodeId node) { return node.role == Role::frontend; });
+  const double asked = now();
+  std::vector<double> times;
+  for (const NodeStatus& status : query_status(config, options)) {
+    if (status.answered()) times.push_back(status.fields.at("time"));
+  }
+  if (times.empty()) return 0;
+  std::ranges::sort(times);
+  const double median = times[times.size() / 2];
+  return asked <= median && median <= now() ? 0 : median - asked;
+}
+
 py::tuple fields(const Run& run) {
   return py::make_tuple(raw(run.id), raw(run.first),
                         run.last ? py::cast(raw(*run.last)) : py::none(),
@@ -61,6 +80,7 @@ void bind_runs(py::module_& module) {
   py::class_<Run>(module, "Run").def("fields", fields);
   module.def("start_run", start, unlocked)
       .def("ledger", ledger, unlocked)
+      .def("clock_ahead", clock_ahead, unlocked)
       .def(
           "stop_run", [](const Config& config) { return interruptible(config).stop_run(); },
           unlocked)

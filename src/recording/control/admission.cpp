@@ -70,9 +70,8 @@ std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
   if (request.recorded_devices != 0 &&
       request.recorded_devices != recording_fingerprint(config.devices)) {
     return Objection{for_now,
-                     "the hall records other devices than this configuration lists; restart the "
-                     "control nodes and device servers with this file, or restart this client if "
-                     "its file is older"};
+                     "the hall records other devices than this configuration lists; run `trainline "
+                     "reload`, or restart this client if its file is older"};
   }
   if (auto objection = lack_of_room(config, catalog, view, settings, trains)) return objection;
   if (const unsigned working = view.working_storage().size(); working < fewest_nodes(settings)) {

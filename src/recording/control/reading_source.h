@@ -13,6 +13,7 @@ class ReadingSource {
  public:
   virtual ~ReadingSource() = default;
 
+  [[nodiscard]] virtual bool has_devices() const = 0;  // A reload may change that.
   // Takes in what has come. Returns the time up to which nothing more is worth waiting for.
   virtual WallTime advance(WallTime now) = 0;
   // For `first` to `last`, or only the first of those trains if the values are many.

@@ -17,7 +17,7 @@ constexpr Duration kLongestHold = 1s;
 }  // namespace
 
 void Scribe::on_tick(bool coordinates) {
-  if (source_ == nullptr) return;
+  if (!has_devices()) return held_since_.clear();
   const WallTime horizon = source_->advance(host_.wall());
   const Catalog& catalog = keeper_.catalog();
   std::erase_if(held_since_, [&](const auto& held) {
@@ -54,7 +54,7 @@ void Scribe::record(const Run& run, WallTime horizon) {
 }
 
 bool Scribe::holds_back(const Run& run, std::uint32_t range) {
-  if (source_ == nullptr || range == RangeKey::kConstants || run.is_placed(range) ||
+  if (!has_devices() || range == RangeKey::kConstants || run.is_placed(range) ||
       run.unread > run.range_last(range)) {
     return false;
   }
@@ -63,7 +63,7 @@ bool Scribe::holds_back(const Run& run, std::uint32_t range) {
 }
 
 void Scribe::add_warnings(std::vector<std::string>& warnings) const {
-  if (source_ == nullptr) return;
+  if (!has_devices()) return;
   const std::vector<std::string> silent = source_->silent();
   if (silent.empty()) return;
   warnings.push_back(fmt::format(

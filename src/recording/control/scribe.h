@@ -25,6 +25,7 @@ class Scribe {
   void add_warnings(std::vector<std::string>& warnings) const;
 
  private:
+  [[nodiscard]] bool has_devices() const { return source_ != nullptr && source_->has_devices(); }
   void record(const Run& run, WallTime horizon);
 
   Host& host_;

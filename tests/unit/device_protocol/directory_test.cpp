@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 namespace trainline::devices {
 namespace {
 
@@ -25,6 +27,23 @@ TEST(Directory, LocatesExactlyTheNamesThatItLists) {
        {"A/", "A/120", "A/01", "A/-1", "A/1 ", "A/4294967296", "B10/2", "A/{n}"}) {
     EXPECT_FALSE(directory.locate(name)) << name;
   }
+}
+
+TEST(Directory, SpreadsOnlyTheTablesThatAskForIt) {
+  std::vector<Allotment> tables{{"FIXED", 1}, {"GROUP/{n}", 12, "*"}};
+  for (int n = 0; n < 120; ++n) tables.push_back({"MOTOR/" + std::to_string(n), 1, "*"});
+  const Directory directory(tables, 12);
+  const auto servers_of = [&](const std::string& pattern) {
+    std::set<std::string> servers;
+    for (const auto& entry : directory.find({pattern})) servers.insert(entry.server);
+    return servers;
+  };
+  EXPECT_EQ(servers_of("FIXED"), std::set<std::string>{"device-server-0"});
+  EXPECT_EQ(servers_of("GROUP/*").size(), 12);
+  EXPECT_EQ(servers_of("MOTOR/*").size(), 12);
+  // Settings stay with their server, so no other table may have a say.
+  EXPECT_EQ(servers_of("MOTOR/7"),
+            std::set{Directory({{"MOTOR/7", 1, "*"}}, 12).locate("MOTOR/7").value().server});
 }
 
 }  // namespace
