@@ -83,3 +83,12 @@ first changes waited behind 600,000 current values. Cutting the snapshot into me
 *introduces* a few devices, and carries the changes of those that are known already. A stream's position is then two numbers, and
 the repair of holes covers both. The client asks for more only as its reader takes them, so a change waits behind some ten thousand
 events at most, however many devices there are.
+
+| `watch '*'` into a script that parses every line, at a load of 30 | One snapshot | In parts |
+|---|---|---|
+| Slowest change, 12,000 devices | 269 to 310 ms | 81 to 111 ms |
+| Slowest change, 100,000 devices | 2.2 to 2.4 s | 118 to 132 ms |
+| All current values, 100,000 devices | 2.2 to 2.5 s | 2.3 to 2.9 s |
+
+In the same halls, `settings restore` of 12,000 took 9.5 to 9.7 s with one write at a time, and 0.54 to 0.69 s with up to 1,024
+unanswered at each server.
