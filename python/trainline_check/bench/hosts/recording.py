@@ -116,6 +116,7 @@ def summary(step: Step, figures: Figures, hosts: Mapping[str, Json]) -> Json:
     """`hosts` has what each one's `host_meter` said."""
     layout, gb, times = step.layout, figures.input_gb, figures.trigger_to_saved
     machines = layout.by_role({name: host["machine_cpu_s"] / gb for name, host in hosts.items()})
+    stillest = max(hosts, key=lambda name: hosts[name]["longest_standstill_s"])
     window = max(1, round(_WINDOW_S * figures.rate_hz))
     saved_s = figures.saved_after_s
     lines = {
@@ -137,6 +138,7 @@ def summary(step: Step, figures: Figures, hosts: Mapping[str, Json]) -> Json:
             for role, names in layout.roles.items()
             if names
         },
+        "longest_standstill_s": {stillest: hosts[stillest]["longest_standstill_s"]},
         "tcp_timeouts": sum(host["tcp_timeouts"] for host in hosts.values()),
         **figures.details,
         "pixels_checked": figures.pixels_checked,
