@@ -136,8 +136,7 @@ class _Builder:
         # When each transfer ended, and its share of a train. Each hop counts as half of one.
         self.moved: list[tuple[float, float]] = []
         self._at_once = at_once
-        storage = step.options.storage
-        homes = [storage[piece % len(storage)] for piece in range(sizes.pieces)]
+        homes = [step.options.storage[node] for node in _homes(step, sizes.pieces, index)]
 
         def hop(hosts: list[str], move: Callable[..., None], size: int) -> list[Transfer]:
             turn = index % len(hosts)  # So that builders do not all begin at the same host.
@@ -158,6 +157,17 @@ class _Builder:
         if not self.stopping:
             transfer()
             self.moved.append((time.monotonic(), share))
+
+
+def _homes(step: Step, pieces: int, builder: int) -> list[int]:
+    """As in a hall, each module has its node, and parity goes round those that have the least."""
+    nodes = len(step.options.storage)
+    homes = [module % nodes for module in range(step.shape.modules)]
+    while len(homes) < pieces:
+        least = min(map(homes.count, range(nodes)))
+        lightest = [node for node in range(nodes) if homes.count(node) == least]
+        homes.append(lightest[builder % len(lightest)])
+    return homes
 
 
 def _time_all(transfers: Sequence[Transfer], at_once: int) -> float:
