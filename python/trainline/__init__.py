@@ -2,10 +2,12 @@
 
 from ._core import Event
 from .device import Action, Device
+from .driver import Driver, Property, Refusal, Setting, Target, command
 from .errors import Failed, Interrupted, Invalid, Refused, TrainlineError, Unknown
 from .hall import Hall, connect
 from .records import CommandRecord, Difference, LedgerRow, Reading, Value
 from .run import Run
+from .server import Server, serve
 from .subscription import Subscription
 
 __all__ = [
@@ -13,18 +15,26 @@ __all__ = [
     "CommandRecord",
     "Device",
     "Difference",
+    "Driver",
     "Event",
     "Failed",
     "Hall",
     "Interrupted",
     "Invalid",
     "LedgerRow",
+    "Property",
     "Reading",
+    "Refusal",
     "Refused",
     "Run",
+    "Server",
+    "Setting",
     "Subscription",
+    "Target",
     "TrainlineError",
     "Unknown",
     "Value",
+    "command",
     "connect",
+    "serve",
 ]

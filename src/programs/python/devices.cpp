@@ -5,10 +5,10 @@
 #include <cmath>
 #include <unordered_map>
 
-#include "base/overloaded.h"
 #include "device_client/restore.h"
 #include "device_protocol/values.h"
 #include "python/bindings.h"
+#include "python/values.h"
 
 namespace py = pybind11;
 
@@ -16,25 +16,8 @@ namespace trainline::python {
 namespace {
 
 using namespace devices;
+using python::to_python;
 using Unlocked = py::call_guard<py::gil_scoped_release>;
-
-Duration span(double seconds) {
-  if (!(seconds >= 0 && seconds < 1e9)) throw Error(Status::invalid, "a time is out of range");
-  return from_seconds(seconds);
-}
-
-// A driver may publish bytes that are not UTF-8.
-py::object text(std::string_view bytes) {
-  return py::reinterpret_steal<py::object>(
-      PyUnicode_DecodeUTF8(bytes.data(), static_cast<Py_ssize_t>(bytes.size()), "replace"));
-}
-
-py::object to_python(const Value& value) {
-  return std::visit(Overloaded{[](std::monostate) -> py::object { return py::none(); },
-                               [](const std::string& bytes) { return text(bytes); },
-                               [](const auto& other) { return py::cast(other); }},
-                    value);
-}
 
 py::tuple to_python(const Reading& reading) {
   return py::make_tuple(to_python(reading.value), to_seconds(reading.time));

@@ -42,4 +42,5 @@ PYBIND11_MODULE(_core, module) {
       });
   python::bind_devices(module);
   python::bind_runs(module);
+  python::bind_server(module);
 }

@@ -1,0 +1,99 @@
+"""Hosts devices in this process, with the same C++ server that the hall's own nodes run."""
+
+import atexit
+import logging
+import signal
+import threading
+from os import PathLike
+from typing import Self
+
+from . import _core
+from .driver import Driver, _declare
+from .errors import Failed
+
+_LOOK_EVERY_S = 0.05
+
+log = logging.getLogger(__name__)
+
+
+class Server:
+    """Drives, on threads of its own, the devices whose tables have `server = name`.
+
+    A table's `class` is the name of one of `classes`. Settings and history are kept in `folder`, by
+    default data_dir/name. A `with` block begins when the devices take commands.
+    """
+
+    def __init__(
+        self,
+        config: str | PathLike[str],
+        name: str,
+        *classes: type[Driver],
+        folder: str | PathLike[str] | None = None,
+    ) -> None:
+        declared = {cls.__name__: _declare(cls) for cls in classes}
+        self._core = _core.Server(_core.Config(config), name, folder, declared)
+        self._name = name
+        self._conflict = ""
+        self._started = threading.Event()  # Or never will be.
+        self._closing = threading.Event()
+        self._closed = threading.Event()
+        threading.Thread(target=self._keep, name=f"server {name}", daemon=True).start()
+        atexit.register(self.close)
+
+    def _keep(self) -> None:
+        told: list[str] = []
+        try:
+            while not self._conflict and not self._closing.wait(_LOOK_EVERY_S):
+                ready, warnings, self._conflict = self._core.standing()
+                for warning in warnings:
+                    if warning not in told:
+                        log.warning("%s: %s", self._name, warning)
+                told = warnings
+                if ready:
+                    self._started.set()
+        finally:
+            self._core.close()
+            self._closed.set()
+            self._started.set()
+
+    def wait(self) -> None:
+        """Returns when the server is closed. Raises Failed if another has taken its devices."""
+        self._closed.wait()
+        if self._conflict:
+            raise Failed(self._conflict)
+
+    def close(self) -> None:
+        """Closes the drivers, and hands the devices back."""
+        self._closing.set()
+        self._closed.wait()
+        atexit.unregister(self.close)
+
+    def __enter__(self) -> Self:
+        try:
+            self._started.wait()
+            if self._conflict:
+                raise Failed(self._conflict)
+        except BaseException:
+            self.close()
+            raise
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+def serve(
+    config: str | PathLike[str],
+    name: str,
+    *classes: type[Driver],
+    folder: str | PathLike[str] | None = None,
+) -> None:
+    """Runs a `Server` until Ctrl-C or SIGTERM. Only the main thread may call it."""
+    before = signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        with Server(config, name, *classes, folder=folder) as server:
+            server.wait()
+    except KeyboardInterrupt:
+        pass
+    finally:
+        signal.signal(signal.SIGTERM, before)

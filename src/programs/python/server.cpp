@@ -1,0 +1,268 @@
+// The C++ device server, with drivers that call into python/trainline/driver.py.
+
+#include <fmt/format.h>
+#include <pybind11/stl/filesystem.h>
+#include <nlohmann/json.hpp>
+
+#include <thread>
+
+#include "device_protocol/directory.h"
+#include "device_server/groups.h"
+#include "device_server/server.h"
+#include "python/bindings.h"
+#include "python/values.h"
+#include "security/credentials.h"
+
+namespace py = pybind11;
+
+namespace trainline::python {
+namespace {
+
+using namespace devices;
+
+// A Python object that the server's threads may copy and drop without the GIL.
+using Held = std::shared_ptr<py::object>;
+
+Held hold(py::object object) {
+  return {new py::object(std::move(object)), [](py::object* held) {
+            const py::gil_scoped_acquire acquire;
+            delete held;
+          }};
+}
+
+// The server shows a short cause. The traceback is for the driver's author.
+[[noreturn]] void rethrow_for_server(const py::error_already_set& error) {
+  const std::string message = py::str(error.value());
+  if (error.matches(py::module_::import("trainline.driver").attr("Refusal")))
+    throw Refusal(message);
+  py::module_::import("traceback")
+      .attr("print_exception")(error.type(), error.value(),
+                               error.trace() ? error.trace() : py::none());
+  throw std::runtime_error(std::string(py::str(error.type().attr("__name__"))) + ": " + message);
+}
+
+// A driver's context, as Python sees it. Python may keep it for longer than the driver lasts, and
+// may use it from any thread. The GIL guards its fields.
+class Link : public std::enable_shared_from_this<Link> {
+ public:
+  explicit Link(Context& context) : context_(&context) {}
+
+  // Runs one of the driver's calls or jobs.
+  template <class Call>
+  bool in_turn(Call call) {
+    const py::gil_scoped_acquire acquire;
+    turn_ = std::this_thread::get_id();
+    try {
+      const bool underway = call().is(py::bool_(true));
+      turn_ = {};
+      return underway;
+    } catch (const py::error_already_set& error) {
+      turn_ = {};
+      rethrow_for_server(error);
+    }
+  }
+
+  void cut() {
+    const py::gil_scoped_acquire acquire;
+    context_ = nullptr;
+  }
+
+  [[nodiscard]] Context& context() const {
+    if (context_ == nullptr) throw std::runtime_error("this driver has been closed");
+    return *context_;
+  }
+
+  [[nodiscard]] Context& context_in_turn() const {
+    if (turn_ == std::this_thread::get_id()) return context();
+    throw std::runtime_error("only the driver's own calls may do this; from a thread, use after()");
+  }
+
+  void after(double delay, py::object job) {
+    context().after(span(delay), [self = shared_from_this(), job = hold(std::move(job))] {
+      self->in_turn([&] { return (*job)(); });
+    });
+  }
+
+ private:
+  Context* context_;
+  std::thread::id turn_;
+};
+
+class PythonDriver final : public Driver {
+ public:
+  PythonDriver(Context& context, const py::object& make) : link_(std::make_shared<Link>(context)) {
+    try {
+      link_->in_turn([&] {
+        runner_ = hold(make(link_));
+        return py::none();
+      });
+    } catch (...) {
+      link_->cut();
+      throw;
+    }
+  }
+
+  ~PythonDriver() override {
+    try {
+      link_->in_turn([&] { return runner_->attr("close")(); });
+    } catch (const std::exception& /*printed already*/) {
+      // The device is given up all the same.
+    }
+    link_->cut();
+  }
+
+  Progress write(std::string_view property, const Value& value) override {
+    return progress([&] { return runner_->attr("write")(property, to_python(value)); });
+  }
+
+  Progress call(std::string_view command, std::span<const Value> arguments) override {
+    return progress([&] {
+      py::list values;
+      for (const Value& argument : arguments) values.append(to_python(argument));
+      return runner_->attr("call")(command, values);
+    });
+  }
+
+ private:
+  template <class Call>
+  Progress progress(Call call) {
+    return link_->in_turn(call) ? Progress::underway : Progress::finished;
+  }
+
+  std::shared_ptr<Link> link_;
+  Held runner_;
+};
+
+State state_named(const std::string& name) {
+  for (auto code = raw(State::init); code <= raw(State::error); ++code) {
+    if (state_name(State{code}) == name) return State{code};
+  }
+  throw Error(Status::invalid, fmt::format("there is no state \"{}\"", name));
+}
+
+std::vector<State> states_named(const std::vector<std::string>& names) {
+  std::vector<State> states;
+  std::ranges::transform(names, std::back_inserter(states), state_named);
+  return states;
+}
+
+// `prepare` takes a table's keys, and returns what makes a driver of a Link.
+DeviceClass device_class(Schema schema, py::object prepare) {
+  return [schema = std::move(schema), prepare = hold(std::move(prepare))](Options& options) {
+    const py::gil_scoped_acquire acquire;
+    py::dict keys;
+    for (const auto& [key, value] : options.unread()) keys[text(key)] = to_python(value);
+    options = Options(options.count(), {});
+    try {
+      return Blueprint{schema, [make = hold((*prepare)(keys))](Context& context) {
+                         return std::make_unique<PythonDriver>(context, *make);
+                       }};
+    } catch (const py::error_already_set& error) {
+      throw std::invalid_argument(py::str(error.value()));
+    }
+  };
+}
+
+void check_server(const Config& config, const std::string& name) {
+  check_devices(config);
+  if (parse_node_name(name) || Directory(config).hosted_by(name).empty()) {
+    throw std::invalid_argument(fmt::format(
+        "a program needs a name that no node has, and [[devices]] with server = \"{}\" in {}", name,
+        config.file.string()));
+  }
+  if (security::own_rank(config) != security::Rank::node) {
+    throw std::runtime_error("serving devices needs the hall's secrets/node");
+  }
+}
+
+using PythonClasses = std::map<std::string, std::pair<Schema, py::object>>;
+
+// Its drivers need the GIL to end, so it must be closed, and not just dropped.
+class PythonServer {
+ public:
+  PythonServer(Config config, const std::string& name,
+               const std::optional<std::filesystem::path>& folder, const PythonClasses& given)
+      : config_(std::move(config)) {
+    Classes classes;
+    for (const auto& [key, parts] : given) classes[key] = device_class(parts.first, parts.second);
+    const py::gil_scoped_release release;
+    try {
+      check_server(config_, name);
+      server_.emplace(config_, name, folder.value_or(config_.hall.data_dir / name), classes);
+    } catch (const std::invalid_argument& error) {
+      throw Error(Status::invalid, error.what());
+    } catch (const std::runtime_error& error) {
+      throw Error(Status::failed, error.what());
+    }
+  }
+
+  // Whether it is ready, its warnings, and its conflict.
+  std::tuple<bool, std::vector<std::string>, std::string> standing() {
+    if (!server_) throw Error(Status::failed, "the server has been closed");
+    nlohmann::json status;
+    server_->describe(status);
+    return {status["ready"], status["warnings"], server_->conflict()};
+  }
+
+  void close() { server_.reset(); }
+
+ private:
+  Config config_;
+  std::optional<Server> server_;
+};
+
+void bind_schema(py::module_& module) {
+  using Names = const std::vector<std::string>&;
+  using Ends = std::pair<double, double>;
+  py::class_<Property>(module, "Property")
+      .def(py::init([](std::string name, std::uint8_t type, std::uint8_t access, Value initial,
+                       std::string unit, Ends limits, Ends warning, Ends alarm, Names allowed_in,
+                       std::string help) {
+        const auto range = [](Ends ends) { return Range{ends.first, ends.second}; };
+        return Property{std::move(name),    Type{type},      Access{access},
+                        std::move(initial), std::move(unit), range(limits),
+                        range(warning),     range(alarm),    states_named(allowed_in),
+                        std::move(help)};
+      }));
+  py::class_<CommandSpec>(module, "CommandSpec")
+      .def(py::init([](std::string name, std::vector<Property> arguments, Names allowed_in,
+                       std::string help) {
+        return CommandSpec{std::move(name), std::move(arguments), states_named(allowed_in),
+                           std::move(help)};
+      }));
+  py::class_<Schema>(module, "Schema")
+      .def(py::init<std::string, std::vector<Property>, std::vector<CommandSpec>>());
+}
+
+void bind_link(py::module_& module) {
+  using Text = const std::string&;
+  py::class_<Link, std::shared_ptr<Link>>(module, "Link")
+      .def("name", [](const Link& self) { return self.context().name(); })
+      .def("index", [](const Link& self) { return self.context().index(); })
+      .def("value",
+           [](const Link& self, Text name) { return to_python(self.context().value(name)); })
+      .def("publish", [](const Link& self, Text name,
+                         Value value) { self.context().publish(name, std::move(value)); })
+      .def("after", &Link::after)
+      .def("set_state",
+           [](const Link& self, Text name) { self.context_in_turn().set_state(state_named(name)); })
+      .def("remember", [](const Link& self, Text name) { self.context_in_turn().remember(name); })
+      .def("finish", [](const Link& self) { self.context_in_turn().finish(); })
+      .def("interrupt",
+           [](const Link& self, Text cause) { self.context_in_turn().interrupt(cause); });
+}
+
+}  // namespace
+
+void bind_server(py::module_& module) {
+  bind_schema(module);
+  bind_link(module);
+  const py::call_guard<py::gil_scoped_release> unlocked;
+  py::class_<PythonServer>(module, "Server")
+      .def(py::init<Config, const std::string&, const std::optional<std::filesystem::path>&,
+                    const PythonClasses&>())
+      .def("standing", &PythonServer::standing, unlocked)
+      .def("close", &PythonServer::close, unlocked);
+}
+
+}  // namespace trainline::python
