@@ -4,5 +4,5 @@ add_executable(bench_processing processing_bench.cpp)
 target_link_libraries(bench_processing PRIVATE trainline_builder trainline_sources
                                                benchmark::benchmark)
 
-add_executable(bench_packing ${PROJECT_SOURCE_DIR}/journal/alternatives/packing_three_ways.cpp)
+add_executable(bench_packing packing_bench.cpp)
 target_link_libraries(bench_packing PRIVATE trainline_processing trainline_sources)

@@ -33,6 +33,9 @@ Assembly::Assembly(Recipe recipe, Bytes corrected)
     if (!photons_.empty()) modules_.back().writer.record_constants(applied.info.digest.crc);
     if (!recipe_.constants.empty()) modules_.back().corrector = recipe_.corrector(module);
     modules_.back().calibrated = calibrated.contains(module);
+    if (calibrated.contains(module) && corrected_.empty()) {
+      modules_.back().meter = DifferenceMeter::for_plan(modules_.back().corrector->plan());
+    }
   }
 }
 
@@ -49,11 +52,7 @@ void Assembly::add_frame(unsigned module, std::span<const std::byte> frame) {
       const Bytes place = corrected_.slice(index * frame.size(), frame.size());
       corrected = {reinterpret_cast<std::int16_t*>(place.data()), shape_.frame_pixels()};
     }
-    const FrameSums sums = state.corrector->correct(frame, state.frames, corrected, photons_);
-    state.lit.push_back(sums.lit);
-    state.clipped += sums.clipped;
-    state.adu += sums.adu;
-    for (std::size_t i = 0; i < sums.regions.size(); ++i) state.regions[i] += sums.regions[i];
+    state.add(state.corrector->correct(frame, state.frames, corrected, photons_));
   }
   if (!state.calibrated) {
     const std::uint16_t highest = highest_in(best_simd_path(), frame);
@@ -61,8 +60,33 @@ void Assembly::add_frame(unsigned module, std::span<const std::byte> frame) {
     if (highest >= ceiling) state.clipped += count_at_ceiling(best_simd_path(), frame, ceiling);
   }
   if (!photons_.empty()) state.writer.add_frame(std::as_bytes(std::span(photons_)));
-  ++state.frames;
-  if (is_whole(module)) state.writer.finish();
+  end_frame(module);
+}
+
+void Assembly::add_differences(unsigned module, std::span<const std::byte> differences) {
+  Module& state = modules_[module];
+  state.writer.add_differences(differences);
+  state.add(state.meter->measure(differences));
+  end_frame(module);
+}
+
+FrameSink Assembly::sink(unsigned module) {
+  const std::optional<DifferenceMeter>& meter = modules_[module].meter;
+  return {.on_frame = [this, module](auto frame) { add_frame(module, frame); },
+          .on_differences = [this, module](auto frame) { add_differences(module, frame); },
+          .differences_limit = meter ? meter->limit() : std::uint16_t{0}};
+}
+
+void Assembly::end_frame(unsigned module) {
+  ++modules_[module].frames;
+  if (is_whole(module)) modules_[module].writer.finish();
+}
+
+void Assembly::Module::add(const FrameSums& sums) {
+  lit.push_back(sums.lit);
+  clipped += sums.clipped;
+  adu += sums.adu;
+  for (std::size_t i = 0; i < sums.regions.size(); ++i) regions[i] += sums.regions[i];
 }
 
 LiveTrain Assembly::measure(ModuleSet present) const {

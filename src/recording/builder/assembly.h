@@ -5,6 +5,8 @@
 
 #include "catalog/run.h"
 #include "processing/corrector.h"
+#include "processing/difference_meter.h"
+#include "processing/packing.h"
 #include "processing/piece.h"
 #include "protocol/messages.h"
 
@@ -37,6 +39,8 @@ class Assembly {
 
   // Takes a fragment's next frame.
   void add_frame(unsigned module, std::span<const std::byte> frame);
+  // Takes the module's frames as they are unpacked.
+  [[nodiscard]] FrameSink sink(unsigned module);
 
   [[nodiscard]] bool is_whole(unsigned module) const;
   [[nodiscard]] const PieceWriter& piece(unsigned module) const { return modules_[module].writer; }
@@ -55,13 +59,19 @@ class Assembly {
   struct Module {
     PieceWriter writer;
     std::optional<Corrector> corrector;
+    std::optional<DifferenceMeter> meter;  // If frames need not be raw.
     bool calibrated = false;
     unsigned frames = 0;
     std::vector<std::uint32_t> lit;  // By frame.
     std::uint64_t clipped = 0;
     std::uint64_t adu = 0;
     std::array<std::uint64_t, Tuning::kMostRegions> regions{};
+
+    void add(const FrameSums& sums);
   };
+
+  void add_differences(unsigned module, std::span<const std::byte> differences);
+  void end_frame(unsigned module);
 
   Recipe recipe_;
   Shape shape_;

@@ -10,8 +10,8 @@ constexpr std::size_t kMostWaiting = 8 << 20;
 
 void FrameQueue::Batch::assemble() {
   for (Entry& entry : entries) {
-    const auto add_frame = [&entry](auto frame) { entry.assembly->add_frame(entry.module, frame); };
-    entry.progress = entry.unpacker->add(entry.offset, entry.bytes, entry.stream_size, add_frame);
+    entry.progress = entry.unpacker->add(entry.offset, entry.bytes, entry.stream_size,
+                                         entry.assembly->sink(entry.module));
     entry.next_offset = entry.unpacker->offset();
   }
 }

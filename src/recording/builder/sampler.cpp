@@ -28,8 +28,7 @@ void Sampler::on_data(unsigned module, const PeekData& data, const Bytes& payloa
   awaited_.erase(module);
   FragmentLabel label{{{}, data.train}, module, config_.detector.shape};
   label.shape.frames = assembly_->recipe().frames;
-  const auto add_frame = [&](auto frame) { assembly_->add_frame(module, frame); };
-  if (FragmentUnpacker(label).add(0, payload, payload.size(), add_frame) ==
+  if (FragmentUnpacker(label).add(0, payload, payload.size(), assembly_->sink(module)) ==
       FragmentUnpacker::Progress::whole) {
     whole_.insert(module);
   }

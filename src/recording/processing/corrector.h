@@ -45,6 +45,7 @@ class Corrector {
     std::vector<Region> regions;
     std::vector<std::uint32_t> unit_gains;  // See glance.h. It may be empty.
   };
+  [[nodiscard]] const Plan& plan() const { return plan_; }
 
  private:
   Plan plan_;

@@ -31,6 +31,16 @@ void PackedStream::append(std::span<const std::byte> bytes) {
   }
 }
 
+Bytes PackedStream::copy(std::size_t offset, std::size_t size) const {
+  Bytes bytes = Bytes::allocate(size);
+  for (std::size_t done = 0; done < size;) {
+    const Bytes part = slice(offset + done, size - done);
+    std::ranges::copy(part.span(), bytes.data() + done);
+    done += part.size();
+  }
+  return bytes;
+}
+
 Bytes PackedStream::slice(std::size_t offset, std::size_t most) const {
   check(offset < size_, "a slice begins inside its stream");
   const std::size_t in_page = offset % page_bytes_;

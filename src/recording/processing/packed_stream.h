@@ -28,6 +28,8 @@ class PackedStream {
   // The bytes from `offset` on, without a copy. They end after `most` bytes, or earlier where the
   // page or the stream does.
   [[nodiscard]] Bytes slice(std::size_t offset, std::size_t most) const;
+  // These bytes in one piece.
+  [[nodiscard]] Bytes copy(std::size_t offset, std::size_t size) const;
 
  private:
   std::size_t page_bytes_ = 0;

@@ -32,12 +32,14 @@ Header header_at(const std::byte* record) {
 
 std::uint32_t sum_of(const FragmentLabel& label, unsigned position, std::uint32_t offsets_crc,
                      const Header& header, std::span<const std::byte> body) {
-  const std::array<std::uint64_t, 9> facts{
-      raw(label.train.run), raw(label.train.train),
-      label.module,         position,
-      header.body_bytes,    raw(header.code),
-      header.peak,          header.code == Code::against_offsets ? offsets_crc : 0,
-      frame_sum(body)};
+  const std::array<std::uint64_t, 8> facts{raw(label.train.train),
+                                           label.module,
+                                           position,
+                                           header.body_bytes,
+                                           raw(header.code),
+                                           header.peak,
+                                           header.code == Code::against_offsets ? offsets_crc : 0,
+                                           frame_sum(body)};
   return frame_sum(std::as_bytes(std::span(facts)));
 }
 
@@ -62,6 +64,15 @@ Bytes take_front(Bytes& bytes, std::size_t size) {
 
 std::size_t max_stream_bytes(const Shape& shape) {
   return shape.frames * (sizeof(Header) + shape.frame_bytes());
+}
+
+Bytes first_frames_of(const PackedStream& stream, unsigned frames) {
+  std::size_t size = 0;
+  for (unsigned frame = 0; frame < frames; ++frame) {
+    if (size == stream.size()) return {};
+    size += sizeof(Header) + header_at(stream.copy(size, sizeof(Header)).data()).body_bytes;
+  }
+  return stream.copy(0, size);
 }
 
 FragmentPacker::FragmentPacker(const FragmentLabel& label, PackingReference reference,
@@ -99,17 +110,14 @@ void FragmentPacker::add(std::span<const std::byte> frame) {
   ++frames_;
 }
 
-PackedStream FragmentPacker::finish() {
-  check(frames_ == label_.shape.frames, "a packed fragment has all its frames");
-  return std::move(stream_);
-}
+PackedStream FragmentPacker::finish() { return std::move(stream_); }
 
 FragmentUnpacker::FragmentUnpacker(const FragmentLabel& label, PackingReference reference,
                                    SimdPath path)
     : label_(label), reference_(std::move(reference)), path_(path) {}
 
 FragmentUnpacker::Progress FragmentUnpacker::add(std::size_t offset, const Bytes& bytes,
-                                                 std::size_t stream_size, const OnFrame& on_frame) {
+                                                 std::size_t stream_size, const FrameSink& sink) {
   const unsigned frames = label_.shape.frames;
   if (offset != this->offset() || frames_ == frames) return Progress::more;
   bool sound = true;
@@ -118,7 +126,7 @@ FragmentUnpacker::Progress FragmentUnpacker::add(std::size_t offset, const Bytes
     sound = gather(rest, record);
     if (record.empty()) break;
     const bool ends_stream = record_offset_ + record.size() == stream_size;
-    sound = ends_stream == (frames_ + 1 == frames) && unpack(record, on_frame);
+    sound = ends_stream == (frames_ + 1 == frames) && unpack(record, sink);
     if (!sound) break;
     record_offset_ += record.size();
     ++frames_;
@@ -159,7 +167,7 @@ bool FragmentUnpacker::gather(Bytes& bytes, Bytes& record) {
   return true;
 }
 
-bool FragmentUnpacker::unpack(const Bytes& record, const OnFrame& on_frame) {
+bool FragmentUnpacker::unpack(const Bytes& record, const FrameSink& sink) {
   const Shape& shape = label_.shape;
   const Header header = header_at(record.data());
   const Bytes body = record.slice(sizeof header, header.body_bytes);
@@ -168,7 +176,7 @@ bool FragmentUnpacker::unpack(const Bytes& record, const OnFrame& on_frame) {
     case Code::as_it_is:
       if (body.size() != shape.frame_bytes()) return false;
       previous_ = body;
-      on_frame(body.span());
+      sink.on_frame(body.span());
       return true;
     case Code::against_previous: {
       const Bytes frame = Bytes::allocate(shape.frame_bytes());
@@ -176,16 +184,18 @@ bool FragmentUnpacker::unpack(const Bytes& record, const OnFrame& on_frame) {
         return false;
       }
       previous_ = frame;
-      on_frame(frame.span());
+      sink.on_frame(frame.span());
       return true;
     }
     case Code::against_offsets: {
       if (reference_.constants.empty()) return false;
       const std::span<std::byte> frame = scratch(shape.frame_bytes());
-      const std::byte* offsets = offsets_at(shape, reference_.constants, frames_);
+      const bool as_differences = header.peak < sink.differences_limit;
+      const std::byte* offsets =
+          as_differences ? nullptr : offsets_at(shape, reference_.constants, frames_);
       if (!unpack_planes(path_, body.span(), offsets, frame)) return false;
       previous_ = {};
-      on_frame(frame);
+      (as_differences ? sink.on_differences : sink.on_frame)(frame);
       return true;
     }
   }

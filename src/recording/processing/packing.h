@@ -35,6 +35,9 @@ struct PackingReference {
 // No stream of this shape is longer, whatever its pixels.
 std::size_t max_stream_bytes(const Shape& shape);
 
+// A copy of the records of the first `frames` frames. Empty if the stream has fewer.
+Bytes first_frames_of(const PackedStream& stream, unsigned frames);
+
 class FragmentPacker {
  public:
   explicit FragmentPacker(const FragmentLabel& label, PackingReference reference = {},
@@ -44,7 +47,7 @@ class FragmentPacker {
   void add(std::span<const std::byte> frame);
 
   [[nodiscard]] unsigned frames() const { return frames_; }
-  // Call once, after the last frame.
+  // Call once. With frames missing, the stream is of use only to `first_frames_of`.
   PackedStream finish();
 
  private:
@@ -57,12 +60,18 @@ class FragmentPacker {
   std::span<const std::byte> previous_;
 };
 
+// Where unpacked frames go. Each is valid only during its call, and may have any alignment.
+struct FrameSink {
+  std::function<void(std::span<const std::byte>)> on_frame;
+  // A frame that was packed against the offsets goes here instead, as its int16 differences from
+  // them, if its raw values and its offsets are all below `differences_limit`.
+  std::function<void(std::span<const std::byte>)> on_differences;
+  std::uint16_t differences_limit = 0;
+};
+
 // Takes a stream cut at any bytes, and gives the frames that pass their checksums.
 class FragmentUnpacker {
  public:
-  // The frame is valid only during the call, and may have any alignment.
-  using OnFrame = std::function<void(std::span<const std::byte>)>;
-
   enum class Progress : std::uint8_t {
     more,     // It waits for the bytes at `offset()`.
     whole,    // These bytes have completed the last frame.
@@ -75,13 +84,13 @@ class FragmentUnpacker {
   // `bytes` begin at `offset` in a stream of `stream_size`. They are ignored unless they are the
   // next ones, as is the case with those that were already on their way behind a damaged record.
   Progress add(std::size_t offset, const Bytes& bytes, std::size_t stream_size,
-               const OnFrame& on_frame);
+               const FrameSink& sink);
 
   [[nodiscard]] std::size_t offset() const { return record_offset_ + gathered_; }
 
  private:
   bool gather(Bytes& bytes, Bytes& record);
-  bool unpack(const Bytes& record, const OnFrame& on_frame);
+  bool unpack(const Bytes& record, const FrameSink& sink);
 
   FragmentLabel label_;
   PackingReference reference_;

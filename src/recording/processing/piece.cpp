@@ -84,14 +84,16 @@ PieceWriter::PieceWriter(const Shape& shape, Bytes constants, std::uint32_t cons
   index_.chunks.reserve(shape.frames);
 }
 
-void PieceWriter::add_frame(std::span<const std::byte> frame) {
+void PieceWriter::add_frame(std::span<const std::byte> frame) { encode(frame, constants_); }
+
+void PieceWriter::encode(std::span<const std::byte> frame, const Bytes& constants) {
   const unsigned position = frames();
   check(!finished_ && position < shape_.frames, "a piece holds one train's frames");
   check(frame.size() == shape_.frame_bytes(), "a frame is whole");
   std::span<const std::uint16_t> offsets;
-  if (!constants_.empty()) {
+  if (!constants.empty()) {
     const std::size_t pixels = shape_.frame_pixels();
-    offsets = offsets_in(shape_, constants_).subspan(position * pixels, pixels);
+    offsets = offsets_in(shape_, constants).subspan(position * pixels, pixels);
   }
   const std::size_t size = encoder_.encode(frame, offsets, buffer_.span().subspan(size_));
   index_.chunks.push_back(

@@ -47,6 +47,8 @@ class PieceWriter {
   void record_constants(std::uint32_t crc) { index_.constants_crc = crc; }
   // Takes the train's next frame, at any alignment.
   void add_frame(std::span<const std::byte> frame);
+  // The same, for a frame from which the offsets have already been subtracted.
+  void add_differences(std::span<const std::byte> frame) { encode(frame, {}); }
   // Appends the index.
   void finish();
   // Makes a finished piece anew, of only the frames at these rising positions.
@@ -58,6 +60,7 @@ class PieceWriter {
   [[nodiscard]] unsigned frames() const { return index_.chunks.size(); }
 
  private:
+  void encode(std::span<const std::byte> frame, const Bytes& constants);
   void append(std::size_t size);
 
   Shape shape_;

@@ -9,6 +9,8 @@
 
 #include "processing/bit_planes.h"
 #include "processing/constants.h"
+#include "processing/difference_meter.h"
+#include "processing/piece.h"
 
 namespace trainline {
 namespace {
@@ -18,6 +20,12 @@ using Pixels = std::vector<std::uint16_t>;
 
 std::span<const std::byte> bytes_of(const Pixels& pixels) {
   return std::as_bytes(std::span(pixels));
+}
+
+Pixels pixels_of(std::span<const std::byte> bytes) {
+  Pixels pixels(bytes.size() / 2);
+  std::memcpy(pixels.data(), bytes.data(), bytes.size());
+  return pixels;
 }
 
 Pixels noise(std::size_t count, unsigned seed) {
@@ -87,9 +95,7 @@ class Packing : public testing::Test {
     for (std::size_t at = unpacker.offset(); progress == Progress::more && at < stream.size();
          at += step) {
       const Bytes part = stream.slice(at, std::min(step, stream.size() - at));
-      progress = unpacker.add(at, Bytes::copy_of(part.span()), stream.size(), [this](auto frame) {
-        std::memcpy(unpacked.emplace_back(frame.size() / 2).data(), frame.data(), frame.size());
-      });
+      progress = unpacker.add(at, Bytes::copy_of(part.span()), stream.size(), sink);
     }
     return progress;
   }
@@ -100,6 +106,7 @@ class Packing : public testing::Test {
   PackingReference reference{Bytes::allocate(constants_bytes(shape)), 1234};
   std::vector<Pixels> frames;
   std::vector<Pixels> unpacked;
+  FrameSink sink{[this](auto frame) { unpacked.push_back(pixels_of(frame)); }};
 };
 
 TEST_F(Packing, AStreamMayBeCutAtAnyByte) {
@@ -155,6 +162,71 @@ TEST_F(Packing, AStreamOfAnotherTrainModuleOrReferenceIsRefused) {
     EXPECT_EQ(feed(unpacker, stream, 100), Progress::damaged);
   }
   EXPECT_TRUE(unpacked.empty());
+}
+
+TEST_F(Packing, TheFirstFramesOfAStreamUnpackByThemselves) {
+  FragmentPacker packer(label);
+  for (unsigned frame = 0; frame < 3; ++frame) packer.add(bytes_of(frames[frame]));
+  const PackedStream stream = packer.finish();
+  EXPECT_TRUE(first_frames_of(stream, 4).empty());
+  label.shape.frames = 2;
+  FragmentUnpacker unpacker(label);
+  EXPECT_EQ(feed(unpacker, first_frames_of(stream, 2), 1000), Progress::whole);
+  EXPECT_EQ(unpacked, std::vector({frames[0], frames[1]}));
+}
+
+// Frames 3 and 5 have a pixel at or over the ceiling, which only the corrector can count.
+TEST(DifferenceMeter, GivesTheSumsAndThePieceThatRawFramesDo) {
+  const Shape shape{.modules = 1, .frames = 8, .rows = 900, .cols = 48};
+  const Pixels pedestal = around(Pixels(shape.frame_pixels(), 5000), 8, 0);
+  std::vector<Bytes> darks;
+  for (unsigned train = 0; train < 8; ++train) {
+    PieceWriter writer(shape, {}, 0);
+    for (unsigned i = 0; i < shape.frames; ++i) {
+      Pixels dark = around(pedestal, 5, 100 * train + i);
+      for (std::size_t dead = 0; dead < dark.size(); dead += 7)
+        dark[dead] = dead % 5 == 0 ? 0 : dark[dead];
+      writer.add_frame(bytes_of(dark));
+    }
+    writer.finish();
+    darks.push_back(writer.bytes());
+  }
+  const PackingReference reference{compute_constants(shape, darks), 1};
+  const Tuning tuning{.regions = {{"a", 0, 3, 5, 800, 31}, {"elsewhere", 1, 0, 0, 1, 1}}};
+  const FragmentLabel label{.shape = shape};
+  std::vector<Pixels> frames;
+  for (unsigned i = 0; i < shape.frames; ++i) frames.push_back(around(pedestal, 5 + i, i));
+  frames[3][1] = 16383;
+  frames[5][1] = 65535;
+
+  for (const SimdPath path : simd_paths()) {
+    const Corrector corrector(shape, 0, reference.constants, Processing::offset, {}, tuning, path);
+    const DifferenceMeter meter = DifferenceMeter::for_plan(corrector.plan(), path).value();
+    PieceWriter from_raw(shape, reference.constants, 1);
+    PieceWriter from_stream(shape, reference.constants, 1);
+    FragmentPacker packer(label, reference, path);
+    for (const Pixels& frame : frames) {
+      packer.add(bytes_of(frame));
+      from_raw.add_frame(bytes_of(frame));
+    }
+    std::vector<unsigned> raw_positions;
+    const FrameSink sink{[&](auto frame) {
+                           raw_positions.push_back(from_stream.frames());
+                           from_stream.add_frame(frame);
+                         },
+                         [&](auto differences) {
+                           const unsigned position = from_stream.frames();
+                           EXPECT_EQ(meter.measure(differences),
+                                     corrector.correct(bytes_of(frames[position]), position));
+                           from_stream.add_differences(differences);
+                         },
+                         meter.limit()};
+    const Bytes stream = first_frames_of(packer.finish(), shape.frames);
+    EXPECT_EQ(FragmentUnpacker(label, reference, path).add(0, stream, stream.size(), sink),
+              Progress::whole);
+    EXPECT_EQ(raw_positions, std::vector({3U, 5U}));
+    EXPECT_EQ(from_stream.crc(), from_raw.crc());
+  }
 }
 
 TEST(PackedStream, SlicesGiveBackWhatWasAppendedAcrossPages) {

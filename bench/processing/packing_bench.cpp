@@ -1,6 +1,6 @@
 // The per-pixel work of an `offset` run at both ends of a front-end's link, done three ways: with
 // raw frames on the wire, with the light code, and with the storage encoder on the front-end.
-// It is the target bench_packing. See ../packing.md.
+// See journal/packing.md.
 //
 // As in a hall, a frame is in cache when its front-end gets it, the wire's bytes are in cache when
 // its builder gets them, and the offsets come from memory. Sockets are not included.
@@ -15,7 +15,7 @@
 #include "base/frame_sum.h"
 #include "base/stream_copy.h"
 #include "processing/constants.h"
-#include "processing/corrector.h"
+#include "processing/difference_meter.h"
 #include "processing/packing.h"
 #include "processing/piece.h"
 #include "sources/synthetic.h"
@@ -105,7 +105,7 @@ struct Trial {
     }
   }
 
-  void light_code(const PackingReference& reference) {
+  void light_code(const PackingReference& reference, bool as_differences) {
     const FragmentLabel label{{{}, train}, module, kShape};
     FragmentPacker packer(label, reference, path);
     for (unsigned i = 0; i < kShape.frames; ++i) {
@@ -115,15 +115,23 @@ struct Trial {
     const PackedStream stream = packer.finish();
     FragmentUnpacker unpacker(label, reference, path);
     unsigned position = 0;
-    const auto on_frame = [&](auto frame) { build(frame, position++); };
+    const DifferenceMeter meter = DifferenceMeter::for_plan(corrector.plan(), path).value();
+    const FrameSink frames{[&](auto frame) { build(frame, position++); },
+                           [&](auto differences) {
+                             encode(differences, {});
+                             sink += meter.measure(differences).lit;
+                             ++position;
+                           },
+                           as_differences ? meter.limit() : std::uint16_t{0}};
     while (unpacker.offset() < stream.size()) {
       const Bytes bytes = receive(stream.slice(unpacker.offset(), kMessageBytes).span());
       add_time(cost.builder,
-               [&] { unpacker.add(unpacker.offset(), bytes, stream.size(), on_frame); });
+               [&] { unpacker.add(unpacker.offset(), bytes, stream.size(), frames); });
     }
   }
-  void against_offsets() { light_code({constants, 1}); }
-  void against_previous() { light_code({}); }
+  void against_offsets() { light_code({constants, 1}, true); }
+  void via_raw_frames() { light_code({constants, 1}, false); }
+  void against_previous() { light_code({}, false); }
 
   // The builder keeps each chunk as it is, but must inflate it to find hits.
   void storage_encoder() {
@@ -164,6 +172,7 @@ Bytes constants_of(SyntheticSource& source) {
 void compare(const std::vector<Bytes>& constants, DetectorConfig::Scene scene, SimdPath path) {
   const std::array ways{std::pair{"no packing", &Trial::no_packing},
                         std::pair{"light, offsets", &Trial::against_offsets},
+                        std::pair{"the same, via raw frames", &Trial::via_raw_frames},
                         std::pair{"light, last frame", &Trial::against_previous},
                         std::pair{"storage encoder", &Trial::storage_encoder}};
   std::vector<SyntheticSource> sources;
@@ -199,7 +208,8 @@ void compare(const std::vector<Bytes>& constants, DetectorConfig::Scene scene, S
 }  // namespace
 }  // namespace trainline
 
-int main() {
+// With an argument, it measures only the sparse scene, on the vector paths.
+int main(int argc, char** /*argv*/) {
   using namespace trainline;
   using enum DetectorConfig::Scene;
   std::vector<Bytes> constants;
@@ -212,7 +222,9 @@ int main() {
       "|\n");
   for (const auto scene : {sparse, bright, noise}) {
     for (const SimdPath path : simd_paths()) {
-      if (path != SimdPath::portable || scene == sparse) compare(constants, scene, path);
+      const bool is_vector = path != SimdPath::portable;
+      if (argc > 1 ? is_vector && scene == sparse : is_vector || scene == sparse)
+        compare(constants, scene, path);
     }
   }
 }
