@@ -15,6 +15,8 @@ from ...rig.processes import processes
 from ...rig.spec import HallSpec
 from ..usage import role_of
 
+LINK_BYTES_PER_S = 1.25e9  # Of the real hall.
+
 
 @contextmanager
 def started(spec: HallSpec, data_dir: Path) -> Iterator[OwnHall]:
@@ -28,12 +30,14 @@ def started(spec: HallSpec, data_dir: Path) -> Iterator[OwnHall]:
 
 
 @contextmanager
-def networked(spec: HallSpec, data_dir: Path) -> Iterator[tuple[OwnHall, Network]]:
-    """As `started`, with a host for each storage node."""
+def networked(
+    spec: HallSpec, data_dir: Path, apart: list[str]
+) -> Iterator[tuple[OwnHall, Network]]:
+    """As `started`, with a host for each of the nodes in `apart`."""
     with (
         tempfile.TemporaryDirectory(prefix="scale-", dir=data_dir) as folder,
         own_ports() as base_port,
-        closing(Network(spec.nodes("storage"))) as network,
+        closing(Network(apart)) as network,
     ):
         spec = replace(
             spec, hosts={node: network.addresses.get(node, HOME) for node in spec.nodes()}

@@ -2,8 +2,8 @@
 
 import shutil
 import time
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from collections.abc import Callable
+from contextlib import ExitStack
 from pathlib import Path
 
 from ...history import Shape
@@ -12,22 +12,45 @@ from ...rig.hall import OwnHall
 from ...rig.spec import HallSpec
 from ...rig.waiting import wait_for
 from ..figures import Latency
-from .common import Table, networked, started
+from .common import LINK_BYTES_PER_S, Table, networked, started
 
-_LINK_BYTES_PER_S = 1.25e9
-_BESIDE_S = 5  # The least time for which a job is repeated beside a run.
+_BESIDE_S = 10  # The least time for which a job is repeated beside a run.
 _JOB = "job".rjust(16)
 
 Job = Callable[[], tuple[float, float]]  # Returns bytes and seconds.
 
 
-def repair(data_dir: Path, trains: int, rate: float, shrink: int, builders: int) -> None:
+def repair(
+    data_dir: Path, trains: int, rate: float, shrink: int, builders: int, load: float, bright: bool
+) -> None:
     """Times verify, fetch and repair, alone and beside a run. With --shrink N, which needs root,
-    frames are N times smaller, storage has links of 10/N Gbit/s, and speeds are multiplied by N."""
-    with _hall(data_dir, rate, shrink, builders) as hall:
+    frames are N times smaller, storage has links of 10/N Gbit/s, and speeds are multiplied by N.
+    With --load too, the links are instead so slow that a run fills that share of the busiest."""
+    spec = HallSpec(
+        Shape(16, 352, 512 // shrink, 128),
+        builders=builders,
+        storage=8,
+        rate_hz=rate,
+        extra_toml="[recovery]\nscrub_mb_per_s = 0\n",
+        bright=bright,
+    )
+    with ExitStack() as stack:
+        storage = spec.nodes("storage")
+        if shrink == 1:
+            hall = stack.enter_context(started(spec, data_dir))
+        else:
+            hall, network = stack.enter_context(networked(spec, data_dir, storage))
         hall.take_dark(3)
         run = hall.record("--trains", trains)
         run.wait(trains / rate + 300)
+        if shrink > 1:
+            busiest = max(_bytes_held(hall, node, run.run) for node in storage) * rate / trains
+            link = busiest / load if load else LINK_BYTES_PER_S / shrink
+            print(
+                f"A link passes {shrink * link / 1e9:.3f} GB/s; a run fills {busiest / link:.0%}."
+            )
+            for node in storage:
+                stack.enter_context(network.capped(node, link))
 
         jobs: dict[str, Job] = {
             "nothing": _rest,
@@ -66,25 +89,6 @@ def seal(data_dir: Path) -> None:
         )
 
 
-@contextmanager
-def _hall(data_dir: Path, rate: float, shrink: int, builders: int) -> Iterator[OwnHall]:
-    spec = HallSpec(
-        Shape(16, 352, 512 // shrink, 128),
-        builders=builders,
-        storage=8,
-        rate_hz=rate,
-        extra_toml="[recovery]\nscrub_mb_per_s = 0\n",
-    )
-    with ExitStack() as stack:
-        if shrink == 1:
-            hall = stack.enter_context(started(spec, data_dir))
-        else:
-            hall, network = stack.enter_context(networked(spec, data_dir))
-            for node in spec.nodes("storage"):
-                stack.enter_context(network.capped(node, _LINK_BYTES_PER_S / shrink))
-        yield hall
-
-
 def _beside_a_run(hall: OwnHall, job: Job, shrink: int) -> dict[str, float | str]:
     run = hall.record()
     run.await_trigger(run.first, plus_s=1)
@@ -104,6 +108,7 @@ def _beside_a_run(hall: OwnHall, job: Job, shrink: int) -> dict[str, float | str
         "its trains": len(rows),
         "not complete": totals["partial"] + totals["lost"],
         "to saved, p50 s": latency.p50,
+        "p99 s": latency.p99,
         "most s": latency.max,
     }
 
@@ -133,10 +138,14 @@ def _take_over(hall: OwnHall, run: int) -> tuple[float, float]:
 def _lose(hall: OwnHall, node: str, run: int) -> int:
     """Kills a node and empties its disk. Returns the bytes that it held of the runs up to `run`."""
     faults.kill(hall, node)
-    folders = (hall.folders[node] / "runs" / f"r{each:04}" for each in range(1, run + 1))
-    size = sum(file.stat().st_blocks * 512 for folder in folders for file in folder.iterdir())
+    size = sum(_bytes_held(hall, node, each) for each in range(1, run + 1))
     hall.wipe(node)
     return size
+
+
+def _bytes_held(hall: OwnHall, node: str, run: int) -> int:
+    folder = hall.folders[node] / "runs" / f"r{run:04}"
+    return sum(file.stat().st_blocks * 512 for file in folder.iterdir())
 
 
 def _repair_s(hall: OwnHall) -> float:
