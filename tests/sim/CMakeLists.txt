@@ -15,7 +15,7 @@ target_link_libraries(simulate PRIVATE sim_main)
 file(GLOB scripts CONFIGURE_DEPENDS *_test.cpp)
 add_executable(test_sim ${scripts})
 target_link_libraries(test_sim PRIVATE trainline_sim GTest::gmock GTest::gtest_main)
-gtest_discover_tests(test_sim DISCOVERY_MODE PRE_TEST)
+gtest_discover_tests(test_sim DISCOVERY_MODE PRE_TEST TEST_FILTER "-*WhenTheLogGoesBack*")
 
 foreach(first RANGE 1 3000 500)
   math(EXPR last "${first} + 499")

@@ -18,6 +18,7 @@ void count_in(Tally& tally, const Verdict& verdict) {
 }
 
 void Checker::on_commit(std::string_view entry) {
+  if (unconfirmed_) return on_unconfirmed_commit(entry);
   catalog_.apply(entry, [this](const Command& command) { on_command(command); });
   for (const auto& [id, run] : catalog_.runs()) {
     if (!run.deleted && run.finished() && finished_.insert(id).second) on_finished(run);
@@ -34,6 +35,7 @@ void Checker::on_command(const Command& command) {
           [&](const Decide& decide) { on_verdict(*catalog_.find(decide.run), decide.verdict); },
           [&](const Hold& hold) { check_range(hold.range); },
           [&](const RecordConstants& record) { on_constants(record); },
+          [&](const Restore&) { follow_restored_catalog(); },
           [](const auto&) {},
       },
       command);

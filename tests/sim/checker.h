@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -28,6 +29,9 @@ class Checker {
   Checker(World& world, std::deque<Disk>& disks) : world_(world), disks_(disks) {}
 
   void on_commit(std::string_view entry);
+  // The log is now only this. The catalog that is next served must have `known_changes`.
+  void on_roll_back(const std::deque<std::string>& entries);
+  std::uint64_t known_changes = 0;
   // A node has deleted pieces of the range, of which these were sound.
   void on_dropped(RangeKey range, const std::vector<PieceKey>& sound);
   void on_visible(unsigned node, FileKey name, const Disk::File& file);
@@ -38,6 +42,10 @@ class Checker {
   void on_fetched(TrainKey key, unsigned module, const Bytes& piece);
 
   [[nodiscard]] const Catalog& catalog() const { return catalog_; }
+  [[nodiscard]] bool is_confirmed() const { return !unconfirmed_; }
+  [[nodiscard]] const Catalog& catalog_in_log() const {
+    return unconfirmed_ ? *unconfirmed_ : catalog_;
+  }
   [[nodiscard]] const std::map<TrainKey, Train>& trains() const { return trains_; }
   [[nodiscard]] Duration last_start() const { return last_start_; }  // When it was committed.
   [[nodiscard]] std::vector<const Train*> trains_of(RangeKey range) const;
@@ -50,6 +58,8 @@ class Checker {
   enum class Count : std::uint8_t { intact, also_destroyed };
 
   void on_command(const Command& command);
+  void on_unconfirmed_commit(std::string_view entry);
+  void follow_restored_catalog();
   void on_start(const Run& run);
   void on_verdict(const Run& run, const Verdict& verdict);
   void on_constants(const RecordConstants& record);
@@ -71,7 +81,9 @@ class Checker {
   World& world_;
   std::deque<Disk>& disks_;
   Catalog catalog_;
+  std::optional<Catalog> unconfirmed_;  // Of a log that has gone back.
   std::map<TrainKey, Train> trains_;
+  std::map<TrainKey, Train> forgotten_;
   std::map<std::uint64_t, RunId> requests_;  // RunId{} if the client heard a refusal.
   std::set<RunId> finished_;
   RunId newest_run_{};

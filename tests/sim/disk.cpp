@@ -242,8 +242,24 @@ CatalogMark Disk::mark() {
   return image_.mark;
 }
 
-void Disk::set_mark(CatalogMark mark) {
-  write(false, [&] { image_.mark = mark; });
+std::vector<std::string> Disk::read_catalog() {
+  begin_read();
+  return image_.catalog;
+}
+
+void Disk::replace_catalog(HallId /*hall*/, const std::string& snapshot) {
+  catalog_place_.reset();
+  write(false, [&] { image_.catalog = {snapshot}; });
+  catalog_place_ = place_;
+}
+
+void Disk::append_to_catalog(std::span<const std::string> entries) {
+  if (std::exchange(catalog_place_, std::nullopt) != place_) {
+    throw std::runtime_error("the copy of the catalog has been changed or removed");
+  }
+  write(false,
+        [&] { image_.catalog.insert(image_.catalog.end(), entries.begin(), entries.end()); });
+  catalog_place_ = place_;
 }
 
 void Disk::set_label(const DiskLabel& label) {

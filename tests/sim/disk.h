@@ -29,6 +29,7 @@ class Disk final : public LabelledShelf {
     std::optional<DiskLabel> label;
     std::map<RunId, RunLabel> run_labels;
     bool is_strangers = false;  // It is another hall's, and any change to it fails the world.
+    std::vector<std::string> catalog;
 
     [[nodiscard]] const Piece* intact(const PieceKey& key) const;
   };
@@ -87,7 +88,9 @@ class Disk final : public LabelledShelf {
   std::uint64_t free_bytes() override;
   std::uint64_t device() override { return std::hash<std::string>{}(name_); }
   CatalogMark mark() override;
-  void set_mark(CatalogMark mark) override;
+  std::vector<std::string> read_catalog() override;
+  void replace_catalog(HallId hall, const std::string& snapshot) override;
+  void append_to_catalog(std::span<const std::string> entries) override;
   Mount mount() override { return {image_.label, place_}; }
   void set_label(const DiskLabel& label) override;
   std::vector<RunId> run_folders() override;
@@ -105,6 +108,7 @@ class Disk final : public LabelledShelf {
   std::string name_;
   Image image_;
   std::uint64_t place_ = 0;
+  std::optional<std::uint64_t> catalog_place_;  // Of the folder that has the copy last written.
   std::optional<unsigned> writes_left_;
 };
 

@@ -53,7 +53,9 @@ Hall::Hall(World& world, Plan chosen)
   }
   spdlog::set_level(world.traces(Trace::events) ? spdlog::level::debug : spdlog::level::off);
   log.on_commit = [this](std::string_view entry) { checker.on_commit(entry); };
-  log.take_snapshot = [this] { return catalog().snapshot(); };
+  log.on_roll_back = [this](const Log::Image& image) { checker.on_roll_back(image.entries); };
+  log.take_snapshot = [this] { return checker.catalog_in_log().snapshot(); };
+  control_disks.resize(config.hall.control);
 
   std::vector<NodeId> nodes = config.nodes();
   nodes.push_back(kClient);
@@ -94,7 +96,8 @@ std::unique_ptr<Node> Hall::make_node(Process& process) {
       disks[index].remount();
       return std::make_unique<Storage>(process, config, disks[index]);
     case Role::control:
-      return std::make_unique<Control>(process, config, log.member_for(process));
+      return std::make_unique<Control>(process, config, log.member_for(process),
+                                       control_disks[index]);
     default:
       return std::make_unique<Client>(process, config, world, checker);
   }
@@ -177,6 +180,7 @@ bool Hall::await(const std::function<bool()>& reached, Duration limit) {
 }
 
 std::string Hall::unrest() {
+  if (!checker.is_confirmed()) return "the catalog has not been confirmed";
   if (std::string why = checker.unrest(storage_up()); !why.empty()) return why;
   for (const auto& [node, host] : machines_) {
     if (host.process == nullptr || node == kClient) continue;

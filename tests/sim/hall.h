@@ -9,6 +9,7 @@
 #include "config/config.h"
 #include "sim/checker.h"
 #include "sim/client.h"
+#include "sim/control_disk.h"
 #include "sim/detector.h"
 #include "sim/disk.h"
 #include "sim/log.h"
@@ -44,6 +45,7 @@ class Hall {
   Network network;
   Log log;
   std::deque<Disk> disks;
+  std::deque<ControlDisk> control_disks;
   std::deque<Module> modules;
   Checker checker;
 

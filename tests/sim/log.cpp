@@ -1,6 +1,8 @@
 #include "sim/log.h"
 
 #include <algorithm>
+#include <climits>
+#include <utility>
 
 #include "base/crc.h"
 
@@ -31,17 +33,19 @@ void Log::commit(std::string entry) {
 }
 
 void Log::commit_late(const Machine& from, std::string entry) {
-  world_.after(world_.random.between(0s, 2s), [this, &from, entry = std::move(entry)] {
-    if (has_majority(from)) commit(entry);
-  });
+  world_.after(world_.random.between(0s, 2s),
+               [this, &from, entry = std::move(entry), then = roll_backs_] {
+                 if (then == roll_backs_ && has_majority(from)) commit(entry);
+               });
 }
 
-void Log::roll_back(std::size_t keep) {
-  entries_.resize(keep);
-  snapshot_index_ = 0;
-  snapshot_.clear();
+void Log::roll_back(Image image) {
+  on_roll_back(image);
+  ++roll_backs_;
+  entries_ = std::move(image.entries);
+  compact(image.snapshot_index, std::move(image.snapshot));
   for (Member& member : members_) {
-    member.rewind();
+    member.rewind(entries_.size());
     member.wake();
   }
 }
@@ -53,14 +57,22 @@ void Log::Member::start(Reader& reader) {
 
 // An append that has left the process commits even if the process dies.
 void Log::Member::append(std::string entry, std::function<void(bool)> done) {
-  Append append{std::move(entry), std::move(done), log_.world_.now() + kAppendTimeout};
-  if (log_.world_.random.percent(log_.options_.flaky_percent)) return give_up(std::move(append));
+  Append append{std::move(entry), std::move(done), log_.world_.now() + kAppendTimeout,
+                log_.roll_backs_};
+  // Disks are not swapped and started within one append's timeout. Pretending that they are tests
+  // the entries' basis, but that cannot tell a writer which had read no further than the old disks.
+  if (rewound_ && !was_ahead_) append.roll_backs = UINT_MAX;
+  if (log_.world_.random.percent(log_.options_.flaky_percent) && !rewound_) {
+    return give_up(std::move(append));
+  }
   log_.world_.after(log_.latency(),
                     [this, append = std::move(append)]() mutable { attempt(std::move(append)); });
 }
 
 void Log::Member::attempt(Append append) {
-  if (log_.has_majority(process_.machine())) {
+  if (append.roll_backs != log_.roll_backs_) {
+    process_.after(log_.latency(), [done = std::move(append.done)] { done(false); });
+  } else if (log_.has_majority(process_.machine())) {
     log_.commit(std::move(append.entry));
     process_.after(log_.latency(), [done = std::move(append.done)] { done(true); });
   } else if (log_.world_.now() >= append.deadline) {
@@ -78,7 +90,7 @@ void Log::Member::give_up(Append append) {
 }
 
 void Log::Member::compact(std::uint64_t index, std::string snapshot) {
-  if (index <= log_.snapshot_index_ || index > log_.entries_.size()) return;
+  if (rewound_ || index <= log_.snapshot_index_ || index > log_.entries_.size()) return;
   if (!log_.has_majority(process_.machine())) return;
   log_.compact(index, std::move(snapshot));
 }
@@ -96,6 +108,9 @@ void Log::Member::read() {
     return;
   }
   reading_ = false;
+  if (std::exchange(rewound_, false) && std::exchange(read_, std::nullopt)) {
+    reader_->on_snapshot(0, {});
+  }
   // A watch that keeps up is given every entry, whatever has been compacted since.
   const bool fell_behind = log_.world_.now() - woken_ > kKeepsUpWithin;
   if (!read_ || (fell_behind && *read_ < log_.snapshot_index_)) {

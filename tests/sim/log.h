@@ -21,6 +21,12 @@ class Log {
     unsigned compact_every = 0;
   };
 
+  struct Image {
+    std::deque<std::string> entries;
+    std::uint64_t snapshot_index = 0;
+    std::string snapshot;
+  };
+
   Log(World& world, const Network& network, Options options)
       : world_(world), network_(network), options_(options) {}
 
@@ -36,10 +42,15 @@ class Log {
     snapshot_index_ = index;
     snapshot_ = std::move(snapshot);
   }
-  // Forgets all but the first entries, as if every member had been given an old disk.
-  void roll_back(std::size_t keep);
+  [[nodiscard]] Image image() const { return {entries_, snapshot_index_, snapshot_}; }
+  // As if the members had elected one with an old or empty disk.
+  void roll_back(Image image);
+  void roll_back(std::size_t keep) {
+    roll_back({{entries_.begin(), entries_.begin() + static_cast<std::ptrdiff_t>(keep)}});
+  }
 
   std::function<void(std::string_view entry)> on_commit;
+  std::function<void(const Image&)> on_roll_back;
   std::function<std::string()> take_snapshot;  // For `compact_every`.
 
  private:
@@ -50,13 +61,17 @@ class Log {
     void append(std::string entry, std::function<void(bool)> done) override;
     void compact(std::uint64_t index, std::string snapshot) override;
     void wake();
-    void rewind() { read_.reset(); }
+    void rewind(std::size_t length) {
+      rewound_ = true;
+      was_ahead_ = read_ > length;
+    }
 
    private:
     struct Append {
       std::string entry;
       std::function<void(bool)> done;
       Duration deadline;
+      unsigned roll_backs = 0;  // When it was sent.
     };
     void attempt(Append append);
     void give_up(Append append);
@@ -67,6 +82,8 @@ class Log {
     Reader* reader_ = nullptr;
     std::optional<std::uint64_t> read_;
     bool reading_ = false;
+    bool rewound_ = false;  // The reader has yet to learn that the log has gone back.
+    bool was_ahead_ = false;
     Duration woken_{};
   };
 
@@ -83,6 +100,7 @@ class Log {
   std::uint64_t snapshot_index_ = 0;
   std::string snapshot_;
   Duration stalled_until_{};
+  unsigned roll_backs_ = 0;
 };
 
 }  // namespace trainline::sim

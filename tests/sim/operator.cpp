@@ -65,7 +65,11 @@ Disk::Image another_halls(Hall& hall, unsigned node) {
       file.records[key] = {{{key, digest_of(bytes)}, bytes}};
     }
   }
-  if (random.percent(50)) image.mark = {.writer = 0xf0e1, .index = 7};
+  if (random.percent(50)) {
+    Catalog catalog;
+    catalog.apply(encode_entry({0xf0e1, {Confirm{0xf0e1}}, 0xf0e1}));
+    image.catalog = {catalog.snapshot()};
+  }
   return random.percent(50) ? as_released(image) : image;
 }
 
@@ -74,6 +78,10 @@ Disk::Image another_halls(Hall& hall, unsigned node) {
 Disk::Image as_released(Disk::Image image) {
   image.label.reset();
   image.run_labels.clear();
+  if (!image.catalog.empty()) {
+    const Stamp end = catalog_in(std::exchange(image.catalog, {})).log_end();
+    image.mark = {end.writer, end.index};
+  }
   return image;
 }
 

@@ -4,6 +4,7 @@
 
 #include "catalog/dark_runs.h"
 #include "processing/piece.h"
+#include "sim/control_loss.h"
 #include "sim/operator.h"
 #include "sim/schedule.h"
 #include "sim/show.h"
@@ -148,6 +149,27 @@ class Scenario {
     if (weather_ <= Weather::single) check_cost(before);
     if (weather_ != Weather::calm && random_.percent(12)) lose_a_storage_node();
     if (random_.percent(20)) read_back();
+    if (weather_ != Weather::calm && random_.percent(15)) lose_control_disks();
+  }
+
+  // Any number of them, during a run or at rest. The next run shows that no number is used again.
+  void lose_control_disks() {
+    world_.note("ROUND WITHOUT CONTROL DISKS");
+    const unsigned trains = random_.between(1, 20);
+    const Duration span = hall_.config.detector.beat.period * trains + 600ms;
+    for (unsigned times = random_.pick({1, 1, 2}); times > 0 && !world_.failed(); --times) {
+      control_backups_.push_back(back_up_control(hall_));
+      if (random_.percent(80)) record(trains);
+      if (random_.percent(20)) erase_a_run();
+      hall_.wait(random_.between(0s, span / 2));
+      control_backups_.push_back(back_up_control(hall_));
+      hall_.wait(random_.between(0s, span / 2));
+      suffer_control_loss(hall_, control_backups_);
+      settle();
+    }
+    record(random_.between(1, 3));
+    settle();
+    if (random_.percent(20)) read_back();
   }
 
   [[nodiscard]] std::vector<Disk::Image> back_up() const {
@@ -244,7 +266,8 @@ class Scenario {
                            .hit_percent = static_cast<double>(random_.between(0, 100))}};
       // It was held up on its way to a control node, or else on its way into the log.
       if (late == 0s || random_.percent(50)) return mirror.propose({retune});
-      hall_.log.commit(encode_entry({1, {retune}}));
+      if (hall_.checker.is_confirmed())
+        hall_.log.commit(encode_entry({1, {retune}, random_.next()}));
     });
   }
 
@@ -357,6 +380,7 @@ class Scenario {
   Weather weather_;
   Hall hall_;
   Schedule schedule_{hall_};
+  std::vector<ControlBackup> control_backups_;
   bool erased_ = false;
 };
 

@@ -8,7 +8,7 @@ import pytest
 from halls import MOMENTS, moment
 
 from trainline_check.rig import faults
-from trainline_check.rig.waiting import sleep_until, wait_for
+from trainline_check.rig.waiting import sleep_until
 
 
 @pytest.mark.parametrize("when", MOMENTS)
@@ -125,32 +125,3 @@ def test_a_run_that_ends_while_control_is_down_loses_nothing(rig):
     sleep_until(faults.kill(hall, *hall.spec.nodes("control")) + 20)
     hall.revive(*hall.spec.nodes("control"))
     expect.flawless(hall, run)
-
-
-def test_storage_works_again_without_its_marks_after_the_catalog_lost_its_end(rig):
-    hall = rig.start()
-    control, storage = hall.spec.nodes("control"), hall.spec.nodes("storage")
-    run = hall.record(seconds=1)
-    run.wait()
-    hall.kill_everything()
-    for node in control:
-        shutil.copytree(hall.folders[node], rig.folder / node)
-
-    hall.start()
-    marks = [hall.folders[node] / "catalog-mark" for node in storage]
-    before = marks[0].read_bytes()
-    hall.cli("tune", "--hit", 5).ok()
-    wait_for("a new mark", lambda: marks[0].read_bytes() != before)
-    hall.kill_everything()
-    for node in control:
-        hall.wipe(node)
-        shutil.copytree(rig.folder / node, hall.folders[node])
-    hall.launch(*control, *storage)
-    expect.warning(hall, "gone back in time", timeout_s=60)
-
-    hall.kill_everything()
-    for mark in marks:
-        mark.unlink()
-    hall.start()
-    expect.flawless(hall, run)
-    expect.flawless(hall, hall.record(seconds=1))

@@ -1,5 +1,6 @@
 #include "client/client.h"
 
+#include <algorithm>
 #include <list>
 
 #include "catalog/dark_runs.h"
@@ -128,6 +129,18 @@ ConstantsReport Client::use_constants(RunId dark_run) const {
   call.perform({session.sync(kChangePatience), use_constants_step(session, dark_run),
                 constants_in_use_step(session, dark_run)});
   return report_constants(session.catalog(), session.run(dark_run));
+}
+
+Recovery Client::recover() const {
+  require_operator(config_);
+  Call call(config_, watcher_);
+  call.perform({recover_step(call.session)});
+  Call afterwards(config_, watcher_);
+  afterwards.perform({afterwards.session.sync(kReadPatience)});
+  const Catalog& catalog = afterwards.session.catalog();
+  const auto is_kept = [](const auto& entry) { return !entry.second.deleted; };
+  return {static_cast<std::size_t>(std::ranges::count_if(catalog.runs(), is_kept)),
+          catalog.newest_run()};
 }
 
 Tuning Client::tuning() const {

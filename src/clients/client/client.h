@@ -30,6 +30,12 @@ struct RetuneRequest {
   std::optional<TrainId> from;  // Nothing: as soon as is safe.
 };
 
+// The catalog after a recovery.
+struct Recovery {
+  std::size_t runs = 0;
+  RunId newest_run{};  // The highest number that has been used.
+};
+
 // Runs and their data, for programs. (For the nodes' health, see status.h.)
 //
 // Calls block, print nothing, and throw ClientError when they cannot do what was asked. Each makes
@@ -58,6 +64,10 @@ class Client {
   // Puts this dark run's constants in use, also if they are poor or old. Returns when the builders
   // have them.
   [[nodiscard]] ConstantsReport use_constants(RunId dark_run) const;
+
+  // Makes the control nodes restore what they lack from the nodes that are running, without waiting
+  // for more. It deletes nothing, and changes nothing if they lack nothing.
+  [[nodiscard]] Recovery recover() const;
 
   // The newest, which may not have begun yet.
   [[nodiscard]] Tuning tuning() const;

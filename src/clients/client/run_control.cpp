@@ -11,6 +11,8 @@ namespace {
 using Kind = ClientError::Kind;
 
 constexpr Duration kRepeat = 300ms;
+constexpr Duration kHallIsDownAfter = 8s;
+constexpr Duration kRecoveryPatience = 60s;  // The control nodes may have to find a leader first.
 
 // The run that a control node has acted on. Throws if it has said no.
 std::optional<RunId> granted(const std::optional<Reply>& reply) {
@@ -44,6 +46,26 @@ Session::Step stop_step(Session& session, RunId& stopped) {
     if (!run) deadline.enforce();
     stopped = run.value_or(RunId{});
     return run.has_value();
+  };
+}
+
+// No control node may be feeding mirrors yet, so all are asked.
+Session::Step recover_step(Session& session) {
+  Host& host = session.host();
+  return [&session, &host, id = host.random(), began = host.now(), asked = Instant{}]() mutable {
+    if (granted(session.take_reply(id))) return true;
+    if (host.now() - asked < kRepeat) return false;
+    asked = host.now();
+    bool any_linked = false;
+    for (unsigned node = 0; node < session.config().hall.control; ++node) {
+      any_linked |= host.linked(control_node(node));
+      host.send(control_node(node), RecoverRequest{id});
+    }
+    if (asked - began > (any_linked ? kRecoveryPatience : kHallIsDownAfter)) {
+      throw ClientError(Kind::refused, session.why_cut_off());
+    }
+    session.waiting_for("the control nodes");
+    return false;
   };
 }
 

@@ -15,4 +15,6 @@ Session::Step delete_step(Session& session, RunId run);
 // Throws unless the run can be deleted now.
 void require_deletable(const Run& run);
 
+Session::Step recover_step(Session& session);
+
 }  // namespace trainline

@@ -85,7 +85,8 @@ void Session::observe(const Command& command) {
 void Session::advance() {
   if (mirror_.forked()) {
     throw ClientError(ClientError::Kind::failed,
-                      "the control nodes have lost their catalog and begun a new one");
+                      "the control nodes have lost part of the catalog that this command was "
+                      "using; see `trainline status`");
   }
   while (!steps_.empty() && steps_.front()()) {
     steps_.pop_front();
@@ -157,6 +158,7 @@ std::string Session::why_cut_off() const {
     return fmt::format("no control node answers (control-0 is at {}:{}{}); is the hall up?",
                        first.host, first.port, first_control_refusal_);
   }
+  if (std::string hindrance = mirror_.hindrance(); !hindrance.empty()) return hindrance;
   return fmt::format(
       "the control nodes have no working majority ({} of {} can be reached); see `trainline "
       "status`",

@@ -184,7 +184,6 @@ void DiskShelf::set_run_label(RunId run, const RunLabel& label) {
 void DiskShelf::remove_run_folder(RunId run) { files_->folders.remove(run); }
 
 CatalogMark DiskShelf::mark() {
-  const std::scoped_lock lock(mark_mutex_);
   const fs::path path = node_dir_ / kMarkName;
   if (!stamp_of(path)) return {};
   const DiskFile file(path, DiskFile::Mode::existing);
@@ -194,15 +193,14 @@ CatalogMark DiskShelf::mark() {
   return mark.value_or(CatalogMark{});
 }
 
-void DiskShelf::set_mark(CatalogMark mark) {
-  const std::scoped_lock lock(mark_mutex_);
-  const Bytes page = zeroed_pages(kPage);
-  const std::string archive = to_checked_archive(mark);
-  std::ranges::copy(std::as_bytes(std::span(archive)), page.data());
-  PartFile file(node_dir_ / kMarkName);
-  file.disk().write(0, {&page, 1});
-  file.finish();
-  sync_folder(node_dir_ / "..");
+std::vector<std::string> DiskShelf::read_catalog() { return catalog_file_.read_catalog(); }
+
+void DiskShelf::replace_catalog(HallId hall, const std::string& snapshot) {
+  catalog_file_.replace_catalog(hall, snapshot);
+}
+
+void DiskShelf::append_to_catalog(std::span<const std::string> entries) {
+  catalog_file_.append_to_catalog(entries);
 }
 
 }  // namespace trainline

@@ -4,6 +4,7 @@
 #include <memory>
 #include <mutex>
 
+#include "files/disk_catalog_file.h"
 #include "storage/shelf.h"
 
 namespace trainline {
@@ -26,7 +27,9 @@ class DiskShelf final : public LabelledShelf {
   std::uint64_t free_bytes() override;
   std::uint64_t device() override;
   CatalogMark mark() override;
-  void set_mark(CatalogMark mark) override;
+  std::vector<std::string> read_catalog() override;
+  void replace_catalog(HallId hall, const std::string& snapshot) override;
+  void append_to_catalog(std::span<const std::string> entries) override;
 
   Mount mount() override;
   void set_label(const DiskLabel& label) override;
@@ -40,7 +43,7 @@ class DiskShelf final : public LabelledShelf {
 
   std::filesystem::path node_dir_;
   std::unique_ptr<Files> files_;
-  std::mutex mark_mutex_;
+  DiskCatalogFile catalog_file_{node_dir_};
 };
 
 }  // namespace trainline

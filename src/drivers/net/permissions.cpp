@@ -25,7 +25,8 @@ Rank rank_needed_for(const Message& message) {
   if (const auto* propose = std::get_if<Propose>(&message)) {
     return rank_needed_to_propose(propose->commands);
   }
-  if (is_any_of<StartRequest, StopRequest, ReloadRequest, Drain>(message)) return Rank::operator_;
+  if (is_any_of<StartRequest, StopRequest, RecoverRequest, ReloadRequest, Drain>(message))
+    return Rank::operator_;
   // A client's report only draws a ControlBeat.
   const bool looks =
       is_any_of<StatusRequest, Report, Subscribe, Unsubscribe, ConstantsRequest, HoldingsRequest,

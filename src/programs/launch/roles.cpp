@@ -15,6 +15,7 @@
 #include "device_server/groups.h"
 #include "etcd/etcd_log.h"
 #include "etcd/etcd_member.h"
+#include "files/disk_catalog_file.h"
 #include "files/disk_shelf.h"
 #include "files/gain_file.h"
 #include "files/mapped_constants_cache.h"
@@ -44,7 +45,8 @@ class ControlNode final : public NodeWrapper {
         log_(host.context(), address_of(config, host.self(), Service::etcd_client),
              security::client_tls(config)),
         recorder_(config),
-        control_(host, config, log_, &recorder_) {}
+        catalog_file_(config.node_dir(host.self())),
+        control_(host, config, log_, catalog_file_, &recorder_) {}
 
   Duration on_tick() override {
     control_.set_duty(!draining_              ? Duty::serving
@@ -87,6 +89,7 @@ class ControlNode final : public NodeWrapper {
   Companion console_;
   EtcdLog log_;
   devices::Recorder recorder_;
+  DiskCatalogFile catalog_file_;
   Control control_;
   bool draining_ = false;
 };

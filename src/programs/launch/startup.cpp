@@ -109,13 +109,16 @@ class Startup {
 
     unsigned absent = 0;
     unsigned controls = 0;
+    bool catalog_withheld = false;
     for (const NodeStatus& status : ask(config_.nodes())) {
       const bool present = status.answered() || supervisor_.keeps(status.node);
       absent += present ? 0 : 1;
       controls += present && status.node.role == Role::control ? 1 : 0;
+      catalog_withheld |= status.fields.value("withholds_catalog", false);
     }
     next_census_ = now() + 1s;
-    return controls <= config_.hall.control / 2 || (absent > 0 && waited > kWithSomeDown);
+    return controls <= config_.hall.control / 2 ||
+           ((absent > 0 || catalog_withheld) && waited > kWithSomeDown);
   }
 
   [[nodiscard]] std::vector<NodeStatus> ask(std::vector<NodeId> nodes) const {

@@ -70,7 +70,6 @@ void Catalog::apply(std::string_view entry, const Observer& observer) {
   if (!decoded) invariant_broken("the log holds only entries", std::source_location::current());
   if (state_.index++ == 0) state_.identity = decoded->nonce | 1U;
   state_.history = state_.history * kHistoryMultiplier + decoded->nonce;
-  if (state_.index == 1) state_.hall = HallId{state_.identity};
   if (!continues(decoded->basis)) return;
   state_.writer = decoded->writer;
   std::uint64_t& last_index = state_.last_index_by_writer[state_.writer];

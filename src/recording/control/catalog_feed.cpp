@@ -34,7 +34,10 @@ Audience CatalogFeed::audience_of(const Command& command) {
 
 void CatalogFeed::subscribe(NodeId node, const Subscribe& from) {
   Subscriber& subscriber = subscribers_[node] = {from.index, host_.now() + kWaitsFor};
-  if (from.identity != catalog_.identity() || from.index < catalog_.index() - recent_.size()) {
+  // One that is behind may only have missed a Confirm. If not, it will refuse the next entry.
+  const bool may_continue =
+      from.identity == catalog_.identity() || (from.identity != 0 && from.index < catalog_.index());
+  if (!may_continue || from.index < catalog_.index() - recent_.size()) {
     send_snapshot(node, subscriber);
   } else {
     catch_up(node, subscriber);

@@ -26,6 +26,7 @@ class CatalogFeed {
 
   void subscribe(NodeId node, const Subscribe& from);
   void unsubscribe(NodeId node) { subscribers_.erase(node); }
+  void unsubscribe_all() { subscribers_.clear(); }
   void on_proposal(NodeId node);
   // Returns the index that the node should have reached, whichever control node feeds it.
   std::uint64_t on_report(NodeId node, const Report& report);

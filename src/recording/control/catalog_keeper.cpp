@@ -11,7 +11,9 @@ namespace trainline {
 namespace {
 
 constexpr std::size_t kMostQueued = 20'000;
-constexpr std::size_t kMostInEntry = 1000;
+constexpr std::ptrdiff_t kMostInEntry = 1000;
+constexpr std::size_t kMostBytesInEntry = 1 << 20;  // Unless it is a single command.
+constexpr std::size_t kMostBusyWriters = 64;        // The entries of older ones have been lost.
 constexpr unsigned kMostAppending = 8;
 // Every entry goes to every node, so at high train rates verdicts wait this long to share one.
 constexpr Duration kBatchFor = 10ms;
@@ -31,17 +33,29 @@ void require_own_format(std::string_view what, std::uint64_t index, std::string_
 
 }  // namespace
 
-CatalogKeeper::CatalogKeeper(Host& host, ReplicatedLog& log, Catalog::Observer observer)
-    : host_(host), log_(log), observer_(std::move(observer)), own_barrier_(host.random()) {}
+CatalogKeeper::CatalogKeeper(Host& host, ReplicatedLog& log, CatalogFile& file,
+                             Catalog::Observer observer)
+    : host_(host),
+      log_(log),
+      observer_(std::move(observer)),
+      copy_(host, file, catalog_),
+      own_barrier_(host.random()) {}
 
 void CatalogKeeper::propose(std::vector<Command> commands) {
-  if (queue_.size() + commands.size() > kMostQueued) return;
+  if (!confirmed_ || doubted_ || queue_.size() + commands.size() > kMostQueued) return;
   std::ranges::move(commands, std::back_inserter(queue_));
+  flush();
+}
+
+void CatalogKeeper::propose_even_if_unconfirmed(Command command) {
+  if (queue_.size() < kMostQueued) queue_.push_back(std::move(command));
   flush();
 }
 
 void CatalogKeeper::on_tick(bool may_compact) {
   if (!std::exchange(started_, true)) log_.start(*this);
+  if (confirmed_) copy_.disregard_other_hall();
+  copy_.advance(true);
   const Instant now = host_.now();
   const bool is_quiet = caught_up_ ? now - std::max(applied_, appended_) > kKeepAlive
                                    : now - appended_ > kOvertakeAfter;
@@ -62,13 +76,28 @@ void CatalogKeeper::on_entry(std::uint64_t index, std::string_view entry) {
   log_bytes_ += entry.size() + kEntryOverhead;
   CatalogEntry passed_on{catalog_.history(), index, std::string(entry)};
   CatalogFeed::Audience audience{};
+  bool restored = false;
   catalog_.apply(entry, [&](const Command& command) {
     audience = std::max(audience, CatalogFeed::audience_of(command));
     const auto* barrier = std::get_if<Barrier>(&command);
-    if (barrier != nullptr && barrier->token == own_barrier_) caught_up_ = true;
+    if (barrier != nullptr && barrier->token == own_barrier_ && !caught_up_) {
+      caught_up_ = true;
+      caught_up_at_ = index;
+      caught_up_since_ = applied_;
+    }
+    confirmed_ |= caught_up_ && std::holds_alternative<Confirm>(command);
+    restored |= std::holds_alternative<Restore>(command);
     observer_(command);
   });
+  if (catalog_.log_end().index == index && std::erase(busy_writers_, catalog_.writer()) != 0) {
+    free_writers_.push_back(catalog_.writer());
+  }
   feed_.add(std::move(passed_on), audience);
+  if (restored) {
+    copy_.on_replaced();
+  } else {
+    copy_.on_entry(entry);
+  }
 }
 
 void CatalogKeeper::on_snapshot(std::uint64_t index, std::string_view snapshot) {
@@ -77,17 +106,43 @@ void CatalogKeeper::on_snapshot(std::uint64_t index, std::string_view snapshot) 
   if (!stored) {
     throw std::runtime_error(fmt::format("snapshot {} of the catalog is damaged", index));
   }
+  if (index == 0 || !stored->continues(catalog_.log_end()) ||
+      stored->identity() != catalog_.identity()) {
+    copy_.hold_on_to_live();
+    feed_.unsubscribe_all();
+  }
   catalog_ = std::move(*stored);
+  copy_.on_replaced();
   check(catalog_.index() == index, "a snapshot is stored under its own index");
   log_bytes_ = 0;
   snapshot_bytes_ = snapshot.size();
-  caught_up_ = false;
-  own_barrier_ = host_.random();
+  catch_up_again();
   feed_.start_again();
 }
 
-bool CatalogKeeper::writable() const {
+void CatalogKeeper::catch_up_again() {
+  caught_up_ = confirmed_ = false;
+  own_barrier_ = host_.random();
+  free_writers_.clear();
+  busy_writers_.clear();
+  queue_.clear();
+}
+
+bool CatalogKeeper::has_quorum() const {
   return caught_up_ && host_.now() - applied_ < kUnwritableAfter;
+}
+
+// A writer is used again only once its last entry has been read. The next one's basis then includes
+// that entry, so no log can have a writer's later entry without its earlier ones.
+std::uint64_t CatalogKeeper::take_writer() {
+  std::uint64_t writer = host_.random();
+  if (!free_writers_.empty()) {
+    writer = free_writers_.back();
+    free_writers_.pop_back();
+  }
+  if (busy_writers_.size() == kMostBusyWriters) busy_writers_.erase(busy_writers_.begin());
+  busy_writers_.push_back(writer);
+  return writer;
 }
 
 void CatalogKeeper::flush() {
@@ -102,18 +157,22 @@ void CatalogKeeper::flush() {
   });
   if (queue_.empty()) return;
 
-  const auto end =
-      queue_.begin() + static_cast<std::ptrdiff_t>(std::min(queue_.size(), kMostInEntry));
-  LogEntry entry{
-      host_.random(), {std::move_iterator(queue_.begin()), std::move_iterator(end)}, own_barrier_};
-  queue_.erase(queue_.begin(), end);
   const WallTime wall = host_.wall();
-  for (Command& command : entry.commands) {
+  for (Command& command : queue_) {
     if (auto* decide = std::get_if<Decide>(&command)) decide->verdict.decided_at = wall;
   }
+  std::ptrdiff_t count = std::min(std::ssize(queue_), kMostInEntry);
+  const std::uint64_t writer = take_writer();
+  std::string entry;
+  for (;; count /= 2) {
+    entry = encode_entry(
+        {host_.random(), {queue_.begin(), queue_.begin() + count}, writer, catalog_.log_end()});
+    if (count == 1 || entry.size() <= kMostBytesInEntry) break;
+  }
+  queue_.erase(queue_.begin(), queue_.begin() + count);
   ++appending_;
   appended_ = now;
-  log_.append(encode_entry(entry), [this](bool /*committed*/) {
+  log_.append(std::move(entry), [this](bool /*committed*/) {
     --appending_;
     flush();
   });

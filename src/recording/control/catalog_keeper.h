@@ -6,18 +6,21 @@
 #include "catalog/catalog.h"
 #include "control/catalog_feed.h"
 #include "control/replicated_log.h"
+#include "protocol/catalog_copy.h"
 #include "protocol/node.h"
 
 namespace trainline {
 
 // A control node's catalog. It batches commands into the log, applies what the log commits, and
-// passes that on to its feed.
+// passes that on to its feed and to the copy on its own disk. Until the catalog is confirmed
+// (inquest.h), it neither changes nor shows it.
 class CatalogKeeper : public ReplicatedLog::Reader {
  public:
-  CatalogKeeper(Host& host, ReplicatedLog& log, Catalog::Observer observer);
+  CatalogKeeper(Host& host, ReplicatedLog& log, CatalogFile& file, Catalog::Observer observer);
 
   // Commands are dropped if the queue is full or the append fails. Whoever needs one repeats it.
   void propose(std::vector<Command> commands);
+  void propose_even_if_unconfirmed(Command command);
   void on_tick(bool may_compact);
   [[nodiscard]] bool is_busy() const { return !queue_.empty() || !caught_up_; }
 
@@ -26,10 +29,26 @@ class CatalogKeeper : public ReplicatedLog::Reader {
 
   [[nodiscard]] const Catalog& catalog() const { return catalog_; }
   [[nodiscard]] CatalogFeed& feed() { return feed_; }
+  [[nodiscard]] const CatalogCopy& copy() const { return copy_; }
   // It has caught up since it started, and entries are still being committed.
-  [[nodiscard]] bool writable() const;
+  [[nodiscard]] bool has_quorum() const;
+  [[nodiscard]] bool writable() const { return has_quorum() && confirmed_ && !doubted_; }
+
+  [[nodiscard]] Instant caught_up_since() const { return caught_up_since_; }
+  // Whether a node that has read up to `end` has read the same log, and at least as far as this one
+  // had to read to catch up.
+  [[nodiscard]] bool has_read_along_with(Stamp end) const {
+    return catalog_.continues(end) && end.index >= caught_up_at_;
+  }
+  [[nodiscard]] bool is_confirmed() const { return confirmed_; }
+  void confirm() { confirmed_ = true; }
+  // It is unconfirmed, and without a quorum, until a new barrier of its own has come back.
+  void catch_up_again();
+  // While a witness is known to be ahead, the catalog must not change.
+  void set_doubted(bool doubted) { doubted_ = doubted; }
 
  private:
+  std::uint64_t take_writer();
   void flush();
 
   Host& host_;
@@ -37,13 +56,20 @@ class CatalogKeeper : public ReplicatedLog::Reader {
   Catalog::Observer observer_;
   Catalog catalog_;
   CatalogFeed feed_{host_, catalog_};
+  CatalogCopy copy_;
   std::vector<Command> queue_;
   unsigned appending_ = 0;
   Instant appended_{};
   Instant applied_{};
   std::uint64_t own_barrier_;
+  std::vector<std::uint64_t> free_writers_;
+  std::vector<std::uint64_t> busy_writers_;  // Their last entries have not been read yet.
   bool started_ = false;
   bool caught_up_ = false;
+  std::uint64_t caught_up_at_ = 0;  // The index of its first barrier.
+  Instant caught_up_since_{};
+  bool confirmed_ = false;
+  bool doubted_ = false;
   std::size_t log_bytes_ = 0;  // Since the last snapshot.
   std::size_t snapshot_bytes_ = 0;
 };

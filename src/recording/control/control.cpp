@@ -13,17 +13,20 @@ constexpr Duration kReportEvery = 200ms;
 
 }  // namespace
 
-Control::Control(Host& host, const Config& config, ReplicatedLog& log, ReadingSource* devices)
+Control::Control(Host& host, const Config& config, ReplicatedLog& log, CatalogFile& file,
+                 ReadingSource* devices)
     : host_(host),
       config_(config),
       view_(host, config),
-      keeper_(host, log,
+      keeper_(host, log, file,
               [this](const Command& command) {
+                inquest_.on_command(command);
                 desk_.on_command(command);
                 placer_.on_command(command);
                 count(command);
                 hurry_if_busy();
               }),
+      inquest_(host, config, view_, keeper_),
       desk_(host, config, view_, keeper_),
       scribe_(host, keeper_, devices),
       placer_(host, config, view_, keeper_, scribe_),
@@ -32,7 +35,7 @@ Control::Control(Host& host, const Config& config, ReplicatedLog& log, ReadingSo
       born_(host.now()),
       counting_since_(host.wall()) {}
 
-void Control::on_message(NodeId from, const Message& message, const Bytes& /*payload*/) {
+void Control::on_message(NodeId from, const Message& message, const Bytes& payload) {
   if (const auto* report = std::get_if<Report>(&message)) {
     view_.note(from, *report);
     if (from.role != Role::control) answer(from, *report);
@@ -42,10 +45,12 @@ void Control::on_message(NodeId from, const Message& message, const Bytes& /*pay
     keeper_.feed().on_proposal(from);
     keeper_.propose(std::move(commands));
   } else if (const auto* subscribe = std::get_if<Subscribe>(&message)) {
-    keeper_.feed().subscribe(from, *subscribe);
+    if (keeper_.is_confirmed()) keeper_.feed().subscribe(from, *subscribe);
   } else if (std::holds_alternative<Unsubscribe>(message)) {
     keeper_.feed().unsubscribe(from);
-  } else if (!desk_.on_message(from, message)) {
+  } else if (std::holds_alternative<WitnessCopyRequest>(message)) {
+    host_.send(from, WitnessCopy{}, Bytes::copy_of(keeper_.copy().furthest().snapshot()));
+  } else if (!inquest_.on_message(from, message, payload) && !desk_.on_message(from, message)) {
     sweeper_.on_message(from, message);
   }
   hurry_if_busy();
@@ -58,6 +63,7 @@ void Control::on_link(NodeId peer, bool up) {
 
 Duration Control::on_tick() {
   view_.watch_clock();
+  inquest_.on_tick();
   if (host_.now() - reported_ >= kReportEvery) send_report();
   coordinates_ = is_coordinator();
   scribe_.on_tick(coordinates_);
@@ -81,8 +87,12 @@ void Control::hurry_if_busy() {
 void Control::describe(nlohmann::json& status) {
   const Catalog& catalog = keeper_.catalog();
   std::vector<std::string> warnings;
-  if (!keeper_.writable() && duty_ == Duty::serving)
+  if (!keeper_.has_quorum() && duty_ == Duty::serving)
     warnings.emplace_back("it cannot reach a quorum of control nodes");
+  if (!inquest_.hindrance().empty()) warnings.push_back(inquest_.hindrance());
+  if (const std::string& failure = keeper_.copy().failure(); !failure.empty()) {
+    warnings.push_back("it cannot keep its copy of the catalog: " + failure);
+  }
   if (is_coordinator() && !catalog.open_runs().empty()) {
     scribe_.add_warnings(warnings);
     for (unsigned module = 0; module < config_.detector.shape.modules; ++module) {
@@ -99,7 +109,12 @@ void Control::describe(nlohmann::json& status) {
     if (view_.is_up(node) && peer.report.duty != Duty::drained)
       in_service.push_back(node_name(node));
   }
-  status.update({{"ready", keeper_.writable()},
+  // On a machine of its own, it must get ready before any storage node has been started.
+  const bool ready =
+      keeper_.writable() || (keeper_.has_quorum() && view_.up(Role::storage).empty());
+  status.update({{"ready", ready},
+                 {"withholds_catalog", !inquest_.hindrance().empty()},
+                 {"catalog_changes", keeper_.copy().furthest().changes()},
                  {"in_service", in_service},
                  {"warnings", warnings},
                  {"coordinator", is_coordinator()},
@@ -136,7 +151,9 @@ void Control::send_report() {
                                 .uptime = host_.now() - born_,
                                 .stalled = !keeper_.writable(),
                                 .blocked = view_.up(Role::storage).empty(),
-                                .duty = duty_};
+                                .duty = duty_,
+                                .testimony = testimony_of(keeper_.copy().furthest()),
+                                .log_end = keeper_.catalog().log_end()};
   for (unsigned index = 0; index < config_.hall.control; ++index) {
     host_.send(control_node(index), report);
   }
@@ -144,7 +161,8 @@ void Control::send_report() {
 
 void Control::answer(NodeId node, const Report& report) {
   const std::uint64_t due = keeper_.feed().on_report(node, report);
-  host_.send(node, ControlBeat{keeper_.catalog().identity(), due, keeper_.writable()});
+  host_.send(node, ControlBeat{keeper_.catalog().identity(), due, keeper_.writable(),
+                               inquest_.hindrance()});
 }
 
 bool Control::is_coordinator() const {

@@ -2,6 +2,7 @@
 
 #include "control/catalog_keeper.h"
 #include "control/hall_view.h"
+#include "control/inquest.h"
 #include "control/placer.h"
 #include "control/room_watch.h"
 #include "control/run_desk.h"
@@ -13,7 +14,8 @@ namespace trainline {
 // good health is also the coordinator. Two at once do no harm, as the catalog takes one's commands.
 class Control : public Node {
  public:
-  Control(Host& host, const Config& config, ReplicatedLog& log, ReadingSource* devices = nullptr);
+  Control(Host& host, const Config& config, ReplicatedLog& log, CatalogFile& file,
+          ReadingSource* devices = nullptr);
 
   void on_message(NodeId from, const Message& message, const Bytes& payload) override;
   void on_link(NodeId peer, bool up) override;
@@ -37,6 +39,7 @@ class Control : public Node {
   const Config& config_;
   HallView view_;
   CatalogKeeper keeper_;
+  Inquest inquest_;
   RunDesk desk_;
   Scribe scribe_;
   Placer placer_;

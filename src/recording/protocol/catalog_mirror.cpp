@@ -34,6 +34,8 @@ bool CatalogMirror::on_message(NodeId from, const Message& message, const Bytes&
     receive(from, *beat);
   } else if (std::holds_alternative<CatalogSnapshot>(message)) {
     receive_snapshot(payload);
+  } else if (std::holds_alternative<WitnessCopyRequest>(message)) {
+    host_.send(from, WitnessCopy{}, Bytes::copy_of(furthest().snapshot()));
   } else {
     return false;
   }
@@ -79,6 +81,13 @@ bool CatalogMirror::in_contact() {
   return false;
 }
 
+std::string CatalogMirror::hindrance() const {
+  for (const Control& control : controls_) {
+    if (!control.beat.hindrance.empty()) return control.beat.hindrance;
+  }
+  return {};
+}
+
 void CatalogMirror::propose(std::vector<Command> commands, unsigned retry) {
   std::vector<NodeId> ways;
   for (unsigned step = 0; step < controls_.size(); ++step) {
@@ -90,7 +99,8 @@ void CatalogMirror::propose(std::vector<Command> commands, unsigned retry) {
 
 void CatalogMirror::receive(NodeId from, const ControlBeat& beat) {
   controls_[from.index] = {beat, host_.now()};
-  if (beat.writable && catalog_.index() != 0 && beat.identity != catalog_.identity()) {
+  // A longer log shows by its next entry whether it continues this one.
+  if (beat.writable && beat.identity != catalog_.identity() && beat.index <= catalog_.index()) {
     wants_snapshot_ = true;
   }
   if (!lag_ && beat.writable && beat.index > catalog_.index()) lag_ = Lag{beat.index, host_.now()};
@@ -104,19 +114,31 @@ void CatalogMirror::receive(NodeId from, const CatalogEntry& entry) {
     return;
   }
   controls_[from.index].heard = host_.now();
-  catalog_.apply(entry.entry, [this](const Command& command) {
+  bool restored = false;
+  catalog_.apply(entry.entry, [&](const Command& command) {
+    restored |= std::holds_alternative<Restore>(command);
     const auto* barrier = std::get_if<Barrier>(&command);
     if (barrier != nullptr && barrier->token == barrier_) synced_ = true;
     if (!is_routine(command)) host_.tick_within(kNewsWithin);
     if (hooks_.on_command) hooks_.on_command(command);
   });
+  if (restored && hooks_.on_replaced) hooks_.on_replaced();
+  if (!restored && hooks_.on_entry) hooks_.on_entry(entry.entry);
   if (hooks_.on_changed) hooks_.on_changed();
 }
 
 void CatalogMirror::receive_snapshot(const Bytes& payload) {
   std::optional<Catalog> catalog = Catalog::from_snapshot(payload.text());
-  if (!catalog || (!wants_snapshot_ && catalog->index() <= catalog_.index())) return;
-  if (wants_snapshot_ || (catalog_.index() != 0 && catalog->identity() != catalog_.identity())) {
+  if (!catalog || (!wants_snapshot_ && catalog->identity() == catalog_.identity() &&
+                   catalog->index() <= catalog_.index())) {
+    return;
+  }
+  if (!catalog->covers(catalog_)) {
+    const bool is_witness = host_.self().role != Role::client && catalog->hall() == catalog_.hall();
+    if (is_witness && !catalog->covers(furthest())) {
+      wants_snapshot_ = true;  // Once the control nodes have restored what they lack.
+      return;
+    }
     forked_ = true;
   }
   wants_snapshot_ = false;
@@ -126,8 +148,13 @@ void CatalogMirror::receive_snapshot(const Bytes& payload) {
   if (hooks_.on_changed) hooks_.on_changed();
 }
 
+const Catalog& CatalogMirror::furthest() const {
+  return hooks_.furthest ? hooks_.furthest() : catalog_;
+}
+
 void CatalogMirror::send_report(std::optional<NodeId> only) {
   Report report{.now = host_.wall(), .uptime = host_.now() - born_};
+  if (host_.self().role != Role::client) report.testimony = testimony_of(furthest());
   if (hooks_.report) hooks_.report(report);
   const Message message = std::move(report);
   for (unsigned control = 0; control < controls_.size(); ++control) {

@@ -14,14 +14,18 @@ namespace trainline {
 bool is_routine(const Command& command);
 
 // A node's or client's copy of the catalog, fed by whichever control node is keeping up.
-// It may be behind, but it is never wrong.
+// It may be behind, but it is never wrong. A node's mirror never goes back either: it says in its
+// reports how far it has got, and control nodes that have forgotten something restore it from
+// there.
 class CatalogMirror {
  public:
   struct Hooks {
-    Catalog::Observer on_command;         // Called while an entry is applied.
-    std::function<void()> on_replaced;    // The catalog has jumped to a snapshot.
-    std::function<void()> on_changed;     // After an entry or a snapshot.
-    std::function<void(Report&)> report;  // Fills in the heartbeat.
+    Catalog::Observer on_command;                    // Called while an entry is applied.
+    std::function<void()> on_replaced;               // The catalog has jumped to a snapshot.
+    std::function<void()> on_changed;                // After an entry or a snapshot.
+    std::function<void(Report&)> report;             // Fills in the heartbeat.
+    std::function<void(std::string_view)> on_entry;  // After an entry, unless it made a jump.
+    std::function<const Catalog&()> furthest;  // For a node that may know more than its mirror.
   };
 
   CatalogMirror(Host& host, unsigned control_nodes, Hooks hooks);
@@ -36,10 +40,12 @@ class CatalogMirror {
   [[nodiscard]] const Catalog& catalog() const { return catalog_; }
   // The catalog holds all that was agreed before this mirror was made.
   [[nodiscard]] bool synced() const { return synced_; }
-  // The log has been replaced by one that does not continue it, which takes two faults at once.
+  // The catalog has been replaced by one that lacks part of it, such as another hall's.
   [[nodiscard]] bool forked() const { return forked_; }
   // A control node that can write to the log has answered lately.
   [[nodiscard]] bool in_contact();
+  // Why the control nodes do not serve the catalog although they have a quorum. Usually empty.
+  [[nodiscard]] std::string hindrance() const;
   [[nodiscard]] unsigned control_nodes() const { return controls_.size(); }
   // The control node that requests should go to.
   [[nodiscard]] std::optional<NodeId> feed() const { return feed_; }
@@ -62,6 +68,7 @@ class CatalogMirror {
   void receive(NodeId from, const ControlBeat& beat);
   void receive(NodeId from, const CatalogEntry& entry);
   void receive_snapshot(const Bytes& payload);
+  [[nodiscard]] const Catalog& furthest() const;
   void send_report(std::optional<NodeId> only = std::nullopt);
   void send_barrier();
   void choose_feed();

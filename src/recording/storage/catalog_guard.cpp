@@ -4,73 +4,33 @@
 #include <utility>
 
 namespace trainline {
-namespace {
-
-constexpr Duration kWriteEvery = 1s;
-// No log gets this far, so the alarm outlasts a restart even if the mark is older than the fork.
-constexpr std::uint64_t kForked = UINT64_MAX;
-
-}  // namespace
-
-void CatalogGuard::remember(std::function<void()> done) {
-  waiting_.push_back(std::move(done));
-  changed_ = hurried_ = true;
-  host_.tick_within({});
-}
 
 void CatalogGuard::reread() {
   ++folder_;
   mark_.reset();
-  waiting_.clear();
-  compared_ = alarmed_ = false;
-  changed_ = true;
+  copy_.reread();
+  copy_.advance(false);
 }
 
-void CatalogGuard::on_tick() {
-  if (busy_) return;
-  if (!mark_) {
-    busy_ = true;
-    const auto mark = std::make_shared<CatalogMark>();
-    host_.offload(
-        Host::Pool::read, [mark, shelf = &shelf_] { *mark = shelf->mark(); },
-        [this, mark, folder = folder_](const std::exception_ptr& error) {
-          busy_ = false;
-          if (!error && folder == folder_) mark_ = *mark;
-        });
-    return;
-  }
-  if (!mirror_.synced()) return;
-  const Catalog& catalog = mirror_.catalog();
-  const bool continues = catalog.continues(mark_->writer, mark_->index);
-  if (!compared_) {
-    compared_ = true;
-    alarmed_ = !continues;
-  }
-  if (!std::exchange(hurried_, false) && host_.now() - written_ < kWriteEvery) return;
-  if (alarmed()) {
-    if (continues) write({mark_->writer, kForked});
-  } else if (changed_) {
-    write({catalog.writer(), catalog.index()});
-  }
-}
-
-void CatalogGuard::write(CatalogMark mark) {
-  busy_ = true;
-  changed_ = false;
-  written_ = host_.now();
+void CatalogGuard::on_tick(bool is_own_folder) {
+  copy_.advance(is_own_folder && trusted());
+  if (mark_ || std::exchange(reading_mark_, true)) return;
+  const auto mark = std::make_shared<CatalogMark>();
   host_.offload(
-      Host::Pool::write, [mark, shelf = &shelf_] { shelf->set_mark(mark); },
-      [this, mark, folder = folder_, covered = waiting_.size()](const std::exception_ptr& error) {
-        busy_ = false;
-        if (error || folder != folder_) {
-          changed_ = true;
-          return;
-        }
-        mark_ = mark;
-        for (std::size_t next = 0; next < covered; ++next) waiting_[next]();
-        waiting_.erase(waiting_.begin(), waiting_.begin() + static_cast<std::ptrdiff_t>(covered));
-        if (hurried_) host_.tick_within({});
+      Host::Pool::read, [mark, shelf = &shelf_] { *mark = shelf->mark(); },
+      [this, mark, folder = folder_](const std::exception_ptr& error) {
+        reading_mark_ = false;
+        if (!error && folder == folder_) mark_ = Stamp{mark->writer, mark->index};
       });
+}
+
+std::optional<Testimony> CatalogGuard::testimony() const {
+  if (!mark_ || !copy_.is_loaded()) return std::nullopt;
+  return has_later_mark() ? Testimony{.last_change = *mark_} : testimony_of(copy_.furthest());
+}
+
+bool CatalogGuard::has_later_mark() const {
+  return mark_ && !copy_.exists() && !mirror_.catalog().continues(*mark_);
 }
 
 }  // namespace trainline

@@ -2,49 +2,47 @@
 
 #include <functional>
 #include <optional>
-#include <vector>
 
+#include "protocol/catalog_copy.h"
 #include "protocol/catalog_mirror.h"
 #include "storage/shelf.h"
 
 namespace trainline {
 
-// Remembers on disk how far the catalog had got. If the control nodes come back with another or an
-// older one, run numbers and verdicts may repeat, and acting on it would destroy saved data.
+// Keeps a storage node from acting on a catalog that lacks something which its disk has seen. Run
+// numbers and verdicts might repeat in that one, and acting on it would destroy saved data.
 class CatalogGuard {
  public:
   CatalogGuard(Host& host, CatalogMirror& mirror, Shelf& shelf)
-      : host_(host), mirror_(mirror), shelf_(shelf) {}
+      : host_(host), mirror_(mirror), shelf_(shelf), copy_(host, shelf, mirror.catalog()) {}
 
-  // The catalog has changed in a way that is worth remembering.
-  void note_change() { changed_ = true; }
   // Calls `done` once the disk remembers the catalog as it is now. After that, even a restart
   // cannot make this node act on an older one.
-  void remember(std::function<void()> done);
+  void remember(std::function<void()> done) { copy_.remember(std::move(done)); }
   // Another folder has taken the place of the node's. What waited to be remembered is dropped.
   void reread();
-  void on_tick();
+  void on_tick(bool is_own_folder);
 
-  // How long the disk has been busy with the mark.
-  [[nodiscard]] Duration backlog() const { return busy_ && mark_ ? host_.now() - written_ : 0ns; }
-  // The catalog is known to continue the one that the disk has seen.
-  [[nodiscard]] bool trusted() const { return compared_ && !alarmed(); }
-  [[nodiscard]] bool alarmed() const { return alarmed_ || mirror_.forked(); }
+  [[nodiscard]] CatalogCopy& copy() { return copy_; }
+  // Nothing until the disk has been read.
+  [[nodiscard]] std::optional<Testimony> testimony() const;
+  // How long the disk has been busy with the copy.
+  [[nodiscard]] Duration backlog() const { return copy_.backlog(); }
+  // The catalog is known to have all that the disk has seen.
+  [[nodiscard]] bool trusted() const { return can_compare() && !knows_more(); }
+  [[nodiscard]] bool alarmed() const { return can_compare() && knows_more(); }
 
  private:
-  void write(CatalogMark mark);
+  [[nodiscard]] bool can_compare() const { return mark_ && copy_.is_loaded() && mirror_.synced(); }
+  [[nodiscard]] bool knows_more() const { return copy_.is_ahead() || has_later_mark(); }
+  [[nodiscard]] bool has_later_mark() const;
 
   Host& host_;
   CatalogMirror& mirror_;
   Shelf& shelf_;
-  std::optional<CatalogMark> mark_;
-  bool busy_ = false;
-  bool compared_ = false;
-  bool alarmed_ = false;
-  bool changed_ = true;
-  Instant written_{};
-  std::vector<std::function<void()>> waiting_;  // For the next write.
-  bool hurried_ = false;
+  CatalogCopy copy_;
+  std::optional<Stamp> mark_;  // Counts only on a disk that has no copy yet.
+  bool reading_mark_ = false;
   unsigned folder_ = 0;  // Counts rereadings, to tell which folder a finished job was for.
 };
 

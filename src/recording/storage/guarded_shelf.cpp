@@ -283,9 +283,14 @@ void GuardedShelf::remove(FileKey file) {
   remove_folder_if_gone(file.range.run);
 }
 
-void GuardedShelf::set_mark(CatalogMark mark) {
+void GuardedShelf::replace_catalog(HallId hall, const std::string& snapshot) {
   require_own_disk();
-  disk_.set_mark(mark);
+  disk_.replace_catalog(hall, snapshot);
+}
+
+void GuardedShelf::append_to_catalog(std::span<const std::string> entries) {
+  require_own_disk();
+  disk_.append_to_catalog(entries);
 }
 
 }  // namespace trainline

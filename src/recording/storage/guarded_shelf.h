@@ -70,7 +70,9 @@ class GuardedShelf final : public Shelf {
   std::uint64_t free_bytes() override { return disk_.free_bytes(); }
   std::uint64_t device() override { return disk_.device(); }
   CatalogMark mark() override { return disk_.mark(); }
-  void set_mark(CatalogMark mark) override;
+  std::vector<std::string> read_catalog() override { return disk_.read_catalog(); }
+  void replace_catalog(HallId hall, const std::string& snapshot) override;
+  void append_to_catalog(std::span<const std::string> entries) override;
 
  private:
   class Writing;

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/catalog_file.h"
 #include "catalog/keys.h"
 #include "catalog/run.h"
 #include "storage/labels.h"
@@ -28,7 +29,8 @@ struct ShelfListing {
   std::vector<std::string> problems;  // Damage that was found, each naming its file.
 };
 
-// The newest catalog that this disk has acted on, by its last entry.
+// The newest catalog that release 0.1.0 acted on with this disk, by its last entry. It is only
+// read.
 struct CatalogMark {
   std::uint64_t writer = 0;
   std::uint64_t index = 0;
@@ -37,10 +39,8 @@ struct CatalogMark {
 // A storage node's disk. Calls block, may come from several threads at once, and throw
 // std::runtime_error if the disk fails. What a call did survives a power cut once it has returned.
 // A damaged piece is forgotten when it is found, and its file is open again.
-class Shelf {
+class Shelf : public CatalogFile {
  public:
-  virtual ~Shelf() = default;
-
   // The ranges that have any file. Does not read the files.
   virtual std::vector<RangeKey> ranges() = 0;
 
@@ -69,7 +69,6 @@ class Shelf {
   virtual std::uint64_t device() { return 0; }
 
   virtual CatalogMark mark() = 0;
-  virtual void set_mark(CatalogMark mark) = 0;
 };
 
 // A shelf as the disk offers it: it does as it is told, to whatever folder is there. A storage node

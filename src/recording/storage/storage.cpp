@@ -22,12 +22,12 @@ Storage::Storage(Host& host, const Config& config, LabelledShelf& disk)
       mirror_(host, config.hall.control,
               {.on_command =
                    [this](const Command& command) {
-                     if (!std::holds_alternative<Barrier>(command)) guard_.note_change();
                      custody_.on_command(command);
                      if (!must_check_everything_) reconciler_.on_command(command);
                    },
                .on_replaced =
                    [this] {
+                     guard_.copy().on_replaced();
                      custody_.on_replaced();
                      must_check_everything_ = true;
                    },
@@ -40,7 +40,13 @@ Storage::Storage(Host& host, const Config& config, LabelledShelf& disk)
                      report.stalled = stalled();
                      report.blocked = reconciler_.blocked();
                      report.duty = duty();
-                   }}),
+                     report.testimony = guard_.testimony();
+                     if (report.testimony && !custody_.is_somebody_elses()) {
+                       report.testimony->highest_folder = custody_.highest_run();
+                     }
+                   },
+               .on_entry = [this](std::string_view entry) { guard_.copy().on_entry(entry); },
+               .furthest = [this]() -> const Catalog& { return guard_.copy().furthest(); }}),
       guard_(host, mirror_, shelf_),
       custody_(host, mirror_, guard_, disk, shelf_,
                {.is_busy = [this] { return reconciler_.is_working(); },
@@ -100,7 +106,7 @@ Duration Storage::on_tick() {
   measure_room();
   tell_builders_of_room();
   mirror_.on_tick();
-  guard_.on_tick();
+  guard_.on_tick(custody_.standing() == Standing::own);
   custody_.on_tick();
   receiver_.on_tick();
   reader_.on_tick();
@@ -130,10 +136,14 @@ void Storage::describe(nlohmann::json& status) {
     warnings.push_back("its disk failed: " + store_.last_failure());
   }
   if (room_.is_full()) warnings.emplace_back("its disk is full, so it takes no new trains");
+  if (const std::string& failure = guard_.copy().failure(); !failure.empty()) {
+    warnings.push_back("it cannot keep its copy of the catalog: " + failure);
+  }
   if (disk_hangs()) warnings.emplace_back("its disk does not finish its writes");
   status.update(
       {{"ready", (may_act() || custody_.is_somebody_elses()) && free_bytes_ + device_ != 0},
        {"stalled", stalled()},
+       {"catalog_changes", guard_.copy().furthest().changes()},
        {"warnings", warnings},
        {"free_bytes", free_bytes_},
        {"room_bytes", std::min(free_bytes_, room_.for_trains())},

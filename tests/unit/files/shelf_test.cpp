@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "files/checked_archive.h"
 #include "files/disk_file.h"
 #include "fixture.h"
 
@@ -159,11 +160,36 @@ TEST_F(ShelfTest, NoticesAChangeToAFolderThatHadSettled) {
   EXPECT_THAT(shelf->ranges(), IsEmpty());
 }
 
-TEST_F(ShelfTest, KeepsTheMark) {
-  EXPECT_EQ(shelf->mark().index, 0);
-  shelf->set_mark({7, 8});
-  shelf->set_mark({7, 9});
+TEST_F(ShelfTest, KeepsTheCatalogUpToItsFirstDamagedRecord) {
+  const std::vector<std::string> entries{"one", "two"};
+  EXPECT_THAT(shelf->read_catalog(), IsEmpty());
+  shelf->replace_catalog(HallId{0xab}, "old");
+  shelf->append_to_catalog(entries);
+  shelf->replace_catalog(HallId{0xab}, "new");
+  shelf->append_to_catalog(entries);
   restart();
+  EXPECT_THAT(shelf->read_catalog(), ElementsAre("new", "one", "two"));
+  EXPECT_ANY_THROW(shelf->append_to_catalog(entries)) << "its end may be torn";
+  const fs::path copy = node / "catalog-00000000000000ab";
+  fs::resize_file(copy, fs::file_size(copy) - 1);
+  EXPECT_THAT(shelf->read_catalog(), ElementsAre("new", "one"));
+  flip(copy, 16);
+  EXPECT_THAT(shelf->read_catalog(), ElementsAre("new"));
+}
+
+TEST_F(ShelfTest, WritesNoCatalogIntoAFolderThatHasTakenThePlaceOfItsOwn) {
+  fs::create_directory(node);
+  shelf->read_catalog();
+  fs::rename(node, temp.path / "aside");
+  fs::create_directory(node);
+  EXPECT_ANY_THROW(shelf->replace_catalog(HallId{1}, "snapshot"));
+  EXPECT_TRUE(fs::is_empty(node));
+}
+
+TEST_F(ShelfTest, ReadsTheMarkOfTheFirstRelease) {
+  EXPECT_EQ(shelf->mark().index, 0);
+  fs::create_directory(node);
+  std::ofstream(node / "catalog-mark") << to_checked_archive(CatalogMark{7, 9});
   EXPECT_EQ(shelf->mark().index, 9);
   flip(node / "catalog-mark", 9);
   EXPECT_EQ(shelf->mark().index, 0);

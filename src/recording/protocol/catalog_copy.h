@@ -1,0 +1,75 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "catalog/catalog_file.h"
+#include "protocol/node.h"
+
+namespace trainline {
+
+// Keeps a copy of the catalog on a node's own disk, which makes the node a witness: if the control
+// nodes lose their log, or get an old one, the copies bring back what is missing. A copy is only
+// ever replaced by a catalog that has all that it had.
+class CatalogCopy {
+ public:
+  // `live` is the catalog that the node follows.
+  CatalogCopy(Host& host, CatalogFile& file, const Catalog& live)
+      : host_(host), file_(file), live_(live) {}
+
+  // The live catalog has applied this entry. Entries that changed nothing wait for one that does.
+  void on_entry(std::string_view entry);
+  // The live catalog has jumped to a snapshot.
+  void on_replaced();
+  // Call before the live catalog is replaced by one that may lack something.
+  void hold_on_to_live();
+  // The folder has changed. What waited to be remembered is dropped.
+  void reread();
+  // The hall has settled on the live catalog, so another hall's copy is of no further interest.
+  void disregard_other_hall();
+
+  // Calls `done` once the disk has the live catalog as it is now.
+  void remember(std::function<void()> done);
+  // Reads the file at first. After that it writes what is new, if it may.
+  void advance(bool may_write);
+
+  [[nodiscard]] bool is_loaded() const { return loaded_; }
+  // The node knows something that the live catalog lacks.
+  [[nodiscard]] bool is_ahead() const { return ahead_ && !live_.covers(*ahead_); }
+  // The furthest catalog that the node knows.
+  [[nodiscard]] const Catalog& furthest() const { return is_ahead() ? *ahead_ : live_; }
+  // The disk had a copy when it was read, or has been given one since.
+  [[nodiscard]] bool exists() const { return exists_; }
+  // How long the disk has been busy with the present write.
+  [[nodiscard]] Duration backlog() const { return busy_ && loaded_ ? host_.now() - began_ : 0ns; }
+  // Why the last read or write failed. Empty if it did not.
+  [[nodiscard]] const std::string& failure() const { return failure_; }
+
+ private:
+  void load();
+  void write();
+  // `then` is not called if the work fails, or if the folder has changed meanwhile.
+  void on_disk(Host::Pool pool, std::function<void()> work, std::function<void()> then);
+
+  Host& host_;
+  CatalogFile& file_;
+  const Catalog& live_;
+  std::optional<Catalog> ahead_;
+  bool loaded_ = false;
+  bool exists_ = false;
+  bool busy_ = false;
+  bool may_write_ = false;
+  unsigned folder_ = 0;  // Counts rereadings, to tell which folder a finished job was for.
+  Instant began_{};
+  std::string failure_;
+
+  std::optional<Testimony> written_;  // What the file has, or will have when the write is done.
+  std::vector<std::string> unwritten_;
+  std::size_t room_for_entries_ = 0;  // Once that is used up, the next write is a snapshot.
+  std::vector<std::function<void()>> waiting_;
+};
+
+}  // namespace trainline

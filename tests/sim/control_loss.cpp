@@ -1,0 +1,104 @@
+#include "sim/control_loss.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace trainline::sim {
+namespace {
+
+std::uint64_t changes_known_to(Hall& hall, NodeId node) {
+  if (hall.is_up(node)) return hall.status(node).value("catalog_changes", 0ULL);
+  return catalog_in(node.role == Role::control ? hall.control_disks[node.index].records
+                                               : hall.disks[node.index].image().catalog)
+      .changes();
+}
+
+bool is_witness(NodeId node) { return node.role == Role::control || node.role == Role::storage; }
+
+}  // namespace
+
+ControlBackup back_up_control(const Hall& hall) {
+  ControlBackup backup{hall.log.image()};
+  for (const ControlDisk& disk : hall.control_disks) backup.copies.push_back(disk.records);
+  return backup;
+}
+
+Fault lose_control_disks(Hall& hall, const ControlLoss& loss, const ControlBackup& backup) {
+  std::vector<NodeId> nodes = hall.config.nodes();
+  std::erase_if(nodes, [&](NodeId node) { return !hall.is_up(node); });
+  std::vector<NodeId> stopped = nodes;
+  std::erase_if(stopped, [&](NodeId node) {
+    return !loss.power_cut && !(node.role == Role::control && loss.nodes.contains(node.index));
+  });
+  for (const NodeId node : stopped) hall.power_off(node);
+  if (loss.late) hall.power_off(*loss.late);
+  std::erase(stopped, loss.late);
+
+  for (const unsigned node : loss.nodes.members()) {
+    hall.world.note("FAULT control-{} gets {} disk", node,
+                    backup.copies.empty() ? "an empty" : "an old");
+    hall.control_disks[node].records =
+        backup.copies.empty() ? std::vector<std::string>() : backup.copies[node];
+  }
+  if (loss.log_goes_back) {
+    hall.checker.known_changes = 0;
+    for (const NodeId node : nodes) {
+      // A control node that starts after the catalog is served is a late witness as well.
+      const bool is_heard = node != loss.late && (node.role == Role::storage || hall.is_up(node));
+      if (!is_witness(node) || !is_heard) continue;
+      hall.checker.known_changes =
+          std::max(hall.checker.known_changes, changes_known_to(hall, node));
+    }
+    hall.world.note("FAULT the log goes back to entry {}", backup.log.entries.size());
+    hall.log.roll_back(backup.log);
+  }
+
+  Fault fault{.heals_within = 1s};
+  fault.may_lose = true;
+  fault.heal = [&hall, stopped] {
+    for (const NodeId node : stopped) {
+      hall.world.after(hall.world.random.between(0s, 1s), [&hall, node] { hall.start(node); });
+    }
+  };
+  return fault;
+}
+
+void suffer_control_loss(Hall& hall, const std::vector<ControlBackup>& backups) {
+  Random& random = hall.world.random;
+  const unsigned controls = hall.config.hall.control;
+  const StorageSet storage = hall.storage_up();
+  const unsigned absent = hall.config.hall.storage - storage.size();
+
+  ControlLoss loss{.power_cut = random.percent(50)};
+  for (const unsigned count = random.between(1, controls); loss.nodes.size() < count;) {
+    loss.nodes.insert(random.below(controls));
+  }
+  // Even one old disk can win an election, together with a member that had fallen behind.
+  loss.log_goes_back = 2 * loss.nodes.size() > controls || random.percent(50);
+  if (random.percent(20) && controls > 1) loss.late = control_node(random.below(controls));
+  if (random.percent(25) && storage.size() > 1) {
+    loss.late = storage_node(random.pick(storage.members()));
+  }
+
+  const Fault fault =
+      lose_control_disks(hall, loss, random.percent(35) ? ControlBackup{} : random.pick(backups));
+  hall.wait(random.between(0s, random.pick<Duration>({100ms, 1s, 8s})));
+  fault.heal();
+  hall.wait(fault.heals_within);
+  if (loss.late) {
+    hall.wait(random.between(0s, 15s));
+    hall.start(*loss.late);
+  }
+  // With two storage nodes gone for good, the hall waits for its operator.
+  if (absent < 2) return;
+  hall.wait(1s);
+  const bool recovered = hall.await(
+      [&] {
+        hall.machine(kClient).process->send(control_node(0), RecoverRequest{1}, {});
+        return hall.checker.is_confirmed();
+      },
+      60s);
+  if (!recovered && !hall.world.failed()) hall.world.fail("`recover` does not bring the hall back");
+}
+
+}  // namespace trainline::sim

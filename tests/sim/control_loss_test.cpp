@@ -1,0 +1,100 @@
+// The control nodes' log goes back, and the witnesses bring the catalog back. The checker objects
+// to any verdict or run number that is given twice, and to any harm to a saved train.
+
+#include "sim/control_loss.h"
+#include "sim/script.h"
+
+namespace trainline::sim {
+namespace {
+
+using testing::HasSubstr;
+
+class LostControl : public Script {
+ protected:
+  // Of the control disks before the first run. For half of the seeds they are lost instead.
+  ControlBackup old_disks(Hall& hall) {
+    return GetParam() % 2 == 0 ? ControlBackup{} : back_up_control(hall);
+  }
+  void expect_whole(Hall& hall, RunId run, unsigned trains) {
+    rest();
+    ASSERT_NE(hall.catalog().find(run), nullptr);
+    EXPECT_EQ(hall.catalog().find(run)->tally.complete, trains);
+    EXPECT_EQ(raw(start(1).id), raw(run) + 1);
+    rest();
+    EXPECT_TRUE(reads_back(*hall.catalog().find(run)));
+  }
+  static constexpr IndexSet kAll = IndexSet::first(3);
+};
+
+TEST_P(LostControl, NothingIsServedUntilStorageIsBackHoweverLongTheNewLogGrows) {
+  Hall& hall = open();
+  const ControlBackup backup = old_disks(hall);
+  const RunId run = start(20).id;
+  rest();
+  const Fault fault = lose_control_disks(hall, {.nodes = kAll, .power_cut = true}, backup);
+  for (const NodeId node : all(Role::control)) hall.start(node);
+  hall.wait(60s);
+  EXPECT_FALSE(hall.checker.is_confirmed());
+  EXPECT_THAT(warnings(Role::control), HasSubstr("Start storage-0, storage-1, storage-2"));
+  suffer(fault, 0s);
+  expect_whole(hall, run, 20);
+}
+
+TEST_P(LostControl, ARunningRunLosesNoTrain) {
+  Hall& hall = open();
+  const ControlBackup backup = old_disks(hall);
+  const RunId run = start(40).id;
+  hall.wait(2s);
+  suffer(lose_control_disks(hall, {.nodes = kAll}, backup), 1s);
+  expect_whole(hall, run, 40);
+}
+
+TEST_P(LostControl, ControlNodesThatKeepRunningNoticeThatTheirLogHasGoneBack) {
+  Hall& hall = open();
+  const ControlBackup backup = old_disks(hall);
+  const RunId run = start(20).id;
+  rest();
+  suffer(lose_control_disks(hall, {}, backup), 0s);
+  expect_whole(hall, run, 20);
+}
+
+TEST_P(LostControl, ARunThatOnlyALateStorageNodeStillKnowsComesBackWithIt) {
+  Hall& hall = open();
+  const ControlBackup backup = back_up_control(hall);
+  const std::vector<std::string> old_copy = hall.disks[0].image().catalog;
+  const RunId run = start(4).id;
+  rest();
+  const Fault down = on_all(hall, Role::storage, power_off);
+  for (const unsigned node : {0, 1}) {
+    Disk::Image image = hall.disks[node].image();
+    image.catalog = old_copy;
+    hall.disks[node].exchange(image);
+  }
+  suffer(lose_control_disks(hall, {.nodes = kAll, .power_cut = true}, backup), 0s);
+  for (const unsigned node : {0, 1}) hall.start(storage_node(node));
+  until([&] { return hall.checker.is_confirmed(); });
+  EXPECT_EQ(hall.catalog().find(run), nullptr);
+  EXPECT_EQ(hall.catalog().newest_run(), run) << "its folders keep its number from being used";
+  down.heal();
+  expect_whole(hall, run, 4);
+}
+
+TEST_P(LostControl, WithTwoStorageNodesAwayItWaitsForThemOrForTheOperator) {
+  Hall& hall = open();
+  const ControlBackup backup = old_disks(hall);
+  const RunId run = start(4).id;
+  rest();
+  for (const unsigned node : {1, 2}) hall.crash(storage_node(node));
+  suffer(lose_control_disks(hall, {.nodes = kAll, .power_cut = true}, backup), 0s);
+  hall.wait(30s);
+  EXPECT_THAT(warnings(Role::control), HasSubstr("trainline recover"));
+  hall.machine(kClient).process->send(control_node(1), RecoverRequest{1}, {});
+  until([&] { return hall.checker.is_confirmed(); });
+  for (const unsigned node : {1, 2}) hall.start(storage_node(node));
+  expect_whole(hall, run, 4);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LostControl, kScriptSeeds);
+
+}  // namespace
+}  // namespace trainline::sim
