@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/frame_sum.h"
-#include "processing/bit_planes.h"
+#include "processing/bit_fields.h"
 #include "processing/constants.h"
 
 namespace trainline {
@@ -17,7 +17,7 @@ enum class Code : std::uint16_t { as_it_is, against_offsets, against_previous };
 struct Header {
   std::uint32_t body_bytes = 0;
   Code code = Code::as_it_is;
-  std::uint16_t peak = 0;  // See PackedPlanes.
+  std::uint16_t peak = 0;  // See PackedFields.
   std::uint32_t sum = 0;
 };
 
@@ -90,14 +90,14 @@ void FragmentPacker::add(std::span<const std::byte> frame) {
   std::span<const std::byte> body = frame;
   if (frames_ >= next_try_) {
     const bool has_offsets = !reference_.constants.empty();
-    const std::span<std::byte> planes = scratch(planes_room(shape.frame_pixels()));
-    const auto [size, peak] = pack_planes(
+    const std::span<std::byte> fields = scratch(fields_room(shape.frame_pixels()));
+    const auto [size, peak] = pack_fields(
         path_, frame,
         has_offsets ? offsets_at(shape, reference_.constants, frames_) : previous_.data(),
-        planes.data());
+        fields.data());
     if (size < frame.size()) {
       header = {.code = has_offsets ? Code::against_offsets : Code::against_previous, .peak = peak};
-      body = planes.first(size);
+      body = fields.first(size);
     } else {
       next_try_ = frames_ + 1 + kFramesBetweenTries;
     }
@@ -180,7 +180,7 @@ bool FragmentUnpacker::unpack(const Bytes& record, const FrameSink& sink) {
       return true;
     case Code::against_previous: {
       const Bytes frame = Bytes::allocate(shape.frame_bytes());
-      if (previous_.empty() || !unpack_planes(path_, body.span(), previous_.data(), frame.span())) {
+      if (previous_.empty() || !unpack_fields(path_, body.span(), previous_.data(), frame.span())) {
         return false;
       }
       previous_ = frame;
@@ -193,7 +193,7 @@ bool FragmentUnpacker::unpack(const Bytes& record, const FrameSink& sink) {
       const bool as_differences = header.peak < sink.differences_limit;
       const std::byte* offsets =
           as_differences ? nullptr : offsets_at(shape, reference_.constants, frames_);
-      if (!unpack_planes(path_, body.span(), offsets, frame)) return false;
+      if (!unpack_fields(path_, body.span(), offsets, frame)) return false;
       previous_ = {};
       (as_differences ? sink.on_differences : sink.on_frame)(frame);
       return true;

@@ -15,7 +15,7 @@ namespace trainline {
 // A front-end packs each fragment, without loss, into a stream of bytes that a builder unpacks.
 // The stream has one record for each frame: a header with its size and checksum, and then a body.
 // The body holds the frame's differences from a reference, in as few bits as they need
-// (bit_planes.h), or else the frame as it is. The reference is the run's dark offsets if the packer
+// (bit_fields.h), or else the frame as it is. The reference is the run's dark offsets if the packer
 // has them, and otherwise the frame before. The stream is never stored.
 
 // What both ends know of a fragment. It enters each checksum, so that a record cannot pass for one

@@ -7,7 +7,7 @@
 #include <optional>
 #include <random>
 
-#include "processing/bit_planes.h"
+#include "processing/bit_fields.h"
 #include "processing/constants.h"
 #include "processing/difference_meter.h"
 #include "processing/piece.h"
@@ -42,7 +42,7 @@ Pixels around(Pixels pixels, unsigned bits, unsigned seed) {
   return pixels;
 }
 
-TEST(BitPlanes, EveryPathGivesTheSameBytesAndTheFrameBack) {
+TEST(BitFields, EveryPathGivesTheSameBytesAndTheFrameBack) {
   for (const std::size_t count : {1, 31, 32, 33, 64, 65, 200, 4096}) {
     for (unsigned bits = 0; bits <= 16; ++bits) {
       const Pixels reference = noise(count, bits);
@@ -50,9 +50,9 @@ TEST(BitPlanes, EveryPathGivesTheSameBytesAndTheFrameBack) {
       if (bits % 3 == 1) frame[count / 2] += 5000;
       std::optional<std::vector<std::byte>> first;
       for (const SimdPath path : simd_paths()) {
-        std::vector<std::byte> room(planes_room(count), std::byte{0xAB});
+        std::vector<std::byte> room(fields_room(count), std::byte{0xAB});
         const auto [size, peak] =
-            pack_planes(path, bytes_of(frame), bytes_of(reference).data(), room.data());
+            pack_fields(path, bytes_of(frame), bytes_of(reference).data(), room.data());
         const std::vector code(room.data(), room.data() + size);
         EXPECT_EQ(code, first.value_or(code)) << count << " pixels of " << bits << " bits";
         first = code;
@@ -60,12 +60,12 @@ TEST(BitPlanes, EveryPathGivesTheSameBytesAndTheFrameBack) {
 
         Pixels back(count);
         const auto out = std::as_writable_bytes(std::span(back));
-        ASSERT_TRUE(unpack_planes(path, code, bytes_of(reference).data(), out));
+        ASSERT_TRUE(unpack_fields(path, code, bytes_of(reference).data(), out));
         EXPECT_EQ(back, frame);
-        ASSERT_TRUE(unpack_planes(path, code, nullptr, out));
+        ASSERT_TRUE(unpack_fields(path, code, nullptr, out));
         for (std::size_t i = 0; i < count; ++i) back[i] += reference[i];
         EXPECT_EQ(back, frame);
-        EXPECT_FALSE(unpack_planes(path, std::span(code).first(size - 1), nullptr, out));
+        EXPECT_FALSE(unpack_fields(path, std::span(code).first(size - 1), nullptr, out));
       }
     }
   }

@@ -1,0 +1,379 @@
+#include "processing/bit_fields.h"
+
+#include <immintrin.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstring>
+
+namespace trainline {
+namespace {
+
+constexpr std::size_t kBlockPixels = 32;
+constexpr std::size_t kBlockBytes = 2 * kBlockPixels;
+constexpr std::size_t kPairBytes = 2 * kBlockBytes;  // Two blocks share a byte of widths.
+constexpr std::size_t kTileBlocks = 16;
+// The dark offsets are far larger than any cache.
+constexpr std::size_t kAheadBytes = 4096;
+
+std::size_t pairs_in(std::size_t bytes) { return (bytes + kPairBytes - 1) / kPairBytes; }
+constexpr std::size_t bytes_of(unsigned width) { return width * kBlockPixels / 8; }
+// 8 for a width over 8, and otherwise 0. Which it is may be too random for a branch.
+constexpr unsigned low_bits_of(unsigned width) { return (width + 7) / 16 * 8; }
+constexpr unsigned nibble_of(unsigned width) { return width - width / 16; }
+constexpr unsigned width_of(unsigned nibble) { return nibble + (nibble + 1) / 16; }
+
+using Block = std::array<std::int16_t, kBlockPixels>;
+
+// Each path has three functions of one block. The last two may touch all 64 bytes of `code`.
+//   `subtract` raises the peak, and returns a number with as many bits as the differences need.
+//   `put` writes the differences.
+//   `get` reads them, and adds `reference` unless that is null.
+
+struct Portable {
+  std::uint16_t peak = 0;
+
+  unsigned subtract(const std::byte* pixels, const std::byte* reference, Block& differences) {
+    std::array<std::uint16_t, kBlockPixels> values{};
+    std::array<std::uint16_t, kBlockPixels> bases{};
+    std::memcpy(values.data(), pixels, kBlockBytes);
+    std::memcpy(bases.data(), reference, kBlockBytes);
+    std::uint16_t changes = 0;  // A bit is set if it differs from the one below it.
+    std::uint16_t most = peak;
+    for (std::size_t i = 0; i < kBlockPixels; ++i) {
+      most = std::max(most, std::max(values[i], bases[i]));
+      const std::uint16_t difference = values[i] - bases[i];
+      changes |= difference ^ static_cast<std::uint16_t>(2 * difference);
+      differences[i] = static_cast<std::int16_t>(difference);
+    }
+    peak = most;
+    return changes;
+  }
+
+  static void put(const Block& differences, unsigned width, std::byte* code) {
+    const unsigned low_bits = low_bits_of(width);
+    const unsigned bits = width - low_bits;
+    for (std::size_t i = 0; low_bits != 0 && i < kBlockPixels; ++i)
+      *code++ = std::byte(differences[i]);
+    for (std::size_t first = 0; first < kBlockPixels; first += 8, code += bits) {
+      std::uint64_t fields = 0;
+      for (unsigned i = 0; i < 8; ++i) {
+        fields |= (differences[first + i] >> low_bits & ((1ULL << bits) - 1)) << (i * bits);
+      }
+      std::memcpy(code, &fields, 8);
+    }
+  }
+
+  static void get(const std::byte* code, unsigned width, const std::byte* reference,
+                  std::byte* out) {
+    const unsigned low_bits = low_bits_of(width);
+    const unsigned bits = width - low_bits;
+    std::array<std::uint16_t, kBlockPixels> values{};
+    if (reference != nullptr) std::memcpy(values.data(), reference, kBlockBytes);
+    for (std::size_t i = 0; low_bits != 0 && i < kBlockPixels; ++i)
+      values[i] += std::uint8_t(*code++);
+    for (std::size_t first = 0; bits != 0 && first < kBlockPixels; first += 8, code += bits) {
+      std::uint64_t fields = 0;
+      std::memcpy(&fields, code, 8);
+      for (unsigned i = 0; i < 8; ++i) {
+        const auto at_top = static_cast<std::int64_t>(fields << (64 - (i + 1) * bits));
+        values[first + i] += at_top >> (64 - bits) << low_bits;
+      }
+    }
+    std::memcpy(out, values.data(), kBlockBytes);
+  }
+
+  [[nodiscard]] std::uint16_t highest() const { return peak; }
+};
+
+// The vectors that move fields of one width, from 0 to 8 bits.
+struct alignas(64) FieldTable {
+  // To read: each word takes the two bytes that hold its field. One product lifts the field to the
+  // top of the word, and the high half of another brings it down with its sign.
+  std::array<std::uint8_t, 64> spread{};
+  std::array<std::uint16_t, 32> lift{};
+  std::array<std::uint16_t, 32> drop{};
+  // To write: products join fields in twos, fours and eights, and a shuffle closes the gaps.
+  std::array<std::uint8_t, 32> mask{};
+  std::array<std::uint8_t, 32> twos{};
+  std::array<std::uint16_t, 16> fours{};
+  std::array<std::uint64_t, 4> eights{};
+  std::array<std::uint8_t, 32> close{};
+  std::array<std::uint8_t, 32> as_it_is{};  // Whole bytes are too wide for those products.
+};
+
+constexpr auto kTables = [] {
+  std::array<FieldTable, 9> tables{};
+  for (unsigned bits = 1; bits <= 8; ++bits) {
+    FieldTable& table = tables[bits];
+    for (std::size_t i = 0; i < kBlockPixels; ++i) {
+      table.spread[2 * i] = i * bits / 8;
+      table.spread[2 * i + 1] = i * bits / 8 + 1;
+      table.lift[i] = 1U << (16 - bits - i * bits % 8);
+      table.drop[i] = 1U << bits;
+      if (bits == 8) {
+        table.as_it_is[i] = 0xFF;
+        continue;
+      }
+      table.mask[i] = (1U << bits) - 1;
+      table.twos[i] = 1U << (i % 2 * bits);
+      table.fours[i / 2] = 1U << (i / 2 % 2 * 2 * bits);
+      table.eights[i / 8] = 1U << (4 * bits);
+      table.close[i] = i % 16 < bits ? i % 16 : (i % 16 - bits + 8) % 16;
+    }
+  }
+  return tables;
+}();
+
+struct Avx2 {
+  __m256i peaks{};
+
+  [[TRAINLINE_AVX2]] static __m256i load(const void* from) {
+    return _mm256_loadu_si256(static_cast<const __m256i*>(from));
+  }
+  [[TRAINLINE_AVX2]] static __m128i load_half(const void* from) {
+    return _mm_loadu_si128(static_cast<const __m128i*>(from));
+  }
+  [[TRAINLINE_AVX2]] static void store(void* to, __m256i x) {
+    _mm256_storeu_si256(static_cast<__m256i*>(to), x);
+  }
+  [[TRAINLINE_AVX2]] static std::uint16_t largest_word(__m256i x) {
+    const __m128i both = _mm_max_epu16(_mm256_castsi256_si128(x), _mm256_extracti128_si256(x, 1));
+    return ~_mm_cvtsi128_si32(_mm_minpos_epu16(~both));
+  }
+
+  [[TRAINLINE_AVX2]] unsigned subtract(const std::byte* pixels, const std::byte* reference,
+                                       Block& differences) {
+    __m256i changes{};
+    __m256i most{};
+#pragma GCC unroll 2
+    for (std::size_t half = 0; half < 2; ++half) {
+      const __m256i values = load(pixels + 32 * half);
+      const __m256i bases = load(reference + 32 * half);
+      const __m256i larger = _mm256_max_epu16(values, bases);
+      most = half == 0 ? larger : _mm256_max_epu16(most, larger);
+      const __m256i difference = _mm256_sub_epi16(values, bases);
+      changes |= difference ^ _mm256_add_epi16(difference, difference);
+      store(&differences[16 * half], difference);
+    }
+    peaks = _mm256_max_epu16(peaks, most);
+    return largest_word(changes);
+  }
+
+  [[TRAINLINE_AVX2]] static __m256i in_order(__m256i packed_words) {
+    return _mm256_permute4x64_epi64(packed_words, _MM_SHUFFLE(3, 1, 2, 0));
+  }
+  [[TRAINLINE_AVX2]] static void put_fields(__m256i bytes, unsigned bits, std::byte* code) {
+    const FieldTable& table = kTables[bits];
+    const __m256i twos = _mm256_maddubs_epi16(load(&table.twos), bytes & load(&table.mask));
+    const __m256i fours = _mm256_madd_epi16(twos, load(&table.fours));
+    const __m256i eights = _mm256_blend_epi32(fours, __m256i{}, 0xAA) |
+                           _mm256_mul_epu32(_mm256_srli_epi64(fours, 32), load(&table.eights));
+    const __m256i fields =
+        _mm256_shuffle_epi8(eights, load(&table.close)) | (bytes & load(&table.as_it_is));
+    _mm_storeu_si128(reinterpret_cast<__m128i*>(code), _mm256_castsi256_si128(fields));
+    _mm_storeu_si128(reinterpret_cast<__m128i*>(code + bytes_of(bits) / 2),
+                     _mm256_extracti128_si256(fields, 1));
+  }
+  [[TRAINLINE_AVX2]] static void put(const Block& differences, unsigned width, std::byte* code) {
+    const __m256i a = load(differences.data());
+    const __m256i b = load(&differences[16]);
+    if (width <= 8) return put_fields(in_order(_mm256_packs_epi16(a, b)), width, code);
+    const __m256i low_byte = _mm256_set1_epi16(0xFF);
+    store(code, in_order(_mm256_packus_epi16(a & low_byte, b & low_byte)));
+    put_fields(in_order(_mm256_packus_epi16(_mm256_srli_epi16(a, 8), _mm256_srli_epi16(b, 8))),
+               width - 8, code + kBlockPixels);
+  }
+
+  [[TRAINLINE_AVX2]] static __m256i get_fields(const std::byte* code, unsigned bits,
+                                               std::size_t half) {
+    const FieldTable& table = kTables[bits];
+    const __m256i fields = _mm256_broadcastsi128_si256(load_half(code + half * bytes_of(bits) / 2));
+    const __m256i words = _mm256_shuffle_epi8(fields, load(&table.spread));
+    return _mm256_mulhi_epi16(_mm256_mullo_epi16(words, load(&table.lift)), load(&table.drop));
+  }
+  [[TRAINLINE_AVX2]] static __m256i get_wide(const std::byte* code, unsigned width,
+                                             std::size_t half) {
+    return _mm256_slli_epi16(get_fields(code + kBlockPixels, width - 8, half), 8) |
+           _mm256_cvtepu8_epi16(load_half(code + 16 * half));
+  }
+  [[TRAINLINE_AVX2]] static void get(const std::byte* code, unsigned width,
+                                     const std::byte* reference, std::byte* out) {
+    __m256i a = width <= 8 ? get_fields(code, width, 0) : get_wide(code, width, 0);
+    __m256i b = width <= 8 ? get_fields(code, width, 1) : get_wide(code, width, 1);
+    if (reference != nullptr) {
+      a = _mm256_add_epi16(a, load(reference));
+      b = _mm256_add_epi16(b, load(reference + 32));
+    }
+    store(out, a);
+    store(out + 32, b);
+  }
+
+  [[TRAINLINE_AVX2, nodiscard]] std::uint16_t highest() const { return largest_word(peaks); }
+};
+
+// The masked forms, because GCC 12 warns of the others' undefined operands.
+struct Avx512 {
+  __m512i peaks{};
+
+  [[TRAINLINE_AVX512]] static std::uint16_t largest_word(__m512i x) {
+    return Avx2::largest_word(_mm256_max_epu16(_mm512_maskz_extracti64x4_epi64(0xFF, x, 0),
+                                               _mm512_maskz_extracti64x4_epi64(0xFF, x, 1)));
+  }
+
+  [[TRAINLINE_AVX512]] unsigned subtract(const std::byte* pixels, const std::byte* reference,
+                                         Block& differences) {
+    const __m512i values = _mm512_loadu_si512(pixels);
+    const __m512i bases = _mm512_loadu_si512(reference);
+    peaks = _mm512_max_epu16(peaks, _mm512_max_epu16(values, bases));
+    const __m512i difference = _mm512_sub_epi16(values, bases);
+    _mm512_storeu_si512(differences.data(), difference);
+    return largest_word(difference ^ _mm512_add_epi16(difference, difference));
+  }
+
+  [[TRAINLINE_AVX512]] static void put(const Block& differences, unsigned width, std::byte* code) {
+    const __m512i words = _mm512_loadu_si512(differences.data());
+    const unsigned low_bits = low_bits_of(width);
+    const __m512i tops = _mm512_srl_epi16(words, _mm_cvtsi32_si128(static_cast<int>(low_bits)));
+    Avx2::store(code, _mm512_maskz_cvtepi16_epi8(~0U, words));
+    Avx2::put_fields(_mm512_maskz_cvtepi16_epi8(~0U, tops), width - low_bits,
+                     code + bytes_of(low_bits));
+  }
+
+  [[TRAINLINE_AVX512]] static __m512i get_fields(const std::byte* code, unsigned bits) {
+    const FieldTable& table = kTables[bits];
+    const __m512i words = _mm512_maskz_permutexvar_epi8(~0ULL, _mm512_loadu_si512(&table.spread),
+                                                        _mm512_castsi256_si512(Avx2::load(code)));
+    return _mm512_mulhi_epi16(_mm512_mullo_epi16(words, _mm512_loadu_si512(&table.lift)),
+                              _mm512_loadu_si512(&table.drop));
+  }
+  [[TRAINLINE_AVX512]] static void get(const std::byte* code, unsigned width,
+                                       const std::byte* reference, std::byte* out) {
+    const unsigned low_bits = low_bits_of(width);
+    const __m512i tops = get_fields(code + bytes_of(low_bits), width - low_bits);
+    __m512i values = _mm512_sll_epi16(tops, _mm_cvtsi32_si128(static_cast<int>(low_bits))) |
+                     _mm512_maskz_cvtepu8_epi16(0U - low_bits / 8, Avx2::load(code));
+    if (reference != nullptr) values = _mm512_add_epi16(values, _mm512_loadu_si512(reference));
+    _mm512_storeu_si512(out, values);
+  }
+
+  [[TRAINLINE_AVX512, nodiscard]] std::uint16_t highest() const { return largest_word(peaks); }
+};
+
+template <class Path>
+PackedFields pack_frame(std::span<const std::byte> frame, const std::byte* reference,
+                        std::byte* out) {
+  Path path;
+  std::byte* nibbles = out;
+  std::byte* code = out + pairs_in(frame.size());
+  alignas(64) std::array<Block, kTileBlocks> differences{};
+  std::array<unsigned, kTileBlocks> widths{};
+  // In two passes, as one would be a chain too long for the CPU to overlap.
+  const auto pack_blocks = [&](const std::byte* pixels, const std::byte* bases, std::size_t count) {
+    for (std::size_t i = 0; i < count; ++i) {
+      __builtin_prefetch(bases + i * kBlockBytes + kAheadBytes);
+      const unsigned bits = std::bit_width(
+          path.subtract(pixels + i * kBlockBytes, bases + i * kBlockBytes, differences[i]));
+      widths[i] = bits == 15 ? 16 : bits;
+    }
+    for (std::size_t i = 0; i < count; i += 2) {
+      const unsigned first = widths[i];
+      const unsigned second = widths[i + 1];
+      Path::put(differences[i], first, code);
+      Path::put(differences[i + 1], second, code + bytes_of(first));
+      code += bytes_of(first + second);
+      *nibbles++ = std::byte(nibble_of(first) | nibble_of(second) << 4U);
+    }
+  };
+  constexpr std::size_t kTileBytes = kTileBlocks * kBlockBytes;
+  std::size_t at = 0;
+  for (; at + kTileBytes <= frame.size(); at += kTileBytes) {
+    pack_blocks(frame.data() + at, reference + at, kTileBlocks);
+  }
+  if (const std::size_t rest = frame.size() - at; rest > 0) {
+    std::array<std::byte, kTileBytes> pixels{};
+    std::array<std::byte, kTileBytes> bases{};
+    std::memcpy(pixels.data(), frame.data() + at, rest);
+    std::memcpy(bases.data(), reference + at, rest);
+    pack_blocks(pixels.data(), bases.data(), 2 * pairs_in(rest));
+  }
+  return {static_cast<std::size_t>(code - out), path.highest()};
+}
+
+template <class Path, bool kAddsReference>
+bool unpack_pairs(std::span<const std::byte> code, const std::byte* reference,
+                  std::span<std::byte> frame) {
+  const std::byte* widths = code.data();
+  std::size_t read = pairs_in(frame.size());
+  if (code.size() < read) return false;
+  const auto unpack_pair = [&](const std::byte* fields, const std::byte* bases, std::byte* out) {
+    const unsigned first = width_of(static_cast<unsigned>(*widths) % 16);
+    const unsigned second = width_of(static_cast<unsigned>(*widths++) / 16);
+    Path::get(fields, first, kAddsReference ? bases : nullptr, out);
+    Path::get(fields + bytes_of(first), second, kAddsReference ? bases + kBlockBytes : nullptr,
+              out + kBlockBytes);
+    read += bytes_of(first + second);
+  };
+  std::size_t at = 0;
+  for (; at + kPairBytes <= frame.size() && read + kPairBytes <= code.size(); at += kPairBytes) {
+    if constexpr (kAddsReference) {
+      __builtin_prefetch(reference + at + kAheadBytes);
+      __builtin_prefetch(reference + at + kAheadBytes + kBlockBytes);
+    }
+    unpack_pair(code.data() + read, kAddsReference ? reference + at : nullptr, frame.data() + at);
+  }
+  // Near the end of either, a whole vector no longer fits.
+  for (; at < frame.size() && read <= code.size(); at += kPairBytes) {
+    const std::size_t size = std::min(kPairBytes, frame.size() - at);
+    std::array<std::byte, kPairBytes> fields{};
+    std::array<std::byte, kPairBytes> pixels{};
+    std::memcpy(fields.data(), code.data() + read, std::min(kPairBytes, code.size() - read));
+    if constexpr (kAddsReference) std::memcpy(pixels.data(), reference + at, size);
+    unpack_pair(fields.data(), pixels.data(), pixels.data());
+    std::memcpy(frame.data() + at, pixels.data(), size);
+  }
+  return read == code.size();
+}
+
+template <class Path>
+bool unpack_frame(std::span<const std::byte> code, const std::byte* reference,
+                  std::span<std::byte> frame) {
+  return reference != nullptr ? unpack_pairs<Path, true>(code, reference, frame)
+                              : unpack_pairs<Path, false>(code, reference, frame);
+}
+
+// These compile `work`, and all that it calls, for one path.
+template <class Work>
+[[gnu::flatten]] auto portably(Work work) {
+  return work.template operator()<Portable>();
+}
+template <class Work>
+[[TRAINLINE_AVX2, gnu::flatten]] auto with_avx2(Work work) {
+  return work.template operator()<Avx2>();
+}
+template <class Work>
+[[TRAINLINE_AVX512, gnu::flatten]] auto with_avx512(Work work) {
+  return work.template operator()<Avx512>();
+}
+template <class Work>
+auto on_path(SimdPath path, Work work) {
+  if (path == SimdPath::avx512) return with_avx512(work);
+  return path == SimdPath::avx2 ? with_avx2(work) : portably(work);
+}
+
+}  // namespace
+
+std::size_t fields_room(std::size_t pixels) { return pairs_in(2 * pixels) * (1 + kPairBytes); }
+
+PackedFields pack_fields(SimdPath path, std::span<const std::byte> frame,
+                         const std::byte* reference, std::byte* out) {
+  return on_path(path, [=]<class Path>() { return pack_frame<Path>(frame, reference, out); });
+}
+
+bool unpack_fields(SimdPath path, std::span<const std::byte> code, const std::byte* reference,
+                   std::span<std::byte> frame) {
+  return on_path(path, [=]<class Path>() { return unpack_frame<Path>(code, reference, frame); });
+}
+
+}  // namespace trainline
