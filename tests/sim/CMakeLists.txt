@@ -53,7 +53,7 @@ plant_bug(ack_of_failed_fsync recording/storage/storage.cpp
   "called saved, but not durable")
 plant_bug(early_release recording/frontend/frontend.cpp
   "entry->second.pulled = end"
-  "if (end == fragment->slot.size()) buffer_.forget(pull.train)"
+  "if (end == fragment->size()) buffer_.forget(pull.train)"
   "one fault cost too much")
 plant_bug(no_compare_and_swap recording/catalog/catalog.cpp
   "if (run->has_verdict(verdict.train)"
