@@ -27,7 +27,9 @@ def from_python(hall, statement):
 
 @pytest.mark.parametrize("known_by", ["its data", "a failed start", "its id"])
 def test_no_command_reaches_another_hall(rig, known_by):
-    other = rig.configure(spec_of(rig, id="b") if known_by == "its id" else spec_of(rig), folder="b")
+    other = rig.configure(
+        spec_of(rig, id="b") if known_by == "its id" else spec_of(rig), folder="b"
+    )
     if known_by == "its data":
         other.start()
         other.cli("down").ok()
