@@ -151,6 +151,10 @@ std::string Checker::leftover(unsigned node, StorageSet up) const {
       return fmt::format("storage-{} has {} in {}", node, what, show(name));
     };
     const Run* run = catalog_.find(name.range.run);
+    // No order to delete can name a folder that a release left without a label.
+    const Disk::Image& image = disks_[node].image();
+    if (run == nullptr && image.was_released && !image.run_labels.contains(name.range.run))
+      continue;
     if (run == nullptr || (run->deleted && !name.range.is_constants())) {
       return complain("a deleted run");
     }

@@ -273,6 +273,12 @@ std::vector<RunId> Disk::run_folders() {
   return {runs.begin(), runs.end()};
 }
 
+std::vector<RangeKey> Disk::ranges_of(RunId run) {
+  std::vector<RangeKey> found = ranges();
+  std::erase_if(found, [run](RangeKey range) { return range.run != run; });
+  return found;
+}
+
 std::optional<RunLabel> Disk::run_label(RunId run) {
   const auto found = image_.run_labels.find(run);
   return found == image_.run_labels.end() ? std::nullopt : std::optional(found->second);

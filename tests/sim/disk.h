@@ -28,6 +28,7 @@ class Disk final : public LabelledShelf {
     CatalogMark mark;
     std::optional<DiskLabel> label;
     std::map<RunId, RunLabel> run_labels;
+    bool was_released = false;  // It has once been without labels.
     bool is_strangers = false;  // It is another hall's, and any change to it fails the world.
     std::vector<std::string> catalog;
 
@@ -94,6 +95,7 @@ class Disk final : public LabelledShelf {
   Mount mount() override { return {image_.label, place_}; }
   void set_label(const DiskLabel& label) override;
   std::vector<RunId> run_folders() override;
+  std::vector<RangeKey> ranges_of(RunId run) override;
   std::optional<RunLabel> run_label(RunId run) override;
   void set_run_label(RunId run, const RunLabel& label) override;
   void remove_run_folder(RunId run) override;

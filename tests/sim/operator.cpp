@@ -76,6 +76,7 @@ Disk::Image another_halls(Hall& hall, unsigned node) {
 }  // namespace
 
 Disk::Image as_released(Disk::Image image) {
+  image.was_released = true;
   image.label.reset();
   image.run_labels.clear();
   if (!image.catalog.empty()) {

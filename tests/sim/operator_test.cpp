@@ -40,6 +40,19 @@ TEST_P(Operator, SwappedFoldersAreReadAndNamed) {
   EXPECT_EQ(warnings(Role::storage), "");
 }
 
+TEST_P(Operator, ANodeThatKeepsAnotherHallsFolderHasItsShareRebuiltElsewhere) {
+  Hall& hall = open_with_four();
+  const trainline::Run& run = start(4);
+  rest();
+  const Fault fault = mount_foreign_folders(hall, StorageSet{1}, Change::under_the_nodes);
+  until([&] { return run.placement(0)->settled() && !run.placement(0)->nodes.contains(0); });
+  const Fault second = crash(hall, storage_node(1));
+  EXPECT_TRUE(reads_back(run));
+  second.heal();
+  fault.heal();
+  rest();
+}
+
 // Each write of the migration is a chance for the power to fail.
 TEST_P(Operator, ReleasedFoldersGainTheirLabelsThroughAnyNumberOfCrashes) {
   Hall& hall = open_with_four();

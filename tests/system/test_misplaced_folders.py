@@ -1,6 +1,7 @@
 """Operators' mistakes with storage folders. None may cost a saved train or another hall's byte."""
 
 import hashlib
+import itertools
 import json
 import shutil
 import subprocess
@@ -9,10 +10,13 @@ from contextlib import contextmanager
 import expect
 import pytest
 from halls import need_privileges
+from stored_halls import ARCHIVES, RUN, TRAINS, spec_in
 
 from trainline_check.rig import faults
 from trainline_check.rig.disks import filled, small_disk
 from trainline_check.rig.namespaces import own_mounts
+from trainline_check.rig.preloads import SickDisk
+from trainline_check.rig.processes import processes
 from trainline_check.rig.waiting import wait_for
 
 PAIRS = [("storage-0", "storage-1"), ("storage-2", "storage-3")]
@@ -72,7 +76,8 @@ def test_swapped_folders_are_served_named_and_left_as_they_are(rig):
     hall, run = stopped_hall(rig, "hall", 160)
     swap(hall, PAIRS)
     before = contents(hall.folder / "data")
-    hall.start()
+    said = hall.cli("up", "--detach", "--no-restart").ok().text
+    assert "storage-2 is stalled: its folder belongs to storage-3" in said
     expect.reads_back(hall, run)
     for one, other in PAIRS:
         expect.warning(hall, f"{one}: its folder belongs to {other}")
@@ -224,3 +229,61 @@ def test_a_fetch_that_fills_its_disk_leaves_the_earlier_copy_whole(rig):
         reply = hall.cli("fetch", run.run, disk / "copy")
     assert reply.code == 1 and "No space left" in reply.text, reply
     assert contents(disk / "copy") == before
+
+
+def released_hall(rig, **options):
+    """The hall that 0.1.0 stored, and the folders of its storage nodes. It is not started yet."""
+    shutil.unpack_archive(ARCHIVES / "0.1.0.tar.xz", folder := rig.folder / "hall")
+    hall = rig.configure(spec_in(folder), **options)
+    hall.folders |= {node: folder / "data" / node for node in hall.spec.nodes("storage")}
+    return hall
+
+
+def labels_in(folder):
+    return len(list(folder.rglob("identity.json")))
+
+
+def verifies(hall, run):
+    return hall.cli("verify", run).code == 0
+
+
+def test_a_released_hall_gains_labels_through_a_crash_at_each_step_and_is_then_protected(rig):
+    disk = SickDisk(rig.folder)
+    hall = released_hall(rig, wrappers={"storage-0": disk.wrapper})
+    folder = hall.folders["storage-0"]
+    released = shutil.copytree(folder, rig.folder / "released")
+    hall.revive(*(node for node in hall.spec.nodes() if node != "storage-0"))
+
+    # The disk's label, and one for each of the two runs.
+    written = set()
+    for step in itertools.count(1):
+        with disk.fatal(step):
+            hall.launch("storage-0")
+            wait_for("the crash", lambda: all(p.pid != hall.pids["storage-0"] for p in processes()))
+        written.add(labels_in(folder))
+        hall.revive("storage-0")
+        assert labels_in(folder) == 3 and verifies(hall, RUN)
+        assert contents(released).items() <= contents(folder).items()
+        if 3 in written:
+            break
+        faults.kill(hall, "storage-0")
+        shutil.rmtree(folder)
+        shutil.copytree(released, folder)
+    assert written == {0, 1, 2, 3}
+
+    swap(hall, PAIRS[:1])
+    expect.warning(hall, "storage-0: its folder belongs to storage-1")
+    hall.cli("fetch", RUN, rig.folder / "fetched").ok()
+
+
+def test_released_folders_that_are_swapped_before_their_first_start_lose_nothing(rig):
+    hall = released_hall(rig)
+    homes = {node: sorted(it.rglob("*.h5")) for node, it in hall.folders.items()}
+    swap(hall, [("storage-0", "storage-1"), ("storage-1", "storage-2")])
+    hall.start()
+    wait_for(
+        "each file to be home",
+        lambda: all(sorted(hall.folders[node].rglob("*.h5")) == it for node, it in homes.items()),
+    )
+    wait_for("the run to be safe", lambda: verifies(hall, RUN))
+    assert hall.cli("verify", RUN).one()["trains"] == TRAINS

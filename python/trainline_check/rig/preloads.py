@@ -28,7 +28,8 @@ class BadSector:
         self.wrapper = ["env", f"LD_PRELOAD={library}", f"BAD_SECTOR={self._order}"]
 
     def spoil(self, file: Path, offset: int, error: int) -> None:
-        """Reads of that place fail with this errno until it is overwritten. It must hold data."""
+        """Reads of that sector fail with this errno until it is overwritten. It must hold data."""
+        offset -= offset % 512
         there = file.read_bytes()[offset : offset + 64]
         self._order.write_bytes(struct.pack("qq64s", error, offset, there))
 
@@ -45,6 +46,15 @@ class SickDisk:
     def sick(self, delay_s: int | None) -> Iterator[None]:
         """Each fsync takes that much longer, or with None fails with EIO."""
         _replace(self._order, "fail" if delay_s is None else str(delay_s))
+        try:
+            yield
+        finally:
+            self._order.unlink()
+
+    @contextmanager
+    def fatal(self, count: int) -> Iterator[None]:
+        """A node that starts meanwhile dies as it begins its fsync of that number, from 1."""
+        _replace(self._order, f"die {count}")
         try:
             yield
         finally:

@@ -1,5 +1,6 @@
 // An LD_PRELOAD shim that makes fsync and fdatasync fail or stall.
-// The file named by SICK_FSYNC holds "fail" or a delay in seconds, and is absent while all is well.
+// The file named by SICK_FSYNC holds "fail", a delay in seconds, or "die N" to end the process at
+// its Nth call. It is absent while all is well.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -17,6 +18,8 @@ static int sync_as_ordered(long call, int fd) {
       errno = EIO;
       return -1;
     }
+    static _Atomic int calls;
+    if (size > 0 && order[0] == 'd' && ++calls >= atoi(order + 3)) _exit(9);
     for (unsigned left = (unsigned)atoi(order); left > 0;) left = sleep(left);
   }
   return (int)syscall(call, fd);

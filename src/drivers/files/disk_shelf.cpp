@@ -175,6 +175,8 @@ void DiskShelf::set_label(const DiskLabel& label) {
 
 std::vector<RunId> DiskShelf::run_folders() { return files_->folders.runs(); }
 
+std::vector<RangeKey> DiskShelf::ranges_of(RunId run) { return files_->folders.ranges_of(run); }
+
 std::optional<RunLabel> DiskShelf::run_label(RunId run) { return files_->folders.label(run); }
 
 void DiskShelf::set_run_label(RunId run, const RunLabel& label) {

@@ -34,6 +34,7 @@ class DiskShelf final : public LabelledShelf {
   Mount mount() override;
   void set_label(const DiskLabel& label) override;
   std::vector<RunId> run_folders() override;
+  std::vector<RangeKey> ranges_of(RunId run) override;
   std::optional<RunLabel> run_label(RunId run) override;
   void set_run_label(RunId run, const RunLabel& label) override;
   void remove_run_folder(RunId run) override;

@@ -65,6 +65,8 @@ std::vector<RangeKey> RunFolders::ranges() {
   return ranges;
 }
 
+std::vector<RangeKey> RunFolders::ranges_of(RunId run) const { return ranges_in(path(run), run); }
+
 std::vector<RunId> RunFolders::runs() const {
   std::vector<RunId> runs;
   for (const auto& folder : entries_of(runs_)) {

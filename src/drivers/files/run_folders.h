@@ -22,6 +22,7 @@ class RunFolders {
   [[nodiscard]] std::filesystem::path path(RunId run) const;
   // The ranges that any file is named after, in order. Reads only folders that have changed.
   std::vector<RangeKey> ranges();
+  [[nodiscard]] std::vector<RangeKey> ranges_of(RunId run) const;
   // Those that have a folder, in order.
   [[nodiscard]] std::vector<RunId> runs() const;
 

@@ -2,9 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include <fstream>
-
 #include "cli/command.h"
+#include "cli/replace_file.h"
 #include "cli/terminal.h"
 #include "config/addresses.h"
 #include "config/starter.h"
@@ -54,9 +53,7 @@ Exit init(const Invocation& invocation, const InitArguments& arguments) {
                     fmt::format(R"(--hosts: "{}" is not a host name or an IPv4 address)", host));
   }
   std::filesystem::create_directories(std::filesystem::absolute(file).parent_path());
-  if (!(std::ofstream(file) << starter_config(arguments.data_dir, arguments.hosts) << std::flush)) {
-    throw std::system_error(errno, std::generic_category(), file);
-  }
+  replace_file(file, starter_config(arguments.data_dir, arguments.hosts));
 
   const Config& config = invocation.config();
   if (spans_hosts(config)) add_secrets(invocation);

@@ -93,6 +93,8 @@ class Startup {
       } else if (!ours && running && status.state != NodeState::starting &&
                  status.state != NodeState::down) {
         report_.waiting.push_back(explain(status));
+      } else if (running && status.says("wrong_folder")) {  // Only its operator can help it.
+        report_.waiting.push_back(explain(status));
       } else {
         unready.push_back(std::move(status));
         continue;

@@ -78,7 +78,11 @@ Placer::Storages Placer::classify() {
   const Duration wait = std::min(HallView::kGrace, config_.recovery.repair_after);
   for (unsigned index = 0; index < config_.hall.storage; ++index) {
     const NodeId node = storage_node(index);
-    if (view_.silence(node) > config_.recovery.repair_after) storages.dead.insert(index);
+    // A node without its own folder answers, but its share is as much out of reach.
+    const Duration away = view_.peer(node).report.wrong_folder
+                              ? host_.now() - view_.peer(node).working
+                              : view_.silence(node);
+    if (away > config_.recovery.repair_after) storages.dead.insert(index);
     if (storages.leaving.contains(index)) continue;
     if (host_.now() - view_.peer(node).working < wait) storages.expected.insert(index);
     if (!view_.is_up(node)) continue;

@@ -51,6 +51,7 @@ struct Report {
   bool overloaded = false;
   bool stalled = false;  // It answers, but does no work.
   bool blocked = false;  // Storage cannot get pieces that it should hold; control hears nobody.
+  bool wrong_folder = false;  // Storage: its folder is another node's or hall's.
   Duty duty = Duty::serving;
   std::uint64_t room_bytes = 0;        // Storage: the part of `free_bytes` that new trains may use.
   bool full = false;                   // Storage: it refuses new trains for lack of room.

@@ -160,6 +160,9 @@ std::string GuardedShelf::objection(RunId run, const std::optional<RunLabel>& la
   }
   if (!ours) return folder_of(run) + " holds a run that the catalog does not know";
   if (label ? label->run == ours->label.run : has_contents_of(run)) return {};
+  if (!label && ours->gone) {
+    return folder_of(run) + " has the number of a deleted run, but no label to prove that it is it";
+  }
   return fmt::format("{} holds another run than this hall's run {}", folder_of(run), raw(run));
 }
 
@@ -167,10 +170,11 @@ std::string GuardedShelf::objection(RunId run, const std::optional<RunLabel>& la
 // constants by their checksums, and pieces by their train IDs. An empty folder is anybody's.
 bool GuardedShelf::has_contents_of(RunId run) {
   if (const Lock lock(mutex_); awaiting_label_.contains(run)) return true;
+  const std::vector<RangeKey> ranges = disk_.ranges_of(run);
+  if (ranges.empty()) return true;
   const KnownRun ours = known(run, true).value_or(KnownRun{});
   bool has_pieces = false;
-  for (const RangeKey range : disk_.ranges()) {
-    if (range.run != run) continue;
+  for (const RangeKey range : ranges) {
     bool agrees = false;
     for (const PieceInfo& piece : disk_.list(range, false).pieces) {
       has_pieces = true;

@@ -81,6 +81,8 @@ class LabelledShelf : public Shelf {
 
   // Every run that has a folder, rising.
   virtual std::vector<RunId> run_folders() = 0;
+  // As ranges(), at a cost that does not grow with the number of runs.
+  virtual std::vector<RangeKey> ranges_of(RunId run) = 0;
   virtual std::optional<RunLabel> run_label(RunId run) = 0;
   // Makes the folder if need be. A label that is there already stays.
   virtual void set_run_label(RunId run, const RunLabel& label) = 0;
