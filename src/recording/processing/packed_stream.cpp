@@ -21,9 +21,11 @@ std::size_t PackedStream::page_bytes_for(std::size_t most_bytes) {
 }
 
 void PackedStream::append(std::span<const std::byte> bytes) {
-  check(page_bytes_ > 0, "a stream that grows has a page size");
+  check(size_ + bytes.size() <= most_bytes_, "a stream stays within its limit");
   while (!bytes.empty()) {
-    if (size_ == footprint()) pages_.push_back(Bytes::allocate(page_bytes_, kPageUse));
+    if (size_ == footprint()) {
+      pages_.push_back(Bytes::allocate(std::min(page_bytes_, most_bytes_ - size_), kPageUse));
+    }
     const std::size_t size = std::min(bytes.size(), footprint() - size_);
     stream_copy(bytes.first(size), pages_.back().data() + size_ % page_bytes_);
     size_ += size;
