@@ -177,11 +177,24 @@ TEST_P(FieldCase, AStartIsRefusedWithItsCause) {
     hall.wait(1s);
     return reply.cause;
   };
-  EXPECT_THAT(cause_under({spoil_disk(hall, 1, Disk::Health::full)}), HasSubstr("room"));
+  EXPECT_THAT(cause_under({spoil_disk(hall, 1, Disk::Health::full),
+                           spoil_disk(hall, 2, Disk::Health::full)}),
+              HasSubstr("room"));
   EXPECT_THAT(cause_under({crash(hall, storage_node(0)), crash(hall, storage_node(2))}),
               HasSubstr("redundancy"));
   EXPECT_THAT(cause_under({on_all(hall, Role::builder, crash)}), HasSubstr("builder"));
   EXPECT_TRUE(hall.catalog().runs().empty());
+}
+
+TEST_P(FieldCase, OneFullDiskDoesNotKeepARunFromStartingAndFinishing) {
+  Hall& hall = open();
+  const Fault full = spoil_disk(hall, 1, Disk::Health::full);
+  hall.wait(3s);
+  const auto& run = start(20);
+  EXPECT_TRUE(reads_back(run));
+  EXPECT_EQ(run.tally.complete, 20U);
+  full.heal();
+  rest();
 }
 
 // The checker compares every saved pixel with the detector's.

@@ -5,6 +5,7 @@
 #include "catalog/dark_runs.h"
 #include "processing/piece.h"
 #include "sim/control_loss.h"
+#include "sim/full_disks.h"
 #include "sim/operator.h"
 #include "sim/schedule.h"
 #include "sim/show.h"
@@ -102,6 +103,7 @@ class Scenario {
       const std::vector<Disk::Image> backup = back_up();
       if (!world_.failed()) play_round();
       if (!world_.failed() && weather_ != Weather::calm && random_.percent(20)) blunder(backup);
+      if (!world_.failed() && random_.percent(5)) run_out_of_room();
     }
     Result result{world_.failure(), world_.fingerprint(), world_.now(), {}, schedule_.count()};
     for (const auto& [key, train] : hall_.checker.trains()) count_in(result.trains, train.verdict);
@@ -199,6 +201,15 @@ class Scenario {
     if (random_.percent(20)) erase_a_run();
     if (!during_a_run && random_.percent(60)) record(trains);
     hall_.wait(std::max<Duration>(over - world_.now(), 0s) + 1ms);
+    settle();
+    if (random_.percent(30)) read_back();
+  }
+
+  void run_out_of_room() {
+    if (weather_ == Weather::overload || hall_.storage_up().size() != hall_.disks.size()) return;
+    world_.note("FULL DISKS' ROUND");
+    // A storm's hall may be too tight to record for seconds without loss, even when all is well.
+    record_until_full(hall_, schedule_, weather_ == Weather::storm);
     settle();
     if (random_.percent(30)) read_back();
   }

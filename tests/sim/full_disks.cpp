@@ -1,0 +1,115 @@
+#include "sim/full_disks.h"
+
+#include <algorithm>
+
+#include "control/admission.h"
+#include "control/room_forecast.h"
+#include "sim/show.h"
+#include "storage/room.h"
+
+namespace trainline::sim {
+namespace {
+
+constexpr Duration kLimit = 180s;
+constexpr Duration kShortestRun =
+    7s;  // A run with no end is refused if it has room for less than 5.
+
+// What a storage node does not give to trains.
+std::uint64_t reserve_of(const Config& config) {
+  constexpr std::uint64_t kPlenty = 1ULL << 40U;
+  Room room(config, storage_node(0));
+  room.measured(kPlenty, 0);
+  return kPlenty - room.for_trains();
+}
+
+void shrink_disks(Hall& hall) {
+  Random& random = hall.world.random;
+  const RunSettings settings = settings_for(hall.config, hall.catalog(), {});
+  double needed = 0;
+  for (const auto& [node, cost] :
+       train_costs(hall.catalog(), settings, nullptr, hall.storage_up())) {
+    needed =
+        std::max(needed, static_cast<double>(kShortestRun / settings.beat.period) * cost.stored);
+  }
+  const unsigned spread = random.pick({0U, 0U, 20U, 150U});
+  for (Disk& disk : hall.disks) {
+    const double room = needed * (100 + random.between(0, spread)) / 100;
+    disk.capacity = disk.used_bytes() + reserve_of(hall.config) + static_cast<std::uint64_t>(room);
+    disk.ran_out = false;
+  }
+  hall.world.note("FAULT the disks have room for {} s", to_seconds(kShortestRun));
+  hall.wait(1s);
+}
+
+void fill_some_disks(Hall& hall) {
+  const unsigned percent = hall.world.random.pick({30U, 100U});
+  for (unsigned node = 0; node < hall.disks.size(); ++node) {
+    if (!hall.world.random.percent(percent)) continue;
+    hall.world.note("FAULT another program fills disk {}", node);
+    hall.disks[node].capacity = hall.disks[node].used_bytes();
+  }
+}
+
+void check_ending(Hall& hall, const Run& run, bool were_filled) {
+  World& world = hall.world;
+  if (run.end_cause != EndCause::storage_full) world.fail("full disks did not end the run");
+  for (const auto& [reason, trains] : run.by_reason) {
+    if (were_filled && reason == Reason::storage_full) continue;
+    world.fail("full disks cost {} trains: {}", trains, explain(reason));
+  }
+  if (were_filled) return;
+  if (!hall.await([&] { return run.finished(); }, kLimit)) {
+    world.fail("the run left itself no room to be sealed");
+  }
+  if (std::ranges::any_of(hall.disks, &Disk::ran_out)) world.fail("recording filled a disk");
+  if (run.tally.complete <
+      static_cast<std::uint64_t>(kShortestRun / 3 / run.settings.beat.period)) {
+    world.fail("the run ended after {} trains, with most of the room unused", run.tally.complete);
+  }
+}
+
+void delete_from_full_disks(Hall& hall, RunId run) {
+  const auto has_files = [&](unsigned node) {
+    return std::ranges::any_of(hall.disks[node].image().files,
+                               [&](const auto& file) { return file.first.range.run == run; });
+  };
+  hall.client().erase(run);
+  if (!hall.await([&] { return std::ranges::none_of(hall.storage_up().members(), has_files); },
+                  kLimit)) {
+    hall.world.fail("run {} could not be deleted from full disks", raw(run));
+  }
+}
+
+}  // namespace
+
+void record_until_full(Hall& hall, Schedule& schedule, bool storm) {
+  World& world = hall.world;
+  Random& random = world.random;
+  shrink_disks(hall);
+  const auto reply = hall.await(hall.client().start({}), kLimit);
+  if (!reply || reply->result != Reply::Result::done) {
+    return world.fail("a run that fits was not started: {}", reply ? reply->cause : "no answer");
+  }
+  const Run& run = *hall.catalog().find(reply->run);
+
+  schedule.begin_round(kShortestRun);
+  for (unsigned faults = storm ? random.between(1, 5) : 0; faults > 0; --faults) {
+    schedule.add(kShortestRun);
+  }
+  const bool fills = random.percent(40);
+  if (fills) {
+    hall.wait(random.between(0s, kShortestRun));
+    fill_some_disks(hall);
+  }
+  hall.await([&] { return schedule.healed(); }, kLimit);
+  if (!hall.await([&] { return run.all_decided(); }, kLimit)) {
+    world.fail("run {} does not end on full disks", raw(run.id));
+  }
+  if (!storm && !world.failed()) check_ending(hall, run, fills);
+  if (!storm && !world.failed() && random.percent(50)) delete_from_full_disks(hall, run.id);
+
+  world.note("FAULT no longer: the disks are small");
+  for (Disk& disk : hall.disks) disk.capacity.reset();
+}
+
+}  // namespace trainline::sim
