@@ -186,8 +186,10 @@ class Doctor {
 
   std::string memory() {
     const auto has = static_cast<double>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
-    const auto buffers = static_cast<double>(count(Role::frontend) * config_.detector.slots() *
-                                             config_.detector.shape.fragment_bytes());
+    // Beside its buffer, a front-end has its dark offsets and the fragment that it is packing.
+    const auto buffers =
+        static_cast<double>(count(Role::frontend) * (config_.detector.slots() + 2) *
+                            config_.detector.shape.fragment_bytes());
     const double most =
         buffers + static_cast<double>(count(Role::builder) * config_.hall.builder_memory_bytes +
                                       count(Role::storage) * config_.hall.storage_memory_bytes);

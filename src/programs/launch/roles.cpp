@@ -149,7 +149,7 @@ void check_inputs(const Config& config, std::span<const NodeId> nodes) {
 
 // A node listens only once its slow preparations are over, so that peers do not wait on it.
 void serve_role(const Config& config, NodeId self) {
-  ready_working_memory(config, self.role);
+  ready_working_memory(config, self);
   switch (self.role) {
     case Role::frontend: {
       Overlap overlap;

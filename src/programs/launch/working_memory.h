@@ -5,6 +5,6 @@
 namespace trainline {
 
 // Brings into memory the buffers that a node needs at the beam's pace, before the first trigger.
-void ready_working_memory(const Config& config, Role role);
+void ready_working_memory(const Config& config, NodeId self);
 
 }  // namespace trainline
