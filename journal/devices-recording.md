@@ -45,5 +45,15 @@ properties are unknown for the pause.
 
 An entry was capped at 400 KiB, and the largest values were silently dropped to fit. The cap came from etcd's default request limit,
 which the hall had long since raised to 16 MiB. Every entry also repeated every value, twice a second. Now a value that stands still
-is stored once in each range, nothing is dropped, and a configuration whose one train could pass 8 MiB is refused. Arrays that change
-with every train still go through the catalog to every node; they would be better off as pieces on storage.
+is stored once in each range, nothing is dropped, and a configuration whose one train could pass 8 MiB is refused. 
+That passed the test with arrays that changed a few times. Then I let eight arrays of 8,000 numbers change with every train, in ranges
+of 256: verdicts took up to 7 s, and a third of the values were unknown, with no warning. Every node encodes a range's ledger block in
+one go, and that block was now 100 MB.
+
+| Option | Result |
+|---|---|
+| Refuse a configuration whose arrays could fill a range | Not built. A schema gives no lengths, so three arrays of ten numbers would be refused |
+| Arrays as pieces on storage | Not built. It is the way to go beyond about 9 MB/s, and needs its own placement and repair |
+| **Shorten the run's ranges to suit the arrays that are there at its start** | Chosen. All 300 trains had all eight arrays, and the slowest verdict took 0.41 s, at a load of 40 |
+
+A range still has a cap, for arrays that grow during the run. Past it they are unknown, and both `status` and the run's summary say so.

@@ -148,6 +148,12 @@ Readings Recorder::sample(const Beat& beat, TrainId first, TrainId last) const {
   return readings;
 }
 
+std::size_t Recorder::bytes_per_train() const {
+  std::size_t bytes = 0;
+  for (const Table& table : tables_) bytes += table.timeline.bytes_per_train();
+  return bytes;
+}
+
 std::vector<std::string> Recorder::silent() const {
   std::vector<std::string> silent;
   for (const Table& table : tables_) {

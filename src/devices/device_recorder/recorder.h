@@ -21,6 +21,7 @@ class Recorder final : public ReadingSource {
   [[nodiscard]] bool has_devices() const override { return !tables_.empty(); }
   WallTime advance(WallTime now) override;
   [[nodiscard]] Readings sample(const Beat& beat, TrainId first, TrainId last) const override;
+  [[nodiscard]] std::size_t bytes_per_train() const override;
   [[nodiscard]] std::vector<std::string> silent() const override;
 
  private:

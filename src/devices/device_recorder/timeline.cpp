@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "control/readings_size.h"
 #include "device_sdk/schema.h"
 
 namespace trainline::devices {
@@ -99,6 +100,20 @@ void Timeline::sample(const Beat& beat, Readings& readings) const {
       }
     }
   }
+}
+
+std::size_t Timeline::bytes_per_train() const {
+  std::size_t bytes = 0;
+  for (const Device& device : std::views::values(devices_)) {
+    for (const Track& track : std::views::values(device.tracks)) {
+      std::size_t largest = 0;
+      for (const Reading& reading : track.readings) {
+        largest = std::max(largest, payload_bytes(reading.value));
+      }
+      bytes += largest > kShortValueBytes ? largest : 0;
+    }
+  }
+  return bytes;
 }
 
 std::vector<std::string> Timeline::silent_at(WallTime time) const {

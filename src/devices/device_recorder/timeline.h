@@ -30,6 +30,7 @@ class Timeline {
   [[nodiscard]] WallTime horizon() const;
   // Adds these devices to `readings`, for its trains.
   void sample(const Beat& beat, Readings& readings) const;
+  [[nodiscard]] std::size_t bytes_per_train() const;  // As in ReadingSource.
   [[nodiscard]] std::vector<std::string> silent_at(WallTime time) const;
 
  private:

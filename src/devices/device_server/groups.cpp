@@ -184,7 +184,8 @@ void check_recordable(const Config& config) {
 struct RecordedSize {
   static constexpr std::size_t kStepBytes = 32;
   static constexpr std::size_t kNameBytes = 256;
-  static constexpr std::size_t kBusyTextBytes = 1024;  // Of a text that changes with every train.
+  static constexpr std::size_t kShortBytes =
+      256;  // Longer values have their own limit in each range.
 
   std::size_t whole = 0;    // With all values, and their names.
   std::size_t changes = 0;  // If every value changes with every train.
@@ -195,10 +196,9 @@ struct RecordedSize {
     for (std::size_t at = 0; at + kCommonProperties < group.properties().size(); ++at) {
       const Property& property = group.properties()[at];
       if (record.is_array() && std::ranges::count(record, json(property.name)) == 0) continue;
-      const std::size_t array = property.type == Type::numbers ? kMaxValueBytes : 0;
-      const bool text = property.type == Type::text;
-      whole += table.count * (kNameBytes + (text ? kMaxValueBytes : array));
-      changes += table.count * (kStepBytes + (text ? kBusyTextBytes : array));
+      const bool sized = property.type == Type::numbers || property.type == Type::text;
+      whole += table.count * (kNameBytes + (sized ? kMaxValueBytes : 0));
+      changes += table.count * (kStepBytes + (sized ? kShortBytes : 0));
     }
   }
 };

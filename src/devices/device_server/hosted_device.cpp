@@ -103,7 +103,7 @@ void HostedDevice::mark_blocked() {
   });
 }
 
-void HostedDevice::submit(CommandGate::Ticket ticket, Command command) {
+void HostedDevice::submit(const CommandGate::Ticket& ticket, Command command) {
   try {
     check_form(group_, command);
   } catch (const std::invalid_argument& error) {

@@ -40,7 +40,7 @@ class HostedDevice final : public Context {
   // Makes the driver, on the executor, and then calls `started`.
   void start(std::function<void()> started);
   // Settles the ticket, now or later.
-  void submit(CommandGate::Ticket ticket, Command command);
+  void submit(const CommandGate::Ticket& ticket, Command command);
 
   // Shows the state UNKNOWN until the driver's present call has returned.
   void mark_blocked();

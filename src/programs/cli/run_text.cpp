@@ -103,8 +103,10 @@ std::vector<std::string> warnings(const RunSummary& summary) {
     lines.emplace_back("No train was saved, so this dark run gives no constants.");
   }
   for (const auto& [device, trains] : run.silent_devices) {
-    lines.push_back(fmt::format("{} was silent for {} train(s), so its values there are unknown.",
-                                device, trains));
+    lines.push_back(
+        fmt::format("{} was silent for {} train(s), or its arrays outgrew the run's files, so its "
+                    "values there are unknown.",
+                    device, trains));
   }
   if (run.harvest.clipped != 0) {
     lines.push_back(fmt::format(

@@ -27,7 +27,7 @@ Control::Control(Host& host, const Config& config, ReplicatedLog& log, CatalogFi
                 hurry_if_busy();
               }),
       inquest_(host, config, view_, keeper_),
-      desk_(host, config, view_, keeper_),
+      desk_(host, config, view_, keeper_, devices),
       scribe_(host, keeper_, devices),
       placer_(host, config, view_, keeper_, scribe_),
       sweeper_(host, config, view_, keeper_),

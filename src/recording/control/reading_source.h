@@ -18,6 +18,8 @@ class ReadingSource {
   virtual WallTime advance(WallTime now) = 0;
   // For `first` to `last`, or only the first of those trains if the values are many.
   [[nodiscard]] virtual Readings sample(const Beat& beat, TrainId first, TrainId last) const = 0;
+  // What the arrays and texts take, each at the largest that it has been lately.
+  [[nodiscard]] virtual std::size_t bytes_per_train() const = 0;
   // The devices whose values are unknown at present.
   [[nodiscard]] virtual std::vector<std::string> silent() const = 0;
 };

@@ -4,6 +4,7 @@
 
 #include "catalog/dark_runs.h"
 #include "control/admission.h"
+#include "control/readings_size.h"
 
 namespace trainline {
 namespace {
@@ -84,7 +85,11 @@ std::optional<Reply> RunDesk::pursue_start(std::uint64_t id, Request& request) {
   if (catalog.is_withdrawn(id)) return Reply{id, Result::refused, {}, "it has been withdrawn"};
   const StartRequest& start = request.start.value();
   const bool waited = host_.now() - request.received > kWaitFor;
-  const RunSettings settings = settings_for(config_, catalog, start);
+  RunSettings settings = settings_for(config_, catalog, start);
+  if (devices_ != nullptr) {
+    devices_->advance(host_.wall());
+    make_room_for(devices_->bytes_per_train(), settings);
+  }
   const std::optional<Objection> objection =
       keeper_.writable() ? object_to(config_, catalog, view_, settings, start)
                          : Objection{Objection::Kind::passing, kNoQuorum};

@@ -5,6 +5,7 @@
 
 #include "control/catalog_keeper.h"
 #include "control/hall_view.h"
+#include "control/reading_source.h"
 
 namespace trainline {
 
@@ -12,8 +13,9 @@ namespace trainline {
 // races. "Refused" means that nothing of this node's can still commit; otherwise it is "unknown".
 class RunDesk {
  public:
-  RunDesk(Host& host, const Config& config, const HallView& view, CatalogKeeper& keeper)
-      : host_(host), config_(config), view_(view), keeper_(keeper) {}
+  RunDesk(Host& host, const Config& config, const HallView& view, CatalogKeeper& keeper,
+          ReadingSource* devices)
+      : host_(host), config_(config), view_(view), keeper_(keeper), devices_(devices) {}
 
   // True if the message was for the desk.
   bool on_message(NodeId from, const Message& message);
@@ -41,6 +43,7 @@ class RunDesk {
   const Config& config_;
   const HallView& view_;
   CatalogKeeper& keeper_;
+  ReadingSource* devices_;  // Null if none can be recorded.
   std::map<std::uint64_t, Request> requests_;
 };
 

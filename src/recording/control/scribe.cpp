@@ -5,31 +5,33 @@
 #include <algorithm>
 #include <set>
 
-#include "control/repeats.h"
+#include "control/readings_size.h"
 
 namespace trainline {
 namespace {
 
 constexpr Duration kRecordEvery = 500ms;
 constexpr Duration kProposeAgainAfter = 300ms;
-constexpr Duration kLongestHold = 1s;
+constexpr Duration kPatiencePerMegabyte = 500ms;  // On top, so that a slow log gets no copies.
+constexpr Duration kLongestHold = 1s;             // Without progress.
+constexpr Duration kWarnFor = 1min;
 
 }  // namespace
 
 void Scribe::on_tick(bool coordinates) {
-  if (!has_devices()) return held_since_.clear();
+  if (!has_devices()) return holds_.clear();
   const WallTime horizon = source_->advance(host_.wall());
   const Catalog& catalog = keeper_.catalog();
-  std::erase_if(held_since_, [&](const auto& held) {
+  std::erase_if(holds_, [&](const auto& held) {
     const Placement* placement = catalog.placement(held.first);
     return placement == nullptr || placement->version != 0;
   });
   std::erase_if(proposed_, [&](const auto& proposed) {
-    return host_.now() - proposed.second.second > kProposeAgainAfter;
+    return host_.now() - proposed.second.at > kProposeAgainAfter + proposed.second.patience;
   });
   if (!coordinates) return;
   std::set<RunId> runs = catalog.open_runs();
-  for (const auto& [range, since] : held_since_) runs.insert(range.run);
+  for (const auto& [range, hold] : holds_) runs.insert(range.run);
   for (const RunId run : runs) record(*catalog.find(run), horizon);
 }
 
@@ -47,9 +49,14 @@ void Scribe::record(const Run& run, WallTime horizon) {
       found != proposed_.end() && found->second.first == first) {
     return;
   }
-  proposed_[run.id] = {first, host_.now()};
   Readings readings = source_->sample(beat, first, last);
   drop_repeats(readings, run);
+  if (std::string device = drop_excess(readings, run); !device.empty()) {
+    too_large_ = std::move(device);
+    too_large_at_ = host_.now();
+  }
+  const auto megabytes = static_cast<int>(large_bytes(readings) / 1'000'000);
+  proposed_[run.id] = {first, host_.now(), megabytes * kPatiencePerMegabyte};
   keeper_.propose({RecordReadings{run.id, std::move(readings)}});
 }
 
@@ -58,12 +65,22 @@ bool Scribe::holds_back(const Run& run, std::uint32_t range) {
       run.unread > run.range_last(range)) {
     return false;
   }
-  const Instant since = held_since_.try_emplace({run.id, range}, host_.now()).first->second;
-  return host_.now() - since < kLongestHold;
+  const Instant now = host_.now();
+  Hold& hold = holds_.try_emplace({run.id, range}, Hold{run.unread, now}).first->second;
+  if (hold.unread != run.unread) hold = {run.unread, now};
+  const auto proposal = proposed_.find(run.id);
+  const Duration patience = proposal == proposed_.end() ? 0s : proposal->second.patience;
+  return now - hold.since < kLongestHold + patience;
 }
 
 void Scribe::add_warnings(std::vector<std::string>& warnings) const {
   if (!has_devices()) return;
+  if (!too_large_.empty() && host_.now() - too_large_at_ < kWarnFor) {
+    warnings.push_back(
+        fmt::format("recorded arrays change by more than the run has room for, so some values of "
+                    "{} are stored as unknown",
+                    too_large_));
+  }
   const std::vector<std::string> silent = source_->silent();
   if (silent.empty()) return;
   warnings.push_back(fmt::format(

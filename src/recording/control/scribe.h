@@ -19,20 +19,33 @@ class Scribe {
 
   void on_tick(bool coordinates);
   // A range is waiting for its readings.
-  [[nodiscard]] bool is_busy() const { return !held_since_.empty(); }
-  // Whether a decided range should not be placed yet. Never true for more than a second.
+  [[nodiscard]] bool is_busy() const { return !holds_.empty(); }
+  // Whether a decided range should not be placed yet. It waits for as long as its readings
+  // keep coming.
   [[nodiscard]] bool holds_back(const Run& run, std::uint32_t range);
   void add_warnings(std::vector<std::string>& warnings) const;
 
  private:
+  struct Hold {
+    TrainId unread{};
+    Instant since;  // When the run's readings got that far.
+  };
+  struct Proposal {
+    TrainId first{};
+    Instant at;
+    Duration patience{};  // Beyond the usual, for its size.
+  };
+
   [[nodiscard]] bool has_devices() const { return source_ != nullptr && source_->has_devices(); }
   void record(const Run& run, WallTime horizon);
 
   Host& host_;
   CatalogKeeper& keeper_;
   ReadingSource* source_;
-  std::map<RangeKey, Instant> held_since_;
-  std::map<RunId, std::pair<TrainId, Instant>> proposed_;
+  std::map<RangeKey, Hold> holds_;
+  std::map<RunId, Proposal> proposed_;
+  std::string too_large_;  // A device whose values were dropped lately.
+  Instant too_large_at_{};
 };
 
 }  // namespace trainline

@@ -1,0 +1,83 @@
+#include "control/readings_size.h"
+
+#include <algorithm>
+#include <map>
+#include <string_view>
+
+namespace trainline {
+namespace {
+
+bool is_large(const Series::Step& step) {
+  return devices::payload_bytes(step.reading.value) > kShortValueBytes;
+}
+
+void count_silence(Readings& readings, const std::string& device, std::uint64_t trains) {
+  auto found = std::ranges::find(readings.silences, device, &Readings::Silence::device);
+  if (found == readings.silences.end()) found = readings.silences.insert(found, {device});
+  found->trains = std::max(found->trains, trains);
+}
+
+}  // namespace
+
+void make_room_for(std::size_t bytes_per_train, RunSettings& settings) {
+  constexpr std::size_t kPlanned = kMostLargeBytesInRange / 3 * 2;  // The values may yet grow.
+  const std::size_t fewest = 5s / settings.beat.period + 1;
+  const std::size_t fit = std::max(fewest, kPlanned / std::max<std::size_t>(bytes_per_train, 1));
+  if (fit < settings.trains_per_file) settings.trains_per_file = static_cast<std::uint32_t>(fit);
+}
+
+std::size_t large_bytes(const Readings& readings) {
+  std::size_t bytes = 0;
+  for (const Series& series : readings.series) {
+    for (const Series::Step& step : series.steps) {
+      bytes += is_large(step) ? devices::payload_bytes(step.reading.value) : 0;
+    }
+  }
+  return bytes;
+}
+
+std::string drop_excess(Readings& readings, const Run& run) {
+  std::size_t bytes = large_bytes(readings);
+  if (bytes == 0) return "";
+  const TrainId range_first = run.range_first(run.range_of(readings.first).index);
+  for (auto part = run.readings.lower_bound(range_first); part != run.readings.end(); ++part) {
+    bytes += large_bytes(part->second);
+  }
+  if (bytes <= kMostLargeBytesInRange) return "";
+  std::string device;
+  for (Series& series : readings.series) {
+    const auto large = std::ranges::find_if(series.steps, is_large);
+    if (large == series.steps.end()) continue;
+    device = series.device;
+    count_silence(readings, device, readings.last + 1 - large->from);
+    large->reading = {};
+    series.steps.erase(std::next(large), series.steps.end());
+  }
+  return device;
+}
+
+void drop_repeats(Readings& readings, const Run& run) {
+  std::map<std::pair<std::string_view, std::string_view>, Series*> unsettled;
+  for (Series& series : readings.series) unsettled[{series.device, series.property}] = &series;
+
+  const TrainId range_first = run.range_first(run.range_of(readings.first).index);
+  TrainId covered_from = readings.first;
+  for (auto part = run.readings.rbegin(); part != run.readings.rend(); ++part) {
+    const Readings& earlier = part->second;
+    if (earlier.last + 1 != covered_from || earlier.first < range_first) return;
+    covered_from = earlier.first;
+    for (const Series& before : earlier.series) {
+      if (before.steps.empty()) continue;
+      const auto found = unsettled.extract({before.device, before.property});
+      if (!found) continue;
+      std::vector<Series::Step>& steps = found.mapped()->steps;
+      const devices::Reading& last = before.steps.back().reading;
+      if (steps.front().reading.time == last.time && steps.front().reading.value == last.value) {
+        steps.erase(steps.begin());
+      }
+    }
+    if (unsettled.empty()) return;
+  }
+}
+
+}  // namespace trainline
