@@ -90,7 +90,8 @@ def test_a_device_that_falls_silent_is_warned_of_and_its_values_are_marked_unkno
     assert not known[died + 1 - run.first_train : before_restart + 1 - run.first_train].any()
     assert np.isnan(values[~known]).all() and (values[known] == 1).all()
     assert data[MOTOR, "actualPosition.known"].ndarray().all()
-    assert len(warnings) == 1 and f"{OTHER_MOTOR} was silent for {(~known).sum()} " in warnings[0]
+    (warning,) = (text for text in warnings if "ceiling" not in text)  # The replay reaches it.
+    assert f"{OTHER_MOTOR} was silent for {(~known).sum()} " in warning
 
 
 def test_a_motor_whose_server_is_frozen_has_its_true_position_or_none(rig, tmp_path):
