@@ -1,5 +1,7 @@
 # Calibration, hits and retuning
 
+`common-mode.md` and `constants.md` replace what this says of the chip's median, and of partial trains.
+
 ## Constants
 
 Real facilities keep noise and a mask for each pixel and memory cell. That would at least double the

@@ -46,7 +46,8 @@ class Peaks {
       if (++peak > kHighestPeak + 2) return 0;
     }
     while (peak > kLowestPeak && is_occupied(peak - 1)) --peak;
-    return peak <= 0 || (peak <= kHighestPeak && cannot_be_light(peak)) ? peak : 0;
+    if (peak < 0) return is_floor(peak) ? peak : 0;
+    return peak > 0 && peak <= kHighestPeak && cannot_be_light(peak) ? peak : 0;
   }
 
  private:
@@ -75,6 +76,9 @@ class Peaks {
     return up_to(peak) >= kFewPixels && pixels_in(peak) >= kFewPixels &&
            4 * pixels_in(peak) >= due_in(peak);
   }
+
+  // A broad spread of negative values is a fault of those pixels, and has no such edge.
+  bool is_floor(int peak) { return pixels_in(peak) >= std::max(kFewPixels, up_to(peak - 1)); }
 
   // Whether the lowest occupied peak, which is above peak 0, has no photons all the same.
   bool cannot_be_light(int peak) {

@@ -46,6 +46,26 @@ class CatalogTest : public testing::Test {
     settle({kOne, 0});
     for (const unsigned module : {0, 1}) apply(RecordConstants{kOne, module, {{8, 8}, 1}});
   }
+  // A whole dark run, whose two modules get these constants.
+  RunId take_dark(const ModuleConstants& first, const ModuleConstants& second) {
+    RunSettings dark = settings();
+    dark.dark = true;
+    const TrainId train = kFirst + raw(catalog.newest_run());
+    start(train, train, dark);
+    const RunId id = catalog.newest_run();
+    apply(Decide{id, saved(train)});
+    settle({id, 0});
+    apply(RecordConstants{id, 0, first});
+    apply(RecordConstants{id, 1, second});
+    EXPECT_EQ(pending_dark(catalog, dark.shape), &run(id));
+    settle({id, RangeKey::kConstants});
+    EXPECT_EQ(pending_dark(catalog, dark.shape), nullptr);
+    return id;
+  }
+  RunId in_use() {
+    const trainline::Run* dark = dark_in_use(catalog, settings().shape);
+    return dark == nullptr ? RunId{} : dark->id;
+  }
   static RunSettings offset_settings() {
     RunSettings offset = settings();
     offset.processing = Processing::offset;
@@ -190,6 +210,35 @@ TEST_F(CatalogTest, AnOffsetRunNeedsStoredConstants) {
   EXPECT_EQ(dark_in_use(catalog, settings().shape), &run());
   EXPECT_FALSE(apply(RecordConstants{kOne, 0, {{9, 9}, 1}}));
   EXPECT_TRUE(start(kFirst + 1, kFirst + 1, offset_settings()));
+}
+
+TEST_F(CatalogTest, ADarkRunTakesOverUnlessItIsClearlyWorse) {
+  const ModuleConstants good{{8, 8}, 32, 10};
+  const RunId first = take_dark(good, good);
+  take_dark(good, {{8, 8}, 7, 10});
+  take_dark(good, {{8, 8}, 0});
+  take_dark(good, {{8, 8}, 32, 26});
+  EXPECT_EQ(in_use(), first);
+  const RunId a_little_worse = take_dark(good, {{8, 8}, 8, 24});
+  EXPECT_EQ(in_use(), a_little_worse);
+}
+
+TEST_F(CatalogTest, ModulesWithDifferentGainsAreNeverUsed) {
+  const RunId mixed = take_dark({{8, 8}, 32, 10, 1}, {{8, 8}, 32, 10, 2});
+  EXPECT_EQ(in_use(), RunId{});
+  EXPECT_FALSE(apply(UseConstants{mixed, 1}));
+  EXPECT_THAT(why_unusable(run(mixed)), testing::HasSubstr("different files"));
+}
+
+TEST_F(CatalogTest, AChoiceOfConstantsThatArrivesLateChangesNothing) {
+  const ModuleConstants good{{8, 8}, 32, 10};
+  take_dark(good, good);
+  take_dark(good, good);
+  EXPECT_TRUE(apply(UseConstants{kOne, 1}));
+  EXPECT_EQ(in_use(), kOne);
+  const RunId third = take_dark(good, good);
+  EXPECT_FALSE(apply(UseConstants{kOne, 1}));
+  EXPECT_EQ(in_use(), third);
 }
 
 TEST_F(CatalogTest, ConstantsOutliveTheirDarkRunForAsLongAsARunNeedsThem) {

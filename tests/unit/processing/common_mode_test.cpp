@@ -80,6 +80,12 @@ TEST_F(CommonMode, IgnoresWildPixels) {
   EXPECT_NEAR(estimate([&] { return ++pixel % 100 == 7 ? -1 - pixel % 7 : dim(); }, 10), 10, 1);
 }
 
+TEST_F(CommonMode, IgnoresABroadSpreadOfNegativeValues) {
+  std::uniform_int_distribution wild(-16, 16);
+  int pixel = 0;
+  EXPECT_NEAR(estimate([&] { return ++pixel % 5 == 0 ? wild(random_) : 0; }, 10), 10, 1);
+}
+
 TEST_F(CommonMode, IsZeroForAMaskedChip) {
   const std::vector<std::int16_t> values(6, kMaskedPixel);
   for (const double adu_per_photon : {1.0, 66.0, 32767.0}) {

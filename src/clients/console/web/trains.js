@@ -115,10 +115,13 @@ export function Results() {
   const places = Array.from({ length: longest }, (_, at) => at);
   const curves = [places, ...stages.map(({ values }) => places.map((at) => values[at] ?? null))];
   const names = stages.map(({ name, state }) => (state === "done" ? name : `${name} (${state})`));
+  const missing = train?.missing_modules ?? [];
   const note = train && `${train.train_id}${train.run ? "" : " · not recorded"}`;
   return html`<${Panel} id="results" title="Newest train" note=${note} stale=${trainStaleness(train)}>
     <div class="figures">
       <${Figure} label="modules" value=${train?.modules ?? "–"} />
+      ${missing.length > 0 && html`<${Figure} label="modules left out" value=${missing.length} tone="warn" />`}
+      ${train?.clipped > 0 && html`<${Figure} label="saturated" value=${train.clipped} tone="warn" />`}
       <${Figure} label=${train?.corrected ? `hits in ${train.frames}` : "hits"} value=${train?.hits ?? "–"} />
       <${Figure} label="photons/frame" value=${rounded(train?.intensity)} />
       ${Object.entries(train?.regions ?? {}).map(([name, sum]) => html`<${Figure} label=${name} value=${rounded(sum)} />`)}
