@@ -56,3 +56,6 @@ TLS handshake, so the page also reads the console's clock after the click and sa
 `tests/device_sim/order_test.cpp` runs three clients with unrelated clocks over a network that loses and holds messages, with pauses,
 a blocked driver and restarts. The judge of `test_device_faults.py` checks the same of real processes, and also that no move is
 cancelled without a stop, since a server that cancelled everything would keep both promises.
+
+Each part was taken out in turn, over 20 seeds. Without the check of when a move was given, or without the one unanswered command, all
+20 break the order. Without the narrowing, all 20 refuse a move that follows another client's stop.
