@@ -6,10 +6,16 @@
 import ctypes
 import subprocess
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import h5py
 import numpy as np
+from numpy.typing import NDArray
+
+Array = NDArray[Any]
+Estimator = Callable[[Array], Any]
 
 PHOTON, NOISE, PIXELS, CHIPS = 66, 9.5, 4096, 600
 FLUXES = [0.01, 0.1, 0.5, 1, 2, 5, 7, 10, 20, 50]
@@ -21,7 +27,7 @@ extern "C" int estimate(const short* values, double photon) {
 """
 
 
-def compile_peaks():
+def compile_peaks() -> Estimator:
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, "binding.cpp").write_text(BINDING)
         sources = [f"src/recording/processing/{name}.cpp" for name in ("common_mode", "chip_sums")]
@@ -31,20 +37,20 @@ def compile_peaks():
         )
         library = ctypes.CDLL(f"{folder}/it.so")
 
-    def peaks(chip, photon=PHOTON):
+    def peaks(chip: Array) -> Any:
         values = np.ascontiguousarray(chip.clip(-32768, 32767), np.int16)
-        return library.estimate(ctypes.c_void_p(values.ctypes.data), ctypes.c_double(photon))
+        return library.estimate(ctypes.c_void_p(values.ctypes.data), ctypes.c_double(PHOTON))
 
     return peaks
 
 
-def unlit_median(chip):
+def unlit_median(chip: Array) -> Any:
     """The median of the pixels under half a photon, if a tenth of them are."""
     unlit = chip[np.abs(chip) < PHOTON / 2]
     return np.median(unlit) if unlit.size >= PIXELS / 10 else 0
 
 
-def unlit_mean(chip):
+def unlit_mean(chip: Array) -> Any:
     """The same window, moved to its mean three times, if it has 20 pixels."""
     level = 0
     for _ in range(3):
@@ -53,14 +59,14 @@ def unlit_mean(chip):
     return level
 
 
-def phase_only(chip):
+def phase_only(chip: Array) -> Any:
     """The position of the peaks, taking the one nearest to zero as the one without photons."""
     dim = chip[np.abs(chip) < 16 * PHOTON]
     turns = np.exp(2j * np.pi * dim / PHOTON).sum()
     return np.angle(turns) / (2 * np.pi) * PHOTON if abs(turns) ** 2 > 14 * dim.size else 0
 
 
-ESTIMATORS = {
+ESTIMATORS: dict[str, Estimator] = {
     "none": lambda chip: 0,
     "median": np.median,
     "low quantile": lambda chip: np.quantile(chip, 0.05) + 1.645 * NOISE,
@@ -71,7 +77,9 @@ ESTIMATORS = {
 }
 
 
-def trial(flux, common_mode, gain_spread, dark_trains=32):
+def trial(
+    flux: float, common_mode: float, gain_spread: float, dark_trains: int = 32
+) -> tuple[Array, Array, Array]:
     random = np.random.default_rng(1)
     photons = random.poisson(flux, (CHIPS, PIXELS))
     shifts = random.normal(0, common_mode, (CHIPS, 1))
@@ -81,14 +89,14 @@ def trial(flux, common_mode, gain_spread, dark_trains=32):
     return photons, shifts, np.rint(adu + random.normal(0, NOISE, photons.shape))
 
 
-def errors(estimate, photons, shifts, adu):
+def errors(estimate: Estimator, photons: Array, shifts: Any, adu: Array) -> tuple[float, float]:
     """Of the mean count in percent, and of the common mode as an RMS in ADU."""
     levels = np.rint([[estimate(chip)] for chip in adu])
     counts = np.rint((adu - levels) / PHOTON).clip(0)
     return 100 * (counts.mean() / photons.mean() - 1), np.sqrt(np.mean((levels - shifts) ** 2))
 
 
-def main():
+def main() -> None:
     for common_mode, gain_spread in [(3, 0.05), (20, 0.05), (20, 0), (50, 0.05)]:
         print(f"\nCommon mode {common_mode} ADU, gain spread {gain_spread:.0%}\n")
         print("| Photons a pixel |", " | ".join(map(str, FLUXES)), "|")

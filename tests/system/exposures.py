@@ -1,4 +1,4 @@
-"""A detector whose true photons a test chooses: a model that writes the frames that a hall replays."""
+"""A detector whose true photons a test chooses. It writes the frames that a hall replays."""
 
 import h5py
 import numpy as np

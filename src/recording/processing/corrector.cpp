@@ -86,7 +86,9 @@ TRAINLINE_INLINE FrameSums correct_pixels(const Corrector::Plan& plan, std::int3
     std::uint32_t lit = 0;
     std::uint32_t lit_adu = 0;
     std::uint32_t clipped = 0;
-#pragma GCC ivdep
+#ifndef __clang__
+#pragma GCC ivdep  // The outputs overlap no input.
+#endif
     for (std::size_t i = first; i < end; ++i) {
       const std::int32_t pixel = raw_at(raw, i);
       const std::int32_t difference = pixel - offsets[i];
