@@ -8,7 +8,7 @@ namespace trainline::sim {
 void true_frame(TrainId train, unsigned module, unsigned position, bool shutter_closed,
                 std::span<std::uint16_t> pixels) {
   Random noise(mix(raw(train)) + module * 1024 + position * 2 + (shutter_closed ? 1 : 0));
-  const unsigned amplitude = noise.pick({8U, 64U, 65536U});
+  const unsigned amplitude = PureNoise::is_on ? 65536U : noise.pick({8U, 64U, 65536U});
   unsigned pedestal = 4000 + 100 * module + 10 * position;
   for (std::uint16_t& pixel : pixels) pixel = pedestal++ + noise.below(amplitude);
 }

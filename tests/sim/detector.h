@@ -16,6 +16,15 @@ namespace trainline::sim {
 void true_frame(TrainId train, unsigned module, unsigned position, bool shutter_closed,
                 std::span<std::uint16_t> pixels);
 
+// While one of these exists, every frame is noise that neither packs nor compresses.
+struct PureNoise {
+  PureNoise() { is_on = true; }
+  ~PureNoise() { is_on = false; }
+  PureNoise(const PureNoise&) = delete;
+  PureNoise& operator=(const PureNoise&) = delete;
+  static inline bool is_on = false;
+};
+
 class Module final : public Source {
  public:
   Module(const Shape& shape, unsigned index) : shape_(shape), index_(index) {}

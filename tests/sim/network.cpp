@@ -31,9 +31,10 @@ std::int64_t bulk_bytes(const Message& message, const Bytes& payload) {
 }  // namespace
 
 void Network::add(Machine& machine) {
-  check(machines_.size() < kMostMachines, "the simulated hall is small");
   machine.slot = machines_.size();
   machines_.push_back(&machine);
+  routes_.resize(machines_.size());
+  for (std::vector<Route>& row : routes_) row.resize(machines_.size());
   by_role_[raw(machine.id.role)].push_back(&machine);
 }
 

@@ -49,8 +49,6 @@ class Network {
   std::function<bool(const Message& message)> corrupts;
 
  private:
-  static constexpr unsigned kMostMachines = 72;
-
   struct Packet {
     enum class Kind : std::uint8_t { hello, message, close };
     Kind kind{};
@@ -97,7 +95,7 @@ class Network {
   Options options_;
   std::array<std::vector<Machine*>, 6> by_role_;
   std::vector<Machine*> machines_;
-  std::array<std::array<Route, kMostMachines>, kMostMachines> routes_{};
+  std::vector<std::vector<Route>> routes_;
   std::deque<Socket> sockets_;
   std::list<Packet> spare_packets_;
 };

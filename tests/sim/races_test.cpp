@@ -314,7 +314,9 @@ TEST_P(Race, ABuilderThatStandsDownTakesNoFragmentWithIt) {
     abandons += std::holds_alternative<Abandon>(message);
     const auto* pull = std::get_if<Pull>(&message);
     if (pull == nullptr || std::exchange(outbid, true)) return true;
-    hall.machine(to).process->send(from, Outbid{pull->train, true}, {});
+    for (const NodeId frontend : all(Role::frontend)) {
+      hall.machine(frontend).process->send(from, Assign{pull->train, Assignment::surplus}, {});
+    }
     return true;
   };
   const auto& run = start(3);

@@ -1,14 +1,12 @@
 #include "builder/attempt.h"
 
+#include <fmt/format.h>
+
 namespace trainline {
 namespace {
 
-constexpr Duration kOutbidLease = 1s;
-constexpr Duration kSilentAfter = 1s;
 // A front-end that keeps saying "later" has a slow clock or a hung source.
 constexpr Duration kLongestLater = 10s;
-// In takeover delays. Parking gets its turn before the whole train is handed on.
-constexpr unsigned kStuckAfterTakeovers = 3;
 
 // What a front-end may have packed the module's frames against.
 PackingReference packing_reference(const Recipe& recipe, unsigned module) {
@@ -19,21 +17,26 @@ PackingReference packing_reference(const Recipe& recipe, unsigned module) {
 
 }  // namespace
 
-Attempt::Attempt(const Context& context, const Run& run, TrainId train)
+Attempt::Attempt(const Context& context, const Run& run, TrainId train, bool is_copy)
     : context_(context),
       train_{run.id, train},
       id_(attempt_with(run.tuning_at(train), context.delivery.host.random())),
       shape_(run.settings.shape),
+      is_copy_(is_copy),
+      keeps_all_(run.settings.keep == Keep::all),
       started_(now()),
       assembly_(context.analyst.begin(run, train)),
       delivery_(std::make_shared<Delivery>(context.delivery, run.settings,
                                            PieceKey{run.range_of(train), train, id_, {}})),
-      keeps_all_(run.settings.keep == Keep::all),
       asking_(ModuleSet::first(shape_.modules)) {
   for (unsigned module = 0; module < shape_.modules; ++module) {
     intakes_.push_back({std::make_shared<FragmentUnpacker>(
         FragmentLabel{train_, module, shape_}, packing_reference(assembly_->recipe(), module))});
+    if (is_copy && context.delivery.host.linked(frontend_node(module))) {
+      intakes_.back().assignment = Assignment::standby;
+    }
   }
+  delivery_->hold_back(is_standby());
 }
 
 void Attempt::on_offer(unsigned module, const Offer& offer) {
@@ -42,20 +45,21 @@ void Attempt::on_offer(unsigned module, const Offer& offer) {
   intakes_[module].size = offer.size;
   asking_.erase(module);
   pulling_.insert(module);
-  if (admitted_) pull(module);
+  if (phase_ != Phase::polling) pull(module);
   advance();
 }
 
 void Attempt::on_data(unsigned module, const FragmentData& data, const Bytes& payload) {
   const NodeId from = frontend_node(module);
-  if (!context_.grants.expects(from, train_, data.offset, payload.size())) return;
-  context_.grants.arrived(from, train_, payload.size());
+  if (!context_.grants.expects(from, key(), data.offset, payload.size())) return;
+  check(phase_ == Phase::pulling && pulling_.contains(module), "granted bytes are being pulled");
+  context_.grants.arrived(from, key(), payload.size());
   if (data.pressed) pressed_.insert(module);
   Intake& intake = intakes_[module];
   intake.received += payload.size();
+  context_.meter.arrived(static_cast<double>(payload.size()) / intake.size, data.crowded);
   if (intake.received == intake.size) {
-    context_.grants.forget(from, train_);
-    pulling_.erase(module);
+    stop_pulling(module);
     checking_.insert(module);
   }
   ++queued_;
@@ -74,11 +78,12 @@ void Attempt::on_assembled(const FrameQueue::Entry& entry) {
       check(checking_.contains(module), "a fragment is whole only once all its bytes have arrived");
       checking_.erase(module);
       whole_.insert(module);
+      claimed_stage_.reset();
     } else if (entry.progress == Progress::damaged) {
       intakes_[module].received = entry.next_offset;
       checking_.erase(module);
-      pulled_at_.reset();
       ask_again(module);
+      phase_ = Phase::pulling;
     }
     if (keeps_all_ && (last || !assembly_->is_whole(module))) {
       const PieceWriter& piece = assembly_->piece(module);
@@ -91,128 +96,237 @@ void Attempt::on_assembled(const FrameQueue::Entry& entry) {
 void Attempt::on_lack(unsigned module, Reason reason) {
   if (!unsettled().contains(module)) return;
   if (reason == Reason::overload) pressed_.insert(module);
-  if (reason == Reason::overload || reason == Reason::not_read_out) overflowed_ = true;
+  if (reason == Reason::overload || reason == Reason::not_read_out) overflowed_.insert(module);
   do_without(module, reason);
   advance();
 }
 
-void Attempt::on_unlinked(unsigned module) {
+void Attempt::on_link(unsigned module, bool up) {
+  claimed_stage_.reset();
+  if (up) return;
   if (pulling_.contains(module)) ask_again(module);
+  on_assign(module, Assignment::lead);
 }
 
-void Attempt::on_outbid(bool stand_down) {
-  if (!stand_down) {
-    outbid_until_ = now() + kOutbidLease;
-  } else if ((whole_ | checking_).empty()) {  // A whole fragment may be the only copy by now.
-    abandoned_ = Reason::none;
+void Attempt::on_outbid() { outbid_until_ = now() + context_.times.lease; }
+
+// It gives up a fragment only on the word of that fragment's front-end, which knows whether this is
+// the only copy.
+void Attempt::on_assign(unsigned module, Assignment assignment) {
+  if (phase_ >= Phase::stored) return;
+  intakes_[module].assignment = assignment;
+  claimed_stage_.reset();
+  const auto is_surplus = [&](unsigned held) {
+    return intakes_[held].assignment == Assignment::surplus;
+  };
+  if (most_assign(Assignment::surplus) &&
+      std::ranges::all_of((whole_ | checking_).members(), is_surplus)) {
+    return abandon(Reason::none);
   }
+  delivery_->hold_back(is_standby());
+  advance();
 }
 
 void Attempt::on_transfer_ended(unsigned node, const PieceKey& key, bool accepted) {
-  if (key.attempt != id_ || !delivery_) return;
+  if (key.attempt != id_ || phase_ >= Phase::stored) return;
   delivery_->on_ended(node, key.part, accepted);
   advance();
 }
 
 void Attempt::tend() {
-  if (!delivery_) return;
+  if (phase_ >= Phase::stored) return;
   const Config& config = context_.config;
-  const Duration age = now() - started_;
-  // A silent front-end may only be paused, and then has the fragment for as long as its buffer
-  // lasts. If it is cut off from this builder alone, it offers to another, who outbids this one.
-  ModuleSet overdue;
-  if (age > config.detector.buffer + config.recovery.takeover) overdue = silent_for(kSilentAfter);
-  if (age > config.detector.buffer + kLongestLater) overdue = overdue | asking_;
-  if (age > config.recovery.patience) overdue = unsettled();
-  for (const unsigned module : overdue.members()) do_without(module, Reason::frontend_silent);
-
-  if (pulled_at_ && context_.delivery.view.neglected_for(*pulled_at_) > config.recovery.patience) {
-    abandoned_ = Reason::no_storage;
+  const ScheduleTimes& times = context_.times;
+  if (phase_ <= Phase::pulling) {
+    // A silent front-end may only be paused, and then has the fragment for as long as its buffer
+    // lasts. If it is cut off from this builder alone, it offers to another, who outbids this one.
+    const Duration age = now() - started_;
+    ModuleSet overdue;
+    if (age > config.detector.buffer + times.takeover) overdue = silent_for(times.lease);
+    if (age > config.detector.buffer + kLongestLater) overdue = overdue | asking_;
+    if (age > config.recovery.patience) overdue = unsettled();
+    for (const unsigned module : overdue.members()) do_without(module, Reason::frontend_silent);
+  } else if (context_.delivery.view.neglected_for(pulled_at_) > config.recovery.patience) {
+    return abandon(Reason::no_storage);
+  } else if (findings_ && findings_->pending) {
+    due_ = std::max(due_, now() + times.takeover);  // Stages have a deadline of their own.
+  } else if (context_.progress.oldest <= train_) {
+    due_ = std::max(due_, now() + storing_time_);
   }
   delivery_->tend();
   advance();
 }
 
 void Attempt::release() {
-  for (const unsigned module : pulling_.members()) {
-    context_.grants.forget(frontend_node(module), train_);
-  }
+  for (const unsigned module : pulling_.members()) stop_pulling(module);
   if (delivery_) delivery_->cancel_transfers();
   delivery_.reset();
   assembly_.reset();
-  intakes_.clear();
-}
-
-std::vector<Claim> Attempt::claims() const {
-  const ModuleSet coming =
-      whole_ | checking_ | (unsettled() - silent_for(context_.config.recovery.takeover));
-  std::vector<Claim> all(shape_.modules, {.train = train_,
-                                          .stuck = stuck(),
-                                          .overloaded = most_are_pressed(),
-                                          .modules = static_cast<std::uint8_t>(coming.size())});
-  for (const unsigned module : asking_.members()) all[module].asking = true;
-  for (const unsigned module : whole_.members()) all[module].held = true;
-  return all;
+  for (Intake& intake : intakes_) intake.unpacker.reset();
 }
 
 const Verdict* Attempt::proposal() const {
-  return verdict_ && (lacking_.empty() || !outbid()) ? &*verdict_ : nullptr;
+  return phase_ == Phase::stored && (lacking_.empty() || !outbid()) ? &verdict_ : nullptr;
 }
 
-Duration Attempt::waited() const { return pulled_at_ ? now() - *pulled_at_ : 0ns; }
+bool Attempt::has_claims_due() const { return now() >= renew_at_ || claimed_stage_ != stage(); }
 
-bool Attempt::stuck() const {
-  return waited() > context_.config.recovery.takeover * kStuckAfterTakeovers;
+// A train that only waits for storage is claimed ever more seldom, so that a long stall costs
+// little. One that may be partial must keep asking whether another builder has more of it.
+std::vector<Claim> Attempt::renew_claims(Duration finish) {
+  const ScheduleTimes& times = context_.times;
+  const Duration rest = lacking_.empty() ? waited() / 2 : 0ns;
+  renew_at_ = now() + rest;
+  claimed_stage_ = stage();
+
+  const ModuleSet unheard = silent_for(times.takeover);
+  std::vector<Claim> all(shape_.modules,
+                         {.train = train_,
+                          .stage = *claimed_stage_,
+                          .need = Claim::Need::pulling,
+                          .copy = is_copy_,
+                          .overloaded = most_are_pressed(),
+                          .whole = static_cast<std::uint8_t>((whole_ | checking_).size()),
+                          .coming = static_cast<std::uint8_t>((unsettled() - unheard).size()),
+                          .finish = finish,
+                          .lease = times.lease + rest});
+  // A front-end that waits for its turn has nothing to send, so it is asked for a sign of life.
+  const ModuleSet asking = asking_ | silent_for(times.renewal);
+  for (unsigned module = 0; module < shape_.modules; ++module) {
+    Claim& claim = all[module];
+    claim.assignment = intakes_[module].assignment;
+    if (asking.contains(module)) claim.need = Claim::Need::asking;
+    if (unheard.contains(module)) claim.need = Claim::Need::unheard;
+    if (whole_.contains(module)) claim.need = Claim::Need::held;
+    if (lacking_.contains(module)) claim.need = Claim::Need::lacking;
+  }
+  return all;
 }
 
-bool Attempt::behind() const {
-  const Config& config = context_.config;
-  return now() - started_ > config.detector.buffer / 2 + config.recovery.takeover &&
-         !(pulling_ - silent_for(config.recovery.takeover)).empty();
+// Front-ends that have not offered their fragments count only while that is still to be expected.
+double Attempt::backlog() const {
+  if (phase_ > Phase::pulling) return 0;
+  const Duration takeover = context_.times.takeover;
+  double fragments = now() - started_ < takeover ? asking_.size() : 0;
+  for (const unsigned module : (pulling_ - silent_for(takeover)).members()) {
+    fragments += 1 - static_cast<double>(intakes_[module].received) / intakes_[module].size;
+  }
+  return fragments / shape_.modules;
 }
 
-bool Attempt::slow() const { return 2 * pulling_.size() > shape_.modules && behind(); }
+double Attempt::unstored() const {
+  if (phase_ >= Phase::stored || is_standby()) return backlog();
+  const double absent =
+      phase_ > Phase::pulling ? 0 : static_cast<double>(unsettled().size()) / shape_.modules;
+  return backlog() + std::max(0.0, delivery_->unstored() - absent);
+}
+
+Duration Attempt::waited() const { return phase_ > Phase::pulling ? now() - pulled_at_ : 0ns; }
+
+bool Attempt::is_overdue() const { return phase_ > Phase::pulling && now() > due_; }
 
 ModuleSet Attempt::silent_for(Duration span) const {
   ModuleSet silent;
   const Instant since = now() - span;
   for (const unsigned module : unsettled().members()) {
-    if (std::max(started_, context_.heard[module]) < since) silent.insert(module);
+    if (std::max(started_, context_.meter.heard(module)) < since) silent.insert(module);
   }
   return silent;
 }
 
-void Attempt::pull(unsigned module) {
-  context_.grants.want(frontend_node(module), train_, intakes_[module].received,
-                       intakes_[module].size);
+bool Attempt::most_assign(Assignment at_least) const {
+  const std::size_t votes = std::ranges::count_if(
+      intakes_, [&](const Intake& intake) { return intake.assignment >= at_least; });
+  return 2 * votes > shape_.modules;
 }
 
-// When front-ends are short of room, no byte moves until all have said that they keep the train.
-void Attempt::admit_if_kept() {
-  const bool is_awaited = std::ranges::any_of(asking_.members(), [&](unsigned module) {
-    return context_.delivery.host.linked(frontend_node(module));
-  });
-  if (!pressed_.empty() && is_awaited && now() - started_ < kSilentAfter) return;
-  admitted_ = true;
-  for (const unsigned module : pulling_.members()) pull(module);
+Claim::Stage Attempt::stage() const {
+  if (phase_ <= Phase::pulling) return Claim::Stage::pulling;
+  return is_overdue() ? Claim::Stage::overdue : Claim::Stage::storing;
+}
+
+void Attempt::pull(unsigned module) {
+  const Intake& intake = intakes_[module];
+  context_.grants.want(frontend_node(module), key(), intake.received, intake.size);
+  context_.meter.begin(module);
+}
+
+void Attempt::stop_pulling(unsigned module) {
+  if (!pulling_.contains(module)) return;
+  pulling_.erase(module);
+  if (phase_ == Phase::polling) return;
+  context_.grants.forget(frontend_node(module), key());
+  context_.meter.end(module);
 }
 
 void Attempt::ask_again(unsigned module) {
-  context_.grants.forget(frontend_node(module), train_);
-  pulling_.erase(module);
+  stop_pulling(module);
   asking_.insert(module);
 }
 
 void Attempt::do_without(unsigned module, Reason reason) {
-  ask_again(module);
+  stop_pulling(module);
   asking_.erase(module);
   lacking_.insert(module);
   if (why_lacking_ == Reason::none) why_lacking_ = reason;
   delivery_->withdraw(module);
 }
 
+void Attempt::abandon(Reason reason) {
+  release();
+  why_abandoned_ = reason;
+  phase_ = Phase::abandoned;
+}
+
+void Attempt::advance() {
+  // The shedding rule. When most front-ends are short of room, one that overflows sheds the train
+  // for all of them. Otherwise each would drop other trains, and all would be partial.
+  if (phase_ <= Phase::processing && !overflowed_.empty() && most_are_pressed()) {
+    abandon(Reason::overload);
+  }
+  if (phase_ == Phase::polling) advance_polling();
+  if (phase_ == Phase::pulling) advance_pulling();
+  if (phase_ == Phase::processing) advance_processing();
+  if (phase_ == Phase::storing) advance_storing();
+}
+
+// It waits for answers only if some front-end is short of room.
+void Attempt::advance_polling() {
+  const auto is_linked = [&](unsigned module) {
+    return context_.delivery.host.linked(frontend_node(module));
+  };
+  if (!pressed_.empty() && now() - started_ < context_.times.takeover &&
+      std::ranges::any_of(asking_.members(), is_linked)) {
+    return;
+  }
+  phase_ = Phase::pulling;
+  for (const unsigned module : pulling_.members()) pull(module);
+}
+
+// A train should need no longer to leave than it did to enter, and parking gets its turn before the
+// whole train is handed on.
+void Attempt::advance_pulling() {
+  if (!unsettled().empty()) return;
+  if ((whole_ | checking_).empty()) return abandon(why_lacking_);
+  context_.meter.note_train();
+  phase_ = Phase::processing;
+  context_.delivery.log.note_step(
+      train_, lacking_.empty()
+                  ? "had all modules"
+                  : fmt::format("had all modules but {}: {}", fmt::join(lacking_.members(), ", "),
+                                explain(why_lacking_)));
+  pulled_at_ = now();
+  const Duration train_time =
+      std::min(context_.meter.train_time().value_or(0ns), pulled_at_ - started_);
+  storing_time_ = train_time + 2 * context_.times.takeover;
+  due_ = pulled_at_ + storing_time_;
+}
+
 // Which frames are hits is known only now, so pieces of hits cannot have been streamed.
-void Attempt::close() {
+void Attempt::advance_processing() {
+  if (queued_ > 0 || is_standby() || (!lacking_.empty() && outbid())) return;
+  check(checking_.empty() && !whole_.empty(), "an empty frame queue has checked every fragment");
+  phase_ = Phase::storing;
   findings_ = context_.analyst.conclude(*assembly_, whole_);
   if (!keeps_all_) {
     assembly_->keep_only(whole_, findings_->hits);
@@ -225,24 +339,9 @@ void Attempt::close() {
   delivery_->close(whole_);
 }
 
-void Attempt::advance() {
-  if (!delivery_) return;
-  if (!findings_) {
-    // The shedding rule. When most front-ends are short of room, one that overflows sheds the
-    // train for all of them. Otherwise each would drop other trains, and all would be partial.
-    if (overflowed_ && most_are_pressed()) abandoned_ = Reason::overload;
-    if (abandoned_) return;
-    if (!admitted_) admit_if_kept();
-    if (!unsettled().empty()) return;
-    if ((whole_ | checking_).empty()) abandoned_ = why_lacking_;
-    if (abandoned_ || (!lacking_.empty() && outbid())) return;
-    if (!pulled_at_) pulled_at_ = now();
-    if (queued_ > 0) return;
-    close();
-  }
+void Attempt::advance_storing() {
   if (findings_->pending || !delivery_->stored()) return;
-  context_.delivery.view.note_stored(*pulled_at_);
-
+  context_.delivery.view.note_stored(pulled_at_);
   verdict_ = {.train = train_.train,
               .outcome = lacking_.empty() ? Outcome::complete : Outcome::partial,
               .reason = why_lacking_,
@@ -252,10 +351,11 @@ void Attempt::advance() {
               .result = disowned_ ? std::nullopt : findings_->result};
   for (const unsigned module : whole_.members()) {
     const PieceWriter& piece = assembly_->piece(module);
-    verdict_->pieces[module] = {static_cast<std::uint32_t>(piece.bytes().size()), piece.crc()};
+    verdict_.pieces[module] = {static_cast<std::uint32_t>(piece.bytes().size()), piece.crc()};
   }
-  abandoned_.reset();
   release();
+  phase_ = Phase::stored;
+  context_.delivery.log.note_step(train_, "had it on storage");
 }
 
 }  // namespace trainline

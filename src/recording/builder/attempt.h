@@ -7,9 +7,25 @@
 #include "builder/analyst.h"
 #include "builder/delivery.h"
 #include "builder/frame_queue.h"
+#include "builder/intake_meter.h"
 #include "protocol/grant_scheduler.h"
 
 namespace trainline {
+
+// Orders a builder's pulls: copies go behind all other trains.
+struct PullKey {
+  bool copy = false;
+  TrainKey train;
+  auto operator<=>(const PullKey&) const = default;
+};
+
+// Storage works oldest first. So a train is in a queue that moves for as long as it or an older one
+// is being pulled from this builder, or older ones are being saved by any.
+struct SavingProgress {
+  TrainKey oldest{RunId{UINT32_MAX}};  // Since the last renewal of claims.
+
+  void note(TrainKey train) { oldest = std::min(oldest, train); }
+};
 
 // One builder's try at one train: it pulls from every front-end, streams the pieces to storage, and
 // ends with a verdict to propose. Any number of attempts may run at once; the catalog picks one.
@@ -17,21 +33,32 @@ class Attempt {
  public:
   struct Context {
     const Config& config;
-    GrantScheduler<TrainKey>& grants;
-    const std::vector<Instant>& heard;  // From each front-end, on any train.
+    ScheduleTimes times;
+    GrantScheduler<PullKey>& grants;
+    IntakeMeter& meter;
+    const SavingProgress& progress;
     Delivery::Context delivery;
     Analyst& analyst;
     FrameQueue& queue;
   };
+  enum class Phase : std::uint8_t {
+    polling,  // No byte moves until the front-ends have said that they keep the train.
+    pulling,
+    processing,  // It has all the bytes that it will get. A standby stays here.
+    storing,     // Its pieces are whole, and its parity is being made or sent.
+    stored,      // It has a verdict, and has freed its memory.
+    abandoned,
+  };
 
-  Attempt(const Context& context, const Run& run, TrainId train);
+  Attempt(const Context& context, const Run& run, TrainId train, bool is_copy);
 
   void on_offer(unsigned module, const Offer& offer);
   void on_data(unsigned module, const FragmentData& data, const Bytes& payload);
   void on_assembled(const FrameQueue::Entry& entry);
   void on_lack(unsigned module, Reason reason);
-  void on_unlinked(unsigned module);
-  void on_outbid(bool stand_down);
+  void on_link(unsigned module, bool up);
+  void on_outbid();
+  void on_assign(unsigned module, Assignment assignment);
   void on_transfer_ended(unsigned node, const PieceKey& key, bool accepted);
   // Acts on timeouts.
   void tend();
@@ -41,26 +68,34 @@ class Attempt {
   // Its verdict will carry no result, because the tuning has changed.
   void disown_result() {
     disowned_ = true;
-    if (verdict_) verdict_->result.reset();
+    verdict_.result.reset();
   }
 
   [[nodiscard]] AttemptId id() const { return id_; }
-  // Its claim on each module's fragment.
-  [[nodiscard]] std::vector<Claim> claims() const;
+  [[nodiscard]] bool is_copy() const { return is_copy_; }
+  [[nodiscard]] Phase phase() const { return phase_; }
   // Set once storage has everything, unless a builder with more modules should go first.
   [[nodiscard]] const Verdict* proposal() const;
-  // Why the train should be given up, if it should. `Reason::none` leaves it to another builder.
-  [[nodiscard]] std::optional<Reason> abandoned() const { return abandoned_; }
+  // Why it was abandoned. `Reason::none` leaves the train to another builder.
+  [[nodiscard]] Reason why_abandoned() const { return why_abandoned_; }
 
-  [[nodiscard]] bool assembling() const { return !pulled_at_; }
-  [[nodiscard]] bool holds_memory() const { return assembly_ != nullptr; }
-  // How long it has waited for its own computing, for storage or for its verdict.
+  // Whether the front-ends need to hear from it now.
+  [[nodiscard]] bool has_claims_due() const;
+  void claim_again() { claimed_stage_.reset(); }
+  // Its claim on each module's fragment, given when the builder expects to have taken it in.
+  [[nodiscard]] std::vector<Claim> renew_claims(Duration finish);
+  // What it could be pulling now, in trains.
+  [[nodiscard]] double backlog() const;
+  // What it could be pulling or sending to storage now, in trains.
+  [[nodiscard]] double unstored() const;
+
+  // How long it has waited for its own computing, for storage or for its turn to propose.
   [[nodiscard]] Duration waited() const;
-  [[nodiscard]] bool stuck() const;
-  // Fragments that are there to be pulled are overdue.
-  [[nodiscard]] bool behind() const;
-  // It is behind with most front-ends, so the cause is not one of them.
-  [[nodiscard]] bool slow() const;
+  // It has waited for longer than it promised, and not in a queue that moves.
+  [[nodiscard]] bool is_overdue() const;
+  [[nodiscard]] bool is_standby() const { return most_assign(Assignment::standby); }
+  // It is a copy of a train that another builder still holds.
+  [[nodiscard]] bool is_spare() const { return is_copy_ && most_assign(Assignment::second); }
 
  private:
   // One module's packed fragment, as it arrives.
@@ -68,31 +103,41 @@ class Attempt {
     std::shared_ptr<FragmentUnpacker> unpacker;  // Only the frame queue may call it.
     std::uint32_t size = 0;
     std::uint32_t received = 0;
+    Assignment assignment = Assignment::lead;  // By its front-end.
   };
 
   [[nodiscard]] Instant now() const { return context_.delivery.host.now(); }
+  [[nodiscard]] PullKey key() const { return {is_copy_, train_}; }
   [[nodiscard]] ModuleSet unsettled() const { return asking_ | pulling_; }
   [[nodiscard]] ModuleSet silent_for(Duration span) const;
   [[nodiscard]] bool outbid() const { return now() < outbid_until_; }
   [[nodiscard]] bool most_are_pressed() const { return pressed_.size() * 2 > shape_.modules; }
+  [[nodiscard]] bool most_assign(Assignment at_least) const;
+  [[nodiscard]] Claim::Stage stage() const;
   void pull(unsigned module);
-  void admit_if_kept();
+  void stop_pulling(unsigned module);
   void ask_again(unsigned module);
   void do_without(unsigned module, Reason reason);
-  void close();
+  void abandon(Reason reason);
   void advance();
+  void advance_polling();
+  void advance_pulling();
+  void advance_processing();
+  void advance_storing();
 
   const Context& context_;
   TrainKey train_;
   AttemptId id_;
   Shape shape_;
+  bool is_copy_;
+  bool keeps_all_;
+  Phase phase_ = Phase::polling;
   Instant started_;
   std::vector<Intake> intakes_;  // By module.
   std::shared_ptr<Assembly> assembly_;
   unsigned queued_ = 0;  // Its entries in the frame queue.
   std::shared_ptr<Delivery> delivery_;
-  bool keeps_all_;
-  std::shared_ptr<const Findings> findings_;  // Once it is closed.
+  std::shared_ptr<const Findings> findings_;  // From `storing` on.
   bool disowned_ = false;
 
   // Each module is in one of these five.
@@ -101,15 +146,21 @@ class Attempt {
   ModuleSet checking_;  // All its bytes have arrived, and the frame queue has yet to check some.
   ModuleSet whole_;
   ModuleSet lacking_;
-  ModuleSet pressed_;
-  bool admitted_ = false;
-  bool overflowed_ = false;  // A front-end could not keep its fragment.
-  Reason why_lacking_ = Reason::none;
 
+  ModuleSet pressed_;     // Their front-ends are short of room.
+  ModuleSet overflowed_;  // Their front-ends could not keep the fragment.
+  Reason why_lacking_ = Reason::none;
   Instant outbid_until_{};
-  std::optional<Instant> pulled_at_;  // When it had all that it will get.
-  std::optional<Verdict> verdict_;
-  std::optional<Reason> abandoned_;
+
+  // From `processing` on.
+  Instant pulled_at_{};
+  Duration storing_time_{};  // What it has promised, unless it is in a queue.
+  Instant due_{};            // When it has promised to be stored.
+
+  std::optional<Claim::Stage> claimed_stage_;  // None if something else has changed too.
+  Instant renew_at_{};
+  Verdict verdict_;
+  Reason why_abandoned_ = Reason::none;
 };
 
 }  // namespace trainline

@@ -1,5 +1,7 @@
 #include "builder/builder.h"
 
+#include <fmt/core.h>
+
 #include <nlohmann/json.hpp>
 
 #include <ranges>
@@ -11,14 +13,11 @@ namespace trainline {
 namespace {
 
 constexpr Duration kTick = 20ms;
-constexpr Duration kProposeAgainAfter = 300ms;
 constexpr Duration kStalledAfter = 3s;
 constexpr unsigned kStalledAfterTrains = 3;
 constexpr Duration kStalledFor = 10s;
-constexpr Duration kSlowFor = 10s;   // Then a slow builder tries another train.
 constexpr Duration kMostEarly = 5s;  // An offer from further ahead comes from a wrong clock.
 constexpr std::size_t kMostOpenTrains = 20'000;
-constexpr std::size_t kMostProposalsAtOnce = 500;
 
 }  // namespace
 
@@ -38,10 +37,11 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
                      for (const TrainKey train : attempts_ | std::views::keys) {
                        add_train(report.trains, train.train, Reason::none);
                      }
+                     verdicts_.report(report.trains);
                      report.constants = constants_.newest_loaded();
                      report.stalled = stalled();
                      if (draining_)
-                       report.duty = attempts_.empty() ? Duty::drained : Duty::draining;
+                       report.duty = open_trains() == 0 ? Duty::drained : Duty::draining;
                    }}),
       receiver_(host, config.network, 0),
       reader_(host, receiver_, config.hall.storage),
@@ -49,13 +49,14 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
       desk_(host),
       analyst_(config, mirror_.catalog(), constants_, desk_, stages),
       sampler_(host, config, analyst_),
+      log_(host),
       sender_(host,
               [this](NodeId node, const PieceKey& key, bool accepted) {
                 update({key.range.run, key.train}, [&](Attempt& attempt) {
                   attempt.on_transfer_ended(node.index, key, accepted);
                 });
               }),
-      storage_(host),
+      storage_(host, config),
       grants_(host, config.network, config.detector.shape.frame_bytes()),
       queue_(host, {.assembled =
                         [this](const FrameQueue::Entry& entry) {
@@ -63,9 +64,12 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
                                  [&](Attempt& attempt) { attempt.on_assembled(entry); });
                         },
                     .has_room = [this] { grant(); }}),
-      heard_(config.detector.shape.modules),
-      context_{config,   grants_, heard_, {host, sender_, storage_, config.recovery.takeover},
-               analyst_, queue_} {}
+      meter_(host, config),
+      context_{config,    ScheduleTimes(config),
+               grants_,   meter_,
+               progress_, {host, sender_, storage_, log_, config},
+               analyst_,  queue_},
+      verdicts_(host, mirror_, config.detector.shape.modules) {}
 
 template <class Event>
 void Builder::update(TrainKey train, Event&& event) {
@@ -76,20 +80,25 @@ void Builder::update(TrainKey train, Event&& event) {
 }
 
 void Builder::on_message(NodeId from, const Message& message, const Bytes& payload) {
-  if (from.role == Role::frontend && from.index < heard_.size()) {
-    heard_[from.index] = host_.now();
+  if (from.role == Role::frontend && from.index < modules()) {
+    meter_.heard_from(from.index);
     from_frontend(from.index, message, payload);
     grant();
     host_.is_near(from) ? queue_.run_here() : queue_.run_aside();
   } else if (from.role == Role::storage) {
     storage_.heard_from(from.index);
+    if (const auto* pull = std::get_if<PiecePull>(&message)) {
+      progress_.note({pull->key.range.run, pull->key.train});
+    }
     if (const auto* drain = std::get_if<Drain>(&message)) {
       storage_.set_draining(from.index, drain->draining);
+    } else if (const auto* full = std::get_if<StorageFull>(&message)) {
+      storage_.set_full(from.index, full->full);
     } else if (!reader_.on_message(from, message) && !sender_.on_message(from, message)) {
       receiver_.on_message(from, message, payload);
     }
   } else if (from.role == Role::client) {
-    desk_.on_message(from, message);
+    if (!log_.on_message(from, message)) desk_.on_message(from, message);
     if (desk_.wants_alignment()) host_.tick_within(kTick);
   } else {
     mirror_.on_message(from, message, payload);
@@ -103,8 +112,11 @@ void Builder::on_link(NodeId peer, bool up) {
   reader_.on_link(peer, up);
   sender_.on_link(peer, up);
   if (peer.role == Role::client && !up) desk_.on_unlinked(peer);
-  if (peer.role != Role::frontend || up) return;
-  for (auto& [train, open] : attempts_) open.attempt.on_unlinked(peer.index);
+  if (peer.role != Role::frontend || peer.index >= modules()) return;
+  for (auto it = attempts_.begin(); it != attempts_.end();) {
+    it->second.attempt.on_link(peer.index, up);
+    review(it++);
+  }
 }
 
 Duration Builder::on_tick() {
@@ -114,19 +126,23 @@ Duration Builder::on_tick() {
   constants_.on_tick();
   desk_.on_tick();
   sampler_.on_tick(desk_.wants_alignment() && mirror_.catalog().open_runs().empty());
+  meter_.on_tick();
+  verdicts_.on_tick();
+  // In a long stall there are many attempts, and none of them is in a hurry.
+  const bool renews = host_.now() - claimed_ >= context_.times.renewal;
   for (auto it = attempts_.begin(); it != attempts_.end();) {
-    it->second.attempt.tend();
+    if (renews || it->second.attempt.waited() < context_.times.lease) it->second.attempt.tend();
     review(it++);
+  }
+  if (renews) {
+    send_claims();
+    progress_ = {};
   }
   queue_.flush();
   queue_.run_aside();
-  if (attempts_.empty()) {
-    return constants_.is_done() && !desk_.wants_alignment() ? mirror_.rest() : kTick;
-  }
-  if (host_.now() - claimed_ >= config_.recovery.takeover / 4) {
-    claimed_ = host_.now();
-    send_claims(attempts_.begin(), attempts_.end());
-    repeat_proposals();
+  if (open_trains() == 0 && host_.now() >= quoted_busy_until_ && constants_.is_done() &&
+      !desk_.wants_alignment()) {
+    return mirror_.rest();
   }
   grant();
   return kTick;
@@ -137,108 +153,171 @@ void Builder::describe(nlohmann::json& status) {
   if (stalled()) {
     warnings.emplace_back("it does not finish its trains: it, storage or control has stalled");
   }
-  status.update(
-      {{"ready", mirror_.synced()},
-       {"stalled", stalled()},
-       {"warnings", warnings},
-       {"drained", attempts_.empty()},
-       {"open_trains", attempts_.size()},
-       {"assembling_trains",
-        std::ranges::count_if(attempts_, [](auto& it) { return it.second.attempt.assembling(); })},
-       {"reserved_bytes", reserved_},
-       {"memory_bytes", config_.hall.builder_memory_bytes},
-       {"granted_bytes", grants_.bytes_in_flight()},
-       {"transfers", sender_.transfers()},
-       {"accepted_trains", accepted_},
-       {"declined_offers", declined_},
-       {"parkings", storage_.parkings()},
-       {"received_bytes", received_bytes_},
-       {"viewers", desk_.viewers()},
-       {"dark_run", raw(constants_.newest_loaded())}});
+  status.update({{"ready", mirror_.synced()},
+                 {"stalled", stalled()},
+                 {"warnings", warnings},
+                 {"drained", open_trains() == 0},
+                 {"open_trains", open_trains()},
+                 {"assembling_trains", std::ranges::count_if(attempts_,
+                                                             [](auto& it) {
+                                                               return it.second.attempt.phase() <=
+                                                                      Attempt::Phase::pulling;
+                                                             })},
+                 {"reserved_bytes", reserved_},
+                 {"memory_bytes", config_.hall.builder_memory_bytes},
+                 {"granted_bytes", grants_.bytes_in_flight()},
+                 {"transfers", sender_.transfers()},
+                 {"accepted_trains", accepted_},
+                 {"train_time_s", to_seconds(meter_.train_time().value_or(0ns))},
+                 {"declined_offers", declined_},
+                 {"parkings", storage_.parkings()},
+                 {"received_bytes", received_bytes_},
+                 {"viewers", desk_.viewers()},
+                 {"dark_run", raw(constants_.newest_loaded())}});
 }
 
 void Builder::from_frontend(unsigned module, const Message& message, const Bytes& payload) {
   std::visit(
-      Overloaded{[&](const FragmentData& data) {
-                   received_bytes_ += payload.size();
-                   update(data.train, [&](Attempt& it) { it.on_data(module, data, payload); });
-                 },
-                 [&](const Offer& offer) { receive(module, offer); },
-                 [&](const Lack& lack) {
-                   update(lack.train, [&](Attempt& it) { it.on_lack(module, lack.reason); });
-                 },
-                 [&](const Outbid& outbid) {
-                   update(outbid.train, [&](Attempt& it) { it.on_outbid(outbid.stand_down); });
-                 },
-                 [&](const Closed& closed) { drop(attempts_.find(closed.train)); },
-                 [&](const PeekData& data) { sampler_.on_data(module, data, payload); },
-                 [](const auto& /*other*/) {}},
+      Overloaded{
+          [&](const FragmentData& data) {
+            received_bytes_ += payload.size();
+            update(data.train, [&](Attempt& it) { it.on_data(module, data, payload); });
+          },
+          [&](const Offer& offer) { receive(module, offer); },
+          [&](const Lack& lack) {
+            update(lack.train, [&](Attempt& it) { it.on_lack(module, lack.reason); });
+          },
+          [&](const Outbid& outbid) { update(outbid.train, [&](Attempt& it) { it.on_outbid(); }); },
+          [&](const Assign& assign) {
+            update(assign.train, [&](Attempt& it) { it.on_assign(module, assign.assignment); });
+          },
+          [&](const Closed& closed) { close(closed.train); },
+          [&](const PeekData& data) { sampler_.on_data(module, data, payload); },
+          [](const auto& /*other*/) {}},
       message);
 }
 
 void Builder::receive(unsigned module, const Offer& offer) {
-  auto open = attempts_.find(offer.train);
-  const bool is_new = open == attempts_.end();
-  if (is_new) {
+  if (!attempts_.contains(offer.train)) {
     if (mirror_.catalog().is_closed(offer.train)) {
       host_.send(frontend_node(module), Closed{offer.train});
       return;
     }
-    if (offer.answer) return;
+    if (offer.kind == Offer::Kind::answer) return;
     const Run* run = mirror_.catalog().find(offer.train.run);
-    const bool full = draining_ || run == nullptr || !can_build(*run, offer.train.train);
-    if (full || (!offer.insist && is_busy(*run))) {
+    if (run != nullptr) {
+      train_memory_ = memory_for(*run);
+      fewest_nodes_ = fewest_nodes(run->settings);
+    }
+    const Quote present = quote();
+    if (run == nullptr || !can_build(*run, offer.train.train) || verdicts_.contains(offer.train) ||
+        !can_promise(offer, present)) {
       ++declined_;
-      host_.send(frontend_node(module), Decline{offer.train});
+      host_.send(frontend_node(module), Decline{offer.train, present});
+      quoted_.reset();
       return;
     }
-    open = begin_attempt(*run, offer.train.train);
+    make_room(train_memory_);
+    const auto open = begin_attempt(*run, offer.train.train, offer.kind == Offer::Kind::copy);
     ++accepted_;
+    log_.note_step(offer.train, offer.kind == Offer::Kind::copy ? "began to take a copy"
+                                                                : "began to take it in");
+    open->second.attempt.on_offer(module, offer);
+    send_claims(offer.train);
+    return;
   }
-  open->second.attempt.on_offer(module, offer);
-  if (is_new) send_claims(open, std::next(open));
-  review(open);
+  // The front-end has let this builder's claim lapse.
+  if (offer.kind != Offer::Kind::answer) attempts_.at(offer.train).attempt.claim_again();
+  update(offer.train, [&](Attempt& attempt) { attempt.on_offer(module, offer); });
 }
 
-Builder::Attempts::iterator Builder::begin_attempt(const Run& run, TrainId train) {
+Quote Builder::quote() {
+  Quote quote{.blocked = !mirror_.in_contact() || storage_.with_room().size() < fewest_nodes_,
+              .train_time = meter_.train_time()};
+  std::uint64_t spare = 0;
+  for (const auto& [attempt, reserved] : attempts_ | std::views::values) {
+    quote.backlog += static_cast<float>(attempt.backlog());
+    quote.unstored += static_cast<float>(attempt.unstored());
+    quote.blocked = quote.blocked || (attempt.is_overdue() && !attempt.is_standby());
+    if (attempt.is_spare()) spare += reserved;
+  }
+  const std::uint64_t memory = config_.hall.builder_memory_bytes;
+  if (draining_ || attempts_.size() >= kMostOpenTrains ||
+      (reserved_ > spare && reserved_ - spare + train_memory_ > memory)) {
+    quote.room = Quote::Room::none;
+  } else if (reserved_ > 0 && reserved_ + 2 * train_memory_ > memory) {
+    quote.room = Quote::Room::for_a_train;
+  }
+  return quote;
+}
+
+// A builder with nothing else to do takes a train however slow it is, since that is better than
+// nobody. The front-ends have chosen it by an older quote, so it allows for a little change.
+bool Builder::can_promise(const Offer& offer, const Quote& quote) const {
+  const Duration train_time = quote.train_time.value_or(0ns);
+  const Duration wait =
+      from_seconds(quote.backlog * to_seconds(train_time)) - context_.times.takeover;
+  if (offer.kind == Offer::Kind::copy)
+    return quote.room == Quote::Room::for_a_copy_too && wait <= 0ns;
+  return quote.room != Quote::Room::none && (wait <= 0ns || wait + train_time <= offer.keep);
+}
+
+// Copies give way to a new train, the newest first.
+void Builder::make_room(std::uint64_t bytes) {
+  while (reserved_ + bytes > config_.hall.builder_memory_bytes) {
+    const auto copy = std::find_if(attempts_.rbegin(), attempts_.rend(), [](const auto& entry) {
+      return entry.second.reserved > 0 && entry.second.attempt.is_spare();
+    });
+    if (copy == attempts_.rend()) return;
+    abandon(std::prev(copy.base()), Reason::none);
+  }
+}
+
+Builder::Attempts::iterator Builder::begin_attempt(const Run& run, TrainId train, bool is_copy) {
   if (attempts_.empty()) claimed_ = host_.now();
   host_.tick_within(kTick);
-  const auto open =
-      attempts_
-          .emplace(TrainKey{run.id, train}, Open{Attempt(context_, run, train), memory_for(run)})
-          .first;
+  const auto open = attempts_
+                        .emplace(TrainKey{run.id, train},
+                                 Open{Attempt(context_, run, train, is_copy), memory_for(run)})
+                        .first;
   reserved_ += open->second.reserved;
   return open;
 }
 
 void Builder::review(Attempts::iterator open) {
   auto& [train, state] = *open;
-  if (const std::optional<Reason> reason = state.attempt.abandoned()) {
-    for (unsigned module = 0; module < heard_.size(); ++module) {
-      host_.send(frontend_node(module), Abandon{train, *reason});
-    }
-    drop(open);
-    return;
+  const Attempt::Phase phase = state.attempt.phase();
+  if (phase == Attempt::Phase::abandoned) return abandon(open, state.attempt.why_abandoned());
+  if (phase != Attempt::Phase::stored) return;
+  overdue_in_a_row_ = 0;
+  reserved_ -= std::exchange(state.reserved, 0);
+  if (const Verdict* verdict = state.attempt.proposal()) {
+    verdicts_.add(train, *verdict);
+    attempts_.erase(open);
   }
-  if (!state.attempt.holds_memory()) reserved_ -= std::exchange(state.reserved, 0);
-  if (const Verdict* verdict = state.attempt.proposal();
-      verdict != nullptr && state.proposals == 0) {
-    state.proposed = host_.now();
-    mirror_.propose({Decide{train.run, *verdict}}, state.proposals++);
+}
+
+void Builder::abandon(Attempts::iterator open, Reason reason) {
+  log_.note_incident(open->first, reason == Reason::none
+                                      ? "left it to another builder"
+                                      : fmt::format("gave it up: {}", explain(reason)));
+  for (unsigned module = 0; module < modules(); ++module) {
+    host_.send(frontend_node(module), Abandon{open->first, reason});
   }
+  drop(open);
+}
+
+void Builder::close(TrainKey train) {
+  drop(attempts_.find(train));
+  verdicts_.remove(train);
 }
 
 void Builder::drop(Attempts::iterator open) {
   if (open == attempts_.end()) return;
   Attempt& attempt = open->second.attempt;
-  if (!attempt.holds_memory()) {
-    overdue_in_a_row_ = 0;
-  } else if (attempt.stuck() || attempt.behind()) {
+  if (attempt.is_overdue() && !attempt.is_standby()) {
     ++overdue_in_a_row_;
     overdue_at_ = host_.now();
-    // Only now, when another has done better. A hiccup of the whole hall makes every builder slow.
-    const bool can_be_spared = config_.hall.builders > config_.detector.slots();
-    if (attempt.slow() && can_be_spared) slow_until_ = host_.now() + kSlowFor;
   }
   attempt.release();
   reserved_ -= open->second.reserved;
@@ -247,7 +326,9 @@ void Builder::drop(Attempts::iterator open) {
 
 void Builder::on_command(const Command& command) {
   if (const auto* decide = std::get_if<Decide>(&command)) {
-    drop(attempts_.find({decide->run, decide->verdict.train}));
+    const TrainKey train{decide->run, decide->verdict.train};
+    if (decide->verdict.saved()) progress_.note(train);
+    close(train);
   } else if (std::holds_alternative<StopRun>(command)) {
     drop_closed();
   } else if (std::holds_alternative<Retune>(command)) {
@@ -259,26 +340,32 @@ void Builder::on_command(const Command& command) {
 // front-ends may have let go of an old train, so that is saved as it is, without a result.
 void Builder::follow_tuning() {
   std::vector<TrainKey> again;
-  for (auto& [train, open] : attempts_) {
+  const auto is_too_late = [&](TrainKey train, AttemptId attempt) {
     const Run* run = mirror_.catalog().find(train.run);
-    if (run == nullptr || was_made_with(open.attempt.id(), run->tuning_at(train.train))) continue;
+    if (run == nullptr || was_made_with(attempt, run->tuning_at(train.train))) return false;
     const Duration age = host_.wall() - run->settings.beat.trigger_of(train.train);
-    if (age > config_.detector.buffer / 2) {
-      open.attempt.disown_result();
-    } else {
-      again.push_back(train);
-    }
+    if (age > config_.detector.buffer / 2) return true;
+    again.push_back(train);
+    return false;
+  };
+  for (auto& [train, open] : attempts_) {
+    if (is_too_late(train, open.attempt.id())) open.attempt.disown_result();
   }
+  verdicts_.for_each([&](TrainKey train, Verdict& verdict) {
+    if (is_too_late(train, verdict.attempt)) verdict.result.reset();
+  });
   for (const TrainKey train : again) {
-    drop(attempts_.find(train));
+    close(train);
     const Run& run = *mirror_.catalog().find(train.run);
-    if (!can_build(run, train.train)) continue;
-    const auto open = begin_attempt(run, train.train);
-    send_claims(open, std::next(open));
+    if (!can_build(run, train.train) || quote().room == Quote::Room::none) continue;
+    make_room(memory_for(run));
+    begin_attempt(run, train.train, false);
+    send_claims(train);
   }
 }
 
 void Builder::drop_closed() {
+  verdicts_.remove_closed();
   for (auto it = attempts_.begin(); it != attempts_.end();) {
     const auto open = it++;
     if (mirror_.catalog().is_closed(open->first)) drop(open);
@@ -289,18 +376,7 @@ bool Builder::can_build(const Run& run, TrainId train) {
   const RunSettings& settings = run.settings;
   return settings.shape == config_.detector.shape &&
          (!settings.needs_constants() || constants_.find(settings.dark_run) != nullptr) &&
-         train <= settings.beat.train_at(host_.wall() + kMostEarly) &&
-         attempts_.size() < kMostOpenTrains &&
-         (reserved_ == 0 || reserved_ + memory_for(run) <= config_.hall.builder_memory_bytes);
-}
-
-// Whether another builder is likely to do better. If all say so, front-ends insist.
-bool Builder::is_busy(const Run& run) {
-  return !mirror_.in_contact() || storage_.linked().size() < fewest_nodes(run.settings) ||
-         host_.now() < slow_until_ ||
-         std::ranges::any_of(attempts_ | std::views::values, [](const Open& open) {
-           return open.attempt.stuck() || open.attempt.behind();
-         });
+         train <= settings.beat.train_at(host_.wall() + kMostEarly);
 }
 
 // Enough for pixels that do not compress, and for the parity that one more lost node would need.
@@ -317,43 +393,53 @@ bool Builder::stalled() const {
   if (overdue_in_a_row_ >= kStalledAfterTrains && host_.now() - overdue_at_ < kStalledFor) {
     return true;
   }
-  return std::ranges::any_of(attempts_ | std::views::values, [](const Open& open) {
-    return open.attempt.waited() > kStalledAfter;
-  });
+  return verdicts_.waited() > kStalledAfter ||
+         std::ranges::any_of(attempts_ | std::views::values, [](const Open& open) {
+           return open.attempt.waited() > kStalledAfter;
+         });
 }
 
-void Builder::send_claims(Attempts::iterator begin, Attempts::iterator end) {
-  std::vector<Claims> by_module(heard_.size());
-  for (auto it = begin; it != end; ++it) {
-    const std::vector<Claim> claims = it->second.attempt.claims();
-    for (unsigned module = 0; module < by_module.size(); ++module) {
+// Attempts pull oldest first, so each is promised for when it and all before it are in.
+void Builder::send_claims(std::optional<TrainKey> only) {
+  const Quote present = quote();
+  const double train_s = to_seconds(present.train_time.value_or(0ns));
+  std::vector<Claims> by_module(modules(), Claims{present});
+  double firsts = 0;
+  for (auto& [train, open] : attempts_) {
+    const double own = open.attempt.backlog();
+    if (!open.attempt.is_copy()) firsts += own;
+    const double backlog = open.attempt.is_copy() ? present.backlog : firsts;
+    if (only ? train != only : !open.attempt.has_claims_due()) continue;
+    const std::vector<Claim> claims =
+        open.attempt.renew_claims(own > 0 ? from_seconds(backlog * train_s) : 0ns);
+    for (unsigned module = 0; module < modules(); ++module) {
       by_module[module].claims.push_back(claims[module]);
     }
   }
-  for (unsigned module = 0; module < by_module.size(); ++module) {
+  for (const auto& [train, present_modules] : verdicts_.take_news()) {
+    for (unsigned module = 0; module < modules(); ++module) {
+      by_module[module].claims.push_back(
+          {.train = train,
+           .stage = Claim::Stage::stored,
+           .need = present_modules.contains(module) ? Claim::Need::held : Claim::Need::lacking,
+           .whole = static_cast<std::uint8_t>(present_modules.size())});
+    }
+  }
+  const bool is_news = !quoted_ || quoted_->room != present.room ||
+                       quoted_->blocked != present.blocked || host_.now() < quoted_busy_until_;
+  if (attempts_.empty() && by_module.front().claims.empty() && !is_news) return;
+  if (!only) claimed_ = host_.now();
+  quoted_ = present;
+  quoted_busy_until_ = host_.now() + from_seconds(present.unstored * train_s);
+  for (unsigned module = 0; module < modules(); ++module) {
     host_.send(frontend_node(module), std::move(by_module[module]));
   }
-}
-
-void Builder::repeat_proposals() {
-  if (!mirror_.in_contact()) return;
-  std::vector<Command> commands;
-  unsigned retry = 0;
-  for (auto& [train, open] : attempts_) {
-    const Verdict* verdict = open.attempt.proposal();
-    if (verdict == nullptr || host_.now() - open.proposed < kProposeAgainAfter) continue;
-    commands.emplace_back(Decide{train.run, *verdict});
-    open.proposed = host_.now();
-    retry = std::max(retry, open.proposals++);
-    if (commands.size() == kMostProposalsAtOnce) break;
-  }
-  if (!commands.empty()) mirror_.propose(std::move(commands), retry);
 }
 
 void Builder::grant() {
   if (queue_.full()) return;
   grants_.grant([this](const auto& grant) {
-    host_.send(grant.sender, Pull{grant.key, grant.offset, grant.size});
+    host_.send(grant.sender, Pull{grant.key.train, grant.offset, grant.size});
   });
 }
 

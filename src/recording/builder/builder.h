@@ -7,11 +7,13 @@
 #include "builder/attempt.h"
 #include "builder/constants_loader.h"
 #include "builder/sampler.h"
+#include "builder/verdict_queue.h"
 #include "protocol/catalog_mirror.h"
 
 namespace trainline {
 
-// Accepts trains for which it has memory, runs an attempt at each, and proposes their verdicts.
+// Accepts the trains that it can promise to take in on time, runs an attempt at each, and proposes
+// their verdicts.
 class Builder : public Node {
  public:
   Builder(Host& host, const Config& config, ConstantsCache& cache, StageRunner* stages = nullptr);
@@ -29,8 +31,6 @@ class Builder : public Node {
   struct Open {
     Attempt attempt;
     std::uint64_t reserved = 0;
-    Instant proposed{};
-    unsigned proposals = 0;
   };
   using Attempts = std::map<TrainKey, Open>;
 
@@ -39,19 +39,25 @@ class Builder : public Node {
   // Hands an event to the train's attempt, if it has one, and acts on what comes of it.
   template <class Event>
   void update(TrainKey train, Event&& event);
-  Attempts::iterator begin_attempt(const Run& run, TrainId train);
+  Attempts::iterator begin_attempt(const Run& run, TrainId train, bool is_copy);
   void review(Attempts::iterator open);
   void drop(Attempts::iterator open);
+  void close(TrainKey train);
+  void abandon(Attempts::iterator open, Reason reason);
   void on_command(const Command& command);
   void drop_closed();
   void follow_tuning();
 
   [[nodiscard]] bool can_build(const Run& run, TrainId train);
-  [[nodiscard]] bool is_busy(const Run& run);
+  [[nodiscard]] Quote quote();
+  [[nodiscard]] bool can_promise(const Offer& offer, const Quote& quote) const;
+  void make_room(std::uint64_t bytes);
   [[nodiscard]] std::uint64_t memory_for(const Run& run) const;
   [[nodiscard]] bool stalled() const;
-  void send_claims(Attempts::iterator begin, Attempts::iterator end);
-  void repeat_proposals();
+  [[nodiscard]] unsigned modules() const { return config_.detector.shape.modules; }
+  [[nodiscard]] std::size_t open_trains() const { return attempts_.size() + verdicts_.size(); }
+  // Of one new attempt, or else all that are due.
+  void send_claims(std::optional<TrainKey> only = {});
   void grant();
 
   Host& host_;
@@ -63,19 +69,25 @@ class Builder : public Node {
   LiveDesk desk_;
   Analyst analyst_;
   Sampler sampler_;
+  TrainLog log_;
   PieceSender sender_;
   StorageView storage_;
-  GrantScheduler<TrainKey> grants_;
+  GrantScheduler<PullKey> grants_;
   FrameQueue queue_;
-  std::vector<Instant> heard_;
+  IntakeMeter meter_;
+  SavingProgress progress_;
   Attempt::Context context_;
   Attempts attempts_;
+  VerdictQueue verdicts_;
   bool draining_ = false;
   std::uint64_t reserved_ = 0;
+  std::uint64_t train_memory_ = 0;         // What the last train that was offered needs.
+  unsigned fewest_nodes_ = 0;              // Likewise.
+  std::optional<Quote> quoted_ = Quote{};  // What all front-ends were last told, if they agree.
+  Instant quoted_busy_until_{};
   Instant claimed_{};
   unsigned overdue_in_a_row_ = 0;  // Attempts that were overdue when they ended unfinished.
   Instant overdue_at_{};
-  Instant slow_until_{};
   std::uint64_t accepted_ = 0;
   std::uint64_t declined_ = 0;
   std::uint64_t received_bytes_ = 0;

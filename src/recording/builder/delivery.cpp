@@ -1,5 +1,7 @@
 #include "builder/delivery.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <numeric>
 
@@ -11,11 +13,9 @@ namespace {
 
 // A growing piece is offered in this many steps, unless they would be tiny or follow quickly.
 constexpr std::size_t kSteps = 16;
-constexpr std::size_t kSmallestStep = 64 << 10;
 constexpr Duration kShortestStep = 20ms;
-// After this, any minority of nodes counts as lagging.
-constexpr Duration kLongWait = 2s;
-constexpr Duration kLongestLag = 10s;
+// A node lags once it has kept a piece waiting this many times as long as any other node did.
+constexpr int kLagFactor = 3;
 
 }  // namespace
 
@@ -31,7 +31,8 @@ void Delivery::grow(unsigned module, Bytes so_far, std::uint32_t crc, bool whole
   const Part part = module_part(module);
   const Instant now = context_.host.now();
   Outgoing& piece = pieces_.try_emplace(part, Outgoing{.stepped = now}).first->second;
-  if (!whole && (so_far.size() < piece.offered + std::max(kSmallestStep, max_piece_ / kSteps) ||
+  const std::size_t smallest_step = context_.config.network.port_queue_bytes / 4;
+  if (!whole && (so_far.size() < piece.offered + std::max(smallest_step, max_piece_ / kSteps) ||
                  now - piece.stepped < kShortestStep)) {
     return;
   }
@@ -52,6 +53,14 @@ void Delivery::withdraw(unsigned module) {
   }
 }
 
+void Delivery::hold_back(bool held) {
+  if (std::exchange(held_back_, held) == held) return;
+  if (held) return stop_sending();
+  sending_since_ = context_.host.now();
+  choose_layout(context_.view.preferred(settings_));
+  for (auto& [part, piece] : pieces_) send_due(part, piece);
+}
+
 void Delivery::close(ModuleSet present) {
   present_ = present;
   sending_since_ = context_.host.now();
@@ -62,27 +71,53 @@ void Delivery::on_ended(unsigned node, Part part, bool accepted) {
   const auto found = pieces_.find(part);
   if (found == pieces_.end()) return;
   found->second.sending.erase(node);
-  if (accepted && found->second.whole) found->second.acknowledged.insert(node);
+  if (!accepted || !found->second.whole) return;
+  found->second.acknowledged.insert(node);
+  acknowledged_at_ = context_.host.now();
+  longest_wait_ = std::max(longest_wait_, acknowledged_at_ - found->second.offered_at);
 }
 
 void Delivery::tend() {
+  if (held_back_) return;
+  StorageView& view = context_.view;
+  StorageSet sending;
+  for (const auto& [part, piece] : pieces_) sending = sending | piece.sending;
+  view.await(sending);
+
   const StorageSet needed = present_ && !layouts_.empty() ? owing(layouts_.back()) : nodes_;
-  if (layouts_.empty() || !(needed - context_.view.linked()).empty()) {
-    choose_layout(context_.view.preferred(settings_));
+  if (layouts_.empty() || !(needed - (view.with_room() - view.silent())).empty()) {
+    const StorageSet before = nodes_;
+    choose_layout(view.preferred(settings_));
+    const StorageSet left = before - nodes_;
+    note_parking(left & view.silent(), "was silent");
+    note_parking(left - view.linked(), "had no link");
+    note_parking(left & (view.linked() - view.with_room()), "was full");
   } else if (present_) {
-    park_laggards();
+    park_laggards(needed);
   }
   for (auto& [part, piece] : pieces_) send_due(part, piece);
 }
 
 void Delivery::cancel_transfers() {
+  stop_sending();
+  pieces_.clear();
+  layouts_.clear();
+}
+
+void Delivery::stop_sending() {
   for (auto& [part, piece] : pieces_) {
     for (const unsigned node : std::exchange(piece.sending, {}).members()) {
       context_.sender.cancel(storage_node(node), key(part));
     }
   }
-  pieces_.clear();
-  layouts_.clear();
+}
+
+double Delivery::unstored() const {
+  const std::size_t all =
+      settings_.shape.modules + (layouts_.empty() ? 0 : layouts_.back().parity.size());
+  const std::size_t done = std::ranges::count_if(
+      pieces_, [](const auto& it) { return !it.second.acknowledged.empty(); });
+  return 1 - static_cast<double>(std::min(done, all)) / static_cast<double>(all);
 }
 
 bool Delivery::stored() const {
@@ -117,33 +152,40 @@ void Delivery::choose_layout(StorageSet nodes) {
   std::erase(layouts_, layout);
   layouts_.push_back(std::move(layout));
   sending_since_ = context_.host.now();
-  lagging_since_.reset();
   make_missing_parity();
 }
 
-// Nodes lag if the rest have finished, and as long again has passed. When all are slow, none lags.
-void Delivery::park_laggards() {
-  const Instant now = context_.host.now();
-  const StorageSet laggards = owing(layouts_.back());
-  const unsigned most = now - sending_since_ > kLongWait ? nodes_.size() / 2 : nodes_.size() / 8;
+// The nodes that have finished show what it would cost to send them more. If they were slow too,
+// storage or this builder's link is overloaded, and parking would only add bytes.
+void Delivery::park_laggards(StorageSet laggards) {
   const bool parity_is_made = parity_rows_ == 0 || pieces_.contains(parity_part(parity_rows_ - 1));
-  if (!parity_is_made || laggards.empty()) return;
-  if (now - sending_since_ > context_.takeover) context_.view.note_late(laggards);
-  if (laggards.size() > std::max(1U, most)) return;
-  if (!lagging_since_) lagging_since_ = now;
-  const Duration allowed = std::clamp(*lagging_since_ - sending_since_, context_.takeover,
-                                      std::max(context_.takeover, kLongestLag));
-  if (now - *lagging_since_ < allowed || context_.view.late(nodes_).size() > std::max(1U, most))
+  if (!parity_is_made || laggards.empty() || 2 * laggards.size() > std::max(2U, nodes_.size())) {
     return;
+  }
+  const RecoveryConfig& recovery = context_.config.recovery;
+  const Instant since = std::max(acknowledged_at_, sending_since_);
+  const Duration cost = std::min(kLagFactor * longest_wait_, recovery.patience / 2);
+  if (context_.host.now() - since < std::max(cost, recovery.takeover)) return;
   StorageSet rest = context_.view.preferred(settings_) - laggards;
   if (rest.size() < fewest_nodes(settings_)) rest = context_.view.linked() - laggards;
   if (rest.size() < fewest_nodes(settings_)) return;
   context_.view.avoid(laggards);
+  note_parking(laggards, "lagged behind the others");
   choose_layout(rest);
 }
 
+void Delivery::note_parking(StorageSet nodes, std::string_view cause) const {
+  if (nodes.empty()) return;
+  context_.view.note_parking();
+  for (const unsigned node : nodes.members()) {
+    context_.log.note_incident(
+        {first_.range.run, first_.train},
+        fmt::format("parked the pieces of {}, which {}", node_name(storage_node(node)), cause));
+  }
+}
+
 void Delivery::send_due(Part part, Outgoing& piece) {
-  if (layouts_.empty() || piece.bytes.empty()) return;
+  if (held_back_ || layouts_.empty() || piece.bytes.empty()) return;
   const Layout& layout = layouts_.back();
   const auto& nodes = part.kind == Part::Kind::parity ? layout.parity : layout.modules;
   if (part.index >= nodes.size()) return;
@@ -156,7 +198,8 @@ void Delivery::send_due(Part part, Outgoing& piece) {
   offer(node, part, piece);
 }
 
-void Delivery::offer(unsigned node, Part part, const Outgoing& piece) {
+void Delivery::offer(unsigned node, Part part, Outgoing& piece) {
+  piece.offered_at = context_.host.now();
   const PieceInfo info{.key = key(part),
                        .digest = {static_cast<std::uint32_t>(piece.bytes.size()), piece.crc},
                        .frames = frames_,

@@ -8,18 +8,20 @@
 
 #include "builder/storage_view.h"
 #include "protocol/piece_sender.h"
+#include "protocol/train_log.h"
 
 namespace trainline {
 
 // Gets one attempt's pieces and parity fsynced on storage, in a layout that survives the loss of
-// any node. A node that is dead or lags behind the others has its pieces parked on the rest.
+// any node. A node that is dead, silent or slow has its pieces parked on the rest.
 class Delivery : public std::enable_shared_from_this<Delivery> {
  public:
   struct Context {
     Host& host;
     PieceSender& sender;
     StorageView& view;
-    Duration takeover;
+    TrainLog& log;
+    const Config& config;
   };
 
   // `first` names the attempt; its part does not matter.
@@ -30,6 +32,8 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
   // Before any piece is offered: they hold fewer frames than the train.
   void set_frames(unsigned frames) { frames_ = frames; }
   void withdraw(unsigned module);
+  // While it is held back it sends nothing, and only keeps the pieces.
+  void hold_back(bool held);
   // No other module will come, and these are whole.
   void close(ModuleSet present);
 
@@ -38,6 +42,8 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
   void tend();
   void cancel_transfers();
 
+  // The share of the train's pieces that no node has acknowledged yet.
+  [[nodiscard]] double unstored() const;
   // Every piece of one whole layout has been acknowledged.
   [[nodiscard]] bool stored() const;
 
@@ -48,6 +54,7 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
     bool whole = false;
     std::size_t offered = 0;
     Instant stepped{};
+    Instant offered_at{};
     StorageSet sending;
     StorageSet acknowledged;
   };
@@ -55,9 +62,11 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
   [[nodiscard]] PieceKey key(Part part) const;
   [[nodiscard]] StorageSet owing(const Layout& layout) const;
   void choose_layout(StorageSet nodes);
-  void park_laggards();
+  void park_laggards(StorageSet laggards);
+  void note_parking(StorageSet nodes, std::string_view cause) const;
+  void stop_sending();
   void send_due(Part part, Outgoing& piece);
-  void offer(unsigned node, Part part, const Outgoing& piece);
+  void offer(unsigned node, Part part, Outgoing& piece);
   void make_missing_parity();
 
   Context context_;
@@ -71,7 +80,9 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
   std::optional<ModuleSet> present_;
   unsigned parity_rows_ = 0;  // Made, or being made.
   Instant sending_since_{};   // When the current layout's last piece was ready.
-  std::optional<Instant> lagging_since_;
+  Duration longest_wait_{};   // From the offer of a whole piece to its acknowledgement.
+  Instant acknowledged_at_{};
+  bool held_back_ = false;
 };
 
 }  // namespace trainline

@@ -1,58 +1,40 @@
 #pragma once
 
-#include <algorithm>
 #include <array>
 
 #include "catalog/layout.h"
 #include "protocol/node.h"
+#include "protocol/schedule_times.h"
 
 namespace trainline {
 
 // Which storage nodes a builder sends its next pieces to.
 class StorageView {
  public:
-  explicit StorageView(Host& host) : host_(host) {}
+  StorageView(Host& host, const Config& config) : host_(host), times_(config) {}
 
-  void on_link(unsigned node, bool up) {
-    up ? linked_.insert(node) : linked_.erase(node);
-    draining_.erase(node);
-    heard_from(node);
-  }
-  void heard_from(unsigned node) { silent_until_[node] = {}; }
+  void on_link(unsigned node, bool up);
+  void heard_from(unsigned node);
   void set_draining(unsigned node, bool draining) {
     draining ? draining_.insert(node) : draining_.erase(node);
   }
 
+  void set_full(unsigned node, bool full) { full ? full_.insert(node) : full_.erase(node); }
+
+  // These nodes have been offered pieces, and have yet to acknowledge them. One that says nothing
+  // is asked for a sign of life, which tells a long queue from a dead node.
+  void await(StorageSet nodes);
+  // The nodes that have not given one, although most others are alive.
+  [[nodiscard]] StorageSet silent() const { return silent_; }
+  // These nodes answer, but are slow.
+  void avoid(StorageSet nodes);
+
   [[nodiscard]] StorageSet linked() const { return linked_; }
-
-  // The linked nodes, without those that are draining or were lately slow if enough are left.
-  [[nodiscard]] StorageSet preferred(const RunSettings& run) const {
-    const StorageSet all = linked_;
-    StorageSet quick = all - draining_;
-    for (const unsigned node : all.members()) {
-      if (host_.now() < std::max(avoid_until_[node], silent_until_[node])) quick.erase(node);
-    }
-    return quick.size() >= fewest_nodes(run) ? quick : all;
-  }
-
-  void note_late(StorageSet nodes) {
-    for (const unsigned node : nodes.members()) late_at_[node] = host_.now();
-  }
-  // The nodes that have lately kept any of this builder's trains waiting.
-  [[nodiscard]] StorageSet late(StorageSet among) const {
-    for (const unsigned node : among.members()) {
-      if (host_.now() - late_at_[node] > kRememberLate) among.erase(node);
-    }
-    return among;
-  }
-
-  void avoid(StorageSet nodes) {
-    for (const unsigned node : nodes.members()) {
-      avoid_until_[node] = host_.now() + kAvoidFor;
-      silent_until_[node] = host_.now() + kAvoidSilentFor;
-    }
-    ++parkings_;
-  }
+  // The linked nodes that have room for new trains.
+  [[nodiscard]] StorageSet with_room() const { return linked_ - full_; }
+  // The linked nodes, without those that are full, silent, draining or lately slow if enough are
+  // left.
+  [[nodiscard]] StorageSet preferred(const RunSettings& run) const;
 
   // Storage has taken a train that had been waiting since `ready`.
   void note_stored(Instant ready) {
@@ -66,20 +48,26 @@ class StorageView {
     return std::max(host_.now() - std::max(ready, stored_at_), latest_stored_ - ready);
   }
 
+  void note_parking() { ++parkings_; }
   [[nodiscard]] std::uint64_t parkings() const { return parkings_; }
 
  private:
-  static constexpr Duration kAvoidFor = 2s;
-  // A paused node nearly always answers its offers when it wakes, so it is seldom tried again.
-  static constexpr Duration kAvoidSilentFor = 20s;
-  static constexpr Duration kRememberLate = 1s;
+  struct Peer {
+    Instant heard{};
+    Instant pinged{};
+    Instant avoid_until{};
+  };
+
+  void ping(StorageSet nodes);
 
   Host& host_;
+  ScheduleTimes times_;
   StorageSet linked_;
   StorageSet draining_;
-  std::array<Instant, StorageSet::kCapacity> avoid_until_{};
-  std::array<Instant, StorageSet::kCapacity> silent_until_{};
-  std::array<Instant, StorageSet::kCapacity> late_at_{};
+  StorageSet full_;
+  StorageSet pinged_;  // And not heard since.
+  StorageSet silent_;
+  std::array<Peer, StorageSet::kCapacity> peers_{};
   Instant stored_at_{};
   Instant latest_stored_{};
   std::uint64_t parkings_ = 0;

@@ -1,221 +1,385 @@
 #include "frontend/dispatcher.h"
 
-#include <ranges>
+#include <fmt/core.h>
 
-#include "frontend/routing.h"
+#include <array>
+#include <ranges>
 
 namespace trainline {
 namespace {
 
-constexpr unsigned kLapseAfterTakeovers = 3;  // A claim's lease, in takeover delays.
-constexpr unsigned kMostClaimants = 3;
-constexpr std::size_t kFewFragments = 4;  // With more, a tick costs less than finding its time.
-constexpr unsigned kDeclinesPerRound = 3;
-constexpr Duration kBetweenRounds = 50ms;
-constexpr Duration kPassOver = 5s;  // For a builder that is silent, unless it speaks.
-constexpr Duration kRememberLate = 1s;
+// Another builder is tried only if it promises to be this many times quicker. Both figures are
+// noisy, and a race costs bandwidth.
+constexpr int kWorthARace = 2;
+// Trains are taking unusually long to be saved when one has waited this many times the usual.
+constexpr double kUnusual = 1.25;
+
+std::string name_of(unsigned builder) { return node_name(builder_node(builder)); }
+
+// Why each of the fragment's builders is not enough.
+std::string shortcomings(const Fragment& fragment, const Rivals& rivals, Instant now) {
+  std::string text = fragment.search.setback;
+  for (const auto& [builder, claimant] : fragment.claimants) {
+    text += fmt::format("{}{} ", text.empty() ? "" : ", and ", name_of(builder));
+    if (claimant.silent) {
+      text += "was silent";
+    } else if (claimant.claim.stage == Claim::Stage::overdue) {
+      text += "was overdue with storing it";
+    } else if (!rivals.is_promising(claimant)) {
+      text += "could not get this module";
+    } else if (claimant.claim.has_all_it_can()) {
+      text += "would soon have had the only copy";
+    } else {
+      text += fmt::format("needed another {:.1f} s", to_seconds(claimant.finish() - now));
+    }
+  }
+  return text;
+}
 
 }  // namespace
 
-Dispatcher::Dispatcher(Host& host, const Config& config, FragmentBuffer& buffer)
+Dispatcher::Dispatcher(Host& host, const Config& config, FragmentBuffer& buffer, TrainLog& log)
     : host_(host),
+      times_(config),
+      patience_(config.recovery.patience),
       buffer_(buffer),
-      takeover_(config.recovery.takeover),
-      pull_time_(std::max(config.detector.buffer / 2, takeover_)) {
-  set_builders(config.hall.builders);
-}
+      log_(log),
+      board_(host, config),
+      builders_(config.hall.builders),
+      period_(config.detector.beat.period) {}
 
-void Dispatcher::set_builders(unsigned count) {
-  count_ = count;
-  if (count > builders_.size()) builders_.resize(count);
-}
-
-void Dispatcher::on_tick(bool readouts_lag) {
+void Dispatcher::on_tick(bool readouts_lag, bool catalog_works) {
   const Instant now = host_.now();
-  for (BuilderState& builder : builders_) builder.trains = 0;
-  for (auto& [train, fragment] : buffer_.all()) {
-    lapse_claims(fragment, now);
-    survey(fragment, now);
+  if (now - swept_ >= times_.takeover) sweep();
+  for (const auto& [train, fragment] : buffer_.present()) {
+    review_claims(train, *fragment);
+    // Building a stored train again helps only if other trains can get their verdicts.
+    if (fragment->stored && !catalog_works) fragment->search.resume_at = now + times_.lease;
   }
-  policy_ = readouts_lag ? kPressed : kAtEase;
-  if (!readouts_lag && buffer_.pressed()) {
-    policy_ = buffer_.is_alone_in_falling_behind() ? kPressedAlone : kPressed;
-  }
-  for (auto& [train, fragment] : buffer_.all()) tend(train, fragment);
+  if (buffer_.present().empty()) no_intake_since_.reset();
+  pressed_ = readouts_lag || buffer_.pressed();
+  tend_all();
 }
 
-// Nothing is late until a takeover delay after an offer or a claim. A rest is kept well under that,
+// Nothing can be late until a takeover delay after a readout. A rest is kept well under that,
 // because a pause that begins in one counts as part of it.
 Duration Dispatcher::rest() const {
-  if (buffer_.all().empty()) return 1s;
-  if (buffer_.all().size() > kFewFragments || policy_.pressed) return {};
+  if (buffer_.present().empty()) return buffer_.all().empty() ? 1s : times_.takeover;
+  const Duration oldest = host_.now() - buffer_.present().begin()->second->since;
+  return queueing_ ? 0ns : std::min(times_.takeover - oldest, times_.takeover / 3);
+}
+
+void Dispatcher::on_readout(TrainKey train, Fragment& fragment) {
+  for (const unsigned builder : fragment.claimants | std::views::keys) {
+    answer(builder, train, fragment);
+  }
+  if (!queueing_) tend(train, fragment);
+}
+
+void Dispatcher::on_quote(unsigned builder, const Quote& quote) { board_.note(builder, quote); }
+
+void Dispatcher::on_claim(unsigned builder, const Claim& claim, Fragment& fragment) {
   const Instant now = host_.now();
-  Instant oldest = now;
-  for (const Fragment& fragment : buffer_.all() | std::views::values) {
-    if (const auto builder = fragment.search.offered_to) {
-      if (!host_.linked(builder_node(*builder))) return {};
-      oldest = std::min(oldest, fragment.search.offered_at);
-    } else if (fragment.claimants.empty()) {
-      return {};
+  const bool crossed_offer = fragment.search.offered_to == builder;
+  if (crossed_offer) fragment.search.offered_to.reset();
+
+  if (claim.stage == Claim::Stage::stored) {
+    fragment.claimants.erase(builder);
+    if (claim.need != Claim::Need::held) return;
+    fragment.stored = true;
+    fragment.search.setback = name_of(builder) + " had stored it, but no verdict came";
+    fragment.search.resume_at = now + times_.lease;
+    for (Claimant& other : fragment.claimants | std::views::values) {
+      other.superseded = other.claim.modules() <= claim.whole;
     }
-    for (const auto& [builder, claimant] : fragment.claimants) {
-      if (!host_.linked(builder_node(builder)) || claimant.claim.stuck) return {};
-      oldest = std::min({oldest, claimant.since, claimant.heard});
+    review_claims(claim.train, fragment);
+    return;
+  }
+
+  const auto [entry, is_new] = fragment.claimants.try_emplace(builder);
+  Claimant& claimant = entry->second;
+  if (is_new && !claim.copy && claim.whole == 0) {
+    claimant.pulling_since = fragment.state == Fragment::State::present ? fragment.since : now;
+    if (!no_intake_since_) no_intake_since_ = now;
+  }
+  if (claim.finish == 0ns && claim.whole > claim.coming && claim.need == Claim::Need::held)
+    note_intake(claimant);
+  claimant.claim = claim;
+  claimant.renewed = now;
+  if (claim.need != Claim::Need::unheard) {
+    claimant.unheard_since.reset();
+  } else if (!claimant.unheard_since) {
+    claimant.unheard_since = now;
+  }
+  if (is_new) claimant.assigned = claim.assignment;
+  review_claims(claim.train, fragment, builder);
+  if (fragment.claimants.size() > 1 && rivals(claim.train, fragment).is_outbid(builder)) {
+    host_.send(builder_node(builder), Outbid{claim.train});
+  }
+  // A first claim needs no answer if an offer is on its way, or will be after the readout.
+  const bool will_hear = is_new && (fragment.state == Fragment::State::expected ||
+                                    (fragment.state == Fragment::State::present && crossed_offer));
+  if (claim.need <= Claim::Need::unheard && !will_hear) answer(builder, claim.train, fragment);
+}
+
+void Dispatcher::on_pull(unsigned builder, Fragment& fragment, std::size_t bytes) {
+  const auto entry = fragment.claimants.find(builder);
+  if (entry == fragment.claimants.end()) return;
+  entry->second.pulled = true;
+  if (entry->second.claim.copy) return;
+  const Instant now = host_.now();
+  const double share = static_cast<double>(bytes) / fragment.size();
+  sending_until_ =
+      std::min(std::max(sending_until_, now) + from_seconds(to_seconds(period_) * share / 1.5),
+               now + period_ + times_.takeover);
+}
+
+bool Dispatcher::crowded() const { return sending_until_ > host_.now() + period_; }
+
+void Dispatcher::on_decline(unsigned builder, const Decline& decline) {
+  board_.note_decline(builder, decline.quote);
+  Fragment* fragment = buffer_.find(decline.train);
+  if (fragment == nullptr || fragment->search.offered_to != builder) return;
+  fragment->search.offered_to.reset();
+  tend(decline.train, *fragment);
+}
+
+void Dispatcher::on_abandon(unsigned builder, const Abandon& abandon) {
+  Fragment* fragment = buffer_.find(abandon.train);
+  if (fragment == nullptr) return;
+  fragment->claimants.erase(builder);
+  review_claims(abandon.train, *fragment);
+  if (!fragment->claimants.empty()) return;
+  if (abandon.reason == Reason::none) {
+    // The other builder's claim may still be on its way.
+    fragment->search.resume_at = std::max(fragment->search.resume_at, host_.now() + times_.renewal);
+  } else {
+    buffer_.drop(abandon.train, abandon.reason);
+  }
+}
+
+void Dispatcher::on_link(unsigned builder, bool up) {
+  if (up) return board_.note_link(builder);
+  for (auto& [train, fragment] : buffer_.all()) {
+    const bool was_offered = fragment.search.offered_to == builder;
+    if (was_offered) fragment.search.offered_to.reset();
+    if (fragment.claimants.erase(builder) == 0 && !was_offered) continue;
+    fragment.search.setback = fmt::format("the link to {} broke", name_of(builder));
+    review_claims(train, fragment);
+  }
+}
+
+void Dispatcher::on_saved(TrainKey train) {
+  saved_at_ = host_.now();
+  Fragment* fragment = buffer_.find(train);
+  if (fragment == nullptr) return;
+  if (fragment->claimants.size() == 1) note_intake(fragment->claimants.begin()->second);
+  if (fragment->state == Fragment::State::present) {
+    saving_time_.note(saved_at_ - fragment->since);
+  } else if (fragment->why_gone == Reason::builder_died) {
+    saving_time_.note(buffer_.lifetime());  // It had left the buffer.
+  }
+}
+
+void Dispatcher::answer(unsigned builder, TrainKey train, const Fragment& fragment) {
+  const NodeId to = builder_node(builder);
+  if (fragment.state == Fragment::State::gone) {
+    if (fragment.holders() > 0) host_.send(to, Outbid{train});
+    host_.send(to, Lack{train, fragment.why_gone});
+    return;
+  }
+  // A copy does not compete with the leader for a link that may be the reason for the wait.
+  const auto asker = fragment.claimants.find(builder);
+  const bool must_yield = asker != fragment.claimants.end() &&
+                          asker->second.assigned == Assignment::standby &&
+                          (pressed_ || fragment.holders() == 0);
+  if (fragment.state == Fragment::State::expected || must_yield) {
+    host_.send(to, Later{train});
+  } else {
+    send_offer(builder, train, fragment, Offer::Kind::answer);
+  }
+}
+
+Rivals Dispatcher::rivals(TrainKey train, const Fragment& fragment) const {
+  return {fragment, Route(train.train, builders_), times_, host_.now()};
+}
+
+// Notes which claimants are silent, removes claims that have lapsed, and tells each attempt its
+// part if that has changed. `renewed` names a builder whose claim has just arrived.
+void Dispatcher::review_claims(TrainKey train, Fragment& fragment,
+                               std::optional<unsigned> renewed) {
+  const Instant now = host_.now();
+  std::erase_if(fragment.claimants, [&](const auto& entry) {
+    return now - entry.second.renewed > entry.second.claim.lease;
+  });
+  for (auto& [builder, claimant] : fragment.claimants) {
+    const Duration silence = board_.silence(builder);
+    if (silence > times_.takeover && !claimant.silent) board_.note_silence(builder);
+    claimant.silent = silence > times_.takeover;
+    claimant.lapsed = silence > times_.lease;
+  }
+  const Rivals all = rivals(train, fragment);
+  for (auto& [builder, claimant] : fragment.claimants) {
+    const Assignment due = all.assignment_of(builder);
+    if (due == claimant.assigned && (builder != renewed || due == claimant.claim.assignment)) {
+      continue;
+    }
+    claimant.assigned = due;
+    host_.send(builder_node(builder), Assign{train, due});
+  }
+}
+
+void Dispatcher::note_intake(Claimant& claimant) {
+  if (!claimant.pulling_since) return;
+  intake_time_.note(host_.now() - *std::exchange(claimant.pulling_since, std::nullopt));
+  no_intake_since_.reset();
+}
+
+// A builder cannot tell its own slowness from that of the front-ends' links. So no builder is
+// expected to beat what builders have in fact been achieving.
+Duration Dispatcher::usual_intake() const {
+  const Duration at_least = no_intake_since_ ? host_.now() - *no_intake_since_ : 0ns;
+  return std::max(intake_time_.get().value_or(0ns), at_least);
+}
+
+// Tends the fragments that are not in the buffer. There can be many, so it is done seldom.
+void Dispatcher::sweep() {
+  const Instant now = swept_ = host_.now();
+  for (auto it = buffer_.all().begin(); it != buffer_.all().end();) {
+    auto& [train, fragment] = *it++;
+    if (!fragment.claimants.empty()) review_claims(train, fragment);
+    if (!fragment.claimants.empty() || now - fragment.since < patience_) continue;
+    if (fragment.state == Fragment::State::present) {
+      log_.note_incident(train, "given up, because no builder took it within patience_s");
+      buffer_.drop(train, Reason::no_builder);
+    } else {
+      buffer_.forget(train);
     }
   }
-  return std::min(oldest + takeover_ - now, takeover_ / 3);
+}
+
+// Second attempts go behind first ones, and each kind goes oldest first.
+void Dispatcher::tend_all() {
+  const auto& present = buffer_.present();
+  // When trains usually outlive the buffer, or none is being saved, each needs a copy in good time.
+  const Instant now = host_.now();
+  const Duration too_long = from_seconds(to_seconds(buffer_.lifetime()) / kUnusual);
+  const Duration usual = saving_time_.get().value_or(buffer_.lifetime() / 2);
+  late_after_ = std::min(from_seconds(to_seconds(usual) * kUnusual), too_long);
+  const auto oldest = std::ranges::find_if(present, [](auto& it) { return !it.second->stored; });
+  const bool is_stalled = oldest != present.end() && now - oldest->second->since > late_after_ &&
+                          now - saved_at_ > times_.takeover;
+  if (is_stalled || usual > too_long) late_after_ = {};
+
+  std::array<std::vector<std::pair<TrainKey, Fragment*>>, raw(Want::nothing)> wanting;
+  for (const auto& [train, fragment] : present) {
+    const Want want = want_of(train, *fragment);
+    if (want != Want::nothing) wanting.at(raw(want)).emplace_back(train, fragment);
+  }
+  queueing_ = false;
+  for (const auto& [train, fragment] : wanting[raw(Want::builder)]) {
+    // One that has claimants may only have run out of other builders.
+    queueing_ = !offer(train, *fragment, Want::builder) && fragment->claimants.empty();
+    if (queueing_) return;
+  }
+  for (const auto& [train, fragment] : wanting[raw(Want::faster_builder)]) {
+    offer(train, *fragment, Want::faster_builder);
+  }
+  for (const auto& [train, fragment] : wanting[raw(Want::copy)]) {
+    offer(train, *fragment, Want::copy);
+  }
 }
 
 void Dispatcher::tend(TrainKey train, Fragment& fragment) {
   if (fragment.state != Fragment::State::present) return;
+  if (want_of(train, fragment) == Want::builder && !offer(train, fragment, Want::builder)) {
+    queueing_ = queueing_ || fragment.claimants.empty();
+  }
+}
+
+Dispatcher::Want Dispatcher::want_of(TrainKey train, Fragment& fragment) {
   const Instant now = host_.now();
   Search& search = fragment.search;
-  if (std::ranges::any_of(fragment.claimants, [&](const auto& entry) {
-        return !is_late(fragment, entry.second, now);
-      })) {
-    return;
-  }
   if (search.offered_to) {
-    if (host_.linked(builder_node(*search.offered_to))) {
-      if (now - search.offered_at < takeover_ * policy_.offer_patience) return;
-      builders_[*search.offered_to].passed_over_until = now + kPassOver;
-    }
-    search.offered_to.reset();
+    if (now - search.offered_at <= times_.takeover) return Want::nothing;
+    search.setback = name_of(*search.offered_to) + " did not answer";
+    board_.note_silence(*std::exchange(search.offered_to, std::nullopt));
   }
-  if (!fragment.claimants.empty() && !may_take_over(fragment, now)) return;
-  if (policy_.others_first && now - fragment.since < takeover_) return;
-  if (now >= search.resume_at) offer_to_next(train, fragment, now);
-}
+  if (now < search.resume_at) return Want::nothing;
 
-void Dispatcher::declined(unsigned builder, TrainKey train, Fragment& fragment) {
-  Search& search = fragment.search;
-  if (search.offered_to != builder) return;
-  search.offered_to.reset();
-  if (++search.declines % kDeclinesPerRound == 0) {
-    if (search.insist) {
-      search.resume_at = host_.now() + kBetweenRounds;
-    } else {
-      search.insist = true;
-      search.rank = 0;
-    }
-  }
-  tend(train, fragment);
-}
-
-void Dispatcher::pulled_to_end(const Fragment& fragment) {
-  if (host_.now() - fragment.since < pull_time_) {
-    newest_on_time_ = std::max(newest_on_time_, fragment.since);
-  }
-}
-
-// A front-end that returns late may start a second attempt, which then lacks a healthy module
-// instead of that one. So between equals that each have a fragment which the other cannot get, the
-// earlier candidate wins.
-bool Dispatcher::is_outbid(unsigned builder, TrainKey train, const Fragment& fragment) const {
-  const Claim& claim = fragment.claimants.at(builder).claim;
-  const auto comes_before = [&](unsigned rival) {
-    for (unsigned rank = 0; rank < count_; ++rank) {
-      const unsigned next = candidate(train.train, count_, rank);
-      if (next == builder || next == rival) return next == rival;
-    }
-    return false;
-  };
-  return std::ranges::any_of(fragment.claimants, [&](const auto& entry) {
-    const auto& [rival, other] = entry;
-    if (other.claim.modules != claim.modules) return other.claim.modules > claim.modules;
-    return fragment.state == Fragment::State::gone && other.claim.held && !claim.held &&
-           !is_late(fragment, other, host_.now()) && comes_before(rival);
-  });
-}
-
-std::optional<unsigned> Dispatcher::surplus_claimant(TrainKey train,
-                                                     const Fragment& fragment) const {
-  if (policy_.second_attempts || fragment.claimants.size() < 2) return std::nullopt;
-  const Claimant* first = nullptr;
-  for (unsigned rank = 0; rank < count_; ++rank) {
-    const auto found = fragment.claimants.find(candidate(train.train, count_, rank));
-    if (found == fragment.claimants.end()) continue;
-    const Claimant& claimant = found->second;
-    if (first != nullptr && first->claim.modules >= claimant.claim.modules) return found->first;
-    if (host_.now() - claimant.heard < takeover_ && !claimant.claim.stuck) first = &claimant;
-  }
-  return std::nullopt;
-}
-
-void Dispatcher::lapse_claims(Fragment& fragment, Instant now) {
-  std::erase_if(fragment.claimants, [&](const auto& entry) {
-    return !host_.linked(builder_node(entry.first)) ||
-           now - entry.second.heard > takeover_ * kLapseAfterTakeovers;
-  });
-}
-
-void Dispatcher::survey(const Fragment& fragment, Instant now) {
-  if (fragment.search.offered_to) ++builders_[*fragment.search.offered_to].trains;
-  for (const auto& [builder, claimant] : fragment.claimants) {
-    ++builders_[builder].trains;
-    const bool matters = fragment.state == Fragment::State::present ||
-                         (fragment.state == Fragment::State::gone && claimant.claim.held);
-    if (matters && is_late(fragment, claimant, now)) builders_[builder].late_at = now;
-  }
-}
-
-// Second attempts must not feed on themselves. So there must be builders to spare, and one with
-// several trains does not count.
-bool Dispatcher::has_slow_builders(const Fragment& fragment, Instant now) const {
-  return count_ > buffer_.slots() && fragment.since < newest_on_time_ &&
-         std::ranges::all_of(fragment.claimants, [&](const auto& entry) {
-           const auto& [builder, claimant] = entry;
-           return !claimant.claim.held && now - claimant.heard <= takeover_ &&
-                  builders_[builder].trains <= 1;
-         });
-}
-
-// When many builders are late the hall may be overloaded, and second attempts would add to it.
-bool Dispatcher::may_take_over(const Fragment& fragment, Instant now) const {
-  return policy_.second_attempts && fragment.claimants.size() < kMostClaimants &&
-         (few_are_late(now) || has_slow_builders(fragment, now));
-}
-
-bool Dispatcher::is_late(const Fragment& fragment, const Claimant& claimant, Instant now) const {
-  if (now - claimant.heard > takeover_ || claimant.claim.stuck) return true;
-  const double due = to_seconds(now - claimant.since - takeover_) / to_seconds(pull_time_);
-  const double share = static_cast<double>(claimant.pulled) / std::max(fragment.size(), 1U);
-  return !claimant.claim.held && share < due;
-}
-
-bool Dispatcher::few_are_late(Instant now) const {
-  const std::size_t late = std::ranges::count_if(builders_, [&](const BuilderState& builder) {
-    return now - builder.late_at < kRememberLate;
-  });
-  return late <= 1 + count_ / 16;
-}
-
-// All front-ends see the same claims, so they nearly always choose alike.
-unsigned Dispatcher::least_loaded_rank(TrainId train) const {
-  return std::ranges::min(std::views::iota(0U, count_), {}, [&](unsigned rank) {
-    const unsigned builder = candidate(train, count_, rank);
-    return std::pair(!host_.linked(builder_node(builder)), builders_[builder].trains);
-  });
-}
-
-void Dispatcher::offer_to_next(TrainKey train, Fragment& fragment, Instant now) {
-  Search& search = fragment.search;
-  if (!policy_.owner_first && search.rank == 0) search.rank = least_loaded_rank(train.train);
-  // Silent builders get an offer only if there is nobody else.
-  for (unsigned step = 0; step < 2 * count_; ++step) {
-    const unsigned builder = candidate(train.train, count_, search.rank++ % count_);
-    if (!host_.linked(builder_node(builder)) || fragment.claimants.contains(builder) ||
-        (step < count_ && now < builders_[builder].passed_over_until)) {
+  const Rivals all = rivals(train, fragment);
+  std::optional<Instant> finish;
+  unsigned live = 0;
+  bool overdue = false;
+  for (const Claimant& claimant : fragment.claimants | std::views::values) {
+    if (all.is_promising(claimant)) {
+      finish = std::min(finish.value_or(Instant::max()), claimant.finish());
+    } else if (claimant.silent || !claimant.holds()) {
       continue;
     }
-    if (!fragment.claimants.empty()) ++takeovers_;
-    search.offered_to = builder;
-    search.offered_at = now;
-    ++builders_[builder].trains;
-    host_.send(builder_node(builder), Offer{train, search.insist || !policy_.may_be_declined,
-                                            policy_.pressed, false, fragment.size()});
-    return;
+    overdue = overdue || claimant.claim.stage == Claim::Stage::overdue;
+    ++live;
   }
+  if (!finish) {
+    // If nothing at all is being saved, the fault is not the builder's.
+    if (!overdue || now - saved_at_ < times_.takeover) return Want::builder;
+    return live < 2 ? Want::copy : Want::nothing;
+  }
+  // Half of the buffer's time is kept for a second attempt, should this one fail at its end.
+  if (*finish > std::max(fragment.since + buffer_.lifetime() / 2, now + times_.takeover)) {
+    const bool has_slack = now - buffer_.last_overflow() > buffer_.lifetime();
+    return has_slack ? Want::faster_builder : Want::nothing;
+  }
+  const bool waits = fragment.claimants.at(*all.leader()).claim.has_all_it_can();
+  const bool needs_copy =
+      now - fragment.since > late_after_ && waits && live < 2 && fragment.holders() == 1;
+  return needs_copy && !pressed_ && !fragment.stored ? Want::copy : Want::nothing;
+}
+
+bool Dispatcher::offer(TrainKey train, Fragment& fragment, Want want) {
+  const Instant now = host_.now();
+  const Duration lifetime = buffer_.lifetime();
+  const Offer::Kind kind = want == Want::copy ? Offer::Kind::copy : Offer::Kind::build;
+  const std::optional<QuoteBoard::Choice> choice =
+      board_.choose(train.train, fragment, kind, lifetime);
+  if (!choice) return false;
+
+  const Rivals all = rivals(train, fragment);
+  if (want == Want::faster_builder) {
+    const Instant worth_it =
+        now + std::max(choice->finish, usual_intake()) * kWorthARace + times_.takeover;
+    if (std::ranges::any_of(fragment.claimants | std::views::values, [&](const Claimant& it) {
+          return all.is_promising(it) && it.finish() < worth_it;
+        })) {
+      return true;
+    }
+  } else if (want == Want::copy && all.leader()) {
+    // The train may yet be saved, so the copy is made as late as is safe. If the buffer cannot keep
+    // a fragment for two builders in turn, copies would only crowd out new trains.
+    const Duration left = fragment.since + lifetime - now;
+    if (left > 2 * (choice->finish + times_.takeover) ||
+        2 * std::max(choice->finish, usual_intake()) > lifetime)
+      return true;
+  }
+
+  if (const std::string cause = shortcomings(fragment, all, now); !cause.empty()) {
+    ++(want == Want::copy ? copies_ : takeovers_);
+    log_.note_incident(
+        train, fmt::format("offered {}to {}, because {}", want == Want::copy ? "a copy " : "",
+                           name_of(choice->builder), cause));
+  }
+  fragment.search.setback.clear();
+  fragment.search.offered_to = choice->builder;
+  fragment.search.offered_at = now;
+  board_.note_offer(choice->builder);
+  send_offer(choice->builder, train, fragment, kind);
+  return true;
+}
+
+void Dispatcher::send_offer(unsigned builder, TrainKey train, const Fragment& fragment,
+                            Offer::Kind kind) {
+  host_.send(builder_node(builder),
+             Offer{train, kind, fragment.size(), buffer_.lifetime(), pressed_});
 }
 
 }  // namespace trainline

@@ -1,66 +1,83 @@
 #pragma once
 
-#include <vector>
-
 #include "config/config.h"
-#include "frontend/dispatch_policy.h"
 #include "frontend/fragment_buffer.h"
+#include "frontend/quote_board.h"
+#include "frontend/rivals.h"
+#include "frontend/usual_time.h"
 
 namespace trainline {
 
-// Finds a builder for each fragment, and another when that one declines or falls behind.
-// A wrong guess here costs bandwidth, and never a train: the verdict picks one attempt.
+// Sees to it that some builder has promised to save each fragment in time, and that a fragment is
+// in two builders before it leaves the buffer unsaved.
 class Dispatcher {
  public:
-  Dispatcher(Host& host, const Config& config, FragmentBuffer& buffer);
+  Dispatcher(Host& host, const Config& config, FragmentBuffer& buffer, TrainLog& log);
 
-  // Lapses claims, and offers each fragment that has no builder making progress.
-  void on_tick(bool readouts_lag);
+  // `catalog_works`: this front-end is in contact with a control node that can write verdicts.
+  void on_tick(bool readouts_lag, bool catalog_works);
   // How long no fragment needs tending, unless something is heard.
   [[nodiscard]] Duration rest() const;
-  // Does the same for one fragment.
-  void tend(TrainKey train, Fragment& fragment);
-  void declined(unsigned builder, TrainKey train, Fragment& fragment);
-  void pulled_to_end(const Fragment& fragment);
-  // Front-ends may disagree on this for a while, which costs only second attempts.
-  void set_builders(unsigned count);
-  void heard_from(unsigned builder) { builders_[builder].passed_over_until = {}; }
 
-  // Whether another claimant's verdict should go before a partial one from this claimant.
-  [[nodiscard]] bool is_outbid(unsigned builder, TrainKey train, const Fragment& fragment) const;
-  // Of two builders that are both making progress, the later candidate, if the policy allows one.
-  [[nodiscard]] std::optional<unsigned> surplus_claimant(TrainKey train,
-                                                         const Fragment& fragment) const;
+  // The fragment has been read out, or has failed to be.
+  void on_readout(TrainKey train, Fragment& fragment);
+  void on_quote(unsigned builder, const Quote& quote);
+  void on_claim(unsigned builder, const Claim& claim, Fragment& fragment);
+  void on_pull(unsigned builder, Fragment& fragment, std::size_t bytes);
+  void on_decline(unsigned builder, const Decline& decline);
+  void on_abandon(unsigned builder, const Abandon& abandon);
+  void on_link(unsigned builder, bool up);
+  // Call before the buffer forgets the train.
+  void on_saved(TrainKey train);
+  void set_builders(unsigned count) { board_.set_builders(builders_ = count); }
 
-  [[nodiscard]] bool pressed() const { return policy_.pressed; }
+  // Tells a builder that lacks the fragment what to expect.
+  void answer(unsigned builder, TrainKey train, const Fragment& fragment);
+
+  // Most of the buffer is waiting to be pulled, or the readouts lag. When most front-ends say so,
+  // builders shed a train that one of them has dropped.
+  [[nodiscard]] bool pressed() const { return pressed_; }
+  // It is sending much faster than the beam comes in, so its link may be what builders wait for.
+  [[nodiscard]] bool crowded() const;
   [[nodiscard]] std::uint64_t takeovers() const { return takeovers_; }
+  [[nodiscard]] std::uint64_t copies() const { return copies_; }
 
  private:
-  struct BuilderState {
-    Instant passed_over_until{};
-    Instant late_at{};
-    unsigned trains = 0;  // Its claims and offers at the last tick, and the offers since.
-  };
+  // What a fragment needs from another builder, most urgent first.
+  enum class Want : std::uint8_t { builder, faster_builder, copy, nothing };
 
-  void lapse_claims(Fragment& fragment, Instant now);
-  void survey(const Fragment& fragment, Instant now);
-  // Its builders have nothing else to do, and yet a later fragment was pulled first and on time.
-  [[nodiscard]] bool has_slow_builders(const Fragment& fragment, Instant now) const;
-  [[nodiscard]] bool may_take_over(const Fragment& fragment, Instant now) const;
-  [[nodiscard]] bool is_late(const Fragment& fragment, const Claimant& claimant, Instant now) const;
-  [[nodiscard]] bool few_are_late(Instant now) const;
-  [[nodiscard]] unsigned least_loaded_rank(TrainId train) const;
-  void offer_to_next(TrainKey train, Fragment& fragment, Instant now);
+  [[nodiscard]] Rivals rivals(TrainKey train, const Fragment& fragment) const;
+  void review_claims(TrainKey train, Fragment& fragment, std::optional<unsigned> renewed = {});
+  void note_intake(Claimant& claimant);
+  [[nodiscard]] Duration usual_intake() const;
+  void sweep();
+  void tend_all();
+  void tend(TrainKey train, Fragment& fragment);
+  [[nodiscard]] Want want_of(TrainKey train, Fragment& fragment);
+  // False if no builder could be found.
+  bool offer(TrainKey train, Fragment& fragment, Want want);
+  void send_offer(unsigned builder, TrainKey train, const Fragment& fragment, Offer::Kind kind);
 
   Host& host_;
+  ScheduleTimes times_;
+  Duration patience_;
   FragmentBuffer& buffer_;
-  Duration takeover_;
-  Duration pull_time_;  // The longest that a healthy builder needs for a fragment.
-  unsigned count_ = 0;
-  std::vector<BuilderState> builders_;  // Never shrinks, as fragments may name one that has left.
-  DispatchPolicy policy_ = kAtEase;
-  Instant newest_on_time_{};  // The readout of the newest fragment pulled within `pull_time_`.
+  TrainLog& log_;
+  QuoteBoard board_;
+  unsigned builders_;
+
+  bool pressed_ = false;
+  bool queueing_ = false;  // Fragments are waiting for a builder, and new ones go behind them.
+  Duration late_after_{};  // An unsaved fragment of this age is likely to outlive the buffer.
+  UsualTime saving_time_;  // From readout to verdict.
+  Instant saved_at_{};     // The last train, of any builder.
+  Instant swept_{};
+  Duration period_;
+  Instant sending_until_{};  // When a link that just kept up with the beam would have sent all.
+  UsualTime intake_time_;    // From a builder's claim until it has taken the train in.
+  std::optional<Instant> no_intake_since_;  // The first claim since a train last went in.
   std::uint64_t takeovers_ = 0;
+  std::uint64_t copies_ = 0;
 };
 
 }  // namespace trainline

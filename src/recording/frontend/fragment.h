@@ -4,28 +4,39 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <string>
 
 #include "processing/packed_stream.h"
 #include "protocol/messages.h"
 
 namespace trainline {
 
-// A builder that is assembling a fragment's train.
+// A builder that is making an attempt at a fragment's train.
 struct Claimant {
   Claim claim;
-  Instant since;  // When it could begin to pull.
-  Instant heard;
-  std::uint32_t pulled = 0;
+  std::optional<Instant> pulling_since;  // Until it has all that it can get. Not for a copy.
+  Instant renewed;
+  std::optional<Instant> unheard_since;    // Since when it has said that it cannot hear us.
+  Assignment assigned = Assignment::lead;  // What it was last told.
+  bool silent = false;                     // Its builder is, so its promise is void.
+  bool lapsed = false;      // It has been silent for so long that it is taken for dead.
+  bool superseded = false;  // Another attempt with as many modules has been stored since it began.
+  bool pulled = false;      // It has been sent some of the fragment.
+
+  // One that has been told to give up may have done so already.
+  [[nodiscard]] bool holds() const {
+    return claim.need == Claim::Need::held && assigned != Assignment::surplus &&
+           claim.assignment != Assignment::surplus;
+  }
+  [[nodiscard]] Instant finish() const { return renewed + claim.finish; }
 };
 
 // How far the search for a builder has got.
 struct Search {
-  unsigned rank = 0;  // Of the next candidate.
   std::optional<unsigned> offered_to;
   Instant offered_at{};
   Instant resume_at{};
-  unsigned declines = 0;
-  bool insist = false;
+  std::string setback;  // Why the last builder dropped out, until the next offer.
 };
 
 // What a front-end knows of one train, from the first word of it until its verdict.
@@ -35,15 +46,27 @@ struct Fragment {
   Instant since;        // When it entered this state.
   PackedStream stream;  // While it is present.
   Reason why_gone = Reason::none;
+  bool stored = false;                     // A builder has said that storage has this fragment.
   std::map<unsigned, Claimant> claimants;  // By builder. Lapsed ones are removed.
   Search search;
 
   [[nodiscard]] std::uint32_t size() const { return stream.size(); }
-  [[nodiscard]] bool held_by_builder() const {
-    return std::ranges::any_of(claimants, [](const auto& it) { return it.second.claim.held; });
+  // How many builders that are not silent have all of it.
+  [[nodiscard]] std::size_t holders() const {
+    return std::ranges::count_if(
+        claimants, [](const auto& it) { return it.second.holds() && !it.second.silent; });
+  }
+  [[nodiscard]] bool is_claimed() const {
+    return std::ranges::any_of(claimants, [](const auto& it) { return !it.second.lapsed; });
+  }
+  // Its train has yet to enter a builder.
+  [[nodiscard]] bool is_waiting() const {
+    return !stored && std::ranges::none_of(claimants, [](const auto& it) {
+      return it.second.holds() && it.second.claim.has_all_it_can();
+    });
   }
   [[nodiscard]] bool being_pulled() const {
-    return std::ranges::any_of(claimants, [](const auto& it) { return it.second.pulled > 0; });
+    return std::ranges::any_of(claimants, [](const auto& it) { return it.second.pulled; });
   }
 };
 

@@ -2,17 +2,32 @@
 
 namespace trainline {
 
-FragmentBuffer::FragmentBuffer(Host& host, const Config& config)
+FragmentBuffer::FragmentBuffer(Host& host, const Config& config, TrainLog& log)
     : host_(host),
+      log_(log),
       slots_(config.detector.slots()),
       slot_bytes_(config.detector.shape.fragment_bytes()),
-      period_(config.detector.beat.period) {}
+      period_(config.detector.beat.period),
+      footprint_(static_cast<double>(slot_bytes_)) {}
 
 void FragmentBuffer::admit(TrainKey train, PackedStream stream, bool catching_up) {
   Fragment& fragment = expect(train);
   vacate(train, fragment);
+  footprint_ += (static_cast<double>(stream.footprint()) - footprint_) / 4;
   while (slots_for(load_ + stream) > slots_) {
+    // The reason counts only if that builder never gets the train saved.
+    if (const std::optional<TrainKey> held = choose_held_victim()) {
+      const Fragment& evicted = *present_.at(*held);
+      if (!evicted.stored && evicted.holders() < 2) {
+        log_.note_incident(*held, "left the full buffer unsaved, with a copy in only one builder");
+      }
+      drop(*held, Reason::builder_died);
+      continue;
+    }
     const std::optional<TrainKey> victim = choose_victim(catching_up);
+    log_.note_incident(victim.value_or(train),
+                       victim ? "shed from the full buffer before any builder had taken it in"
+                              : "shed at its readout: the buffer was full of trains under way");
     drop(victim.value_or(train), Reason::overload);
     if (!victim) return;
   }
@@ -23,16 +38,27 @@ void FragmentBuffer::admit(TrainKey train, PackedStream stream, bool catching_up
   present_[train] = &fragment;
 }
 
-std::optional<TrainKey> FragmentBuffer::choose_victim(bool catching_up) {
-  auto victim = std::ranges::find_if(
-      present_, [](const auto& entry) { return entry.second->held_by_builder(); });
-  if (victim == present_.end()) {
-    ++overflows_;
-    last_overflow_ = host_.now();
-    victim = std::ranges::find_if(present_, [](const auto& entry) {
-      return entry.second->claimants.empty() && !entry.second->search.offered_to;
-    });
+// Best is one that is in two other places. Failing that, one that no second builder is pulling.
+std::optional<TrainKey> FragmentBuffer::choose_held_victim() const {
+  std::optional<TrainKey> sole;
+  bool is_being_copied = true;
+  for (const auto& [train, fragment] : present_) {
+    const std::size_t holders = fragment->holders();
+    if (fragment->stored || holders > 1) return train;
+    if (holders == 1 && (!sole || (is_being_copied && fragment->claimants.size() == 1))) {
+      sole = train;
+      is_being_copied = fragment->claimants.size() > 1;
+    }
   }
+  return sole;
+}
+
+std::optional<TrainKey> FragmentBuffer::choose_victim(bool catching_up) {
+  ++overflows_;
+  last_overflow_ = host_.now();
+  auto victim = std::ranges::find_if(present_, [](const auto& entry) {
+    return entry.second->claimants.empty() && !entry.second->search.offered_to;
+  });
   if (victim == present_.end() && is_alone_in_falling_behind()) {
     // After a pause the oldest goes, so that the gap is a single one. But if the link is too
     // slow, that would take every fragment just before its last bytes had left.
@@ -47,17 +73,9 @@ std::size_t FragmentBuffer::slots_for(Load load) const {
   return std::min(load.fragments, (load.bytes + slot_bytes_ - 1) / slot_bytes_);
 }
 
-Duration FragmentBuffer::keep_time(TrainKey train) const {
-  Load load;
-  for (auto it = present_.find(train); it != present_.end(); ++it) load = load + it->second->stream;
-  if (load.fragments == 0) return {};
-  const Fragment& newest = *present_.rbegin()->second;
-  const auto left = [](std::size_t all, std::size_t used) { return all - std::min(all, used); };
-  const std::size_t more =
-      std::max(left(slots_, load.fragments),
-               left(slots_ * slot_bytes_, load.bytes) / newest.stream.footprint());
-  return period_ * static_cast<Duration::rep>(more + 1) -
-         std::min<Duration>(period_, host_.now() - newest.since);
+Duration FragmentBuffer::lifetime() const {
+  const double packing = std::max(1.0, static_cast<double>(slot_bytes_) / footprint_);
+  return from_seconds(to_seconds(period_) * static_cast<double>(slots_) * packing);
 }
 
 void FragmentBuffer::drop(TrainKey train, Reason reason) {
@@ -88,7 +106,7 @@ Fragment* FragmentBuffer::find(TrainKey train) {
 bool FragmentBuffer::pressed() const {
   Load waiting;
   for (const auto& [train, fragment] : present_) {
-    if (!fragment->held_by_builder()) waiting = waiting + fragment->stream;
+    if (fragment->is_waiting()) waiting = waiting + fragment->stream;
   }
   return waiting.fragments > 1 && slots_for(waiting) * 5 > slots_ * 3;
 }

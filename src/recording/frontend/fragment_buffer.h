@@ -5,7 +5,7 @@
 
 #include "config/config.h"
 #include "frontend/fragment.h"
-#include "protocol/node.h"
+#include "protocol/train_log.h"
 
 namespace trainline {
 
@@ -16,7 +16,7 @@ class FragmentBuffer {
  public:
   using Fragments = std::map<TrainKey, Fragment>;
 
-  FragmentBuffer(Host& host, const Config& config);
+  FragmentBuffer(Host& host, const Config& config, TrainLog& log);
 
   // Keeps a new fragment, and drops old ones to make room. If an overload has already spent bytes
   // on the train of every old one, the new one is dropped instead.
@@ -29,11 +29,12 @@ class FragmentBuffer {
   Fragment* find(TrainKey train);
   Fragments& all() { return fragments_; }
 
-  // How much longer there is room for this fragment and for all that come after it, if trains keep
-  // coming and pack as the last one did. Zero if it is not present.
-  [[nodiscard]] Duration keep_time(TrainKey train) const;
+  [[nodiscard]] const std::map<TrainKey, Fragment*>& present() { return present_; }
 
-  // Whether most slots hold fragments that no builder has yet.
+  // How long there is room for a new fragment, if trains keep coming and pack as these have.
+  [[nodiscard]] Duration lifetime() const;
+
+  // Whether most slots hold fragments whose trains have yet to enter a builder.
   [[nodiscard]] bool pressed() const;
   // No builder says that most front-ends are pressed.
   [[nodiscard]] bool is_alone_in_falling_behind() const;
@@ -54,13 +55,16 @@ class FragmentBuffer {
 
   [[nodiscard]] std::size_t slots_for(Load load) const;
   [[nodiscard]] std::optional<TrainKey> choose_victim(bool catching_up);
+  [[nodiscard]] std::optional<TrainKey> choose_held_victim() const;
   void vacate(TrainKey train, Fragment& fragment);
 
   Host& host_;
+  TrainLog& log_;
   std::size_t slots_;
   std::size_t slot_bytes_;
   Duration period_;
-  Load load_;  // Of those that are present.
+  double footprint_;  // The running mean.
+  Load load_;         // Of those that are present.
   Fragments fragments_;
   std::map<TrainKey, Fragment*> present_;
   std::uint64_t overflows_ = 0;

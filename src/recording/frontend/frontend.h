@@ -22,13 +22,11 @@ class Frontend : public Node {
  private:
   void receive(unsigned builder, const Claim& claim);
   void receive(unsigned builder, const Pull& pull);
-  void receive(unsigned builder, const Abandon& abandon);
-  void answer(unsigned builder, TrainKey train, const Fragment& fragment);
+  void relay(unsigned builder, const Propose& propose);
   void on_readout(TrainKey train);
   void on_command(const Command& command);
   void forget_closed();
   [[nodiscard]] Duration until_tending() const;
-  void give_up_on_old();
   void fill(Report& report);
   [[nodiscard]] bool overloaded();
 
@@ -37,11 +35,13 @@ class Frontend : public Node {
   Source& source_;
   CatalogMirror mirror_;
   ReferenceLoader references_;
+  TrainLog log_;
   FragmentBuffer buffer_;
   Digitizer digitizer_;
   Dispatcher dispatcher_;
   Peephole peephole_;
   Instant tended_{};
+  unsigned relayed_ = 0;
   std::uint64_t sent_bytes_ = 0;
 };
 

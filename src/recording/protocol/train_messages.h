@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "base/time.h"
 #include "catalog/verdict.h"
 
 namespace trainline {
@@ -19,11 +21,16 @@ enum class Assignment : std::uint8_t {
 // ---- Front-end to builder
 
 struct Offer {
+  enum class Kind : std::uint8_t {
+    build,   // Nobody else has promised to save the train in time.
+    copy,    // Another builder holds it. Take it only with a link and memory to spare.
+    answer,  // To a claim. It never starts an attempt, or the two could echo for ever.
+  };
   TrainKey train;
-  bool insist = false;   // Others were busy too: accept if there is memory.
-  bool pressed = false;  // Most of the front-end's buffer is waiting to be pulled.
-  bool answer = false;   // To a claim. It never starts an attempt, or the two could echo for ever.
+  Kind kind = Kind::build;
   std::uint32_t size = 0;  // Of the packed fragment.
+  Duration keep{};         // How long the front-end can keep it once it is claimed.
+  bool pressed = false;    // Most of the front-end's buffer is waiting to be pulled.
 };
 
 // The front-end will never deliver this fragment.
@@ -32,15 +39,15 @@ struct Lack {
   Reason reason{};
 };
 
-// The front-end has not read this train out yet.
+// The front-end cannot deliver this fragment yet.
 struct Later {
   TrainKey train;
 };
 
-// Another builder has more of this train, or the only copy of this fragment.
+// Another builder has more of this train, or the only copy of this fragment. So a partial verdict
+// should wait.
 struct Outbid {
   TrainKey train;
-  bool stand_down = false;  // Or is as far along, and the hall cannot afford two attempts.
 };
 
 // One front-end's opinion. The builder goes by the majority.
@@ -56,21 +63,58 @@ struct Closed {
 
 // ---- Builder to front-end
 
+// What a builder could promise for another train. All front-ends are told the same, so they nearly
+// always choose the same builder.
+struct Quote {
+  enum class Room : std::uint8_t { none, for_a_train, for_a_copy_too };
+  Room room = Room::for_a_copy_too;
+  bool blocked = false;  // It can take trains in, but is not getting them saved.
+  float backlog = 0;     // What it has yet to take in, in trains.
+  float unstored = 0;    // What it has yet to get onto storage, in trains. It includes the backlog.
+  std::optional<Duration> train_time;  // To take one in. None until it has been measured.
+};
+
 struct Decline {
   TrainKey train;
+  Quote quote;
 };
 
+// A builder's promise to one front-end.
 struct Claim {
+  enum class Stage : std::uint8_t {
+    pulling,
+    storing,  // It has all that it will get, and storage is doing as well as promised.
+    overdue,  // It has all that it will get, and can no longer say when that will be stored.
+    stored,   // Only the verdict is missing. This claim is not renewed.
+  };
+  // How it stands with this front-end's fragment.
+  enum class Need : std::uint8_t {
+    asking,   // It wants an answer.
+    unheard,  // It wants an answer, and has had no word for a takeover delay.
+    pulling,
+    held,
+    lacking,
+  };
   TrainKey train;
-  bool asking = false;       // The builder has had no answer on this fragment yet.
-  bool held = false;         // It has all of this fragment.
-  bool stuck = false;        // It has waited long for storage or for the verdict.
-  bool overloaded = false;   // Most front-ends have told it that they are short of room.
-  std::uint8_t modules = 0;  // How many it has or is getting.
+  Stage stage = Stage::pulling;
+  Need need = Need::asking;
+  Assignment assignment = Assignment::lead;  // The last that this front-end gave.
+  bool copy = false;                         // It began with the offer of a copy.
+  bool overloaded = false;  // Most front-ends have told it that they are short of room.
+  std::uint8_t whole = 0;   // How many modules it has,
+  std::uint8_t coming = 0;  // and how many more it expects.
+  Duration finish{};        // Until it has those too. Zero if it has not measured its speed.
+  Duration lease{};         // The claim lapses unless it is renewed within this time.
+
+  [[nodiscard]] unsigned modules() const { return whole + coming; }
+  // At most it waits for front-ends that are late, or for a single slow one.
+  [[nodiscard]] bool has_all_it_can() const { return coming <= 1 || finish == 0ns; }
 };
 
-// A claim lapses unless it is renewed.
+// A builder with open attempts sends this several times in each takeover delay, with the claims
+// that are due. Its silence voids all of its promises.
 struct Claims {
+  Quote quote;
   std::vector<Claim> claims;
 };
 
@@ -98,4 +142,3 @@ struct TraceReply {
 };
 
 }  // namespace trainline
-

@@ -19,6 +19,7 @@ struct FragmentData {  // + payload: any stretch of the packed fragment (process
   TrainKey train;
   std::uint32_t offset = 0;
   bool pressed = false;
+  bool crowded = false;  // The front-end is catching up, so many builders share its link.
 };
 
 // ---- Moving pieces: from a builder to storage, and from storage to whoever asks

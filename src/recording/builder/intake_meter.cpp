@@ -1,0 +1,71 @@
+#include "builder/intake_meter.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/check.h"
+
+namespace trainline {
+
+IntakeMeter::IntakeMeter(Host& host, const Config& config)
+    : host_(host), times_(config), modules_(config.detector.shape.modules) {}
+
+void IntakeMeter::begin(unsigned module) {
+  if (fragments_ == 0) {
+    // Much may have changed in a rest, so the last train soon gives way to this one.
+    if (is_stale()) measured_ = false;
+    const double kept = measured_ ? std::min(seconds_, to_seconds(times_.renewal)) : 0;
+    arrived_ = seconds_ > 0 ? arrived_ * kept / seconds_ : 0;
+    seconds_ = kept;
+  }
+  ++modules_.at(module).fragments;
+  ++fragments_;
+  advance();
+}
+
+void IntakeMeter::end(unsigned module) {
+  check(modules_.at(module).fragments > 0, "a pull that ends has begun");
+  --modules_[module].fragments;
+  --fragments_;
+  used_ = host_.now();
+  advance();
+}
+
+void IntakeMeter::arrived(double fragments, bool crowded) {
+  advance();
+  if (crowded) gap_ = {};
+  if (!counting_ || crowded) return;
+  const double gap_s = to_seconds(std::exchange(gap_, {}));
+  const double weight = std::exp(-gap_s / to_seconds(times_.takeover));
+  seconds_ = seconds_ * weight + gap_s;
+  arrived_ = arrived_ * weight + fragments;
+  if (seconds_ > to_seconds(times_.renewal)) measured_ = true;
+}
+
+std::optional<Duration> IntakeMeter::train_time() const {
+  const bool long_gap = gap_ > times_.renewal;
+  if (!long_gap && (!measured_ || is_stale())) return std::nullopt;
+  double fragment_s = arrived_ > 0 ? seconds_ / arrived_ : 0;
+  // Not even a part of a fragment has come in this time.
+  if (long_gap) fragment_s = std::max(fragment_s, to_seconds(gap_));
+  const Duration longest = ScheduleTimes::kMemory * modules_.size();
+  return from_seconds(
+      std::min(fragment_s * static_cast<double>(modules_.size()), to_seconds(longest)));
+}
+
+void IntakeMeter::advance() {
+  const Instant now = host_.now();
+  if (counting_) gap_ += now - advanced_;
+  advanced_ = now;
+  const auto ready = std::ranges::count_if(modules_, [&](const Module& module) {
+    return module.fragments > 0 && now - module.heard <= times_.takeover;
+  });
+  counting_ = ready >= (modules_.size() > 2 ? 2 : 1);
+  if (!counting_) gap_ = {};
+}
+
+bool IntakeMeter::is_stale() const {
+  return fragments_ == 0 && host_.now() - used_ > ScheduleTimes::kMemory;
+}
+
+}  // namespace trainline

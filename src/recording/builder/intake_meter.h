@@ -1,0 +1,58 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "protocol/node.h"
+#include "protocol/schedule_times.h"
+
+namespace trainline {
+
+// Measures how long this builder needs to take in a train, and when it last heard each front-end.
+//
+// Time counts only while several front-ends that answer have bytes for it. A wait for one slow
+// front-end, or for silent or crowded ones, says nothing about this builder, and another would do
+// no better.
+class IntakeMeter {
+ public:
+  IntakeMeter(Host& host, const Config& config);
+
+  void heard_from(unsigned module) { modules_.at(module).heard = host_.now(); }
+  [[nodiscard]] Instant heard(unsigned module) const { return modules_[module].heard; }
+
+  // An attempt begins or ceases to pull a fragment from this front-end.
+  void begin(unsigned module);
+  void end(unsigned module);
+  // This share of a fragment has arrived.
+  void arrived(double fragments, bool crowded);
+  // An attempt has all that it will get, which is a measurement however brief it was.
+  void note_train() { measured_ = true; }
+  void on_tick() { advance(); }
+
+  // Nothing if it has not been measured lately.
+  [[nodiscard]] std::optional<Duration> train_time() const;
+
+ private:
+  struct Module {
+    Instant heard{};
+    unsigned fragments = 0;  // Being pulled.
+  };
+
+  void advance();
+  [[nodiscard]] bool is_stale() const;
+
+  Host& host_;
+  ScheduleTimes times_;
+  std::vector<Module> modules_;
+  unsigned fragments_ = 0;  // Being pulled, from all modules.
+  bool counting_ = false;
+  bool measured_ = false;
+  Instant advanced_{};
+  Instant used_{};  // When it last pulled anything.
+  Duration gap_{};  // Counted since the last arrival.
+  // Sums up to the last arrival, in which the last takeover delay weighs most.
+  double seconds_ = 0;
+  double arrived_ = 0;  // In fragments.
+};
+
+}  // namespace trainline

@@ -1,0 +1,109 @@
+#include "frontend/quote_board.h"
+
+#include <algorithm>
+
+#include "frontend/routing.h"
+
+namespace trainline {
+
+QuoteBoard::QuoteBoard(Host& host, const Config& config) : host_(host), times_(config) {
+  set_builders(config.hall.builders);
+}
+
+void QuoteBoard::set_builders(unsigned count) {
+  count_ = count;
+  if (count > entries_.size()) entries_.resize(count);
+}
+
+void QuoteBoard::note(unsigned builder, const Quote& quote) {
+  Entry& entry = entries_.at(builder);
+  entry.quote = quote;
+  entry.quoted = host_.now();
+  entry.offers = 0;
+  entry.shunned_until = {};
+}
+
+void QuoteBoard::note_decline(unsigned builder, const Quote& quote) {
+  note(builder, quote);
+  entries_[builder].resting_until = host_.now() + times_.renewal;
+}
+
+void QuoteBoard::note_silence(unsigned builder) {
+  Entry& entry = entries_.at(builder);
+  entry.shunned_until = host_.now() + ScheduleTimes::kMemory;
+  entry.offers = 0;
+}
+
+void QuoteBoard::note_offer(unsigned builder) { ++entries_.at(builder).offers; }
+
+// The builder may have restarted, and then says nothing until it gets an offer.
+void QuoteBoard::note_link(unsigned builder) {
+  if (builder < entries_.size()) entries_[builder] = {};
+}
+
+Duration QuoteBoard::silence(unsigned builder) const {
+  return host_.now() - entries_.at(builder).quoted;
+}
+
+// A builder that has not measured itself lately is hoped to be quick, so that it gets a train to
+// measure itself on.
+Duration QuoteBoard::hoped_train_time(Duration keep) const {
+  const Instant now = host_.now();
+  Duration hoped = keep / 4;
+  for (const Entry& entry : entries_) {
+    if (now - entry.quoted < ScheduleTimes::kMemory && entry.quote.train_time) {
+      hoped = std::min(hoped, *entry.quote.train_time);
+    }
+  }
+  return hoped;
+}
+
+std::optional<QuoteBoard::Choice> QuoteBoard::choose(TrainId train, const Fragment& fragment,
+                                                     Offer::Kind kind, Duration keep) const {
+  struct Bid {
+    Choice choice;
+    Duration cost{};
+    bool trusted = false;
+  };
+  const Instant now = host_.now();
+  const Duration hoped = hoped_train_time(keep);
+  const bool is_copy = kind == Offer::Kind::copy;
+  const Quote::Room needed = is_copy ? Quote::Room::for_a_copy_too : Quote::Room::for_a_train;
+  const Route route(train, count_);
+
+  std::vector<Bid> bids;
+  std::optional<Choice> last_resort;
+  bool any_answers = false;
+  for (unsigned rank = 0; rank < count_; ++rank) {
+    const unsigned builder = route.candidate(rank);
+    if (!host_.linked(builder_node(builder)) || fragment.claimants.contains(builder)) continue;
+    const Entry& entry = entries_[builder];
+    const bool is_fresh = now - entry.quoted < ScheduleTimes::kMemory;
+    const Quote quote = is_fresh ? entry.quote : Quote{};
+    const Duration train_time = quote.train_time.value_or(hoped);
+    const auto time_for = [&](float trains) {
+      const Duration quoted = from_seconds(trains * to_seconds(train_time));
+      return std::max(quoted - (now - entry.quoted), 0ns) + train_time * entry.offers;
+    };
+    if (now < entry.shunned_until) {
+      if (!last_resort) last_resort = Choice{builder, train_time};
+      continue;
+    }
+    if (now < entry.resting_until || quote.room < needed) continue;
+    any_answers = true;
+    const Duration wait = time_for(quote.backlog);
+    const Duration finish = wait + train_time;
+    if (wait > times_.renewal && (is_copy || finish > keep)) continue;
+    bids.push_back({{builder, finish},
+                    time_for(quote.unstored) + train_time + (quote.blocked ? times_.lease : 0ns),
+                    rank == 0 || quote.train_time});
+  }
+  if (bids.empty()) return any_answers || is_copy ? std::nullopt : last_resort;
+
+  const Duration enough = std::ranges::min(bids, {}, &Bid::cost).cost + times_.takeover;
+  return std::ranges::min(
+             bids, {}, [&](const Bid& bid) { return std::pair(bid.cost > enough, !bid.trusted); })
+      .choice;
+}
+
+}  // namespace trainline

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "frontend/fragment.h"
+#include "protocol/node.h"
+#include "protocol/schedule_times.h"
+
+namespace trainline {
+
+// What each builder has last said that it could promise, and the choice of a builder from that.
+class QuoteBoard {
+ public:
+  struct Choice {
+    unsigned builder = 0;
+    Duration finish{};  // Until the train would be in.
+  };
+
+  QuoteBoard(Host& host, const Config& config);
+
+  // Front-ends may disagree on this for a while, which costs only second attempts.
+  void set_builders(unsigned count);
+  void note(unsigned builder, const Quote& quote);
+  void note_decline(unsigned builder, const Quote& quote);
+  // It has ignored an offer, or has stopped renewing its claims.
+  void note_silence(unsigned builder);
+  void note_offer(unsigned builder);
+  void note_link(unsigned builder);
+
+  // Since the builder's last quote.
+  [[nodiscard]] Duration silence(unsigned builder) const;
+
+  // Of the builders that would finish about as soon as any, the first in the train's shared order.
+  // It counts those that are idle, and for `Offer::Kind::build` also those that would finish within
+  // `keep`. None has a claim on the fragment yet.
+  [[nodiscard]] std::optional<Choice> choose(TrainId train, const Fragment& fragment,
+                                             Offer::Kind kind, Duration keep) const;
+
+ private:
+  struct Entry {
+    Quote quote;
+    Instant quoted{};
+    Instant resting_until{};  // It has just declined.
+    Instant shunned_until{};  // It is silent, and gets an offer only if there is nobody else.
+    unsigned offers = 0;      // Since its quote.
+  };
+
+  [[nodiscard]] Duration hoped_train_time(Duration keep) const;
+
+  Host& host_;
+  ScheduleTimes times_;
+  unsigned count_ = 0;
+  std::vector<Entry> entries_;  // Never shrinks, as fragments may name a builder that has left.
+};
+
+}  // namespace trainline

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+
+#include "frontend/fragment.h"
+#include "frontend/routing.h"
+#include "protocol/schedule_times.h"
+
+namespace trainline {
+
+// Compares the attempts that have claimed one fragment. Every front-end gets the same claims, and
+// so nearly always comes to the same judgement. A wrong one costs time or bandwidth, and never a
+// train: the verdict picks one attempt.
+class Rivals {
+ public:
+  Rivals(const Fragment& fragment, Route route, const ScheduleTimes& times, Instant now);
+
+  // Whether this attempt can still be counted on to save the fragment.
+  [[nodiscard]] bool is_promising(const Claimant& claimant) const;
+  // The best of those that can.
+  [[nodiscard]] std::optional<unsigned> leader() const { return leader_; }
+  [[nodiscard]] Assignment assignment_of(unsigned builder) const;
+  // Whether another attempt's verdict should go before a partial one from this builder.
+  [[nodiscard]] bool is_outbid(unsigned builder) const;
+
+ private:
+  [[nodiscard]] bool beats(unsigned one, unsigned other) const;
+
+  const Fragment& fragment_;
+  Route route_;
+  const ScheduleTimes& times_;
+  Instant now_;
+  std::optional<unsigned> leader_;
+};
+
+}  // namespace trainline
