@@ -310,7 +310,7 @@ TEST_P(Race, ABuilderThatStandsDownTakesNoFragmentWithIt) {
   Hall& hall = open();
   bool outbid = false;
   unsigned abandons = 0;
-  hall.network.tap = [&](NodeId from, NodeId to, const Message& message) {
+  hall.network.tap = [&](NodeId from, NodeId, const Message& message) {
     abandons += std::holds_alternative<Abandon>(message);
     const auto* pull = std::get_if<Pull>(&message);
     if (pull == nullptr || std::exchange(outbid, true)) return true;

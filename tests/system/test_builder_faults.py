@@ -1,6 +1,5 @@
 """A builder that dies, pauses, crawls or is cut off costs no train."""
 
-import time
 from itertools import product
 
 import expect
@@ -74,30 +73,26 @@ def test_a_builder_killed_with_20_half_assembled_whole_size_trains_costs_none(ri
     expect.flawless(hall, run)
 
 
-def test_a_builder_killed_with_20_half_assembled_trains_at_10_hz_gives_true_verdicts(rig):
+def test_a_builder_killed_with_20_half_assembled_trains_at_10_hz_costs_none(rig):
     """One front-end reads out 5 s late, so the others have let go of the oldest trains."""
     clock = WrongClock(rig.folder, 0)
-    hall = rig.start(rig.spec(builders=2), wrappers={"frontend-0": clock.wrapper})
+    hall = rig.start(rig.spec(builders=2, noise=True), wrappers={"frontend-0": clock.wrapper})
     clock.step_to(-5)
     run = hall.record(seconds=10)
-    died_at = faults.kill(hall, holding(hall, "assembling_trains", 20))
-    expect.sound(hall, run)
-    assert run.history.with_outcome("partial", "lost"), "no train had left the buffers"
-    expect.complete(run, run.triggered_between(died_at - hall.spec.buffer_s / 2, float("inf")))
+    faults.kill(hall, holding(hall, "assembling_trains", 30))
+    expect.flawless(hall, run)
 
 
-def test_a_builder_killed_with_20_trains_while_storage_stalls_gives_true_verdicts(rig):
+@pytest.mark.parametrize(("seconds", "noise"), [(4, True), (15, False)])
+def test_a_builder_killed_while_storage_stalls_costs_no_train(rig, seconds, noise):
     storage = rig.base.nodes("storage")
-    hall = rig.start(rig.spec(builders=2), apart=["builder-0", "builder-1", *storage])
-    run = hall.record(seconds=14)
+    hall = rig.start(rig.spec(builders=2, noise=noise), apart=["builder-0", "builder-1", *storage])
+    run = hall.record(seconds=seconds + 5)
     run.await_trigger(run.first + 10)
     with rig.network.cuts(product(hall.spec.nodes("builder"), storage)):
-        stalled_at = time.time()
-        died_at = faults.kill(hall, holding(hall, "open_trains", 20))
-    expect.sound(hall, run)
-    assert run.history.with_outcome("lost"), "no train had left the buffers"
-    expect.complete(run, run.triggered_between(0, stalled_at - 1))
-    expect.complete(run, run.triggered_between(died_at + 3, float("inf")))
+        sleep_until(hall.cli.note("storage stalls") + seconds)
+        faults.kill(hall, holding(hall, "open_trains", 20))
+    expect.flawless(hall, run)
 
 
 def test_a_builder_with_a_tenth_of_its_cpu_costs_no_train(rig):

@@ -37,6 +37,9 @@ Attempt::Attempt(const Context& context, const Run& run, TrainId train, bool is_
     }
   }
   delivery_->hold_back(is_standby());
+  for (const unsigned module : assembly_->recipe().unstorable().members()) {
+    do_without(module, Reason::no_constants);
+  }
 }
 
 void Attempt::on_offer(unsigned module, const Offer& offer) {

@@ -67,7 +67,7 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
       meter_(host, config),
       context_{config,    ScheduleTimes(config),
                grants_,   meter_,
-               progress_, {host, sender_, storage_, log_, config},
+               progress_, {host, sender_, storage_, meter_, log_, config},
                analyst_,  queue_},
       verdicts_(host, mirror_, config.detector.shape.modules) {}
 
@@ -88,6 +88,7 @@ void Builder::on_message(NodeId from, const Message& message, const Bytes& paylo
   } else if (from.role == Role::storage) {
     storage_.heard_from(from.index);
     if (const auto* pull = std::get_if<PiecePull>(&message)) {
+      storage_.note_pull(from.index, pull->size);
       progress_.note({pull->key.range.run, pull->key.train});
     }
     if (const auto* drain = std::get_if<Drain>(&message)) {

@@ -155,8 +155,20 @@ void Delivery::choose_layout(StorageSet nodes) {
   make_missing_parity();
 }
 
+// The nodes that use a fair share of this builder's link. They are late because of that link.
+StorageSet Delivery::keeping_pace(StorageSet nodes) const {
+  double bytes = 0;
+  for (const auto& [part, piece] : pieces_) bytes += static_cast<double>(piece.bytes.size());
+  const double train_s = to_seconds(context_.meter.train_time().value_or(0ns));
+  for (const unsigned node : nodes.members()) {
+    const double share = context_.view.rate_of(node) * train_s / bytes;
+    if (share * nodes_.size() * kLagFactor < 1) nodes.erase(node);
+  }
+  return nodes;
+}
+
 // The nodes that have finished show what it would cost to send them more. If they were slow too,
-// storage or this builder's link is overloaded, and parking would only add bytes.
+// storage is overloaded, and parking would only add bytes.
 void Delivery::park_laggards(StorageSet laggards) {
   const bool parity_is_made = parity_rows_ == 0 || pieces_.contains(parity_part(parity_rows_ - 1));
   if (!parity_is_made || laggards.empty() || 2 * laggards.size() > std::max(2U, nodes_.size())) {
@@ -166,6 +178,8 @@ void Delivery::park_laggards(StorageSet laggards) {
   const Instant since = std::max(acknowledged_at_, sending_since_);
   const Duration cost = std::min(kLagFactor * longest_wait_, recovery.patience / 2);
   if (context_.host.now() - since < std::max(cost, recovery.takeover)) return;
+  laggards = laggards - keeping_pace(laggards);
+  if (laggards.empty()) return;
   StorageSet rest = context_.view.preferred(settings_) - laggards;
   if (rest.size() < fewest_nodes(settings_)) rest = context_.view.linked() - laggards;
   if (rest.size() < fewest_nodes(settings_)) return;

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "builder/intake_meter.h"
 #include "builder/storage_view.h"
 #include "protocol/piece_sender.h"
 #include "protocol/train_log.h"
@@ -20,6 +21,7 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
     Host& host;
     PieceSender& sender;
     StorageView& view;
+    const IntakeMeter& meter;
     TrainLog& log;
     const Config& config;
   };
@@ -62,6 +64,7 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
   [[nodiscard]] PieceKey key(Part part) const;
   [[nodiscard]] StorageSet owing(const Layout& layout) const;
   void choose_layout(StorageSet nodes);
+  [[nodiscard]] StorageSet keeping_pace(StorageSet nodes) const;
   void park_laggards(StorageSet laggards);
   void note_parking(StorageSet nodes, std::string_view cause) const;
   void stop_sending();

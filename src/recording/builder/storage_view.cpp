@@ -1,5 +1,7 @@
 #include "builder/storage_view.h"
 
+#include <cmath>
+
 namespace trainline {
 
 void StorageView::on_link(unsigned node, bool up) {
@@ -37,6 +39,16 @@ void StorageView::await(StorageSet nodes) {
   } else {
     for (const unsigned node : overdue.members()) peers_[node].pinged = now;
   }
+}
+
+void StorageView::note_pull(unsigned node, std::size_t bytes) {
+  peers_.at(node).rate = rate_of(node) + static_cast<double>(bytes) / to_seconds(times_.takeover);
+  peers_[node].pulled = host_.now();
+}
+
+double StorageView::rate_of(unsigned node) const {
+  const Peer& peer = peers_.at(node);
+  return peer.rate * std::exp(-to_seconds(host_.now() - peer.pulled) / to_seconds(times_.takeover));
 }
 
 void StorageView::avoid(StorageSet nodes) {

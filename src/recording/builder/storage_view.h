@@ -26,6 +26,9 @@ class StorageView {
   void await(StorageSet nodes);
   // The nodes that have not given one, although most others are alive.
   [[nodiscard]] StorageSet silent() const { return silent_; }
+  void note_pull(unsigned node, std::size_t bytes);
+  // What the node has pulled from this builder lately, in bytes a second.
+  [[nodiscard]] double rate_of(unsigned node) const;
   // These nodes answer, but are slow.
   void avoid(StorageSet nodes);
 
@@ -56,6 +59,8 @@ class StorageView {
     Instant heard{};
     Instant pinged{};
     Instant avoid_until{};
+    Instant pulled{};
+    double rate = 0;  // At that time.
   };
 
   void ping(StorageSet nodes);

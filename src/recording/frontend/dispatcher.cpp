@@ -11,8 +11,8 @@ namespace {
 // Another builder is tried only if it promises to be this many times quicker. Both figures are
 // noisy, and a race costs bandwidth.
 constexpr int kWorthARace = 2;
-// Trains are taking unusually long to be saved when one has waited this many times the usual.
-constexpr double kUnusual = 1.25;
+// Storing a train may take this part longer than usual, and still not be a sign of trouble.
+constexpr int kLeeway = 4;
 
 std::string name_of(unsigned builder) { return node_name(builder_node(builder)); }
 
@@ -56,7 +56,7 @@ void Dispatcher::on_tick(bool readouts_lag, bool catalog_works) {
     // Building a stored train again helps only if other trains can get their verdicts.
     if (fragment->stored && !catalog_works) fragment->search.resume_at = now + times_.lease;
   }
-  if (buffer_.present().empty()) no_intake_since_.reset();
+  if (buffer_.present().empty()) no_intake_since_ = no_saving_since_ = std::nullopt;
   pressed_ = readouts_lag || buffer_.pressed();
   tend_all();
 }
@@ -98,14 +98,13 @@ void Dispatcher::on_claim(unsigned builder, const Claim& claim, Fragment& fragme
 
   const auto [entry, is_new] = fragment.claimants.try_emplace(builder);
   Claimant& claimant = entry->second;
-  if (is_new && !claim.copy && claim.whole == 0) {
-    claimant.pulling_since = fragment.state == Fragment::State::present ? fragment.since : now;
+  if (is_new) {
+    claimant.since = now;
     if (!no_intake_since_) no_intake_since_ = now;
   }
-  if (claim.finish == 0ns && claim.whole > claim.coming && claim.need == Claim::Need::held)
-    note_intake(claimant);
   claimant.claim = claim;
   claimant.renewed = now;
+  if (claim.finish == 0ns && claim.whole > claim.coming) note_intake(claimant);
   if (claim.need != Claim::Need::unheard) {
     claimant.unheard_since.reset();
   } else if (!claimant.unheard_since) {
@@ -173,12 +172,12 @@ void Dispatcher::on_saved(TrainKey train) {
   saved_at_ = host_.now();
   Fragment* fragment = buffer_.find(train);
   if (fragment == nullptr) return;
-  if (fragment->claimants.size() == 1) note_intake(fragment->claimants.begin()->second);
-  if (fragment->state == Fragment::State::present) {
-    saving_time_.note(saved_at_ - fragment->since);
-  } else if (fragment->why_gone == Reason::builder_died) {
-    saving_time_.note(buffer_.lifetime());  // It had left the buffer.
-  }
+  const auto first = std::ranges::find_if(fragment->claimants,
+                                          [](const auto& it) { return !it.second.claim.copy; });
+  if (first == fragment->claimants.end()) return;
+  note_intake(first->second);
+  storing_time_.note(saved_at_ - *first->second.entered);
+  no_saving_since_.reset();
 }
 
 void Dispatcher::answer(unsigned builder, TrainKey train, const Fragment& fragment) {
@@ -230,9 +229,11 @@ void Dispatcher::review_claims(TrainKey train, Fragment& fragment,
 }
 
 void Dispatcher::note_intake(Claimant& claimant) {
-  if (!claimant.pulling_since) return;
-  intake_time_.note(host_.now() - *std::exchange(claimant.pulling_since, std::nullopt));
+  if (claimant.entered) return;
+  claimant.entered = host_.now();
   no_intake_since_.reset();
+  if (!no_saving_since_) no_saving_since_ = host_.now();
+  if (!claimant.claim.copy) intake_time_.note(host_.now() - claimant.since);
 }
 
 // A builder cannot tell its own slowness from that of the front-ends' links. So no builder is
@@ -261,16 +262,6 @@ void Dispatcher::sweep() {
 // Second attempts go behind first ones, and each kind goes oldest first.
 void Dispatcher::tend_all() {
   const auto& present = buffer_.present();
-  // When trains usually outlive the buffer, or none is being saved, each needs a copy in good time.
-  const Instant now = host_.now();
-  const Duration too_long = from_seconds(to_seconds(buffer_.lifetime()) / kUnusual);
-  const Duration usual = saving_time_.get().value_or(buffer_.lifetime() / 2);
-  late_after_ = std::min(from_seconds(to_seconds(usual) * kUnusual), too_long);
-  const auto oldest = std::ranges::find_if(present, [](auto& it) { return !it.second->stored; });
-  const bool is_stalled = oldest != present.end() && now - oldest->second->since > late_after_ &&
-                          now - saved_at_ > times_.takeover;
-  if (is_stalled || usual > too_long) late_after_ = {};
-
   std::array<std::vector<std::pair<TrainKey, Fragment*>>, raw(Want::nothing)> wanting;
   for (const auto& [train, fragment] : present) {
     const Want want = want_of(train, *fragment);
@@ -330,10 +321,19 @@ Dispatcher::Want Dispatcher::want_of(TrainKey train, Fragment& fragment) {
     const bool has_slack = now - buffer_.last_overflow() > buffer_.lifetime();
     return has_slack ? Want::faster_builder : Want::nothing;
   }
-  const bool waits = fragment.claimants.at(*all.leader()).claim.has_all_it_can();
-  const bool needs_copy =
-      now - fragment.since > late_after_ && waits && live < 2 && fragment.holders() == 1;
-  return needs_copy && !pressed_ && !fragment.stored ? Want::copy : Want::nothing;
+  const bool is_sole = live < 2 && fragment.holders() == 1 && !fragment.stored;
+  return is_sole && !pressed_ && may_outlive_buffer(fragment, *all.leader()) ? Want::copy : Want::nothing;
+}
+
+// Either trains usually take that long to be stored, or this one or all are taking longer than
+// usual.
+bool Dispatcher::may_outlive_buffer(const Fragment& fragment, unsigned leader) const {
+  const std::optional<Instant> entered = fragment.claimants.at(leader).entered;
+  if (!entered) return false;
+  const Duration usual = storing_time_.get().value_or(times_.takeover);
+  const Duration longest = usual + usual / kLeeway + times_.renewal;
+  return *entered + longest > fragment.since + buffer_.lifetime() ||
+         std::min(*entered, no_saving_since_.value_or(*entered)) + longest < host_.now();
 }
 
 bool Dispatcher::offer(TrainKey train, Fragment& fragment, Want want) {
@@ -346,8 +346,8 @@ bool Dispatcher::offer(TrainKey train, Fragment& fragment, Want want) {
 
   const Rivals all = rivals(train, fragment);
   if (want == Want::faster_builder) {
-    const Instant worth_it =
-        now + std::max(choice->finish, usual_intake()) * kWorthARace + times_.takeover;
+    const Duration time = std::max(choice->finish, usual_intake());
+    const Instant worth_it = now + std::max(time * kWorthARace, time + times_.takeover);
     if (std::ranges::any_of(fragment.claimants | std::views::values, [&](const Claimant& it) {
           return all.is_promising(it) && it.finish() < worth_it;
         })) {

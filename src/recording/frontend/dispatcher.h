@@ -54,6 +54,7 @@ class Dispatcher {
   void tend_all();
   void tend(TrainKey train, Fragment& fragment);
   [[nodiscard]] Want want_of(TrainKey train, Fragment& fragment);
+  [[nodiscard]] bool may_outlive_buffer(const Fragment& fragment, unsigned leader) const;
   // False if no builder could be found.
   bool offer(TrainKey train, Fragment& fragment, Want want);
   void send_offer(unsigned builder, TrainKey train, const Fragment& fragment, Offer::Kind kind);
@@ -68,14 +69,14 @@ class Dispatcher {
 
   bool pressed_ = false;
   bool queueing_ = false;  // Fragments are waiting for a builder, and new ones go behind them.
-  Duration late_after_{};  // An unsaved fragment of this age is likely to outlive the buffer.
-  UsualTime saving_time_;  // From readout to verdict.
   Instant saved_at_{};     // The last train, of any builder.
   Instant swept_{};
   Duration period_;
   Instant sending_until_{};  // When a link that just kept up with the beam would have sent all.
   UsualTime intake_time_;    // From a builder's claim until it has taken the train in.
+  UsualTime storing_time_;  // From then until the verdict.
   std::optional<Instant> no_intake_since_;  // The first claim since a train last went in.
+  std::optional<Instant> no_saving_since_;  // The first to go in since a train was last saved.
   std::uint64_t takeovers_ = 0;
   std::uint64_t copies_ = 0;
 };

@@ -14,7 +14,8 @@ namespace trainline {
 // A builder that is making an attempt at a fragment's train.
 struct Claimant {
   Claim claim;
-  std::optional<Instant> pulling_since;  // Until it has all that it can get. Not for a copy.
+  Instant since;
+  std::optional<Instant> entered;  // When it had all of the train that there was to pull.
   Instant renewed;
   std::optional<Instant> unheard_since;    // Since when it has said that it cannot hear us.
   Assignment assigned = Assignment::lead;  // What it was last told.
