@@ -52,8 +52,8 @@ plant_bug(ack_of_failed_fsync recording/storage/storage.cpp
   "PieceAck{key, true}"
   "called saved, but not durable")
 plant_bug(early_release recording/frontend/frontend.cpp
-  "entry->second.pulled = end"
-  "if (end == fragment->size()) buffer_.forget(pull.train)"
+  "dispatcher_.on_pull(builder, *fragment,"
+  "end == fragment->size() ? buffer_.forget(pull.train) : dispatcher_.on_pull(builder, *fragment,"
   "one fault cost too much")
 plant_bug(no_compare_and_swap recording/catalog/catalog.cpp
   "if (run->has_verdict(verdict.train)"

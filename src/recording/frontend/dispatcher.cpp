@@ -13,6 +13,8 @@ namespace {
 constexpr int kWorthARace = 2;
 // Storing a train may take this part longer than usual, and still not be a sign of trouble.
 constexpr int kLeeway = 4;
+// A front-end that sends this many times faster than the beam comes in is catching up.
+constexpr double kCrowdedAt = 1.5;
 
 std::string name_of(unsigned builder) { return node_name(builder_node(builder)); }
 
@@ -128,9 +130,9 @@ void Dispatcher::on_pull(unsigned builder, Fragment& fragment, std::size_t bytes
   if (entry->second.claim.copy) return;
   const Instant now = host_.now();
   const double share = static_cast<double>(bytes) / fragment.size();
-  sending_until_ =
-      std::min(std::max(sending_until_, now) + from_seconds(to_seconds(period_) * share / 1.5),
-               now + period_ + times_.takeover);
+  sending_until_ = std::min(
+      std::max(sending_until_, now) + from_seconds(to_seconds(period_) * share / kCrowdedAt),
+      now + period_ + times_.takeover);
 }
 
 bool Dispatcher::crowded() const { return sending_until_ > host_.now() + period_; }
@@ -322,7 +324,8 @@ Dispatcher::Want Dispatcher::want_of(TrainKey train, Fragment& fragment) {
     return has_slack ? Want::faster_builder : Want::nothing;
   }
   const bool is_sole = live < 2 && fragment.holders() == 1 && !fragment.stored;
-  return is_sole && !pressed_ && may_outlive_buffer(fragment, *all.leader()) ? Want::copy : Want::nothing;
+  return is_sole && !pressed_ && may_outlive_buffer(fragment, *all.leader()) ? Want::copy
+                                                                             : Want::nothing;
 }
 
 // Either trains usually take that long to be stored, or this one or all are taking longer than

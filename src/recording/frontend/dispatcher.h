@@ -74,7 +74,7 @@ class Dispatcher {
   Duration period_;
   Instant sending_until_{};  // When a link that just kept up with the beam would have sent all.
   UsualTime intake_time_;    // From a builder's claim until it has taken the train in.
-  UsualTime storing_time_;  // From then until the verdict.
+  UsualTime storing_time_;   // From then until the verdict.
   std::optional<Instant> no_intake_since_;  // The first claim since a train last went in.
   std::optional<Instant> no_saving_since_;  // The first to go in since a train was last saved.
   std::uint64_t takeovers_ = 0;
