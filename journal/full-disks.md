@@ -36,6 +36,16 @@ These were weighed by reasoning; only the chosen one was built.
 - With no room kept for the neighbours, the one-machine test left 33 MB of 900 free. Worse, the ballast that the nodes gave up after a restart on a full disk
   was at once offered to recording.
 
+## What the simulator found
+
+Its round leaves the disks room for about 7 s, records, and sometimes lets another program fill them.
+
+| Version | Seeds that failed | Causes |
+|---|---|---|
+| The first | 21 of 4,000 | The forecast gave each node an even share and files no cost, which is far off with one module or one train a file. Each builder in turn waited `patience_s` for room, so two builders took 90 s, and the verdict then said "not read out" |
+| Shares from the real layout; the sweeper applies `patience_s` once | 6 of 40,000 | A run went on without a full node, with just enough room to move that node's pieces. But nodes drop out one by one, so pieces move more than once, and the last file could not be sealed |
+| Going on without a node needs room for the open files a second time | See `tests/sim`, which must stay at none | |
+
 ## Clocks that step back
 
 A start was refused with "run 1 still has triggers to come". Recording anyway would give two runs the same train IDs, which readers that join

@@ -68,27 +68,25 @@ std::optional<StorageSet> nodes_in_use(const Config& config, const HallView& vie
   return nodes;
 }
 
-// Until the first of these nodes is full. Files are sealed on them alone, so they must also take
-// over the pieces of the `unsealed` trains that lie on other nodes.
+// Until the first of these nodes is full. They first need room for `to_move` trains.
 RoomForecast forecast_on(const Config& config, const HallView& view,
-                         const std::map<unsigned, NodeCost>& costs, double unsealed) {
+                         const std::map<unsigned, NodeCost>& costs, double to_move) {
   RoomForecast least{.trains = std::numeric_limits<double>::infinity()};
   for (const unsigned index : costs | std::views::keys) {
     const NodeId node = storage_node(index);
     const Report& report = view.peer(node).report;
-    NodeCost on_disk;
+    double per_train = 0;  // Of all that share its disk.
     for (const auto& [other, cost] : costs) {
       if (view.peer(storage_node(other)).report.device == report.device &&
           same_host(config, node, storage_node(other))) {
-        on_disk.stored += cost.stored;
-        on_disk.taken_over += cost.taken_over;
+        per_train += cost.stored;
       }
     }
     const double room = report.full ? 0 : static_cast<double>(report.room_bytes);
-    const double trains = std::max(0.0, room - unsealed * on_disk.taken_over) / on_disk.stored;
+    const double trains = std::max(0.0, room / per_train - to_move);
     // Of those with no room to spare, a full one is the first to be left out.
     if (std::pair(trains, room) < std::pair(least.trains, least.room_bytes)) {
-      least = {trains, node, room, on_disk.stored};
+      least = {trains, node, room, per_train};
     }
   }
   return least;
@@ -126,8 +124,11 @@ std::optional<RoomForecast> forecast_room(const Config& config, const Catalog& c
   const double unsealed = run == nullptr ? 0 : unsealed_trains(*run);
   std::optional<RoomForecast> best;
   while (nodes && nodes->size() >= fewest_nodes(settings)) {
+    // Without one of the run's nodes, the open files are laid out anew before they are sealed.
+    // Nodes drop out one by one, so in the worst case every piece moves.
+    const double to_move = (StorageSet::first(settings.storage) - *nodes).empty() ? 0 : unsealed;
     const RoomForecast next =
-        forecast_on(config, view, train_costs(catalog, settings, run, *nodes), unsealed);
+        forecast_on(config, view, train_costs(catalog, settings, run, *nodes), to_move);
     if (!best || next.trains > best->trains) {
       best = next;
     } else if (best->trains > kFarOffTrains) {

@@ -115,6 +115,9 @@ std::vector<Sweeper::Orphan> Sweeper::find_orphans(const Run& run) const {
     // Builders that cannot store their trains give them up, and decline new ones.
     if (full && (reason == Reason::no_storage || reason == Reason::no_builder)) {
       orphan.reason = overflow;
+    } else if (reason == Reason::no_storage && !view_.full_storage().empty() &&
+               view_.up(Role::storage).size() == config_.hall.storage) {
+      orphan.reason = Reason::storage_full;
     }
   }
   return found;

@@ -30,12 +30,12 @@ TEST(RunControl, AStartIsRefusedIfItWasNeverSentAndUnknownIfItWas) {
   EXPECT_EQ(outcome_of(silent, start), Kind::refused);
 }
 
-TEST(RunControl, DeletesOnlyARunThatHasFinished) {
-  FakeHall hall(1);
+TEST(RunControl, DeletesOnlyARunThatHasAllItsVerdicts) {
+  FakeHall hall(2);
   const auto remove = [](Session& session) { return delete_step(session, FakeHall::kRun); };
   hall.save(0);
   EXPECT_EQ(outcome_of(hall, remove), Kind::refused);
-  hall.archive(0);
+  hall.save(1);  // Its files are not sealed, as on a full disk.
   EXPECT_EQ(outcome_of(hall, remove), Kind::done);
   EXPECT_EQ(hall.catalog.find(FakeHall::kRun), nullptr);
   EXPECT_EQ(outcome_of(hall, remove), Kind::failed);
