@@ -21,6 +21,25 @@ struct Footer {
   std::uint32_t index_bytes = 0;
 };
 
+// FileContents as format 1 stores them. A file whose seal has other bytes is read through and
+// sealed again, so this must not follow RunSettings as that gains fields.
+struct StoredContents {
+  Shape shape;
+  Beat beat;
+  bool dark = false;
+  Processing processing{};
+  Keep keep{};
+  RunId dark_run{};
+  std::uint32_t trains_per_file = 0;
+  std::uint32_t builders = 0;
+  std::uint32_t storage = 0;
+  bool redundancy = false;
+  double adu_per_photon = 0;
+  bool common_mode = false;
+  std::uint32_t constants_crc = 0;
+  std::vector<TrainId> trains;
+};
+
 void punch_junk(DiskFile& file, const Log& log) {
   std::map<std::uint64_t, std::uint64_t> extents{{end_of(log), 0}};
   for (const auto& [key, record] : log.records) extents.emplace(record.offset, record.end());
@@ -49,7 +68,12 @@ Log Seal::log() const {
 }
 
 std::string encode_contents(const std::optional<FileContents>& contents) {
-  return to_archive(contents);
+  if (!contents) return to_archive(std::optional<StoredContents>{});
+  const RunSettings& run = contents->settings;
+  return to_archive(std::optional(StoredContents{
+      run.shape, run.beat, run.dark, run.processing, run.keep, run.dark_run, run.trains_per_file,
+      run.builders, run.storage, run.redundancy, run.conversion.adu_per_photon,
+      run.conversion.common_mode, contents->constants_crc, contents->trains}));
 }
 
 std::uint64_t end_of(const Log& log) {
