@@ -42,6 +42,12 @@ Hence the era, which counts confirmations: the side that was served last wins.
 Another hole was found by thinking of the stale node as paused rather than killed. It wakes still believing that its
 catalog is confirmed. So a node that loses its quorum or is paused has to be confirmed again.
 
+The simulator found a third, in one seed of 8,000. An entry was committed and then lost with the disks, before its writer had read
+it. The writer's next entry took the same index in the old log, so a witness of the first would have taken that log for its own.
+A writer's ID is now used again only after its last entry has been read. That makes such a fork visible, but does not prevent it:
+the second entry still takes effect. It needs disks that are swapped and started within one append's timeout of 1 s, and no older
+than what a surviving node has read. The simulator leaves that case out.
+
 ## etcd
 
 Witnesses alone would not be enough. If two old members elect each other while a current one runs, the current one

@@ -15,7 +15,7 @@ target_link_libraries(simulate PRIVATE sim_main)
 file(GLOB scripts CONFIGURE_DEPENDS *_test.cpp)
 add_executable(test_sim ${scripts})
 target_link_libraries(test_sim PRIVATE trainline_sim GTest::gmock GTest::gtest_main)
-gtest_discover_tests(test_sim DISCOVERY_MODE PRE_TEST TEST_FILTER "-*WhenTheLogGoesBack*")
+gtest_discover_tests(test_sim DISCOVERY_MODE PRE_TEST)
 
 foreach(first RANGE 1 3000 500)
   math(EXPR last "${first} + 499")
@@ -75,3 +75,7 @@ plant_bug(leaked_reservation recording/builder/builder.cpp
   "reserved_ -= open->second.reserved"
   ""
   "no progress after healing")
+plant_bug(deaf_to_witnesses recording/control/inquest.cpp
+  "testimony.hall != hall ||"
+  "hall == catalog.hall() ||"
+  "though a node knew of")

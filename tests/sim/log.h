@@ -45,9 +45,6 @@ class Log {
   [[nodiscard]] Image image() const { return {entries_, snapshot_index_, snapshot_}; }
   // As if the members had elected one with an old or empty disk.
   void roll_back(Image image);
-  void roll_back(std::size_t keep) {
-    roll_back({{entries_.begin(), entries_.begin() + static_cast<std::ptrdiff_t>(keep)}});
-  }
 
   std::function<void(std::string_view entry)> on_commit;
   std::function<void(const Image&)> on_roll_back;

@@ -152,38 +152,6 @@ TEST_P(Race, NodesWithDifferentPlacementsDoNotDeleteEachOthersShare) {
   EXPECT_TRUE(reads_back(run));
 }
 
-TEST_P(Race, StorageStopsDeletingWhenTheLogGoesBack) {
-  Hall& hall = open();
-  const std::size_t before_the_run = hall.catalog().index();
-  start(20);
-  rest();
-  const Fault fault = on_all(hall, std::nullopt, power_off);
-  // The checker keeps the true history, and objects to any deletion that harms it.
-  hall.log.on_commit = [](std::string_view) {};
-  hall.log.roll_back(GetParam() % 2 == 0 ? 0 : before_the_run);
-  for (const NodeId node : all(Role::control)) hall.start(node);
-  hall.wait(GetParam() < 2 ? 0s : 60s);  // In which the log grows past its old length.
-  fault.heal();
-  hall.wait(60s);
-  EXPECT_EQ(hall.checker.unrest(hall.storage_up()), "");
-  EXPECT_THAT(warnings(Role::storage), HasSubstr("gone back in time"));
-}
-
-TEST_P(Race, StorageStopsDeletingWhenTheLogGoesBackUnderARunningHall) {
-  Hall& hall = open();
-  const std::size_t before_the_run = hall.catalog().index();
-  start(20);
-  rest();
-  hall.log.on_commit = [](std::string_view) {};
-  hall.log.roll_back(GetParam() % 2 == 0 ? 0 : before_the_run);
-  hall.wait(30s);
-  EXPECT_THAT(warnings(Role::storage), HasSubstr("gone back in time"));
-  suffer(on_all(hall, Role::storage, crash), 1s);
-  hall.wait(30s);
-  EXPECT_THAT(warnings(Role::storage), HasSubstr("gone back in time"));
-  EXPECT_EQ(hall.checker.unrest(hall.storage_up()), "");
-}
-
 TEST_P(Race, AControlNodeReturnsAfterTheOthersHaveCompactedTheLog) {
   Hall& hall = open();
   const auto& before = start(4);

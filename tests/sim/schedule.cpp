@@ -172,10 +172,11 @@ Fault Schedule::on_hall() {
     // while the start is on its way into the log, or from there to them.
     const Duration now = hall_.world.now();
     const RunId newest = hall_.catalog().newest_run();
-    if (hall_.catalog().started_by(start_request_) == nullptr && now - start_requested_ < 100ms) {
-      fault.may_lose_run = RunId{raw(newest) + 1};
-    } else if (now - hall_.checker.last_start() < 50ms) {
+    if (now - hall_.checker.last_start() < 50ms) {
       fault.may_lose_run = newest;
+    } else if (hall_.catalog().started_by(start_request_) == nullptr &&
+               now - start_requested_ < 100ms) {
+      fault.may_lose_run = RunId{raw(newest) + 1};
     }
     return fault;
   }

@@ -139,6 +139,11 @@ const Run& Session::run(RunId id) const {
   const Run* run = catalog().find(id);
   if (run != nullptr && !run->deleted) return *run;
   const RunId newest = catalog().newest_run();
+  if (id != RunId{} && id <= newest && run == nullptr && !catalog().deleted_runs().contains(id)) {
+    throw ClientError(
+        ClientError::Kind::failed,
+        fmt::format("run {} has been deleted, or is from a catalog that was lost", raw(id)));
+  }
   if (id != RunId{} && id <= newest) {
     throw ClientError(ClientError::Kind::failed, fmt::format("run {} has been deleted", raw(id)));
   }

@@ -154,7 +154,7 @@ void Builder::describe(nlohmann::json& status) {
   if (stalled()) {
     warnings.emplace_back("it does not finish its trains: it, storage or control has stalled");
   }
-  status.update({{"ready", mirror_.synced()},
+  status.update({{"ready", mirror_.is_ready()},
                  {"stalled", stalled()},
                  {"warnings", warnings},
                  {"drained", open_trains() == 0},

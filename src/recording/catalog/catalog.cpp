@@ -70,7 +70,10 @@ void Catalog::apply(std::string_view entry, const Observer& observer) {
   if (!decoded) invariant_broken("the log holds only entries", std::source_location::current());
   if (state_.index++ == 0) state_.identity = decoded->nonce | 1U;
   state_.history = state_.history * kHistoryMultiplier + decoded->nonce;
-  if (!continues(decoded->basis)) return;
+  if (!continues(decoded->basis) ||
+      (decoded->basis != Stamp{} && decoded->last_restore != state_.last_restore)) {
+    return;
+  }
   state_.writer = decoded->writer;
   std::uint64_t& last_index = state_.last_index_by_writer[state_.writer];
   last_index = std::max(last_index, state_.index);

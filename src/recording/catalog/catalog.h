@@ -33,6 +33,7 @@ class Catalog {
     Stamp last_change;                        // The last entry that did more than pass a barrier.
     std::uint64_t changes = 0;                // How many such there have been.
     std::uint64_t era = 0;                    // How often it has been confirmed.
+    std::uint64_t last_restore = 0;           // `history` when a copy was last taken in.
     std::map<Digest, std::string> restoring;  // The parts so far of copies that are on their way.
   };
   // Told of each command that took effect, and of each barrier.
@@ -58,6 +59,7 @@ class Catalog {
   // The last entry that was not ignored.
   [[nodiscard]] Stamp log_end() const;
   [[nodiscard]] Stamp last_change() const { return state_.last_change; }
+  [[nodiscard]] std::uint64_t last_restore() const { return state_.last_restore; }
   [[nodiscard]] std::uint64_t era() const { return state_.era; }
   [[nodiscard]] std::uint64_t changes() const { return state_.changes; }
   // How much of this copy has come with Restore so far.

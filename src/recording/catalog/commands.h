@@ -98,7 +98,7 @@ struct Restore {
 };
 
 // The witnesses know nothing that the catalog lacks, so it may be served. It gets a new identity,
-// which makes every mirror take a snapshot. A new hall gets its ID.
+// by which a mirror of an earlier, longer log notices. A new hall gets its ID.
 struct Confirm {
   std::uint64_t identity = 0;   // It takes effect only on the catalog that has this one.
   std::vector<Stamp> given_up;  // Forgotten for good, by an operator's decision.
@@ -115,10 +115,11 @@ using Command = std::variant<Barrier, StartRun, StopRun, DeleteRun, Decide, Plac
 
 // One append to the replicated log.
 struct LogEntry {
-  std::uint64_t nonce = 0;  // The first entry's becomes the catalog's identity.
+  std::uint64_t nonce = 0;  // Random. The catalog's history is a hash of these.
   std::vector<Command> commands;
-  std::uint64_t writer = 0;  // Drawn anew each time that a control node begins to read the log.
+  std::uint64_t writer = 0;  // Random. Its control node has read all of its earlier entries.
   Stamp basis;  // The last entry that its writer had read. A log that lacks it ignores this one.
+  std::uint64_t last_restore = 0;  // Likewise, with a basis, if the log has had another since.
 };
 
 }  // namespace trainline

@@ -49,7 +49,7 @@ bool Catalog::execute(const Restore& command) {
   }
   state_.identity = own_log.identity;
   state_.index = own_log.index;
-  state_.history = own_log.history;
+  state_.history = state_.last_restore = own_log.history;
   state_.writer = own_log.writer;
   state_.restoring.clear();
   state_.era = std::max(state_.era, other->era());

@@ -165,8 +165,11 @@ void CatalogKeeper::flush() {
   const std::uint64_t writer = take_writer();
   std::string entry;
   for (;; count /= 2) {
-    entry = encode_entry(
-        {host_.random(), {queue_.begin(), queue_.begin() + count}, writer, catalog_.log_end()});
+    entry = encode_entry({host_.random(),
+                          {queue_.begin(), queue_.begin() + count},
+                          writer,
+                          catalog_.log_end(),
+                          catalog_.last_restore()});
     if (count == 1 || entry.size() <= kMostBytesInEntry) break;
   }
   queue_.erase(queue_.begin(), queue_.begin() + count);

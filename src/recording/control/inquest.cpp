@@ -221,11 +221,12 @@ std::string Inquest::lack_of_witnesses(const Witnesses& all, HallId hall, bool l
       foreign.push_back(storage_node(index));
     }
   }
-  unsigned needed = lost ? nodes - 1 : std::min(nodes - 1, (nodes + 1) / 2);
+  unsigned needed = lost ? nodes - 1 : (nodes + 1) / 2;
   const Duration waited = host_.now() - *began_;
-  if (!lost && waited > kWaitForHalf) needed = std::min(needed, 2U);
+  if (!lost && waited > kWaitForHalf) needed = std::min({needed, nodes - 1, 2U});
   if (is_ordered()) needed = std::min(needed, 1U);
-  if (keeper_.catalog().hall() == HallId{}) needed = std::max(needed, 1U);
+  if (keeper_.catalog().hall() == HallId{} || (lost && !is_ordered()))
+    needed = std::max(needed, 1U);
 
   const bool enough = nodes - silent.size() - foreign.size() >= needed;
   const Duration patience = lost ? kWaitForTheRestAfterLoss : kWaitForTheRest;

@@ -8,6 +8,7 @@ constexpr Duration kSilentAfter = 700ms;
 constexpr Duration kMostLag = 150ms;    // Before another control node becomes the feed.
 constexpr Duration kSnapshotTime = 1s;  // A new feed gets this long to start.
 constexpr Duration kBarrierEvery = 300ms;
+constexpr Duration kWitnessesComeWithin = 2s;
 constexpr Duration kUneasyTick = 20ms;
 // Not at once, or a front-end could offer a train before its builder has heard of the run.
 constexpr Duration kNewsWithin = 10ms;
@@ -81,6 +82,10 @@ bool CatalogMirror::in_contact() {
   return false;
 }
 
+bool CatalogMirror::is_ready() const {
+  return synced_ || (hindered_since_ && host_.now() - *hindered_since_ > kWitnessesComeWithin);
+}
+
 std::string CatalogMirror::hindrance() const {
   for (const Control& control : controls_) {
     if (!control.beat.hindrance.empty()) return control.beat.hindrance;
@@ -99,6 +104,11 @@ void CatalogMirror::propose(std::vector<Command> commands, unsigned retry) {
 
 void CatalogMirror::receive(NodeId from, const ControlBeat& beat) {
   controls_[from.index] = {beat, host_.now()};
+  if (hindrance().empty()) {
+    hindered_since_.reset();
+  } else if (!hindered_since_) {
+    hindered_since_ = host_.now();
+  }
   // A longer log shows by its next entry whether it continues this one.
   if (beat.writable && beat.identity != catalog_.identity() && beat.index <= catalog_.index()) {
     wants_snapshot_ = true;

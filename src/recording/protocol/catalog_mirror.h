@@ -40,6 +40,9 @@ class CatalogMirror {
   [[nodiscard]] const Catalog& catalog() const { return catalog_; }
   // The catalog holds all that was agreed before this mirror was made.
   [[nodiscard]] bool synced() const { return synced_; }
+  // It is synced, or the control nodes have been waiting for witnesses for a while. A node may then
+  // count as started, so that machines can be started in any order.
+  [[nodiscard]] bool is_ready() const;
   // The catalog has been replaced by one that lacks part of it, such as another hall's.
   [[nodiscard]] bool forked() const { return forked_; }
   // A control node that can write to the log has answered lately.
@@ -87,6 +90,7 @@ class CatalogMirror {
   std::uint64_t barrier_;
   Instant barrier_sent_{};
   unsigned barrier_tries_ = 0;
+  std::optional<Instant> hindered_since_;
   bool synced_ = false;
   bool forked_ = false;
   bool wants_snapshot_ = false;

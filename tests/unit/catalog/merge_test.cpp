@@ -118,6 +118,10 @@ TEST(Merge, AnEntryThatWasWrittenForAnotherLogIsIgnored) {
   current.lose(kOne, 0);
   EXPECT_FALSE(old.apply(StopRun{kOne, TrainId{100}}, current.catalog.log_end()));
   EXPECT_TRUE(old.apply(StopRun{kOne, TrainId{100}}, old.catalog.log_end()));
+
+  EXPECT_TRUE(old.restore(current));
+  EXPECT_FALSE(old.apply(SkipRunNumbers{kTwo}, current.catalog.log_end()))
+      << "its writer has not seen the copy being restored";
 }
 
 }  // namespace

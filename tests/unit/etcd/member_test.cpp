@@ -222,6 +222,21 @@ TEST_F(EtcdMemberTest, TwoLostDisksAreCopiedFromTheThirdWithoutAnOperator) {
   expect_whole("first");
 }
 
+TEST_F(EtcdMemberTest, AnEmptyDiskAndOneOfARemovedMemberAreMendedToo) {
+  begin();
+  crash(0);
+  copy_disk(disk(0), config.hall.data_dir / "old");
+  start(0);
+  append(0, "second");
+  ASSERT_TRUE(all_vote());
+  crash_all();
+  copy_disk(config.hall.data_dir / "old", disk(0));
+  fs::remove_all(disk(1));
+  start_all();
+  append(1, "third");
+  expect_whole("third");
+}
+
 TEST_F(EtcdMemberTest, TwoOldDisksDoNotElectEachOtherWhileACurrentOneRuns) {
   begin();
   crash(1);
