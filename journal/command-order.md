@@ -59,3 +59,7 @@ cancelled without a stop, since a server that cancelled everything would keep bo
 
 Each part was taken out in turn, over 20 seeds. Without the check of when a move was given, or without the one unanswered command, all
 20 break the order. Without the narrowing, all 20 refuse a move that follows another client's stop.
+
+The round trip's cost showed in the fault trial with 12,000 devices, on a machine at a load of 80. Round trips took 50 to 100 ms there,
+each client gave each of three devices eight commands a second, and those that queued ran out of their 1 s. No order was broken in
+the violations that I read. If a client ever needs more than a command for each round trip, the server must hold back early ones.
