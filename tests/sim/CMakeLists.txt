@@ -66,7 +66,7 @@ plant_bug(delete_before_add recording/storage/range_repair.cpp
 plant_bug(withdraw_on_the_catalogs_word recording/storage/range_repair.cpp
   "extras_can_go_ = is_settled_ && is_promised"
   "extras_can_go_ = is_settled_"
-  "a deletion has destroyed")
+  "no longer durable")
 plant_bug(adopt_without_redundancy recording/control/adoption.cpp
   "survives_any_node("
   "can_rebuild("
