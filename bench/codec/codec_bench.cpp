@@ -35,7 +35,7 @@ std::span<std::uint16_t> pixels_of(const Bytes& bytes) {
 
 Bytes read_fragment(unsigned module, TrainId train, bool dark) {
   Bytes fragment = Bytes::allocate(kShape.fragment_bytes());
-  SyntheticSource(kShape, kSeed, module).read(train, dark, 0, fragment.span());
+  SyntheticFrames(kShape, kSeed, module).read(train, dark, 0, fragment.span());
   return fragment;
 }
 
@@ -209,7 +209,7 @@ void synthetic_source(benchmark::State& state, SimdPath path) {
   for (unsigned i = 0; i < kShape.modules; ++i) slots.push_back(read_fragment(i, kDarkRun, true));
   for (auto _ : state) {
     for (unsigned module = 0; module < kShape.modules; ++module) {
-      SyntheticSource source(kShape, kSeed, module, path);
+      SyntheticFrames source(kShape, kSeed, module, path);
       for (std::size_t i = 0; i < kTrains.size(); ++i) {
         source.read(kTrains[i], false, 0, slots[i % slots.size()].span());
       }

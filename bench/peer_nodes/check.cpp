@@ -7,7 +7,7 @@
 #include "module_file.h"
 #include "offsets.h"
 #include "peer.h"
-#include "sources/source.h"
+#include "sources/frame_maker.h"
 
 namespace trainline::peer {
 
@@ -17,7 +17,7 @@ void check_file(const Setup& setup) {
   const Bitshuffle codec(setup);
   const ModuleFile file(setup, setup.index, ModuleFile::Mode::read);
   const auto offsets = map_offsets(setup, setup.index);
-  const auto source = open_source(setup.config.detector, setup.index);
+  const auto source = open_frame_maker(setup.config.detector, setup.index);
   std::vector<std::uint16_t> expected(pixels);
   std::vector<std::uint16_t> stored(pixels);
   std::uint64_t checked = 0;

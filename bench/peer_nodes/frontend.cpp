@@ -8,7 +8,7 @@
 
 #include "base/bytes.h"
 #include "peer.h"
-#include "sources/source.h"
+#include "sources/frame_maker.h"
 
 namespace trainline::peer {
 namespace {
@@ -18,7 +18,7 @@ struct Slot {
   std::atomic<int> unsent = 0;  // Messages that ZeroMQ still holds, without having copied them.
 };
 
-void send_fragment(const Setup& setup, Source& source, TrainId train, Slot& slot,
+void send_fragment(const Setup& setup, FrameMaker& source, TrainId train, Slot& slot,
                    zmq::socket_t& builder) {
   const Shape& shape = setup.shape();
   const auto release = [](void* /*data*/, void* owner) { --static_cast<Slot*>(owner)->unsent; };
@@ -41,7 +41,7 @@ void send_fragment(const Setup& setup, Source& source, TrainId train, Slot& slot
 
 void run_frontend(const Setup& setup) {
   const DetectorConfig& detector = setup.config.detector;
-  const auto source = open_source(detector, setup.index);
+  const auto source = open_frame_maker(detector, setup.index);
   std::vector<Slot> slots(detector.slots());
   for (Slot& slot : slots) slot.fragment = Bytes::allocate(detector.shape.fragment_bytes());
   zmq::context_t context;

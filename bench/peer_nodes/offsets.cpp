@@ -10,13 +10,13 @@
 
 #include "processing/constants.h"
 #include "processing/piece.h"
-#include "sources/source.h"
+#include "sources/frame_maker.h"
 
 namespace trainline::peer {
 
 void take_dark(const Setup& setup) {
   const Shape& shape = setup.shape();
-  const auto source = open_source(setup.config.detector, setup.index);
+  const auto source = open_frame_maker(setup.config.detector, setup.index);
   std::vector<std::byte> frame(shape.frame_bytes());
   std::vector<Bytes> pieces;
   for (std::uint64_t train = 1; train <= setup.trains; ++train) {

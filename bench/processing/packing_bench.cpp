@@ -46,7 +46,7 @@ struct Cost {
 
 // One module of one train.
 struct Trial {
-  SyntheticSource& source;
+  SyntheticFrames& source;
   TrainId train;
   unsigned module;
   const Bytes& constants;
@@ -153,7 +153,7 @@ struct Trial {
   }
 };
 
-Bytes constants_of(SyntheticSource& source) {
+Bytes constants_of(SyntheticFrames& source) {
   std::vector<Bytes> darks;
   const Bytes frame = Bytes::allocate(kFrame);
   for (unsigned train = 0; train < kDarkTrains; ++train) {
@@ -175,7 +175,7 @@ void compare(const std::vector<Bytes>& constants, DetectorConfig::Scene scene, S
                         std::pair{"the same, via raw frames", &Trial::via_raw_frames},
                         std::pair{"light, last frame", &Trial::against_previous},
                         std::pair{"storage encoder", &Trial::storage_encoder}};
-  std::vector<SyntheticSource> sources;
+  std::vector<SyntheticFrames> sources;
   for (unsigned module = 0; module < kShape.modules; ++module) {
     sources.emplace_back(kShape, 1, module, path).show(scene);
   }
@@ -214,7 +214,7 @@ int main(int argc, char** /*argv*/) {
   using enum DetectorConfig::Scene;
   std::vector<Bytes> constants;
   for (unsigned module = 0; module < kShape.modules; ++module) {
-    SyntheticSource source(kShape, 1, module);
+    SyntheticFrames source(kShape, 1, module);
     constants.push_back(constants_of(source));
   }
   fmt::print(

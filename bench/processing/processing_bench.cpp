@@ -17,7 +17,7 @@ constexpr unsigned kDarkTrains = 16;
 
 Bytes read_fragment(unsigned module, TrainId train, bool dark) {
   Bytes fragment = Bytes::allocate(kShape.fragment_bytes());
-  SyntheticSource(kShape, 1, module).read(train, dark, 0, fragment.span());
+  SyntheticFrames(kShape, 1, module).read(train, dark, 0, fragment.span());
   return fragment;
 }
 

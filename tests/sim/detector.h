@@ -7,7 +7,7 @@
 
 #include "builder/constants_cache.h"
 #include "sim/world.h"
-#include "sources/source.h"
+#include "sources/frame_maker.h"
 
 namespace trainline::sim {
 
@@ -25,7 +25,7 @@ struct PureNoise {
   static inline bool is_on = false;
 };
 
-class Module final : public Source {
+class Module final : public FrameMaker {
  public:
   Module(const Shape& shape, unsigned index) : shape_(shape), index_(index) {}
 

@@ -7,6 +7,7 @@
 
 #include "builder/builder.h"
 #include "control/control.h"
+#include "frontend/clocked_source.h"
 #include "frontend/frontend.h"
 #include "storage/storage.h"
 
@@ -88,7 +89,10 @@ std::unique_ptr<Node> Hall::make_node(Process& process) {
   const unsigned index = process.self().index;
   switch (process.self().role) {
     case Role::frontend:
-      return std::make_unique<Frontend>(process, config, modules[index]);
+      return std::make_unique<Frontend>(
+          process, config,
+          Feed{std::make_unique<ClockedSource>(process, config.detector, modules[index]),
+               [&process](Action task) { process.after({}, std::move(task)); }});
     case Role::builder:
       return std::make_unique<Builder>(process, config,
                                        constants_[plan.network.one_host ? 0 : index]);

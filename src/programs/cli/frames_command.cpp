@@ -41,7 +41,7 @@ Exit write_pixels(const DetectorConfig& detector, const FramesOptions& options) 
   if (isatty(STDOUT_FILENO) != 0) {
     return complain(Exit::usage, "the output is binary: send it to a file or a pipe");
   }
-  const auto source = open_source(detector, options.module);
+  const auto source = open_frame_maker(detector, options.module);
   std::vector<std::byte> frame(detector.shape.frame_bytes());
   for (std::uint64_t i = 0; i < options.trains; ++i) {
     for (unsigned position = 0; position < detector.shape.frames; ++position) {

@@ -19,6 +19,7 @@
 #include "files/disk_shelf.h"
 #include "files/gain_file.h"
 #include "files/mapped_constants_cache.h"
+#include "frontend/clocked_source.h"
 #include "frontend/frontend.h"
 #include "launch/companion.h"
 #include "launch/device_node.h"
@@ -27,7 +28,7 @@
 #include "launch/working_memory.h"
 #include "metrics/metrics_server.h"
 #include "net/socket_host.h"
-#include "sources/source.h"
+#include "sources/frame_maker.h"
 #include "stages/child_stages.h"
 #include "storage/storage.h"
 
@@ -156,9 +157,12 @@ void serve_role(const Config& config, NodeId self) {
       if (!config.detector.sample_motor.empty()) {
         overlap = [motor = std::make_shared<SampleMotor>(config)] { return motor->overlap(); };
       }
-      const std::unique_ptr<Source> source = open_source(config.detector, self.index, overlap);
+      const std::unique_ptr<FrameMaker> maker =
+          open_frame_maker(config.detector, self.index, overlap);
       SocketHost host(config, self);
-      serve(host, Frontend(host, host.config(), *source));
+      Feed feed{std::make_unique<ClockedSource>(host, config.detector, *maker),
+                [&host](auto task) { host.post(std::move(task)); }};
+      serve(host, Frontend(host, host.config(), std::move(feed)));
       break;
     }
     case Role::builder: {

@@ -2,90 +2,55 @@
 
 #include <fmt/core.h>
 
-#include "processing/packing.h"
-
 namespace trainline {
 namespace {
 
-// A slice is read out and packed in cache, and crosses the memory bus only on its way out.
-constexpr std::size_t kSliceBytes = 128 << 10;
 constexpr Duration kWarnFor = 60s;
 
 }  // namespace
 
-struct Digitizer::Job {
-  TrainKey train;
-  bool shutter_closed = false;
-  unsigned module = 0;
-  PackingReference reference;
-  PackedStream stream;
-  std::string fault;
-
-  void run(Source& source, const Shape& shape) {
-    const std::size_t frame_bytes = shape.frame_bytes();
-    const auto step = static_cast<unsigned>(std::max<std::size_t>(1, kSliceBytes / frame_bytes));
-    const Bytes staging = Bytes::allocate(2 * step * frame_bytes);
-    FragmentPacker packer({train, module, shape}, reference);
-    for (unsigned first = 0; first < shape.frames; first += step) {
-      const unsigned count = std::min(step, shape.frames - first);
-      const auto slice =
-          staging.span().subspan(first % (2 * step) * frame_bytes, count * frame_bytes);
-      const Readout readout = source.read(train.train, shutter_closed, first, slice);
-      if (readout.train != train.train) {
-        fault = fmt::format("reported train ID {}", raw(readout.train));
-        return;
-      }
-      if (readout.frames != count) {
-        fault = fmt::format("delivered {} of {} frames", first + readout.frames, shape.frames);
-        return;
-      }
-      for (unsigned frame = 0; frame < count; ++frame) {
-        packer.add(slice.subspan(frame * frame_bytes, frame_bytes));
-      }
-    }
-    stream = packer.finish();
-  }
-};
-
-Digitizer::Digitizer(Host& host, const DetectorConfig& detector, Source& source,
-                     const Catalog& catalog, const ReferenceLoader& references,
-                     FragmentBuffer& buffer, Finished finished)
+Digitizer::Digitizer(Host& host, const DetectorConfig& detector, Feed feed, const Catalog& catalog,
+                     const ReferenceLoader& references, FragmentBuffer& buffer, Finished finished)
     : host_(host),
       detector_(detector),
-      source_(source),
       catalog_(catalog),
       references_(references),
       buffer_(buffer),
       finished_(std::move(finished)),
-      born_(detector.beat.train_at(host.wall())) {}
+      samples_(host, detector.shape),
+      demand_{.lacks = [this](TrainKey train) { return lacks(train); }},
+      intake_(detector, host.self().index,
+              [this, post = std::move(feed.post)] { post([this] { collect(); }); }),
+      source_(std::move(feed.source)) {
+  source_->start(intake_, demand_);
+}
 
 Duration Digitizer::advance() {
-  const WallTime now = host_.wall();
-  const TrainId newest = detector_.beat.train_at(now);
-  born_ = std::min(born_, newest);  // The clock may step back.
-  while (!reading_) {
-    const std::optional<TrainKey> train = next_due(newest);
-    read_through_ = train ? train->train - 1 : newest;
-    lag_ = train ? newest - train->train : 0;
-    if (!train) break;
-    if (behind()) behind_at_ = host_.now();
-    if (!shedding() || train->train >= shed_before_) {
-      start(*train);
-    } else {
-      buffer_.drop(*train, Reason::overload);
-      finished_(*train);
-    }
-  }
-  if (catalog_.open_runs().empty()) return Duration::max();
-  return detector_.beat.trigger_of(newest + 1) - now;
+  state_demand();
+  sort_strays();
+  const Duration rest = source_->on_tick();
+  // The source speaks first, so that every train that it calls delivered is then collected.
+  const SourceState state = source_->state();
+  if (state.behind) behind_at_ = host_.now();
+  collect();
+  state_ = state;
+  const TrainId too_old = detector_.beat.train_at(host_.wall() - detector_.buffer);
+  read_through_ = state.delivered_through.value_or(std::max(newest_delivered_, too_old));
+  return rest;
+}
+
+void Digitizer::on_peek(NodeId builder, const Peek& peek) {
+  if (!catalog_.open_runs().empty()) return samples_.refuse(builder, peek);
+  samples_.add(builder, peek);
+  for (const Delivery& stray : strays_) samples_.answer(stray.train, stray.stream);
+  host_.tick_within({});
 }
 
 bool Digitizer::has_passed(TrainKey train) const {
-  const auto next = next_.find(train.run);
-  return next != next_.end() && train.train < next->second && reading_ != train;
+  if (!known_runs_.contains(train.run)) return false;
+  const bool is_ours = std::ranges::count(demand_.windows, train.run, &Demand::Window::run) != 0;
+  return !is_ours || train.train <= read_through_;
 }
-
-bool Digitizer::shedding() const { return host_.now() - shed_at_ < detector_.buffer * 5 / 4; }
 
 std::vector<std::string> Digitizer::warnings() {
   std::vector<std::string> found;
@@ -94,70 +59,97 @@ std::vector<std::string> Digitizer::warnings() {
   return found;
 }
 
-bool Digitizer::stalled() { return reading_ && host_.now() - reading_since_ > detector_.buffer; }
-
-std::optional<TrainKey> Digitizer::next_due(TrainId newest) {
-  std::erase_if(next_, [&](const auto& it) { return !catalog_.open_runs().contains(it.first); });
-  const TrainId oldest =
-      std::max(born_, newest - std::min<std::uint64_t>(raw(newest), buffer_.slots())) + 1;
-  for (const RunId id : catalog_.open_runs()) {
+void Digitizer::state_demand() {
+  known_runs_ = catalog_.open_runs();
+  demand_.windows.clear();
+  std::vector<PackingIntake::Plan> plans;
+  for (const RunId id : known_runs_) {
     const Run& run = *catalog_.find(id);
-    TrainId& next = next_[id];
-    // If most front-ends must skip trains, each would miss others, and none would be whole. So all
-    // go on from the same train, once in each buffer's time.
-    const TrainId common = newest - raw(newest) % buffer_.slots();
-    if (run.contains(next) && next < (shedding() ? common : oldest) &&
-        host_.now() - overloaded_at_ < detector_.buffer) {
-      shed_at_ = host_.now();
-      shed_before_ = common;
-    }
-    next = std::max({std::min(next, newest + 1), run.first, oldest});
-    const bool is_ours =
-        run.settings.shape == detector_.shape && run.settings.beat == detector_.beat;
-    if (!is_ours) next = TrainId{UINT64_MAX};
-    while (next <= newest && run.contains(next)) {
-      const TrainKey train{id, next};
-      ++next;
-      const Fragment* known = buffer_.find(train);
-      if (!run.has_verdict(train.train) &&
-          (known == nullptr || known->state == Fragment::State::expected)) {
-        return train;
-      }
-    }
+    if (run.settings.shape != detector_.shape || run.settings.beat != detector_.beat) continue;
+    demand_.windows.push_back(
+        {id, run.first, run.last.value_or(TrainId{UINT64_MAX}), run.settings.dark});
+    plans.push_back({demand_.windows.back(), references_.for_run(run)});
   }
-  return std::nullopt;
+  intake_.set_plans(std::move(plans));
+  demand_.samples = samples_.wanted();
+  demand_.hall_overloaded = host_.now() - overloaded_at_ < detector_.buffer;
 }
 
-void Digitizer::start(TrainKey train) {
-  reading_ = train;
-  reading_since_ = host_.now();
-  const Run& run = *catalog_.find(train.run);
-  const auto job = std::make_shared<Job>(
-      Job{train, run.settings.dark, host_.self().index, references_.for_run(run)});
-  host_.offload(
-      Host::Pool::source,
-      [job, source = &source_, shape = detector_.shape] { job->run(*source, shape); },
-      [this, job](const std::exception_ptr& error) {
-        if (error) job->fault = "failed to read out";
-        finish(*job);
-      });
+void Digitizer::collect() {
+  for (Delivery& delivery : intake_.collect()) take(std::move(delivery));
 }
 
-void Digitizer::finish(Job& job) {
-  reading_.reset();
-  if (job.fault.empty()) {
+void Digitizer::take(Delivery delivery) {
+  const TrainId train = delivery.train;
+  // Were it believed, every train up to it would count as missed.
+  if (train > detector_.beat.train_at(host_.wall() + detector_.buffer)) {
+    return note_fault(train, "gave an ID that lies in the future");
+  }
+  newest_delivered_ = std::max(newest_delivered_, train);
+  if (const std::optional<RunId> run = delivery.run) {
+    return take_into_run({*run, train}, std::move(delivery));
+  }
+  samples_.answer(train, delivery.stream);
+  if (delivery.outcome != Delivery::Outcome::whole) return;
+  strays_.push_back(std::move(delivery));
+  sort_strays();
+}
+
+void Digitizer::take_into_run(TrainKey train, Delivery delivery) {
+  using Outcome = Delivery::Outcome;
+  if (delivery.outcome == Outcome::failed) note_fault(train.train, delivery.cause);
+  if (const Fragment* known = buffer_.find(train);
+      known != nullptr && known->state != Fragment::State::expected) {
+    // Builders may have begun on the first, or have been told that there is none.
+    if (delivery.outcome == Outcome::whole && known->state == Fragment::State::present) {
+      note_fault(train.train, "delivered frames twice");
+    }
+    return;
+  }
+  if (delivery.outcome == Outcome::whole) {
     ++trains_read_;
-    packed_bytes_ += job.stream.size();
-    const bool catching_up = host_.now() - behind_at_ < detector_.buffer / 2;
-    buffer_.admit(job.train, std::move(job.stream), catching_up);
-  } else {
-    ++bad_readouts_;
-    last_fault_ = fmt::format("the detector {} for train {}", job.fault, raw(job.train.train));
-    last_fault_at_ = host_.now();
-    buffer_.drop(job.train, Reason::bad_readout);
+    packed_bytes_ += delivery.stream.size();
   }
-  finished_(job.train);
-  advance();
+  if (!lacks(train)) return;
+  if (delivery.outcome == Outcome::whole) {
+    const bool catching_up = host_.now() - behind_at_ < detector_.buffer / 2;
+    buffer_.admit(train, std::move(delivery.stream), catching_up);
+  } else {
+    buffer_.drop(train,
+                 delivery.outcome == Outcome::failed ? Reason::bad_readout : Reason::overload);
+  }
+  finished_(train);
+}
+
+// Strays use only the room that fragments leave. A dark run takes none, as the shutter was open.
+void Digitizer::sort_strays() {
+  const TrainId too_old = detector_.beat.train_at(host_.wall() - detector_.buffer);
+  for (auto stray = strays_.begin(); stray != strays_.end();) {
+    const auto window = std::ranges::find_if(
+        demand_.windows, [&](const Demand::Window& it) { return it.contains(stray->train); });
+    if (window == demand_.windows.end() && stray->train > too_old) {
+      ++stray;
+      continue;
+    }
+    Delivery delivery = std::move(*stray);
+    stray = strays_.erase(stray);
+    if (window == demand_.windows.end() || window->shutter_closed) continue;
+    const TrainKey train{window->run, delivery.train};
+    take_into_run(train, std::move(delivery));
+  }
+  while (strays_.size() > buffer_.free_slots()) strays_.pop_front();
+}
+
+bool Digitizer::lacks(TrainKey train) const {
+  const Fragment* known = buffer_.find(train);
+  return catalog_.open_runs().contains(train.run) && !catalog_.is_closed(train) &&
+         (known == nullptr || known->state == Fragment::State::expected);
+}
+
+void Digitizer::note_fault(TrainId train, std::string_view cause) {
+  ++bad_readouts_;
+  last_fault_ = fmt::format("the detector {} for train {}", cause, raw(train));
+  last_fault_at_ = host_.now();
 }
 
 }  // namespace trainline

@@ -1,78 +1,92 @@
 #pragma once
 
+#include <deque>
 #include <functional>
-#include <map>
-#include <optional>
+#include <memory>
+#include <set>
 #include <string>
 
 #include "catalog/catalog.h"
 #include "frontend/fragment_buffer.h"
+#include "frontend/live_samples.h"
+#include "frontend/packing_intake.h"
 #include "frontend/reference_loader.h"
-#include "sources/source.h"
 
 namespace trainline {
 
-// Reads each run's trains from the source into the buffer as the clock triggers them. It never
-// waits for room, and it finds only trains that are younger than both the buffer and this process.
+// A module's source, and the way from its thread to the front-end's.
+struct Feed {
+  std::unique_ptr<Source> source;
+  // Has the front-end's thread run a task, later. Any thread may call it.
+  std::function<void(std::function<void()>)> post;
+};
+
+// Tells the source what the hall wants, and puts the trains that it delivers into the buffer.
 class Digitizer {
  public:
   // A train has been read out, or has failed to be.
   using Finished = std::function<void(TrainKey)>;
 
-  Digitizer(Host& host, const DetectorConfig& detector, Source& source, const Catalog& catalog,
+  Digitizer(Host& host, const DetectorConfig& detector, Feed feed, const Catalog& catalog,
             const ReferenceLoader& references, FragmentBuffer& buffer, Finished finished);
 
-  // Starts the next readout if it is due. Returns the time until the next trigger.
+  // Returns the time until it is next needed.
   Duration advance();
+  void on_peek(NodeId builder, const Peek& peek);
 
   // Whether the train's moment has passed, so that it is either in the buffer or never will be.
   [[nodiscard]] bool has_passed(TrainKey train) const;
   // No run's train up to this one is still to be read out.
   [[nodiscard]] TrainId read_through() const { return read_through_; }
 
-  // Its readouts begin so late that trains will soon leave the detector unread.
-  [[nodiscard]] bool behind() const { return lag_ > 1 && lag_ * 5 > buffer_.slots() * 2; }
+  // These three are as in SourceState.
+  [[nodiscard]] bool behind() const { return state_.behind; }
+  [[nodiscard]] bool shedding() const { return state_.shedding; }
+  [[nodiscard]] bool stalled() const { return state_.stalled; }
   // A builder says that most front-ends are pressed.
   void note_overload() { overloaded_at_ = host_.now(); }
-  // It has lately skipped trains, as they all do.
-  [[nodiscard]] bool shedding() const;
 
   [[nodiscard]] std::uint64_t trains_read() const { return trains_read_; }
   [[nodiscard]] std::uint64_t packed_bytes() const { return packed_bytes_; }
   [[nodiscard]] std::uint64_t bad_readouts() const { return bad_readouts_; }
+  [[nodiscard]] double source_cpu_seconds() const { return source_->cpu_seconds(); }
   // Sentences on what has lately gone wrong.
   [[nodiscard]] std::vector<std::string> warnings();
-  [[nodiscard]] bool stalled();
 
  private:
-  struct Job;
+  using Delivery = PackingIntake::Delivery;
 
-  std::optional<TrainKey> next_due(TrainId newest);
-  void start(TrainKey train);
-  void finish(Job& job);
+  void state_demand();
+  void collect();
+  void take(Delivery delivery);
+  void take_into_run(TrainKey train, Delivery delivery);
+  void sort_strays();
+  [[nodiscard]] bool lacks(TrainKey train) const;
+  void note_fault(TrainId train, std::string_view cause);
 
   Host& host_;
   const DetectorConfig& detector_;
-  Source& source_;
   const Catalog& catalog_;
   const ReferenceLoader& references_;
   FragmentBuffer& buffer_;
   Finished finished_;
-  TrainId born_;                   // The newest train at start-up.
-  std::map<RunId, TrainId> next_;  // For each open run.
+  LiveSamples samples_;
+  Demand demand_;
+  std::set<RunId> known_runs_;  // The open ones, when the demand was stated.
+  // Whole trains of no known run, oldest first. Word of a run may come after its first trains.
+  std::deque<Delivery> strays_;
+  SourceState state_;
+  TrainId newest_delivered_{};
   TrainId read_through_{};
-  std::optional<TrainKey> reading_;
-  Instant reading_since_{};
-  std::uint64_t lag_ = 0;  // Of the last readout, in trains.
   Instant behind_at_{};
   Instant overloaded_at_{};
-  Instant shed_at_{};
-  TrainId shed_before_{};
   std::uint64_t trains_read_ = 0;
   std::uint64_t packed_bytes_ = 0;  // Of the trains read.
   std::uint64_t bad_readouts_ = 0;
   std::string last_fault_;
   Instant last_fault_at_{};
+  PackingIntake intake_;
+  std::unique_ptr<Source> source_;  // Last, so that it stops before what it uses is gone.
 };
 
 }  // namespace trainline

@@ -13,10 +13,9 @@ constexpr std::size_t kMessageBytes = 256 << 10;  // Fits the builder's cache.
 
 }  // namespace
 
-Frontend::Frontend(Host& host, const Config& config, Source& source)
+Frontend::Frontend(Host& host, const Config& config, Feed feed)
     : host_(host),
       config_(config),
-      source_(source),
       mirror_(host, config.hall.control,
               {.on_command = [this](const Command& command) { on_command(command); },
                .on_replaced = [this] { forget_closed(); },
@@ -24,10 +23,9 @@ Frontend::Frontend(Host& host, const Config& config, Source& source)
       references_(host, config, mirror_.catalog()),
       log_(host),
       buffer_(host, config, log_),
-      digitizer_(host, config.detector, source, mirror_.catalog(), references_, buffer_,
+      digitizer_(host, config.detector, std::move(feed), mirror_.catalog(), references_, buffer_,
                  [this](TrainKey train) { on_readout(train); }),
-      dispatcher_(host, config, buffer_, log_),
-      peephole_(host, config.detector.shape, source) {}
+      dispatcher_(host, config, buffer_, log_) {}
 
 void Frontend::on_message(NodeId from, const Message& message, const Bytes& payload) {
   if (mirror_.on_message(from, message, payload) || log_.on_message(from, message)) return;
@@ -43,9 +41,7 @@ void Frontend::on_message(NodeId from, const Message& message, const Bytes& payl
                         [&](const Abandon& abandon) { dispatcher_.on_abandon(builder, abandon); },
                         [&](const Propose& propose) { relay(builder, propose); },
                         [&](const Closed& closed) { buffer_.forget(closed.train); },
-                        [&](const Peek& peek) {
-                          peephole_.receive(from, peek, !mirror_.catalog().open_runs().empty());
-                        },
+                        [&](const Peek& peek) { digitizer_.on_peek(from, peek); },
                         [](const auto& /*other*/) {}},
              message);
   host_.tick_within(until_tending());
@@ -89,7 +85,7 @@ void Frontend::describe(nlohmann::json& status) {
                  {"takeovers", dispatcher_.takeovers()},
                  {"second_copies", dispatcher_.copies()},
                  {"sent_bytes", sent_bytes_},
-                 {"source_cpu_s", source_.cpu_seconds()}});
+                 {"source_cpu_s", digitizer_.source_cpu_seconds()}});
 }
 
 void Frontend::receive(unsigned builder, const Claim& claim) {

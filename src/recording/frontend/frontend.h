@@ -3,7 +3,6 @@
 #include "frontend/digitizer.h"
 #include "frontend/dispatcher.h"
 #include "frontend/fragment_buffer.h"
-#include "frontend/peephole.h"
 #include "protocol/catalog_mirror.h"
 
 namespace trainline {
@@ -11,7 +10,7 @@ namespace trainline {
 // Keeps one module's fragments until their trains have verdicts, and serves them to builders.
 class Frontend : public Node {
  public:
-  Frontend(Host& host, const Config& config, Source& source);
+  Frontend(Host& host, const Config& config, Feed feed);
 
   void on_message(NodeId from, const Message& message, const Bytes& payload) override;
   void on_link(NodeId peer, bool up) override;
@@ -32,14 +31,12 @@ class Frontend : public Node {
 
   Host& host_;
   const Config& config_;
-  Source& source_;
   CatalogMirror mirror_;
   ReferenceLoader references_;
   TrainLog log_;
   FragmentBuffer buffer_;
   Digitizer digitizer_;
   Dispatcher dispatcher_;
-  Peephole peephole_;
   Instant tended_{};
   unsigned relayed_ = 0;
   std::uint64_t sent_bytes_ = 0;

@@ -10,7 +10,7 @@ namespace {
 
 // Half of a stream's last page is wasted on average, and each page is sent in a call of its own.
 constexpr std::size_t kPagesInLargestStream = 8;
-constexpr std::size_t kSmallestPage = 32 << 10;
+constexpr std::size_t kSmallestPage = 64 << 10;  // One packed image of the default size.
 constexpr std::size_t kLargestPage = 2 << 20;
 
 }  // namespace

@@ -12,11 +12,11 @@ constexpr std::uint64_t kJump = 300'000'000;
 
 }  // namespace
 
-GlitchingSource::GlitchingSource(std::unique_ptr<Source> sound, const Shape& shape,
+GlitchingFrames::GlitchingFrames(std::unique_ptr<FrameMaker> sound, const Shape& shape,
                                  std::vector<Glitch> glitches)
     : sound_(std::move(sound)), shape_(shape), glitches_(std::move(glitches)) {}
 
-Readout GlitchingSource::read(TrainId train, bool shutter_closed, unsigned first_frame,
+Readout GlitchingFrames::read(TrainId train, bool shutter_closed, unsigned first_frame,
                               std::span<std::byte> frames) {
   Readout readout = sound_->read(train, shutter_closed, first_frame, frames);
   for (const Glitch& glitch : glitches_) {

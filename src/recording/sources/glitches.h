@@ -3,20 +3,21 @@
 #include <memory>
 #include <vector>
 
-#include "sources/source.h"
+#include "sources/frame_maker.h"
 
 namespace trainline {
 
-// Acts out readout faults on top of a sound source. They change only what it reports.
-class GlitchingSource final : public Source {
+// Acts out readout faults on top of a sound frame maker. They change only what it reports.
+class GlitchingFrames final : public FrameMaker {
  public:
-  GlitchingSource(std::unique_ptr<Source> sound, const Shape& shape, std::vector<Glitch> glitches);
+  GlitchingFrames(std::unique_ptr<FrameMaker> sound, const Shape& shape,
+                  std::vector<Glitch> glitches);
 
   Readout read(TrainId train, bool shutter_closed, unsigned first_frame,
                std::span<std::byte> frames) override;
 
  private:
-  std::unique_ptr<Source> sound_;
+  std::unique_ptr<FrameMaker> sound_;
   Shape shape_;
   std::vector<Glitch> glitches_;
 };

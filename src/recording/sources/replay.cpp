@@ -7,14 +7,14 @@
 
 namespace trainline {
 
-ReplaySource::ReplaySource(const DetectorConfig& detector, unsigned module)
+ReplayFrames::ReplayFrames(const DetectorConfig& detector, unsigned module)
     : shape_(detector.shape) {
   const ReplayFiles files(detector, module);
   images_ = Bytes::allocate(files.images() * shape_.frame_bytes());
   files.read(images_.span());
 }
 
-Readout ReplaySource::read(TrainId train, bool /*shutter_closed*/, unsigned first_frame,
+Readout ReplayFrames::read(TrainId train, bool /*shutter_closed*/, unsigned first_frame,
                            std::span<std::byte> frames) {
   const unsigned count = frames_to_read(shape_, first_frame, frames);
   const std::size_t size = shape_.frame_bytes();

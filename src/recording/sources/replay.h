@@ -1,15 +1,15 @@
 #pragma once
 
 #include "base/bytes.h"
-#include "sources/source.h"
+#include "sources/frame_maker.h"
 
 namespace trainline {
 
 // Plays a dataset's trains in a loop, whatever the shutter does. It holds them all in memory, so
 // that a read never waits for a disk and a later change to the file does no harm.
-class ReplaySource final : public Source {
+class ReplayFrames final : public FrameMaker {
  public:
-  ReplaySource(const DetectorConfig& detector, unsigned module);
+  ReplayFrames(const DetectorConfig& detector, unsigned module);
 
   Readout read(TrainId train, bool shutter_closed, unsigned first_frame,
                std::span<std::byte> frames) override;

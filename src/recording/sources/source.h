@@ -1,44 +1,92 @@
 #pragma once
 
+#include <cstddef>
 #include <functional>
-#include <memory>
+#include <optional>
 #include <span>
+#include <string_view>
+#include <vector>
 
 #include "base/ids.h"
-#include "config/config.h"
+#include "base/time.h"
 
+// How a detector module gets its frames into a front-end. The detector sets the pace: its source
+// takes a slot, fills it, and commits it with the train ID that the hardware gave. No call waits.
 namespace trainline {
 
-// What the hardware says that it delivered, which need not be what was triggered.
-struct Readout {
-  TrainId train{};
-  unsigned frames = 0;  // By this one call.
+// Room for one or more whole frames, each uint16 (rows, cols).
+struct Slot {
+  std::span<std::byte> bytes;
+  unsigned number = 0;
 };
 
-// One module of a detector. It is called from one thread at a time.
+// The front-end's side. Any thread may call it, but only one at a time.
+class Intake {
+ public:
+  virtual ~Intake() = default;
+
+  // The slot is the source's until it commits it or gives it back. A source may hold a slot for
+  // each frame of a train. Nothing if it holds more.
+  virtual std::optional<Slot> take_slot() = 0;
+  virtual void give_back(Slot slot) = 0;
+
+  // The slot begins with `frames` frames of the train, from position `first_frame` on. They are
+  // packed before the call returns, unless earlier ones are missing. Slots may come in any order,
+  // and those of a few trains may be mixed. A train is delivered with its last missing frame.
+  virtual void commit(Slot slot, TrainId train, unsigned first_frame, unsigned frames) = 0;
+  // Fixes the run that the train belongs to. A train's first commit does so too.
+  virtual void begin_train(TrainId train) = 0;
+  // The train will never be whole. `cause` completes the sentence "The detector ...".
+  virtual void fail_train(TrainId train, std::string_view cause) = 0;
+  // The source had no time for this train.
+  virtual void skip_train(TrainId train) = 0;
+};
+
+// What the hall has a use for. Hardware delivers every train and can ignore this. A source that
+// makes its frames need make no others. Only the front-end's own thread may read it.
+struct Demand {
+  struct Window {
+    RunId run{};
+    TrainId first{};
+    TrainId last{};
+    bool shutter_closed = false;
+
+    [[nodiscard]] bool contains(TrainId train) const { return first <= train && train <= last; }
+  };
+  // The first frames of a train, for the live view between runs.
+  struct Sample {
+    TrainId train{};
+    unsigned frames = 0;
+  };
+
+  std::vector<Window> windows;  // Of the open runs.
+  std::vector<Sample> samples;
+  // False once the front-end has the train, or the train has a verdict.
+  std::function<bool(TrainKey)> lacks;
+  bool hall_overloaded = false;  // Most front-ends are short of room or of time.
+};
+
+struct SourceState {
+  // No train up to this one is still to come. If it is not set, the front-end takes it that trains
+  // come in order, and no later than `buffer_s` after their trigger.
+  std::optional<TrainId> delivered_through;
+  bool behind = false;    // It will soon have to skip trains.
+  bool shedding = false;  // It has lately skipped trains, as the other modules' sources do.
+  bool stalled = false;
+};
+
+// One module of a detector. The front-end calls it from its own thread.
 class Source {
  public:
   virtual ~Source() = default;
 
-  // Fills `frames` with whole frames of `train`, from position `first_frame` on.
-  virtual Readout read(TrainId train, bool shutter_closed, unsigned first_frame,
-                       std::span<std::byte> frames) = 0;
-
-  // The CPU time that `read` has taken, which real hardware would not. Any thread may ask.
+  // Both arguments outlive the source. Once its destructor returns, it may use neither.
+  virtual void start(Intake& intake, const Demand& demand) = 0;
+  // For a source with no thread of its own. Returns the time until it needs another tick.
+  virtual Duration on_tick() { return Duration::max(); }
+  [[nodiscard]] virtual SourceState state() { return {}; }
+  // The CPU time that went into making frames, which real hardware would not need.
   [[nodiscard]] virtual double cpu_seconds() const { return 0; }
 };
-
-// How many frames a call to Source::read asks for. They must lie within one train.
-unsigned frames_to_read(const Shape& shape, unsigned first_frame,
-                        std::span<const std::byte> frames);
-
-// How much of the synthetic sample is in the beam now, from 0 to 1.
-using Overlap = std::function<double()>;
-
-// Throws std::runtime_error, naming the key and the cause, if the source cannot be opened.
-std::unique_ptr<Source> open_source(const DetectorConfig& detector, unsigned module,
-                                    Overlap overlap = {});
-// The same checks, without keeping any data.
-void check_source(const DetectorConfig& detector, unsigned module);
 
 }  // namespace trainline

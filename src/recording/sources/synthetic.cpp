@@ -64,7 +64,7 @@ bool is_synthetic_hit(std::uint64_t seed, TrainId train, unsigned position) {
   return is_hit(seed, train, position, hit_percent_of(seed, train));
 }
 
-SyntheticSource::SyntheticSource(const Shape& shape, std::uint64_t seed, unsigned module,
+SyntheticFrames::SyntheticFrames(const Shape& shape, std::uint64_t seed, unsigned module,
                                  SimdPath path)
     : shape_(shape),
       seed_(seed),
@@ -94,7 +94,7 @@ SyntheticSource::SyntheticSource(const Shape& shape, std::uint64_t seed, unsigne
   }
 }
 
-Readout SyntheticSource::read(TrainId train, bool shutter_closed, unsigned first_frame,
+Readout SyntheticFrames::read(TrainId train, bool shutter_closed, unsigned first_frame,
                               std::span<std::byte> frames) {
   const unsigned count = frames_to_read(shape_, first_frame, frames);
   if (!overlap_) {
@@ -110,7 +110,7 @@ Readout SyntheticSource::read(TrainId train, bool shutter_closed, unsigned first
   return {train, count};
 }
 
-void SyntheticSource::write_dark(TrainId train, unsigned position, std::byte* frame) {
+void SyntheticFrames::write_dark(TrainId train, unsigned position, std::byte* frame) {
   Dice dice{seed_, darkness, module_, raw(train), position};
   const std::uint64_t key = dice.next();
   const std::size_t cols = shape_.cols;
@@ -138,7 +138,7 @@ void SyntheticSource::write_dark(TrainId train, unsigned position, std::byte* fr
   }
 }
 
-void SyntheticSource::expose(TrainId train, unsigned position, std::byte* frame) const {
+void SyntheticFrames::expose(TrainId train, unsigned position, std::byte* frame) const {
   using Scene = DetectorConfig::Scene;
   const std::size_t size = shape_.frame_pixels();
   const std::uint64_t key = Dice{seed_, glare, module_, raw(train), position}.next();
@@ -151,7 +151,7 @@ void SyntheticSource::expose(TrainId train, unsigned position, std::byte* frame)
   }
 }
 
-void SyntheticSource::add_photons(TrainId train, unsigned position, std::byte* frame) const {
+void SyntheticFrames::add_photons(TrainId train, unsigned position, std::byte* frame) const {
   Dice dice{seed_, photons, module_, raw(train), position};
   const std::uint64_t size = shape_.frame_pixels();
   const unsigned dimming = module_ % 4;

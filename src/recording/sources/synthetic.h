@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/simd.h"
-#include "sources/source.h"
+#include "sources/frame_maker.h"
 
 namespace trainline {
 
@@ -14,9 +14,9 @@ bool is_synthetic_hit(std::uint64_t seed, TrainId train, unsigned position);
 // A model of one module. A frame is a pure function of the seed, the frame's shape, the module, the
 // train, the position and the shutter, so a checker can make any frame again on any machine.
 // Modules 0, 4, 8 and so on lie nearest the beam, and each further one gets half the light.
-class SyntheticSource final : public Source {
+class SyntheticFrames final : public FrameMaker {
  public:
-  SyntheticSource(const Shape& shape, std::uint64_t seed, unsigned module,
+  SyntheticFrames(const Shape& shape, std::uint64_t seed, unsigned module,
                   SimdPath path = best_simd_path());
 
   void show(DetectorConfig::Scene scene) { scene_ = scene; }

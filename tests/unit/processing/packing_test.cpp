@@ -239,7 +239,7 @@ TEST(PackedStream, SlicesGiveBackWhatWasAppendedAcrossPages) {
     std::ranges::copy(stream.slice(back.size(), 50'000).span(), std::back_inserter(back));
   }
   EXPECT_TRUE(std::ranges::equal(back, bytes_of(pixels)));
-  EXPECT_LT(stream.footprint(), 250'000U);
+  EXPECT_LT(stream.footprint(), 270'000U);
 }
 
 }  // namespace

@@ -6,7 +6,7 @@
 #include <fstream>
 #include <numeric>
 
-#include "sources/source.h"
+#include "sources/frame_maker.h"
 
 namespace trainline {
 namespace {
@@ -41,7 +41,7 @@ class Replay : public testing::Test {
     const auto refuses = testing::ThrowsMessage<std::runtime_error>(
         AllOf(HasSubstr(path_.string()), HasSubstr(key), HasSubstr(cause)));
     EXPECT_THAT([this] { check_source(detector_, 7); }, refuses);
-    EXPECT_THAT([this] { open_source(detector_, 7); }, refuses);
+    EXPECT_THAT([this] { open_frame_maker(detector_, 7); }, refuses);
   }
 
   std::filesystem::path dir_ = testing::TempDir() + "replay é " + std::to_string(getpid());
@@ -55,7 +55,7 @@ TEST_F(Replay, TrainsLoopOverTheBlocksOfAnyIntegerType) {
   for (const hid_t type : {H5T_STD_U16LE, H5T_STD_U16BE, H5T_STD_I8LE, H5T_STD_I32BE}) {
     for (const H5Z_filter_t filter : {H5Z_FILTER_NONE, H5Z_FILTER_DEFLATE}) {
       save({7, 1, 3}, type, filter);
-      const auto source = open_source(detector_, 7);
+      const auto source = open_frame_maker(detector_, 7);
       std::filesystem::remove(path_);
       std::vector<std::uint16_t> frame(3);
       const auto bytes = std::as_writable_bytes(std::span(frame));

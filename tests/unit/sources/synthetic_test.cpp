@@ -16,7 +16,8 @@ using Values = std::vector<double>;
 constexpr Shape kShape{16, 8, 512, 128};
 constexpr TrainId kTrain{17'000'000'000};
 
-Pixels frame_of(Source& source, const Shape& shape, TrainId train, unsigned position, bool dark) {
+Pixels frame_of(FrameMaker& source, const Shape& shape, TrainId train, unsigned position,
+                bool dark) {
   Pixels pixels(shape.frame_pixels());
   source.read(train, dark, position, std::as_writable_bytes(std::span(pixels)));
   return pixels;
@@ -43,7 +44,7 @@ double sigma(const Values& values) { return std::sqrt(covariance(values, values)
 TEST(Synthetic, EveryPathAndEveryWayOfSlicingGivesTheSameFrames) {
   for (const Shape shape : {kShape, Shape{1, 1, 1, 1}, Shape{1, 5, 67, 131}, Shape{1, 3, 9, 1}}) {
     Pixels expected;
-    SyntheticSource portable(shape, 3, 4, SimdPath::portable);
+    SyntheticFrames portable(shape, 3, 4, SimdPath::portable);
     for (unsigned position = 0; position < shape.frames; ++position) {
       const Pixels frame = frame_of(portable, shape, kTrain, position, false);
       expected.insert(expected.end(), frame.begin(), frame.end());
@@ -51,7 +52,7 @@ TEST(Synthetic, EveryPathAndEveryWayOfSlicingGivesTheSameFrames) {
     for (const SimdPath path : simd_paths()) {
       std::vector<std::byte> misaligned(shape.fragment_bytes() + 1);
       const auto train = std::span(misaligned).subspan(1);
-      const Readout readout = SyntheticSource(shape, 3, 4, path).read(kTrain, false, 0, train);
+      const Readout readout = SyntheticFrames(shape, 3, 4, path).read(kTrain, false, 0, train);
       EXPECT_EQ(readout.train, kTrain);
       EXPECT_EQ(readout.frames, shape.frames);
       EXPECT_EQ(crc32c(train), crc32c(std::as_bytes(std::span(expected)))) << simd_path_name(path);
@@ -60,7 +61,7 @@ TEST(Synthetic, EveryPathAndEveryWayOfSlicingGivesTheSameFrames) {
 }
 
 TEST(Synthetic, DarkFramesFollowTheModel) {
-  SyntheticSource source(kShape, 1, 0);
+  SyntheticFrames source(kShape, 1, 0);
   const Pixels frame = frame_of(source, kShape, kTrain, 0, true);
   Values sound;
   std::ranges::copy_if(frame, std::back_inserter(sound), [](int pixel) { return pixel < 7000; });
@@ -77,9 +78,9 @@ TEST(Synthetic, DarkFramesFollowTheModel) {
 
 TEST(Synthetic, NoiseIsNewInEveryFrameAndPixel) {
   constexpr Shape kChip{1, 2, 64, 64};  // One common mode, which covariance leaves out.
-  SyntheticSource source(kChip, 1, 0);
-  SyntheticSource other(kChip, 1, 1);
-  const auto noise = [&](Source& from, TrainId train, unsigned position) {
+  SyntheticFrames source(kChip, 1, 0);
+  SyntheticFrames other(kChip, 1, 1);
+  const auto noise = [&](FrameMaker& from, TrainId train, unsigned position) {
     return difference(frame_of(from, kChip, train, position, true),
                       frame_of(from, kChip, train + 1, position, true));
   };
@@ -93,9 +94,9 @@ TEST(Synthetic, NoiseIsNewInEveryFrameAndPixel) {
 }
 
 TEST(Synthetic, HitsLightEveryModuleAndInnerOnesMost) {
-  SyntheticSource inner(kShape, 1, 0);
-  SyntheticSource outer(kShape, 1, 3);
-  const auto photons_a_pixel = [](Source& source, TrainId train) {
+  SyntheticFrames inner(kShape, 1, 0);
+  SyntheticFrames outer(kShape, 1, 3);
+  const auto photons_a_pixel = [](FrameMaker& source, TrainId train) {
     return mean(difference(frame_of(source, kShape, train, 0, false),
                            frame_of(source, kShape, train, 0, true))) /
            66;
@@ -127,12 +128,12 @@ TEST(Synthetic, HitsComeInBursts) {
 TEST(Synthetic, EverySceneIsTheSameOnEveryPath) {
   const Shape shape{1, 2, 7, 151};
   for (const auto scene : {DetectorConfig::Scene::bright, DetectorConfig::Scene::noise}) {
-    SyntheticSource portable(shape, 1, 0, SimdPath::portable);
+    SyntheticFrames portable(shape, 1, 0, SimdPath::portable);
     const Pixels dark = frame_of(portable, shape, kTrain, 1, true);
     portable.show(scene);
     EXPECT_EQ(frame_of(portable, shape, kTrain, 1, true), dark);
     for (const SimdPath path : simd_paths()) {
-      SyntheticSource source(shape, 1, 0, path);
+      SyntheticFrames source(shape, 1, 0, path);
       source.show(scene);
       EXPECT_EQ(frame_of(source, shape, kTrain, 1, false),
                 frame_of(portable, shape, kTrain, 1, false));
@@ -141,7 +142,7 @@ TEST(Synthetic, EverySceneIsTheSameOnEveryPath) {
 }
 
 TEST(Source, CountsTheCpuTimeOfItsReads) {
-  const auto source = open_source({.shape = kShape}, 0);
+  const auto source = open_frame_maker({.shape = kShape}, 0);
   EXPECT_EQ(source->cpu_seconds(), 0);
   frame_of(*source, kShape, kTrain, 0, false);
   EXPECT_GT(source->cpu_seconds(), 0);
@@ -156,12 +157,12 @@ TEST(Glitches, TouchOnlyTheirModuleAndTrains) {
                                  {Glitch::Kind::id_back, train - 5},
                                  {Glitch::Kind::id_jump, train + 300'000'000}}) {
     detector.glitches = {{kind, 1, 10}};
-    EXPECT_EQ(open_source(detector, 1)->read(train, false, 0, frames).train, id);
-    EXPECT_EQ(open_source(detector, 1)->read(train + 1, false, 0, frames).train, train + 1);
-    EXPECT_EQ(open_source(detector, 0)->read(train, false, 0, frames).train, train);
+    EXPECT_EQ(open_frame_maker(detector, 1)->read(train, false, 0, frames).train, id);
+    EXPECT_EQ(open_frame_maker(detector, 1)->read(train + 1, false, 0, frames).train, train + 1);
+    EXPECT_EQ(open_frame_maker(detector, 0)->read(train, false, 0, frames).train, train);
   }
   detector.glitches = {{Glitch::Kind::short_train, 1, 10}};
-  const auto source = open_source(detector, 1);
+  const auto source = open_frame_maker(detector, 1);
   EXPECT_EQ(source->read(train, false, 0, frames).frames, 350U);
   EXPECT_EQ(source->read(train, false, 348, std::span(frames).first(4 * 8)).frames, 2U);
   EXPECT_EQ(source->read(train, false, 351, std::span(frames).first(8)).frames, 0U);

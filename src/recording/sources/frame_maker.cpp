@@ -1,4 +1,4 @@
-#include "sources/source.h"
+#include "sources/frame_maker.h"
 
 #include <algorithm>
 #include <atomic>
@@ -15,14 +15,14 @@
 namespace trainline {
 namespace {
 
-class MeteredSource final : public Source {
+class MeteredFrames final : public FrameMaker {
  public:
-  explicit MeteredSource(std::unique_ptr<Source> source) : source_(std::move(source)) {}
+  explicit MeteredFrames(std::unique_ptr<FrameMaker> maker) : maker_(std::move(maker)) {}
 
   Readout read(TrainId train, bool shutter_closed, unsigned first_frame,
                std::span<std::byte> frames) override {
     const Duration before = thread_cpu_time();
-    const Readout readout = source_->read(train, shutter_closed, first_frame, frames);
+    const Readout readout = maker_->read(train, shutter_closed, first_frame, frames);
     spent_ = spent_.load() + (thread_cpu_time() - before);
     return readout;
   }
@@ -36,7 +36,7 @@ class MeteredSource final : public Source {
     return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
   }
 
-  std::unique_ptr<Source> source_;
+  std::unique_ptr<FrameMaker> maker_;
   std::atomic<Duration> spent_{};
 };
 
@@ -50,22 +50,22 @@ unsigned frames_to_read(const Shape& shape, unsigned first_frame,
   return count;
 }
 
-std::unique_ptr<Source> open_source(const DetectorConfig& detector, unsigned module,
-                                    Overlap overlap) {
-  std::unique_ptr<Source> source;
+std::unique_ptr<FrameMaker> open_frame_maker(const DetectorConfig& detector, unsigned module,
+                                             Overlap overlap) {
+  std::unique_ptr<FrameMaker> maker;
   if (detector.source == DetectorConfig::Source::replay) {
-    source = std::make_unique<ReplaySource>(detector, module);
+    maker = std::make_unique<ReplayFrames>(detector, module);
   } else {
-    auto synthetic = std::make_unique<SyntheticSource>(detector.shape, detector.seed, module);
+    auto synthetic = std::make_unique<SyntheticFrames>(detector.shape, detector.seed, module);
     synthetic->show(detector.scene);
     synthetic->follow(std::move(overlap));
-    source = std::move(synthetic);
+    maker = std::move(synthetic);
   }
   std::vector<Glitch> glitches;
   std::ranges::copy_if(detector.glitches, std::back_inserter(glitches),
                        [module](const Glitch& glitch) { return glitch.module == module; });
-  return std::make_unique<MeteredSource>(
-      std::make_unique<GlitchingSource>(std::move(source), detector.shape, std::move(glitches)));
+  return std::make_unique<MeteredFrames>(
+      std::make_unique<GlitchingFrames>(std::move(maker), detector.shape, std::move(glitches)));
 }
 
 void check_source(const DetectorConfig& detector, unsigned module) {

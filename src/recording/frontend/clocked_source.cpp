@@ -1,0 +1,140 @@
+#include "frontend/clocked_source.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace trainline {
+
+ClockedSource::ClockedSource(Host& host, const DetectorConfig& detector, FrameMaker& maker)
+    : host_(host), detector_(detector), maker_(maker), born_(detector.beat.train_at(host.wall())) {}
+
+void ClockedSource::start(Intake& intake, const Demand& demand) {
+  intake_ = &intake;
+  demand_ = &demand;
+}
+
+Duration ClockedSource::on_tick() {
+  read_next();
+  if (demand_->windows.empty()) return Duration::max();
+  const WallTime now = host_.wall();
+  return detector_.beat.trigger_of(detector_.beat.train_at(now) + 1) - now;
+}
+
+SourceState ClockedSource::state() {
+  TrainId through = detector_.beat.train_at(host_.wall());
+  if (reading_) through = std::min(through, reading_->train - 1);
+  for (const Demand::Window& window : demand_->windows) {
+    const auto found = next_.find(window.run);
+    const TrainId next = found == next_.end() ? window.first : found->second;
+    if (window.contains(next)) through = std::min(through, next - 1);
+  }
+  return {.delivered_through = through,
+          .behind = lag_ > 1 && lag_ * 5 > detector_.slots() * 2,
+          .shedding = shedding(),
+          .stalled = reading_ && host_.now() - reading_->since > detector_.buffer};
+}
+
+bool ClockedSource::shedding() const { return host_.now() - shed_at_ < detector_.buffer * 5 / 4; }
+
+void ClockedSource::read_next() {
+  const TrainId newest = detector_.beat.train_at(host_.wall());
+  born_ = std::min(born_, newest);  // The clock may step back.
+  if (reading_) return;
+  move_cursors(newest);
+  std::optional<Order> order = next_train(newest);
+  for (; order && shedding() && order->train < shed_before_; order = next_train(newest)) {
+    intake_->skip_train(order->train);
+  }
+  lag_ = order ? newest - order->train : 0;
+  if (!order) order = next_sample();
+  if (order) begin(*order);
+}
+
+// Passes the trains that the detector no longer has.
+void ClockedSource::move_cursors(TrainId newest) {
+  std::erase_if(next_, [this](const auto& entry) {
+    return std::ranges::count(demand_->windows, entry.first, &Demand::Window::run) == 0;
+  });
+  const std::uint64_t kept = detector_.slots();
+  const TrainId oldest = std::max(born_, newest - std::min(raw(newest), kept)) + 1;
+  // If most modules must skip trains, each would miss others, and no train would be whole. So all
+  // go on from the same train, once in each buffer's time.
+  const TrainId common = newest - raw(newest) % kept;
+  for (const Demand::Window& window : demand_->windows) {
+    TrainId& next = next_[window.run];
+    if (demand_->hall_overloaded && window.contains(next) &&
+        next < (shedding() ? common : oldest)) {
+      shed_at_ = host_.now();
+      shed_before_ = common;
+    }
+    next = std::max({std::min(next, newest + 1), window.first, oldest});
+  }
+}
+
+std::optional<ClockedSource::Order> ClockedSource::next_train(TrainId newest) {
+  for (const Demand::Window& window : demand_->windows) {
+    for (TrainId& next = next_.at(window.run); next <= newest && window.contains(next);) {
+      const TrainId train = next;
+      ++next;
+      if (demand_->lacks({window.run, train})) {
+        return Order{train, detector_.shape.frames, window.shutter_closed};
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<ClockedSource::Order> ClockedSource::next_sample() {
+  if (!demand_->windows.empty() || demand_->samples.empty()) return std::nullopt;
+  const Demand::Sample& sample = demand_->samples.back();
+  if (std::exchange(sampled_, sample.train) == sample.train) return std::nullopt;
+  return Order{sample.train, sample.frames};
+}
+
+void ClockedSource::begin(const Order& order) {
+  check(!reading_, "one train is read out at a time");
+  reading_ = {order.train, host_.now()};
+  intake_->begin_train(order.train);
+  host_.offload(
+      Host::Pool::source, [this, order] { read_out(order); },
+      [this, order](const std::exception_ptr& error) {
+        if (error) intake_->fail_train(order.train, "failed to read out");
+        reading_.reset();
+        read_next();
+      });
+}
+
+// Runs on the source's thread, and touches nothing that the node's thread changes.
+void ClockedSource::read_out(const Order& order) const {
+  const std::size_t frame_bytes = detector_.shape.frame_bytes();
+  unsigned done = 0;
+  while (done < order.frames) {
+    const std::optional<Slot> slot = intake_->take_slot();
+    if (!slot) return intake_->skip_train(order.train);
+    const unsigned wanted =
+        std::min<std::size_t>(slot->bytes.size() / frame_bytes, order.frames - done);
+    Readout readout;
+    try {
+      readout = maker_.read(order.train, order.shutter_closed, done,
+                            slot->bytes.first(wanted * frame_bytes));
+    } catch (...) {
+      intake_->give_back(*slot);
+      throw;
+    }
+    if (readout.train != order.train) {
+      intake_->give_back(*slot);
+      return intake_->fail_train(order.train,
+                                 fmt::format("reported train ID {}", raw(readout.train)));
+    }
+    intake_->commit(*slot, order.train, done, readout.frames);
+    done += readout.frames;
+    if (readout.frames < wanted) break;
+  }
+  if (done < detector_.shape.frames) {
+    intake_->fail_train(order.train,
+                        fmt::format("delivered {} of {} frames", done, detector_.shape.frames));
+  }
+}
+
+}  // namespace trainline

@@ -1,0 +1,137 @@
+#include "frontend/packing_intake.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace trainline {
+namespace {
+
+// A slot is filled and packed in cache. Small frames share one, to save calls.
+constexpr std::size_t kSlotBytes = 128 << 10;
+// A source that begins another train gives up on the oldest.
+constexpr std::size_t kMostOpenTrains = 4;
+
+}  // namespace
+
+PackingIntake::PackingIntake(const DetectorConfig& detector, unsigned module,
+                             std::function<void()> on_delivery)
+    : shape_(detector.shape),
+      module_(module),
+      most_queued_(detector.slots()),
+      on_delivery_(std::move(on_delivery)),
+      slots_(shape_.frames + kMostOpenTrains) {
+  for (unsigned slot = slots_.size(); slot-- > 0;) free_.push_back(slot);
+}
+
+void PackingIntake::set_plans(std::vector<Plan> plans) {
+  const std::scoped_lock lock(mutex_);
+  plans_.swap(plans);
+}
+
+std::deque<PackingIntake::Delivery> PackingIntake::collect() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(queue_, {});
+}
+
+std::optional<Slot> PackingIntake::take_slot() {
+  while (free_.empty() && !open_.empty()) give_up_on_oldest();
+  if (free_.empty()) return std::nullopt;
+  const unsigned slot = free_.back();
+  free_.pop_back();
+  move_slot(slot, SlotPhase::free, SlotPhase::with_source);
+  Bytes& bytes = slots_[slot].bytes;
+  if (bytes.empty()) {
+    const std::size_t frame = shape_.frame_bytes();
+    bytes = Bytes::allocate(frame * std::clamp<std::size_t>(kSlotBytes / frame, 1, shape_.frames));
+  }
+  return Slot{bytes.span(), slot};
+}
+
+void PackingIntake::give_back(Slot slot) {
+  move_slot(slot.number, SlotPhase::with_source, SlotPhase::free);
+}
+
+void PackingIntake::commit(Slot slot, TrainId train, unsigned first_frame, unsigned frames) {
+  check(frames * shape_.frame_bytes() <= slot.bytes.size(), "committed frames lie in their slot");
+  OpenTrain& state = open(train);
+  if (std::uint64_t{first_frame} + frames > shape_.frames) {
+    give_back(slot);
+    return fail_train(train, fmt::format("delivered more than {} frames", shape_.frames));
+  }
+  // Frames that come twice count once.
+  if (frames == 0 || first_frame < state.packer.frames() ||
+      !state.early.try_emplace(first_frame, Frames{slot.number, frames}).second) {
+    return give_back(slot);
+  }
+  move_slot(slot.number, SlotPhase::with_source, SlotPhase::committed);
+  pack_what_is_next(state);
+  if (state.packer.frames() == shape_.frames) deliver(train, Delivery::Outcome::whole);
+}
+
+void PackingIntake::fail_train(TrainId train, std::string_view cause) {
+  deliver(train, Delivery::Outcome::failed, cause);
+}
+
+void PackingIntake::skip_train(TrainId train) { deliver(train, Delivery::Outcome::skipped); }
+
+PackingIntake::OpenTrain& PackingIntake::open(TrainId train) {
+  if (const auto found = open_.find(train); found != open_.end()) return found->second;
+  if (open_.size() == kMostOpenTrains) give_up_on_oldest();
+  std::optional<RunId> run;
+  PackingReference reference;
+  {
+    const std::scoped_lock lock(mutex_);
+    const auto plan =
+        std::ranges::find_if(plans_, [&](const Plan& it) { return it.window.contains(train); });
+    if (plan != plans_.end())
+      std::tie(run, reference) = std::tie(plan->window.run, plan->reference);
+  }
+  FragmentPacker packer({{{}, train}, module_, shape_}, std::move(reference));
+  return open_.emplace(train, OpenTrain{run, std::move(packer), trains_begun_++}).first->second;
+}
+
+void PackingIntake::pack_what_is_next(OpenTrain& train) {
+  const std::size_t size = shape_.frame_bytes();
+  while (auto next = train.early.extract(train.packer.frames())) {
+    const auto [slot, count] = next.mapped();
+    for (unsigned i = 0; i < count; ++i) {
+      train.packer.add(slots_[slot].bytes.span().subspan(i * size, size));
+    }
+    if (const std::optional<unsigned> previous = std::exchange(train.previous, slot)) {
+      move_slot(*previous, SlotPhase::committed, SlotPhase::free);
+    }
+  }
+}
+
+void PackingIntake::give_up_on_oldest() {
+  const auto oldest =
+      std::ranges::min_element(open_, {}, [](const auto& entry) { return entry.second.order; });
+  fail_train(oldest->first,
+             fmt::format("never delivered frame {}", oldest->second.packer.frames()));
+}
+
+void PackingIntake::deliver(TrainId train, Delivery::Outcome outcome, std::string_view cause) {
+  OpenTrain& state = open(train);
+  for (const auto& [first, frames] : state.early) {
+    move_slot(frames.slot, SlotPhase::committed, SlotPhase::free);
+  }
+  if (state.previous) move_slot(*state.previous, SlotPhase::committed, SlotPhase::free);
+  Delivery delivery{outcome, train, state.run, state.packer.finish(), std::string(cause)};
+  open_.erase(train);
+  {
+    const std::scoped_lock lock(mutex_);
+    // If the front-end's thread hangs, the newest trains wait for it.
+    if (queue_.size() == most_queued_ + kMostOpenTrains) queue_.pop_front();
+    queue_.push_back(std::move(delivery));
+  }
+  on_delivery_();
+}
+
+void PackingIntake::move_slot(unsigned slot, SlotPhase from, SlotPhase to) {
+  check(slot < slots_.size() && slots_[slot].phase == from, "a slot has one owner at a time");
+  slots_[slot].phase = to;
+  if (to == SlotPhase::free) free_.push_back(slot);
+}
+
+}  // namespace trainline

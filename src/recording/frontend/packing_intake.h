@@ -1,0 +1,88 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "config/config.h"
+#include "processing/packing.h"
+#include "sources/source.h"
+
+namespace trainline {
+
+// Packs frames on the source's thread, while they are in its cache, and queues each finished train
+// for the front-end's thread.
+class PackingIntake final : public Intake {
+ public:
+  // A run's trains, and what to pack them against.
+  struct Plan {
+    Demand::Window window;
+    PackingReference reference;
+  };
+  struct Delivery {
+    enum class Outcome : std::uint8_t { whole, failed, skipped };
+    Outcome outcome{};
+    TrainId train{};
+    std::optional<RunId> run;  // Whose window held the train when it began.
+    PackedStream stream;       // Of a failed train, the frames before the first that is missing.
+    std::string cause;         // Of a failure.
+  };
+
+  // `on_delivery` is called on the source's thread.
+  PackingIntake(const DetectorConfig& detector, unsigned module, std::function<void()> on_delivery);
+
+  // For the front-end's thread.
+  void set_plans(std::vector<Plan> plans);
+  std::deque<Delivery> collect();
+
+  std::optional<Slot> take_slot() override;
+  void give_back(Slot slot) override;
+  void commit(Slot slot, TrainId train, unsigned first_frame, unsigned frames) override;
+  void begin_train(TrainId train) override { open(train); }
+  void fail_train(TrainId train, std::string_view cause) override;
+  void skip_train(TrainId train) override;
+
+ private:
+  enum class SlotPhase : std::uint8_t { free, with_source, committed };
+  struct SlotState {
+    Bytes bytes;
+    SlotPhase phase = SlotPhase::free;
+  };
+  struct Frames {
+    unsigned slot = 0;
+    unsigned count = 0;
+  };
+  struct OpenTrain {
+    std::optional<RunId> run;
+    FragmentPacker packer;
+    std::uint64_t order = 0;           // In which trains were begun.
+    std::map<unsigned, Frames> early;  // By first frame. They wait for those before them.
+    std::optional<unsigned> previous;  // The slot of the frame that was packed last.
+  };
+
+  OpenTrain& open(TrainId train);
+  void pack_what_is_next(OpenTrain& train);
+  void give_up_on_oldest();
+  void deliver(TrainId train, Delivery::Outcome outcome, std::string_view cause = {});
+  void move_slot(unsigned slot, SlotPhase from, SlotPhase to);
+
+  const Shape shape_;
+  const unsigned module_;
+  const std::size_t most_queued_;
+  const std::function<void()> on_delivery_;
+
+  // The source's.
+  std::vector<SlotState> slots_;
+  std::vector<unsigned> free_;  // The last one freed, which is in cache, is used first.
+  std::map<TrainId, OpenTrain> open_;
+  std::uint64_t trains_begun_ = 0;
+
+  std::mutex mutex_;  // Guards the rest. Nobody holds it while packing.
+  std::vector<Plan> plans_;
+  std::deque<Delivery> queue_;
+};
+
+}  // namespace trainline
