@@ -133,6 +133,15 @@ ShelfListing DiskShelf::list(RangeKey range, bool audit) {
   return listing;
 }
 
+ShelfListing DiskShelf::audit_around_pieces(RangeKey range) {
+  ShelfListing listing = list(range, /*audit=*/false);
+  const auto is_sound = [this](const auto& file) {
+    return files_->get(file.first)->is_intact_around_pieces();
+  };
+  if (std::ranges::all_of(listing.files, is_sound)) return listing;
+  return list(range, /*audit=*/true);  // It finds the damage, and deals with it.
+}
+
 void DiskShelf::seal(FileKey file, std::span<const PieceKey> keep,
                      const std::optional<FileContents>& contents) {
   files_->get(file)->seal(keep, file.part.kind == Part::Kind::module ? contents : std::nullopt);

@@ -73,6 +73,16 @@ void PieceFile::list(bool audit, ShelfListing& listing) {
   if (!open_) problems_.clear();  // Otherwise they stand until the file is sealed again.
 }
 
+bool PieceFile::is_intact_around_pieces() {
+  Lock lock(mutex_);
+  const auto file = open();
+  if (!file || !seal_) return false;
+  const Seal seal = *seal_;
+  lock.unlock();
+  const Log log = seal.log();
+  return has_only_records(*file, log, seal.log_end) && !find_damage(*file, seal, log);
+}
+
 void PieceFile::seal(std::span<const PieceKey> keep, const std::optional<FileContents>& contents) {
   const std::set<PieceKey> kept(keep.begin(), keep.end());
   const auto holds = [this](const PieceKey& key) { return log_.records.contains(key); };

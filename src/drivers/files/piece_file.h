@@ -27,6 +27,8 @@ class PieceFile {
   void store(std::span<const Piece> pieces);
   std::optional<Piece> read(const PieceKey& key);
   void list(bool audit, ShelfListing& listing);
+  // False unless the file is sealed, and all but the bytes of its pieces is as it should be.
+  bool is_intact_around_pieces();
   void seal(std::span<const PieceKey> keep, const std::optional<FileContents>& contents);
   void set_visible(bool visible);
   void remove();

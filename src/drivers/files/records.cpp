@@ -205,6 +205,26 @@ Log scan_log(const DiskFile& file, FileKey key, std::uint64_t end) {
   return Scanner(file, key, end).scan();
 }
 
+bool has_only_records(const DiskFile& file, const Log& log, std::uint64_t end) {
+  const auto is_blank = [&file](std::uint64_t from, std::uint64_t to) {
+    for (; from < to; from += kScanBytes) {
+      if (!is_zero(file.read(from, std::min<std::uint64_t>(kScanBytes, to - from)).text())) {
+        return false;
+      }
+    }
+    return true;
+  };
+  std::map<std::uint64_t, const Record*> by_offset;
+  for (const auto& [key, record] : log.records) by_offset[record.offset] = &record;
+  std::uint64_t next = kLogStart;
+  for (const auto& [offset, record] : by_offset) {
+    const std::string header = to_checked_archive(Header{.offset = offset, .info = record->info});
+    if (!is_blank(next, offset) || file.read(offset, header.size()).text() != header) return false;
+    next = record->end();
+  }
+  return is_blank(next, end);
+}
+
 void require_known_version(const DiskFile& file, std::uint32_t version) {
   if (version != kFileFormatVersion) {
     throw std::runtime_error(fmt::format("{} has file format {}, but this program reads format {}",

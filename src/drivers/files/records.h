@@ -55,6 +55,9 @@ std::optional<Piece> read_record(const DiskFile& file, std::uint64_t piece_offse
 // Reads every byte of the log up to `end`, and returns the intact records that belong to `key`.
 Log scan_log(const DiskFile& file, FileKey key, std::uint64_t end);
 
+// Whether, up to `end`, there are only these records' headers and zeros between their pieces.
+bool has_only_records(const DiskFile& file, const Log& log, std::uint64_t end);
+
 // Throws if `version` is not this program's: what it cannot read, it must not take for damage.
 void require_known_version(const DiskFile& file, std::uint32_t version);
 

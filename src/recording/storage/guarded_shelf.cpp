@@ -269,6 +269,11 @@ ShelfListing GuardedShelf::list(RangeKey range, bool audit) {
   return disk_.list(range, audit);
 }
 
+ShelfListing GuardedShelf::audit_around_pieces(RangeKey range) {
+  require_readable(range.run);
+  return disk_.audit_around_pieces(range);
+}
+
 void GuardedShelf::seal(FileKey file, std::span<const PieceKey> keep,
                         const std::optional<FileContents>& contents) {
   const Writing writing(*this, file.range.run);

@@ -63,6 +63,7 @@ class GuardedShelf final : public Shelf {
   void store(std::span<const Piece> pieces) override;
   std::optional<Piece> read(const PieceKey& key) override;
   ShelfListing list(RangeKey range, bool audit) override;
+  ShelfListing audit_around_pieces(RangeKey range) override;
   void seal(FileKey file, std::span<const PieceKey> keep,
             const std::optional<FileContents>& contents) override;
   void set_visible(FileKey file, bool visible) override;

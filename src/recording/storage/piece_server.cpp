@@ -12,33 +12,27 @@ constexpr std::size_t kReadAheadBytes = 64 << 20;  // For each asker.
 constexpr std::size_t kMostReading = 8;
 constexpr std::size_t kMostListingsAtOnce = 2;  // Of each kind, so that audits hold up no other.
 constexpr Duration kPatience = 3s;
+constexpr Duration kLongestBetweenReads = 2500ms;  // Past this, the disk itself is slow.
 // A listing that takes longer is stuck on the disk, and its asker is left to give up.
 constexpr Duration kLongestListing = 60s;
 constexpr Duration kLongestAudit = 30min;
 
 }  // namespace
 
-PieceServer::PieceServer(Host& host, Shelf& shelf, Rebuilder& rebuilder, Suspect suspect,
-                         Pressed pressed)
+PieceServer::PieceServer(Host& host, const Catalog& catalog, Shelf& shelf, Rebuilder& rebuilder,
+                         SpareTime& spare, Suspect suspect)
     : host_(host),
+      catalog_(catalog),
       shelf_(shelf),
       rebuilder_(rebuilder),
+      spare_(spare),
       suspect_(std::move(suspect)),
-      pressed_(std::move(pressed)),
-      sender_(host,
-              [this](NodeId to, const PieceKey& key, bool /*accepted*/) { let_go(to, key); }) {}
+      sender_(host, [this](NodeId to, const PieceKey& key, bool /*accepted*/) { let_go(to, key); }),
+      yielding_(host, sender_, spare) {}
 
 bool PieceServer::on_message(NodeId from, const Message& message) {
   if (const auto* read = std::get_if<PieceRequest>(&message)) {
-    if (const auto rebuilt =
-            from.role == Role::storage ? rebuilder_.take(read->key) : std::nullopt) {
-      sender_.offer(from, *rebuilt);
-    } else if (auto& queue = askers_[from].waiting; queue.size() < kMostWaiting) {
-      queue.push_back(read->key);
-      start_reads();
-    } else {
-      host_.send(from, PieceCancel{read->key});
-    }
+    request(from, read->key);
     return true;
   }
   if (const auto* request = std::get_if<HoldingsRequest>(&message)) {
@@ -48,21 +42,25 @@ bool PieceServer::on_message(NodeId from, const Message& message) {
       return true;
     }
     if (listings_.size() < kMostWaiting) listings_.push_back({from, *request, host_.now()});
-    start_listings();
+    resume();
     return true;
   }
-  return sender_.on_message(from, message);
+  const bool handled = sender_.on_message(from, message);
+  if (const auto* pull = std::get_if<PiecePull>(&message)) yielding_.on_pull(from, *pull);
+  return handled;
 }
 
 void PieceServer::on_link(NodeId peer, bool up) {
   if (up) return;
   askers_.erase(peer);
-  std::erase_if(listings_, [&](const Listing& it) { return it.from == peer && !it.started; });
+  std::erase_if(listings_, [&](const Listing& it) { return it.from == peer && !it.on_disk; });
+  yielding_.forget(peer);
   sender_.on_link(peer, up);
 }
 
 void PieceServer::on_tick() {
   sender_.expire(kPatience);
+  resume();
   const Instant now = host_.now();
   if (now - reassured_ < Surveyor::kReassureEvery) return;
   reassured_ = now;
@@ -73,38 +71,86 @@ void PieceServer::on_tick() {
       host_.send(listing.from, HoldingsReply{.token = listing.request.token, .pending = true});
     }
   }
-}
-
-// An asker on a slow link must not fill the memory that the others need.
-bool PieceServer::Asker::is_due() const {
-  const std::size_t most =
-      std::clamp<std::size_t>(kReadAheadBytes / last_size, 2, kMostInMemory / 2);
-  return !waiting.empty() && in_hand.size() < most;
-}
-
-// Askers take turns, or one with a long queue would make the others give this node up as silent.
-void PieceServer::start_reads() {
-  const std::size_t most_reading = pressed_() ? 1 : kMostReading;
-  const auto is_due = [](const auto& entry) { return entry.second.is_due(); };
-  while (reading_ < most_reading && reading_ + sender_.transfers() < kMostInMemory) {
-    auto next = std::find_if(askers_.upper_bound(served_last_), askers_.end(), is_due);
-    if (next == askers_.end()) next = std::ranges::find_if(askers_, is_due);
-    if (next == askers_.end()) return;
-    auto& [from, asker] = *next;
-    served_last_ = from;
-    asker.in_hand.insert(asker.waiting.front());
-    read(from, asker.waiting.front());
-    asker.waiting.pop_front();
+  // An asker that waits only for a gap in the beam must not give this node up as silent.
+  if (!spare_.beam_is_on() || now - read_at_ > kLongestBetweenReads) return;
+  for (const auto& [node, asker] : askers_) {
+    if (!asker.background.empty()) host_.send(node, Ping{.reply = true});
   }
 }
 
-void PieceServer::read(NodeId from, const PieceKey& key) {
-  ++reading_;
+// Audits and askers take turns at the disk's spare time.
+void PieceServer::resume() {
+  while (start_listing(/*audit=*/false) || start_read(/*urgent=*/true)) {
+  }
+  while (spare_.may_use_disk()) {
+    if (!(audit_is_next_ && start_listing(/*audit=*/true)) && !start_read(/*urgent=*/false) &&
+        !start_listing(/*audit=*/true)) {
+      return;
+    }
+  }
+}
+
+// Ledgers and constants are small or hold up a run, and `run wait` waits for a range's first seal.
+bool PieceServer::is_urgent(NodeId from, const PieceKey& key) const {
+  if (!is_of_train(key.part)) return true;
+  const Placement* placement = catalog_.placement(key.range);
+  return from.role != Role::client && (placement == nullptr || !placement->sealed);
+}
+
+bool PieceServer::askers_are_idle() const {
+  return reading_ == 0 && std::ranges::all_of(askers_, [](const auto& entry) {
+           return entry.second.background.empty();
+         });
+}
+
+void PieceServer::request(NodeId from, const PieceKey& key) {
+  if (const auto rebuilt = from.role == Role::storage ? rebuilder_.take(key) : std::nullopt) {
+    return send(from, *rebuilt);
+  }
+  auto& queue = is_urgent(from, key) ? askers_[from].urgent : askers_[from].background;
+  if (queue.size() >= kMostWaiting) return host_.send(from, PieceCancel{key});
+  queue.push_back(key);
+  resume();
+}
+
+// An asker on a slow link must not fill the memory that the others need.
+bool PieceServer::Asker::is_due(bool is_urgent) const {
+  const std::size_t most =
+      std::clamp<std::size_t>(kReadAheadBytes / last_size, 2, kMostInMemory / 2);
+  return is_urgent ? !urgent.empty() && in_hand.size() <= most
+                   : !background.empty() && in_hand.size() < most;
+}
+
+// Askers take turns, or one with a long queue would make the others give this node up as silent.
+bool PieceServer::start_read(bool urgent) {
+  const std::size_t in_memory = reading_ + sender_.transfers() + yielding_.unoffered_pieces();
+  if (reading_ >= kMostReading || in_memory >= kMostInMemory + (urgent ? kMostReading : 0)) {
+    return false;
+  }
+  const auto is_due = [urgent](const auto& entry) { return entry.second.is_due(urgent); };
+  auto next = std::find_if(askers_.upper_bound(served_last_), askers_.end(), is_due);
+  if (next == askers_.end()) next = std::ranges::find_if(askers_, is_due);
+  if (next == askers_.end()) return false;
+  auto& [from, asker] = *next;
+  auto& queue = urgent ? asker.urgent : asker.background;
+  served_last_ = from;
+  audit_is_next_ = true;
+  asker.in_hand.insert(queue.front());
+  read(from, queue.front(), urgent);
+  queue.pop_front();
+  return true;
+}
+
+void PieceServer::read(NodeId from, const PieceKey& key, bool urgent) {
+  if (reading_++ == 0) read_at_ = host_.now();
   const auto piece = std::make_shared<std::optional<Piece>>();
+  const std::optional<Instant> began = urgent ? std::nullopt : std::optional(spare_.begin_step());
   host_.offload(
       Host::Pool::read, [piece, key, shelf = &shelf_] { *piece = shelf->read(key); },
-      [this, piece, from, key](const std::exception_ptr& /*error*/) {
+      [this, piece, from, key, began](const std::exception_ptr& /*error*/) {
         --reading_;
+        read_at_ = host_.now();
+        if (began) spare_.end_step(*began);
         if (!piece->has_value()) {
           host_.send(from, PieceCancel{key});
           suspect_(key.range);
@@ -112,16 +158,22 @@ void PieceServer::read(NodeId from, const PieceKey& key) {
         }
         if (const auto asker = askers_.find(from); asker != askers_.end()) {
           asker->second.last_size = std::max<std::size_t>(1, piece->value().bytes.size());
-          sender_.offer(from, piece->value());
+          send(from, piece->value());
         }
-        start_reads();
+        resume();
       });
 }
 
+void PieceServer::send(NodeId to, const Piece& piece) {
+  is_urgent(to, piece.info.key) ? sender_.offer(to, piece) : yielding_.send(to, piece);
+}
+
 void PieceServer::let_go(NodeId from, const PieceKey& key) {
-  if (const auto asker = askers_.find(from); asker != askers_.end())
+  if (const auto asker = askers_.find(from); asker != askers_.end()) {
     asker->second.in_hand.erase(key);
-  start_reads();
+  }
+  yielding_.on_ended(from, key);
+  resume();
 }
 
 // A range can have a million pieces on one node. The asker fetches them page by page, so that they
@@ -137,34 +189,45 @@ void PieceServer::send_page(NodeId to, HoldingsReply reply) {
   host_.send(to, reply);
 }
 
-void PieceServer::start_listings() {
-  std::array<std::size_t, 2> running{};
-  for (const Listing& listing : listings_)
-    running[listing.request.audit ? 1 : 0] += listing.started;
-  for (auto listing = listings_.begin(); listing != listings_.end(); ++listing) {
-    std::size_t& others = running[listing->request.audit ? 1 : 0];
-    const std::size_t most = listing->request.audit && pressed_() ? 1 : kMostListingsAtOnce;
-    if (listing->started || others >= most) continue;
-    ++others;
-    listing->started = true;
-    const auto found = std::make_shared<ShelfListing>();
-    host_.offload(
-        Host::Pool::read,
-        [found, request = listing->request, shelf = &shelf_] {
-          try {
-            *found = shelf->list(request.range, request.audit);
-          } catch (const std::exception& error) {
-            found->problems.emplace_back(error.what());
-          }
-        },
-        [this, found, listing](const std::exception_ptr& /*error*/) {
-          if (!found->problems.empty()) suspect_(listing->request.range);
-          send_page(listing->from,
-                    {listing->request.token, std::move(found->pieces), std::move(found->problems)});
-          listings_.erase(listing);
-          start_listings();
-        });
+bool PieceServer::start_listing(bool audit) {
+  std::size_t running = 0;
+  auto next = listings_.end();
+  for (auto it = listings_.begin(); it != listings_.end(); ++it) {
+    if (it->request.audit != audit) continue;
+    running += it->on_disk ? 1 : 0;
+    if (!it->on_disk && next == listings_.end()) next = it;
   }
+  if (next == listings_.end() || running >= kMostListingsAtOnce) return false;
+  if (audit) audit_is_next_ = false;
+  if (audit && !next->audit) next->audit = std::make_shared<AuditSteps>(next->request.range);
+  step(next);
+  return true;
+}
+
+void PieceServer::step(std::list<Listing>::iterator listing) {
+  listing->on_disk = true;
+  const auto found = std::make_shared<std::optional<ShelfListing>>();
+  const Instant began = listing->audit ? spare_.begin_step() : Instant{};
+  host_.offload(
+      Host::Pool::read,
+      [found, audit = listing->audit, range = listing->request.range, shelf = &shelf_] {
+        try {
+          *found = audit ? audit->step(*shelf) : shelf->list(range, /*audit=*/false);
+        } catch (const std::exception& error) {
+          found->emplace().problems.emplace_back(error.what());
+        }
+      },
+      [this, found, listing, began](const std::exception_ptr& /*error*/) {
+        listing->on_disk = false;
+        if (listing->audit) spare_.end_step(began);
+        if (std::optional<ShelfListing>& held = *found) {
+          if (!held->problems.empty()) suspect_(listing->request.range);
+          send_page(listing->from,
+                    {listing->request.token, std::move(held->pieces), std::move(held->problems)});
+        }
+        if (found->has_value() || !host_.linked(listing->from)) listings_.erase(listing);
+        resume();
+      });
 }
 
 }  // namespace trainline

@@ -13,7 +13,6 @@ namespace {
 constexpr std::size_t kPassesAtOnce = 2;  // From each queue.
 constexpr Duration kRetryAfter = 500ms;
 constexpr Duration kBlockedAfter = 8s;
-constexpr Duration kBeamOffAfter = 2s;
 constexpr Duration kYieldAtBacklog = 500ms;
 constexpr Duration kScrubRest = 15s;  // After start-up, after the beam, and between rounds.
 constexpr Duration kWarnFor = 60s;
@@ -33,10 +32,12 @@ bool is_moot(const Catalog& catalog, const Command& command) {
 }  // namespace
 
 Reconciler::Reconciler(Host& host, const Config& config, CatalogMirror& mirror, CatalogGuard& guard,
-                       Shelf& shelf, PieceStore& store, RangeReader& reader, Rebuilder& rebuilder)
+                       Shelf& shelf, PieceStore& store, RangeReader& reader, Rebuilder& rebuilder,
+                       const SpareTime& spare)
     : host_(host),
       config_(config),
       mirror_(mirror),
+      spare_(spare),
       context_{host,
                config,
                mirror.catalog(),
@@ -86,7 +87,7 @@ void Reconciler::advance() {
   if (search_again_at_ && now >= *search_again_at_) queue_discarded();
   start_from(urgent_, true);
   start_from(routine_, false);
-  if (beam_is_on()) next_scrub_ = std::max(next_scrub_, now + kScrubRest);
+  if (spare_.beam_is_on()) next_scrub_ = std::max(next_scrub_, now + kScrubRest);
   if (passes_.empty() && now >= next_scrub_) scrub_next();
   repeat_proposals();
 }
@@ -243,10 +244,9 @@ unsigned Reconciler::trains_at_once(RangeKey range) const {
       std::ranges::any_of(passes_ | std::views::values, goes_first)) {
     return 0;
   }
-  if (!beam_is_on()) return 16;
-  return context_.store.backlog() > kYieldAtBacklog ? 0 : 4;
+  if (!spare_.beam_is_on()) return 16;
+  if (context_.store.backlog() > kYieldAtBacklog) return 0;
+  return own == passes_.end() || own->second.urgent ? 4 : 1;
 }
-
-bool Reconciler::beam_is_on() const { return host_.now() - beam_at_ < kBeamOffAfter; }
 
 }  // namespace trainline

@@ -9,6 +9,7 @@
 
 #include "protocol/proposer.h"
 #include "storage/range_repair.h"
+#include "storage/spare_time.h"
 
 namespace trainline {
 
@@ -18,7 +19,8 @@ namespace trainline {
 class Reconciler {
  public:
   Reconciler(Host& host, const Config& config, CatalogMirror& mirror, CatalogGuard& guard,
-             Shelf& shelf, PieceStore& store, RangeReader& reader, Rebuilder& rebuilder);
+             Shelf& shelf, PieceStore& store, RangeReader& reader, Rebuilder& rebuilder,
+             const SpareTime& spare);
 
   void on_command(const Command& command);
   // True if the message was for the reconciler.
@@ -29,9 +31,6 @@ class Reconciler {
   // Goes over every range in the catalog or on the shelf.
   void check_everything();
   void suspect(RangeKey range);
-  // Repair slows down, and scrubbing stops, while trains are coming in.
-  void note_beam() { beam_at_ = host_.now(); }
-  [[nodiscard]] bool beam_is_on() const;
 
   // Call once the mirror is synced, and then often unless it can rest.
   void advance();
@@ -78,6 +77,7 @@ class Reconciler {
   Host& host_;
   const Config& config_;
   CatalogMirror& mirror_;
+  const SpareTime& spare_;
   RangeRepair::Context context_;
   Handover handover_;
   std::set<RangeKey> urgent_;  // Never sealed: `run wait` is waiting.
@@ -89,7 +89,6 @@ class Reconciler {
   std::optional<Instant> search_again_at_;  // For discarded ranges, after the disk failed to say.
   RangeKey scrubbed_{};
   Instant next_scrub_;
-  Instant beam_at_{};
   std::string last_damage_;
   Instant damage_at_{};
   std::uint64_t repaired_bytes_ = 0;

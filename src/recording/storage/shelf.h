@@ -53,6 +53,8 @@ class Shelf : public CatalogFile {
   // Notices files that were removed or replaced. Pieces in open files are read and checked, unless
   // this process wrote or checked them. With `audit`, every byte of every file is.
   virtual ShelfListing list(RangeKey range, bool audit) = 0;
+  // An audit for a caller that has just read every piece. It need not read them again.
+  virtual ShelfListing audit_around_pieces(RangeKey range) { return list(range, true); }
 
   // Keeps only these pieces, which the file must hold, and frees the others' space. With
   // `contents`, a module's file becomes HDF5. Creates the file if need be. A visible file stays so.

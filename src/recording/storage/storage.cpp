@@ -7,7 +7,6 @@ namespace {
 
 constexpr Duration kTick = 20ms;
 constexpr Duration kBusyTick = 5ms;
-constexpr Duration kPressedAtBacklog = 50ms;
 constexpr Duration kStalledAfter = 3s;
 constexpr Duration kRefuseAfterFailure = 250ms;
 constexpr Duration kWarnAfterFailure = 30s;
@@ -56,11 +55,11 @@ Storage::Storage(Host& host, const Config& config, LabelledShelf& disk)
       reader_(host, receiver_, config.hall.storage),
       room_(config, host.self()),
       store_(host, shelf_, std::bind_front(&Storage::ration, this)),
+      spare_(host, [this] { return store_.unwritten_bytes() != 0; }),
       rebuilder_(host, reader_, config.hall.storage_memory_bytes / 2),
-      reconciler_(host, config, mirror_, guard_, shelf_, store_, reader_, rebuilder_),
-      server_(
-          host, shelf_, rebuilder_, [this](RangeKey range) { reconciler_.suspect(range); },
-          [this] { return reconciler_.beam_is_on() && store_.backlog() > kPressedAtBacklog; }),
+      reconciler_(host, config, mirror_, guard_, shelf_, store_, reader_, rebuilder_, spare_),
+      server_(host, mirror_.catalog(), shelf_, rebuilder_, spare_,
+              [this](RangeKey range) { reconciler_.suspect(range); }),
       salvage_(
           rebuilder_, store_, [this](const PieceKey& key) { return wants(key); },
           [this](const PieceKey& key) { on_stored(key); }) {
@@ -181,10 +180,11 @@ void Storage::take(NodeId builder, Piece piece) {
     host_.send(builder, PieceAck{key, false});
     return;
   }
-  reconciler_.note_beam();
+  spare_.note_beam();
   store_.store(std::move(piece), [this, builder, key](bool fsynced) {
     host_.send(builder, PieceAck{key, fsynced});
     on_stored(key);
+    server_.resume();
   });
 }
 

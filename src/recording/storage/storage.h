@@ -48,6 +48,7 @@ class Storage : public Node {
   RangeReader reader_;
   Room room_;
   PieceStore store_;
+  SpareTime spare_;
   Rebuilder rebuilder_;
   Reconciler reconciler_;
   PieceServer server_;

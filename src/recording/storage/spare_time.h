@@ -1,0 +1,53 @@
+#pragma once
+
+#include <algorithm>
+#include <functional>
+
+#include "protocol/node.h"
+
+namespace trainline {
+
+// Decides when a storage node may do background work: reading and sending for `fetch`, `verify` and
+// repair. Between runs it always may. While trains are coming in, that work goes in small steps,
+// one at a time, and a step on the disk begins only in a gap between the trains' writes.
+class SpareTime {
+ public:
+  using IsWriting = std::function<bool()>;
+
+  SpareTime(Host& host, IsWriting is_writing) : host_(host), is_writing_(std::move(is_writing)) {}
+
+  // A train's piece has come.
+  void note_beam() { beam_at_ = host_.now(); }
+  [[nodiscard]] bool beam_is_on() const { return host_.now() - beam_at_ < kBeamOffAfter; }
+
+  // A disk that has no gaps still gives background work a sixteenth of its time.
+  [[nodiscard]] bool may_use_disk() const {
+    if (!beam_is_on()) return true;
+    return steps_ == 0 && (!is_writing_() || host_.now() >= overdue_at_);
+  }
+
+  // Give the result to `end_step`.
+  Instant begin_step() {
+    ++steps_;
+    return host_.now();
+  }
+  void end_step(Instant began) {
+    check(steps_ != 0, "a step that ends has begun");
+    --steps_;
+    const Instant now = host_.now();
+    overdue_at_ = now + std::min<Duration>(kRestPerStep * (now - began), kLongestRest);
+  }
+
+ private:
+  static constexpr Duration kBeamOffAfter = 2s;
+  static constexpr int kRestPerStep = 15;
+  static constexpr Duration kLongestRest = 1s;
+
+  Host& host_;
+  IsWriting is_writing_;
+  Instant beam_at_{};
+  unsigned steps_ = 0;
+  Instant overdue_at_{};
+};
+
+}  // namespace trainline
