@@ -33,6 +33,11 @@ class Custody {
   [[nodiscard]] Standing standing() const { return found_.standing; }
   // The node must leave the folder as it is.
   [[nodiscard]] bool is_somebody_elses() const { return standing() >= Standing::misplaced; }
+  // Also true of a folder without a label, of which neither the catalog mark nor any run is known.
+  [[nodiscard]] bool is_wrong_folder() const {
+    return is_somebody_elses() || (!label() && guard_.alarmed() && found_.run_folders != 0 &&
+                                   found_.unrecognised.size() == found_.run_folders);
+  }
   [[nodiscard]] const std::optional<DiskLabel>& label() const { return found_.mount.label; }
   // The highest run number that has a folder, whether it is recognised or not.
   [[nodiscard]] RunId highest_run() const { return found_.highest_run; }

@@ -93,6 +93,7 @@ GuardedShelf::Findings GuardedShelf::examine(const std::optional<Mount>& vouched
   const bool may_be_ours = before.hall != HallId{} && (!disk || disk->hall == before.hall);
   for (const RunId run : disk_.run_folders()) {
     found.highest_run = run;
+    ++found.run_folders;
     const std::optional<RunLabel> label = disk_.run_label(run);
     if (label) found.labels[run] = *label;
     if (!may_be_ours) continue;

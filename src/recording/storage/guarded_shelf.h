@@ -40,8 +40,9 @@ class GuardedShelf final : public Shelf {
     Mount mount;
     std::map<RunId, RunLabel> labels;
     std::map<RunId, std::string> unrecognised;  // Run folders, each with a sentence that says why.
-    RunId highest_run{};                        // That has a folder, recognised or not.
-    std::string failure;                        // Why a label could not be written.
+    std::size_t run_folders = 0;
+    RunId highest_run{};  // That has a folder, recognised or not.
+    std::string failure;  // Why a label could not be written.
   };
 
   GuardedShelf(LabelledShelf& disk, unsigned node) : disk_(disk), node_(node) {}

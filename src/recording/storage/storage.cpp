@@ -37,7 +37,7 @@ Storage::Storage(Host& host, const Config& config, LabelledShelf& disk)
                      report.full = room_.is_full();
                      report.device = device_;
                      report.stalled = stalled();
-                     report.wrong_folder = custody_.is_somebody_elses();
+                     report.wrong_folder = custody_.is_wrong_folder();
                      report.blocked = reconciler_.blocked();
                      report.duty = duty();
                      report.testimony = guard_.testimony();
@@ -143,7 +143,7 @@ void Storage::describe(nlohmann::json& status) {
   status.update(
       {{"ready", (may_act() || custody_.is_somebody_elses()) && free_bytes_ + device_ != 0},
        {"stalled", stalled()},
-       {"wrong_folder", custody_.is_somebody_elses()},
+       {"wrong_folder", custody_.is_wrong_folder()},
        {"catalog_changes", guard_.copy().furthest().changes()},
        {"warnings", warnings},
        {"free_bytes", free_bytes_},
