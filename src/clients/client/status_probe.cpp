@@ -28,6 +28,11 @@ StatusProbe::StatusProbe(Host& host, const Config& config, StatusOptions options
 }
 
 void StatusProbe::on_message(NodeId from, const Message& message, const Bytes& /*payload*/) {
+  if (const auto* trace = std::get_if<TraceReply>(&message); trace && exchanges_.contains(from)) {
+    for (const TraceEvent& event : trace->events) {
+      exchanges_[from].trace.push_back({{"at", to_seconds(event.at)}, {"text", event.text}});
+    }
+  }
   const auto* reply = std::get_if<StatusReply>(&message);
   if (reply == nullptr || !exchanges_.contains(from)) return;
   auto answer = nlohmann::json::parse(reply->json, nullptr, /*allow_exceptions=*/false);
@@ -96,6 +101,7 @@ NodeStatus StatusProbe::judge(NodeId node) const {
       status.state = NodeState::unresponsive;
     }
   }
+  if (!exchange.trace.is_null()) fields["trace"] = exchange.trace;
   if (!fields.contains("version")) fields["version"] = nullptr;
   fields["name"] = node_name(node);
   fields["role"] = role_name(node.role);

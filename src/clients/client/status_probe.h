@@ -29,6 +29,7 @@ class StatusProbe final : public Node {
     WallTime answered{};
     std::optional<nlohmann::json> answer;
     std::optional<std::string> refusal;
+    nlohmann::json trace;  // If the order was a TraceRequest.
   };
   // How far a node's clock can be ahead of ours, in seconds, given how long its answer took.
   struct Skew {

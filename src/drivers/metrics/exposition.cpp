@@ -13,7 +13,7 @@ const std::set<std::string_view> kCounters{
     "accepted_trains", "bad_readouts",   "commands",       "complete_trains", "cpu_s",
     "declined_offers", "lost_trains",    "overflows",      "parkings",        "partial_trains",
     "received_bytes",  "repaired_bytes", "scrubbed_bytes", "sent_bytes",      "source_cpu_s",
-    "takeovers",       "trains_read",    "updates",        "written_bytes"};
+    "second_copies",   "takeovers",      "trains_read",    "updates",         "written_bytes"};
 
 }  // namespace
 
