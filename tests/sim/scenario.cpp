@@ -46,10 +46,12 @@ Plan draw_plan(Random& random, Weather weather) {
   config.recovery.repair_after = random.pick<Duration>({1s, 1s, 2s, 10s});
 
   if (random.percent(2)) config.hall.control = 5;
-  if (random.below(500) == 0) {  // As many modules and storage nodes as the real hall.
+  if (random.percent(8)) config.hall.builders = random.between(5, 44);  // Often more than slots.
+  if (random.below(200) == 0) {  // As many nodes as the real hall.
     config.detector.shape.modules = 16;
+    config.detector.beat.period = 100ms;
     config.hall.storage = 8;
-    config.hall.builders = 10;
+    config.hall.builders = 40;
   } else if (random.below(500) == 0) {  // Pieces that go to storage while they are still growing.
     config.detector.shape = {.modules = 2, .frames = 8, .rows = 64, .cols = 128};
     config.network.port_queue_bytes = 256 << 10;
@@ -94,9 +96,11 @@ class Scenario {
       : world_(world),
         random_(world.random),
         weather_(draw_weather(random_)),
+        noise_(random_.percent(15) ? std::make_unique<PureNoise>() : nullptr),
         hall_(world, draw_plan(random_, weather_)) {}
 
   Result play() {
+    slow_builders_ports();
     introduce();
     hall_.await_rest(kRestWithin);
     for (unsigned rounds = random_.pick({1, 1, 1, 2, 2, 3}); rounds > 0; --rounds) {
@@ -111,6 +115,21 @@ class Scenario {
   }
 
  private:
+  // With many builders, each may need up to a third of the buffer's time for a train, as in the
+  // real hall. Together they still have twice what the beam needs.
+  void slow_builders_ports() {
+    const Config& config = hall_.config;
+    if (config.hall.builders < 5 || random_.percent(30)) return;
+    const Duration longest = std::min(config.detector.buffer / 3,
+                                      config.detector.beat.period * config.hall.builders / 2);
+    const Shape& shape = config.detector.shape;
+    const Duration byte_time = random_.between(longest / 2, longest) /
+                               static_cast<unsigned>(2 * shape.modules * max_piece_bytes(shape));
+    for (unsigned builder = 0; builder < config.hall.builders; ++builder) {
+      hall_.machine(builder_node(builder)).byte_time = byte_time;
+    }
+  }
+
   void introduce() const {
     const Config& config = hall_.config;
     world_.note("{}: {} modules, {} builders, {} storage, {} control, redundancy {}",
@@ -389,6 +408,7 @@ class Scenario {
   World& world_;
   Random& random_;
   Weather weather_;
+  std::unique_ptr<PureNoise> noise_;
   Hall hall_;
   Schedule schedule_{hall_};
   std::vector<ControlBackup> control_backups_;

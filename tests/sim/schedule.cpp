@@ -47,7 +47,7 @@ void Schedule::add(Duration span) {
     return;
   }
   static const auto kKinds = indexes_of<StartRequest, Offer, Claims, Pull, FragmentData, Lack,
-                                        Decline, PieceOffer, PiecePull, PieceData, PieceAck,
+                                        Decline, Assign, PieceOffer, PiecePull, PieceData, PieceAck,
                                         PieceAck, Propose, Propose, HoldingsReply, PieceRequest>();
   const std::size_t kind = random_.pick(kKinds);
   Ambush& ambush = ambushes_.emplace_back(Ambush{kind, random_.below(random_.pick({1, 8, 40}))});

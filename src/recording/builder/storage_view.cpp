@@ -19,25 +19,23 @@ void StorageView::heard_from(unsigned node) {
 
 void StorageView::await(StorageSet nodes) {
   const Instant now = host_.now();
-  StorageSet quiet;
-  StorageSet overdue;
-  for (const unsigned node : ((nodes & linked_) - silent_).members()) {
-    if (!pinged_.contains(node)) {
-      if (now - peers_[node].heard > times_.renewal) quiet.insert(node);
-    } else if (now - peers_[node].pinged > times_.takeover - times_.renewal) {
-      overdue.insert(node);
-    }
+  // One node's silence means little until the others have been asked too.
+  if (!unanswered_for(times_.renewal).empty()) nodes = linked_;
+  for (const unsigned node : ((nodes & linked_) - pinged_).members()) {
+    if (now - peers_[node].heard <= times_.renewal) continue;
+    host_.send(storage_node(node), Ping{});
+    peers_[node].pinged = now;
+    pinged_.insert(node);
   }
-  ping(quiet);
-  if (overdue.empty()) return;
 
-  // If most have not answered, all of storage has stalled or this builder is cut off. The others
-  // then get a fresh delay from when the first ones are back.
-  const StorageSet answering = linked_ - pinged_;
-  if (2 * answering.size() >= linked_.size()) {
-    silent_ = silent_ | overdue;
+  const StorageSet overdue = unanswered_for(times_.takeover - times_.renewal);
+  if (2 * (unanswered_for(times_.renewal) | silent_).size() > linked_.size()) {
+    stalled_ = stalled_ || !overdue.empty();
+  } else if (std::exchange(stalled_, false)) {
+    // Nodes do not all come back at the same moment.
+    for (const unsigned node : pinged_.members()) peers_[node].pinged = now;
   } else {
-    for (const unsigned node : overdue.members()) peers_[node].pinged = now;
+    silent_ = silent_ | overdue;
   }
 }
 
@@ -69,12 +67,12 @@ StorageSet StorageView::preferred(const RunSettings& run) const {
   return linked_;
 }
 
-void StorageView::ping(StorageSet nodes) {
-  for (const unsigned node : nodes.members()) {
-    host_.send(storage_node(node), Ping{});
-    peers_[node].pinged = host_.now();
-    pinged_.insert(node);
+StorageSet StorageView::unanswered_for(Duration span) const {
+  StorageSet nodes;
+  for (const unsigned node : (pinged_ - silent_).members()) {
+    if (host_.now() - peers_[node].pinged > span) nodes.insert(node);
   }
+  return nodes;
 }
 
 }  // namespace trainline

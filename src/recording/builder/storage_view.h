@@ -26,6 +26,8 @@ class StorageView {
   void await(StorageSet nodes);
   // The nodes that have not given one, although most others are alive.
   [[nodiscard]] StorageSet silent() const { return silent_; }
+  // Most have not given one: all of storage has stalled, or this builder is cut off from it.
+  [[nodiscard]] bool is_stalled() const { return stalled_ && 2 * pinged_.size() > linked_.size(); }
   void note_pull(unsigned node, std::size_t bytes);
   // What the node has pulled from this builder lately, in bytes a second.
   [[nodiscard]] double rate_of(unsigned node) const;
@@ -63,7 +65,7 @@ class StorageView {
     double rate = 0;  // At that time.
   };
 
-  void ping(StorageSet nodes);
+  [[nodiscard]] StorageSet unanswered_for(Duration span) const;
 
   Host& host_;
   ScheduleTimes times_;
@@ -72,6 +74,7 @@ class StorageView {
   StorageSet full_;
   StorageSet pinged_;  // And not heard since.
   StorageSet silent_;
+  bool stalled_ = false;
   std::array<Peer, StorageSet::kCapacity> peers_{};
   Instant stored_at_{};
   Instant latest_stored_{};

@@ -47,7 +47,6 @@ Dispatcher::Dispatcher(Host& host, const Config& config, FragmentBuffer& buffer,
       buffer_(buffer),
       log_(log),
       board_(host, config),
-      builders_(config.hall.builders),
       period_(config.detector.beat.period) {}
 
 void Dispatcher::on_tick(bool readouts_lag, bool catalog_works) {
@@ -75,7 +74,18 @@ void Dispatcher::on_readout(TrainKey train, Fragment& fragment) {
   for (const unsigned builder : fragment.claimants | std::views::keys) {
     answer(builder, train, fragment);
   }
-  if (!queueing_) tend(train, fragment);
+  bunch_.push_back(train);
+  if (const Duration wait = board_.until_bunch_ends(train.train); wait > 0ns) {
+    // In case the bunch's last train never comes.
+    fragment.search.resume_at = host_.now() + wait + times_.renewal;
+    return;
+  }
+  for (const TrainKey member : std::exchange(bunch_, {})) {
+    Fragment* waiting = buffer_.find(member);
+    if (waiting == nullptr || !waiting->claimants.empty() || waiting->stored) continue;
+    waiting->search.resume_at = {};
+    if (!queueing_) tend(member, *waiting);
+  }
 }
 
 void Dispatcher::on_quote(unsigned builder, const Quote& quote) { board_.note(builder, quote); }
@@ -165,6 +175,7 @@ void Dispatcher::on_link(unsigned builder, bool up) {
     const bool was_offered = fragment.search.offered_to == builder;
     if (was_offered) fragment.search.offered_to.reset();
     if (fragment.claimants.erase(builder) == 0 && !was_offered) continue;
+    fragment.orphaned = true;
     fragment.search.setback = fmt::format("the link to {} broke", name_of(builder));
     review_claims(train, fragment);
   }
@@ -202,7 +213,7 @@ void Dispatcher::answer(unsigned builder, TrainKey train, const Fragment& fragme
 }
 
 Rivals Dispatcher::rivals(TrainKey train, const Fragment& fragment) const {
-  return {fragment, Route(train.train, builders_), times_, host_.now()};
+  return {fragment, board_.route(train.train), times_, host_.now()};
 }
 
 // Notes which claimants are silent, removes claims that have lapsed, and tells each attempt its
@@ -217,6 +228,7 @@ void Dispatcher::review_claims(TrainKey train, Fragment& fragment,
     const Duration silence = board_.silence(builder);
     if (silence > times_.takeover && !claimant.silent) board_.note_silence(builder);
     claimant.silent = silence > times_.takeover;
+    fragment.orphaned = fragment.orphaned || claimant.silent;
     claimant.lapsed = silence > times_.lease;
   }
   const Rivals all = rivals(train, fragment);

@@ -29,7 +29,7 @@ class Dispatcher {
   void on_link(unsigned builder, bool up);
   // Call before the buffer forgets the train.
   void on_saved(TrainKey train);
-  void set_builders(unsigned count) { board_.set_builders(builders_ = count); }
+  void set_builders(unsigned count) { board_.set_builders(count); }
 
   // Tells a builder that lacks the fragment what to expect.
   void answer(unsigned builder, TrainKey train, const Fragment& fragment);
@@ -65,8 +65,8 @@ class Dispatcher {
   FragmentBuffer& buffer_;
   TrainLog& log_;
   QuoteBoard board_;
-  unsigned builders_;
 
+  std::vector<TrainKey> bunch_;  // Read out, and waiting for the rest of their bunch.
   bool pressed_ = false;
   bool queueing_ = false;  // Fragments are waiting for a builder, and new ones go behind them.
   Instant saved_at_{};     // The last train, of any builder.

@@ -2,11 +2,20 @@
 
 #include <algorithm>
 
-#include "frontend/routing.h"
-
 namespace trainline {
+namespace {
 
-QuoteBoard::QuoteBoard(Host& host, const Config& config) : host_(host), times_(config) {
+constexpr std::uint64_t kMostBunchBytes = 128 << 20;
+
+}  // namespace
+
+QuoteBoard::QuoteBoard(Host& host, const Config& config)
+    : host_(host),
+      times_(config),
+      period_(config.detector.beat.period),
+      bunch_(std::max<std::uint64_t>(
+          1, std::min<std::uint64_t>(times_.renewal / period_,
+                                     kMostBunchBytes / config.detector.shape.train_bytes()))) {
   set_builders(config.hall.builders);
 }
 
@@ -49,7 +58,7 @@ Duration QuoteBoard::silence(unsigned builder) const {
 // measure itself on.
 Duration QuoteBoard::hoped_train_time(Duration keep) const {
   const Instant now = host_.now();
-  Duration hoped = keep / 4;
+  Duration hoped = std::min(keep / 4, period_ * count_);
   for (const Entry& entry : entries_) {
     if (now - entry.quoted < ScheduleTimes::kMemory && entry.quote.train_time) {
       hoped = std::min(hoped, *entry.quote.train_time);
@@ -69,13 +78,13 @@ std::optional<QuoteBoard::Choice> QuoteBoard::choose(TrainId train, const Fragme
   const Duration hoped = hoped_train_time(keep);
   const bool is_copy = kind == Offer::Kind::copy;
   const Quote::Room needed = is_copy ? Quote::Room::for_a_copy_too : Quote::Room::for_a_train;
-  const Route route(train, count_);
+  const Route order = route(train);
 
   std::vector<Bid> bids;
   std::optional<Choice> last_resort;
   bool any_answers = false;
   for (unsigned rank = 0; rank < count_; ++rank) {
-    const unsigned builder = route.candidate(rank);
+    const unsigned builder = order.candidate(rank);
     if (!host_.linked(builder_node(builder)) || fragment.claimants.contains(builder)) continue;
     const Entry& entry = entries_[builder];
     const bool is_fresh = now - entry.quoted < ScheduleTimes::kMemory;

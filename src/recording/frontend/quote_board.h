@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "frontend/fragment.h"
+#include "frontend/routing.h"
 #include "protocol/node.h"
 #include "protocol/schedule_times.h"
 
@@ -28,6 +29,14 @@ class QuoteBoard {
   void note_offer(unsigned builder);
   void note_link(unsigned builder);
 
+  // Small trains that come quickly are routed and offered in bunches, so that their messages share
+  // packets and wake-ups.
+  [[nodiscard]] Route route(TrainId train) const { return {TrainId{raw(train) / bunch_}, count_}; }
+  // The time from this train's trigger to that of the last in its bunch.
+  [[nodiscard]] Duration until_bunch_ends(TrainId train) const {
+    return period_ * static_cast<Duration::rep>(bunch_ - 1 - raw(train) % bunch_);
+  }
+
   // Since the builder's last quote.
   [[nodiscard]] Duration silence(unsigned builder) const;
 
@@ -50,6 +59,8 @@ class QuoteBoard {
 
   Host& host_;
   ScheduleTimes times_;
+  Duration period_;
+  std::uint64_t bunch_;
   unsigned count_ = 0;
   std::vector<Entry> entries_;  // Never shrinks, as fragments may name a builder that has left.
 };

@@ -53,7 +53,7 @@ Assignment Rivals::assignment_of(unsigned builder) const {
   const bool has_only_copy = claimant.claim.need == Claim::Need::held &&
                              fragment_.state != Fragment::State::present &&
                              !fragment_.claimants.at(*leader_).holds();
-  const bool is_a_spare = claimant.claim.copy || claimant.claim.coming == 0;
+  const bool is_a_spare = claimant.claim.copy || claimant.entered;
   return has_only_copy || is_a_spare ? Assignment::standby : Assignment::surplus;
 }
 
