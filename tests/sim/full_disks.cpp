@@ -85,6 +85,9 @@ void delete_from_full_disks(Hall& hall, RunId run) {
 void record_until_full(Hall& hall, Schedule& schedule, bool storm) {
   World& world = hall.world;
   Random& random = world.random;
+  // A node whose folder has just been changed has yet to notice, and will then write to it.
+  hall.wait(1s);
+  hall.await_rest(kLimit);
   shrink_disks(hall);
   const auto reply = hall.await(hall.client().start({}), kLimit);
   if (!reply || reply->result != Reply::Result::done) {

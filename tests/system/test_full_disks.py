@@ -95,7 +95,7 @@ def test_fetch_and_delete_work_when_another_program_has_filled_the_halls_disk(ri
         hall.cli("down").ok()
     with filled_by_another_program(disk):
         if restart:
-            hall.start()
+            hall.cli("up", "--detach", "--no-restart").ok()
         expect.warning(hall, "storage-0", "disk is full")
         wait_for("the forecast", lambda: hall.cli("status").one()["recording_left_s"] == 0)
         reply = hall.cli("run", "start")
@@ -103,6 +103,7 @@ def test_fetch_and_delete_work_when_another_program_has_filled_the_halls_disk(ri
         expect.reads_back(hall, run)
         hall.cli("run", "delete", run.run, "--yes").ok()
         wait_for("its files to go", lambda: not hall.stored_files(run.run))
+    hall.await_up()
     expect.flawless(hall, hall.record(seconds=1))
 
 

@@ -7,6 +7,7 @@
 namespace trainline::etcd {
 namespace {
 
+constexpr std::uint64_t kBytesForNewLog = 70'000'000;  // etcd allocates 64 MB at once.
 constexpr Duration kRetryAfter = 50ms;
 // etcd drops, without an answer, a change of members that overlaps another.
 constexpr Duration kTimeout = 2s;
@@ -83,7 +84,11 @@ Task<Entry> Admission::find_entry(OnWaiting on_waiting) {
     const bool could_elect = roll.could_elect(config_);
     if (could_elect) sponsor = co_await find_sponsor();
     const bool oust_learner = refused.update(sponsor.has_value()) > kLearnerPatience;
-    if (sponsor) {
+    if (sponsor &&
+        std::filesystem::space(disk_.folder()).available < kBytesForNewLog + disk_.store_bytes()) {
+      // Its old member stays, so that it can still vote from its disk if the others need it.
+      on_waiting("etcd cannot rejoin the others, because its disk is full");
+    } else if (sponsor) {
       on_waiting("etcd is replacing this node's old member");
       auto joined = co_await rejoin(*sponsor, oust_learner);
       if (joined) co_return std::move(*joined);

@@ -14,9 +14,11 @@ namespace {
 
 // How long a node may take to become ready.
 constexpr Duration kWithAllRunning = 120s;
-// These two count from when every node being started has answered.
+// These three count from when every node being started has answered.
 constexpr Duration kWithSomeDown = 10s;
 constexpr Duration kWithoutQuorum = 1s;
+constexpr Duration kOnFullDisk = 8s;
+constexpr std::uint64_t kFullBelowBytes = 128'000'000;  // What etcd's log takes.
 
 Instant now() { return std::chrono::steady_clock::now(); }
 
@@ -46,7 +48,7 @@ class Startup {
       if (unready.empty()) continue;
 
       const bool too_long = now() - began_ > kWithAllRunning;
-      if (too_long || waits_for_absent_nodes(unready)) {
+      if (too_long || waits_for_absent_nodes(unready) || waits_for_room(unready)) {
         // Only the first few are shown, and most merely wait for those that know the cause.
         std::ranges::stable_partition(unready, warns);
         std::ranges::transform(
@@ -121,6 +123,16 @@ class Startup {
     next_census_ = now() + 1s;
     return controls <= config_.hall.control / 2 ||
            ((absent > 0 || catalog_withheld) && waited > kWithSomeDown);
+  }
+
+  // Room is made by deleting runs, which the nodes that are ready can do.
+  [[nodiscard]] bool waits_for_room(const std::vector<NodeStatus>& unready) const {
+    return now() - all_answer_since_ > kOnFullDisk &&
+           std::ranges::all_of(unready, [this](const NodeStatus& status) {
+             std::error_code error;
+             const auto disk = std::filesystem::space(config_.node_dir(status.node), error);
+             return !error && disk.available < kFullBelowBytes;
+           });
   }
 
   [[nodiscard]] std::vector<NodeStatus> ask(std::vector<NodeId> nodes) const {

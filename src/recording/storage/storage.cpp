@@ -132,7 +132,7 @@ void Storage::describe(nlohmann::json& status) {
         "the control nodes have lost their data or gone back in time, so this node stores and "
         "deletes nothing");
   }
-  if (store_.since_failure() < kWarnAfterFailure) {
+  if (has_failed_within(kWarnAfterFailure)) {
     warnings.push_back("its disk failed: " + store_.last_failure());
   }
   if (room_.is_full()) warnings.emplace_back("its disk is full, so it takes no new trains");
@@ -255,9 +255,14 @@ bool Storage::disk_hangs() const {
   return std::max(store_.backlog(), guard_.backlog()) > kStalledAfter;
 }
 
+// Writes to a full disk fail too, but the node still serves and deletes, and keeps its placements.
+bool Storage::has_failed_within(Duration span) const {
+  return store_.since_failure() < span && !room_.is_full();
+}
+
 bool Storage::stalled() const {
   return guard_.alarmed() || custody_.is_somebody_elses() || disk_hangs() ||
-         store_.since_failure() < kStalledAfter;
+         has_failed_within(kStalledAfter);
 }
 
 }  // namespace trainline

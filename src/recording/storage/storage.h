@@ -36,6 +36,7 @@ class Storage : public Node {
   [[nodiscard]] std::optional<std::size_t> ranges_to_hand_over() const;
   [[nodiscard]] Duty duty() const;
   [[nodiscard]] bool disk_hangs() const;
+  [[nodiscard]] bool has_failed_within(Duration span) const;
   [[nodiscard]] bool stalled() const;
 
   Host& host_;
