@@ -1,5 +1,6 @@
 """A builder that dies, pauses, crawls or is cut off costs no train."""
 
+from contextlib import ExitStack
 from itertools import product
 
 import expect
@@ -134,3 +135,35 @@ def test_a_builder_that_is_cut_off_costs_no_train(rig, cuts, when):
     with rig.network.cuts(pairs):
         sleep_until(hall.cli.note(f"cut {pairs}") + 10)
     expect.flawless(hall, run)
+
+
+def test_stored_trains_of_a_builder_that_cannot_reach_control_are_saved_within_seconds(rig):
+    """Storage is out of reach until the front-ends have let go of the oldest trains."""
+    storage, control = rig.base.nodes("storage"), rig.base.nodes("control")
+    hall = rig.start(rig.spec(builders=1, noise=True), apart=["builder-0", *storage, *control])
+    run = hall.record(seconds=5)
+    run.await_trigger(run.first + 5)
+    with ExitStack() as cut:
+        with faults.paused(hall, *storage):
+            run.await_trigger(run.last, plus_s=0.2)
+            cut.enter_context(rig.network.cuts(product(["builder-0"], control)))
+        trains = run.last - run.first + 1
+        wait_for("every verdict", lambda: len(run.history.heard()) == trains, 10)
+    expect.flawless(hall, run)
+
+
+def test_trace_tells_why_a_train_was_late(rig):
+    hall = rig.start()
+    run = hall.record(seconds=5)
+    builder = working_builder_at(hall, run, "hit-burst")
+    faults.pause(hall, 2, builder)
+    expect.flawless(hall, run)
+    late = max(run.history.heard().values(), key=lambda row: row.decided_at - row.triggered_at)
+
+    number = run.history.started["run"]
+    text = hall.cli("trace", number, late.train_id, as_json=False).text
+    assert f"because {builder} " in text and "had it on storage" in text, text
+    trace = hall.cli("trace", number, late.train_id).one()
+    assert (trace["outcome"], trace["silent_nodes"]) == ("complete", [])
+    assert [event["at"] for event in trace["events"]] == sorted(e["at"] for e in trace["events"])
+    assert hall.cli("trace", number, run.last + 1).code == 2

@@ -27,13 +27,13 @@ def overloadable(rig, role):
         "frontend": {},
         # Four links at this rate take 0.6 s a train, as the real ones do.
         "builder": {"builders": 4},
-        # Noise has a known size on the wire. Fewer frames keep it within a test's disk.
-        "storage": {"noise": True, "frames": min(88, rig.base.shape.frames)},
+        # Fewer frames keep it within a test's disk.
+        "storage": {"frames": min(88, rig.base.shape.frames)},
     }[role]
-    spec = rig.spec(**changes)
+    spec = rig.spec(noise=True, **changes)  # Noise has a known size on the wire.
     spec = replace(spec, hall_keys={"builder_memory_gb": builder_memory(spec) / 1e9})
     nodes, pieces = spec.nodes(role), spec.shape.modules
-    if role == "storage":
+    if role != "frontend":  # Parity leaves the builders and enters storage.
         pieces += math.ceil(pieces / (spec.storage - 1))
     link = CAPACITY_HZ * pieces * spec.shape.fragment_bytes / len(nodes) / PAYLOAD_SHARE
     return rig.start(spec, apart=nodes), link
@@ -84,7 +84,7 @@ def test_150_percent_of_capacity_for_60_s(rig, role, record_property):
 
 def test_one_slow_front_end_costs_only_what_its_link_cannot_carry(rig, record_property):
     seconds = 30
-    hall = rig.start(apart=["frontend-0"])
+    hall = rig.start(rig.spec(noise=True), apart=["frontend-0"])
     link = CAPACITY_HZ * hall.spec.shape.fragment_bytes / PAYLOAD_SHARE
     with rig.network.capped("frontend-0", link):
         run = hall.record(seconds=seconds)

@@ -13,6 +13,7 @@ void StorageView::on_link(unsigned node, bool up) {
 
 void StorageView::heard_from(unsigned node) {
   peers_.at(node).heard = host_.now();
+  if ((pinged_ - silent_).contains(node) && !stalled_) answer_time_.note(host_.now() - peers_[node].pinged);
   pinged_.erase(node);
   silent_.erase(node);
 }
@@ -28,7 +29,9 @@ void StorageView::await(StorageSet nodes) {
     pinged_.insert(node);
   }
 
-  const StorageSet overdue = unanswered_for(times_.takeover - times_.renewal);
+  // On a port that is full, answers wait behind the data.
+  const Duration delay = ScheduleTimes::kMargin * answer_time_.get().value_or(0ns);
+  const StorageSet overdue = unanswered_for(times_.takeover - times_.renewal + delay);
   if (2 * (unanswered_for(times_.renewal) | silent_).size() > linked_.size()) {
     stalled_ = stalled_ || !overdue.empty();
   } else if (std::exchange(stalled_, false)) {

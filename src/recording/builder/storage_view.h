@@ -5,6 +5,7 @@
 #include "catalog/layout.h"
 #include "protocol/node.h"
 #include "protocol/schedule_times.h"
+#include "protocol/usual_time.h"
 
 namespace trainline {
 
@@ -44,8 +45,11 @@ class StorageView {
   // Storage has taken a train that had been waiting since `ready`.
   void note_stored(Instant ready) {
     stored_at_ = host_.now();
+    if (!std::exchange(parked_, false)) storing_time_ = stored_at_ - ready;
     latest_stored_ = std::max(latest_stored_, ready);
   }
+  // How long the last train that needed no parking waited.
+  [[nodiscard]] Duration storing_time() const { return storing_time_; }
   // For how long a train that has waited since `ready` has made no way: storage has taken nothing,
   // or has gone on to later trains. Time in a moving queue does not count. Otherwise, in a long
   // overload, every train would be given up just as its turn came.
@@ -53,7 +57,10 @@ class StorageView {
     return std::max(host_.now() - std::max(ready, stored_at_), latest_stored_ - ready);
   }
 
-  void note_parking() { ++parkings_; }
+  void note_parking() {
+    ++parkings_;
+    parked_ = true;
+  }
   [[nodiscard]] std::uint64_t parkings() const { return parkings_; }
 
  private:
@@ -75,6 +82,9 @@ class StorageView {
   StorageSet pinged_;  // And not heard since.
   StorageSet silent_;
   bool stalled_ = false;
+  UsualTime answer_time_;  // To a ping.
+  Duration storing_time_{};
+  bool parked_ = false;  // Since a train was last stored.
   std::array<Peer, StorageSet::kCapacity> peers_{};
   Instant stored_at_{};
   Instant latest_stored_{};

@@ -8,9 +8,7 @@
 namespace trainline {
 namespace {
 
-// Another builder is tried only if it promises to be this many times quicker. Both figures are
-// noisy, and a race costs bandwidth.
-constexpr int kWorthARace = 2;
+constexpr int kMargin = ScheduleTimes::kMargin;
 // Storing a train may take this part longer than usual, and still not be a sign of trouble.
 constexpr int kLeeway = 4;
 // A front-end that sends this many times faster than the beam comes in is catching up.
@@ -94,6 +92,10 @@ void Dispatcher::on_claim(unsigned builder, const Claim& claim, Fragment& fragme
   const Instant now = host_.now();
   const bool crossed_offer = fragment.search.offered_to == builder;
   if (crossed_offer) fragment.search.offered_to.reset();
+  if (fragment.search.last_offered_to == builder) {
+    answer_time_.note(now - fragment.search.offered_at);
+    fragment.search.last_offered_to.reset();
+  }
 
   if (claim.stage == Claim::Stage::stored) {
     fragment.claimants.erase(builder);
@@ -226,8 +228,8 @@ void Dispatcher::review_claims(TrainKey train, Fragment& fragment,
   });
   for (auto& [builder, claimant] : fragment.claimants) {
     const Duration silence = board_.silence(builder);
-    if (silence > times_.takeover && !claimant.silent) board_.note_silence(builder);
-    claimant.silent = silence > times_.takeover;
+    if (silence > longest_silence() && !claimant.silent) board_.note_silence(builder);
+    claimant.silent = silence > longest_silence();
     fragment.orphaned = fragment.orphaned || claimant.silent;
     claimant.lapsed = silence > times_.lease;
   }
@@ -256,6 +258,13 @@ Duration Dispatcher::usual_intake() const {
   const Duration at_least = no_intake_since_ ? host_.now() - *no_intake_since_ : 0ns;
   return std::max(intake_time_.get().value_or(0ns), at_least);
 }
+
+// On a port that is full, messages wait behind the data too.
+Duration Dispatcher::longest_silence() const {
+  return std::min(times_.takeover + kMargin * answer_time_.get().value_or(0ns), times_.lease);
+}
+
+bool Dispatcher::overflows() const { return host_.now() - buffer_.last_overflow() < buffer_.lifetime(); }
 
 // Tends the fragments that are not in the buffer. There can be many, so it is done seldom.
 void Dispatcher::sweep() {
@@ -306,7 +315,7 @@ Dispatcher::Want Dispatcher::want_of(TrainKey train, Fragment& fragment) {
   const Instant now = host_.now();
   Search& search = fragment.search;
   if (search.offered_to) {
-    if (now - search.offered_at <= times_.takeover) return Want::nothing;
+    if (now - search.offered_at <= longest_silence()) return Want::nothing;
     search.setback = name_of(*search.offered_to) + " did not answer";
     board_.note_silence(*std::exchange(search.offered_to, std::nullopt));
   }
@@ -331,9 +340,8 @@ Dispatcher::Want Dispatcher::want_of(TrainKey train, Fragment& fragment) {
     return live < 2 ? Want::copy : Want::nothing;
   }
   // Half of the buffer's time is kept for a second attempt, should this one fail at its end.
-  if (*finish > std::max(fragment.since + buffer_.lifetime() / 2, now + times_.takeover)) {
-    const bool has_slack = now - buffer_.last_overflow() > buffer_.lifetime();
-    return has_slack ? Want::faster_builder : Want::nothing;
+  if (*finish > std::max(fragment.since + buffer_.lifetime() / kMargin, now + times_.takeover)) {
+    return overflows() ? Want::nothing : Want::faster_builder;
   }
   const bool is_sole = live < 2 && fragment.holders() == 1 && !fragment.stored;
   return is_sole && !pressed_ && may_outlive_buffer(fragment, *all.leader()) ? Want::copy
@@ -356,13 +364,13 @@ bool Dispatcher::offer(TrainKey train, Fragment& fragment, Want want) {
   const Duration lifetime = buffer_.lifetime();
   const Offer::Kind kind = want == Want::copy ? Offer::Kind::copy : Offer::Kind::build;
   const std::optional<QuoteBoard::Choice> choice =
-      board_.choose(train.train, fragment, kind, lifetime);
+      board_.choose(train.train, fragment, kind, lifetime, pressed_ || overflows());
   if (!choice) return false;
 
   const Rivals all = rivals(train, fragment);
   if (want == Want::faster_builder) {
     const Duration time = std::max(choice->finish, usual_intake());
-    const Instant worth_it = now + std::max(time * kWorthARace, time + times_.takeover);
+    const Instant worth_it = now + std::max(time * kMargin, time + times_.takeover);
     if (std::ranges::any_of(fragment.claimants | std::views::values, [&](const Claimant& it) {
           return all.is_promising(it) && it.finish() < worth_it;
         })) {
@@ -372,7 +380,7 @@ bool Dispatcher::offer(TrainKey train, Fragment& fragment, Want want) {
     // The train may yet be saved, so the copy is made as late as is safe. If the buffer cannot keep
     // a fragment for two builders in turn, copies would only crowd out new trains.
     const Duration left = fragment.since + lifetime - now;
-    if (left > 2 * (choice->finish + times_.takeover) ||
+    if (left > kMargin * (choice->finish + times_.takeover) ||
         2 * std::max(choice->finish, usual_intake()) > lifetime)
       return true;
   }
@@ -384,7 +392,7 @@ bool Dispatcher::offer(TrainKey train, Fragment& fragment, Want want) {
                            name_of(choice->builder), cause));
   }
   fragment.search.setback.clear();
-  fragment.search.offered_to = choice->builder;
+  fragment.search.offered_to = fragment.search.last_offered_to = choice->builder;
   fragment.search.offered_at = now;
   board_.note_offer(choice->builder);
   send_offer(choice->builder, train, fragment, kind);

@@ -4,7 +4,7 @@
 #include "frontend/fragment_buffer.h"
 #include "frontend/quote_board.h"
 #include "frontend/rivals.h"
-#include "frontend/usual_time.h"
+#include "protocol/usual_time.h"
 
 namespace trainline {
 
@@ -50,6 +50,8 @@ class Dispatcher {
   void review_claims(TrainKey train, Fragment& fragment, std::optional<unsigned> renewed = {});
   void note_intake(Claimant& claimant);
   [[nodiscard]] Duration usual_intake() const;
+  [[nodiscard]] Duration longest_silence() const;
+  [[nodiscard]] bool overflows() const;
   void sweep();
   void tend_all();
   void tend(TrainKey train, Fragment& fragment);
@@ -73,6 +75,7 @@ class Dispatcher {
   Instant swept_{};
   Duration period_;
   Instant sending_until_{};  // When a link that just kept up with the beam would have sent all.
+  UsualTime answer_time_;  // From an offer to its claim.
   UsualTime intake_time_;    // From a builder's claim until it has taken the train in.
   UsualTime storing_time_;   // From then until the verdict.
   std::optional<Instant> no_intake_since_;  // The first claim since a train last went in.

@@ -35,6 +35,7 @@ struct Claimant {
 // How far the search for a builder has got.
 struct Search {
   std::optional<unsigned> offered_to;
+  std::optional<unsigned> last_offered_to;  // Until it claims, however late.
   Instant offered_at{};
   Instant resume_at{};
   std::string setback;  // Why the last builder dropped out, until the next offer.

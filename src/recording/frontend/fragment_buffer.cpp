@@ -28,7 +28,8 @@ void FragmentBuffer::admit(TrainKey train, PackedStream stream, bool catching_up
     log_.note_incident(victim.value_or(train),
                        victim ? "shed from the full buffer before any builder had taken it in"
                               : "shed at its readout: the buffer was full of trains under way");
-    const bool orphaned = victim && present_.at(*victim)->orphaned;
+    // A new fragment is refused for the sake of old ones, and so shares their cause.
+    const bool orphaned = present_.at(victim.value_or(present_.begin()->first))->orphaned;
     drop(victim.value_or(train), orphaned ? Reason::builder_died : Reason::overload);
     if (!victim) return;
   }

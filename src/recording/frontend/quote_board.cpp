@@ -58,7 +58,7 @@ Duration QuoteBoard::silence(unsigned builder) const {
 // measure itself on.
 Duration QuoteBoard::hoped_train_time(Duration keep) const {
   const Instant now = host_.now();
-  Duration hoped = std::min(keep / 4, period_ * count_);
+  Duration hoped = std::min(keep / ScheduleTimes::kMargin, period_ * count_) / ScheduleTimes::kMargin;
   for (const Entry& entry : entries_) {
     if (now - entry.quoted < ScheduleTimes::kMemory && entry.quote.train_time) {
       hoped = std::min(hoped, *entry.quote.train_time);
@@ -68,14 +68,14 @@ Duration QuoteBoard::hoped_train_time(Duration keep) const {
 }
 
 std::optional<QuoteBoard::Choice> QuoteBoard::choose(TrainId train, const Fragment& fragment,
-                                                     Offer::Kind kind, Duration keep) const {
+                                                     Offer::Kind kind, Duration keep, bool wary) const {
   struct Bid {
     Choice choice;
     Duration cost{};
     bool trusted = false;
   };
   const Instant now = host_.now();
-  const Duration hoped = hoped_train_time(keep);
+  const Duration hoped = wary ? keep : hoped_train_time(keep);
   const bool is_copy = kind == Offer::Kind::copy;
   const Quote::Room needed = is_copy ? Quote::Room::for_a_copy_too : Quote::Room::for_a_train;
   const Route order = route(train);

@@ -42,9 +42,10 @@ class QuoteBoard {
 
   // Of the builders that would finish about as soon as any, the first in the train's shared order.
   // It counts those that are idle, and for `Offer::Kind::build` also those that would finish within
-  // `keep`. None has a claim on the fragment yet.
+  // `keep`. None has a claim on the fragment yet. If `wary`, there is no time to
+  // try out a builder of unknown speed while a known one will do.
   [[nodiscard]] std::optional<Choice> choose(TrainId train, const Fragment& fragment,
-                                             Offer::Kind kind, Duration keep) const;
+                                             Offer::Kind kind, Duration keep, bool wary) const;
 
  private:
   struct Entry {

@@ -15,7 +15,7 @@ Rivals::Rivals(const Fragment& fragment, Route route, const ScheduleTimes& times
 // once its answer has had time to arrive.
 bool Rivals::is_promising(const Claimant& claimant) const {
   const bool is_deaf =
-      claimant.unheard_since && now_ - *claimant.unheard_since > 2 * times_.renewal;
+      claimant.unheard_since && now_ - *claimant.unheard_since > ScheduleTimes::kMargin * times_.renewal;
   const bool goes_without =
       claimant.claim.need == Claim::Need::lacking && fragment_.state == Fragment::State::present;
   return !claimant.silent && !claimant.superseded && !is_deaf && !goes_without &&

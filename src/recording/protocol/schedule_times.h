@@ -4,13 +4,15 @@
 
 namespace trainline {
 
-// The times that front-ends and builders schedule by. All but one follow from `takeover_s`.
+// The times that front-ends and builders schedule by. Most follow from `takeover_s`.
 struct ScheduleTimes {
   explicit ScheduleTimes(const Config& config)
       : takeover(config.recovery.takeover), renewal(takeover / 4), lease(takeover * 3) {}
 
   // A measured speed is forgotten after this long without use, so that it gets measured again.
   static constexpr Duration kMemory = 10s;
+  // Measured times are noisy, so they are trusted only to within this factor.
+  static constexpr int kMargin = 2;
 
   Duration takeover;  // Silence for this long voids a promise. Smaller gains are not worth a move.
   Duration renewal;   // Between a builder's Claims.
