@@ -13,7 +13,8 @@ void StorageView::on_link(unsigned node, bool up) {
 
 void StorageView::heard_from(unsigned node) {
   peers_.at(node).heard = host_.now();
-  if ((pinged_ - silent_).contains(node) && !stalled_) answer_time_.note(host_.now() - peers_[node].pinged);
+  if ((pinged_ - silent_).contains(node) && !stalled_)
+    answer_time_.note(host_.now() - peers_[node].pinged);
   pinged_.erase(node);
   silent_.erase(node);
 }

@@ -264,7 +264,9 @@ Duration Dispatcher::longest_silence() const {
   return std::min(times_.takeover + kMargin * answer_time_.get().value_or(0ns), times_.lease);
 }
 
-bool Dispatcher::overflows() const { return host_.now() - buffer_.last_overflow() < buffer_.lifetime(); }
+bool Dispatcher::overflows() const {
+  return host_.now() - buffer_.last_overflow() < buffer_.lifetime();
+}
 
 // Tends the fragments that are not in the buffer. There can be many, so it is done seldom.
 void Dispatcher::sweep() {

@@ -75,7 +75,7 @@ class Dispatcher {
   Instant swept_{};
   Duration period_;
   Instant sending_until_{};  // When a link that just kept up with the beam would have sent all.
-  UsualTime answer_time_;  // From an offer to its claim.
+  UsualTime answer_time_;    // From an offer to its claim.
   UsualTime intake_time_;    // From a builder's claim until it has taken the train in.
   UsualTime storing_time_;   // From then until the verdict.
   std::optional<Instant> no_intake_since_;  // The first claim since a train last went in.

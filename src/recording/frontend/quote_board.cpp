@@ -58,7 +58,8 @@ Duration QuoteBoard::silence(unsigned builder) const {
 // measure itself on.
 Duration QuoteBoard::hoped_train_time(Duration keep) const {
   const Instant now = host_.now();
-  Duration hoped = std::min(keep / ScheduleTimes::kMargin, period_ * count_) / ScheduleTimes::kMargin;
+  Duration hoped =
+      std::min(keep / ScheduleTimes::kMargin, period_ * count_) / ScheduleTimes::kMargin;
   for (const Entry& entry : entries_) {
     if (now - entry.quoted < ScheduleTimes::kMemory && entry.quote.train_time) {
       hoped = std::min(hoped, *entry.quote.train_time);
@@ -68,7 +69,8 @@ Duration QuoteBoard::hoped_train_time(Duration keep) const {
 }
 
 std::optional<QuoteBoard::Choice> QuoteBoard::choose(TrainId train, const Fragment& fragment,
-                                                     Offer::Kind kind, Duration keep, bool wary) const {
+                                                     Offer::Kind kind, Duration keep,
+                                                     bool wary) const {
   struct Bid {
     Choice choice;
     Duration cost{};

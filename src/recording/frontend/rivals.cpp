@@ -14,8 +14,8 @@ Rivals::Rivals(const Fragment& fragment, Route route, const ScheduleTimes& times
 // A front-end that wakes from a pause finds old claims that call it unheard. So those count only
 // once its answer has had time to arrive.
 bool Rivals::is_promising(const Claimant& claimant) const {
-  const bool is_deaf =
-      claimant.unheard_since && now_ - *claimant.unheard_since > ScheduleTimes::kMargin * times_.renewal;
+  const bool is_deaf = claimant.unheard_since &&
+                       now_ - *claimant.unheard_since > ScheduleTimes::kMargin * times_.renewal;
   const bool goes_without =
       claimant.claim.need == Claim::Need::lacking && fragment_.state == Fragment::State::present;
   return !claimant.silent && !claimant.superseded && !is_deaf && !goes_without &&
