@@ -64,7 +64,7 @@ BAD_REPLAYS = {
     "no such dataset": dataset(name="images"),
     "wrong type": dataset(dtype="f4"),
     "wrong image size": dataset(rows=1),
-    "less than a train": dataset(images=0.5),
+    "no images": dataset(images=0),
 }
 
 

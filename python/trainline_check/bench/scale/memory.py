@@ -54,7 +54,7 @@ def endure(data_dir: Path, minutes: float) -> None:
 
 def fill_buffer(data_dir: Path) -> None:
     """Overflows a front-end at full fragment size, and compares its peak memory with its buffer."""
-    spec = HallSpec(Shape(1, 352, 512, 128), builders=4, storage=2)
+    spec = HallSpec(Shape(1, 352, 512, 128), builders=4, storage=2, extra_toml='scene = "noise"')
     buffer_bytes = round(spec.buffer_s * spec.rate_hz) * spec.shape.fragment_bytes
     with started(spec, data_dir) as hall:
         hall.take_dark()
