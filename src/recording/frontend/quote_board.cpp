@@ -58,8 +58,9 @@ Duration QuoteBoard::silence(unsigned builder) const {
 // measure itself on.
 Duration QuoteBoard::hoped_train_time(Duration keep) const {
   const Instant now = host_.now();
-  Duration hoped =
-      std::min(keep / ScheduleTimes::kMargin, period_ * count_) / ScheduleTimes::kMargin;
+  // The longest that would leave time for a second attempt, and let the builders keep up.
+  constexpr int kMargin = ScheduleTimes::kMargin;
+  Duration hoped = std::min(keep / 2 / kMargin, period_ * count_);
   for (const Entry& entry : entries_) {
     if (now - entry.quoted < ScheduleTimes::kMemory && entry.quote.train_time) {
       hoped = std::min(hoped, *entry.quote.train_time);

@@ -31,7 +31,9 @@ bool Rivals::beats(unsigned one, unsigned other) const {
   const Claim& b = second.claim;
   if (a.whole < b.whole) return false;
   if (b.copy && a.whole > b.whole) return true;
-  if (a.modules() != b.modules()) return a.modules() > b.modules();
+  // A new copy still hopes for the modules that the first attempt has long been waiting for.
+  const bool is_even = a.copy != b.copy && a.whole == b.whole;
+  if (!is_even && a.modules() != b.modules()) return a.modules() > b.modules();
   if (!is_promising(second)) return true;
   if (abs(first.finish() - second.finish()) > times_.takeover) {
     return first.finish() < second.finish();
