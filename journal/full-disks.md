@@ -10,8 +10,8 @@ There were three separate causes: nobody looked ahead, nothing was held back, an
 
 ## The design
 
-1. **Storage rations its disk** (`storage/room.h`). It subtracts what it writes between two measurements, times the storage nodes on its
-   host, since they may share the disk. Being full is a state of its own and not a disk failure: a failure makes a node
+1. **Storage rations its disk** (`storage/room.h`). It subtracts what it writes between two measurements, times the number of storage nodes that
+   seem to share the disk. Being full is a state of its own and not a disk failure: a failure makes a node
    "stalled", the placer then moves its share to the others, and they are nearly full too.
 2. **The coordinator ends the run** (`control/room_watch.cpp`) when the room is less than 1.5 times the trains on their way plus one second's worth.
 3. **`fetch` and `delete` need verdicts, not seals.** So whatever defeats 1 and 2 strands nothing.
@@ -44,7 +44,7 @@ Its round leaves the disks room for about 7 s, records, and sometimes lets anoth
 |---|---|---|
 | The first | 21 of 4,000 | The forecast gave each node an even share and files no cost, which is far off with one module or one train a file. Each builder in turn waited `patience_s` for room, so two builders took 90 s, and the verdict then said "not read out" |
 | Shares from the real layout; the sweeper applies `patience_s` once | 6 of 40,000 | A run went on without a full node, with just enough room to move that node's pieces. But nodes drop out one by one, so pieces move more than once, and the last file could not be sealed |
-| Going on without a node needs room for the open files a second time | See `tests/sim`, which must stay at none | |
+| Going on without a node needs room for the open files a second time | 1 of 32,000 | A node assumed that all storage nodes of its host shared its disk. With separate disks it called itself full, took that back at each measurement, and so was given files to seal. It now compares its own writes with the fall in free space |
 
 ## Clocks that step back
 

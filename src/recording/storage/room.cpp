@@ -49,9 +49,16 @@ Room::Room(const Config& config, NodeId self)
   for (unsigned index = 0; index < config.hall.storage; ++index) {
     neighbours_ += same_host(config, self, storage_node(index)) ? 1 : 0;
   }
+  neighbours_ = std::max(neighbours_, 1U);
+  writers_ = neighbours_;
 }
 
 void Room::measured(std::uint64_t free_bytes, std::uint64_t spent_before) {
+  if (spent_before > spent_at_measurement_ && free_bytes < free_) {
+    const double ratio = static_cast<double>(free_ - free_bytes) /
+                         static_cast<double>(spent_before - spent_at_measurement_);
+    writers_ = std::clamp<double>(ratio, 1, neighbours_);
+  }
   free_ = free_bytes;
   spent_at_measurement_ = spent_before;
   judge();
@@ -65,7 +72,8 @@ void Room::spend(std::uint64_t bytes) {
 std::uint64_t Room::for_trains() const { return less(for_closing(), only_for_closing_); }
 
 std::uint64_t Room::for_closing() const {
-  return less(free_, not_for_pieces_ + neighbours_ * (spent_ - spent_at_measurement_));
+  const double since = writers_ * static_cast<double>(spent_ - spent_at_measurement_);
+  return less(free_, not_for_pieces_ + static_cast<std::uint64_t>(since));
 }
 
 void Room::judge() { full_ = for_trains() < (full_ ? kPiecesToReopen : 1) * largest_piece_; }

@@ -34,6 +34,7 @@ class Room {
   std::uint64_t only_for_closing_;
   std::uint64_t largest_piece_;
   unsigned neighbours_ = 0;  // The host's storage nodes, which may all be writing to this disk.
+  double writers_ = 1;       // How many of them do, to judge by the last two measurements.
   std::uint64_t free_ = UINT64_MAX;
   std::uint64_t spent_ = 0;
   std::uint64_t spent_at_measurement_ = 0;
