@@ -94,26 +94,39 @@ Placer::Storages Placer::classify() {
   return storages;
 }
 
-// A full node can still seal what it has. It is left out only if the others have room for its
+// A full node can still seal what it has. It is left out only if enough others have room for its
 // share.
 Placer::Storages Placer::without_full_nodes(RangeKey range, const Run& run,
                                             const Placement& placement, Storages storages) const {
   const StorageSet full = storages.full - placement.holding;
-  const StorageSet others = storages.working - storages.full;
-  if (full.empty() || others.size() < fewest_nodes(run.settings)) return storages;
+  const unsigned fewest = fewest_nodes(run.settings);
+  StorageSet others = storages.working - storages.full;
+  if (full.empty() || others.size() < fewest) return storages;
 
-  // Once the others have begun to take its share, their room shrinks, but the choice stands.
-  const bool is_left_out = placement.version != 0 && (placement.nodes & full).empty();
-  const std::uint64_t trains =
-      range.is_constants() ? 0 : (run.range_last(range.index) + 1) - run.range_first(range.index);
-  const auto costs = train_costs(keeper_.catalog(), run.settings, &run, others);
-  const bool have_room = std::ranges::all_of(costs, [&](const auto& entry) {
-    return static_cast<double>(view_.peer(storage_node(entry.first)).report.room_bytes) >=
-           static_cast<double>(trains) * entry.second.taken_over;
-  });
-  if (!have_room && !is_left_out) return storages;
+  StorageSet left_out = full;
+  if (placement.version != 0 && (placement.nodes & full).empty()) {
+    // Once the others have begun to take its share, their room shrinks, but the choice stands.
+    if (!placement.sealed && (placement.nodes - others).empty()) {
+      left_out = storages.working - placement.nodes;
+    }
+  } else {
+    const std::uint64_t trains =
+        range.is_constants() ? 0 : (run.range_last(range.index) + 1) - run.range_first(range.index);
+    const auto lacks_room = [&](const auto& entry) {
+      return static_cast<double>(view_.peer(storage_node(entry.first)).report.room_bytes) <
+             static_cast<double>(trains) * entry.second.taken_over;
+    };
+    while (true) {
+      const auto costs = train_costs(keeper_.catalog(), run.settings, &run, others);
+      const auto crowded = std::ranges::find_if(costs, lacks_room);
+      if (crowded == costs.end()) break;
+      others.erase(crowded->first);
+      left_out.insert(crowded->first);
+      if (others.size() < fewest) return storages;
+    }
+  }
   for (StorageSet* nodes : {&storages.working, &storages.expected, &storages.sound}) {
-    *nodes = *nodes - full;
+    *nodes = *nodes - left_out;
   }
   return storages;
 }

@@ -70,21 +70,24 @@ std::optional<RoomWatch::Outlook> RoomWatch::outlook() const {
   return ahead;
 }
 
-// A train is at all front-ends, or at one builder, or both.
+// Several nodes may hold a train, and it counts once.
 std::uint64_t RoomWatch::trains_on_their_way() const {
-  const auto held_by = [this](NodeId node) {
-    std::uint64_t trains = 0;
-    for (const TrainSpan& span : view_.peer(node).report.trains) {
-      if (span.dropped == Reason::none && span.first <= span.last) {
-        trains += (span.last + 1) - span.first;
-      }
-    }
-    return trains;
-  };
-  std::uint64_t most = 0;
-  for (const NodeId node : view_.up(Role::builder)) most += held_by(node);
-  for (const NodeId node : view_.up(Role::frontend)) most = std::max(most, held_by(node));
-  return most;
+  std::vector<TrainSpan> spans;
+  for (const auto& [node, peer] : view_.peers()) {
+    if (!view_.is_up(node)) continue;
+    std::ranges::copy_if(peer.report.trains, std::back_inserter(spans),
+                         [](const TrainSpan& span) { return span.dropped == Reason::none; });
+  }
+  std::ranges::sort(spans, {}, &TrainSpan::first);
+  std::uint64_t trains = 0;
+  TrainId uncounted{};
+  for (const TrainSpan& span : spans) {
+    const TrainId first = std::max(span.first, uncounted);
+    if (span.last < first) continue;
+    uncounted = span.last + 1;
+    trains += uncounted - first;
+  }
+  return trains;
 }
 
 }  // namespace trainline
