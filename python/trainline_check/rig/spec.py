@@ -22,6 +22,7 @@ class HallSpec:
     hosts: Mapping[str, str] = field(default_factory=dict)
     extra_toml: str = ""
     bright: bool = False  # Synthetic frames that shrink as little as measured ones do.
+    detector_keys: Mapping[str, object] = field(default_factory=dict)  # More keys for [detector].
 
     def nodes(self, *roles: str) -> list[str]:
         """The data-path and control nodes, or those with these roles."""
@@ -50,6 +51,7 @@ class HallSpec:
             "cols": self.shape.cols,
             "train_rate_hz": self.rate_hz,
             "buffer_s": self.buffer_s,
+            **self.detector_keys,
         }
         if self.bright:
             detector["scene"] = "bright"

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/beat.h"
+#include "base/geometry.h"
 #include "base/ids.h"
 #include "base/shape.h"
 #include "base/time.h"
@@ -46,6 +47,7 @@ struct Glitch {
 struct DetectorConfig {
   enum class Source : std::uint8_t { synthetic, replay };
   enum class Scene : std::uint8_t { sparse, bright, noise };
+  std::string name{kDefaultDetectorName};
   Shape shape;
   Beat beat;
   Duration buffer = 2s;
@@ -111,6 +113,7 @@ struct Config {
   HallConfig hall;
   std::map<NodeId, std::string> hosts;
   DetectorConfig detector;
+  std::optional<Geometry> geometry;
   ProcessingConfig processing;
   NetworkConfig network;
   RecoveryConfig recovery;

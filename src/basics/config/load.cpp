@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cctype>
 #include <cmath>
 
 #include "config/addresses.h"
+#include "config/geometry_section.h"
 #include "config/roster.h"
 #include "config/section.h"
 #include "config/spelling.h"
@@ -20,6 +22,7 @@ constexpr double kMaxFragmentBytes = 1e9;
 constexpr unsigned kMaxStages = 4;
 constexpr unsigned kMaxSlots = 100'000;
 constexpr unsigned kMaxDevices = 1'000'000;
+constexpr double kJungfrauAduPerPhoton = 508;  // At 12.4 keV.
 
 void read_seconds(Section& section, std::string_view key, Duration& into, double least,
                   double most) {
@@ -73,8 +76,20 @@ Glitch read_glitch(Section& section, unsigned modules) {
   return glitch;
 }
 
+bool is_detector_name(std::string_view name) {
+  return !name.empty() && name.size() <= 64 && std::ranges::all_of(name, [](unsigned char c) {
+    return std::isalnum(c) != 0 || c == '_' || c == '-';
+  });
+}
+
 void read_detector(Section& section, const fs::path& folder, DetectorConfig& detector) {
   Shape& shape = detector.shape;
+  detector.name = section.text("name").value_or(detector.name);
+  if (!is_detector_name(detector.name)) {
+    section.fail("name", "must have 1 to 64 letters, digits, underscores and hyphens");
+  }
+  shape.gain_stages = static_cast<GainStages>(
+      section.choice("gain_stages", {"none", "jungfrau", "agipd"}).value_or(0));
   section.read("modules", shape.modules, 1, ModuleSet::kCapacity);
   section.read("frames_per_train", shape.frames, 1, 2700);
   section.read("rows", shape.rows, 1, 65535);
@@ -116,6 +131,11 @@ void read_detector(Section& section, const fs::path& folder, DetectorConfig& det
 void read_processing(Section& section, const fs::path& folder, Config& config) {
   ProcessingConfig& processing = config.processing;
   Conversion& conversion = processing.conversion;
+  if (config.detector.shape.gain_stages == GainStages::jungfrau) {
+    if (config.detector.source != DetectorConfig::Source::synthetic)
+      conversion.adu_per_photon = kJungfrauAduPerPhoton;
+    conversion.common_mode = false;
+  }
   conversion.adu_per_photon =
       section.number("adu_per_photon", 1, 32767).value_or(conversion.adu_per_photon);
   conversion.common_mode = section.flag("common_mode").value_or(conversion.common_mode);
@@ -228,6 +248,7 @@ Config load_config(const fs::path& file) {
   Section hall = root.table("hall");
   Section hosts = root.table("hosts");
   Section detector = root.table("detector");
+  Section geometry = root.table("geometry");
   Section processing = root.table("processing");
   Section network = root.table("network");
   Section recovery = root.table("recovery");
@@ -236,6 +257,7 @@ Config load_config(const fs::path& file) {
 
   read_hall(hall, folder, config.hall);
   read_detector(detector, folder, config.detector);
+  config.geometry = read_geometry(geometry, config.detector.shape);
   check_memory(hall, config);
 
   read_bytes(network, "port_queue_kib", config.network.port_queue_bytes, 1024, 0, 1 << 20);

@@ -10,14 +10,11 @@ namespace {
 
 using nlohmann::json;
 
-constexpr std::string_view kDetector = "HLS_DET_AGIPD1M-1";
-const std::string kSource = fmt::format("{}/CAL/APPEND_CORRECTED", kDetector);
-
 zmq::message_t packed(const json& value) { return zmq::message_t(json::to_msgpack(value)); }
 
-json metadata(TrainId train, WallTime trigger) {
+json metadata(const std::string& source, TrainId train, WallTime trigger) {
   const Duration since_epoch = trigger.time_since_epoch();
-  return {{"source", kSource},
+  return {{"source", source},
           {"timestamp", to_seconds(trigger)},
           {"timestamp.tid", raw(train)},
           {"timestamp.sec", std::to_string(since_epoch / 1s)},
@@ -25,12 +22,12 @@ json metadata(TrainId train, WallTime trigger) {
           {"timestamp.frac", fmt::format("{:09}000000000", (since_epoch % 1s).count())}};
 }
 
-json scalars(const Shape& shape, const LiveFrames& frames) {
+json scalars(const DetectorConfig& detector, const LiveFrames& frames) {
   const LiveTrain& train = frames.train;
   json values{{"run", raw(train.run)}, {"image.unit", frames.unit()}};
-  for (unsigned module = 0; module < shape.modules; ++module) {
+  for (unsigned module = 0; module < detector.shape.modules; ++module) {
     values["modulesPresent"].push_back(train.modules.contains(module));
-    values["sources"].push_back(fmt::format("{}/DET/{}CH0:xtdf", kDetector, module));
+    values["sources"].push_back(fmt::format("{}/DET/{}CH0:xtdf", detector.name, module));
   }
   if (train.result) {
     values["hitRate"] = train.result->hit_rate();
@@ -45,18 +42,19 @@ json scalars(const Shape& shape, const LiveFrames& frames) {
 
 std::vector<zmq::message_t> encode_train(const DetectorConfig& detector, const LiveFrames& frames) {
   const Shape& shape = detector.shape;
+  const std::string source = detector.name + "/CAL/APPEND_CORRECTED";
   const TrainId train = frames.train.train;
   const std::vector<std::uint32_t>& positions = frames.positions;
   const std::size_t count = positions.size();
 
   std::vector<zmq::message_t> parts;
-  parts.push_back(packed({{"source", kSource},
+  parts.push_back(packed({{"source", source},
                           {"content", "msgpack"},
-                          {"metadata", metadata(train, detector.beat.trigger_of(train))}}));
-  parts.push_back(packed(scalars(shape, frames)));
+                          {"metadata", metadata(source, train, detector.beat.trigger_of(train))}}));
+  parts.push_back(packed(scalars(detector, frames)));
   const auto add_array = [&](const char* path, const char* type,
                              const std::vector<std::size_t>& sizes, zmq::message_t payload) {
-    parts.push_back(packed({{"source", kSource},
+    parts.push_back(packed({{"source", source},
                             {"content", "array"},
                             {"path", path},
                             {"dtype", type},

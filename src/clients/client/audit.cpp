@@ -35,7 +35,7 @@ unsigned copies_of(const Survey& survey, const PieceKey& key, Digest digest) {
 std::string path_of(const Run& run, unsigned node, FileKey file) {
   return fmt::format("{}/runs/{}/{}", node_name(storage_node(node)), run_folder_name(run.id),
                      file.part.kind == Part::Kind::module
-                         ? visible_name(file, run.settings.processing)
+                         ? visible_name(file, run.settings.processing, run.settings.detector_name)
                          : sealed_name(file));
 }
 

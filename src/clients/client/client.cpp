@@ -71,11 +71,15 @@ RunSummary summarise(const Session& session, RunId id) {
   return {run, report_constants(session.catalog(), *dark)};
 }
 
-void require_sense(const RunRequest& request) {
+void require_sense(const RunRequest& request, const Shape& shape) {
   const auto refuse = [](const char* cause) {
     throw ClientError(ClientError::Kind::bad_request, cause);
   };
   if (request.trains == 0U) refuse("a run needs at least one train");
+  if (request.gain_stage && (!request.dark || shape.gain_stages != GainStages::agipd)) {
+    refuse("only the dark run of an AGIPD is told its gain stage");
+  }
+  if (request.gain_stage >= shape.stages()) refuse("the gain stages are 0, 1 and 2");
   if (!request.dark) return;
   if (request.processing.value_or(Processing::raw) != Processing::raw) {
     refuse("a dark run is stored raw, because the offsets are computed from it");
@@ -91,14 +95,16 @@ void require_operator(const Config& config) {
 }
 
 Run Client::start_run(const RunRequest& request) const {
-  require_sense(request);
+  require_sense(request, config_.detector.shape);
   Call call(config_, watcher_);
   Session& session = call.session;
   const StartRequest start{.trains = request.trains,
                            .dark = request.dark,
                            .processing = request.processing,
                            .keep = request.keep,
-                           .recorded_devices = recording_fingerprint(config_.devices)};
+                           .recorded_devices = recording_fingerprint(config_.devices),
+                           .dark_stage = static_cast<std::uint8_t>(request.gain_stage.value_or(0)),
+                           .geometry = config_.geometry};
   RunId started{};
   call.perform({session.sync(kChangePatience), await_constants_step(session, start),
                 start_step(session, start, started)});

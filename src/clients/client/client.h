@@ -19,6 +19,7 @@ struct RunRequest {
   bool dark = false;
   std::optional<Processing> processing;  // Nothing: offset if there is a dark run, else raw.
   Keep keep = Keep::all;
+  std::optional<unsigned> gain_stage;  // That an AGIPD is held in for a dark run. Nothing: 0.
 };
 
 // What it leaves out stays as it is.

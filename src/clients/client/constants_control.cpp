@@ -49,7 +49,9 @@ ConstantsReport report_constants(const Catalog& catalog, const Run& dark) {
 }
 
 Session::Step await_constants_step(Session& session, const StartRequest& request) {
-  return [&session, wanted = may_use_constants(request.dark, request.processing, request.keep),
+  return [&session,
+          wanted = may_use_constants(session.config().detector.shape, request.dark,
+                                     request.processing, request.keep),
           until = session.host().now() + kLongestWaitForConstants] {
     const Run* dark = pending_dark(session.catalog(), session.config().detector.shape);
     const bool waits = wanted && dark != nullptr && session.host().now() < until &&

@@ -7,6 +7,7 @@
 
 #include "catalog/mode_names.h"
 #include "files/exdf_index.h"
+#include "files/frame_marks.h"
 #include "files/names.h"
 
 namespace trainline {
@@ -70,43 +71,55 @@ void write_attributes(hid_t root, const FileContents& contents) {
   hdf5::set_attribute(root, "dark_run", raw(run.dark_run));
   hdf5::set_attribute(root, "constants_crc32c", contents.constants_crc);
   hdf5::set_attribute(root, "common_mode", run.subtracts_common_mode() ? 1U : 0U);
+  if (run.shape.stages() > 1) {
+    hdf5::set_attribute(root, "gain_stages", run.shape.planes() == 2 ? "agipd" : "jungfrau");
+  }
   hdf5::set_attribute(root, "adu_per_photon", run.conversion.adu_per_photon);
 }
 
 void write_images(OverlayFile& file, const std::string& source, const RunSettings& run,
-                  const Columns& columns) {
+                  const Columns& columns, const FrameMarks* marks) {
   const Handle image = create_group(file.root(), "INSTRUMENT/" + source);
   write_array(image, "trainId", columns.frame_trains);
   write_array(image, "pulseId", columns.pulses);
   write_array(image, "cellId", columns.cells);
 
   const Handle properties = hdf5::timeless(H5P_DATASET_CREATE);
-  const hsize_t chunk[] = {1, run.shape.rows, run.shape.cols};
-  checked(H5Pset_chunk(properties, 3, chunk));
+  const Shape stored = run.shape.as_stored(run.processing);
+  const std::vector<hsize_t> chunk = extent_of_frames(stored, {1});
+  checked(H5Pset_chunk(properties, static_cast<int>(chunk.size()), chunk.data()));
   checked(H5Pset_shuffle(properties));
   checked(H5Pset_deflate(properties, 1));
-  const hsize_t shape[] = {columns.cells.size(), run.shape.rows, run.shape.cols};
+  const std::vector<hsize_t> shape = extent_of_frames(stored, {columns.cells.size()});
   const hid_t type = run.processing == Processing::offset ? H5T_STD_I16LE : H5T_STD_U16LE;
   Handle data = hdf5::create_dataset(image, "data", type, shape, properties);
   for (hsize_t frame = 0; frame < shape[0]; ++frame) {
-    const hsize_t corner[] = {frame, 0, 0};
+    const hsize_t corner[] = {frame, 0, 0, 0};
     file.adopt_chunk(data, corner, columns.chunk_offsets[frame], columns.chunk_sizes[frame]);
   }
   data.close();
+  if (marks != nullptr) marks->write(file, image, shape[0]);
 }
 
 }  // namespace
 
+std::vector<hsize_t> extent_of_frames(const Shape& shape, std::vector<hsize_t> leading) {
+  if (shape.planes() > 1) leading.push_back(shape.planes());
+  leading.insert(leading.end(), {shape.rows, shape.cols});
+  return leading;
+}
+
 Hdf5Overlay describe_as_exdf(FileKey key, const Log& log, std::uint64_t log_end,
-                             const FileContents& contents) {
+                             const FileContents& contents, const FrameMarks* marks) {
   const Columns columns = tabulate(key, log, contents);
-  const std::string source = fmt::format("HLS_DET_AGIPD1M-1/DET/{}CH0:xtdf/image", key.part.index);
+  const std::string source =
+      source_name(contents.settings.detector_name, key.part.index) + "/image";
   const auto lock = hdf5::lock();
   OverlayFile file(log_end);
   write_attributes(file.root(), contents);
   write_exdf_index(file.root(), key.range, contents.settings.beat, columns.trains,
                    {{"INSTRUMENT", source, columns.first, columns.count}});
-  write_images(file, source, contents.settings, columns);
+  write_images(file, source, contents.settings, columns, marks);
   return file.finish();
 }
 

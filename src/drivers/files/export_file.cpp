@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "files/exdf.h"
 #include "files/hdf5.h"
 #include "files/names.h"
 #include "files/overlay_file.h"
@@ -30,14 +31,14 @@ Hdf5Overlay describe_offsets(const Shape& shape, RunId dark_run, std::uint64_t m
   OverlayFile file(end);
   hdf5::set_attribute(file.root(), "dark_run", raw(dark_run));
   const hdf5::Handle properties = hdf5::timeless(H5P_DATASET_CREATE);
-  const hsize_t chunk[] = {1, 1, shape.rows, shape.cols};
-  hdf5::checked(H5Pset_chunk(properties, 4, chunk));
-  const hsize_t extent[] = {shape.modules, shape.frames, shape.rows, shape.cols};
+  const std::vector<hsize_t> chunk = extent_of_frames(shape, {1, 1});
+  hdf5::checked(H5Pset_chunk(properties, static_cast<int>(chunk.size()), chunk.data()));
+  const std::vector<hsize_t> extent = extent_of_frames(shape, {shape.modules, shape.frames});
   hdf5::Handle offsets =
       hdf5::create_dataset(file.root(), "offset", H5T_STD_U16LE, extent, properties);
   for (hsize_t module = 0; module < shape.modules; ++module) {
     for (hsize_t frame = 0; frame < shape.frames; ++frame) {
-      const hsize_t corner[] = {module, frame, 0, 0};
+      const hsize_t corner[] = {module, frame, 0, 0, 0};
       file.adopt_chunk(offsets, corner,
                        kLogStart + module * module_stride + frame * shape.frame_bytes(),
                        shape.frame_bytes());
@@ -53,7 +54,8 @@ struct ExportFile::State {
   State(const fs::path& folder, FileKey key, FileContents contents)
       : key(key),
         contents(std::move(contents)),
-        file(folder / visible_name(key, this->contents.settings.processing)) {}
+        file(folder / visible_name(key, this->contents.settings.processing,
+                                   this->contents.settings.detector_name)) {}
 
   void write_waiting() {
     for (Record& record : append_records(file.disk(), append_offset(end), waiting)) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <charconv>
 
 namespace trainline {
@@ -9,6 +10,20 @@ namespace {
 
 // By Part::Kind.
 constexpr std::string_view kKinds[] = {"module", "parity", "ledger", "constants"};
+
+// What a module's file is called, by a part of the detector's name. The list is short, so that a
+// storage node can look for a file under each of its names.
+constexpr std::pair<std::string_view, std::string_view> kTagsByName[] = {
+    {"AGIPD", "AGIPD"}, {"JNGFR", "JNGFR"}, {"JUNGF", "JNGFR"}, {"JF", "JNGFR"},
+    {"LPD", "LPD"},     {"DSSC", "DSSC"},   {"", "DET"}};
+constexpr std::string_view kTags[] = {"AGIPD", "JNGFR", "LPD", "DSSC", "DET"};
+
+std::string_view tag_of(std::string_view detector) {
+  return std::ranges::find_if(
+             kTagsByName,
+             [&](const auto& it) { return detector.find(it.first) != std::string_view::npos; })
+      ->second;
+}
 
 std::string sequence(RangeKey range) {
   return range.is_constants() ? "" : fmt::format("-S{:05}", range.index);
@@ -36,8 +51,12 @@ std::string run_folder_name(RunId run) { return fmt::format("r{:04}", raw(run));
 std::string open_name(FileKey key) { return stem(key) + ".log"; }
 std::string sealed_name(FileKey key) { return stem(key) + ".sealed"; }
 
-std::string visible_name(FileKey key, Processing processing) {
-  return exdf_name(key.range, processing, fmt::format("AGIPD{:02}", key.part.index));
+std::string visible_name(FileKey key, Processing processing, std::string_view detector) {
+  return exdf_name(key.range, processing, fmt::format("{}{:02}", tag_of(detector), key.part.index));
+}
+
+std::string source_name(std::string_view detector, unsigned module) {
+  return fmt::format("{}/DET/{}CH0:xtdf", detector, module);
 }
 
 std::string exdf_name(RangeKey range, Processing processing, std::string_view source) {
@@ -51,9 +70,10 @@ bool is_exdf_name(std::string_view name) {
 
 std::vector<std::string> possible_names(FileKey key) {
   std::vector<std::string> names{open_name(key), sealed_name(key)};
-  if (key.part.kind == Part::Kind::module) {
-    names.push_back(visible_name(key, Processing::raw));
-    names.push_back(visible_name(key, Processing::offset));
+  if (key.part.kind != Part::Kind::module) return names;
+  for (const std::string_view tag : kTags) {
+    names.push_back(visible_name(key, Processing::raw, tag));
+    names.push_back(visible_name(key, Processing::offset, tag));
   }
   return names;
 }
@@ -70,7 +90,7 @@ std::uint32_t range_index_in(std::string_view name) {
 
 std::optional<FileKey> parse_file_name(RunId run, std::string_view name) {
   FileKey key{{run, range_index_in(name)},
-              module_part(number_after<std::uint8_t>("AGIPD", name, 0))};
+              module_part(number_after<std::uint8_t>(tag_of(name), name, 0))};
   for (std::size_t kind = 0; kind < std::size(kKinds); ++kind) {
     if (name.starts_with(kKinds[kind])) {
       key.part = {static_cast<Part::Kind>(kind), number_after<std::uint8_t>(kKinds[kind], name, 0)};

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/geometry.h"
 #include "base/shape.h"
 #include "catalog/keys.h"
 
@@ -15,8 +16,12 @@ namespace trainline {
 std::string run_folder_name(RunId run);  // r0001
 std::string open_name(FileKey key);      // module07-S00002.log
 std::string sealed_name(FileKey key);    // module07-S00002.sealed
-// RAW-R0001-AGIPD07-S00002.h5, or CORR-… unless `processing` is raw. For a module's file.
-std::string visible_name(FileKey key, Processing processing);
+// RAW-R0001-AGIPD07-S00002.h5, or CORR-… unless `processing` is raw. For a module's file. The
+// detector's name decides what stands in the place of AGIPD.
+std::string visible_name(FileKey key, Processing processing,
+                         std::string_view detector = kDefaultDetectorName);
+// HLS_DET_AGIPD1M-1/DET/7CH0:xtdf
+std::string source_name(std::string_view detector, unsigned module);
 // All of those, the open name first.
 std::vector<std::string> possible_names(FileKey key);
 

@@ -149,6 +149,12 @@ void OverlayFile::adopt_chunk(hid_t dataset, std::span<const hsize_t> corner, st
   space_->adoption.reset();
 }
 
+std::uint64_t OverlayFile::add_bytes(std::span<const std::byte> bytes) {
+  const haddr_t address = space_->allocate(H5FD_MEM_DRAW, bytes.size());
+  space_->write(address, bytes.size(), bytes.data());
+  return address;
+}
+
 Hdf5Overlay OverlayFile::finish() {
   file_.close();
   space_->overlay.metadata.resize(space_->end - space_->log_end);

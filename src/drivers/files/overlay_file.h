@@ -27,6 +27,8 @@ class OverlayFile {
   // Makes these bytes of the log the chunk at `corner`, with all of the dataset's filters applied.
   void adopt_chunk(hid_t dataset, std::span<const hsize_t> corner, std::uint64_t offset,
                    std::uint32_t size);
+  // Adds bytes to the file, for any number of chunks to adopt. Returns their offset.
+  std::uint64_t add_bytes(std::span<const std::byte> bytes);
   // Once every object in the file is closed.
   Hdf5Overlay finish();
 

@@ -121,8 +121,9 @@ void PieceFile::seal(std::span<const PieceKey> keep, const std::optional<FileCon
     throw;
   }
   log_.junk = {seal->log_end};
-  rename(visible && contents ? visible_name(key_, contents->settings.processing)
-                             : sealed_name(key_));
+  rename(visible && contents
+             ? visible_name(key_, contents->settings.processing, contents->settings.detector_name)
+             : sealed_name(key_));
   seal_ = std::move(seal);
   problems_.clear();
   sync_name();
@@ -131,7 +132,7 @@ void PieceFile::seal(std::span<const PieceKey> keep, const std::optional<FileCon
 void PieceFile::set_visible(bool visible) {
   const Lock lock(mutex_);
   if (open() && seal_ && seal_->processing) {
-    rename(visible ? visible_name(key_, *seal_->processing) : sealed_name(key_));
+    rename(visible ? seal_->visible_name() : sealed_name(key_));
   } else if (visible) {
     throw std::runtime_error((folder_ / sealed_name(key_)).string() + " is not sealed as HDF5");
   }
@@ -229,7 +230,7 @@ void PieceFile::load(const DiskFile& file, const std::string& name) {
     log_.junk = {seal->log_end};
     // The other prefix would misstate the data.
     if (name != sealed_name(key_)) {
-      rename(seal->processing ? visible_name(key_, *seal->processing) : sealed_name(key_));
+      rename(seal->processing ? seal->visible_name() : sealed_name(key_));
     }
   } else if (says_sealed) {
     report("it was cut short or replaced, or its index or footer has changed");

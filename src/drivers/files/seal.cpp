@@ -7,6 +7,7 @@
 #include "files/checked_archive.h"
 #include "files/exdf.h"
 #include "files/label_file.h"
+#include "files/names.h"
 
 namespace trainline {
 namespace {
@@ -24,7 +25,7 @@ struct Footer {
 // FileContents as format 1 stores them. A file whose seal has other bytes is read through and
 // sealed again, so this must not follow RunSettings as that gains fields.
 struct StoredContents {
-  Shape shape;
+  std::uint32_t modules = 0, frames = 0, rows = 0, cols = 0;
   Beat beat;
   bool dark = false;
   Processing processing{};
@@ -38,6 +39,12 @@ struct StoredContents {
   bool common_mode = false;
   std::uint32_t constants_crc = 0;
   std::vector<TrainId> trains;
+};
+
+// Only for a detector that does not have the default name, which format 1 began with.
+struct NamedContents {
+  std::optional<StoredContents> contents;
+  std::string detector;
 };
 
 void punch_junk(DiskFile& file, const Log& log) {
@@ -67,13 +74,23 @@ Log Seal::log() const {
   return log;
 }
 
+std::string Seal::visible_name() const {
+  const std::optional<NamedContents> named = from_archive<NamedContents>(contents);
+  return trainline::visible_name(key, processing.value(),
+                                 named ? std::string_view(named->detector) : kDefaultDetectorName);
+}
+
 std::string encode_contents(const std::optional<FileContents>& contents) {
   if (!contents) return to_archive(std::optional<StoredContents>{});
   const RunSettings& run = contents->settings;
-  return to_archive(std::optional(StoredContents{
-      run.shape, run.beat, run.dark, run.processing, run.keep, run.dark_run, run.trains_per_file,
-      run.builders, run.storage, run.redundancy, run.conversion.adu_per_photon,
-      run.conversion.common_mode, contents->constants_crc, contents->trains}));
+  const std::optional stored(
+      StoredContents{run.shape.modules, run.shape.frames, run.shape.rows, run.shape.cols, run.beat,
+                     run.dark, run.processing, run.keep, run.dark_run, run.trains_per_file,
+                     run.builders, run.storage, run.redundancy, run.conversion.adu_per_photon,
+                     run.conversion.common_mode, contents->constants_crc, contents->trains});
+  return run.detector_name == kDefaultDetectorName
+             ? to_archive(stored)
+             : to_archive(NamedContents{stored, run.detector_name});
 }
 
 std::uint64_t end_of(const Log& log) {
@@ -83,14 +100,15 @@ std::uint64_t end_of(const Log& log) {
 }
 
 Seal write_seal(DiskFile& file, FileKey key, const Log& log,
-                const std::optional<FileContents>& contents, const std::optional<RunLabel>& owner) {
+                const std::optional<FileContents>& contents, const std::optional<RunLabel>& owner,
+                const FrameMarks* marks) {
   Seal seal{.key = key, .log_end = end_of(log), .contents = encode_contents(contents)};
   for (const auto& [piece, record] : log.records) {
     seal.entries.push_back({record.offset, record.info});
   }
   Hdf5Overlay hdf5;
   if (contents) {
-    hdf5 = describe_as_exdf(key, log, seal.log_end, *contents);
+    hdf5 = describe_as_exdf(key, log, seal.log_end, *contents, marks);
     seal.processing = contents->settings.processing;
   }
 

@@ -10,6 +10,8 @@
 
 namespace trainline {
 
+class FrameMarks;
+
 // A sealed file is its first page, the log, HDF5 metadata, this index, and a footer that finds the
 // index. Every byte is under a checksum or must be zero.
 struct Seal {
@@ -29,6 +31,8 @@ struct Seal {
   std::string contents;                  // See encode_contents.
 
   [[nodiscard]] Log log() const;
+  // Of an HDF5 file.
+  [[nodiscard]] std::string visible_name() const;
   bool operator==(const Seal&) const = default;
 };
 
@@ -42,7 +46,8 @@ std::uint64_t end_of(const Log& log);
 // cut short, those records are intact.
 Seal write_seal(DiskFile& file, FileKey key, const Log& log,
                 const std::optional<FileContents>& contents,
-                const std::optional<RunLabel>& owner = std::nullopt);
+                const std::optional<RunLabel>& owner = std::nullopt,
+                const FrameMarks* marks = nullptr);
 
 // Reads only the footer and the index. Nothing if they are damaged, or belong to another file.
 std::optional<Seal> read_seal(const DiskFile& file, FileKey key);

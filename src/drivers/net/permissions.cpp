@@ -14,7 +14,8 @@ bool is_any_of(const auto& variant) {
 Rank rank_needed_to_propose(const std::vector<Command>& commands) {
   if (commands.size() != 1) return Rank::node;
   if (is_any_of<Barrier>(commands.front())) return Rank::observer;
-  return is_any_of<DeleteRun, Retune, UseConstants, WithdrawStart>(commands.front())
+  return is_any_of<DeleteRun, Retune, UseConstants, WithdrawStart, BeginImport, FinishImport>(
+             commands.front())
              ? Rank::operator_
              : Rank::node;
 }
@@ -25,7 +26,8 @@ Rank rank_needed_for(const Message& message) {
   if (const auto* propose = std::get_if<Propose>(&message)) {
     return rank_needed_to_propose(propose->commands);
   }
-  if (is_any_of<StartRequest, StopRequest, RecoverRequest, ReloadRequest, Drain>(message))
+  if (is_any_of<StartRequest, StopRequest, RecoverRequest, ReloadRequest, Drain, PieceOffer,
+                PieceData, PieceCancel>(message))
     return Rank::operator_;
   // A client's report only draws a ControlBeat.
   const bool looks =

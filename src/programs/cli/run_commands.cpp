@@ -139,6 +139,14 @@ void add_start(Commands& commands) {
           "How many trains to record (default: until `run stop`)")
       ->type_name("N");
   command.add_flag("--dark", request.dark, "Take a dark run, which gives later runs their offsets");
+  command
+      .add_option_function<std::string>(
+          "--gain-stage",
+          [&request](const std::string& text) {
+            request.gain_stage = parse_number("--gain-stage", text, 0, 2);
+          },
+          "The gain stage that an AGIPD is held in for this dark run (default: 0)")
+      ->type_name("N");
   add_choice(command, "--processing", "What to store (default: offset, or raw with no dark run)",
              {Processing::raw, Processing::offset, Processing::photons}, processing_name,
              request.processing);

@@ -36,6 +36,7 @@ double raw_bytes(const Run& run) {
 
 std::string processing_text(const RunSettings& settings) {
   std::string text(processing_name(settings.processing));
+  if (settings.imported) return "imported constants";
   if (settings.dark) text += ", dark run";
   if (settings.needs_constants()) {
     text += fmt::format(", from dark run {}", raw(settings.dark_run));
@@ -100,7 +101,9 @@ std::vector<std::string> warnings(const RunSummary& summary) {
   std::vector<std::string> lines;
   if (const auto why = text_of(run.end_cause).sentence; !why.empty()) lines.emplace_back(why);
   if (run.settings.dark && run.finished() && !run.has_constants()) {
-    lines.emplace_back("No train was saved, so this dark run gives no constants.");
+    lines.emplace_back(run.settings.imported
+                           ? "The import has not finished, so it gives no constants."
+                           : "No train was saved, so this dark run gives no constants.");
   }
   for (const auto& [device, trains] : run.silent_devices) {
     lines.push_back(

@@ -2,8 +2,8 @@
 
 #include <limits>
 
-#include "processing/ceiling.h"
 #include "processing/constants.h"
+#include "processing/stage_correction.h"
 
 namespace trainline {
 
@@ -29,7 +29,8 @@ Assembly::Assembly(Recipe recipe, Bytes corrected)
   for (unsigned module = 0; module < shape_.modules; ++module) {
     const Piece applied = processing == Processing::raw ? Piece{} : recipe_.constants.at(module);
     const Bytes offsets = processing == Processing::offset ? applied.bytes : Bytes{};
-    modules_.push_back({PieceWriter(shape_, offsets, applied.info.digest.crc)});
+    modules_.push_back(
+        {PieceWriter(shape_.as_stored(processing), offsets, applied.info.digest.crc)});
     if (!photons_.empty()) modules_.back().writer.record_constants(applied.info.digest.crc);
     if (!recipe_.constants.empty()) modules_.back().corrector = recipe_.corrector(module);
     modules_.back().calibrated = calibrated.contains(module);
@@ -49,15 +50,14 @@ void Assembly::add_frame(unsigned module, std::span<const std::byte> frame) {
     std::span<std::int16_t> corrected;
     if (!corrected_.empty()) {
       const std::size_t index = std::size_t{module} * recipe_.frames + state.frames;
-      const Bytes place = corrected_.slice(index * frame.size(), frame.size());
+      const Bytes place =
+          corrected_.slice(index * 2 * shape_.frame_pixels(), 2 * shape_.frame_pixels());
       corrected = {reinterpret_cast<std::int16_t*>(place.data()), shape_.frame_pixels()};
     }
     state.add(state.corrector->correct(frame, state.frames, corrected, photons_));
   }
   if (!state.calibrated) {
-    const std::uint16_t highest = highest_in(best_simd_path(), frame);
-    const std::uint16_t ceiling = ceiling_for(recipe_.settings.conversion.ceiling_adu, highest);
-    if (highest >= ceiling) state.clipped += count_at_ceiling(best_simd_path(), frame, ceiling);
+    state.clipped += count_saturated(shape_, recipe_.settings.conversion, frame);
   }
   if (!photons_.empty()) state.writer.add_frame(std::as_bytes(std::span(photons_)));
   end_frame(module);
@@ -66,7 +66,8 @@ void Assembly::add_frame(unsigned module, std::span<const std::byte> frame) {
 void Assembly::add_differences(unsigned module, std::span<const std::byte> differences) {
   Module& state = modules_[module];
   state.writer.add_differences(differences);
-  state.add(state.meter->measure(differences));
+  state.add(state.meter->measure(
+      differences, bad_cells_in(shape_, recipe_.constants[module].bytes, state.frames)));
   end_frame(module);
 }
 

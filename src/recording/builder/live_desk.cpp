@@ -17,38 +17,37 @@ constexpr std::size_t kMostQuestions = 256;
 constexpr std::size_t kMostReplyBytes = 1 << 30;
 constexpr float kNoValue = std::numeric_limits<float>::quiet_NaN();
 
-// Turns a stored frame into what viewers see. Not by way of the Corrector, whose int16 saturates.
-void render_frame(const Recipe& recipe, unsigned module, unsigned position,
-                  std::span<const std::uint16_t> stored, std::span<float> out) {
+// Turns a stored frame into what viewers see. It may change `stored`.
+void render_frame(const Recipe& recipe, unsigned module, const Chunk& chunk,
+                  std::span<std::uint16_t> stored, std::span<float> out) {
   if (recipe.constants.empty()) {
-    std::ranges::copy(stored, out.begin());
+    std::ranges::copy(stored.first(out.size()), out.begin());
     return;
   }
   const RunSettings& settings = recipe.settings;
   const Bytes& constants = recipe.constants[module].bytes;
-  const PixelMaps maps = pixel_maps_in(settings.shape, constants);
   if (settings.processing == Processing::photons) {
-    std::ranges::transform(stored, out.begin(), [](std::uint16_t count) {
-      return count == kUnknownCount ? kNoValue : static_cast<float>(count);
-    });
-  } else {
-    const auto offsets = offsets_in(settings.shape, constants).subspan(position * out.size());
-    const bool subtracted = settings.processing == Processing::offset;
-    const auto photons_per_adu = static_cast<float>(1 / settings.conversion.adu_per_photon);
+    const auto mask = frame_mask_in(settings.shape, constants, chunk.position, chunk.position);
     for (std::size_t i = 0; i < out.size(); ++i) {
-      // A stored difference may have wrapped around, so the true one goes by way of the raw value.
-      const auto pixel = static_cast<std::uint16_t>(stored[i] + (subtracted ? offsets[i] : 0));
-      out[i] = std::rint(static_cast<float>(pixel - offsets[i]) * maps.gain[i]) * photons_per_adu;
+      out[i] =
+          mask[i] != 0 || stored[i] == kUnknownCount ? kNoValue : static_cast<float>(stored[i]);
     }
+    return;
   }
-  for (std::size_t i = 0; i < out.size(); ++i) out[i] = maps.mask[i] != 0 ? kNoValue : out[i];
+  if (settings.processing == Processing::offset) {
+    const auto offsets =
+        offsets_in(settings.shape, constants).subspan(chunk.position * stored.size());
+    for (std::size_t i = 0; i < stored.size(); ++i) stored[i] += offsets[i];
+  }
+  recipe.corrector(module).render(std::as_bytes(stored), chunk.position, out);
 }
 
 Bytes render(const BuiltTrain& train, std::span<const std::uint32_t> positions) {
   const Shape& shape = train.recipe.settings.shape;
   const std::size_t pixels = shape.frame_pixels();
   Bytes frames = Bytes::allocate(positions.size() * live_frame_bytes(shape));
-  std::vector<std::uint16_t> stored(pixels);
+  std::vector<std::uint16_t> stored(
+      shape.as_stored(train.recipe.settings.processing).frame_words());
   for (unsigned module = 0; module < shape.modules; ++module) {
     const Bytes& piece = train.pieces[module];
     const std::optional<PieceIndex> index = read_piece_index(piece.span(), piece.size());
@@ -58,7 +57,7 @@ Bytes render(const BuiltTrain& train, std::span<const std::uint32_t> positions) 
       const Chunk* chunk = index ? &index->chunks.at(positions[i]) : nullptr;
       if (chunk != nullptr &&
           decode_chunk(piece.span().subspan(chunk->offset, chunk->size), stored)) {
-        render_frame(train.recipe, module, positions[i], stored, out);
+        render_frame(train.recipe, module, *chunk, stored, out);
       } else {
         std::ranges::fill(out, kNoValue);
       }

@@ -21,7 +21,10 @@ bool is_usable(const RunSettings& settings) {
          settings.beat.period > 0ns && settings.builders > 0 && settings.shape.modules > 0 &&
          settings.shape.modules <= ModuleSet::kCapacity && settings.storage > 0 &&
          settings.storage <= StorageSet::kCapacity && settings.processing <= Processing::photons &&
-         settings.keep <= Keep::hits && settings.conversion.adu_per_photon >= 1;
+         settings.keep <= Keep::hits && settings.conversion.adu_per_photon >= 1 &&
+         settings.shape.gain_stages <= GainStages::agipd &&
+         settings.dark_stage < settings.shape.stages() &&
+         (!settings.geometry || settings.geometry->modules.size() == settings.shape.modules);
 }
 
 bool is_well_formed(const Verdict& verdict, unsigned modules) {
@@ -104,7 +107,8 @@ void Catalog::note_change(const Command& command) {
           return;
         }
         note_change();
-        RunId run = std::is_same_v<Kind, StartRun> ? state_.newest_run : RunId{};
+        const bool adds_run = std::is_same_v<Kind, StartRun> || std::is_same_v<Kind, BeginImport>;
+        RunId run = adds_run ? state_.newest_run : RunId{};
         if constexpr (requires { it.run; }) run = it.run;
         if constexpr (requires { it.range; }) run = it.range.run;
         const auto found = state_.runs.find(run);
@@ -208,32 +212,58 @@ bool Catalog::execute(const StartRun& command) {
       triggering_at(settings.beat.trigger_of(command.first)) != nullptr) {
     return false;
   }
-  if (settings.needs_constants()) {
+  if (settings.needs_constants() || (settings.dark && settings.dark_run != RunId{})) {
     const Run* dark = live_run(settings.dark_run);
     if (dark == nullptr || !dark->has_constants() || dark->settings.shape != settings.shape) {
       return false;
     }
   }
+  forget_tunings_beyond(command.horizon);
+  open_runs_.insert(add_run(command.request, settings, command.first, command.last).id);
+  return true;
+}
+
+Run& Catalog::add_run(std::uint64_t request, const RunSettings& settings, TrainId first,
+                      std::optional<TrainId> last) {
   state_.newest_run = RunId{raw(state_.newest_run) + 1};
   Run& run = state_.runs[state_.newest_run];
   run = {.id = state_.newest_run,
-         .request = command.request,
+         .request = request,
          .settings = settings,
-         .first = command.first,
-         .last = command.last,
-         .undecided = command.first,
-         .newest_decided = command.first - 1};
-  run.unread = command.first;
+         .first = first,
+         .last = last,
+         .undecided = first,
+         .newest_decided = first - 1};
+  run.unread = first;
   run.uid = run_uid(run.id, run.request, run.first);
-  forget_tunings_beyond(command.horizon);
   run.tunings = {tuning_at(run.first)};
   std::ranges::copy_if(state_.tunings, std::back_inserter(run.tunings), [&](const Tuning& it) {
     return it.from > run.first && run.contains(it.from);
   });
   run.missing_by_module.resize(settings.shape.modules);
   if (settings.dark) run.constants.resize(settings.shape.modules);
-  open_runs_.insert(run.id);
+  return run;
+}
+
+bool Catalog::execute(const BeginImport& command) {
+  const RunSettings& settings = command.settings;
+  if (!is_usable(settings) || !settings.dark || !settings.imported || raw(command.now) < 2 ||
+      command.constants.size() != settings.shape.modules || is_spent(command.request) ||
+      std::ranges::count(command.constants, 0U, &Digest::size) != 0) {
+    return false;
+  }
+  Run& run = add_run(command.request, settings, command.now, command.now - 1);
+  // They count as those of a dark run that is long enough.
+  std::ranges::transform(command.constants, run.constants.begin(), [](Digest digest) {
+    return ModuleConstants{.digest = digest, .dark_trains = kLeastDarkTrains};
+  });
   return true;
+}
+
+bool Catalog::execute(const FinishImport& command) {
+  Run* run = live_run(command.run);
+  return run != nullptr && run->settings.imported &&
+         run->placements.try_emplace(RangeKey::kConstants).second;
 }
 
 bool Catalog::execute(const WithdrawStart& command) {

@@ -106,6 +106,10 @@ class Catalog {
   void note_change(const Command& command);
   void take_in(const Catalog& other);
   bool execute(const UseConstants& command);
+  bool execute(const BeginImport& command);
+  bool execute(const FinishImport& command);
+  Run& add_run(std::uint64_t request, const RunSettings& settings, TrainId first,
+               std::optional<TrainId> last);
 
   [[nodiscard]] bool is_spent(std::uint64_t request) const;
   void forget_tunings_beyond(TrainId horizon);

@@ -109,9 +109,22 @@ struct SkipRunNumbers {
   RunId through{};
 };
 
+// Adds a dark run without trains, for constants that a client is about to send to storage nodes.
+struct BeginImport {
+  std::uint64_t request = 0;
+  RunSettings settings;
+  TrainId now{};
+  std::vector<Digest> constants;  // By module.
+};
+
+// Storage nodes have those constants. They are now placed, like those of any dark run.
+struct FinishImport {
+  RunId run{};
+};
+
 using Command = std::variant<Barrier, StartRun, StopRun, DeleteRun, Decide, Place, Hold,
                              RecordConstants, RecordReadings, Retune, WithdrawStart, UseConstants,
-                             Restore, Confirm, SkipRunNumbers>;
+                             Restore, Confirm, SkipRunNumbers, BeginImport, FinishImport>;
 
 // One append to the replicated log.
 struct LogEntry {

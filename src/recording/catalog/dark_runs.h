@@ -33,8 +33,16 @@ const Run* dark_in_use(const Catalog& catalog, const Shape& shape);
 const Run* pending_dark(const Catalog& catalog, const Shape& shape);
 
 // Whether a run that is asked for in this way applies constants, if there are any.
-inline bool may_use_constants(bool dark, std::optional<Processing> processing, Keep keep) {
-  return !dark && (processing != Processing::raw || keep != Keep::all);
+inline bool may_use_constants(const Shape& shape, bool dark, std::optional<Processing> processing,
+                              Keep keep) {
+  return dark ? shape.stages() > 1 : processing != Processing::raw || keep != Keep::all;
+}
+
+// Whether the next dark run renews this one's constants, and keeps what it cannot measure itself:
+// imported gains, and the pedestals of gain stages of which it has no frames.
+inline bool is_renewed_by_next_dark(const Run& dark) {
+  const RunSettings& settings = dark.settings;
+  return settings.shape.stages() > 1 || settings.imported || settings.dark_run != RunId{};
 }
 
 // The number of the next UseConstants.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/beat.h"
+#include "base/geometry.h"
 #include "base/ids.h"
 #include "base/shape.h"
 #include "catalog/identity.h"
@@ -22,13 +23,17 @@ struct RunSettings {
   bool dark = false;
   Processing processing = Processing::raw;
   Keep keep = Keep::all;
-  RunId dark_run{};  // Whose constants the run applies.
+  RunId dark_run{};  // Whose constants the run applies. For a dark run, those that it renews.
   std::uint32_t trains_per_file = 256;
   std::uint32_t builders = 0;
   std::uint32_t storage = 0;
   bool redundancy = true;
   Conversion conversion;
   std::uint8_t ledger_format = 3;  // 2 if the run began in the format TLCAT002.
+  std::string detector_name{kDefaultDetectorName};
+  std::optional<Geometry> geometry;
+  bool imported = false;        // A dark run without trains, whose constants came from a file.
+  std::uint8_t dark_stage = 0;  // The gain stage that an AGIPD was held in for its dark run.
 
   [[nodiscard]] bool subtracts_common_mode() const {
     return processing == Processing::photons && conversion.common_mode;

@@ -36,9 +36,9 @@ std::optional<Objection> lack_of_room(const Config& config, const Catalog& catal
 
 RunSettings settings_for(const Config& config, const Catalog& catalog,
                          const StartRequest& request) {
-  const Run* dark = request.dark ? nullptr : dark_in_use(catalog, config.detector.shape);
-  const Processing processing =
-      request.processing.value_or(dark == nullptr ? Processing::raw : Processing::offset);
+  const Run* dark = dark_in_use(catalog, config.detector.shape);
+  const Processing processing = request.processing.value_or(
+      request.dark || dark == nullptr ? Processing::raw : Processing::offset);
   RunSettings settings{.shape = config.detector.shape,
                        .beat = config.detector.beat,
                        .dark = request.dark,
@@ -48,8 +48,14 @@ RunSettings settings_for(const Config& config, const Catalog& catalog,
                        .builders = config.hall.builders,
                        .storage = config.hall.storage,
                        .redundancy = config.hall.redundancy,
-                       .conversion = config.processing.conversion};
-  if (dark != nullptr && settings.needs_constants()) settings.dark_run = dark->id;
+                       .conversion = config.processing.conversion,
+                       .detector_name = config.detector.name,
+                       .geometry = request.geometry,
+                       .dark_stage = request.dark_stage};
+  if (dark != nullptr &&
+      (request.dark ? is_renewed_by_next_dark(*dark) : settings.needs_constants())) {
+    settings.dark_run = dark->id;
+  }
   return settings;
 }
 
@@ -60,6 +66,11 @@ std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
   const std::optional<std::uint64_t> trains = request.trains;
   if (trains && (*trains == 0 || *trains > kMostTrains)) {
     return Objection{final, fmt::format("a run has from 1 to {} trains", kMostTrains)};
+  }
+  if (settings.dark_stage >= settings.shape.stages() ||
+      (settings.geometry && settings.geometry->modules.size() != settings.shape.modules)) {
+    return Objection{final,
+                     "the hall was started with another [detector] than this configuration has"};
   }
   if (auto step = clocks_stepped_back(catalog, view)) return Objection{for_now, std::move(*step)};
   if (const Run* other = catalog.triggering_at(view.hall_time())) {

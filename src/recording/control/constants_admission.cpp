@@ -10,7 +10,8 @@ std::optional<Objection> lack_of_constants(const Catalog& catalog, const HallVie
                                            const RunSettings& settings,
                                            const StartRequest& request) {
   using enum Objection::Kind;
-  if (!may_use_constants(request.dark, request.processing, request.keep)) return std::nullopt;
+  if (!may_use_constants(settings.shape, request.dark, request.processing, request.keep))
+    return std::nullopt;
   if (const Run* dark = pending_dark(catalog, settings.shape)) {
     return Objection{passing,
                      fmt::format("the constants of dark run {0} are not ready; see `trainline run "

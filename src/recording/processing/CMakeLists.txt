@@ -1,7 +1,7 @@
 trainline_component(processing trainline_base)
 # Fusing would make photon counts depend on the CPU. Trapping keeps GCC from vectorising.
 set_source_files_properties(
-  ceiling.cpp chip_sums.cpp common_mode.cpp corrector.cpp
+  ceiling.cpp chip_sums.cpp common_mode.cpp corrector.cpp stage_correction.cpp stage_darks.cpp
   PROPERTIES COMPILE_OPTIONS "-O3;-ffp-contract=off;-fno-trapping-math")
 
 if(TARGET test_processing)

@@ -4,10 +4,15 @@
 #include <cmath>
 #include <vector>
 
+#include "processing/constants.h"
+
 namespace trainline {
 namespace {
 
 constexpr double kSigmas = 6;
+// In ADU. Without these, a detector whose pixels are nearly all alike would lose the rest.
+constexpr double kLeastOffsetSigma = 10;
+constexpr double kLeastNoiseSigma = 0.25;
 constexpr double kSigmaPerMedianDeviation = 1.4826;  // For a normal distribution.
 
 double lower_median(std::vector<double> values) {
@@ -15,8 +20,6 @@ double lower_median(std::vector<double> values) {
   std::ranges::nth_element(values, middle);
   return *middle;
 }
-
-}  // namespace
 
 void mask_outliers(std::span<const float> values, double least_sigma, std::uint32_t bit,
                    std::span<std::uint32_t> mask) {
@@ -27,6 +30,14 @@ void mask_outliers(std::span<const float> values, double least_sigma, std::uint3
   for (std::size_t i = 0; i < values.size(); ++i) {
     if (deviations[i] > kSigmas * sigma) mask[i] |= bit;
   }
+}
+
+}  // namespace
+
+void mask_dark_outliers(std::span<const float> levels, std::span<const float> noise,
+                        std::span<std::uint32_t> mask) {
+  mask_outliers(levels, kLeastOffsetSigma, kBadOffset, mask);
+  mask_outliers(noise, kLeastNoiseSigma, kBadNoise, mask);
 }
 
 }  // namespace trainline

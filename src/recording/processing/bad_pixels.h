@@ -5,9 +5,10 @@
 
 namespace trainline {
 
-// Sets `bit` in the mask of each pixel whose value is more than six standard deviations from the
-// module's median. The deviation is estimated robustly, and taken to be at least `least_sigma`.
-void mask_outliers(std::span<const float> values, double least_sigma, std::uint32_t bit,
-                   std::span<std::uint32_t> mask);
+// Sets kBadOffset or kBadNoise for each pixel whose dark level or noise is more than six sigmas
+// from the module's median. Sigma is estimated from the median deviation, which bad pixels do not
+// move.
+void mask_dark_outliers(std::span<const float> levels, std::span<const float> noise,
+                        std::span<std::uint32_t> mask);
 
 }  // namespace trainline

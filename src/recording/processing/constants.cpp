@@ -4,19 +4,20 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstring>
 #include <stdexcept>
 #include <vector>
 
+#include "processing/bad_cells.h"
 #include "processing/bad_pixels.h"
-#include "processing/piece.h"
+#include "processing/stage_maps.h"
 
 namespace trainline {
 namespace {
 
 constexpr std::size_t kTilePixels = 256;  // So that a tile of every train stays in L1 cache.
-// In ADU. Without these, a detector whose pixels are nearly all alike would lose the rest.
-constexpr double kLeastOffsetSigma = 10;
-constexpr double kLeastNoiseSigma = 0.25;
+// With more bad cells than this, light has fallen on the dark run, and none is believed.
+constexpr std::size_t kMostBadCellsPercent = 1;
 
 // In SSE2, which every x86-64 CPU has, because GCC turns the plain loop into branches.
 void order_tiles(std::uint16_t* lower, std::uint16_t* upper) {
@@ -61,25 +62,8 @@ void take_medians(std::uint16_t* samples, std::size_t stride, std::size_t frames
   }
 }
 
-// For each frame position, its chunk in each piece that has one.
-std::vector<std::vector<Bytes>> chunks_by_position(const Shape& shape,
-                                                   std::span<const Bytes> pieces) {
-  std::vector<std::vector<Bytes>> chunks(shape.frames);
-  for (const Bytes& piece : pieces) {
-    const auto index = read_piece_index(piece.span(), piece.size());
-    if (!index) throw std::runtime_error("a piece of the dark run has no valid index");
-    if (index->constants_crc != 0) throw std::runtime_error("a piece of the dark run is not raw");
-    for (const Chunk& chunk : index->chunks) {
-      if (chunk.position >= shape.frames) {
-        throw std::runtime_error("a piece of the dark run has too many frames");
-      }
-      chunks[chunk.position].push_back(piece.slice(chunk.offset, chunk.size));
-    }
-  }
-  return chunks;
-}
-
-std::size_t maps_begin(const Shape& shape) { return (shape.fragment_bytes() + 63) / 64 * 64; }
+std::size_t padded(std::size_t bytes) { return (bytes + 63) / 64 * 64; }
+std::size_t maps_begin(const Shape& shape) { return padded(shape.fragment_bytes()); }
 
 // Over all frame positions. They are integers, so that every machine gets the same.
 struct DarkSums {
@@ -119,8 +103,7 @@ void write_pixel_maps(const DarkSums& sums, std::span<const float> given_gain, s
       noise[i] = static_cast<float>(
           std::sqrt(static_cast<double>(sums.squares[i]) / static_cast<double>(sums.frames)));
     }
-    mask_outliers(levels, kLeastOffsetSigma, kBadOffset, mask);
-    mask_outliers(noise, kLeastNoiseSigma, kBadNoise, mask);
+    mask_dark_outliers(levels, noise, mask);
   }
   for (std::size_t i = 0; i < pixels; ++i) {
     const float given = given_gain.empty() ? 1 : given_gain[i];
@@ -129,7 +112,66 @@ void write_pixel_maps(const DarkSums& sums, std::span<const float> given_gain, s
   }
 }
 
+Bytes with_bad_cells(const Shape& shape, const Bytes& constants, std::vector<std::uint32_t> cells) {
+  const PixelMaps maps = pixel_maps_in(shape, constants);
+  std::erase_if(cells, [&](std::uint32_t at) { return maps.mask[at % maps.mask.size()] != 0; });
+  const std::size_t all = shape.frames * shape.frame_pixels();
+  if (cells.empty() || 100 * cells.size() > kMostBadCellsPercent * all) return constants;
+  cells.insert(cells.begin(), {static_cast<std::uint32_t>(Supplement::bad_cells),
+                               static_cast<std::uint32_t>(cells.size())});
+  const std::array supplement{std::as_bytes(std::span(cells))};
+  return join_constants(shape, offsets_in(shape, constants), maps, supplement);
+}
+
 }  // namespace
+
+std::vector<DarkFrame> dark_frames_in(const Shape& shape, std::span<const Bytes> pieces) {
+  std::vector<DarkFrame> frames;
+  for (const Bytes& piece : pieces) {
+    const auto index = read_piece_index(piece.span(), piece.size());
+    if (!index) throw std::runtime_error("a piece of the dark run has no valid index");
+    if (index->constants_crc != 0) throw std::runtime_error("a piece of the dark run is not raw");
+    for (const Chunk& chunk : index->chunks) {
+      if (chunk.position >= shape.frames) {
+        throw std::runtime_error("a piece of the dark run has too many frames");
+      }
+      frames.push_back({chunk, piece.slice(chunk.offset, chunk.size)});
+    }
+  }
+  return frames;
+}
+
+std::span<const std::byte> supplement_in(const Shape& shape, const Bytes& constants,
+                                         Supplement kind) {
+  const std::size_t begin = padded(constants_bytes(shape));
+  if (constants.size() < begin + sizeof kind ||
+      std::memcmp(constants.data() + begin, &kind, sizeof kind) != 0) {
+    return {};
+  }
+  return constants.span().subspan(begin);
+}
+
+Bytes join_constants(const Shape& shape, std::span<const std::uint16_t> offsets,
+                     const PixelMaps& maps,
+                     std::span<const std::span<const std::byte>> supplement) {
+  check(offsets.size_bytes() == shape.fragment_bytes(), "each word of a train has an offset");
+  std::size_t size = padded(constants_bytes(shape));
+  for (const std::span<const std::byte> part : supplement) size += padded(part.size());
+  Bytes constants = Bytes::allocate(size);
+  std::ranges::fill(constants.span(), std::byte{});
+  std::size_t end = 0;
+  const auto append = [&](auto part, bool is_aligned) {
+    if (is_aligned) end = padded(end);
+    std::ranges::copy(std::as_bytes(part), constants.data() + end);
+    end += part.size_bytes();
+  };
+  append(offsets, true);
+  append(maps.gain, true);
+  append(maps.noise, false);
+  append(maps.mask, false);
+  for (const std::span<const std::byte> part : supplement) append(part, true);
+  return constants;
+}
 
 std::size_t constants_bytes(const Shape& shape) {
   return maps_begin(shape) + shape.frame_pixels() * 3 * sizeof(float);
@@ -138,7 +180,11 @@ std::size_t constants_bytes(const Shape& shape) {
 Bytes compute_constants(const Shape& shape, std::span<const Bytes> dark_pieces,
                         std::span<const float> gain) {
   check(gain.empty() || gain.size() == shape.frame_pixels(), "each pixel has a gain");
-  const auto chunks = chunks_by_position(shape, dark_pieces);
+  check(shape.stages() == 1, "gain stages need stage maps");
+  std::vector<std::vector<Bytes>> chunks(shape.frames);
+  for (const DarkFrame& frame : dark_frames_in(shape, dark_pieces)) {
+    chunks[frame.chunk.position].push_back(frame.bytes);
+  }
   const std::size_t pixels = shape.frame_pixels();
   // The padding completes the last tile, and keeps frames out of each other's cache sets.
   const std::size_t stride = pixels + kTilePixels;
@@ -147,6 +193,7 @@ Bytes compute_constants(const Shape& shape, std::span<const Bytes> dark_pieces,
   auto* offsets = reinterpret_cast<std::uint16_t*>(constants.data());
   std::ranges::fill(constants.span().subspan(shape.fragment_bytes()), std::byte{});
   DarkSums sums(pixels);
+  std::vector<std::uint32_t> bad_cells;
 
   for (const std::vector<Bytes>& frames : chunks) {
     for (std::size_t i = 0; i < frames.size(); ++i) {
@@ -159,26 +206,60 @@ Bytes compute_constants(const Shape& shape, std::span<const Bytes> dark_pieces,
     } else {
       take_medians(samples.data(), stride, frames.size(), {offsets, pixels});
       sums.add(samples.data(), stride, frames.size(), offsets);
+      for (const std::uint32_t pixel :
+           find_bad_cells(samples.data(), stride, frames.size(), pixels)) {
+        bad_cells.push_back((&frames - chunks.data()) * pixels + pixel);
+      }
     }
     offsets += pixels;
   }
   write_pixel_maps(sums, gain, constants.data() + maps_begin(shape));
-  return constants;
+  return with_bad_cells(shape, constants, std::move(bad_cells));
 }
 
 std::span<const std::uint16_t> offsets_in(const Shape& shape, const Bytes& constants) {
   check(constants.size() >= shape.fragment_bytes(), "constants hold every offset");
   return {reinterpret_cast<const std::uint16_t*>(constants.data()),
-          shape.frames * shape.frame_pixels()};
+          shape.frames * shape.frame_words()};
 }
 
 PixelMaps pixel_maps_in(const Shape& shape, const Bytes& constants) {
-  check(constants.size() == constants_bytes(shape), "constants hold the pixel maps");
+  check(constants.size() >= constants_bytes(shape), "constants hold the pixel maps");
   const std::size_t pixels = shape.frame_pixels();
   const auto* first = reinterpret_cast<const float*>(constants.data() + maps_begin(shape));
   return {{first, pixels},
           {first + pixels, pixels},
           {reinterpret_cast<const std::uint32_t*>(first + 2 * pixels), pixels}};
+}
+
+std::span<const std::uint32_t> bad_cells_in(const Shape& shape, const Bytes& constants,
+                                            unsigned position) {
+  const std::span<const std::byte> bytes = supplement_in(shape, constants, Supplement::bad_cells);
+  if (bytes.empty()) return {};
+  const std::span words(reinterpret_cast<const std::uint32_t*>(bytes.data()), bytes.size() / 4);
+  check(words.size() >= 2 && words[1] <= words.size() - 2, "the list of bad cells is whole");
+  const std::span cells = words.subspan(2, words[1]);
+  return {std::ranges::lower_bound(cells, position * shape.frame_pixels()),
+          std::ranges::lower_bound(cells, (position + 1) * shape.frame_pixels())};
+}
+
+std::vector<std::uint32_t> frame_mask_in(const Shape& shape, const Bytes& constants,
+                                         unsigned position, unsigned cell) {
+  const std::span<const std::uint32_t> always = pixel_maps_in(shape, constants).mask;
+  std::vector<std::uint32_t> mask(always.begin(), always.end());
+  for (const std::uint32_t at : bad_cells_in(shape, constants, position)) {
+    mask[at % mask.size()] = kBadCell;
+  }
+  const std::optional<StageMaps> maps = stage_maps_in(shape, constants);
+  if (!maps) return mask;
+  const bool is_covered = maps->pedestal.covers(cell) && maps->gain.covers(cell);
+  for (std::size_t i = 0; i < mask.size(); ++i) {
+    if (mask[i] != 0) continue;
+    if (!is_covered || std::isnan(maps->pedestal.at(cell, 0)[i] + maps->gain.at(cell, 0)[i])) {
+      mask[i] = kBadCell;
+    }
+  }
+  return mask;
 }
 
 bool has_dark_frames(const Shape& shape, const Bytes& constants) {
@@ -187,6 +268,7 @@ bool has_dark_frames(const Shape& shape, const Bytes& constants) {
 
 float noise_level_in(const Shape& shape, const Bytes& constants) {
   const std::span<const float> noise = pixel_maps_in(shape, constants).noise;
+  if (std::isnan(noise.front())) return noise.front();
   std::vector<float> sorted(noise.begin(), noise.end());
   const auto level = sorted.begin() + (std::ssize(sorted) - 1) * 9 / 10;
   std::ranges::nth_element(sorted, level);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstring>
+#include <limits>
 #include <optional>
 
 #include "processing/ceiling.h"
@@ -10,6 +11,7 @@
 #include "processing/constants.h"
 #include "processing/glance.h"
 #include "processing/narrow_values.h"
+#include "processing/stage_correction.h"
 
 // The loops are plain C++ that the compiler vectorises, once for each path. Their sums are of
 // integers, and no multiply is fused with an add, so the vector width changes no result.
@@ -288,10 +290,14 @@ Corrector::Corrector(const Shape& shape, unsigned module, Bytes constants, Proce
             .common_mode = stored == Processing::photons && conversion.common_mode,
             .lit_above = static_cast<std::int32_t>(tuning.lit_photons * conversion.adu_per_photon),
             .photons_per_adu = static_cast<float>(1 / conversion.adu_per_photon),
-            .regions = tuning.regions},
+            .regions = tuning.regions,
+            .lit_photons = static_cast<float>(tuning.lit_photons)},
       path_(path) {
   check(plan_.regions.size() <= Tuning::kMostRegions, "a tuning has few regions");
-  if (shape.frames >= kFramesToRepayUnitGains && stored != Processing::photons) {
+  plan_.stage_maps = stage_maps_in(shape, plan_.constants);
+  check(plan_.stage_maps || shape.stages() == 1, "gain stages have stage maps");
+  if (!plan_.stage_maps && shape.frames >= kFramesToRepayUnitGains &&
+      stored != Processing::photons) {
     plan_.unit_gains = unit_gains_in(pixel_maps_in(shape, plan_.constants).gain);
   }
   // A region may date from a larger detector.
@@ -301,14 +307,64 @@ Corrector::Corrector(const Shape& shape, unsigned module, Bytes constants, Proce
 }
 
 FrameSums Corrector::correct(std::span<const std::byte> frame, unsigned position,
-                             std::span<std::int16_t> corrected,
-                             std::span<std::uint16_t> photons) const {
+                             std::span<std::int16_t> corrected, std::span<std::uint16_t> photons,
+                             std::optional<unsigned> cell) const {
   const Shape& shape = plan_.shape;
   const std::size_t pixels = shape.frame_pixels();
-  check(frame.size() == 2 * pixels && position < shape.frames &&
+  check(frame.size() == shape.frame_bytes() && position < shape.frames &&
             (corrected.empty() || corrected.size() == pixels) &&
             (photons.empty() || photons.size() == pixels),
         "frames are whole");
+  if (plan_.stage_maps) {
+    return correct_by_stage(plan_, path_, frame, cell.value_or(position), {corrected, photons});
+  }
+  const std::span<const std::uint32_t> bad_cells = bad_cells_in(shape, plan_.constants, position);
+  if (bad_cells.empty()) return correct_one_stage(frame, position, corrected, photons);
+
+  // In a copy of the frame, the bad cells read as dark.
+  thread_local std::vector<std::uint16_t> mended;
+  mended.resize(pixels);
+  std::memcpy(mended.data(), frame.data(), frame.size());
+  const std::span<const std::uint16_t> offsets = offsets_in(shape, plan_.constants);
+  for (const std::uint32_t at : bad_cells) mended[at % pixels] = offsets[at];
+  const FrameSums sums =
+      correct_one_stage(std::as_bytes(std::span(mended)), position, corrected, photons);
+  for (const std::uint32_t at : bad_cells) {
+    if (!corrected.empty()) corrected[at % pixels] = kMaskedPixel;
+    if (!photons.empty()) photons[at % pixels] = 0;
+  }
+  return sums;
+}
+
+void Corrector::render(std::span<const std::byte> frame, unsigned position, std::span<float> out,
+                       std::optional<unsigned> cell) const {
+  const Shape& shape = plan_.shape;
+  check(frame.size() == shape.frame_bytes() && position < shape.frames &&
+            out.size() == shape.frame_pixels(),
+        "frames are whole");
+  if (plan_.stage_maps) {
+    Plan plain = plan_;
+    plain.common_mode = false;
+    correct_by_stage(plain, path_, frame, cell.value_or(position), {.calibrated = out});
+    return;
+  }
+  constexpr float kNoValue = std::numeric_limits<float>::quiet_NaN();
+  const std::span offsets = offsets_in(shape, plan_.constants).subspan(position * out.size());
+  const std::span gain = pixel_maps_in(shape, plan_.constants).gain;
+  for (std::size_t i = 0; i < out.size(); ++i) {
+    const auto adu = static_cast<float>(raw_at(frame.data(), i) - offsets[i]);
+    out[i] = gain[i] == 0 ? kNoValue : std::rint(adu * gain[i]) * plan_.photons_per_adu;
+  }
+  for (const std::uint32_t at : bad_cells_in(shape, plan_.constants, position)) {
+    out[at % out.size()] = kNoValue;
+  }
+}
+
+FrameSums Corrector::correct_one_stage(std::span<const std::byte> frame, unsigned position,
+                                       std::span<std::int16_t> corrected,
+                                       std::span<std::uint16_t> photons) const {
+  const Shape& shape = plan_.shape;
+  const std::size_t pixels = shape.frame_pixels();
   thread_local Bytes stripe;
   if (const std::size_t size = kChipSide * shape.cols * 2; stripe.size() < size) {
     stripe = Bytes::allocate(size);

@@ -2,12 +2,14 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/bytes.h"
 #include "base/simd.h"
 #include "base/tuning.h"
+#include "processing/stage_maps.h"
 
 namespace trainline {
 
@@ -29,10 +31,16 @@ class Corrector {
             const Conversion& conversion, const Tuning& tuning, SimdPath path = best_simd_path());
 
   // The frame may have any alignment. `corrected` (ADU, or kMaskedPixel) and `photons` (counts, or
-  // kUnknownCount) are each filled, unless they are empty.
+  // kUnknownCount) are each filled, unless they are empty. `cell` is the memory cell that the frame
+  // came from, if that is not its position in the train.
   [[nodiscard]] FrameSums correct(std::span<const std::byte> frame, unsigned position,
                                   std::span<std::int16_t> corrected = {},
-                                  std::span<std::uint16_t> photons = {}) const;
+                                  std::span<std::uint16_t> photons = {},
+                                  std::optional<unsigned> cell = {}) const;
+  // The raw frame in photons, neither rounded nor freed of common mode. NaN marks a pixel that is
+  // bad, and with stage maps also one that is saturated.
+  void render(std::span<const std::byte> frame, unsigned position, std::span<float> out,
+              std::optional<unsigned> cell = {}) const;
 
   struct Plan {
     Shape shape;
@@ -44,10 +52,16 @@ class Corrector {
     float photons_per_adu = 0;
     std::vector<Region> regions;
     std::vector<std::uint32_t> unit_gains;  // See glance.h. It may be empty.
+    std::optional<StageMaps> stage_maps;    // They lie in `constants`.
+    float lit_photons = 0;
   };
   [[nodiscard]] const Plan& plan() const { return plan_; }
 
  private:
+  [[nodiscard]] FrameSums correct_one_stage(std::span<const std::byte> frame, unsigned position,
+                                            std::span<std::int16_t> corrected,
+                                            std::span<std::uint16_t> photons) const;
+
   Plan plan_;
   SimdPath path_;
 };

@@ -118,11 +118,23 @@ DifferenceMeter::DifferenceMeter(const Corrector::Plan& plan, SimdPath path)
   }
 }
 
-FrameSums DifferenceMeter::measure(std::span<const std::byte> differences) const {
+FrameSums DifferenceMeter::measure(std::span<const std::byte> differences,
+                                   std::span<const std::uint32_t> bad_cells) const {
   check(differences.size() == good_.words.size() * kWordBytes, "a frame is whole");
   const auto sum = [&](const Mask& mask) {
-    return sum_lit(path_, differences.data() + mask.first_word * kWordBytes, mask.words,
-                   lit_above_);
+    Sums sums =
+        sum_lit(path_, differences.data() + mask.first_word * kWordBytes, mask.words, lit_above_);
+    for (const std::uint32_t at : bad_cells) {
+      const std::size_t pixel = at % (differences.size() / 2);
+      const std::size_t word = pixel / kWordPixels - mask.first_word;
+      std::int16_t value = 0;
+      std::memcpy(&value, differences.data() + 2 * pixel, 2);
+      if (value > lit_above_ && word < mask.words.size() &&
+          (mask.words[word] >> pixel % kWordPixels & 1U) != 0) {
+        sums = {sums.lit - 1, sums.adu - value};
+      }
+    }
+    return sums;
   };
   const Sums whole = sum(good_);
   FrameSums sums{.lit = static_cast<std::uint32_t>(whole.lit), .adu = whole.adu};

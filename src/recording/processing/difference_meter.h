@@ -19,8 +19,9 @@ class DifferenceMeter {
 
   // It is right only for a frame whose raw values and offsets are all below this.
   [[nodiscard]] std::uint16_t limit() const { return limit_; }
-  // `differences` is int16 (rows, cols).
-  [[nodiscard]] FrameSums measure(std::span<const std::byte> differences) const;
+  // `differences` is int16 (rows, cols). `bad_cells` are the frame's, as bad_cells_in gives them.
+  [[nodiscard]] FrameSums measure(std::span<const std::byte> differences,
+                                  std::span<const std::uint32_t> bad_cells = {}) const;
 
  private:
   // A bit for each pixel that counts, from pixel 32 * first_word on.

@@ -90,7 +90,7 @@ void FragmentPacker::add(std::span<const std::byte> frame) {
   std::span<const std::byte> body = frame;
   if (frames_ >= next_try_) {
     const bool has_offsets = !reference_.constants.empty();
-    const std::span<std::byte> fields = scratch(fields_room(shape.frame_pixels()));
+    const std::span<std::byte> fields = scratch(fields_room(shape.frame_words()));
     const auto [size, peak] = pack_fields(
         path_, frame,
         has_offsets ? offsets_at(shape, reference_.constants, frames_) : previous_.data(),

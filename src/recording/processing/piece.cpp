@@ -46,7 +46,7 @@ void store(std::byte* to, const T& value) {
 std::size_t max_index_bytes(const Shape& shape) { return index_bytes(shape.frames); }
 
 std::size_t max_piece_bytes(const Shape& shape) {
-  return shape.frames * max_chunk_bytes(shape.frame_pixels()) + max_index_bytes(shape);
+  return shape.frames * max_chunk_bytes(shape.frame_words()) + max_index_bytes(shape);
 }
 
 std::optional<PieceIndex> read_piece_index(std::span<const std::byte> tail,
@@ -71,7 +71,7 @@ std::optional<PieceIndex> read_piece_index(std::span<const std::byte> tail,
 }
 
 std::size_t PieceWriter::buffer_bytes(const Shape& shape) {
-  return max_piece_bytes(shape) + ChunkEncoder::slack_bytes(shape.frame_pixels());
+  return max_piece_bytes(shape) + ChunkEncoder::slack_bytes(shape.frame_words());
 }
 
 PieceWriter::PieceWriter(const Shape& shape, Bytes constants, std::uint32_t constants_crc)
@@ -92,7 +92,7 @@ void PieceWriter::encode(std::span<const std::byte> frame, const Bytes& constant
   check(frame.size() == shape_.frame_bytes(), "a frame is whole");
   std::span<const std::uint16_t> offsets;
   if (!constants.empty()) {
-    const std::size_t pixels = shape_.frame_pixels();
+    const std::size_t pixels = shape_.frame_words();
     offsets = offsets_in(shape_, constants).subspan(position * pixels, pixels);
   }
   const std::size_t size = encoder_.encode(frame, offsets, buffer_.span().subspan(size_));

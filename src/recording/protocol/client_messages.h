@@ -17,6 +17,8 @@ struct StartRequest {
   std::optional<Processing> processing;
   Keep keep = Keep::all;
   std::uint32_t recorded_devices = 0;  // The client's `recording_fingerprint`.
+  std::uint8_t dark_stage = 0;
+  std::optional<Geometry> geometry;  // From the client's file, so that a change needs no restart.
 };
 
 struct StopRequest {

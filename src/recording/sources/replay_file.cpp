@@ -117,8 +117,8 @@ class StoredOffsets {
     about(found.subject_, [&] {
       found.offsets_ = open_dataset(*open_file(path), "/offset");
       const std::vector<hsize_t> sizes = sizes_of(*found.offsets_);
-      if (sizes.size() != 4 || sizes[0] <= found.module_ || sizes[2] != shape.rows ||
-          sizes[3] != shape.cols) {
+      if (sizes.size() != 3 + shape.planes() || sizes[0] <= found.module_ ||
+          sizes[sizes.size() - 2] != shape.rows || sizes.back() != shape.cols) {
         throw std::runtime_error("they are of another detector");
       }
     });
@@ -179,9 +179,15 @@ class ReplayFiles::Dataset {
   void count_images() {
     const std::vector<hsize_t> sizes = sizes_of(*dataset_);
     const std::size_t rank = sizes.size();
-    if (rank < 2 || sizes[rank - 2] != shape_.rows || sizes[rank - 1] != shape_.cols ||
-        (rank > 3 &&
-         std::any_of(&sizes[1], &sizes[rank - 2], [](hsize_t size) { return size != 1; }))) {
+    if (shape_.planes() == 2) {
+      if (rank != 4 || sizes != std::vector<hsize_t>{sizes[0], 2, shape_.rows, shape_.cols}) {
+        throw std::runtime_error(fmt::format(
+            "its shape is ({}), but an AGIPD with gain stages calls for (images, 2, {}, {})",
+            fmt::join(sizes, ", "), shape_.rows, shape_.cols));
+      }
+    } else if (rank < 2 || sizes[rank - 2] != shape_.rows || sizes[rank - 1] != shape_.cols ||
+               (rank > 3 &&
+                std::any_of(&sizes[1], &sizes[rank - 2], [](hsize_t size) { return size != 1; }))) {
       throw std::runtime_error(fmt::format(
           "its shape is ({}), but detector.rows and detector.cols call for (images, {}, {})",
           fmt::join(sizes, ", "), shape_.rows, shape_.cols));
@@ -192,7 +198,7 @@ class ReplayFiles::Dataset {
   }
 
   void convert(std::byte* out) const {
-    const std::size_t pixels = shape_.frame_pixels();
+    const std::size_t pixels = shape_.frame_words();
     const std::size_t step = std::max<std::size_t>(1, kPixelsAtOnce / pixels);
     std::vector<std::int64_t> values(std::min(step, images_) * pixels);
     for (std::size_t image = 0; image < images_; ++image) {

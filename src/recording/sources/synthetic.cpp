@@ -106,6 +106,10 @@ Readout SyntheticFrames::read(TrainId train, bool shutter_closed, unsigned first
     std::byte* frame = frames.data() + i * shape_.frame_bytes();
     write_dark(train, first_frame + i, frame);
     if (!shutter_closed) expose(train, first_frame + i, frame);
+    if (shape_.planes() == 2) {
+      // The gain signal of pixels that stay in their first stage.
+      std::memcpy(frame + shape_.frame_bytes() / 2, pedestal_.data(), shape_.frame_bytes() / 2);
+    }
   }
   return {train, count};
 }

@@ -1,9 +1,14 @@
 #include "storage/calibration.h"
 
+#include <algorithm>
+#include <cmath>
 #include <memory>
 
 #include "base/crc.h"
+#include "catalog/dark_runs.h"
+#include "catalog/layout.h"
 #include "processing/constants.h"
+#include "processing/stage_darks.h"
 
 namespace trainline {
 namespace {
@@ -24,37 +29,57 @@ struct Job : std::enable_shared_from_this<Job> {
   std::vector<Verdict> due;  // Of the present range, last first.
   std::shared_ptr<Survey> survey;
   std::vector<Bytes> pieces;
+  std::size_t most_pieces = kMostDarkTrains;
+  std::uint64_t step = 1;  // Of the trains that have the module, one in so many is taken.
+  std::uint64_t seen = 0;
+  Bytes earlier;  // The constants that this dark run renews.
   Calibration result;
 
   void advance() {
     const Run* run = catalog.find(dark_run);
-    if (run == nullptr || run->deleted) {
+    if (run == nullptr || run->deleted || run->settings.imported) {
       done(std::nullopt);
-    } else if (pieces.size() < kMostDarkTrains && !due.empty()) {
+    } else if (pieces.size() < most_pieces && !due.empty()) {
       gather_next();
-    } else if (pieces.size() < kMostDarkTrains && run->placement(next_range) != nullptr) {
+    } else if (pieces.size() < most_pieces && run->placement(next_range) != nullptr) {
       open_next_range(*run);
+    } else if (run->settings.dark_run != RunId{} && earlier.empty()) {
+      get_earlier(catalog.find(run->settings.dark_run));
     } else {
-      compute(run->settings.shape);
+      compute(*run);
     }
+  }
+
+  void get_earlier(const Run* dark) {
+    if (dark == nullptr || !dark->has_constants()) return done(std::nullopt);
+    const StorageSet nodes = dark->placement(RangeKey::kConstants)->nodes;
+    reader.copy(constants_key(dark->id, module), dark->constants[module].digest,
+                constants_holders(dark->settings, nodes, module),
+                [self = shared_from_this()](const std::optional<Piece>& piece) {
+                  if (!piece) return self->done(std::nullopt);
+                  self->earlier = piece->bytes;
+                  self->advance();
+                });
   }
 
   void open_next_range(const Run& run) {
     const RangeKey range{dark_run, next_range++};
-    reader.ledger(run, range.index,
-                  [self = shared_from_this(), range](const std::optional<LedgerBlock>& ledger) {
-                    if (!ledger) return self->done(std::nullopt);
-                    std::copy_if(
-                        ledger->rbegin(), ledger->rend(), std::back_inserter(self->due),
-                        [&](const Verdict& it) { return it.present().contains(self->module); });
-                    self->reader.survey(
-                        range, false,
-                        [self](std::shared_ptr<Survey> survey) {
-                          self->survey = std::move(survey);
-                          self->advance();
-                        },
-                        *ledger);
-                  });
+    reader.ledger(
+        run, range.index,
+        [self = shared_from_this(), range](const std::optional<LedgerBlock>& ledger) {
+          if (!ledger) return self->done(std::nullopt);
+          std::ranges::copy_if(*ledger, std::back_inserter(self->due), [&](const Verdict& it) {
+            return it.present().contains(self->module) && self->seen++ % self->step == 0;
+          });
+          std::ranges::reverse(self->due);
+          self->reader.survey(
+              range, false,
+              [self](std::shared_ptr<Survey> survey) {
+                self->survey = std::move(survey);
+                self->advance();
+              },
+              *ledger);
+        });
   }
 
   void gather_next() {
@@ -83,17 +108,24 @@ struct Job : std::enable_shared_from_this<Job> {
     }
   }
 
-  void compute(const Shape& shape) {
+  void compute(const Run& run) {
     const auto self = shared_from_this();
     host.offload(
         Host::Pool::compute,
-        [self, shape] {
+        [self, settings = run.settings, has_stage_maps = is_renewed_by_next_dark(run)] {
+          const Shape& shape = settings.shape;
           ModuleConstants& record = self->result.record;
+          const std::vector<float> gain = self->gain_of_module(shape, record);
           const Bytes constants =
-              compute_constants(shape, self->pieces, self->gain_of_module(shape, record));
+              has_stage_maps ? compute_stage_constants(
+                                   shape, {self->pieces, settings.dark_stage, self->earlier,
+                                           settings.conversion.adu_per_photon, gain})
+                             : compute_constants(shape, self->pieces, gain);
           record.digest = digest_of(constants);
-          record.dark_trains = self->pieces.size();
-          if (record.dark_trains > 1) record.noise = noise_level_in(shape, constants);
+          // Frames in later gain stages are of no use until the first stage has pedestals.
+          record.dark_trains = has_dark_frames(shape, constants) ? self->pieces.size() : 0;
+          const float noise = noise_level_in(shape, constants);
+          if (record.dark_trains > 1 && !std::isnan(noise)) record.noise = noise;
           self->result.piece = {{constants_key(self->dark_run, self->module), record.digest},
                                 constants};
         },
@@ -114,6 +146,11 @@ void calibrate(Host& host, const Config& config, const Catalog& catalog, RangeRe
   const Run* run = catalog.find(dark_run);
   if (run != nullptr && run->settings.shape == config.detector.shape) {
     job->read_gain = config.processing.read_gain;
+  }
+  if (run != nullptr && run->settings.shape.stages() > 1) {
+    job->most_pieces = most_stage_dark_trains(run->settings.shape);
+    job->step =
+        std::max<std::uint64_t>(1, (run->tally.total() + job->most_pieces - 1) / job->most_pieces);
   }
   job->done = std::move(done);
   job->advance();

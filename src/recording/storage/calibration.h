@@ -16,7 +16,7 @@ struct Calibration {
 
 // Computes a module's constants from the first saved trains of a dark run that have the module.
 // The gains are read afresh. Every node with the same gains gets the same result, or nothing if one
-// of those trains is out of reach.
+// of those trains is out of reach. Imported constants cannot be computed.
 void calibrate(Host& host, const Config& config, const Catalog& catalog, RangeReader& reader,
                RunId dark_run, unsigned module,
                std::function<void(std::optional<Calibration>)> done);

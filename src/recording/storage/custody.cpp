@@ -39,7 +39,7 @@ Custody::Custody(Host& host, const CatalogMirror& mirror, CatalogGuard& guard, L
 void Custody::on_command(const Command& command) {
   if (!knows_catalog_) return;
   const Catalog& catalog = mirror_.catalog();
-  if (std::holds_alternative<StartRun>(command)) {
+  if (std::holds_alternative<StartRun>(command) || std::holds_alternative<BeginImport>(command)) {
     const Run& run = *catalog.find(catalog.newest_run());
     shelf_.know(run.id, describe(catalog, run));
     if (found_.unrecognised.contains(run.id)) examine_at_ = {};

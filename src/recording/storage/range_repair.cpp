@@ -109,7 +109,7 @@ void RangeRepair::get_constants(const PieceInfo& wanted) {
                   self->result_.to_propose.emplace_back(
                       RecordConstants{self->range_.run, module, made->record});
                 } else {
-                  self->result_.obstacle = "the dark run's trains are out of reach";
+                  self->result_.obstacle = "what its constants are made from is out of reach";
                 }
                 --self->gathering_;
                 self->resume();

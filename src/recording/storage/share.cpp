@@ -14,7 +14,8 @@ bool is_discarded(const Catalog& catalog, RangeKey range) {
 FileContents contents_of(const Catalog& catalog, RunId run, const LedgerBlock& ledger,
                          unsigned module) {
   FileContents contents{.settings = catalog.find(run)->settings};
-  if (const Run* dark = catalog.find(contents.settings.dark_run)) {
+  if (const Run* dark = catalog.find(contents.settings.dark_run);
+      dark != nullptr && !contents.settings.dark) {
     contents.constants_crc = dark->constants.at(module).digest.crc;
   }
   for (const Verdict& verdict : ledger) {

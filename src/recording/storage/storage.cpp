@@ -69,6 +69,13 @@ Storage::Storage(Host& host, const Config& config, LabelledShelf& disk)
                           [this](NodeId from, const PieceKey& /*key*/, std::optional<Piece> piece) {
                             if (piece) take(from, std::move(*piece));
                           }});
+  receiver_.set_handler(
+      Role::client,
+      {.wanted = [this](NodeId /*from*/, const PieceKey& key) { return wants_import(key); },
+       .ended =
+           [this](NodeId from, const PieceKey& /*key*/, std::optional<Piece> piece) {
+             if (piece) take_import(from, std::move(*piece));
+           }});
 }
 
 void Storage::on_message(NodeId from, const Message& message, const Bytes& payload) {
@@ -185,6 +192,27 @@ void Storage::take(NodeId builder, Piece piece) {
     host_.send(builder, PieceAck{key, fsynced});
     on_stored(key);
     server_.resume();
+  });
+}
+
+bool Storage::wants_import(const PieceKey& key) const {
+  const Run* run = mirror_.catalog().find(key.range.run);
+  return run != nullptr && run->settings.imported && !run->deleted &&
+         key.part.index < run->constants.size() && key == constants_key(run->id, key.part.index) &&
+         may_act() && custody_.has_place_for(key) && !room_.is_full();
+}
+
+void Storage::take_import(NodeId client, Piece piece) {
+  const PieceKey key = piece.info.key;
+  if (!wants_import(key) ||
+      piece.info.digest !=
+          mirror_.catalog().find(key.range.run)->constants[key.part.index].digest) {
+    host_.send(client, PieceAck{key, false});
+    return;
+  }
+  store_.store(std::move(piece), [this, client, key](bool fsynced) {
+    host_.send(client, PieceAck{key, fsynced});
+    reconciler_.suspect(key.range);  // In case the run has been deleted meanwhile.
   });
 }
 

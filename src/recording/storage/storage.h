@@ -27,6 +27,9 @@ class Storage : public Node {
  private:
   [[nodiscard]] bool wants(const PieceKey& key);
   void take(NodeId builder, Piece piece);
+  // The same two, for constants that a client imports.
+  [[nodiscard]] bool wants_import(const PieceKey& key) const;
+  void take_import(NodeId client, Piece piece);
   void on_stored(const PieceKey& key);
   // The catalog is trusted, and the folder is this node's own.
   [[nodiscard]] bool may_act() const;

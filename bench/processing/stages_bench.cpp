@@ -1,0 +1,80 @@
+// Correction with three gain stages and hit finding, on one core.
+
+#include <benchmark/benchmark.h>
+#include <fmt/core.h>
+
+#include <random>
+
+#include "processing/corrector.h"
+#include "processing/stage_maps.h"
+
+namespace trainline {
+namespace {
+
+constexpr Shape kJungfrau{1, 16, 512, 1024, GainStages::jungfrau};
+constexpr Shape kAgipd{1, 352, 512, 128, GainStages::agipd};
+
+CellPlanes<std::vector<float>> filled(const Shape& shape, std::initializer_list<float> planes) {
+  CellPlanes<std::vector<float>> array{shape.frames, static_cast<unsigned>(planes.size()),
+                                       shape.frame_pixels()};
+  for (unsigned cell = 0; cell < shape.frames; ++cell) {
+    for (const float value : planes) array.values.insert(array.values.end(), array.pixels, value);
+  }
+  return array;
+}
+
+// The pixels in later stages are scattered evenly, which is the slowest way for them to lie.
+std::vector<std::uint16_t> train_with(const Shape& shape, double later_share) {
+  std::mt19937 random(shape.frames);
+  std::bernoulli_distribution is_later(later_share);
+  std::vector<std::uint16_t> words(shape.frames * shape.frame_words());
+  for (std::size_t frame = 0; frame < words.size(); frame += shape.frame_words()) {
+    for (std::size_t i = frame; i < frame + shape.frame_pixels(); ++i) {
+      const unsigned stage = is_later(random) ? 1 + random() % 2 : 0;
+      words[i] = 3000 + random() % 600;
+      if (shape.planes() == 1) words[i] |= (stage | stage >> 1U) << 14U;
+      if (shape.planes() == 2) words[i + shape.frame_pixels()] = 5000 + 2000 * stage;
+    }
+  }
+  return words;
+}
+
+// Each cell has pedestals and gains of its own, so they are too large for any cache.
+void correct(benchmark::State& state, Shape shape, SimdPath path, Processing processing,
+             double later_share) {
+  ImportedArrays arrays{filled(shape, {3000, 14500, 15000}), filled(shape, {508, -18, -1.4F})};
+  if (shape.planes() == 2) arrays.threshold = filled(shape, {6000, 8000});
+  const Bytes constants = encode_constants(shape, constants_from(shape, std::move(arrays)), 508);
+  const Corrector corrector(shape, 0, constants, processing, {508, shape.planes() == 2}, {}, path);
+  const std::vector<std::uint16_t> train = train_with(shape, later_share);
+  std::vector<std::uint16_t> photons(processing == Processing::photons ? shape.frame_pixels() : 0);
+  for ([[maybe_unused]] const auto round : state) {
+    for (unsigned i = 0; i < shape.frames; ++i) {
+      const auto frame = std::span(train).subspan(i * shape.frame_words(), shape.frame_words());
+      benchmark::DoNotOptimize(corrector.correct(std::as_bytes(frame), i, {}, photons));
+    }
+  }
+  state.SetBytesProcessed(state.iterations() * static_cast<std::int64_t>(shape.fragment_bytes()));
+}
+
+}  // namespace
+}  // namespace trainline
+
+int main(int argc, char** argv) {
+  using namespace trainline;
+  for (const Shape& shape : {kJungfrau, kAgipd}) {
+    for (const SimdPath path : simd_paths()) {
+      for (const Processing processing : {Processing::offset, Processing::photons}) {
+        for (const double later_share : {0.001, 0.5}) {
+          const std::string name = fmt::format(
+              "{}/{}/{}/later:{}", shape.planes() == 1 ? "jungfrau" : "agipd", simd_path_name(path),
+              processing == Processing::offset ? "hits" : "photons", later_share);
+          benchmark::RegisterBenchmark(name.c_str(), correct, shape, path, processing, later_share);
+        }
+      }
+    }
+  }
+  benchmark::SetDefaultTimeUnit(benchmark::kMillisecond);
+  benchmark::Initialize(&argc, argv);
+  benchmark::RunSpecifiedBenchmarks();
+}

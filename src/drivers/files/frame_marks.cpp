@@ -1,0 +1,151 @@
+#include "files/frame_marks.h"
+
+#include <isa-l/igzip_lib.h>
+
+#include <algorithm>
+#include <ranges>
+#include <stdexcept>
+
+#include "files/exdf.h"
+#include "processing/ceiling.h"
+#include "processing/constants.h"
+#include "processing/jungfrau.h"
+#include "processing/stage_correction.h"
+
+namespace trainline {
+namespace {
+
+// As HDF5's deflate filter stores it.
+std::string deflated(std::span<const std::byte> values) {
+  thread_local std::vector<std::uint8_t> work(ISAL_DEF_LVL1_DEFAULT);
+  std::string out(values.size() + values.size() / 8 + 1024, '\0');
+  const auto stream = std::make_unique<isal_zstream>();
+  isal_deflate_stateless_init(stream.get());
+  stream->gzip_flag = IGZIP_ZLIB;
+  stream->level = 1;
+  stream->level_buf = work.data();
+  stream->level_buf_size = work.size();
+  stream->next_in = reinterpret_cast<std::uint8_t*>(const_cast<std::byte*>(values.data()));
+  stream->avail_in = values.size();
+  stream->next_out = reinterpret_cast<std::uint8_t*>(out.data());
+  stream->avail_out = out.size();
+  check(isal_deflate_stateless(stream.get()) == COMP_OK, "a chunk fits its buffer");
+  return out.substr(0, stream->total_out);
+}
+
+}  // namespace
+
+FrameMarks::FrameMarks(RunSettings settings, Bytes constants)
+    : settings_(std::move(settings)),
+      stored_(settings_.shape.as_stored(settings_.processing)),
+      constants_(std::move(constants)),
+      has_gain_(stored_.gain_stages == GainStages::jungfrau ||
+                (stored_.gain_stages == GainStages::agipd && !constants_.empty())) {}
+
+void FrameMarks::add(const Piece& piece, bool may_be_clipped) {
+  const std::optional<PieceIndex> index = read_piece_index(piece.bytes.span(), piece.bytes.size());
+  if (!index) throw std::runtime_error("a piece has no valid index");
+  std::vector<Frame>& frames = trains_[piece.info.key.train] = {};
+  for (const Chunk& chunk : index->chunks) {
+    if (chunk.position >= stored_.frames) throw std::runtime_error("a piece has too many frames");
+    frames.push_back(may_be_clipped || has_gain_
+                         ? look_at(chunk, piece.bytes.span().subspan(chunk.offset, chunk.size))
+                         : Frame{usual_chunk(chunk)});
+  }
+}
+
+std::vector<std::uint32_t> FrameMarks::usual_mask(const Chunk& chunk) const {
+  if (constants_.empty()) return std::vector<std::uint32_t>(stored_.frame_pixels());
+  return frame_mask_in(settings_.shape, constants_, chunk.position, chunk.position);
+}
+
+FrameMarks::Packed FrameMarks::usual_chunk(const Chunk& chunk) {
+  Packed& packed = usual_by_position_[chunk.position];
+  if (packed == nullptr) packed = pack_mask(usual_mask(chunk));
+  return packed;
+}
+
+FrameMarks::Frame FrameMarks::look_at(const Chunk& chunk, std::span<const std::byte> bytes) {
+  std::vector<std::uint16_t> words(stored_.frame_words());
+  if (!decode_chunk(bytes, words)) throw std::runtime_error("a frame does not decode");
+  if (settings_.processing == Processing::offset) {
+    const std::span offsets =
+        offsets_in(stored_, constants_).subspan(chunk.position * words.size());
+    std::ranges::transform(words, offsets, words.begin(), std::plus{});
+  }
+  const std::span pixels = std::span(words).first(stored_.frame_pixels());
+  std::vector<std::uint32_t> unknown;
+  const auto find_unknown = [&](auto is_unknown) {
+    for (std::size_t i = 0; i < pixels.size(); ++i) {
+      if (is_unknown(pixels[i])) unknown.push_back(i);
+    }
+  };
+  if (settings_.processing == Processing::photons) {
+    find_unknown([](std::uint16_t count) { return count == kUnknownCount; });
+  } else if (stored_.gain_stages == GainStages::jungfrau) {
+    find_unknown([](std::uint16_t word) {
+      return word == jungfrau::kSaturated || jungfrau::stage_of(word) == jungfrau::kNoStage;
+    });
+  } else {
+    const std::uint16_t highest =
+        stored_.stages() == 1 ? highest_in(best_simd_path(), std::as_bytes(pixels)) : 0;
+    find_unknown([ceiling = ceiling_for(settings_.conversion.ceiling_adu, highest)](
+                     std::uint16_t word) { return word >= ceiling; });
+  }
+
+  Frame frame{usual_chunk(chunk)};
+  if (!unknown.empty()) {
+    std::vector<std::uint32_t> mask = usual_mask(chunk);
+    for (const std::uint32_t pixel : unknown) mask[pixel] |= kOutOfRange;
+    frame.mask = pack_mask(std::move(mask));
+  }
+  if (has_gain_) {
+    std::vector<std::uint8_t> stages(pixels.size());
+    find_stages(stored_, constants_.empty() ? std::nullopt : stage_maps_in(stored_, constants_),
+                words, chunk.position, stages);
+    frame.gain = pack(std::as_bytes(std::span(stages)));
+  }
+  return frame;
+}
+
+// Readers apply the mask to image/data as it is, so it covers each of its planes.
+FrameMarks::Packed FrameMarks::pack_mask(std::vector<std::uint32_t> mask) {
+  if (mask == last_mask_) return last_mask_chunk_;
+  last_mask_ = mask;
+  if (stored_.planes() == 2) mask.insert(mask.end(), last_mask_.begin(), last_mask_.end());
+  return last_mask_chunk_ = pack(std::as_bytes(std::span(mask)));
+}
+
+FrameMarks::Packed FrameMarks::pack(std::span<const std::byte> values) {
+  return &*chunks_.insert(deflated(values)).first;
+}
+
+void FrameMarks::write(OverlayFile& file, hid_t image, std::size_t frames) const {
+  std::map<Packed, std::uint64_t> offsets;
+  const auto write_dataset = [&](const char* name, hid_t type, const Shape& shape,
+                                 Packed Frame::*member) {
+    const hdf5::Handle properties = hdf5::timeless(H5P_DATASET_CREATE);
+    const std::vector<hsize_t> one = extent_of_frames(shape, {1});
+    hdf5::checked(H5Pset_chunk(properties, static_cast<int>(one.size()), one.data()));
+    hdf5::checked(H5Pset_deflate(properties, 1));
+    hdf5::Handle dataset =
+        hdf5::create_dataset(image, name, type, extent_of_frames(shape, {frames}), properties);
+    std::array<hsize_t, 4> corner{};
+    for (const std::vector<Frame>& train : trains_ | std::views::values) {
+      for (const Frame& frame : train) {
+        const Packed chunk = frame.*member;
+        const auto [found, is_new] = offsets.try_emplace(chunk);
+        if (is_new) found->second = file.add_bytes(std::as_bytes(std::span(*chunk)));
+        file.adopt_chunk(dataset, corner, found->second, chunk->size());
+        ++corner[0];
+      }
+    }
+    check(corner[0] == frames, "each frame has its marks");
+    dataset.close();
+  };
+  write_dataset("mask", H5T_STD_U32LE, stored_, &Frame::mask);
+  if (has_gain_)
+    write_dataset("gain", H5T_STD_U8LE, stored_.as_stored(Processing::photons), &Frame::gain);
+}
+
+}  // namespace trainline

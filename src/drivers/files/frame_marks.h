@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "catalog/run.h"
+#include "files/overlay_file.h"
+#include "processing/piece.h"
+#include "storage/shelf.h"
+
+namespace trainline {
+
+// The datasets image/mask and image/gain of one module's fetched file. Recording stores neither,
+// because both follow from the frames and the constants. Frames with equal masks share one chunk of
+// the file, so a mask usually costs a few bytes a frame.
+class FrameMarks {
+ public:
+  // `constants` are the module's, or empty if the run has none.
+  FrameMarks(RunSettings settings, Bytes constants);
+
+  // Only a piece that `may_be_clipped`, or has gain stages, is unpacked. Throws if it is malformed.
+  void add(const Piece& piece, bool may_be_clipped);
+  // For the frames of all pieces, in the order of their trains. The caller holds hdf5::lock().
+  void write(OverlayFile& file, hid_t image, std::size_t frames) const;
+
+ private:
+  using Packed = const std::string*;  // A chunk, in `chunks_`.
+  struct Frame {
+    Packed mask = nullptr;
+    Packed gain = nullptr;
+  };
+
+  [[nodiscard]] std::vector<std::uint32_t> usual_mask(const Chunk& chunk) const;
+  Frame look_at(const Chunk& chunk, std::span<const std::byte> bytes);
+  Packed usual_chunk(const Chunk& chunk);
+  Packed pack_mask(std::vector<std::uint32_t> mask);
+  Packed pack(std::span<const std::byte> values);
+
+  RunSettings settings_;
+  Shape stored_;
+  Bytes constants_;
+  bool has_gain_;
+  std::set<std::string> chunks_;
+  std::map<unsigned, Packed> usual_by_position_;
+  std::vector<std::uint32_t> last_mask_;  // With the next, it saves packing the same mask again.
+  Packed last_mask_chunk_ = nullptr;
+  std::map<TrainId, std::vector<Frame>> trains_;
+};
+
+}  // namespace trainline

@@ -1,0 +1,355 @@
+#include "processing/stage_correction.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <cstring>
+#include <limits>
+
+#include "processing/ceiling.h"
+#include "processing/common_mode.h"
+#include "processing/jungfrau.h"
+
+// The loops are plain C++ that the compiler vectorises, once for each path. No multiply is fused
+// with an add, and sums are of integers, so every path gives the same results.
+#define TRAINLINE_INLINE [[gnu::always_inline]] inline
+
+namespace trainline {
+namespace {
+
+constexpr float kNoValue = std::numeric_limits<float>::quiet_NaN();
+// Most blocks have only pixels in the first stage, and need no other stage's constants.
+constexpr std::size_t kBlock = 64;
+constexpr std::size_t kTilePixels = 2048;  // They stay in L1 cache, and cannot overflow a sum.
+constexpr float kMostAdu = 2e9F;
+constexpr float kLargest = 32767;
+constexpr float kCommonModeSteps = 64;  // Common mode is found in so many parts of a photon.
+
+// What is known of a pixel besides its value. As wide as the value, which suits the vector loops.
+enum class State : std::int32_t { first_stage, later_stage, bad, unknown };
+
+TRAINLINE_INLINE std::int32_t word_at(const std::byte* words, std::size_t index) {
+  std::uint16_t word = 0;
+  std::memcpy(&word, words + 2 * index, 2);
+  return word;
+}
+
+// To the nearest integer, and ties to even. The value's magnitude must be under 2^22.
+TRAINLINE_INLINE std::int32_t nearest(float value) {
+  return std::bit_cast<std::int32_t>(value + 12582912.0F) - 0x4B400000;
+}
+
+TRAINLINE_INLINE float between(float value, float least, float most) {
+  value = value < least ? least : value;
+  return value > most ? most : value;
+}
+
+// A frame and the constants of its cell.
+struct Input {
+  const std::byte* analog = nullptr;
+  const std::byte* gain_signal = nullptr;
+  std::array<const float*, 3> pedestal{}, gain{};
+  std::array<const std::uint16_t*, 2> threshold{};
+  std::int32_t ceiling = 0;
+  float scale = 1;  // Makes nominal gains follow the run's ADU a photon.
+
+  template <GainStages kKind>
+  [[nodiscard]] TRAINLINE_INLINE std::int32_t stage(std::size_t i) const {
+    if constexpr (kKind == GainStages::jungfrau) {
+      return static_cast<std::int32_t>(jungfrau::stage_of(word_at(analog, i)));
+    } else if constexpr (kKind == GainStages::agipd) {
+      const std::int32_t signal = word_at(gain_signal, i);
+      return (signal > threshold[0][i] ? 1 : 0) + (signal > threshold[1][i] ? 1 : 0);
+    } else {
+      return 0;
+    }
+  }
+
+  // Not 0 if the pixel is in a later stage, or saturated.
+  template <GainStages kKind>
+  [[nodiscard]] TRAINLINE_INLINE std::uint16_t excess(std::size_t i) const {
+    const auto word = static_cast<std::uint16_t>(word_at(analog, i));
+    if constexpr (kKind == GainStages::jungfrau) return word & ~jungfrau::kAdcBits;
+    return stage<kKind>(i) | (word >= static_cast<std::uint16_t>(ceiling) ? 1 : 0);
+  }
+};
+
+template <GainStages kKind>
+TRAINLINE_INLINE void calibrate_block(const Input in, std::size_t first, std::size_t count,
+                                      float* __restrict values, State* __restrict states) {
+  std::uint16_t excess = 0;
+  for (std::size_t i = 0; i < count; ++i) excess |= in.excess<kKind>(first + i);
+  if (excess == 0) {
+    for (std::size_t i = 0, at = first; i < count; ++i, ++at) {
+      const auto adc = static_cast<float>(word_at(in.analog, at));
+      const float value = (adc - in.pedestal[0][at]) / in.gain[0][at] * in.scale;
+      values[i] = std::isnan(value) ? 0 : value;
+      states[i] = std::isnan(value) ? State::bad : State::first_stage;
+    }
+    return;
+  }
+  for (std::size_t i = 0, at = first; i < count; ++i, ++at) {
+    const std::int32_t word = word_at(in.analog, at);
+    const std::int32_t stage = in.stage<kKind>(at);
+    const auto of_stage = [&](const std::array<const float*, 3>& planes)
+        __attribute__((always_inline)) {
+      const float first_one = planes[0][at], second = planes[1][at], third = planes[2][at];
+      const float later = stage == 1 ? second : third;
+      return stage == 0 ? first_one : later;
+    };
+    constexpr bool kIsJungfrau = kKind == GainStages::jungfrau;
+    const auto adc = static_cast<float>(kIsJungfrau ? word & jungfrau::kAdcBits : word);
+    float value = (adc - of_stage(in.pedestal)) / of_stage(in.gain) * in.scale;
+    value = stage == jungfrau::kNoStage ? kNoValue : value;
+    const bool is_bad = std::isnan(in.pedestal[0][at] + in.gain[0][at]);
+    const bool is_saturated = kIsJungfrau ? word == jungfrau::kSaturated : word >= in.ceiling;
+    State state = stage == 0 ? State::first_stage : State::later_stage;
+    state = std::isnan(value) ? State::unknown : state;
+    state = is_saturated ? State::unknown : state;
+    value = std::isnan(value) ? 0 : value;
+    values[i] = is_bad ? 0 : value;
+    states[i] = is_bad ? State::bad : state;
+  }
+}
+
+// Corrects a frame a few rows at a time: a row of chips if common mode is subtracted.
+class StageCorrection {
+ public:
+  StageCorrection(const Corrector::Plan& plan, SimdPath path, std::span<const std::byte> frame,
+                  unsigned cell, const StageOutputs& outputs)
+      : plan_(plan),
+        shape_(plan.shape),
+        path_(path),
+        outputs_(outputs),
+        tile_rows_(plan.common_mode ? kChipSide
+                                    : std::max<std::size_t>(1, kTilePixels / shape_.cols)) {
+    const StageMaps& maps = plan.stage_maps.value();
+    thread_local std::vector<float> values;
+    thread_local std::vector<State> states;
+    values.resize(tile_rows_ * shape_.cols);
+    states.resize(values.size());
+    values_ = values.data();
+    states_ = states.data();
+    has_constants_ = maps.pedestal.covers(cell) && maps.gain.covers(cell) &&
+                     (shape_.planes() == 1 || maps.threshold.covers(cell));
+    if (!has_constants_) return;
+
+    in_.analog = frame.data();
+    if (!maps.has_imported_gains()) {
+      in_.scale = maps.nominal_adu_per_photon / static_cast<float>(plan.conversion.adu_per_photon);
+    }
+    for (unsigned stage = 0; stage < 3; ++stage) {
+      in_.pedestal[stage] = maps.pedestal.at(cell, stage % shape_.stages()).data();
+      in_.gain[stage] = maps.gain.at(cell, stage % shape_.stages()).data();
+    }
+    if (shape_.planes() == 2) {
+      in_.gain_signal = frame.data() + 2 * shape_.frame_pixels();
+      in_.threshold = {maps.threshold.at(cell, 0).data(), maps.threshold.at(cell, 1).data()};
+    }
+    const bool goes_by_frame = shape_.stages() == 1 && plan.conversion.ceiling_adu == 0;
+    in_.ceiling =
+        ceiling_for(plan.conversion.ceiling_adu, goes_by_frame ? highest_in(path, frame) : 0);
+  }
+
+  TRAINLINE_INLINE FrameSums run() {
+    for (top_ = 0; top_ < shape_.rows; top_ += tile_rows_) {
+      rows_ = std::min(tile_rows_, shape_.rows - top_);
+      if (!has_constants_) {
+        std::fill_n(values_, count(), 0.0F);
+        std::fill_n(states_, count(), State::unknown);
+      } else if (shape_.gain_stages == GainStages::jungfrau) {
+        calibrate<GainStages::jungfrau>();
+      } else if (shape_.gain_stages == GainStages::agipd) {
+        calibrate<GainStages::agipd>();
+      } else {
+        calibrate<GainStages::none>();
+      }
+      if (plan_.common_mode) subtract_common_mode();
+      add_up(0, count(), sums_);
+      add_regions();
+      fill_outputs();
+    }
+    return sums_;
+  }
+
+ private:
+  [[nodiscard]] std::size_t first() const { return top_ * shape_.cols; }
+  [[nodiscard]] std::size_t count() const { return rows_ * shape_.cols; }
+
+  template <GainStages kKind>
+  TRAINLINE_INLINE void calibrate() {
+    const Input in = in_;
+    const std::size_t start = first(), all = count();
+    std::size_t at = 0;
+    for (; at + kBlock <= all; at += kBlock) {
+      calibrate_block<kKind>(in, start + at, kBlock, values_ + at, states_ + at);
+    }
+    calibrate_block<kKind>(in, start + at, all - at, values_ + at, states_ + at);
+  }
+
+  // It is a shift of the first stage's signal, and far less than a photon in the later ones.
+  TRAINLINE_INLINE void subtract_common_mode() {
+    const std::size_t cols = shape_.cols, all = count();
+    thread_local std::vector<std::int16_t> buffer;
+    buffer.resize(all);
+    std::int16_t* const steps = buffer.data();
+    float* const values = values_;
+    const State* const states = states_;
+    for (std::size_t i = 0; i < all; ++i) {
+      const std::int32_t value =
+          nearest(between(values[i] * kCommonModeSteps, -kLargest, kLargest));
+      steps[i] = static_cast<std::int16_t>(states[i] == State::first_stage ? value : kMaskedPixel);
+    }
+    for (std::size_t left = 0; left < cols; left += kChipSide) {
+      const Chip chip{steps + left, rows_, std::min(kChipSide, cols - left), cols};
+      const float level =
+          static_cast<float>(common_mode_of(path_, chip, kCommonModeSteps)) / kCommonModeSteps;
+      for (std::size_t row = left; row < all; row += cols) {
+        for (std::size_t i = row; i < row + chip.cols; ++i) {
+          values[i] -= states[i] == State::first_stage ? level : 0;
+        }
+      }
+    }
+  }
+
+  // A pixel whose photons are unknown is lit, since it has nearly always had too many.
+  TRAINLINE_INLINE void add_up(std::size_t begin, std::size_t size, FrameSums& sums) const {
+    const float* const values = values_;
+    const State* const states = states_;
+    const float lit_above = plan_.lit_photons;
+    const auto adu_per_photon = static_cast<float>(plan_.conversion.adu_per_photon);
+    for (std::size_t part = begin; part < begin + size; part += kTilePixels) {
+      const std::size_t end = std::min(begin + size, part + kTilePixels);
+      std::uint32_t lit = 0, unknown = 0, low = 0, high = 0;
+      for (std::size_t i = part; i < end; ++i) {
+        const float value = values[i];
+        const std::uint32_t is_unknown = states[i] == State::unknown ? 1 : 0;
+        lit += (value > lit_above ? 1 : 0) | is_unknown;
+        unknown += is_unknown;
+        const float rounded = value * adu_per_photon + 0.5F;
+        const float fitted = rounded > kMostAdu ? kMostAdu : rounded;
+        const auto adu = static_cast<std::int32_t>(value > lit_above ? fitted : 0);
+        low += adu & 0xFFFF;
+        high += adu >> 16;
+      }
+      sums.lit += lit;
+      sums.clipped += unknown;
+      sums.adu += (std::uint64_t{high} << 16U) + low;
+    }
+  }
+
+  TRAINLINE_INLINE void add_regions() {
+    for (std::size_t index = 0; index < plan_.regions.size(); ++index) {
+      const Region& region = plan_.regions[index];
+      const std::size_t end = std::min<std::size_t>(top_ + rows_, region.row + region.rows);
+      FrameSums part;
+      for (std::size_t row = std::max<std::size_t>(top_, region.row); row < end; ++row) {
+        add_up((row - top_) * shape_.cols + region.col, region.cols, part);
+      }
+      sums_.regions[index] += part.adu;
+    }
+  }
+
+  // Counts as clipped the pixels that are known, but too large for an output.
+  TRAINLINE_INLINE void fill_outputs() {
+    const float* const values = values_;
+    const State* const states = states_;
+    const std::size_t all = count();
+    constexpr float kMostPhotons = kUnknownCount - 0.5F;
+    std::uint32_t too_large = 0;
+    if (!outputs_.photons.empty()) {
+      std::uint16_t* const out = outputs_.photons.data() + first();
+      for (std::size_t i = 0; i < all; ++i) {
+        const std::int32_t photons = nearest(between(values[i], 0, kUnknownCount));
+        const bool is_unknown = states[i] == State::unknown;
+        out[i] = is_unknown ? kUnknownCount : photons;
+        too_large += (is_unknown ? 0 : values[i]) > kMostPhotons ? 1 : 0;
+      }
+    }
+    if (!outputs_.corrected.empty()) {
+      std::int16_t* const out = outputs_.corrected.data() + first();
+      const auto adu_per_photon = static_cast<float>(plan_.conversion.adu_per_photon);
+      too_large = 0;  // Those that 16 bits of photons cannot hold are among these.
+      for (std::size_t i = 0; i < all; ++i) {
+        const float adu = values[i] * adu_per_photon;
+        const bool is_unknown = states[i] == State::unknown;
+        const std::int32_t fitted =
+            nearest(is_unknown ? kLargest : between(adu, -kLargest, kLargest));
+        out[i] = static_cast<std::int16_t>(states[i] == State::bad ? kMaskedPixel : fitted);
+        too_large += std::abs(is_unknown ? 0 : adu) > kLargest + 0.5F ? 1 : 0;
+      }
+    }
+    sums_.clipped += too_large;
+    if (outputs_.calibrated.empty()) return;
+    float* const out = outputs_.calibrated.data() + first();
+    for (std::size_t i = 0; i < all; ++i) {
+      const float value = values[i];
+      out[i] = states[i] >= State::bad ? kNoValue : value;
+    }
+  }
+
+  const Corrector::Plan& plan_;
+  const Shape& shape_;
+  SimdPath path_;
+  const StageOutputs& outputs_;
+  std::size_t tile_rows_;
+  Input in_;
+  bool has_constants_ = false;  // For the frame's cell.
+  std::size_t top_ = 0;         // Of the present tile, as are the next three.
+  std::size_t rows_ = 0;
+  float* values_ = nullptr;  // In photons. 0 for a pixel that is bad, or has no value.
+  State* states_ = nullptr;
+  FrameSums sums_;
+};
+
+FrameSums run_portably(StageCorrection& correction) { return correction.run(); }
+[[TRAINLINE_AVX2]] FrameSums run_with_avx2(StageCorrection& correction) { return correction.run(); }
+[[TRAINLINE_AVX512]] FrameSums run_with_avx512(StageCorrection& correction) {
+  return correction.run();
+}
+
+}  // namespace
+
+FrameSums correct_by_stage(const Corrector::Plan& plan, SimdPath path,
+                           std::span<const std::byte> frame, unsigned cell,
+                           const StageOutputs& outputs) {
+  StageCorrection correction(plan, path, frame, cell, outputs);
+  if (path == SimdPath::avx512) return run_with_avx512(correction);
+  return path == SimdPath::avx2 ? run_with_avx2(correction) : run_portably(correction);
+}
+
+void find_stages(const Shape& shape, const std::optional<StageMaps>& maps,
+                 std::span<const std::uint16_t> frame, unsigned cell,
+                 std::span<std::uint8_t> stages) {
+  check(frame.size() == shape.frame_words() && stages.size() == shape.frame_pixels(),
+        "frames are whole");
+  if (shape.gain_stages == GainStages::jungfrau) {
+    std::ranges::transform(frame, stages.begin(), jungfrau::stage_of);
+  } else if (maps && maps->threshold.covers(cell)) {
+    const Input in{
+        .gain_signal = std::as_bytes(frame.subspan(stages.size())).data(),
+        .threshold = {maps->threshold.at(cell, 0).data(), maps->threshold.at(cell, 1).data()}};
+    for (std::size_t i = 0; i < stages.size(); ++i) stages[i] = in.stage<GainStages::agipd>(i);
+  } else {
+    std::ranges::fill(stages, jungfrau::kNoStage);
+  }
+}
+
+std::uint32_t count_saturated(const Shape& shape, const Conversion& conversion,
+                              std::span<const std::byte> frame) {
+  const std::span analog = frame.first(2 * shape.frame_pixels());
+  const std::uint16_t highest = highest_in(best_simd_path(), analog);
+  if (shape.gain_stages != GainStages::jungfrau) {
+    const std::uint16_t ceiling =
+        ceiling_for(conversion.ceiling_adu, shape.stages() == 1 ? highest : 0);
+    return highest < ceiling ? 0 : count_at_ceiling(best_simd_path(), analog, ceiling);
+  }
+  std::uint32_t count = 0;
+  if (highest < jungfrau::kSaturated) return count;
+  for (std::size_t i = 0; i < shape.frame_pixels(); ++i) {
+    count += word_at(analog.data(), i) == jungfrau::kSaturated ? 1 : 0;
+  }
+  return count;
+}
+
+}  // namespace trainline

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <span>
+
+#include "processing/corrector.h"
+
+// The Corrector's work for constants with stage maps (stage_maps.h). It is done in photons, as
+// floats, because the last stage spans millions of the first stage's ADU.
+namespace trainline {
+
+// Each is filled unless it is empty.
+struct StageOutputs {
+  std::span<std::int16_t> corrected;
+  std::span<std::uint16_t> photons;
+  std::span<float> calibrated;  // NaN where a pixel is bad, or its photons are unknown.
+};
+
+FrameSums correct_by_stage(const Corrector::Plan& plan, SimdPath path,
+                           std::span<const std::byte> frame, unsigned cell,
+                           const StageOutputs& outputs);
+
+// The stage of each pixel: 0, 1 or 2, or 3 if it is invalid. An AGIPD's frame needs `maps`.
+void find_stages(const Shape& shape, const std::optional<StageMaps>& maps,
+                 std::span<const std::uint16_t> frame, unsigned cell,
+                 std::span<std::uint8_t> stages);
+
+// The saturated pixels of a frame for which there are no constants.
+std::uint32_t count_saturated(const Shape& shape, const Conversion& conversion,
+                              std::span<const std::byte> frame);
+
+}  // namespace trainline

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <span>
+
+#include "base/bytes.h"
+#include "base/shape.h"
+
+namespace trainline {
+
+// The most trains of a dark run that go into one module's stage maps. A longer run gives trains at
+// even steps, because it may have a series of trains for each stage.
+unsigned most_stage_dark_trains(const Shape& shape);
+
+struct StageDark {
+  std::span<const Bytes> pieces;  // The module's raw pieces.
+  unsigned agipd_stage = 0;       // A JUNGFRAU's frames tell their stage themselves.
+  Bytes earlier;                  // The constants to renew, if there are any.
+  double adu_per_photon = 0;      // With the next, it gives the gains unless they were imported.
+  std::span<const float> relative_gain;  // Empty for 1.
+};
+
+// One module's constants with stage maps (stage_maps.h). A stage's pedestal is the mean of the
+// frames in that stage, or the earlier one if there are no such frames. The same input gives the
+// same bytes on every machine. Throws on a malformed piece.
+Bytes compute_stage_constants(const Shape& shape, const StageDark& dark);
+
+}  // namespace trainline

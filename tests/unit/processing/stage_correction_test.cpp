@@ -1,0 +1,103 @@
+#include "processing/stage_correction.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "processing/constants.h"
+#include "processing/difference_meter.h"
+
+namespace trainline {
+namespace {
+
+CellPlanes<std::vector<float>> drawn(const Shape& shape, unsigned planes, float least, float most) {
+  std::mt19937 random(planes);
+  CellPlanes<std::vector<float>> array{shape.frames, planes, shape.frame_pixels()};
+  array.values.resize(shape.frames * shape.frame_pixels() * planes);
+  for (float& value : array.values) {
+    value = random() % 100 == 0 ? NAN : std::uniform_real_distribution(least, most)(random);
+  }
+  return array;
+}
+
+TEST(StageCorrection, GivesTheSameOnEveryPath) {
+  for (const GainStages kind : {GainStages::none, GainStages::jungfrau, GainStages::agipd}) {
+    const Shape shape{1, 2, 70, 131, kind};
+    ImportedArrays arrays{drawn(shape, shape.stages(), 0, 16000),
+                          drawn(shape, shape.stages(), -9, 90)};
+    if (kind == GainStages::agipd) arrays.threshold = drawn(shape, 2, 9000, 16000);
+    const Bytes constants = encode_constants(shape, constants_from(shape, std::move(arrays)), 66);
+    std::mt19937 random(shape.stages());
+    std::vector<std::uint16_t> frame(shape.frame_words());
+    for (std::uint16_t& word : frame) word = random() % (random() % 50 == 0 ? 65536 : 9000);
+
+    const auto results = [&](SimdPath path) {
+      std::vector<std::int16_t> corrected(shape.frame_pixels());
+      std::vector<std::uint16_t> photons(shape.frame_pixels());
+      const Corrector corrector(shape, 0, constants, Processing::photons, {},
+                                {.regions = {{"some", 0, 60, 3, 9, 100}}}, path);
+      const FrameSums sums =
+          corrector.correct(std::as_bytes(std::span(frame)), 1, corrected, photons);
+      EXPECT_GT(sums.regions[0], 0);
+      return std::tuple(sums, corrected, photons);
+    };
+    for (const SimdPath path : simd_paths()) {
+      EXPECT_TRUE(results(path) == results(SimdPath::portable)) << simd_path_name(path);
+    }
+  }
+}
+
+TEST(StageCorrection, ACellWithoutConstantsHasUnknownCounts) {
+  const Shape shape{1, 2, 4, 4, GainStages::jungfrau};
+  const Bytes constants = encode_constants(
+      shape, constants_from(shape, {drawn(shape, 3, 0, 9), drawn(shape, 3, 1, 9)}), 66);
+  const std::vector<std::uint16_t> frame(16);
+  std::vector<std::uint16_t> photons(16);
+  const Corrector corrector(shape, 0, constants, Processing::photons, {}, {});
+  EXPECT_EQ(corrector.correct(std::as_bytes(std::span(frame)), 0, {}, photons, 15).clipped, 16);
+  EXPECT_EQ(photons, std::vector(16, kUnknownCount));
+}
+
+// Cell 5 of pixel 10 is stuck, and cell 7 of pixel 20 has ten times the noise.
+Bytes constants_with_bad_cells(const Shape& shape) {
+  std::mt19937 random(shape.frames);
+  std::normal_distribution<float> noise(0, 9.5);
+  std::vector<Bytes> pieces;
+  std::vector<std::uint16_t> frame(shape.frame_pixels());
+  while (pieces.size() < kMostDarkTrains) {
+    PieceWriter writer(shape, {}, 0);
+    for (unsigned position = 0; position < shape.frames; ++position) {
+      for (std::uint16_t& word : frame) word = std::lrint(5000 + noise(random));
+      if (position == 5) frame[10] = 5000;
+      if (position == 7) frame[20] = std::lrint(5000 + 10 * noise(random));
+      writer.add_frame(std::as_bytes(std::span(frame)));
+    }
+    writer.finish();
+    pieces.push_back(writer.bytes());
+  }
+  return compute_constants(shape, pieces);
+}
+
+TEST(BadCells, AreMaskedOnlyInTheirOwnFrames) {
+  const Shape shape{1, 1500, 8, 8};
+  const Bytes constants = constants_with_bad_cells(shape);
+  const Corrector corrector(shape, 0, constants, Processing::offset, {}, {});
+  const std::vector<std::uint16_t> frame(64, 5660);
+  const std::vector<std::int16_t> differences(64, 660);
+  std::vector<std::uint16_t> photons(64);
+  for (unsigned position = 0; position < shape.frames; ++position) {
+    std::vector<std::uint32_t> mask(64);
+    if (position == 5 || position == 7) mask[position == 5 ? 10 : 20] = kBadCell;
+    ASSERT_EQ(frame_mask_in(shape, constants, position, position), mask) << position;
+    const auto good = std::ranges::count(mask, 0);
+    EXPECT_EQ(corrector.correct(std::as_bytes(std::span(frame)), position).lit, good);
+    EXPECT_EQ(corrector.correct(std::as_bytes(std::span(frame)), position, {}, photons).lit, good);
+    EXPECT_EQ(std::ranges::count(photons, 10), good);
+    const auto meter = DifferenceMeter::for_plan(corrector.plan());
+    const auto bad = bad_cells_in(shape, constants, position);
+    EXPECT_EQ(meter.value().measure(std::as_bytes(std::span(differences)), bad).lit, good);
+  }
+}
+
+}  // namespace
+}  // namespace trainline
