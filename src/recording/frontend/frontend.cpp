@@ -71,7 +71,7 @@ void Frontend::describe(nlohmann::json& status) {
   std::vector<std::string> warnings = digitizer_.warnings();
   if (overloaded())
     warnings.emplace_back("it cannot keep up with the beam, so trains are being shed");
-  status.update({{"ready", mirror_.synced()},
+  status.update({{"ready", mirror_.is_ready()},
                  {"stalled", digitizer_.stalled()},
                  {"warnings", warnings},
                  {"slots", buffer_.slots()},
