@@ -100,8 +100,8 @@ Task<Entry> Admission::find_entry(OnWaiting on_waiting) {
     const bool patient = without_quorum.update(!sponsor) < kElectionPatience;
     const bool all_answer = roll.answers() + 1 == config_.hall.control;
     const bool is_settled = some_silent.update(!all_answer) > kStartingTakes || all_answer;
-    const bool is_own_turn =
-        needed.update(!could_elect) > kTurnPatience || (is_settled && goes_first(roll));
+    const bool is_own_turn = needed.update(!could_elect) > kTurnPatience ||
+                             (is_settled && !disk_.is_unusable() && goes_first(roll));
     if (disk_.has_log() && (could_elect ? !patient : is_own_turn)) co_return entry;
     co_await sleep(kRetryAfter);
   }

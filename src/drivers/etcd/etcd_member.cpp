@@ -238,6 +238,7 @@ class EtcdMember::Keeper {
         way = Entry::Way::from_disk;
         disk_.note_cluster(number(field(status, "header"), "cluster_id"));
         disk_.note_progress(number(status, "raftIndex"));
+        disk_.note_start(false);
         voting_status_ = status;
         publish({.voting = true,
                  .leader = number(status, "leader") == id,
@@ -282,6 +283,7 @@ class EtcdMember::Keeper {
       }
       co_await sleep(30ms);
     }
+    disk_.note_start(true);
     wait_for(fmt::format("etcd has ended; its log is {}", log_.string()));
   }
 

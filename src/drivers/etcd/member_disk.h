@@ -18,6 +18,9 @@ class MemberDisk {
   [[nodiscard]] const std::string& ticket() const { return ticket_; }
 
   [[nodiscard]] bool has_log() const;
+  // etcd keeps exiting on this data, because it is damaged or the others have removed its member.
+  [[nodiscard]] bool is_unusable() const { return failed_starts_ >= kMostFailedStarts; }
+  void note_start(bool failed) { failed_starts_ = failed ? failed_starts_ + 1 : 0; }
   // As far as this disk knows, the node has never been in a cluster.
   [[nodiscard]] bool is_blank() const { return !has_log() && cluster_ == 0; }
   void note_cluster(std::uint64_t cluster);
@@ -41,11 +44,14 @@ class MemberDisk {
   void remove_sole_survivor_mark();
 
  private:
+  static constexpr unsigned kMostFailedStarts = 3;
+
   [[nodiscard]] bool is_same_folder() const;
 
   std::filesystem::path folder_;
   std::string ticket_;
   std::uint64_t cluster_ = 0;
+  unsigned failed_starts_ = 0;  // In a row.
   std::ofstream progress_;  // Kept open, so that a folder that is mounted over this one is spared.
   std::optional<std::uint64_t> set_aside_;  // The progress of that data.
 };

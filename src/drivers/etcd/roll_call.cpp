@@ -116,7 +116,7 @@ Notice::Notice(asio::io_context& context, const Config& config, NodeId self,
   if (disk.is_blank()) {
     says["blank"] = name;
   } else {
-    says["waiting"] = disk.has_log() ? Json(disk.progress()) : Json();
+    says["waiting"] = disk.has_log() && !disk.is_unusable() ? Json(disk.progress()) : Json();
   }
   const tcp::endpoint endpoint(asio::ip::make_address(listen_host(config, self)),
                                address_of(config, self, Service::etcd_peer).port);

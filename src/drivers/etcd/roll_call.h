@@ -31,7 +31,7 @@ std::string url_of(const Config& config, NodeId node, Service service);
 struct RollCall {
   std::map<NodeId, Members> running;    // With the members that each one knows.
   std::map<NodeId, std::string> blank;  // With the name that each one would take.
-  // Not blank, and yet to start etcd. With how far each one's log has got, if it has a log.
+  // Not blank, and yet to start etcd. With how far each one's log has got, if it has a usable one.
   std::map<NodeId, std::optional<std::uint64_t>> waiting;
 
   [[nodiscard]] std::size_t answers() const {
