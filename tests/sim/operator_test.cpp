@@ -74,6 +74,30 @@ TEST_P(Operator, ReleasedFoldersGainTheirLabelsThroughAnyNumberOfCrashes) {
   }
 }
 
+// Otherwise the range would settle, and its verdicts leave the catalog, with its ledger on one
+// disk.
+TEST_P(Operator, AReleasedFolderIsNotCountedForTwoNodes) {
+  Plan plan = small_hall();
+  plan.config.hall.storage = 2;
+  Hall& hall = open(plan);
+  hall.network.tap = [&](NodeId from, NodeId /*to*/, const Message& message) {
+    const auto* propose = std::get_if<Propose>(&message);
+    return from != storage_node(1) || propose == nullptr ||
+           !std::holds_alternative<Hold>(propose->commands.front());
+  };
+  const trainline::Run& run = start(4);
+  until([&] { return run.placement(0) != nullptr && run.placement(0)->holding.contains(0); });
+  hall.crash(storage_node(1));
+  Disk::Image without_ledger = hall.disks[1].image();
+  without_ledger.files.erase(file_of(ledger_key({run.id, 0})));
+  hall.disks[1].exchange(without_ledger);
+  hall.network.tap = [](NodeId, NodeId, const Message&) { return true; };
+  hall.machine(storage_node(0)).disk_delay = 200ms;
+  swap_released_folders(hall, {1, 0});
+  hall.start(storage_node(1));
+  rest();
+}
+
 // The catalog says that the others hold the range. But two of their pieces of one train have
 // rotted, so the stale copy on the node that comes back is what makes the train whole again.
 TEST_P(Operator, ASpareCopyGoesOnlyWhenItsKeeperHasReadItsOwn) {

@@ -27,7 +27,7 @@ KnownRun describe(const Catalog& catalog, const Run& run) {
 
 }  // namespace
 
-Custody::Custody(Host& host, const CatalogMirror& mirror, CatalogGuard& guard, LabelledShelf& disk,
+Custody::Custody(Host& host, CatalogMirror& mirror, CatalogGuard& guard, LabelledShelf& disk,
                  GuardedShelf& shelf, Hooks hooks)
     : host_(host),
       mirror_(mirror),
@@ -70,13 +70,44 @@ void Custody::on_tick() {
   if (!knows_catalog_ && mirror_.synced()) learn_catalog();
   if (busy_) return;
   const Instant now = host_.now();
-  if (guard_.trusted() != was_vouched_for_) examine_at_ = {};
+  const bool is_vouched_for = can_vouch();
+  if (is_vouched_for != was_vouched_for_) examine_at_ = {};
   const bool must_wait = standing() != Standing::own && hooks_.is_busy();
   if (seen_ && now >= examine_at_ && !must_wait) {
-    examine();
+    examine(is_vouched_for);
   } else if (now >= look_at_) {
     look();
   }
+}
+
+bool Custody::can_vouch() {
+  if (!guard_.trusted() || !seen_) return false;
+  if (seen_->label) return true;
+  const bool has_been_examined = found_.mount == *seen_;
+  return has_been_examined && (found_.run_folders == 0 || void_earlier_holds());
+}
+
+// A folder without a label may have been another node's, which said Hold for what is in it. This
+// node's Hold would then count one disk twice. So each range that has not settled is placed on the
+// same nodes anew. True once that is done.
+bool Custody::void_earlier_holds() {
+  const Catalog& catalog = mirror_.catalog();
+  if (!renumberings_) {
+    renumberings_.emplace();
+    for (const auto& [id, run] : catalog.runs()) {
+      for (const auto& [index, placement] : run.placements) {
+        if (placement.version == 0 || placement.settled()) continue;
+        renumberings_->emplace_back(Place{{id, index}, placement.version + 1, placement.nodes});
+      }
+    }
+  }
+  std::erase_if(*renumberings_, [&](const Command& command) {
+    const auto& place = std::get<Place>(command);
+    const Placement* placement = catalog.placement(place.range);
+    return placement == nullptr || placement->version >= place.version;
+  });
+  if (!renumberings_->empty()) proposer_.pursue(*renumberings_);
+  return renumberings_->empty();
 }
 
 void Custody::look() {
@@ -102,14 +133,15 @@ void Custody::on_looked(const Mount& mount) {
 }
 
 void Custody::lose_standing() {
+  renumberings_.reset();
   found_ = {.highest_run = found_.highest_run};
   examine_at_ = {};
   hooks_.on_changed();
 }
 
-void Custody::examine() {
+void Custody::examine(bool is_vouched_for) {
   busy_ = true;
-  was_vouched_for_ = guard_.trusted();
+  was_vouched_for_ = is_vouched_for;
   examine_at_ = host_.now() + kExamineEvery;
   const auto found = std::make_shared<GuardedShelf::Findings>();
   host_.offload(

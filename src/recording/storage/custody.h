@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/catalog_mirror.h"
+#include "protocol/proposer.h"
 #include "storage/catalog_guard.h"
 #include "storage/guarded_shelf.h"
 
@@ -22,7 +23,7 @@ class Custody {
     std::function<void()> on_changed;
   };
 
-  Custody(Host& host, const CatalogMirror& mirror, CatalogGuard& guard, LabelledShelf& disk,
+  Custody(Host& host, CatalogMirror& mirror, CatalogGuard& guard, LabelledShelf& disk,
           GuardedShelf& shelf, Hooks hooks);
 
   void on_command(const Command& command);
@@ -49,13 +50,15 @@ class Custody {
   void learn_catalog();
   void look();
   void on_looked(const Mount& mount);
-  void examine();
+  bool can_vouch();
+  bool void_earlier_holds();
+  void examine(bool is_vouched_for);
   void on_examined(GuardedShelf::Findings found);
   void lose_standing();
   [[nodiscard]] std::string say_whose() const;
 
   Host& host_;
-  const CatalogMirror& mirror_;
+  CatalogMirror& mirror_;
   CatalogGuard& guard_;
   LabelledShelf& disk_;
   GuardedShelf& shelf_;
@@ -68,6 +71,8 @@ class Custody {
   bool was_vouched_for_ = false;    // At the last examination.
   std::optional<DiskId> own_disk_;  // The last that was the node's own.
   std::optional<DiskId> hidden_disk_;
+  std::optional<std::vector<Command>> renumberings_;  // That the catalog does not show yet.
+  Proposer proposer_{host_, mirror_};
   bool busy_ = false;
   Instant look_at_{};
   Instant examine_at_{};
