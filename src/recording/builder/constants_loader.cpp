@@ -10,6 +10,7 @@ namespace trainline {
 namespace {
 
 constexpr Duration kRetryAfter = 30ms;
+constexpr unsigned kAtOnce = 8;  // They come from different storage nodes.
 
 }  // namespace
 
@@ -26,12 +27,12 @@ void ConstantsLoader::on_tick() {
   }
   std::erase_if(sets_, [&](const auto& entry) { return !wanted.contains(entry.first); });
   for (const RunId dark : wanted) sets_[dark].modules.resize(shape_.modules);
-  if (!busy_ && host_.now() >= resume_at_) load_next();
+  load_next();
 }
 
 bool ConstantsLoader::is_done() const {
-  return !busy_ && std::ranges::all_of(sets_ | std::views::keys,
-                                       [this](RunId dark) { return find(dark) != nullptr; });
+  return loading_ == 0 && std::ranges::all_of(sets_ | std::views::keys,
+                                              [this](RunId dark) { return find(dark) != nullptr; });
 }
 
 const std::vector<Piece>* ConstantsLoader::find(RunId dark_run) const {
@@ -42,16 +43,19 @@ const std::vector<Piece>* ConstantsLoader::find(RunId dark_run) const {
 }
 
 void ConstantsLoader::load_next() {
-  for (const auto& [id, set] : sets_) {
-    const std::vector<unsigned> missing = (ModuleSet::first(shape_.modules) - set.loaded).members();
+  if (host_.now() < resume_at_) return;
+  for (auto& [id, set] : sets_) {
     const Run* dark = catalog_.find(id);
-    if (missing.empty() || dark == nullptr || !dark->has_constants()) continue;
-    const unsigned module = missing[turn_++ % missing.size()];
+    if (set.loaded.size() == shape_.modules || dark == nullptr || !dark->has_constants()) continue;
     const StorageSet nodes = dark->placement(RangeKey::kConstants)->nodes;
-    busy_ = true;
-    load({constants_key(id, module), dark->constants[module].digest},
-         constants_holders(dark->settings, nodes, module));
-    return;
+    for (unsigned tried = 0; tried < shape_.modules && loading_ < kAtOnce; ++tried) {
+      const unsigned module = turn_++ % shape_.modules;
+      if ((set.loaded | set.loading).contains(module)) continue;
+      set.loading.insert(module);
+      ++loading_;
+      load({constants_key(id, module), dark->constants[module].digest},
+           constants_holders(dark->settings, nodes, module));
+    }
   }
 }
 
@@ -96,10 +100,11 @@ void ConstantsLoader::fetch(const PieceInfo& wanted, StorageSet holders) {
 }
 
 void ConstantsLoader::finish(const PieceInfo& wanted, const std::optional<Bytes>& bytes) {
-  busy_ = false;
+  --loading_;
   const unsigned module = wanted.key.part.index;
   const auto set = sets_.find(wanted.key.range.run);
   const Run* dark = catalog_.find(wanted.key.range.run);
+  if (set != sets_.end()) set->second.loading.erase(module);
   if (!bytes || set == sets_.end() || dark == nullptr || module >= dark->constants.size() ||
       dark->constants[module].digest != wanted.digest) {
     resume_at_ = host_.now() + kRetryAfter;

@@ -30,6 +30,7 @@ class ConstantsLoader {
   struct Set {
     std::vector<Piece> modules;
     ModuleSet loaded;
+    ModuleSet loading;
   };
 
   void load(const PieceInfo& wanted, StorageSet holders);
@@ -44,8 +45,8 @@ class ConstantsLoader {
   Shape shape_;
   std::map<RunId, Set> sets_;
   RunId in_use_{};
-  unsigned turn_ = host_.self().index;  // Builders on one host start at different modules.
-  bool busy_ = false;
+  unsigned turn_ = host_.self().index;  // Builders start at different modules.
+  unsigned loading_ = 0;
   Instant resume_at_{};
 };
 
