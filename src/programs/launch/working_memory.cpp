@@ -39,8 +39,7 @@ void ready_working_memory(const Config& config, NodeId self) {
     const RunSettings run{
         .shape = shape, .storage = config.hall.storage, .redundancy = config.hall.redundancy};
     keep_buffers_ready(shape.modules, PieceWriter::buffer_bytes(shape), ready);
-    keep_buffers_ready(parity_rows(run, run.storage), usual, usual);
-    if (ready > usual) keep_buffers_ready(parity_rows(run, run.storage), ready, ready);
+    keep_buffers_ready(parity_rows(run, run.storage), largest, ready);
   } else if (role == Role::storage) {
     keep_buffers_ready(std::min(kPiecesInStorage, config.hall.storage_memory_bytes / largest),
                        largest, ready, Bytes::Use::direct_io);

@@ -3,9 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <numeric>
 
-#include "processing/parity.h"
 #include "processing/piece.h"
 
 namespace trainline {
@@ -31,9 +29,8 @@ void Delivery::grow(unsigned module, Bytes so_far, std::uint32_t crc, bool whole
   const Part part = module_part(module);
   const Instant now = context_.host.now();
   Outgoing& piece = pieces_.try_emplace(part, Outgoing{.stepped = now}).first->second;
-  const std::size_t smallest_step = context_.config.network.port_queue_bytes / 4;
-  if (!whole && (so_far.size() < piece.offered + std::max(smallest_step, max_piece_ / kSteps) ||
-                 now - piece.stepped < kShortestStep)) {
+  if (!whole &&
+      (so_far.size() < piece.offered + step_bytes() || now - piece.stepped < kShortestStep)) {
     return;
   }
   piece.stepped = now;
@@ -41,16 +38,31 @@ void Delivery::grow(unsigned module, Bytes so_far, std::uint32_t crc, bool whole
   piece.bytes = std::move(so_far);
   piece.crc = crc;
   piece.whole = whole;
+  pass_on(part, piece);
+  if (!whole) extend_parity();
+}
+
+std::size_t Delivery::step_bytes() const {
+  return std::max(context_.config.network.port_queue_bytes / 4, max_piece_ / kSteps);
+}
+
+void Delivery::pass_on(Part part, Outgoing& piece) {
   for (const unsigned node : piece.sending.members()) offer(node, part, piece);
   send_due(part, piece);
 }
 
+// The parity so far may include the module, so it is begun again.
 void Delivery::withdraw(unsigned module) {
-  const auto piece = pieces_.extract(module_part(module));
-  if (piece.empty()) return;
-  for (const unsigned node : piece.mapped().sending.members()) {
-    context_.sender.cancel(storage_node(node), key(piece.key()));
-  }
+  withdrawn_.insert(module);
+  parity_ = GrowingParity(max_piece_);
+  std::erase_if(pieces_, [&](const auto& entry) {
+    const Part part = entry.first;
+    if (part != module_part(module) && part.kind != Part::Kind::parity) return false;
+    for (const unsigned node : entry.second.sending.members()) {
+      context_.sender.cancel(storage_node(node), key(part));
+    }
+    return true;
+  });
 }
 
 void Delivery::hold_back(bool held) {
@@ -64,7 +76,7 @@ void Delivery::hold_back(bool held) {
 void Delivery::close(ModuleSet present) {
   present_ = present;
   sending_since_ = context_.host.now();
-  make_missing_parity();
+  extend_parity();
 }
 
 void Delivery::on_ended(unsigned node, Part part, bool accepted) {
@@ -152,7 +164,7 @@ void Delivery::choose_layout(StorageSet nodes) {
   std::erase(layouts_, layout);
   layouts_.push_back(std::move(layout));
   sending_since_ = context_.host.now();
-  make_missing_parity();
+  extend_parity();
 }
 
 // The nodes that use a fair share of this builder's link. They are late because of that link.
@@ -170,8 +182,7 @@ StorageSet Delivery::keeping_pace(StorageSet nodes) const {
 // The nodes that have finished show what it would cost to send them more. If they were slow too,
 // storage is overloaded, and parking would only add bytes.
 void Delivery::park_laggards(StorageSet laggards) {
-  const bool parity_is_made = parity_rows_ == 0 || pieces_.contains(parity_part(parity_rows_ - 1));
-  if (!parity_is_made || laggards.empty() || 2 * laggards.size() > std::max(2U, nodes_.size())) {
+  if (making_parity_ || laggards.empty() || 2 * laggards.size() > std::max(2U, nodes_.size())) {
     return;
   }
   const RecoveryConfig& recovery = context_.config.recovery;
@@ -214,45 +225,55 @@ void Delivery::send_due(Part part, Outgoing& piece) {
 
 void Delivery::offer(unsigned node, Part part, Outgoing& piece) {
   piece.offered_at = context_.host.now();
-  const PieceInfo info{.key = key(part),
-                       .digest = {static_cast<std::uint32_t>(piece.bytes.size()), piece.crc},
-                       .frames = frames_,
-                       .modules = part.kind == Part::Kind::parity ? present_.value() : ModuleSet{}};
+  const PieceInfo info{
+      .key = key(part),
+      .digest = {static_cast<std::uint32_t>(piece.bytes.size()), piece.crc},
+      .frames = frames_,
+      .modules = part.kind == Part::Kind::parity && piece.whole ? present_.value() : ModuleSet{}};
   context_.sender.offer(storage_node(node), {info, max_piece_, piece.whole}, piece.bytes);
 }
 
-void Delivery::make_missing_parity() {
-  if (!present_ || layouts_.empty() || layouts_.back().parity.size() <= parity_rows_) return;
-  struct Job {
-    std::vector<Bytes> modules;
-    std::vector<unsigned> rows;
-    std::vector<Outgoing> made;
-  };
-  const auto job = std::make_shared<Job>();
-  job->modules.resize(settings_.shape.modules);
-  for (const unsigned module : present_->members()) {
-    job->modules[module] = pieces_.at(module_part(module)).bytes;
+std::vector<Bytes> Delivery::module_bytes() const {
+  std::vector<Bytes> modules(settings_.shape.modules);
+  for (const auto& [part, piece] : pieces_) {
+    if (part.kind == Part::Kind::module) modules[part.index] = piece.bytes;
   }
-  job->rows.resize(layouts_.back().parity.size() - parity_rows_);
-  std::iota(job->rows.begin(), job->rows.end(), parity_rows_);
-  parity_rows_ += job->rows.size();
+  return modules;
+}
 
+// Parity goes as far as the shortest piece that is still growing.
+void Delivery::extend_parity() {
+  if (making_parity_ || layouts_.empty() || (held_back_ && !present_)) return;
+  std::size_t end = SIZE_MAX;
+  const ModuleSet expected = ModuleSet::first(settings_.shape.modules) - withdrawn_;
+  for (const unsigned module : present_.value_or(expected).members()) {
+    const auto piece = pieces_.find(module_part(module));
+    if (piece == pieces_.end()) return;
+    if (!piece->second.whole) end = std::min(end, piece->second.bytes.size());
+  }
+  const std::shared_ptr<GrowingParity::Step> step = parity_.next_step(
+      module_bytes(), layouts_.back().parity.size(), end, present_.has_value(), step_bytes());
+  if (!step) return;
+
+  making_parity_ = true;
   context_.host.offload(
-      Host::Pool::compute,
-      [job] {
-        for (const Bytes& row : make_parity(job->modules, job->rows)) {
-          job->made.push_back({.bytes = row, .crc = digest_of(row).crc, .whole = true});
-        }
-      },
-      [job, weak = weak_from_this()](const std::exception_ptr& error) {
+      Host::Pool::compute, [step] { step->make(); },
+      [step, weak = weak_from_this(), withdrawn = withdrawn_](const std::exception_ptr& error) {
         check(!error, "parity can be made");
         const std::shared_ptr<Delivery> self = weak.lock();
         if (!self) return;
-        self->sending_since_ = self->context_.host.now();
-        for (std::size_t i = 0; i < job->rows.size(); ++i) {
-          const Part part = parity_part(job->rows[i]);
-          self->send_due(part, self->pieces_[part] = std::move(job->made[i]));
+        self->making_parity_ = false;
+        if (withdrawn == self->withdrawn_) {
+          if (step->is_last) self->sending_since_ = self->context_.host.now();
+          for (const GrowingParity::Row& row : self->parity_.finish(*step)) {
+            Outgoing& piece = self->pieces_[parity_part(row.index)];
+            piece.bytes = row.buffer.slice(0, row.made);
+            piece.crc = row.crc;
+            piece.whole = row.whole;
+            self->pass_on(parity_part(row.index), piece);
+          }
         }
+        self->extend_parity();
       });
 }
 

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "builder/growing_parity.h"
 #include "builder/intake_meter.h"
 #include "builder/storage_view.h"
 #include "protocol/piece_sender.h"
@@ -14,7 +15,8 @@
 namespace trainline {
 
 // Gets one attempt's pieces and parity fsynced on storage, in a layout that survives the loss of
-// any node. A node that is dead, silent or slow has its pieces parked on the rest.
+// any node. Pieces and parity are sent while they grow. A node that is dead, silent or slow has its
+// pieces parked on the rest.
 class Delivery : public std::enable_shared_from_this<Delivery> {
  public:
   struct Context {
@@ -70,7 +72,10 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
   void stop_sending();
   void send_due(Part part, Outgoing& piece);
   void offer(unsigned node, Part part, Outgoing& piece);
-  void make_missing_parity();
+  [[nodiscard]] std::size_t step_bytes() const;
+  void pass_on(Part part, Outgoing& piece);
+  void extend_parity();
+  [[nodiscard]] std::vector<Bytes> module_bytes() const;
 
   Context context_;
   RunSettings settings_;
@@ -81,9 +86,11 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
   std::vector<Layout> layouts_;  // The last is the current one, but any will do.
   std::map<Part, Outgoing> pieces_;
   std::optional<ModuleSet> present_;
-  unsigned parity_rows_ = 0;  // Made, or being made.
-  Instant sending_since_{};   // When the current layout's last piece was ready.
-  Duration longest_wait_{};   // From the offer of a whole piece to its acknowledgement.
+  ModuleSet withdrawn_;
+  GrowingParity parity_{max_piece_};
+  bool making_parity_ = false;
+  Instant sending_since_{};  // When the current layout's last piece was ready.
+  Duration longest_wait_{};  // From the offer of a whole piece to its acknowledgement.
   Instant acknowledged_at_{};
   bool held_back_ = false;
 };

@@ -53,6 +53,15 @@ GaloisMatrix solve(std::size_t pieces, std::span<const unsigned> missing,
 
 std::vector<Bytes> make_parity(std::span<const Bytes> pieces, std::span<const unsigned> rows,
                                Bytes::Use use) {
+  std::size_t longest = 0;
+  for (const Bytes& piece : pieces) longest = std::max(longest, piece.size());
+  std::vector<Bytes> outputs = allocate_rows(rows.size(), longest, use);
+  make_parity_stretch(pieces, rows, outputs, 0, longest);
+  return outputs;
+}
+
+void make_parity_stretch(std::span<const Bytes> pieces, std::span<const unsigned> rows,
+                         std::span<const Bytes> outputs, std::size_t from, std::size_t to) {
   check(pieces.size() <= kMostPieces, "parity covers at most 64 pieces");
   GaloisMatrix matrix;
   for (const unsigned row : rows) {
@@ -61,11 +70,15 @@ std::vector<Bytes> make_parity(std::span<const Bytes> pieces, std::span<const un
       matrix.push_back(coefficient(row, piece));
     }
   }
-  std::size_t longest = 0;
-  for (const Bytes& piece : pieces) longest = std::max(longest, piece.size());
-  std::vector<Bytes> outputs = allocate_rows(rows.size(), longest, use);
-  multiply(best_simd_path(), matrix, pieces, outputs, longest);
-  return outputs;
+  const auto stretches = [&](std::span<const Bytes> whole) {
+    std::vector<Bytes> parts;
+    for (const Bytes& bytes : whole) {
+      const std::size_t begin = std::min(from, bytes.size());
+      parts.push_back(bytes.slice(begin, std::min(to, bytes.size()) - begin));
+    }
+    return parts;
+  };
+  multiply(best_simd_path(), matrix, stretches(pieces), stretches(outputs), to - from);
 }
 
 bool rebuild_pieces(std::span<Bytes> pieces, std::span<const std::uint32_t> sizes,

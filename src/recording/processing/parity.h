@@ -14,6 +14,11 @@ namespace trainline {
 std::vector<Bytes> make_parity(std::span<const Bytes> pieces, std::span<const unsigned> rows,
                                Bytes::Use use = Bytes::Use::memory);
 
+// Makes only the bytes from `from` up to `to` of each row, in their place in `outputs`. Pieces may
+// still grow beyond `to`.
+void make_parity_stretch(std::span<const Bytes> pieces, std::span<const unsigned> rows,
+                         std::span<const Bytes> outputs, std::size_t from, std::size_t to);
+
 // Fills in each piece that is empty but has a size in `sizes`, from the others and from `parity`
 // (by row). False if there are too few rows, or if their lengths do not fit.
 bool rebuild_pieces(std::span<Bytes> pieces, std::span<const std::uint32_t> sizes,
