@@ -168,7 +168,6 @@ class FrontendScript : public testing::Test, private Host {
     sent_.emplace_back(message, std::move(payload));
   }
   [[nodiscard]] bool linked(NodeId peer) const override { return peer == kBuilder; }
-  [[nodiscard]] bool is_near(NodeId /*peer*/) const override { return false; }
   void offload(Pool /*pool*/, std::function<void()> /*work*/, Done /*done*/) override {
     ADD_FAILURE() << "hardware needs no thread of the front-end's";
   }

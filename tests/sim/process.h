@@ -64,9 +64,6 @@ class Process final : public Host {
   [[nodiscard]] Path path_from(NodeId /*peer*/) const override {
     return {.round_trip = network_.options().latency / 2};
   }
-  [[nodiscard]] bool is_near(NodeId peer) const override {
-    return peer == self() || network_.options().one_host;
-  }
   void offload(Pool pool, Action work, Done done) override;
 
  private:

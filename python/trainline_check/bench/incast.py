@@ -1,7 +1,8 @@
-"""Send bursts from 16 hosts through one 1 Gbit/s switch port with a 256 KiB queue.
+"""Send bursts from many hosts through one switch port with a 256 KiB queue.
 
-Each burst is a short run of a real hall. It is measured with grants, and then without.
-`--port full` sends one builder the hall's 738 MB trains through a 10 Gbit/s port instead.
+Each burst is a short run of a real hall, with bright frames. It is measured with grants, and then
+without. All links have the same speed: 1 Gbit/s for the ports `builder` and `storage`, and
+10 Gbit/s, with the hall's 738 MB trains, for `builder-10g` and `storage-10g`.
 """
 
 import argparse
@@ -23,10 +24,15 @@ from ..rig.client import CommandError
 from ..rig.hall import OwnHall
 from ..rig.namespaces import own_ports, privileged
 from ..rig.network import HOME, Network
+from ..rig.network_counters import tcp_counter
 from ..rig.spec import HallSpec
 from ..rig.waiting import repeating
 from .figures import Latency
 
+_WHOLE = Shape(16, 352, 512, 128)
+_TEN_GBIT = 1_250_000_000
+_CARD_QUEUE_KIB = 8192
+_MOST_DROPPED = 0.0001
 _SAMPLE_S = 0.001
 _BULK_BYTES = 8000  # In one sample. Heartbeats and claims are less.
 
@@ -38,8 +44,14 @@ class Scene:
     receiver: str
     trains: int  # In one burst.
     link_bytes_per_s: int = 125_000_000
-    queue_kib: int = 256
     segments: int = 1  # That a host's network card takes at once.
+    queue_kib: int = 256
+
+    def shaper(self, limit_kib: int) -> list[str]:
+        burst_kib = max(32, 18 * self.segments)
+        return (
+            f"tbf rate {self.link_bytes_per_s}bps burst {burst_kib}kb limit {limit_kib}kb".split()
+        )
 
 
 _SCENES = {
@@ -47,14 +59,9 @@ _SCENES = {
     "builder": Scene(HallSpec(Shape(16, 8, 512, 128), 1, 2), "frontend", "builder-0", 1),
     # Sixteen builders get a train each, far faster than the port passes their pieces.
     "storage": Scene(HallSpec(Shape(2, 5, 512, 128), 16, 2, 3, 500), "builder", "storage-0", 16),
-    "full": Scene(
-        HallSpec(Shape(16, 352, 512, 128), 1, 8, 3, 1),
-        "frontend",
-        "builder-0",
-        1,
-        1_250_000_000,
-        segments=7,
-    ),
+    "builder-10g": Scene(HallSpec(_WHOLE, 1, 8, 3, 1), "frontend", "builder-0", 1, _TEN_GBIT, 7),
+    # With two storage nodes, each gets a whole train's bytes from each of four builders.
+    "storage-10g": Scene(HallSpec(_WHOLE, 4, 2, 3, 4), "builder", "storage-0", 4, _TEN_GBIT, 7),
 }
 
 
@@ -63,6 +70,7 @@ class Result:
     port: str
     grants: bool
     drops: int
+    packets: int
     tcp_timeouts: int
     link_used: float  # Between the first and the last bulk byte of each burst.
     burst_mb: float
@@ -72,11 +80,13 @@ class Result:
 
     @property
     def holds(self) -> bool:
-        return self.drops == 0 and self.link_used >= 0.9 and self.complete == self.trains
+        quiet = self.drops < _MOST_DROPPED * self.packets and self.tcp_timeouts == 0
+        return quiet and self.link_used >= 0.9 and self.complete == self.trains
 
     def __str__(self) -> str:
         return (
-            f"{self.port} port, grants {'on' if self.grants else 'off'}: {self.drops} drops,"
+            f"{self.port} port, grants {'on' if self.grants else 'off'}:"
+            f" {self.drops} drops ({self.drops / self.packets:.4%}),"
             f" {self.tcp_timeouts} TCP timeouts, {self.link_used:.1%} of the link used,"
             f" {self.complete} of {self.trains} trains complete;"
             f" a burst of {self.burst_mb:.1f} MB took {self.burst_s}"
@@ -89,15 +99,12 @@ class Port:
     def __init__(self, device: str, scene: Scene) -> None:
         self._device = device
         self.bursts: list[tuple[float, int]] = []  # Seconds and bytes.
-        burst_kib = max(32, 10 * scene.segments)
-        shaper = (
-            f"tbf rate {scene.link_bytes_per_s}bps burst {burst_kib}kb limit {scene.queue_kib}kb"
-        )
-        subprocess.run(["tc", "qdisc", "add", "dev", device, "root", *shaper.split()], check=True)
+        shaper = scene.shaper(scene.queue_kib)
+        subprocess.run(["tc", "qdisc", "add", "dev", device, "root", *shaper], check=True)
 
-    def drops(self) -> int:
+    def count(self, what: str) -> int:
         shown = subprocess.check_output(["tc", "-s", "-j", "qdisc", "show", "dev", self._device])
-        return int(json.loads(shown)[0]["drops"])
+        return int(json.loads(shown)[0][what])
 
     @contextmanager
     def burst(self) -> Iterator[None]:
@@ -125,37 +132,41 @@ def _steer_packets(network: Network, hosts: list[str]) -> None:
         subprocess.run([*network.prefix(host), "unshare", "-m", "sh", "-c", script], check=True)
 
 
-def _tcp_timeouts(pid: int) -> int:
-    names, values = Path(f"/proc/{pid}/net/netstat").read_text().splitlines()[:2]
-    return int(values.split()[names.split().index("TCPTimeouts")])
-
-
 def _measure(name: str, scene: Scene, grants: bool, bursts: int, folder: Path) -> Result:
     senders = scene.spec.nodes(scene.sender_role)
     hosts = [*senders, scene.receiver]
     with own_ports() as base_port, closing(Network(hosts, scene.segments)) as network:
         _steer_packets(network, hosts)
         port = Port(scene.receiver, scene)
+        for sender in senders:
+            card = ["tc", "qdisc", "add", "dev", "eth0", "root", *scene.shaper(_CARD_QUEUE_KIB)]
+            subprocess.run([*network.prefix(sender), *card], check=True)
         spec = replace(
             scene.spec,
+            bright=True,
             hosts={node: network.addresses.get(node, HOME) for node in scene.spec.nodes()},
             extra_toml=f"[network]\nport_queue_kib = {scene.queue_kib if grants else 0}\n",
         )
         with closing(OwnHall(spec, folder, base_port)) as hall:
             hall.wrappers = {node: network.prefix(node) for node in hosts}
             hall.start()
-            timeouts = -sum(_tcp_timeouts(hall.pids[node]) for node in senders)
+            timeouts = -sum(tcp_counter(hall.pids[node], "TCPTimeouts") for node in senders)
+            # The first touch of new memory is slow, and is not the port's doing.
+            warm_up = hall.cli("run", "start", "--trains", scene.trains, "--wait").lines()
+            hall.cli("run", "delete", warm_up[-1]["run"], "--yes")
             complete = 0
             for _ in range(bursts):
                 with port.burst():
                     run = hall.cli("run", "start", "--trains", scene.trains, "--wait").lines()
                 complete += run[-1]["complete"]
-            timeouts += sum(_tcp_timeouts(hall.pids[node]) for node in senders)
+                hall.cli("run", "delete", run[-1]["run"], "--yes")
+            timeouts += sum(tcp_counter(hall.pids[node], "TCPTimeouts") for node in senders)
         seconds, sizes = zip(*port.bursts, strict=True)
         return Result(
             port=name,
             grants=grants,
-            drops=port.drops(),
+            drops=port.count("drops"),
+            packets=port.count("packets"),
             tcp_timeouts=timeouts,
             link_used=sum(sizes) / sum(seconds) / scene.link_bytes_per_s,
             burst_mb=sum(sizes) / bursts / 1e6,
@@ -169,8 +180,8 @@ def main() -> int:
     parser = argparse.ArgumentParser(
         prog="bench/incast",
         description=__doc__,
-        epilog="Exits 0 if, with grants, nothing was dropped and 90% of the link was used;"
-        " 1 if not; and 2 if it cannot run.",
+        epilog="Exits 0 if, with grants, under 0.01% was dropped, TCP had no timeout and"
+        " 90% of the link was used; 1 if not; and 2 if it cannot run.",
     )
     parser.add_argument("--port", choices=_SCENES, help="only this kind of node's")
     parser.add_argument("--grants", choices=["on", "off"], help="only this way")

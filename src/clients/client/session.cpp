@@ -16,7 +16,6 @@ constexpr Duration kRetryPause = 250ms;
 constexpr unsigned kFewestTries = 3;
 constexpr Duration kReportEvery = 100ms;
 constexpr Duration kLongWait = 3s;
-constexpr Duration kLeeway = 25ms;
 
 }  // namespace
 
@@ -63,8 +62,6 @@ Duration Session::on_tick() {
     throw ClientError(ClientError::Kind::unknown, "interrupted");
   }
   mirror_.on_tick();
-  // During a run, a queue on a storage node's link would hold up its grants to builders.
-  receiver_.set_leeway(mirror_.catalog().open_runs().empty() ? kLeeway : 0ms);
   receiver_.on_tick();
   reader_.on_tick();
   if (mirror_.in_contact()) in_contact_at_ = host_.now();

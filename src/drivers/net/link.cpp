@@ -17,6 +17,7 @@ Link::Link(Owner& owner, NodeId peer, Socket socket, Inbox::Limits limits)
 
 void Link::start() {
   socket_.non_blocking(true);
+  fix_receive_buffer(socket_.native_handle());
   read();
 }
 

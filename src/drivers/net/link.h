@@ -31,6 +31,7 @@ class Link final : public std::enable_shared_from_this<Link>, private Inbox::Sin
   // Call it often: it asks the kernel only when the answer can have changed.
   [[nodiscard]] bool is_black_holed(Instant now);
   [[nodiscard]] Host::Path path() { return path_of(socket_.native_handle()); }
+  void limit_window(std::size_t bytes) { clamp_window(socket_.native_handle(), bytes); }
 
   // Both let go of every buffer. finish() first writes what the socket takes without waiting.
   void close();

@@ -84,14 +84,17 @@ class SocketHost::Loop final : public net::Link::Owner {
 
   [[nodiscard]] Path path_from(NodeId peer) const {
     const auto found = peers_.find(peer);
-    return found == peers_.end() ? Path{} : found->second.for_bulk().path();
+    if (found == peers_.end()) return {};
+    // Only the sender of bytes times round trips, and this end sends only messages.
+    Path path = found->second.for_bulk().path();
+    path.round_trip = std::min(path.round_trip, found->second.links.front()->path().round_trip);
+    return path;
   }
 
-  [[nodiscard]] bool is_near(NodeId peer) const {
-    if (peer == self_) return true;
-    if (const auto found = peers_.find(peer); found != peers_.end()) return found->second.near;
-    return self_.role != Role::client && peer.role != Role::client &&
-           same_host(config_, self_, peer);
+  void limit_window(NodeId peer, std::size_t bytes) {
+    if (const auto found = peers_.find(peer); found != peers_.end()) {
+      found->second.for_bulk().limit_window(bytes);
+    }
   }
 
   [[nodiscard]] const Config& config() const { return config_; }
@@ -105,7 +108,6 @@ class SocketHost::Loop final : public net::Link::Owner {
   struct Peer {
     std::vector<std::shared_ptr<net::Link>> links;  // By lane. If one breaks, all are closed.
     std::uint64_t order = 0;                        // Among accepted connections.
-    bool near = false;
     security::Rank rank{};
 
     [[nodiscard]] net::Link& for_bulk() const { return *links.back(); }
@@ -203,10 +205,7 @@ class SocketHost::Loop final : public net::Link::Owner {
       if (order < old->second.order) return;
       on_broken(peer, "it has called again");
     }
-    const bool near = self_.role == Role::client || peer.role == Role::client
-                          ? net::stays_on_machine(connections.messages)
-                          : same_host(config_, self_, peer);
-    auto& links = peers_.emplace(peer, Peer{{}, order, near, rank}).first->second.links;
+    auto& links = peers_.emplace(peer, Peer{{}, order, rank}).first->second.links;
     const auto open = [&](net::Socket socket) {
       const auto limits = peer.role == Role::client ? kFromClients : kFromNodes;
       links.emplace_back(std::make_shared<net::Link>(*this, peer, std::move(socket), limits))
@@ -339,7 +338,7 @@ std::uint64_t SocketHost::random() { return loop_->random(); }
 void SocketHost::tick_within(Duration wait) { loop_->tick_within(wait); }
 bool SocketHost::linked(NodeId peer) const { return loop_->linked(peer); }
 Host::Path SocketHost::path_from(NodeId peer) const { return loop_->path_from(peer); }
-bool SocketHost::is_near(NodeId peer) const { return loop_->is_near(peer); }
+void SocketHost::limit_window(NodeId peer, std::size_t bytes) { loop_->limit_window(peer, bytes); }
 
 void SocketHost::send(NodeId to, const Message& message, Bytes payload) {
   loop_->send(to, message, std::move(payload));

@@ -29,12 +29,6 @@ void tune(int socket) {
              kCongestionControl.size());
 }
 
-bool stays_on_machine(const Socket& socket) {
-  ErrorCode ignored;
-  const auto remote = socket.remote_endpoint(ignored).address();
-  return remote.is_loopback() || remote == socket.local_endpoint(ignored).address();
-}
-
 void reset(Socket& socket) {
   ErrorCode ignored;
   socket.set_option(Socket::linger(true, 0), ignored);

@@ -21,8 +21,6 @@ struct Connections {
 // Sets the options that every link has. Accepted sockets inherit them from their listener.
 void tune(int socket);
 
-bool stays_on_machine(const Socket& socket);
-
 // Closes with a reset, so that what is still queued is dropped and the port is free at once.
 void reset(Socket& socket);
 

@@ -37,4 +37,19 @@ Host::Path path_of(int socket) {
           info.tcpi_rcv_ooopack};
 }
 
+// SO_RCVBUF is capped by net.core.rmem_max, usually at 208 KiB. But the kernel makes room for a
+// low-water mark, up to net.ipv4.tcp_rmem.
+void fix_receive_buffer(int socket) {
+  constexpr int kReceiveBufferLock = 2;  // SOCK_RCVBUF_LOCK
+  for (const auto& [option, value] :
+       {std::pair{SO_RCVLOWAT, 3 << 20}, {SO_RCVLOWAT, 1}, {SO_BUF_LOCK, kReceiveBufferLock}}) {
+    setsockopt(socket, SOL_SOCKET, option, &value, sizeof value);
+  }
+}
+
+void clamp_window(int socket, std::size_t bytes) {
+  const int clamp = static_cast<int>(std::min<std::size_t>(bytes, 1 << 30));
+  setsockopt(socket, IPPROTO_TCP, TCP_WINDOW_CLAMP, &clamp, sizeof clamp);
+}
+
 }  // namespace trainline::net

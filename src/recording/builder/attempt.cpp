@@ -53,20 +53,20 @@ void Attempt::on_offer(unsigned module, const Offer& offer) {
 }
 
 void Attempt::on_data(unsigned module, const FragmentData& data, const Bytes& payload) {
-  const NodeId from = frontend_node(module);
-  if (!context_.grants.expects(from, key(), data.offset, payload.size())) return;
+  const Bytes fresh = context_.grants.accept(frontend_node(module), key(), data.offset, payload);
+  if (fresh.empty()) return;
   check(phase_ == Phase::pulling && pulling_.contains(module), "granted bytes are being pulled");
-  context_.grants.arrived(from, key(), payload.size());
   if (data.pressed) pressed_.insert(module);
   Intake& intake = intakes_[module];
-  intake.received += payload.size();
-  context_.meter.arrived(static_cast<double>(payload.size()) / intake.size, data.crowded);
+  const std::uint32_t offset = intake.received;
+  intake.received += fresh.size();
+  context_.meter.arrived(static_cast<double>(fresh.size()) / intake.size, data.crowded);
   if (intake.received == intake.size) {
     stop_pulling(module);
     checking_.insert(module);
   }
   ++queued_;
-  context_.queue.push({assembly_, intake.unpacker, module, intake.size, data.offset, payload});
+  context_.queue.push({assembly_, intake.unpacker, module, intake.size, offset, fresh});
   advance();
 }
 

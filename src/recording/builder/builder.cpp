@@ -57,7 +57,7 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
                 });
               }),
       storage_(host, config),
-      grants_(host, config.network, config.detector.shape.frame_bytes()),
+      grants_(host, config.network),
       queue_(host, {.assembled =
                         [this](const FrameQueue::Entry& entry) {
                           update(entry.assembly->recipe().train,
@@ -84,7 +84,7 @@ void Builder::on_message(NodeId from, const Message& message, const Bytes& paylo
     meter_.heard_from(from.index);
     from_frontend(from.index, message, payload);
     grant();
-    host_.is_near(from) ? queue_.run_here() : queue_.run_aside();
+    queue_.run();
   } else if (from.role == Role::storage) {
     storage_.heard_from(from.index);
     if (const auto* pull = std::get_if<PiecePull>(&message)) {
@@ -140,7 +140,7 @@ Duration Builder::on_tick() {
     progress_ = {};
   }
   queue_.flush();
-  queue_.run_aside();
+  queue_.run();
   if (open_trains() == 0 && host_.now() >= quoted_busy_until_ && constants_.is_done() &&
       !desk_.wants_alignment()) {
     return mirror_.rest();
@@ -439,8 +439,8 @@ void Builder::send_claims(std::optional<TrainKey> only) {
 
 void Builder::grant() {
   if (queue_.full()) return;
-  grants_.grant([this](const auto& grant) {
-    host_.send(grant.sender, Pull{grant.key.train, grant.offset, grant.size});
+  grants_.grant([this](NodeId sender, const Grant<PullKey>& grant) {
+    host_.send(sender, Pull{grant.key.train, grant.offset, grant.size});
   });
 }
 

@@ -22,14 +22,7 @@ void FrameQueue::push(Entry entry) {
   waiting_.entries.push_back(std::move(entry));
 }
 
-void FrameQueue::run_here() {
-  if (running_) return;
-  Batch batch = std::exchange(waiting_, {});
-  batch.assemble();
-  finish(batch);
-}
-
-void FrameQueue::run_aside() {
+void FrameQueue::run() {
   if (running_ || (waiting_.bytes < kWorthAWakeUp && !waiting_.urgent)) return;
   running_ = true;
   const auto batch = std::make_shared<Batch>(std::exchange(waiting_, {}));
@@ -37,18 +30,14 @@ void FrameQueue::run_aside() {
       Host::Pool::compute, [batch] { batch->assemble(); },
       [this, batch](const std::exception_ptr& error) {
         check(!error, "frames can be assembled");
-        finish(*batch);
+        for (const Entry& entry : batch->entries) hooks_.assembled(entry);
         running_ = false;
         const bool was_full = full();
-        run_aside();
+        run();
         if (was_full) hooks_.has_room();
       });
 }
 
 bool FrameQueue::full() const { return waiting_.bytes > kMostWaiting; }
-
-void FrameQueue::finish(const Batch& batch) {
-  for (const Entry& entry : batch.entries) hooks_.assembled(entry);
-}
 
 }  // namespace trainline

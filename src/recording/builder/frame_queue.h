@@ -36,11 +36,8 @@ class FrameQueue {
   void push(Entry entry);
   // The frames that wait should not wait for more.
   void flush() { waiting_.urgent = !waiting_.entries.empty(); }
-  // Both begin on what waits. Bytes from this machine are assembled at once, while they are in
-  // cache. Those from a switch port go to the compute thread, because the port's small window
-  // stands idle whenever the node's own thread is busy.
-  void run_here();
-  void run_aside();
+  // Hands what waits to the compute thread, if that is free and it is worth waking.
+  void run();
 
   // No more should be asked for.
   [[nodiscard]] bool full() const;
@@ -52,7 +49,6 @@ class FrameQueue {
     bool urgent = false;
     void assemble();
   };
-  void finish(const Batch& batch);
 
   Host& host_;
   Hooks hooks_;

@@ -3,87 +3,121 @@
 #include <algorithm>
 #include <cstdint>
 #include <map>
-#include <optional>
+#include <set>
+#include <tuple>
 #include <utility>
+#include <vector>
 
 #include "config/config.h"
 #include "protocol/node.h"
-#include "protocol/port_gauge.h"
+#include "protocol/port_credit.h"
 
 namespace trainline {
 
-// Decides who may send how many bytes to this node, so that they never overfill the switch's queue
-// for its port. A stream is one fragment or piece from one sender. Senders take turns,
-// and each sender's streams go in key order. Grants belong to their stream, so none can leak.
+// Decides who may send which bytes to this node. A stream is one fragment or piece from one sender.
+// Only a few senders have a turn at once (port_credit.h). The beam goes before repair, then the
+// lowest key, which is the oldest train, and then the lowest sender. So builders take their modules
+// in the same order, and seldom meet at a front-end. Grants belong to their stream, so none can
+// leak.
 template <class Key>
 class GrantScheduler {
  public:
-  struct Grant {
-    NodeId sender;
-    Key key;
-    std::uint32_t offset = 0;
-    std::uint32_t size = 0;
-  };
-
-  // Grants of `unit` bytes or more are multiples of it.
-  GrantScheduler(Host& host, const NetworkConfig& network, std::size_t unit)
-      : host_(host),
-        far_(window(network.port_queue_bytes / 4 * 3, network.port_queue_bytes / 8, unit,
-                    host.self().role == Role::client ? kClientsWire
-                                                     : kQueuesOnWire * network.port_queue_bytes)),
-        near_(window(network.port_queue_bytes == 0 ? 0 : kNearWindow, kLargestGrant, unit, 0)) {}
-
-  // Lets bytes queue for this long on their way, to fill a path whose round trips vary.
-  void set_leeway(Duration leeway) { far_.gauge.set_leeway(leeway); }
+  GrantScheduler(Host& host, const NetworkConfig& network)
+      : host_(host), credit_(host, network.port_queue_bytes) {}
 
   // The sender has `available` bytes of the stream. A new stream starts at `from`.
-  void want(NodeId sender, const Key& key, std::uint32_t from, std::uint32_t available) {
-    auto [entry, is_new] = senders_.try_emplace(sender);
-    if (is_new) entry->second.near = host_.is_near(sender);
-    Stream& stream = entry->second.streams.try_emplace(key, Stream{from, from, 0}).first->second;
+  void want(NodeId from_node, const Key& key, std::uint32_t from, std::uint32_t available) {
+    Sender& sender = senders_[from_node];
+    Stream& stream = sender.streams.try_emplace(key, Stream{from, from, 0}).first->second;
     stream.available = std::max(stream.available, available);
+    if (stream.granted < stream.available) sender.wanted.insert(key);
   }
 
   // Whether these are the stream's next bytes, and were granted.
   [[nodiscard]] bool expects(NodeId sender, const Key& key, std::uint32_t offset,
                              std::size_t size) const {
-    const auto entry = senders_.find(sender);
-    if (entry == senders_.end()) return false;
-    const auto stream = entry->second.streams.find(key);
-    return stream != entry->second.streams.end() && size > 0 && offset == stream->second.received &&
-           size <= stream->second.granted - offset;
+    const Stream* stream = find(sender, key);
+    return stream != nullptr && offset == stream->received && size <= stream->granted - offset;
   }
 
-  // Call only for bytes that are expected.
-  void arrived(NodeId sender, const Key& key, std::size_t size) {
-    Sender& state = senders_.at(sender);
-    state.streams.at(key).received += size;
-    state.owed -= size;
-    Window& window = state.near ? near_ : far_;
-    window.arrived += size;
-    window.active = host_.now();
-    window.gauge.arrived(size);
-    if (state.asked) window.gauge.timed(window.active - *std::exchange(state.asked, std::nullopt));
-    state.stir(window.active, window);
+  // Returns the part of `bytes`, which begin at `offset`, that continues the stream. When a stream
+  // is begun again, bytes of its earlier grants may still come, and they are cut differently.
+  Bytes accept(NodeId from, const Key& key, std::uint32_t offset, const Bytes& bytes) {
+    const Stream* found = find(from, key);
+    if (found == nullptr || offset > found->received) return {};
+    const std::size_t end = std::min<std::size_t>(offset + bytes.size(), found->granted);
+    if (end <= found->received) return {};
+    Bytes fresh = bytes.slice(found->received - offset, end - found->received);
+    Sender& sender = senders_.at(from);
+    sender.streams.at(key).received = end;
+    sender.owed -= fresh.size();
+    sender.heard = host_.now();
+    credit_.arrived(from, fresh.size());
+    return fresh;
   }
 
-  void forget(NodeId sender, const Key& key) {
-    const auto entry = senders_.find(sender);
+  void forget(NodeId from, const Key& key) {
+    const auto entry = senders_.find(from);
     if (entry == senders_.end()) return;
-    auto& streams = entry->second.streams;
-    if (const auto stream = streams.find(key); stream != streams.end()) {
-      entry->second.owed -= stream->second.granted - stream->second.received;
-      streams.erase(stream);
+    Sender& sender = entry->second;
+    if (const auto stream = sender.streams.extract(key)) {
+      sender.owed -= stream.mapped().granted - stream.mapped().received;
+      sender.wanted.erase(key);
     }
-    if (streams.empty()) senders_.erase(entry);
+    if (sender.streams.empty()) senders_.erase(entry);
   }
 
-  // Calls `send` with each grant that fits now. `send` must not call the scheduler.
+  // Calls `send(sender, grant)` for each grant that fits now. `send` must not call the scheduler.
   template <class Send>
   void grant(Send&& send) {
-    const Instant now = host_.now();
-    grant_within(far_, false, now, send);
-    grant_within(near_, true, now, send);
+    Round round{.now = host_.now(), .patience = credit_.patience(bytes_in_flight())};
+    waiting_.clear();
+    for (auto& entry : senders_) {
+      const Sender& sender = entry.second;
+      // A silent sender loses its turn, and gets no more until it has sent what it owes.
+      if (sender.owed > 0 && round.now - sender.heard > round.patience) continue;
+      round.owed += sender.owed;
+      round.debtors += sender.owed > 0 ? 1 : 0;
+      if (!sender.wanted.empty()) waiting_.push_back(&entry);
+    }
+    std::ranges::make_heap(waiting_, goes_after);
+
+    // Those ahead in the line keep their place even if they can be granted nothing now. A sender
+    // that is further back is then not topped up, and so gives up its turn.
+    unsigned ahead = 0;
+    while (!waiting_.empty()) {
+      std::ranges::pop_heap(waiting_, goes_after);
+      auto& [node, sender] = *waiting_.back();
+      const auto& key = *sender.wanted.begin();
+      Stream& stream = sender.streams.at(key);
+      const std::size_t most = credit_.bytes_per_sender();
+      const std::uint32_t size = std::min<std::size_t>(stream.available - stream.granted,
+                                                       std::max<std::size_t>(most / 2, 1));
+      const bool has_turn =
+          ahead < credit_.senders() && (sender.owed > 0 || round.debtors < credit_.senders());
+      if (!has_turn && round.owed + size > credit_.harmless_bytes()) break;
+      if (sender.owed + size > most) {
+        ++ahead;
+        waiting_.pop_back();
+        continue;
+      }
+      send(node, Grant<Key>{key, stream.granted, size});
+      if (sender.owed == 0) {
+        sender.heard = round.now;
+        ++round.debtors;
+        credit_.turn_began(node);
+      }
+      stream.granted += size;
+      sender.owed += size;
+      round.owed += size;
+      if (stream.granted == stream.available) sender.wanted.erase(sender.wanted.begin());
+      if (sender.wanted.empty()) {
+        waiting_.pop_back();
+      } else {
+        std::ranges::push_heap(waiting_, goes_after);
+      }
+    }
+    credit_.set_debtors(round.debtors);
   }
 
   [[nodiscard]] std::uint64_t bytes_in_flight() const {
@@ -93,23 +127,6 @@ class GrantScheduler {
   }
 
  private:
-  // Within one machine there is no port to protect, and small grants only cost CPU.
-  static constexpr std::size_t kNearWindow = 32 << 20;
-  static constexpr std::size_t kLargestGrant = 4 << 20;
-  static constexpr Duration kWriteOff = 100ms;
-  // Senders that all stall and wake together would put these bytes in the queue after all. That
-  // costs a client little, and the beam a TCP timeout.
-  static constexpr std::uint64_t kQueuesOnWire = 2;
-  static constexpr std::uint64_t kClientsWire = 16 << 20;
-
-  struct Window {
-    std::uint64_t size = 0;
-    std::uint32_t grant = 0;
-    std::uint32_t double_grant = 0;  // Fewer fit the window, so they fill the port less evenly.
-    PortGauge gauge;
-    std::uint64_t arrived = 0;
-    Instant active{};  // When bytes last arrived.
-  };
   struct Stream {
     std::uint32_t received = 0;
     std::uint32_t granted = 0;
@@ -117,104 +134,38 @@ class GrantScheduler {
   };
   struct Sender {
     std::map<Key, Stream> streams;
-    bool near = false;
+    std::set<Key> wanted;  // The streams with bytes that have not been granted.
     std::uint64_t owed = 0;
-    std::uint64_t turn = 0;
     Instant heard{};
-    std::optional<Instant> asked;  // When it came to owe bytes, until the first of them arrive.
-
-    std::uint64_t arrived_when_heard = 0;
-
-    void stir(Instant now, const Window& window) {
-      heard = now;
-      arrived_when_heard = window.arrived;
-    }
-    // A silent sender's bytes are not in the port's queue if that has been idle, or has turned over
-    // twice. They then stop counting, and the sender gets no more until it has sent them.
-    [[nodiscard]] bool written_off(Instant now, const Window& window) const {
-      return owed > 0 && now - heard > kWriteOff &&
-             ((window.arrived - arrived_when_heard) / 2 > window.size ||
-              now - std::max(heard, window.active) > 2 * kWriteOff);
-    }
-    auto first_wanted() {
-      return std::ranges::find_if(
-          streams, [](const auto& entry) { return entry.second.granted < entry.second.available; });
-    }
+  };
+  using Entry = std::pair<const NodeId, Sender>;
+  // What the senders that are not silent owe, during one call of grant().
+  struct Round {
+    Instant now;
+    Duration patience;
+    std::uint64_t owed = 0;
+    unsigned debtors = 0;
   };
 
-  static Window window(std::size_t size, std::size_t grant, std::size_t unit, std::uint64_t wire) {
-    if (size == 0) return {UINT64_MAX / 2, UINT32_MAX, UINT32_MAX, {UINT64_MAX / 2, 0}};
-    const auto rounded = [unit](std::size_t bytes) {
-      bytes = std::clamp<std::size_t>(bytes, 1, kLargestGrant);
-      return static_cast<std::uint32_t>(bytes >= unit ? bytes / unit * unit : bytes);
+  [[nodiscard]] const Stream* find(NodeId from, const Key& key) const {
+    const auto sender = senders_.find(from);
+    if (sender == senders_.end()) return nullptr;
+    const auto stream = sender->second.streams.find(key);
+    return stream == sender->second.streams.end() ? nullptr : &stream->second;
+  }
+
+  static bool goes_after(const Entry* a, const Entry* b) {
+    const auto place = [](const Entry& entry) {
+      return std::tuple<bool, const Key&, NodeId>(entry.first.role == Role::storage,
+                                                  *entry.second.wanted.begin(), entry.first);
     };
-    return {size, rounded(grant), rounded(2 * grant), {size, wire}};
-  }
-
-  template <class Send>
-  void grant_within(Window& window, bool near, Instant now, Send& send) {
-    std::uint64_t in_flight = 0;
-    for (const auto& [node, sender] : senders_) {
-      if (sender.near == near && !sender.written_off(now, window)) in_flight += sender.owed;
-    }
-    window.gauge.update(now, in_flight);
-    const std::uint32_t most = window.gauge.is_fast() ? window.double_grant : window.grant;
-    while (window.gauge.fits(most)) {
-      const auto due = next_sender(window, near, now);
-      if (due == senders_.end()) return;
-      due->second.turn = ++turns_;
-      const auto next = due->first.role == Role::builder ? oldest_builder(due, window, now) : due;
-      Sender& sender = next->second;
-      auto& [key, stream] = *sender.first_wanted();
-      const std::uint32_t size = std::min(most, stream.available - stream.granted);
-      send(Grant{next->first, key, stream.granted, size});
-      if (sender.owed == 0) {
-        sender.stir(now, window);
-        sender.asked = now;
-      }
-      stream.granted += size;
-      sender.owed += size;
-      window.gauge.granted(size);
-    }
-  }
-
-  // Whoever owes least goes first, so that a slow sender cannot soak up the window.
-  auto next_sender(const Window& window, bool near, Instant now) {
-    auto best = senders_.end();
-    for (auto it = senders_.begin(); it != senders_.end(); ++it) {
-      Sender& sender = it->second;
-      if (sender.near != near || sender.written_off(now, window)) continue;
-      const bool ahead =
-          best == senders_.end() ||
-          std::pair(sender.owed, sender.turn) < std::pair(best->second.owed, best->second.turn);
-      if (ahead && sender.first_wanted() != sender.streams.end()) best = it;
-    }
-    return best;
-  }
-
-  // Builders pool their turns for the oldest train. All storage nodes then work on the same trains,
-  // and none runs ahead with trains that another is far from finishing.
-  auto oldest_builder(std::map<NodeId, Sender>::iterator due, const Window& window, Instant now) {
-    auto best = due;
-    for (auto it = senders_.begin(); it != senders_.end(); ++it) {
-      Sender& sender = it->second;
-      if (it->first.role != Role::builder || sender.near != due->second.near ||
-          sender.owed != due->second.owed || sender.written_off(now, window)) {
-        continue;
-      }
-      const auto wanted = sender.first_wanted();
-      if (wanted != sender.streams.end() && wanted->first < best->second.first_wanted()->first) {
-        best = it;
-      }
-    }
-    return best;
+    return place(*b) < place(*a);
   }
 
   Host& host_;
-  Window far_;
-  Window near_;
+  PortCredit credit_;
   std::map<NodeId, Sender> senders_;
-  std::uint64_t turns_ = 0;
+  std::vector<Entry*> waiting_;  // A heap within grant(). It is a member to keep its memory.
 };
 
 }  // namespace trainline

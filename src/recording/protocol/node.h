@@ -43,8 +43,9 @@ class Host {
   void send(NodeId to, const Message& message) { send(to, message, {}); }
   [[nodiscard]] virtual bool linked(NodeId peer) const = 0;
   [[nodiscard]] virtual Path path_from(NodeId /*peer*/) const { return {}; }
-  // Whether traffic from `peer` arrives without crossing a switch port.
-  [[nodiscard]] virtual bool is_near(NodeId peer) const = 0;
+  // Has the kernel keep the bulk bytes that are on their way from `peer` within `bytes`. It may
+  // forget the limit, so repeat it.
+  virtual void limit_window(NodeId /*peer*/, std::size_t /*bytes*/) {}
 
   // Runs `work` on another thread, then `done` on the node's, with what `work` threw.
   virtual void offload(Pool pool, std::function<void()> work, Done done) = 0;

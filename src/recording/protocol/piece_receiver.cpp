@@ -16,7 +16,7 @@ constexpr Duration kPatience = 5s;
 
 PieceReceiver::PieceReceiver(Host& host, const NetworkConfig& network, std::uint64_t memory_limit)
     : host_(host),
-      grants_(host, network, 1),
+      grants_(host, network),
       memory_limit_(memory_limit),
       reserved_(std::make_shared<std::atomic<std::uint64_t>>(0)) {}
 
@@ -91,14 +91,14 @@ void PieceReceiver::receive(NodeId from, const PieceOffer& offer) {
 }
 
 void PieceReceiver::receive(NodeId from, const PieceData& data, const Bytes& payload) {
-  if (!grants_.expects(from, data.key, data.offset, payload.size())) return;
-  grants_.arrived(from, data.key, payload.size());
+  const Bytes fresh = grants_.accept(from, data.key, data.offset, payload);
+  if (fresh.empty()) return;
   const Id id{data.key, from};
   Transfer& transfer = transfers_.at(id);
-  std::byte* place = transfer.buffer.data() + data.offset;
-  if (payload.data() != place) std::memcpy(place, payload.data(), payload.size());
-  transfer.received.size += payload.size();
-  transfer.received.crc = crc32c(payload.span(), transfer.received.crc);
+  std::byte* place = transfer.buffer.data() + transfer.received.size;
+  if (fresh.data() != place) std::memcpy(place, fresh.data(), fresh.size());
+  transfer.received.size += fresh.size();
+  transfer.received.crc = crc32c(fresh.span(), transfer.received.crc);
   advance(id, transfer);
 }
 
@@ -152,9 +152,7 @@ void PieceReceiver::grant() {
     waiting_.erase(waiting_.begin());
     admit(id, transfer);
   }
-  grants_.grant([this](const auto& grant) {
-    host_.send(grant.sender, PiecePull{grant.key, grant.offset, grant.size});
-  });
+  grants_.grant([this](NodeId sender, const PiecePull& pull) { host_.send(sender, pull); });
 }
 
 }  // namespace trainline

@@ -28,8 +28,6 @@ class PieceReceiver {
   // Offers from a role without a handler are refused.
   void set_handler(Role sender, Handler handler) { handlers_[sender] = std::move(handler); }
 
-  void set_leeway(Duration leeway) { grants_.set_leeway(leeway); }
-
   // True if the message was for the receiver.
   bool on_message(NodeId from, const Message& message, const Bytes& payload);
   void on_link(NodeId peer, bool up);

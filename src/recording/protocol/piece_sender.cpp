@@ -4,12 +4,6 @@
 #include <vector>
 
 namespace trainline {
-namespace {
-
-// The receiver checksums each message while it is still in cache.
-constexpr std::uint32_t kMessageBytes = 512 << 10;
-
-}  // namespace
 
 void PieceSender::offer(NodeId to, const PieceOffer& offer, Bytes so_far) {
   transfers_[{to, offer.info.key}] = {std::move(so_far), host_.now()};
@@ -42,11 +36,10 @@ bool PieceSender::on_message(NodeId from, const Message& message) {
   }
   Transfer& transfer = found->second;
   pulled_[from] = host_.now();
-  const std::size_t end = std::min(std::size_t{pull->offset} + pull->size, transfer.bytes.size());
-  for (std::uint32_t offset = pull->offset; offset < end; offset += kMessageBytes) {
-    host_.send(from, PieceData{pull->key, offset},
-               transfer.bytes.slice(offset, std::min<std::size_t>(kMessageBytes, end - offset)));
-  }
+  pull->answer(transfer.bytes.size(), [&](std::uint32_t offset, std::size_t size) {
+    host_.send(from, PieceData{pull->key, offset}, transfer.bytes.slice(offset, size));
+    return size;
+  });
   return true;
 }
 

@@ -1,14 +1,35 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "catalog/keys.h"
 
 namespace trainline {
 
+// Fragments and pieces move in the same way, as streams of bytes. The sender offers a stream, the
+// receiver grants stretches of it (grant_scheduler.h), and the sender answers each grant with data.
+
+template <class Key>
+struct Grant {
+  Key key;
+  std::uint32_t offset = 0;
+  std::uint32_t size = 0;
+
+  // Cuts the granted bytes of a stream of `stream_size` into messages. `send(offset, most)` sends
+  // one, and returns how many bytes that had. Returns how many all had.
+  template <class Send>
+  std::size_t answer(std::size_t stream_size, Send&& send) const {
+    constexpr std::size_t kMessageBytes = 512 << 10;  // The receiver checks each while in cache.
+    const std::size_t end = std::min(std::size_t{offset} + size, stream_size);
+    std::uint32_t next = offset;
+    while (next < end) next += send(next, std::min(kMessageBytes, end - next));
+    return next - offset;
+  }
+};
+
 // ---- Moving fragments: from a front-end to a builder
 
-// A grant of bytes.
 struct Pull {
   TrainKey train;
   std::uint32_t offset = 0;
@@ -30,12 +51,7 @@ struct PieceOffer {
   bool whole = false;
 };
 
-// A grant of bytes.
-struct PiecePull {
-  PieceKey key;
-  std::uint32_t offset = 0;
-  std::uint32_t size = 0;
-};
+using PiecePull = Grant<PieceKey>;
 
 struct PieceData {  // + payload
   PieceKey key;

@@ -47,7 +47,7 @@ void YieldingSender::offer_more(NodeId to) {
   std::list<Outgoing>& queue = queues_.at(to);
   if (queue.empty()) return forget(to);
   std::size_t room = SIZE_MAX;
-  if (spare_.beam_is_on() && !host_.is_near(to)) {
+  if (spare_.beam_is_on()) {
     if (std::ranges::any_of(queue, [](const Outgoing& it) { return it.pulled < it.offered; })) {
       return;
     }

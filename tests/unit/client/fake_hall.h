@@ -42,7 +42,6 @@ class FakeHall final : public Host {
     return peer.role == Role::control || !dead_.contains(peer.index);
   }
   void tick_within(Duration /*wait*/) override {}
-  [[nodiscard]] bool is_near(NodeId /*peer*/) const override { return true; }
   void offload(Pool pool, std::function<void()> work, Done done) override;
 
   Config config;

@@ -17,7 +17,6 @@ class Feed : public testing::Test, public Host {
   std::uint64_t random() override { return 0; }
   void tick_within(Duration /*wait*/) override {}
   [[nodiscard]] bool linked(NodeId /*peer*/) const override { return true; }
-  [[nodiscard]] bool is_near(NodeId /*peer*/) const override { return true; }
   void offload(Pool /*pool*/, std::function<void()> /*work*/, Done /*done*/) override {}
   void send(NodeId /*to*/, const Message& message, Bytes /*payload*/) override {
     if (const auto* request = std::get_if<FramesRequest>(&message)) asked.push_back(*request);

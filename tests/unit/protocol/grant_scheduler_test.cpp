@@ -8,163 +8,231 @@ namespace trainline {
 namespace {
 
 constexpr std::uint32_t kQueue = 256 << 10;
-constexpr std::uint32_t kStream = 4 << 20;
+constexpr std::uint32_t kStream = 64 << 20;
 
 class StillHost final : public Host {
  public:
-  explicit StillHost(Role role) : id{role, 0} {}
-
   Instant time{1h};
-  bool near = false;
-  NodeId id;
+  Path path;
+  std::vector<double> windows = std::vector(16, 1e12);
 
-  [[nodiscard]] NodeId self() const override { return id; }
+  [[nodiscard]] NodeId self() const override { return builder_node(0); }
   Instant now() override { return time; }
   WallTime wall() override { return {}; }
   std::uint64_t random() override { return 0; }
   void send(NodeId, const Message&, Bytes) override {}
   void tick_within(Duration /*wait*/) override {}
   [[nodiscard]] bool linked(NodeId) const override { return true; }
-  [[nodiscard]] bool is_near(NodeId) const override { return near; }
+  [[nodiscard]] Path path_from(NodeId) const override { return path; }
+  void limit_window(NodeId peer, std::size_t bytes) override {
+    windows[peer.index] = static_cast<double>(bytes);
+  }
   void offload(Pool, std::function<void()>, Done) override {}
 };
 
 class GrantSchedulerTest : public testing::Test {
  protected:
   using Scheduler = GrantScheduler<int>;
-
-  explicit GrantSchedulerTest(Role role = Role::builder) : host(role) {}
+  struct Given : Grant<int> {
+    NodeId sender;
+  };
 
   void grant() {
-    scheduler.grant([&](const Scheduler::Grant& grant) { granted.push_back(grant); });
+    scheduler.grant([&](NodeId sender, const Grant<int>& grant) {
+      granted.push_back({grant, sender});
+    });
   }
-  Scheduler::Grant deliver_oldest() {
-    const Scheduler::Grant oldest = granted.front();
+  std::size_t arrive(NodeId sender, int key, std::uint32_t offset, std::size_t size) {
+    return scheduler.accept(sender, key, offset, payload.slice(0, size)).size();
+  }
+  Given deliver_oldest() {
+    const Given oldest = granted.front();
     granted.pop_front();
     EXPECT_TRUE(scheduler.expects(oldest.sender, oldest.key, oldest.offset, oldest.size));
-    scheduler.arrived(oldest.sender, oldest.key, oldest.size);
+    EXPECT_EQ(arrive(oldest.sender, oldest.key, oldest.offset, oldest.size), oldest.size);
     grant();
     return oldest;
   }
+  std::vector<std::pair<int, unsigned>> deliver_all() {
+    grant();
+    std::vector<std::pair<int, unsigned>> order;
+    while (!granted.empty()) {
+      const auto grant = deliver_oldest();
+      order.emplace_back(grant.key, grant.sender.index);
+    }
+    return order;
+  }
+  // Before it has seen any rate, it grants so little that many senders fit the queue.
+  void learn_rate() {
+    scheduler.want(frontend_node(15), -1, 0, kStream / 4);
+    for (grant(); !granted.empty(); host.time += 50us) deliver_oldest();
+    scheduler.forget(frontend_node(15), -1);
+  }
 
+  Bytes payload = Bytes::allocate(kStream);
   StillHost host;
-  Scheduler scheduler{host, {kQueue}, 1};
-  std::deque<Scheduler::Grant> granted;
+  Scheduler scheduler{host, {kQueue}};
+  std::deque<Given> granted;
 };
 
-TEST_F(GrantSchedulerTest, SixteenSendersShareTheQueueEvenlyAndNeverOverfillIt) {
-  for (unsigned sender = 0; sender < 16; ++sender) {
-    scheduler.want(frontend_node(sender), 0, 0, kStream);
-  }
-  grant();
-  std::vector<std::uint32_t> received(16);
-  while (!granted.empty()) {
-    ASSERT_LE(scheduler.bytes_in_flight(), kQueue);
-    const auto grant = deliver_oldest();
-    received[grant.sender.index] += grant.size;
-    ASSERT_LE(std::ranges::max(received) - std::ranges::min(received), kQueue);
-  }
-  EXPECT_THAT(received, testing::Each(kStream));
-  EXPECT_EQ(scheduler.bytes_in_flight(), 0U);
-}
-
-// Sixteen senders behind one port, whose receiver stalls for 20 ms in every `stall_every`.
-class DistantSendersTest : public GrantSchedulerTest {
+// Sixteen senders behind one port, in steps of 0.1 ms. A sender that has been granted bytes sends
+// at its own rate. What the port cannot pass waits in its queue, and what does not fit that is
+// lost.
+class PortTest : public GrantSchedulerTest {
  protected:
-  using GrantSchedulerTest::GrantSchedulerTest;
-  static constexpr double kRate = 39e6;
+  static constexpr std::uint32_t kFragment = 36 << 20;
+  static constexpr Duration kStep = 100us;
   struct Outcome {
     double link_used = 0;
-    double most_queued = 0;
-    std::uint64_t most_in_flight = 0;
+    double lossy_share = 0;  // Of the time.
+    std::uint32_t largest_grant = 0;
   };
 
-  Outcome pull_a_train(Duration trip, Duration stall_every = 1h) {
-    const Instant began = host.time += 3s;
-    for (unsigned sender = 0; sender < 16; ++sender) {
-      scheduler.want(frontend_node(sender), key, 0, kStream);
-    }
-    grant();
+  Outcome pull_trains(int trains) {
     Outcome outcome;
-    std::deque<Instant> arrivals;
-    Instant port_free{};
-    while (!granted.empty()) {
-      for (std::size_t i = arrivals.size(); i < granted.size(); ++i) {
-        const Instant at_port = host.time + trip;
-        port_free = std::max(port_free, at_port) + from_seconds(granted[i].size / kRate);
-        arrivals.push_back(port_free);
-        outcome.most_queued =
-            std::max(outcome.most_queued, to_seconds(port_free - at_port) * kRate);
+    Duration busy{};
+    Duration lossy{};
+    for (int train = 0; train < trains; ++train, ++key) {
+      host.time += 3s;
+      for (unsigned sender = 0; sender < 16; ++sender) {
+        scheduler.want(frontend_node(sender), key, 0, kFragment);
       }
-      outcome.most_in_flight = std::max(outcome.most_in_flight, scheduler.bytes_in_flight());
-      host.time = std::max(host.time, arrivals.front());
-      const Duration until_awake = stall_every - (host.time - began) % stall_every;
-      if (until_awake < 20ms) host.time += until_awake;
-      arrivals.pop_front();
-      deliver_oldest();
+      std::vector<Flow> flows(16);
+      for (grant(); scheduler.bytes_in_flight() > 0; grant(), busy += kStep) {
+        for (const auto& grant : std::exchange(granted, {})) {
+          flows[grant.sender.index].coming.emplace_back(host.time + host.path.round_trip,
+                                                        grant.size);
+          outcome.largest_grant = std::max(outcome.largest_grant, grant.size);
+        }
+        host.time += kStep;
+        if (!step(flows)) lossy += kStep;
+      }
+      for (unsigned sender = 0; sender < 16; ++sender) scheduler.forget(frontend_node(sender), key);
     }
-    for (unsigned sender = 0; sender < 16; ++sender) scheduler.forget(frontend_node(sender), key);
-    ++key;
-    outcome.link_used = 16.0 * kStream / kRate / to_seconds(host.time - began);
+    outcome.link_used = 16.0 * kFragment * trains / port_rate / to_seconds(busy);
+    outcome.lossy_share = to_seconds(lossy) / to_seconds(busy);
     return outcome;
   }
 
-  int key = 0;
-};
+  double port_rate = 1.25e9;
+  std::vector<double> sender_rates = std::vector(16, port_rate);
+  double queue_bytes = kQueue;
 
-TEST_F(DistantSendersTest, ALongRoundTripIsFilledOnceTheRateIsKnown) {
-  EXPECT_LE(pull_a_train(10ms).most_queued, kQueue);
-  const Outcome second = pull_a_train(10ms);
-  EXPECT_GT(second.link_used, 0.95);
-  EXPECT_LE(second.most_queued, kQueue);
-}
+ private:
+  struct Flow {
+    std::deque<std::pair<Instant, std::uint32_t>> coming;
+    std::uint32_t unsent = 0;
+    std::uint32_t sent = 0;
+  };
 
-TEST_F(DistantSendersTest, AReceiverThatWakesDoesNotOverfillTheQueue) {
-  pull_a_train(10ms);
-  const Outcome stalling = pull_a_train(10ms, 500ms);
-  EXPECT_GT(stalling.most_in_flight, kQueue);
-  EXPECT_LE(stalling.most_queued, kQueue);
-}
-
-class DistantClientTest : public DistantSendersTest {
- protected:
-  DistantClientTest() : DistantSendersTest(Role::client) {}
-};
-
-TEST_F(DistantClientTest, ALinkWhoseRoundTripWasOnceShortIsFilled) {
-  scheduler.set_leeway(25ms);
-  pull_a_train(1ms);
-  const Outcome slower = pull_a_train(15ms);
-  EXPECT_GT(slower.link_used, 0.95);
-  EXPECT_LT(slower.most_in_flight, kRate * 0.05);
-}
-
-TEST_F(DistantSendersTest, AShortRoundTripGetsNoMoreThanTheQueueHolds) {
-  for (int train = 0; train < 3; ++train) EXPECT_LE(pull_a_train(50us).most_in_flight, kQueue);
-}
-
-TEST_F(GrantSchedulerTest, OneSendersStreamsGoInKeyOrder) {
-  scheduler.want(frontend_node(0), 2, 0, kStream);
-  scheduler.want(frontend_node(0), 1, 0, kStream);
-  grant();
-  std::vector<int> keys;
-  while (!granted.empty()) keys.push_back(deliver_oldest().key);
-  EXPECT_TRUE(std::ranges::is_sorted(keys));
-  EXPECT_EQ(keys.back(), 2);
-}
-
-TEST_F(GrantSchedulerTest, BuildersGoOldestTrainFirstAndLeaveOtherSendersTheirShare) {
-  constexpr int kBuilders = 20;
-  for (int train = 1; train <= kBuilders; ++train) {
-    scheduler.want(builder_node(kBuilders - train), train, 0, kStream);
+  // False if packets were lost.
+  bool step(std::vector<Flow>& flows) {
+    double offered = 0;
+    double most_on_way = 0;
+    for (unsigned sender = 0; sender < 16; ++sender) {
+      Flow& flow = flows[sender];
+      for (; !flow.coming.empty() && flow.coming.front().first <= host.time;
+           flow.coming.pop_front()) {
+        flow.unsent += flow.coming.front().second;
+      }
+      if (flow.unsent == 0) continue;
+      offered += sender_rates[sender];
+      most_on_way += host.windows[sender];
+    }
+    queued = std::clamp(queued + (offered - port_rate) * to_seconds(kStep), 0.0, most_on_way);
+    const bool fits = queued <= queue_bytes;
+    queued = std::min(queued, queue_bytes);
+    if (!fits) ++host.path.out_of_order;
+    for (unsigned sender = 0; sender < 16; ++sender) {
+      const double rate = sender_rates[sender] * std::min(1.0, port_rate / offered);
+      const auto size = std::min<std::uint32_t>(flows[sender].unsent, rate * to_seconds(kStep));
+      if (size == 0) continue;
+      flows[sender].unsent -= size;
+      flows[sender].sent += arrive(frontend_node(sender), key, flows[sender].sent, size);
+    }
+    return fits;
   }
-  scheduler.want(storage_node(0), 0, 0, kStream);
+
+  int key = 0;
+  double queued = 0;
+};
+
+TEST_F(PortTest, OnEqualLinksThePortIsFilledInLargeGrantsAndSeldomOverflows) {
+  pull_trains(10);
+  const Outcome outcome = pull_trains(50);
+  EXPECT_GT(outcome.link_used, 0.97);
+  EXPECT_LT(outcome.lossy_share, 0.001);
+  EXPECT_GE(outcome.largest_grant, 4U << 20);
+}
+
+TEST_F(PortTest, SendersWithFasterLinksSeldomOverflowIt) {
+  sender_rates.assign(16, 10 * port_rate);
+  pull_trains(10);
+  EXPECT_LT(pull_trains(20).lossy_share, 0.001);
+}
+
+TEST_F(PortTest, SlowFlowsOnALongPathFillThePortWithinTheFirstTrain) {
+  host.path.round_trip = 3ms;
+  port_rate = 400e6;
+  sender_rates.assign(16, 40e6);
+  queue_bytes = 1e12;
+  EXPECT_GT(pull_trains(1).link_used, 0.75);
+}
+
+TEST_F(PortTest, SlowFlowsOnAShortPathAreAdmittedTogether) {
+  sender_rates.assign(16, port_rate / 4);
+  pull_trains(2);
+  EXPECT_GT(pull_trains(10).link_used, 0.7);
+}
+
+TEST_F(PortTest, ASlowSenderDoesNotHoldItsTurn) {
+  pull_trains(10);
+  sender_rates[2] = port_rate / 10;  // In its turn alone, it would leave 64% of the link used.
+  EXPECT_GT(pull_trains(10).link_used, 0.9);
+}
+
+TEST_F(GrantSchedulerTest, TheOldestTrainGoesFirstAndItsModulesTwoAtATimeInOrder) {
+  learn_rate();
+  for (const int train : {2, 1}) {
+    for (unsigned sender = 16; sender-- > 0;) {
+      scheduler.want(frontend_node(sender), train, 0, kStream);
+    }
+  }
+  auto order = deliver_all();
+  for (auto& [train, sender] : order) sender /= 2;
+  EXPECT_TRUE(std::ranges::is_sorted(order));
+  EXPECT_EQ(order.back(), std::pair(2, 7U));
+  EXPECT_EQ(scheduler.bytes_in_flight(), 0U);
+}
+
+TEST_F(GrantSchedulerTest, TheBeamGoesBeforeRepair) {
+  learn_rate();
+  scheduler.want(storage_node(2), 1, 0, kStream);
+  scheduler.want(builder_node(0), 2, 0, kStream);
+  scheduler.want(builder_node(1), 2, 0, kStream);
+  const auto order = deliver_all();
+  EXPECT_TRUE(std::ranges::is_sorted(order, std::greater(), &std::pair<int, unsigned>::first));
+  EXPECT_EQ(order.back().first, 1);
+}
+
+TEST_F(GrantSchedulerTest, AnOlderTrainTakesItsTurnFromTheNewest) {
+  learn_rate();
+  scheduler.want(builder_node(0), 2, 0, kStream);
+  scheduler.want(builder_node(1), 3, 0, kStream);
   grant();
-  std::map<int, int> grants;
-  for (int turn = 0; turn < 10 * (kBuilders + 1); ++turn) ++grants[deliver_oldest().key];
-  EXPECT_NEAR(grants[0], 10, 3);
-  EXPECT_GT(grants[1], 25);
-  EXPECT_EQ(grants[kBuilders / 2], 0);
+  scheduler.want(builder_node(2), 1, 0, kStream);
+  const auto order = deliver_all();
+  EXPECT_LT(std::ranges::find(order, std::pair(1, 2U)) - order.begin(), 8);
+  EXPECT_EQ(order.back().first, 3);
+}
+
+TEST_F(GrantSchedulerTest, SmallStreamsGoTogetherAsFarAsTheyFitTheQueue) {
+  learn_rate();
+  for (unsigned sender = 0; sender < 16; ++sender) {
+    scheduler.want(frontend_node(sender), 0, 0, kQueue / 8);
+  }
+  grant();
+  EXPECT_EQ(granted.size(), 7U);
 }
 
 TEST_F(GrantSchedulerTest, ExpectsOnlyTheNextGrantedBytes) {
@@ -174,10 +242,20 @@ TEST_F(GrantSchedulerTest, ExpectsOnlyTheNextGrantedBytes) {
   grant();
   EXPECT_TRUE(scheduler.expects(sender, 0, 100, 200));
   EXPECT_FALSE(scheduler.expects(sender, 0, 100, 201));
-  EXPECT_FALSE(scheduler.expects(sender, 0, 100, 0));
   EXPECT_FALSE(scheduler.expects(sender, 0, 101, 1));
   EXPECT_FALSE(scheduler.expects(sender, 1, 100, 1));
   EXPECT_FALSE(scheduler.expects(frontend_node(1), 0, 100, 1));
+}
+
+TEST_F(GrantSchedulerTest, AcceptsOnlyThePartThatContinuesTheStream) {
+  const NodeId sender = frontend_node(0);
+  scheduler.want(sender, 0, 100, 300);
+  grant();
+  EXPECT_EQ(arrive(sender, 0, 101, 50), 0U);
+  EXPECT_EQ(arrive(sender, 0, 0, 100), 0U);
+  EXPECT_EQ(scheduler.accept(sender, 0, 60, payload.slice(0, 90)).data(), payload.data() + 40);
+  EXPECT_EQ(arrive(sender, 0, 100, 1000), 150U);
+  EXPECT_EQ(scheduler.bytes_in_flight(), 0U);
 }
 
 TEST_F(GrantSchedulerTest, ForgettingAStreamReturnsItsGrants) {
@@ -188,38 +266,25 @@ TEST_F(GrantSchedulerTest, ForgettingAStreamReturnsItsGrants) {
   EXPECT_EQ(scheduler.bytes_in_flight(), 0U);
 }
 
-TEST_F(GrantSchedulerTest, ASilentSenderDoesNotKeepTheWindow) {
+TEST_F(GrantSchedulerTest, ASilentSenderDoesNotKeepItsTurn) {
+  learn_rate();
+  scheduler.want(frontend_node(2), 0, 0, kStream);
   scheduler.want(frontend_node(0), 0, 0, kStream);
   grant();
   granted.clear();
   scheduler.want(frontend_node(1), 0, 0, kStream);
   grant();
   EXPECT_TRUE(granted.empty());
-  host.time += 1s;
+  host.time += 200ms;
   grant();
   ASSERT_FALSE(granted.empty());
   for (const auto& grant : granted) EXPECT_EQ(grant.sender, frontend_node(1));
 }
 
-TEST_F(GrantSchedulerTest, GrantsAreWholeUnits) {
-  Scheduler by_frames(host, {kQueue}, 5000);
-  by_frames.want(frontend_node(0), 0, 0, 5000 * 1000);
-  std::vector<std::uint32_t> remainders;
-  by_frames.grant([&](const auto& grant) { remainders.push_back(grant.size % 5000); });
-  EXPECT_THAT(remainders, testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(0)));
-}
-
-TEST_F(GrantSchedulerTest, SendersOnThisMachineAreNotHeldToTheSwitchsQueue) {
-  host.near = true;
-  scheduler.want(frontend_node(0), 0, 0, kStream);
-  grant();
-  EXPECT_GT(scheduler.bytes_in_flight(), kQueue);
-}
-
 TEST_F(GrantSchedulerTest, WithGrantsOffAllIsGrantedAtOnce) {
-  Scheduler off(host, {0}, 1);
+  Scheduler off(host, {0});
   for (unsigned sender = 0; sender < 16; ++sender) off.want(frontend_node(sender), 0, 0, kStream);
-  off.grant([](const auto& grant) { EXPECT_EQ(grant.size, kStream); });
+  off.grant([](NodeId, const auto& grant) { EXPECT_EQ(grant.size, kStream); });
   EXPECT_EQ(off.bytes_in_flight(), 16ULL * kStream);
 }
 

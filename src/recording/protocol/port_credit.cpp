@@ -1,0 +1,100 @@
+#include "protocol/port_credit.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace trainline {
+namespace {
+
+constexpr std::size_t kUnlimited = std::size_t{1} << 40;
+constexpr Duration kLongPath = 500us;
+constexpr unsigned kLeastSenders = 2;
+
+// Senders together are granted what the port carries in a few round trips and this time, so that
+// they go on sending while the receiver waits for a CPU.
+constexpr Duration kCreditTime = 40ms;
+constexpr Duration kLongestTrip = 100ms;  // A deep queue must not win itself ever more credit.
+constexpr std::size_t kMostPerSender = 16 << 20;
+constexpr Duration kSilence = 100ms;
+
+constexpr Duration kSampleTime = 20ms;
+constexpr unsigned kSampleArrivals = 4;
+constexpr unsigned kLeastCaution = 256;
+constexpr unsigned kMostCaution = 4096;
+
+}  // namespace
+
+// The queue also holds the packets' headers, and other messages.
+PortCredit::PortCredit(Host& host, std::size_t queue_bytes)
+    : host_(host),
+      safe_window_(queue_bytes == 0 ? kUnlimited : queue_bytes - queue_bytes / 16),
+      window_(safe_window_) {}
+
+unsigned PortCredit::senders() const {
+  if (long_path_) return kMostSenders;
+  return std::min<std::size_t>(kLeastSenders * window_ / safe_window_, kMostSenders);
+}
+
+std::size_t PortCredit::bytes_per_sender() const {
+  const double share = recent_ * to_seconds(kCreditTime + 3 * loaded_trip_) / senders();
+  return std::max(safe_window_ / 4, std::min(static_cast<std::size_t>(share), kMostPerSender));
+}
+
+Duration PortCredit::patience(std::uint64_t owed) const {
+  const double transfer_s = recent_ > 0 ? static_cast<double>(owed) / recent_ : 0;
+  return kSilence + 2 * loaded_trip_ + from_seconds(transfer_s);
+}
+
+void PortCredit::turn_began(NodeId sender) {
+  if (const auto [entry, is_new] = senders_.try_emplace(sender); is_new) {
+    look_at(sender, entry->second);
+  }
+}
+
+void PortCredit::set_debtors(unsigned count) {
+  count_busy_time();
+  debtors_ = count;
+}
+
+void PortCredit::arrived(NodeId from, std::size_t bytes) {
+  Sender& sender = senders_[from];
+  sender.bytes_since_look += bytes;
+  // One overflow shows at several senders, but counts once.
+  if (sender.bytes_since_look >= safe_window_ / 2 && look_at(from, sender) && calm_ > 0) {
+    if (calm_ > caution_) caution_ = std::clamp(4 * caution_, kLeastCaution, kMostCaution);
+    window_ = std::max(safe_window_, window_ - window_ / 4);
+    calm_ = 0;
+  }
+  count_busy_time();
+  sample_.bytes += static_cast<double>(bytes);
+  if (++sample_.arrivals >= kSampleArrivals && sample_.length >= kSampleTime) end_sample();
+}
+
+bool PortCredit::look_at(NodeId node, Sender& sender) {
+  const Host::Path path = host_.path_from(node);
+  long_path_ = path.round_trip >= kLongPath;
+  loaded_trip_ = (7 * loaded_trip_ + std::min(path.loaded_round_trip, kLongestTrip)) / 8;
+  if (!long_path_) host_.limit_window(node, window_ / std::max(debtors_, kLeastSenders));
+  sender.bytes_since_look = 0;
+  return std::exchange(sender.out_of_order, path.out_of_order) < path.out_of_order;
+}
+
+void PortCredit::count_busy_time() {
+  const Instant now = host_.now();
+  if (debtors_ > 0) sample_.length += now - counted_;
+  counted_ = now;
+}
+
+void PortCredit::end_sample() {
+  const double rate = sample_.bytes / to_seconds(sample_.length);
+  sample_ = {};
+  recent_ = std::max(rate, 0.9 * recent_);
+  smooth_ = smooth_ == 0 ? rate : (3 * smooth_ + rate) / 4;
+  peak_ = std::max(smooth_, 0.998 * peak_);
+  // A few lost packets are better than a port that slow or busy senders leave half empty.
+  if (++calm_ > caution_ || (debtors_ >= senders() && smooth_ < 0.6 * peak_)) {
+    window_ = std::max(window_, std::min(window_ + window_ / 8, kMostSenders * kMostPerSender));
+  }
+}
+
+}  // namespace trainline
