@@ -9,10 +9,9 @@ namespace trainline {
 namespace {
 
 constexpr int kMargin = ScheduleTimes::kMargin;
-// Storing a train may take this part longer than usual, and still not be a sign of trouble.
-constexpr int kLeeway = 4;
-// A front-end that sends this many times faster than the beam comes in is catching up.
-constexpr double kCrowdedAt = 1.5;
+// A builder's first measurements are low while its connections gather speed. So it is not raced
+// before this part of the buffer's time has passed.
+constexpr int kWarmUp = 16;
 
 std::string name_of(unsigned builder) { return node_name(builder_node(builder)); }
 
@@ -45,7 +44,7 @@ Dispatcher::Dispatcher(Host& host, const Config& config, FragmentBuffer& buffer,
       buffer_(buffer),
       log_(log),
       board_(host, config),
-      period_(config.detector.beat.period) {}
+      pace_(host, config, board_.bunch_time()) {}
 
 void Dispatcher::on_tick(bool readouts_lag, bool catalog_works) {
   const Instant now = host_.now();
@@ -55,7 +54,7 @@ void Dispatcher::on_tick(bool readouts_lag, bool catalog_works) {
     // Building a stored train again helps only if other trains can get their verdicts.
     if (fragment->stored && !catalog_works) fragment->search.resume_at = now + times_.lease;
   }
-  if (buffer_.present().empty()) no_intake_since_ = no_saving_since_ = std::nullopt;
+  if (buffer_.present().empty()) pace_.note_rest();
   pressed_ = readouts_lag || buffer_.pressed();
   tend_all();
 }
@@ -93,28 +92,18 @@ void Dispatcher::on_claim(unsigned builder, const Claim& claim, Fragment& fragme
   const bool crossed_offer = fragment.search.offered_to == builder;
   if (crossed_offer) fragment.search.offered_to.reset();
   if (fragment.search.last_offered_to == builder) {
-    answer_time_.note(now - fragment.search.offered_at);
+    pace_.note_answer(now - fragment.search.offered_at);
     fragment.search.last_offered_to.reset();
   }
 
-  if (claim.stage == Claim::Stage::stored) {
-    fragment.claimants.erase(builder);
-    if (claim.need != Claim::Need::held) return;
-    fragment.stored = true;
-    fragment.search.setback = name_of(builder) + " had stored it, but no verdict came";
-    fragment.search.resume_at = now + times_.lease;
-    for (Claimant& other : fragment.claimants | std::views::values) {
-      other.superseded = other.claim.modules() <= claim.whole;
-    }
-    review_claims(claim.train, fragment);
-    return;
-  }
+  if (claim.stage == Claim::Stage::stored) return on_stored(builder, claim, fragment);
 
   const auto [entry, is_new] = fragment.claimants.try_emplace(builder);
   Claimant& claimant = entry->second;
   if (is_new) {
     claimant.since = now;
-    if (!no_intake_since_) no_intake_since_ = now;
+    claimant.assigned = claim.assignment;
+    pace_.note_claim();
   }
   claimant.claim = claim;
   claimant.renewed = now;
@@ -124,7 +113,6 @@ void Dispatcher::on_claim(unsigned builder, const Claim& claim, Fragment& fragme
   } else if (!claimant.unheard_since) {
     claimant.unheard_since = now;
   }
-  if (is_new) claimant.assigned = claim.assignment;
   review_claims(claim.train, fragment, builder);
   if (fragment.claimants.size() > 1 && rivals(claim.train, fragment).is_outbid(builder)) {
     host_.send(builder_node(builder), Outbid{claim.train});
@@ -135,19 +123,28 @@ void Dispatcher::on_claim(unsigned builder, const Claim& claim, Fragment& fragme
   if (claim.need <= Claim::Need::unheard && !will_hear) answer(builder, claim.train, fragment);
 }
 
+// The verdict should follow. If it does not, the fragment is offered again.
+void Dispatcher::on_stored(unsigned builder, const Claim& claim, Fragment& fragment) {
+  pace_.note_stored(std::nullopt);
+  fragment.claimants.erase(builder);
+  if (claim.need != Claim::Need::held) return;
+  fragment.stored = true;
+  fragment.search.setback = name_of(builder) + " had stored it, but no verdict came";
+  fragment.search.resume_at = host_.now() + times_.lease;
+  for (Claimant& other : fragment.claimants | std::views::values) {
+    other.superseded = other.claim.modules() <= claim.whole;
+  }
+  review_claims(claim.train, fragment);
+}
+
 void Dispatcher::on_pull(unsigned builder, Fragment& fragment, std::size_t bytes) {
+  check(fragment.state == Fragment::State::present, "only a fragment that is present is sent");
   const auto entry = fragment.claimants.find(builder);
   if (entry == fragment.claimants.end()) return;
   entry->second.pulled = true;
   if (entry->second.claim.copy) return;
-  const Instant now = host_.now();
-  const double share = static_cast<double>(bytes) / fragment.size();
-  sending_until_ = std::min(
-      std::max(sending_until_, now) + from_seconds(to_seconds(period_) * share / kCrowdedAt),
-      now + period_ + times_.takeover);
+  pace_.note_sent(static_cast<double>(bytes) / fragment.size());
 }
-
-bool Dispatcher::crowded() const { return sending_until_ > host_.now() + period_; }
 
 void Dispatcher::on_decline(unsigned builder, const Decline& decline) {
   board_.note_decline(builder, decline.quote);
@@ -158,6 +155,7 @@ void Dispatcher::on_decline(unsigned builder, const Decline& decline) {
 }
 
 void Dispatcher::on_abandon(unsigned builder, const Abandon& abandon) {
+  if (abandon.reason == Reason::overload) shed_at_ = host_.now();
   Fragment* fragment = buffer_.find(abandon.train);
   if (fragment == nullptr) return;
   fragment->claimants.erase(builder);
@@ -184,15 +182,16 @@ void Dispatcher::on_link(unsigned builder, bool up) {
 }
 
 void Dispatcher::on_saved(TrainKey train) {
-  saved_at_ = host_.now();
-  Fragment* fragment = buffer_.find(train);
-  if (fragment == nullptr) return;
-  const auto first = std::ranges::find_if(fragment->claimants,
-                                          [](const auto& it) { return !it.second.claim.copy; });
-  if (first == fragment->claimants.end()) return;
-  note_intake(first->second);
-  storing_time_.note(saved_at_ - *first->second.entered);
-  no_saving_since_.reset();
+  std::optional<Duration> time;
+  if (Fragment* fragment = buffer_.find(train)) {
+    const auto first = std::ranges::find_if(fragment->claimants,
+                                            [](const auto& it) { return !it.second.claim.copy; });
+    if (first != fragment->claimants.end()) {
+      note_intake(first->second);
+      time = host_.now() - first->second.entered.value();
+    }
+  }
+  pace_.note_stored(time);
 }
 
 void Dispatcher::answer(unsigned builder, TrainKey train, const Fragment& fragment) {
@@ -228,8 +227,8 @@ void Dispatcher::review_claims(TrainKey train, Fragment& fragment,
   });
   for (auto& [builder, claimant] : fragment.claimants) {
     const Duration silence = board_.silence(builder);
-    if (silence > longest_silence() && !claimant.silent) board_.note_silence(builder);
-    claimant.silent = silence > longest_silence();
+    if (silence > pace_.longest_silence() && !claimant.silent) board_.note_silence(builder);
+    claimant.silent = silence > pace_.longest_silence();
     fragment.orphaned = fragment.orphaned || claimant.silent;
     claimant.lapsed = silence > times_.lease;
   }
@@ -247,25 +246,12 @@ void Dispatcher::review_claims(TrainKey train, Fragment& fragment,
 void Dispatcher::note_intake(Claimant& claimant) {
   if (claimant.entered) return;
   claimant.entered = host_.now();
-  no_intake_since_.reset();
-  if (!no_saving_since_) no_saving_since_ = host_.now();
-  if (!claimant.claim.copy) intake_time_.note(host_.now() - claimant.since);
-}
-
-// A builder cannot tell its own slowness from that of the front-ends' links. So no builder is
-// expected to beat what builders have in fact been achieving.
-Duration Dispatcher::usual_intake() const {
-  const Duration at_least = no_intake_since_ ? host_.now() - *no_intake_since_ : 0ns;
-  return std::max(intake_time_.get().value_or(0ns), at_least);
-}
-
-// On a port that is full, messages wait behind the data too.
-Duration Dispatcher::longest_silence() const {
-  return std::min(times_.takeover + kMargin * answer_time_.get().value_or(0ns), times_.lease);
+  const Duration time = host_.now() - claimant.since;
+  pace_.note_intake(claimant.claim.copy ? std::nullopt : std::optional(time));
 }
 
 bool Dispatcher::overflows() const {
-  return host_.now() - buffer_.last_overflow() < buffer_.lifetime();
+  return host_.now() - std::max(buffer_.last_overflow(), shed_at_) < buffer_.lifetime();
 }
 
 // Tends the fragments that are not in the buffer. There can be many, so it is done seldom.
@@ -317,7 +303,7 @@ Dispatcher::Want Dispatcher::want_of(TrainKey train, Fragment& fragment) {
   const Instant now = host_.now();
   Search& search = fragment.search;
   if (search.offered_to) {
-    if (now - search.offered_at <= longest_silence()) return Want::nothing;
+    if (now - search.offered_at <= pace_.longest_silence()) return Want::nothing;
     search.setback = name_of(*search.offered_to) + " did not answer";
     board_.note_silence(*std::exchange(search.offered_to, std::nullopt));
   }
@@ -338,7 +324,7 @@ Dispatcher::Want Dispatcher::want_of(TrainKey train, Fragment& fragment) {
   }
   if (!finish) {
     // If nothing at all is being saved, the fault is not the builder's.
-    if (!overdue || now - saved_at_ < times_.takeover) return Want::builder;
+    if (!overdue || pace_.is_storing()) return Want::builder;
     return live < 2 ? Want::copy : Want::nothing;
   }
   // Half of the buffer's time is kept for a second attempt, should this one fail at its end.
@@ -346,19 +332,30 @@ Dispatcher::Want Dispatcher::want_of(TrainKey train, Fragment& fragment) {
     return overflows() ? Want::nothing : Want::faster_builder;
   }
   const bool is_sole = live < 2 && fragment.holders() == 1 && !fragment.stored;
-  return is_sole && !pressed_ && may_outlive_buffer(fragment, *all.leader()) ? Want::copy
-                                                                             : Want::nothing;
+  const std::optional<Instant> entered = fragment.claimants.at(all.leader().value()).entered;
+  const bool needs_copy = is_sole && entered && !pressed_ &&
+                          pace_.may_be_unsaved(*entered, fragment.since + buffer_.lifetime());
+  return needs_copy ? Want::copy : Want::nothing;
 }
 
-// Either trains usually take that long to be stored, or this one or all are taking longer than
-// usual.
-bool Dispatcher::may_outlive_buffer(const Fragment& fragment, unsigned leader) const {
-  const std::optional<Instant> entered = fragment.claimants.at(leader).entered;
-  if (!entered) return false;
-  const Duration usual = storing_time_.get().value_or(times_.takeover);
-  const Duration longest = usual + usual / kLeeway + times_.renewal;
-  return *entered + longest > fragment.since + buffer_.lifetime() ||
-         std::min(*entered, no_saving_since_.value_or(*entered)) + longest < host_.now();
+// Whether a builder that would have the train in after `finish` is worth the bandwidth.
+bool Dispatcher::is_worthwhile(const Fragment& fragment, const Rivals& all, Want want,
+                               Duration finish) const {
+  if (!all.leader()) return true;
+  const Instant now = host_.now();
+  const Duration lifetime = buffer_.lifetime();
+  const Duration time = std::max(finish, pace_.usual_intake());
+  if (want == Want::copy) {
+    // The train may yet be saved, so the copy is made as late as is safe. If the buffer cannot keep
+    // a fragment for two builders in turn, copies would only crowd out new trains.
+    const Duration left = fragment.since + lifetime - now;
+    return left <= kMargin * (finish + times_.takeover) && 2 * time <= lifetime;
+  }
+  const Instant clearly_later = now + std::max(time * kMargin, time + times_.takeover);
+  return std::ranges::none_of(fragment.claimants | std::views::values, [&](const Claimant& it) {
+    return all.is_promising(it) &&
+           (it.finish() < clearly_later || now - it.since < lifetime / kWarmUp);
+  });
 }
 
 bool Dispatcher::offer(TrainKey train, Fragment& fragment, Want want) {
@@ -370,22 +367,7 @@ bool Dispatcher::offer(TrainKey train, Fragment& fragment, Want want) {
   if (!choice) return false;
 
   const Rivals all = rivals(train, fragment);
-  if (want == Want::faster_builder) {
-    const Duration time = std::max(choice->finish, usual_intake());
-    const Instant worth_it = now + std::max(time * kMargin, time + times_.takeover);
-    if (std::ranges::any_of(fragment.claimants | std::views::values, [&](const Claimant& it) {
-          return all.is_promising(it) && it.finish() < worth_it;
-        })) {
-      return true;
-    }
-  } else if (want == Want::copy && all.leader()) {
-    // The train may yet be saved, so the copy is made as late as is safe. If the buffer cannot keep
-    // a fragment for two builders in turn, copies would only crowd out new trains.
-    const Duration left = fragment.since + lifetime - now;
-    if (left > kMargin * (choice->finish + times_.takeover) ||
-        2 * std::max(choice->finish, usual_intake()) > lifetime)
-      return true;
-  }
+  if (!is_worthwhile(fragment, all, want, choice->finish)) return true;
 
   if (const std::string cause = shortcomings(fragment, all, now); !cause.empty()) {
     ++(want == Want::copy ? copies_ : takeovers_);
@@ -393,6 +375,8 @@ bool Dispatcher::offer(TrainKey train, Fragment& fragment, Want want) {
         train, fmt::format("offered {}to {}, because {}", want == Want::copy ? "a copy " : "",
                            name_of(choice->builder), cause));
   }
+  check(!fragment.search.offered_to, "a fragment has one open offer at a time");
+  check(!fragment.claimants.contains(choice->builder), "a builder has one attempt at a train");
   fragment.search.setback.clear();
   fragment.search.offered_to = fragment.search.last_offered_to = choice->builder;
   fragment.search.offered_at = now;
@@ -403,6 +387,7 @@ bool Dispatcher::offer(TrainKey train, Fragment& fragment, Want want) {
 
 void Dispatcher::send_offer(unsigned builder, TrainKey train, const Fragment& fragment,
                             Offer::Kind kind) {
+  check(fragment.state == Fragment::State::present, "only a fragment that is present is offered");
   host_.send(builder_node(builder),
              Offer{train, kind, fragment.size(), buffer_.lifetime(), pressed_});
 }

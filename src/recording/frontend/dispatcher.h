@@ -2,9 +2,9 @@
 
 #include "config/config.h"
 #include "frontend/fragment_buffer.h"
+#include "frontend/hall_pace.h"
 #include "frontend/quote_board.h"
 #include "frontend/rivals.h"
-#include "protocol/usual_time.h"
 
 namespace trainline {
 
@@ -37,8 +37,7 @@ class Dispatcher {
   // Most of the buffer is waiting to be pulled, or the readouts lag. When most front-ends say so,
   // builders shed a train that one of them has dropped.
   [[nodiscard]] bool pressed() const { return pressed_; }
-  // It is sending much faster than the beam comes in, so its link may be what builders wait for.
-  [[nodiscard]] bool crowded() const;
+  [[nodiscard]] bool crowded() const { return pace_.is_catching_up(); }
   [[nodiscard]] std::uint64_t takeovers() const { return takeovers_; }
   [[nodiscard]] std::uint64_t copies() const { return copies_; }
 
@@ -48,15 +47,15 @@ class Dispatcher {
 
   [[nodiscard]] Rivals rivals(TrainKey train, const Fragment& fragment) const;
   void review_claims(TrainKey train, Fragment& fragment, std::optional<unsigned> renewed = {});
+  void on_stored(unsigned builder, const Claim& claim, Fragment& fragment);
   void note_intake(Claimant& claimant);
-  [[nodiscard]] Duration usual_intake() const;
-  [[nodiscard]] Duration longest_silence() const;
   [[nodiscard]] bool overflows() const;
   void sweep();
   void tend_all();
   void tend(TrainKey train, Fragment& fragment);
   [[nodiscard]] Want want_of(TrainKey train, Fragment& fragment);
-  [[nodiscard]] bool may_outlive_buffer(const Fragment& fragment, unsigned leader) const;
+  [[nodiscard]] bool is_worthwhile(const Fragment& fragment, const Rivals& all, Want want,
+ Duration finish) const;
   // False if no builder could be found.
   bool offer(TrainKey train, Fragment& fragment, Want want);
   void send_offer(unsigned builder, TrainKey train, const Fragment& fragment, Offer::Kind kind);
@@ -67,19 +66,13 @@ class Dispatcher {
   FragmentBuffer& buffer_;
   TrainLog& log_;
   QuoteBoard board_;
+  HallPace pace_;
 
   std::vector<TrainKey> bunch_;  // Read out, and waiting for the rest of their bunch.
   bool pressed_ = false;
   bool queueing_ = false;  // Fragments are waiting for a builder, and new ones go behind them.
-  Instant saved_at_{};     // The last train, of any builder.
+  Instant shed_at_{};  // The last train that a builder shed.
   Instant swept_{};
-  Duration period_;
-  Instant sending_until_{};  // When a link that just kept up with the beam would have sent all.
-  UsualTime answer_time_;    // From an offer to its claim.
-  UsualTime intake_time_;    // From a builder's claim until it has taken the train in.
-  UsualTime storing_time_;   // From then until the verdict.
-  std::optional<Instant> no_intake_since_;  // The first claim since a train last went in.
-  std::optional<Instant> no_saving_since_;  // The first to go in since a train was last saved.
   std::uint64_t takeovers_ = 0;
   std::uint64_t copies_ = 0;
 };

@@ -32,6 +32,7 @@ class QuoteBoard {
   // Small trains that come quickly are routed and offered in bunches, so that their messages share
   // packets and wake-ups.
   [[nodiscard]] Route route(TrainId train) const { return {TrainId{raw(train) / bunch_}, count_}; }
+  [[nodiscard]] Duration bunch_time() const { return period_ * static_cast<Duration::rep>(bunch_); }
   // The time from this train's trigger to that of the last in its bunch.
   [[nodiscard]] Duration until_bunch_ends(TrainId train) const {
     return period_ * static_cast<Duration::rep>(bunch_ - 1 - raw(train) % bunch_);

@@ -1,0 +1,52 @@
+#include "frontend/hall_pace.h"
+
+#include <algorithm>
+
+namespace trainline {
+namespace {
+
+// Up to this many times the usual, neither a storing time nor a sending rate is a sign of trouble.
+constexpr double kUnusual = 1.4;
+
+}  // namespace
+
+void HallPace::note_claim() {
+  if (!no_intake_since_) no_intake_since_ = host_.now();
+}
+
+void HallPace::note_intake(std::optional<Duration> time) {
+  no_intake_since_.reset();
+  if (!none_stored_since_) none_stored_since_ = host_.now();
+  if (time) intake_time_.note(*time);
+}
+
+void HallPace::note_stored(std::optional<Duration> time) {
+  stored_at_ = host_.now();
+  none_stored_since_.reset();
+  if (time) storing_time_.note(*time);
+}
+
+void HallPace::note_sent(double fragments) {
+  const Instant now = host_.now();
+  const Duration time = from_seconds(to_seconds(period_) * fragments / kUnusual);
+  sending_until_ = std::min(std::max(sending_until_, now) + time, now + burst_ + times_.takeover);
+}
+
+Duration HallPace::longest_silence() const {
+  const Duration delay = ScheduleTimes::kMargin * answer_time_.get().value_or(0ns);
+  return std::min(times_.takeover + delay, times_.lease);
+}
+
+Duration HallPace::usual_intake() const {
+  const Duration at_least = no_intake_since_ ? host_.now() - *no_intake_since_ : 0ns;
+  return std::max(intake_time_.get().value_or(0ns), at_least);
+}
+
+bool HallPace::may_be_unsaved(Instant entered, Instant deadline) const {
+  const Duration usual = storing_time_.get().value_or(times_.takeover);
+  const Duration longest = std::max(from_seconds(to_seconds(usual) * kUnusual), times_.takeover);
+  return entered + longest > deadline ||
+         std::min(entered, none_stored_since_.value_or(entered)) + longest < host_.now();
+}
+
+}  // namespace trainline

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/node.h"
+#include "protocol/schedule_times.h"
+#include "protocol/usual_time.h"
+
+namespace trainline {
+
+// How quickly the hall has in fact been working, as one front-end sees it. Quotes say what builders
+// expect; this says what is normal, and so what counts as late.
+class HallPace {
+ public:
+  // `burst` is the time between two offers that this front-end makes in a healthy hall.
+  HallPace(Host& host, const Config& config, Duration burst)
+      : host_(host), times_(config), period_(config.detector.beat.period), burst_(burst) {}
+
+  void note_answer(Duration after_offer) { answer_time_.note(after_offer); }
+  void note_claim();
+  // A builder has taken a train in. The time is from its claim, and is left out for a copy.
+  void note_intake(std::optional<Duration> time);
+  // A train has been stored. The time is from its intake, if that is known.
+  void note_stored(std::optional<Duration> time);
+  // This share of a fragment has been sent to a first attempt.
+  void note_sent(double fragments);
+  // No fragment is waiting for anything.
+  void note_rest() { no_intake_since_ = none_stored_since_ = std::nullopt; }
+
+  // After this a builder counts as silent. On a full port, messages wait behind the data too.
+  [[nodiscard]] Duration longest_silence() const;
+  // A builder cannot tell its own slowness from that of the front-ends' links. So no builder is
+  // expected to take a train in faster than this.
+  [[nodiscard]] Duration usual_intake() const;
+  // Whether a train that entered its builder at `entered` may still be unsaved at `deadline`:
+  // either trains usually take that long, or this one or all are taking longer than usual.
+  [[nodiscard]] bool may_be_unsaved(Instant entered, Instant deadline) const;
+  [[nodiscard]] bool is_storing() const { return host_.now() - stored_at_ < times_.takeover; }
+  // This front-end is sending much faster than the beam comes in, so its link may be what builders
+  // are waiting for.
+  [[nodiscard]] bool is_catching_up() const { return sending_until_ > host_.now() + burst_; }
+
+ private:
+  Host& host_;
+  ScheduleTimes times_;
+  Duration period_;
+  Duration burst_;
+  UsualTime answer_time_;
+  UsualTime intake_time_;
+  UsualTime storing_time_;
+  std::optional<Instant> no_intake_since_;    // The first claim since a train last went in.
+  std::optional<Instant> none_stored_since_;  // The first intake since a train was last stored.
+  Instant stored_at_{};
+  Instant sending_until_{};  // When a link somewhat faster than the beam would have sent it all.
+};
+
+}  // namespace trainline
