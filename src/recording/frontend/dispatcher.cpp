@@ -234,7 +234,7 @@ void Dispatcher::review_claims(TrainKey train, Fragment& fragment,
   }
   const Rivals all = rivals(train, fragment);
   for (auto& [builder, claimant] : fragment.claimants) {
-    const Assignment due = all.assignment_of(builder);
+    const Assignment due = all.assignment_of(builder, pace_.longest_storing());
     if (due == claimant.assigned && (builder != renewed || due == claimant.claim.assignment)) {
       continue;
     }

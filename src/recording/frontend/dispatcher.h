@@ -21,6 +21,7 @@ class Dispatcher {
 
   // The fragment has been read out, or has failed to be.
   void on_readout(TrainKey train, Fragment& fragment);
+  void heard_from(unsigned builder) { board_.note_word(builder); }
   void on_quote(unsigned builder, const Quote& quote);
   void on_claim(unsigned builder, const Claim& claim, Fragment& fragment);
   void on_pull(unsigned builder, Fragment& fragment, std::size_t bytes);
@@ -55,7 +56,7 @@ class Dispatcher {
   void tend(TrainKey train, Fragment& fragment);
   [[nodiscard]] Want want_of(TrainKey train, Fragment& fragment);
   [[nodiscard]] bool is_worthwhile(const Fragment& fragment, const Rivals& all, Want want,
- Duration finish) const;
+                                   Duration finish) const;
   // False if no builder could be found.
   bool offer(TrainKey train, Fragment& fragment, Want want);
   void send_offer(unsigned builder, TrainKey train, const Fragment& fragment, Offer::Kind kind);
@@ -71,7 +72,7 @@ class Dispatcher {
   std::vector<TrainKey> bunch_;  // Read out, and waiting for the rest of their bunch.
   bool pressed_ = false;
   bool queueing_ = false;  // Fragments are waiting for a builder, and new ones go behind them.
-  Instant shed_at_{};  // The last train that a builder shed.
+  Instant shed_at_{};      // The last train that a builder shed.
   Instant swept_{};
   std::uint64_t takeovers_ = 0;
   std::uint64_t copies_ = 0;

@@ -32,6 +32,7 @@ void Frontend::on_message(NodeId from, const Message& message, const Bytes& payl
   if (from.role == Role::storage) references_.on_message(from, message, payload);
   if (from.role != Role::builder || from.index >= config_.hall.builders) return;
   const unsigned builder = from.index;
+  dispatcher_.heard_from(builder);
   std::visit(Overloaded{[&](const Pull& pull) { receive(builder, pull); },
                         [&](const Claims& claims) {
                           dispatcher_.on_quote(builder, claims.quote);

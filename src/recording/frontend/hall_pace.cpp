@@ -42,6 +42,10 @@ Duration HallPace::usual_intake() const {
   return std::max(intake_time_.get().value_or(0ns), at_least);
 }
 
+Duration HallPace::longest_storing() const {
+  return ScheduleTimes::kMargin * storing_time_.get().value_or(times_.takeover) + times_.takeover;
+}
+
 bool HallPace::may_be_unsaved(Instant entered, Instant deadline) const {
   const Duration usual = storing_time_.get().value_or(times_.takeover);
   const Duration longest = std::max(from_seconds(to_seconds(usual) * kUnusual), times_.takeover);

@@ -35,6 +35,8 @@ class HallPace {
   // Whether a train that entered its builder at `entered` may still be unsaved at `deadline`:
   // either trains usually take that long, or this one or all are taking longer than usual.
   [[nodiscard]] bool may_be_unsaved(Instant entered, Instant deadline) const;
+  // A train that takes longer than this to be stored has a builder that is at fault.
+  [[nodiscard]] Duration longest_storing() const;
   [[nodiscard]] bool is_storing() const { return host_.now() - stored_at_ < times_.takeover; }
   // This front-end is sending much faster than the beam comes in, so its link may be what builders
   // are waiting for.

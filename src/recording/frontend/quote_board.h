@@ -26,6 +26,8 @@ class QuoteBoard {
   void note_decline(unsigned builder, const Quote& quote);
   // It has ignored an offer, or has stopped renewing its claims.
   void note_silence(unsigned builder);
+  // It has said something, if only about a train that is long closed.
+  void note_word(unsigned builder) { entries_.at(builder).shunned_until = {}; }
   void note_offer(unsigned builder);
   void note_link(unsigned builder);
 

@@ -42,7 +42,7 @@ bool Rivals::beats(unsigned one, unsigned other) const {
   return a.copy != b.copy ? b.copy : route_.comes_before(one, other);
 }
 
-Assignment Rivals::assignment_of(unsigned builder) const {
+Assignment Rivals::assignment_of(unsigned builder, Duration longest_storing) const {
   const Claimant& claimant = fragment_.claimants.at(builder);
   if (claimant.superseded) return Assignment::surplus;
   if (!leader_ || builder == *leader_ || !beats(*leader_, builder)) {
@@ -52,9 +52,13 @@ Assignment Rivals::assignment_of(unsigned builder) const {
   // Its pieces may be nearly stored.
   if (claimant.claim.stage != Claim::Stage::pulling && !claimant.claim.copy)
     return Assignment::lead;
+  const Claimant& leader = fragment_.claimants.at(*leader_);
+  if (claimant.claim.copy && leader.claim.stage == Claim::Stage::storing && leader.entered &&
+      now_ - *leader.entered > longest_storing) {
+    return Assignment::second;
+  }
   const bool has_only_copy = claimant.claim.need == Claim::Need::held &&
-                             fragment_.state != Fragment::State::present &&
-                             !fragment_.claimants.at(*leader_).holds();
+                             fragment_.state != Fragment::State::present && !leader.holds();
   const bool is_a_spare = claimant.claim.copy || claimant.entered;
   return has_only_copy || is_a_spare ? Assignment::standby : Assignment::surplus;
 }

@@ -217,7 +217,8 @@ TEST_F(DispatcherScript, ASecondBuilderStandsByWithACopyAndLeadsWhenTheFirstDies
   for (unsigned tick = 0; tick < 100 && sent.empty(); ++tick) sent = after(kTick);
   EXPECT_THAT(sent, ElementsAre("builder-1: copy train 0"));
   holds(1, 0, Stage::storing, true);
-  EXPECT_THAT(after(2s), ElementsAre("builder-1: standby for train 0"));
+  EXPECT_THAT(after(0s), ElementsAre("builder-1: standby for train 0"));
+  EXPECT_THAT(after(400ms), ElementsAre("builder-1: second for train 0")) << "the first is late";
   unlink(0);
   EXPECT_THAT(after(0s), ElementsAre("builder-1: lead for train 0"));
 }
