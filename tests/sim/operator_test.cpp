@@ -92,9 +92,10 @@ TEST_P(Operator, AReleasedFolderIsNotCountedForTwoNodes) {
   without_ledger.files.erase(file_of(ledger_key({run.id, 0})));
   hall.disks[1].exchange(without_ledger);
   hall.network.tap = [](NodeId, NodeId, const Message&) { return true; };
-  hall.machine(storage_node(0)).disk_delay = 200ms;
+  const Fault full = spoil_disk(hall, 0, Disk::Health::full);
   swap_released_folders(hall, {1, 0});
   hall.start(storage_node(1));
+  suffer(full, 3s);
   rest();
 }
 
