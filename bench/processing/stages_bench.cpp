@@ -14,10 +14,11 @@ namespace {
 constexpr Shape kJungfrau{1, 16, 512, 1024, GainStages::jungfrau};
 constexpr Shape kAgipd{1, 352, 512, 128, GainStages::agipd};
 
-CellPlanes<std::vector<float>> filled(const Shape& shape, std::initializer_list<float> planes) {
-  CellPlanes<std::vector<float>> array{shape.frames, static_cast<unsigned>(planes.size()),
+CellPlanes<std::vector<float>> filled(const Shape& shape, unsigned cells,
+                                      std::initializer_list<float> planes) {
+  CellPlanes<std::vector<float>> array{cells, static_cast<unsigned>(planes.size()),
                                        shape.frame_pixels()};
-  for (unsigned cell = 0; cell < shape.frames; ++cell) {
+  for (unsigned cell = 0; cell < cells; ++cell) {
     for (const float value : planes) array.values.insert(array.values.end(), array.pixels, value);
   }
   return array;
@@ -39,11 +40,13 @@ std::vector<std::uint16_t> train_with(const Shape& shape, double later_share) {
   return words;
 }
 
-// Each cell has pedestals and gains of its own, so they are too large for any cache.
+// Each cell has pedestals of its own, so they are too large for any cache. With the argument 1, so
+// are the gains. A JUNGFRAU's gain file has one set for all cells.
 void correct(benchmark::State& state, Shape shape, SimdPath path, Processing processing,
              double later_share) {
-  ImportedArrays arrays{filled(shape, {3000, 14500, 15000}), filled(shape, {508, -18, -1.4F})};
-  if (shape.planes() == 2) arrays.threshold = filled(shape, {6000, 8000});
+  ImportedArrays arrays{filled(shape, shape.frames, {3000, 14500, 15000}),
+                        filled(shape, state.range(0) == 0 ? 1 : shape.frames, {508, -18, -1.4F})};
+  if (shape.planes() == 2) arrays.threshold = filled(shape, shape.frames, {6000, 8000});
   const Bytes constants = encode_constants(shape, constants_from(shape, std::move(arrays)), 508);
   const Corrector corrector(shape, 0, constants, processing, {508, shape.planes() == 2}, {}, path);
   const std::vector<std::uint16_t> train = train_with(shape, later_share);
@@ -69,7 +72,10 @@ int main(int argc, char** argv) {
           const std::string name = fmt::format(
               "{}/{}/{}/later:{}", shape.planes() == 1 ? "jungfrau" : "agipd", simd_path_name(path),
               processing == Processing::offset ? "hits" : "photons", later_share);
-          benchmark::RegisterBenchmark(name.c_str(), correct, shape, path, processing, later_share);
+          benchmark::RegisterBenchmark(name.c_str(), correct, shape, path, processing, later_share)
+              ->ArgName("cell_gains")
+              ->Arg(0)
+              ->Arg(1);
         }
       }
     }

@@ -20,7 +20,9 @@ namespace {
 constexpr float kNoValue = std::numeric_limits<float>::quiet_NaN();
 // Most blocks have only pixels in the first stage, and need no other stage's constants.
 constexpr std::size_t kBlock = 64;
-constexpr std::size_t kTilePixels = 2048;  // They stay in L1 cache, and cannot overflow a sum.
+constexpr std::size_t kPrefetchAhead = 2048;  // In pixels.
+constexpr std::size_t kMostWaiting = 8;       // Blocks.
+constexpr std::size_t kTilePixels = 2048;     // They stay in L1 cache, and cannot overflow a sum.
 constexpr float kMostAdu = 2e9F;
 constexpr float kLargest = 32767;
 constexpr float kCommonModeSteps = 64;  // Common mode is found in so many parts of a photon.
@@ -44,6 +46,13 @@ TRAINLINE_INLINE float between(float value, float least, float most) {
   return value > most ? most : value;
 }
 
+template <class T>
+TRAINLINE_INLINE void prefetch_block(const T* values, std::size_t first) {
+  for (std::size_t at = 0; at < kBlock * sizeof(T); at += 64) {
+    __builtin_prefetch(reinterpret_cast<const char*>(values + first) + at, 0, 2);
+  }
+}
+
 // A frame and the constants of its cell.
 struct Input {
   const std::byte* analog = nullptr;
@@ -65,6 +74,18 @@ struct Input {
     }
   }
 
+  template <GainStages kKind>
+  TRAINLINE_INLINE void prefetch_first_stage(std::size_t first) const {
+    prefetch_block(reinterpret_cast<const std::uint16_t*>(analog), first);
+    prefetch_block(pedestal[0], first);
+    prefetch_block(gain[0], first);
+    if constexpr (kKind == GainStages::agipd) {
+      prefetch_block(reinterpret_cast<const std::uint16_t*>(gain_signal), first);
+      prefetch_block(threshold[0], first);
+      prefetch_block(threshold[1], first);
+    }
+  }
+
   // Not 0 if the pixel is in a later stage, or saturated.
   template <GainStages kKind>
   [[nodiscard]] TRAINLINE_INLINE std::uint16_t excess(std::size_t i) const {
@@ -74,20 +95,20 @@ struct Input {
   }
 };
 
+// For pixels that are all in the first stage, and not saturated.
+TRAINLINE_INLINE void calibrate_plain_block(const Input in, std::size_t first,
+                                            float* __restrict values, State* __restrict states) {
+  for (std::size_t i = 0, at = first; i < kBlock; ++i, ++at) {
+    const auto adc = static_cast<float>(word_at(in.analog, at));
+    const float value = (adc - in.pedestal[0][at]) / in.gain[0][at] * in.scale;
+    values[i] = std::isnan(value) ? 0 : value;
+    states[i] = std::isnan(value) ? State::bad : State::first_stage;
+  }
+}
+
 template <GainStages kKind>
 TRAINLINE_INLINE void calibrate_block(const Input in, std::size_t first, std::size_t count,
                                       float* __restrict values, State* __restrict states) {
-  std::uint16_t excess = 0;
-  for (std::size_t i = 0; i < count; ++i) excess |= in.excess<kKind>(first + i);
-  if (excess == 0) {
-    for (std::size_t i = 0, at = first; i < count; ++i, ++at) {
-      const auto adc = static_cast<float>(word_at(in.analog, at));
-      const float value = (adc - in.pedestal[0][at]) / in.gain[0][at] * in.scale;
-      values[i] = std::isnan(value) ? 0 : value;
-      states[i] = std::isnan(value) ? State::bad : State::first_stage;
-    }
-    return;
-  }
   for (std::size_t i = 0, at = first; i < count; ++i, ++at) {
     const std::int32_t word = word_at(in.analog, at);
     const std::int32_t stage = in.stage<kKind>(at);
@@ -176,15 +197,35 @@ class StageCorrection {
   [[nodiscard]] std::size_t first() const { return top_ * shape_.cols; }
   [[nodiscard]] std::size_t count() const { return rows_ * shape_.cols; }
 
+  // The constants come from memory, which sets the speed. So a block that needs those of later
+  // stages asks for them, and waits its turn while the blocks after it are done.
   template <GainStages kKind>
   TRAINLINE_INLINE void calibrate() {
     const Input in = in_;
-    const std::size_t start = first(), all = count();
-    std::size_t at = 0;
-    for (; at + kBlock <= all; at += kBlock) {
+    const std::size_t start = first(), all = count(), whole = all - all % kBlock;
+    const std::size_t last_block = shape_.frame_pixels() - std::min(kBlock, shape_.frame_pixels());
+    std::array<std::size_t, kMostWaiting> waiting{};
+    std::size_t queued = 0, done = 0;
+    const auto finish_oldest = [&]() __attribute__((always_inline)) {
+      const std::size_t at = waiting[done++ % kMostWaiting];
       calibrate_block<kKind>(in, start + at, kBlock, values_ + at, states_ + at);
+    };
+    for (std::size_t at = 0; at < whole; at += kBlock) {
+      in.prefetch_first_stage<kKind>(std::min(start + at + kPrefetchAhead, last_block));
+      std::uint16_t excess = 0;
+      for (std::size_t i = 0; i < kBlock; ++i) excess |= in.excess<kKind>(start + at + i);
+      if (excess == 0) {
+        calibrate_plain_block(in, start + at, values_ + at, states_ + at);
+        continue;
+      }
+      if (queued - done == kMostWaiting) finish_oldest();
+      waiting[queued++ % kMostWaiting] = at;
+      for (const float* plane : {in.pedestal[1], in.pedestal[2], in.gain[1], in.gain[2]}) {
+        prefetch_block(plane, start + at);
+      }
     }
-    calibrate_block<kKind>(in, start + at, all - at, values_ + at, states_ + at);
+    while (done < queued) finish_oldest();
+    calibrate_block<kKind>(in, start + whole, all - whole, values_ + whole, states_ + whole);
   }
 
   // It is a shift of the first stage's signal, and far less than a photon in the later ones.
