@@ -45,7 +45,8 @@ void Session::on_message(NodeId from, const Message& message, const Bytes& paylo
   } else if (const auto* status = std::get_if<StatusReply>(&message)) {
     if (on_status) on_status(*status);
   } else if (!mirror_.on_message(from, message, payload) && !reader_.on_message(from, message)) {
-    receiver_.on_message(from, message, payload);
+    const bool is_taken = receiver_.on_message(from, message, payload);
+    if (!is_taken && on_other_message) on_other_message(from, message);
   }
   advance();
 }

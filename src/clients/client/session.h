@@ -76,6 +76,8 @@ class Session final : public Node {
   std::function<void()> on_replaced;
   // For a step that has sent a StatusRequest.
   std::function<void(const StatusReply&)> on_status;
+  // For a step that sends pieces. It gets the messages that nothing else has taken.
+  std::function<void(NodeId from, const Message&)> on_other_message;
 
  private:
   void observe(const Command& command);
