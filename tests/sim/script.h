@@ -24,7 +24,7 @@ class Script : public testing::TestWithParam<int> {
   void TearDown() override { EXPECT_EQ(world.failure(), ""); }
 
   // Throws if the start is refused.
-  const trainline::Run& start(StartRequest request) {
+  const trainline::Run& start(const StartRequest& request) {
     const Reply reply = hall_->await(hall_->client().start(request), kLimit).value();
     if (reply.result != Reply::Result::done) throw std::runtime_error(reply.cause);
     return *hall_->catalog().find(reply.run);
