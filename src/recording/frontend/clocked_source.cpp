@@ -7,7 +7,11 @@
 namespace trainline {
 
 ClockedSource::ClockedSource(Host& host, const DetectorConfig& detector, FrameMaker& maker)
-    : host_(host), detector_(detector), maker_(maker), born_(detector.beat.train_at(host.wall())) {}
+    : host_(host),
+      detector_(detector),
+      group_(detector),
+      maker_(maker),
+      born_(detector.beat.train_at(host.wall())) {}
 
 void ClockedSource::start(Intake& intake, const Demand& demand) {
   intake_ = &intake;
@@ -18,7 +22,8 @@ Duration ClockedSource::on_tick() {
   read_next();
   if (demand_->windows.empty()) return Duration::max();
   const WallTime now = host_.wall();
-  return detector_.beat.trigger_of(detector_.beat.train_at(now) + 1) - now;
+  const TrainId next = group_.end_up_to(detector_.beat.train_at(now)) + group_.trains();
+  return detector_.beat.trigger_of(next) - now;
 }
 
 SourceState ClockedSource::state() {
@@ -42,13 +47,22 @@ void ClockedSource::read_next() {
   born_ = std::min(born_, newest);  // The clock may step back.
   if (reading_) return;
   move_cursors(newest);
-  std::optional<Order> order = next_train(newest);
-  for (; order && shedding() && order->train < shed_before_; order = next_train(newest)) {
-    intake_->skip_train(order->train);
+  const TrainId due = group_.end_up_to(newest);
+  std::vector<Order> orders;
+  while (orders.size() < group_.trains()) {
+    const std::optional<Order> order = next_train(due);
+    if (!order) break;
+    if (shedding() && order->train < shed_before_) {
+      intake_->skip_train(order->train);
+    } else {
+      orders.push_back(*order);
+    }
   }
-  lag_ = order ? newest - order->train : 0;
-  if (!order) order = next_sample();
-  if (order) begin(*order);
+  lag_ = orders.empty() ? 0 : due - orders.front().train;
+  if (orders.empty()) {
+    if (const std::optional<Order> sample = next_sample()) orders.push_back(*sample);
+  }
+  if (!orders.empty()) begin(std::move(orders));
 }
 
 // Passes the trains that the detector no longer has.
@@ -92,14 +106,23 @@ std::optional<ClockedSource::Order> ClockedSource::next_sample() {
   return Order{sample.train, sample.frames};
 }
 
-void ClockedSource::begin(const Order& order) {
-  check(!reading_, "one train is read out at a time");
-  reading_ = {order.train, host_.now()};
-  intake_->begin_train(order.train);
+void ClockedSource::begin(std::vector<Order> orders) {
+  check(!reading_, "one group of trains is read out at a time");
+  reading_ = {orders.front().train, host_.now()};
+  intake_->begin_train(orders.front().train);
   host_.offload(
-      Host::Pool::source, [this, order] { read_out(order); },
-      [this, order](const std::exception_ptr& error) {
-        if (error) intake_->fail_train(order.train, "failed to read out");
+      Host::Pool::source,
+      [this, orders = std::move(orders)] {
+        for (const Order& order : orders) {
+          try {
+            read_out(order);
+          } catch (...) {
+            intake_->fail_train(order.train, "failed to read out");
+          }
+        }
+      },
+      [this](const std::exception_ptr& error) {
+        check(!error, "a failed readout can be reported");
         reading_.reset();
         read_next();
       });

@@ -2,7 +2,9 @@
 
 #include <map>
 #include <optional>
+#include <vector>
 
+#include "frontend/readout_group.h"
 #include "protocol/node.h"
 #include "sources/frame_maker.h"
 #include "sources/source.h"
@@ -28,7 +30,7 @@ class ClockedSource final : public Source {
     bool shutter_closed = false;
   };
   struct Reading {
-    TrainId train{};
+    TrainId train{};  // The first of those that are being read.
     Instant since;
   };
 
@@ -36,12 +38,13 @@ class ClockedSource final : public Source {
   void move_cursors(TrainId newest);
   std::optional<Order> next_train(TrainId newest);
   std::optional<Order> next_sample();
-  void begin(const Order& order);
+  void begin(std::vector<Order> orders);
   void read_out(const Order& order) const;
   [[nodiscard]] bool shedding() const;
 
   Host& host_;
   const DetectorConfig detector_;  // A copy, as a reload may replace the original.
+  const ReadoutGroup group_;
   FrameMaker& maker_;
   Intake* intake_ = nullptr;
   const Demand* demand_ = nullptr;
