@@ -9,6 +9,7 @@ namespace trainline {
 namespace {
 
 constexpr Duration kTick = 20ms;
+constexpr Duration kGapPerFragment = 200us;
 constexpr std::size_t kMessageBytes = 256 << 10;  // Fits the builder's cache.
 
 }  // namespace
@@ -59,7 +60,11 @@ void Frontend::on_link(NodeId peer, bool up) {
 Duration Frontend::on_tick() {
   const Duration until_trigger = digitizer_.advance();
   mirror_.on_tick();
-  if (host_.now() - tended_ >= kTick / 2) {
+  // Tending visits every fragment, so it is done less often when there are hundreds.
+  const Duration tending_gap = std::max(
+      kTick / 2,
+      std::min(kGapPerFragment * std::ssize(buffer_.present()), config_.recovery.takeover / 8));
+  if (host_.now() - tended_ >= tending_gap) {
     tended_ = host_.now();
     dispatcher_.on_tick(digitizer_.behind() || digitizer_.shedding(), mirror_.in_contact());
   }
