@@ -5,7 +5,7 @@
 
 namespace trainline {
 
-void PieceStore::store(Piece piece, Done done) {
+void PieceStore::store(Piece piece, Done done, Duration linger) {
   if (!ration_(piece.info)) {
     // The disk has not failed, so the node is not stalled. As for a write, `done` comes later.
     last_failure_ = "its disk is full";
@@ -15,10 +15,29 @@ void PieceStore::store(Piece piece, Done done) {
     return;
   }
   unwritten_bytes_ += piece.info.digest.size;
-  const auto [entry, was_idle] = busy_.try_emplace(file_of(piece.info.key));
-  entry->second.waiting.pieces.push_back(std::move(piece));
-  entry->second.waiting.done.push_back(std::move(done));
-  if (was_idle) write_next(entry->first);
+  const FileKey key = file_of(piece.info.key);
+  File& file = busy_[key];
+  file.waiting.pieces.push_back(std::move(piece));
+  file.waiting.done.push_back(std::move(done));
+  if (linger == 0ns) {
+    file.due = true;
+    write_next(key);
+  } else if (!linger_until_) {
+    linger_until_ = host_.now() + linger;
+    host_.tick_within(linger);
+  }
+}
+
+Duration PieceStore::on_tick() {
+  if (!linger_until_) return Duration::max();
+  if (const Duration left = *linger_until_ - host_.now(); left > 0ns) return left;
+  linger_until_.reset();
+  for (auto& [key, file] : busy_) {
+    if (file.waiting.pieces.empty()) continue;
+    file.due = true;
+    write_next(key);
+  }
+  return Duration::max();
 }
 
 void PieceStore::note_failure(const std::exception_ptr& error) {
@@ -40,16 +59,18 @@ bool PieceStore::is_writing(RangeKey range) const {
 Duration PieceStore::backlog() const {
   const Instant now = host_.now();
   Instant oldest = now;
-  for (const auto& [key, file] : busy_) oldest = std::min(oldest, file.writing_since);
+  for (const auto& [key, file] : busy_) oldest = std::min(oldest, file.writing_since.value_or(now));
   return now - oldest;
 }
 
 void PieceStore::write_next(FileKey key) {
   File& file = busy_.at(key);
+  if (file.writing_since) return;
   if (file.waiting.pieces.empty()) {
     busy_.erase(key);
     return;
   }
+  if (!std::exchange(file.due, false)) return;
   file.writing_since = host_.now();
   const auto batch = std::make_shared<Batch>(std::exchange(file.waiting, {}));
   host_.offload(
@@ -62,6 +83,7 @@ void PieceStore::write_next(FileKey key) {
         }
         for (const Piece& piece : batch->pieces) unwritten_bytes_ -= piece.info.digest.size;
         batch->pieces.clear();
+        busy_.at(key).writing_since.reset();
         write_next(key);
         for (const Done& done : batch->done) done(!error);
       });

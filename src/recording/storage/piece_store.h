@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,7 +23,10 @@ class PieceStore {
   PieceStore(Host& host, Shelf& shelf, Ration ration)
       : host_(host), shelf_(shelf), ration_(std::move(ration)) {}
 
-  void store(Piece piece, Done done);
+  // The piece may wait for as long as `linger`, so that more of them share its write.
+  void store(Piece piece, Done done, Duration linger = {});
+  // Writes the pieces that have lingered. Returns the time until it must be called again.
+  Duration on_tick();
   // Takes note of an error from any use of the disk.
   void note_failure(const std::exception_ptr& error);
 
@@ -40,7 +44,8 @@ class PieceStore {
     std::vector<Done> done;
   };
   struct File {
-    Instant writing_since;
+    std::optional<Instant> writing_since;
+    bool due = false;  // What waits is written as soon as the file is free.
     Batch waiting;
   };
   void write_next(FileKey key);
@@ -49,6 +54,7 @@ class PieceStore {
   Shelf& shelf_;
   Ration ration_;
   std::map<FileKey, File> busy_;
+  std::optional<Instant> linger_until_;  // One for all files, so that their acks share packets.
   Instant failed_at_{};
   std::string last_failure_;
   std::uint64_t unwritten_bytes_ = 0;

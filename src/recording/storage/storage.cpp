@@ -11,6 +11,10 @@ constexpr Duration kStalledAfter = 3s;
 constexpr Duration kRefuseAfterFailure = 250ms;
 constexpr Duration kWarnAfterFailure = 30s;
 constexpr Duration kMeasureEvery = 500ms;
+// At high train rates an fsync costs more than the piece that it is for. So pieces linger, if that
+// lets at least this many trains share one.
+constexpr Duration kLinger = 30ms;
+constexpr int kFewestToLingerFor = 4;
 
 }  // namespace
 
@@ -110,6 +114,7 @@ void Storage::set_draining(bool draining) {
 }
 
 Duration Storage::on_tick() {
+  const Duration until_write = store_.on_tick();
   measure_room();
   tell_builders_of_room();
   mirror_.on_tick();
@@ -122,13 +127,14 @@ Duration Storage::on_tick() {
   if (!may_act()) {
     reconciler_.wind_down();
     must_check_everything_ = true;
-    return kTick;
+    return std::min(until_write, kTick);
   }
   if (std::exchange(must_check_everything_, false)) reconciler_.check_everything();
   reconciler_.advance();
   if (reconciler_.is_working()) return kBusyTick;
-  if (!receiver_.is_idle() || !rebuilder_.is_idle() || !server_.is_idle()) return kTick;
-  return std::min(mirror_.rest(), std::max(reconciler_.rest(), kTick));
+  if (!receiver_.is_idle() || !rebuilder_.is_idle() || !server_.is_idle())
+    return std::min(until_write, kTick);
+  return std::min({until_write, mirror_.rest(), std::max(reconciler_.rest(), kTick)});
 }
 
 void Storage::describe(nlohmann::json& status) {
@@ -188,11 +194,17 @@ void Storage::take(NodeId builder, Piece piece) {
     return;
   }
   spare_.note_beam();
-  store_.store(std::move(piece), [this, builder, key](bool fsynced) {
-    host_.send(builder, PieceAck{key, fsynced});
-    on_stored(key);
-    server_.resume();
-  });
+  const Duration linger = std::min(kLinger, config_.recovery.takeover / 10);
+  const bool lingers = config_.detector.beat.period * kFewestToLingerFor <= linger &&
+                       receiver_.reserved_bytes() < config_.hall.storage_memory_bytes / 2;
+  store_.store(
+      std::move(piece),
+      [this, builder, key](bool fsynced) {
+        host_.send(builder, PieceAck{key, fsynced});
+        on_stored(key);
+        server_.resume();
+      },
+      lingers ? linger : 0ns);
 }
 
 bool Storage::wants_import(const PieceKey& key) const {
