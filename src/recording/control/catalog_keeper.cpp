@@ -15,8 +15,11 @@ constexpr std::ptrdiff_t kMostInEntry = 1000;
 constexpr std::size_t kMostBytesInEntry = 1 << 20;  // Unless it is a single command.
 constexpr std::size_t kMostBusyWriters = 64;        // The entries of older ones have been lost.
 constexpr unsigned kMostAppending = 8;
-// Every entry goes to every node, so at high train rates verdicts wait this long to share one.
+// Every entry costs several fsyncs and goes to every node, so commands wait to share one. They wait
+// longer while they come in crowds, as verdicts do at high train rates.
 constexpr Duration kBatchFor = 10ms;
+constexpr Duration kBatchCrowdsFor = 50ms;
+constexpr std::ptrdiff_t kCrowd = 4;
 constexpr Duration kOvertakeAfter = 100ms;  // An append that a dead leader swallowed hangs.
 constexpr Duration kKeepAlive = 400ms;
 constexpr Duration kUnwritableAfter = 1500ms;
@@ -147,8 +150,10 @@ std::uint64_t CatalogKeeper::take_writer() {
 
 void CatalogKeeper::flush() {
   const Instant now = host_.now();
+  const Duration batch_for =
+      crowded_ && std::ssize(queue_) < kMostInEntry ? kBatchCrowdsFor : kBatchFor;
   if (!started_ || appending_ >= kMostAppending ||
-      now - appended_ < (appending_ == 0 ? kBatchFor : kOvertakeAfter)) {
+      now - appended_ < (appending_ == 0 ? batch_for : kOvertakeAfter)) {
     return;
   }
   std::erase_if(queue_, [this](const Command& command) {
@@ -173,6 +178,7 @@ void CatalogKeeper::flush() {
     if (count == 1 || entry.size() <= kMostBytesInEntry) break;
   }
   queue_.erase(queue_.begin(), queue_.begin() + count);
+  crowded_ = count >= kCrowd;
   ++appending_;
   appended_ = now;
   log_.append(std::move(entry), [this](bool /*committed*/) {

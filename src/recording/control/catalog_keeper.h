@@ -60,6 +60,7 @@ class CatalogKeeper : public ReplicatedLog::Reader {
   std::vector<Command> queue_;
   unsigned appending_ = 0;
   Instant appended_{};
+  bool crowded_ = false;  // The last entry had many commands.
   Instant applied_{};
   std::uint64_t own_barrier_;
   std::vector<std::uint64_t> free_writers_;
