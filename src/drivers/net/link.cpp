@@ -7,6 +7,12 @@ namespace {
 
 constexpr std::size_t kWorthWaitingFor = 32 << 10;
 constexpr std::size_t kLongestWait = 512 << 10;
+constexpr std::size_t kBytesPerTurn = 512 << 10;
+
+std::array<asio::mutable_buffer, 2> space_in(Inbox& inbox) {
+  const auto [body, window] = inbox.space();
+  return {{{body.data(), body.size()}, {window.data(), window.size()}}};
+}
 
 }  // namespace
 
@@ -61,18 +67,27 @@ void Link::deliver(const Message& message, const Bytes& payload) {
   owner_.deliver(peer_, message, payload);
 }
 
-// Each read goes to the back of the loop's queue, so a busy link starves neither links nor ticks.
+// Each turn goes to the back of the loop's queue, so a busy link starves neither links nor ticks.
 void Link::read() {
-  const auto [body, window] = inbox_->space();
-  const std::array buffers{asio::mutable_buffer(body.data(), body.size()),
-                           asio::mutable_buffer(window.data(), window.size())};
-  wake_at(body.size() >= kWorthWaitingFor ? std::min(body.size(), kLongestWait) : 1);
+  const auto buffers = space_in(*inbox_);
+  const std::size_t body = buffers.front().size();
+  wake_at(body >= kWorthWaitingFor ? std::min(body, kLongestWait) : 1);
   socket_.async_read_some(buffers, [self = shared_from_this()](ErrorCode error, std::size_t size) {
-    if (!self->inbox_) return;
-    if (error) return self->fail(error == asio::error::eof ? "it hung up" : error.message());
-    if (const auto problem = self->inbox_->received(size)) return self->fail(*problem);
-    self->read();
+    if (self->inbox_) self->take_turn(error, size);
   });
+}
+
+// A read ends with a payload. Small payloads are taken several to a turn, so that the messages that
+// they give rise to share packets, and their receivers share wake-ups.
+void Link::take_turn(ErrorCode error, std::size_t size) {
+  for (std::size_t total = size; error != asio::error::would_block; total += size) {
+    if (error) return fail(error == asio::error::eof ? "it hung up" : error.message());
+    const bool may_have_more = size == asio::buffer_size(space_in(*inbox_));
+    if (const auto problem = inbox_->received(size)) return fail(*problem);
+    if (!may_have_more || total >= kBytesPerTurn) break;
+    size = socket_.read_some(space_in(*inbox_), error);
+  }
+  read();
 }
 
 // Otherwise each packet of a payload would wake the loop.

@@ -41,6 +41,7 @@ class Link final : public std::enable_shared_from_this<Link>, private Inbox::Sin
   Bytes landing(const Message& message, std::size_t size) override;
   void deliver(const Message& message, const Bytes& payload) override;
   void read();
+  void take_turn(ErrorCode error, std::size_t size);
   void wake_at(std::size_t bytes);
   void write_soon();
   void write();
