@@ -7,6 +7,7 @@
 #include "config/addresses.h"
 #include "processing/packing.h"
 #include "processing/piece.h"
+#include "protocol/schedule_times.h"
 
 namespace trainline {
 namespace {
@@ -38,8 +39,9 @@ void ready_working_memory(const Config& config, NodeId self) {
   } else if (role == Role::builder) {
     const RunSettings run{
         .shape = shape, .storage = config.hall.storage, .redundancy = config.hall.redundancy};
-    keep_buffers_ready(shape.modules, PieceWriter::buffer_bytes(shape), ready);
-    keep_buffers_ready(parity_rows(run, run.storage), largest, ready);
+    const std::size_t trains = ScheduleTimes(config).bunch;
+    keep_buffers_ready(trains * shape.modules, PieceWriter::buffer_bytes(shape), ready);
+    keep_buffers_ready(trains * parity_rows(run, run.storage), largest, ready);
   } else if (role == Role::storage) {
     keep_buffers_ready(std::min(kPiecesInStorage, config.hall.storage_memory_bytes / largest),
                        largest, ready, Bytes::Use::direct_io);

@@ -3,19 +3,9 @@
 #include <algorithm>
 
 namespace trainline {
-namespace {
-
-constexpr std::uint64_t kMostBunchBytes = 128 << 20;
-
-}  // namespace
 
 QuoteBoard::QuoteBoard(Host& host, const Config& config)
-    : host_(host),
-      times_(config),
-      period_(config.detector.beat.period),
-      bunch_(std::max<std::uint64_t>(
-          1, std::min<std::uint64_t>(times_.renewal / period_,
-                                     kMostBunchBytes / config.detector.shape.train_bytes()))) {
+    : host_(host), times_(config), period_(config.detector.beat.period), bunch_(times_.bunch) {
   set_builders(config.hall.builders);
 }
 

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <algorithm>
+#include <cstdint>
+
 #include "config/config.h"
 
 namespace trainline {
@@ -7,16 +10,23 @@ namespace trainline {
 // The times that front-ends and builders schedule by. Most follow from `takeover_s`.
 struct ScheduleTimes {
   explicit ScheduleTimes(const Config& config)
-      : takeover(config.recovery.takeover), renewal(takeover / 4), lease(takeover * 3) {}
+      : takeover(config.recovery.takeover),
+        renewal(takeover / 4),
+        lease(takeover * 3),
+        bunch(std::max<std::uint64_t>(
+            1, std::min<std::uint64_t>(renewal / config.detector.beat.period,
+                                       kMostBunchBytes / config.detector.shape.train_bytes()))) {}
 
   // A measured speed is forgotten after this long without use, so that it gets measured again.
   static constexpr Duration kMemory = 10s;
   // Measured times are noisy, so they are trusted only to within this factor.
   static constexpr int kMargin = 2;
+  static constexpr std::uint64_t kMostBunchBytes = 128 << 20;
 
   Duration takeover;  // Silence for this long voids a promise. Smaller gains are not worth a move.
   Duration renewal;   // Between a builder's Claims.
   Duration lease;     // After this much silence, a node is no longer waited for at all.
+  std::uint64_t bunch;  // So many consecutive trains go to one builder together.
 };
 
 }  // namespace trainline
