@@ -308,6 +308,9 @@ TEST_P(Race, ALateFrontendDoesNotCostAHealthyModule) {
   const Fault from_second = cut(hall, frontend_node(0), {builder(1)}, Way::both);
   bool second_pulled = false;
   hall.network.tap = [&](NodeId, NodeId to, const Message& message) {
+    // With a copy the train would be complete.
+    const auto* offer = std::get_if<Offer>(&message);
+    if (offer != nullptr && offer->kind == Offer::Kind::copy) return false;
     const auto* data = std::get_if<FragmentData>(&message);
     second_pulled |= data != nullptr && to == builder(1) && data->train.train == run.first;
     return true;

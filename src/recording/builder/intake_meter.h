@@ -20,6 +20,7 @@ class IntakeMeter {
   void heard_from(unsigned module) { modules_.at(module).heard = host_.now(); }
   [[nodiscard]] Instant heard(unsigned module) const { return modules_[module].heard; }
 
+  [[nodiscard]] bool is_pulling(unsigned module) const { return modules_[module].fragments > 0; }
   // An attempt begins or ceases to pull a fragment from this front-end.
   void begin(unsigned module);
   void end(unsigned module);
