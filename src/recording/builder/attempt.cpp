@@ -99,7 +99,10 @@ void Attempt::on_assembled(const FrameQueue::Entry& entry) {
 void Attempt::on_lack(unsigned module, Reason reason) {
   if (!unsettled().contains(module)) return;
   if (reason == Reason::overload) pressed_.insert(module);
-  if (reason == Reason::overload || reason == Reason::not_read_out) overflowed_.insert(module);
+  if (reason == Reason::overload || reason == Reason::not_read_out ||
+      reason == Reason::builder_died) {
+    overflowed_.insert(module);
+  }
   do_without(module, reason);
   advance();
 }
@@ -226,7 +229,10 @@ double Attempt::unstored() const {
 
 Duration Attempt::waited() const { return phase_ > Phase::pulling ? now() - pulled_at_ : 0ns; }
 
-bool Attempt::is_overdue() const { return phase_ > Phase::pulling && now() > due_; }
+bool Attempt::is_overdue() const {
+  if (phase_ <= Phase::pulling) return false;
+  return now() > due_ || (!is_standby() && context_.delivery.view.is_stalled());
+}
 
 ModuleSet Attempt::silent_for(Duration span) const {
   ModuleSet silent;
@@ -285,7 +291,7 @@ void Attempt::advance() {
   // The shedding rule. When most front-ends are short of room, one that overflows sheds the train
   // for all of them. Otherwise each would drop other trains, and all would be partial.
   if (phase_ <= Phase::processing && !overflowed_.empty() && most_are_pressed()) {
-    abandon(Reason::overload);
+    abandon(why_lacking_ == Reason::builder_died ? why_lacking_ : Reason::overload);
   }
   if (phase_ == Phase::polling) advance_polling();
   if (phase_ == Phase::pulling) advance_pulling();
@@ -298,7 +304,7 @@ void Attempt::advance_polling() {
   const auto is_linked = [&](unsigned module) {
     return context_.delivery.host.linked(frontend_node(module));
   };
-  if (!pressed_.empty() && now() - started_ < context_.times.takeover &&
+  if (!pressed_.empty() && now() - started_ < context_.times.lease &&
       std::ranges::any_of(asking_.members(), is_linked)) {
     return;
   }
@@ -321,7 +327,7 @@ void Attempt::advance_pulling() {
   pulled_at_ = now();
   const Duration train_time =
       std::min(context_.meter.train_time().value_or(0ns), pulled_at_ - started_);
-  storing_time_ = train_time + 2 * context_.times.takeover;
+  storing_time_ = train_time + ScheduleTimes::kMargin * context_.times.takeover;
   due_ = pulled_at_ + storing_time_;
 }
 

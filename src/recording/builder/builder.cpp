@@ -81,7 +81,11 @@ void Builder::update(TrainKey train, Event&& event) {
 
 void Builder::on_message(NodeId from, const Message& message, const Bytes& payload) {
   if (from.role == Role::frontend && from.index < modules()) {
-    meter_.heard_from(from.index);
+    // A front-end that cannot hear this builder keeps making offers, and serves no pull.
+    const auto* offer = std::get_if<Offer>(&message);
+    if (offer == nullptr || offer->kind == Offer::Kind::answer || !meter_.is_pulling(from.index)) {
+      meter_.heard_from(from.index);
+    }
     from_frontend(from.index, message, payload);
     grant();
     queue_.run();
@@ -233,7 +237,8 @@ void Builder::receive(unsigned module, const Offer& offer) {
 }
 
 Quote Builder::quote() {
-  Quote quote{.blocked = !mirror_.in_contact() || storage_.with_room().size() < fewest_nodes_,
+  Quote quote{.blocked = !mirror_.in_contact() || storage_.with_room().size() < fewest_nodes_ ||
+                         storage_.is_stalled(),
               .train_time = meter_.train_time()};
   std::uint64_t spare = 0;
   for (const auto& [attempt, reserved] : attempts_ | std::views::values) {

@@ -188,7 +188,8 @@ void Delivery::park_laggards(StorageSet laggards) {
   const RecoveryConfig& recovery = context_.config.recovery;
   const Instant since = std::max(acknowledged_at_, sending_since_);
   const Duration usual = ScheduleTimes::kMargin * context_.view.storing_time();
-  const Duration cost = std::min(std::max(kLagFactor * longest_wait_, usual), recovery.patience / 2);
+  const Duration cost =
+      std::min(std::max(kLagFactor * longest_wait_, usual), recovery.patience / 2);
   if (context_.host.now() - since < std::max(cost, recovery.takeover)) return;
   laggards = laggards - keeping_pace(laggards);
   if (laggards.empty()) return;
