@@ -1,22 +1,50 @@
 #pragma once
 
+#include <algorithm>
+#include <vector>
+
 #include "base/ids.h"
 #include "base/time.h"
 
 namespace trainline {
 
-// The beam's rhythm: train t is triggered t periods after the Unix epoch.
+// A train, and when it was triggered.
+struct Anchor {
+  TrainId train{};
+  WallTime time{};
+  auto operator<=>(const Anchor&) const = default;
+};
+
+// IDs that leap further than this, or stay away for longer, end a run.
+inline constexpr Duration kLongestJump = 1min;
+
+// How far trains may stray from the times that an anchor predicts, before they need a new one.
+inline Duration anchor_tolerance(Duration period) { return std::max<Duration>(period / 10, 10ms); }
+
+// The beam's rhythm: how train IDs map to time. Trains follow the last anchor before them, one a
+// period. With no anchor, train t is triggered t periods after the Unix epoch. A facility's timing
+// system gets a new anchor whenever it has drifted, paused or jumped.
 struct Beat {
   Duration period = 100ms;
+  std::vector<Anchor> anchors;  // Both their trains and their times rise.
 
   // The newest train that has been triggered at `time`.
-  [[nodiscard]] TrainId train_at(WallTime time) const {
-    return TrainId{static_cast<std::uint64_t>(time.time_since_epoch() / period)};
-  }
-  [[nodiscard]] WallTime trigger_of(TrainId train) const {
-    return WallTime{Duration{raw(train) * static_cast<std::uint64_t>(period.count())}};
-  }
+  [[nodiscard]] TrainId train_at(WallTime time) const;
+  // IDs that were jumped over get the time of the jump.
+  [[nodiscard]] WallTime trigger_of(TrainId train) const;
+  // Drops the anchors that the new one contradicts.
+  void add(const Anchor& anchor);
+  // The same from `train` on, without the anchors that only earlier trains need.
+  [[nodiscard]] Beat from(TrainId train) const;
   auto operator<=>(const Beat&) const = default;
+};
+
+// What a front-end has seen of the train IDs that its module gives.
+struct Timing {
+  Anchor anchor;          // Its trains have kept time since this one.
+  TrainId jumped_from{};  // If the anchor follows a jump, the last train before that.
+  TrainId newest{};
+  Duration silence{};  // Since the newest came.
 };
 
 }  // namespace trainline

@@ -44,8 +44,18 @@ struct Glitch {
   unsigned every = 10;
 };
 
+struct UdpConfig {
+  enum class TrainIdType : std::uint8_t { integer, floating };
+  std::string host;          // To receive on. Empty: where the front-end listens for the hall.
+  unsigned port = 50004;     // Module 0's.
+  unsigned second_port = 0;  // For the second half of each frame. 0 if there is none.
+  TrainIdType train_id = TrainIdType::integer;
+
+  [[nodiscard]] unsigned ports() const { return second_port == 0 ? 1 : 2; }
+};
+
 struct DetectorConfig {
-  enum class Source : std::uint8_t { synthetic, replay };
+  enum class Source : std::uint8_t { synthetic, replay, udp, plugin };
   enum class Scene : std::uint8_t { sparse, bright, noise };
   std::string name{kDefaultDetectorName};
   Shape shape;
@@ -62,6 +72,14 @@ struct DetectorConfig {
   double sample_position = 0;
   double sample_width = 1;  // The standard deviation of the peak.
 
+  UdpConfig udp;
+  std::filesystem::path plugin;  // Absolute once loaded.
+  std::string plugin_options_json = "{}";
+
+  // If not, the IDs follow the clock.
+  [[nodiscard]] bool gives_train_ids() const {
+    return source == Source::udp || source == Source::plugin;
+  }
   // How many fragments a front-end holds.
   [[nodiscard]] std::size_t slots() const;
 };

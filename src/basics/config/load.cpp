@@ -82,6 +82,36 @@ bool is_detector_name(std::string_view name) {
   });
 }
 
+void read_udp(Section& section, DetectorConfig& detector) {
+  UdpConfig& udp = detector.udp;
+  const unsigned modules = detector.shape.modules;
+  udp.host = section.text("udp_host").value_or("");
+  if (!udp.host.empty() && !is_host_name(udp.host)) {
+    section.fail("udp_host", "must be a host name or an IPv4 address");
+  }
+  section.read("udp_port", udp.port, 1, 65536 - modules);
+  section.read("udp_second_port", udp.second_port, 1, 65536 - modules);
+  udp.train_id = static_cast<UdpConfig::TrainIdType>(
+      section.choice("udp_train_id", {"integer", "double"}).value_or(0));
+  if (udp.second_port == 0) return;
+  if (udp.second_port < udp.port + modules && udp.port < udp.second_port + modules) {
+    section.fail("udp_second_port",
+                 fmt::format("must be at least {} from udp_port: each module takes one", modules));
+  }
+  if (detector.shape.frame_pixels() % 8192 != 0) {
+    section.fail("udp_second_port", "two ports need rows x cols to be a multiple of 8192");
+  }
+}
+
+void read_source_plugin(Section& section, const fs::path& folder, DetectorConfig& detector) {
+  if (const auto file = section.path("plugin")) {
+    detector.plugin = (folder / *file).lexically_normal();
+  } else if (detector.source == DetectorConfig::Source::plugin) {
+    section.fail("source", "a plugin needs detector.plugin, the path of its library");
+  }
+  detector.plugin_options_json = section.table("plugin_options").unread_as_json();
+}
+
 void read_detector(Section& section, const fs::path& folder, DetectorConfig& detector) {
   Shape& shape = detector.shape;
   detector.name = section.text("name").value_or(detector.name);
@@ -99,7 +129,7 @@ void read_detector(Section& section, const fs::path& folder, DetectorConfig& det
   }
   read_seconds(section, "buffer_s", detector.buffer, 0.001, 3600);
   detector.source = static_cast<DetectorConfig::Source>(
-      section.choice("source", {"synthetic", "replay"}).value_or(0));
+      section.choice("source", {"synthetic", "replay", "udp", "plugin"}).value_or(0));
   detector.replay_file =
       (folder / section.path("replay_file").value_or("input/module{module}.h5")).lexically_normal();
   detector.replay_dataset = section.text("replay_dataset").value_or(detector.replay_dataset);
@@ -109,6 +139,8 @@ void read_detector(Section& section, const fs::path& folder, DetectorConfig& det
   detector.sample_motor = section.text("sample_motor").value_or("");
   detector.sample_position = section.number("sample_position", -1e9, 1e9).value_or(0);
   detector.sample_width = section.number("sample_width", 1e-9, 1e9).value_or(1);
+  read_udp(section, detector);
+  read_source_plugin(section, folder, detector);
   for (Section& glitch : section.tables("glitches")) {
     detector.glitches.push_back(read_glitch(glitch, shape.modules));
   }

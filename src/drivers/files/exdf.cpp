@@ -30,7 +30,7 @@ struct Columns {
     for (const Chunk& chunk : index.chunks) {
       frame_trains.push_back(raw(record.info.key.train));
       pulses.push_back(chunk.position);
-      cells.push_back(static_cast<std::uint16_t>(chunk.position));
+      cells.push_back(static_cast<std::uint16_t>(chunk.cell()));
       chunk_offsets.push_back(record.piece_offset() + chunk.offset);
       chunk_sizes.push_back(chunk.size);
     }

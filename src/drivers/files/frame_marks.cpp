@@ -56,11 +56,11 @@ void FrameMarks::add(const Piece& piece, bool may_be_clipped) {
 
 std::vector<std::uint32_t> FrameMarks::usual_mask(const Chunk& chunk) const {
   if (constants_.empty()) return std::vector<std::uint32_t>(stored_.frame_pixels());
-  return frame_mask_in(settings_.shape, constants_, chunk.position, chunk.position);
+  return frame_mask_in(settings_.shape, constants_, chunk.position, chunk.cell());
 }
 
 FrameMarks::Packed FrameMarks::usual_chunk(const Chunk& chunk) {
-  Packed& packed = usual_by_position_[chunk.position];
+  Packed& packed = usual_by_position_[chunk.cell() * stored_.frames + chunk.position];
   if (packed == nullptr) packed = pack_mask(usual_mask(chunk));
   return packed;
 }
@@ -102,7 +102,7 @@ FrameMarks::Frame FrameMarks::look_at(const Chunk& chunk, std::span<const std::b
   if (has_gain_) {
     std::vector<std::uint8_t> stages(pixels.size());
     find_stages(stored_, constants_.empty() ? std::nullopt : stage_maps_in(stored_, constants_),
-                words, chunk.position, stages);
+                words, chunk.cell(), stages);
     frame.gain = pack(std::as_bytes(std::span(stages)));
   }
   return frame;

@@ -26,7 +26,7 @@ struct Footer {
 // sealed again, so this must not follow RunSettings as that gains fields.
 struct StoredContents {
   std::uint32_t modules = 0, frames = 0, rows = 0, cols = 0;
-  Beat beat;
+  Duration period{};
   bool dark = false;
   Processing processing{};
   Keep keep{};
@@ -83,11 +83,11 @@ std::string Seal::visible_name() const {
 std::string encode_contents(const std::optional<FileContents>& contents) {
   if (!contents) return to_archive(std::optional<StoredContents>{});
   const RunSettings& run = contents->settings;
-  const std::optional stored(
-      StoredContents{run.shape.modules, run.shape.frames, run.shape.rows, run.shape.cols, run.beat,
-                     run.dark, run.processing, run.keep, run.dark_run, run.trains_per_file,
-                     run.builders, run.storage, run.redundancy, run.conversion.adu_per_photon,
-                     run.conversion.common_mode, contents->constants_crc, contents->trains});
+  const std::optional stored(StoredContents{
+      run.shape.modules, run.shape.frames, run.shape.rows, run.shape.cols, run.beat.period,
+      run.dark, run.processing, run.keep, run.dark_run, run.trains_per_file, run.builders,
+      run.storage, run.redundancy, run.conversion.adu_per_photon, run.conversion.common_mode,
+      contents->constants_crc, contents->trains});
   return run.detector_name == kDefaultDetectorName
              ? to_archive(stored)
              : to_archive(NamedContents{stored, run.detector_name});

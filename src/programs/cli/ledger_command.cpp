@@ -52,12 +52,20 @@ class RowPrinter {
     fmt::format_to(
         out(),
         FMT_COMPILE(R"({{"train_id":{},"outcome":"{}","missing_modules":[{}],"reason":{},)"
-                    R"("frames":{},"triggered_at":{}.{:06},"decided_at":{}.{:06},"bytes":{}}})"
+                    R"("frames":{},"triggered_at":{}.{:06},"decided_at":{}.{:06},"bytes":{}{}}})"
                     "\n"),
         raw(verdict.train), outcome_name(verdict.outcome),
         fmt::to_string(fmt::join(missing_modules(settings, verdict).members(), ",")),
         reason_json(verdict), verdict.saved() ? verdict.frames : 0, triggered / kSecond,
-        triggered % kSecond, decided / kSecond, decided % kSecond, stored_bytes(verdict));
+        triggered % kSecond, decided / kSecond, decided % kSecond, stored_bytes(verdict),
+        lost_packets_json(verdict));
+  }
+
+  static std::string lost_packets_json(const Verdict& verdict) {
+    if (verdict.lost_packets.empty()) return {};
+    nlohmann::json counts;
+    for (const auto& [module, count] : verdict.lost_packets) counts[std::to_string(module)] = count;
+    return R"(,"lost_packets":)" + counts.dump();
   }
 
   std::string_view reason_json(const Verdict& verdict) {
@@ -80,6 +88,9 @@ class RowPrinter {
     }
     if (verdict.outcome != Outcome::complete) {
       note += fmt::format("{}{}", note.empty() ? "  " : " ", reason_text(verdict.reason));
+    }
+    for (const auto& [module, count] : verdict.lost_packets) {
+      note += fmt::format("; module {} lost {} packet{}", module, count, count == 1 ? "" : "s");
     }
     fmt::format_to(out(), kRow, raw(verdict.train),
                    fmt::format("{}.{:03}", second_text_, (triggered - second_) / 1ms),

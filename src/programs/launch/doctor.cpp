@@ -18,6 +18,7 @@
 #include "launch/roles.h"
 #include "launch/secrets.h"
 #include "security/credentials.h"
+#include "udp/udp_checks.h"
 
 namespace trainline {
 namespace {
@@ -40,6 +41,7 @@ class Doctor {
                                       {"programs", &Doctor::programs},
                                       {"inputs", &Doctor::inputs},
                                       {"ports", &Doctor::ports},
+                                      {"packets", &Doctor::packets},
                                       {"clock", &Doctor::clock},
                                       {"disk room", &Doctor::disk_room},
                                       {"disk speed", &Doctor::disk_speed},
@@ -128,6 +130,20 @@ class Doctor {
     return fmt::format("those needed in {}-{} are free, or used by this hall", first, last);
   }
 
+  std::string packets() {
+    if (config_.detector.source != DetectorConfig::Source::udp || count(Role::frontend) == 0) {
+      return "no node here receives UDP";
+    }
+    std::set<std::string> said;
+    for (const NodeId node : local_) {
+      if (node.role != Role::frontend) continue;
+      for (const UdpFlaw& flaw : check_udp(config_, node.index)) {
+        if (said.insert(flaw.found).second) note(problem, flaw.found, flaw.fix);
+      }
+    }
+    return "the socket buffers and the MTU suit the detector's bursts";
+  }
+
   std::string clock() {
     if (!spans_machines()) return "all nodes share this machine's clock";
     constexpr const char* kFix = "Run chrony or systemd-timesyncd on every host, from one source.";
@@ -187,8 +203,10 @@ class Doctor {
   std::string memory() {
     const auto has = static_cast<double>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE));
     // Beside its buffer, a front-end has its dark offsets and the fragment that it is packing.
+    // With UDP, its intake process keeps as much again.
+    const unsigned copies = config_.detector.source == DetectorConfig::Source::udp ? 2 : 1;
     const auto buffers =
-        static_cast<double>(count(Role::frontend) * (config_.detector.slots() + 2) *
+        static_cast<double>(count(Role::frontend) * (config_.detector.slots() + 2) * copies *
                             config_.detector.shape.fragment_bytes());
     const double most =
         buffers + static_cast<double>(count(Role::builder) * config_.hall.builder_memory_bytes +

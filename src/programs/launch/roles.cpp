@@ -31,6 +31,7 @@
 #include "sources/frame_maker.h"
 #include "stages/child_stages.h"
 #include "storage/storage.h"
+#include "udp/udp_source.h"
 
 namespace trainline {
 namespace {
@@ -114,6 +115,11 @@ void serve(SocketHost& host, Node&& role) {
   host.run(node);
 }
 
+Overlap overlap_of(const Config& config) {
+  if (config.detector.sample_motor.empty()) return {};
+  return [motor = std::make_shared<SampleMotor>(config)] { return motor->overlap(); };
+}
+
 void check_stages(const Config& config) {
   for (const StageConfig& stage : config.processing.stages) {
     if (std::filesystem::is_regular_file(stage.plugin)) continue;
@@ -153,15 +159,16 @@ void serve_role(const Config& config, NodeId self) {
   ready_working_memory(config, self);
   switch (self.role) {
     case Role::frontend: {
-      Overlap overlap;
-      if (!config.detector.sample_motor.empty()) {
-        overlap = [motor = std::make_shared<SampleMotor>(config)] { return motor->overlap(); };
+      std::unique_ptr<FrameMaker> maker;
+      std::unique_ptr<Source> source;
+      if (config.detector.source == DetectorConfig::Source::udp) {
+        source = open_udp_source(config, self.index);
+      } else {
+        maker = open_frame_maker(config.detector, self.index, overlap_of(config));
       }
-      const std::unique_ptr<FrameMaker> maker =
-          open_frame_maker(config.detector, self.index, overlap);
       SocketHost host(config, self);
-      Feed feed{std::make_unique<ClockedSource>(host, config.detector, *maker),
-                [&host](auto task) { host.post(std::move(task)); }};
+      if (maker) source = std::make_unique<ClockedSource>(host, config.detector, *maker);
+      Feed feed{std::move(source), [&host](auto task) { host.post(std::move(task)); }};
       serve(host, Frontend(host, host.config(), std::move(feed)));
       break;
     }

@@ -54,7 +54,7 @@ void Assembly::add_frame(unsigned module, std::span<const std::byte> frame) {
           corrected_.slice(index * 2 * shape_.frame_pixels(), 2 * shape_.frame_pixels());
       corrected = {reinterpret_cast<std::int16_t*>(place.data()), shape_.frame_pixels()};
     }
-    state.add(state.corrector->correct(frame, state.frames, corrected, photons_));
+    state.add(state.corrector->correct(frame, state.frames, corrected, photons_, state.cell));
   }
   if (!state.calibrated) {
     state.clipped += count_saturated(shape_, recipe_.settings.conversion, frame);
@@ -75,10 +75,13 @@ FrameSink Assembly::sink(unsigned module) {
   const std::optional<DifferenceMeter>& meter = modules_[module].meter;
   return {.on_frame = [this, module](auto frame) { add_frame(module, frame); },
           .on_differences = [this, module](auto frame) { add_differences(module, frame); },
-          .differences_limit = meter ? meter->limit() : std::uint16_t{0}};
+          .differences_limit = meter ? meter->limit() : std::uint16_t{0},
+          .on_cell = [this, module](std::uint8_t cell) { modules_[module].cell = cell; }};
 }
 
 void Assembly::end_frame(unsigned module) {
+  if (const auto cell = std::exchange(modules_[module].cell, {}))
+    modules_[module].writer.name_cell(*cell);
   ++modules_[module].frames;
   if (is_whole(module)) modules_[module].writer.finish();
 }
@@ -97,7 +100,8 @@ LiveTrain Assembly::measure(ModuleSet present) const {
                  .modules = present,
                  .frames = recipe_.frames,
                  .tuning = tuning,
-                 .adu_per_photon = recipe_.settings.conversion.adu_per_photon};
+                 .adu_per_photon = recipe_.settings.conversion.adu_per_photon,
+                 .triggered = recipe_.settings.beat.trigger_of(recipe_.train.train)};
   if (recipe_.constants.empty()) return live;
 
   const ModuleSet measured = present & recipe_.calibrated();

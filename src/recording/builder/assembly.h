@@ -62,7 +62,8 @@ class Assembly {
     std::optional<DifferenceMeter> meter;  // If frames need not be raw.
     bool calibrated = false;
     unsigned frames = 0;
-    std::vector<std::uint32_t> lit;  // By frame.
+    std::optional<std::uint8_t> cell;  // Of the next frame, if the detector named it.
+    std::vector<std::uint32_t> lit;    // By frame.
     std::uint64_t clipped = 0;
     std::uint64_t adu = 0;
     std::array<std::uint64_t, Tuning::kMostRegions> regions{};

@@ -208,6 +208,8 @@ bool Catalog::execute(const StartRun& command) {
       (command.last && *command.last < command.first)) {
     return false;
   }
+  // The timing may have changed since the start was proposed.
+  if (!settings.beat.anchors.empty() && !follows_timing({.settings = settings})) return false;
   if (is_spent(command.request) ||
       triggering_at(settings.beat.trigger_of(command.first)) != nullptr) {
     return false;

@@ -13,6 +13,13 @@
 
 namespace trainline {
 
+// How the train IDs of a detector that gives its own map to time, since they last jumped.
+struct HallTiming {
+  std::uint64_t revision = 0;
+  Beat beat;
+  bool paused = false;  // The last anchor only puts off a train that has not come.
+};
+
 // All that the hall has agreed on: runs, verdicts and placements. It is a pure function of a prefix
 // of the log in etcd, so every node that has applied entry n holds the same catalog.
 class Catalog {
@@ -35,6 +42,7 @@ class Catalog {
     std::uint64_t era = 0;                    // How often it has been confirmed.
     std::uint64_t last_restore = 0;           // `history` when a copy was last taken in.
     std::map<Digest, std::string> restoring;  // The parts so far of copies that are on their way.
+    HallTiming timing;
   };
   // Told of each command that took effect, and of each barrier.
   using Observer = std::function<void(const Command&)>;
@@ -77,6 +85,15 @@ class Catalog {
   // The first train from which a Retune can still take effect.
   [[nodiscard]] TrainId retunable_from(TrainId horizon) const;
 
+  [[nodiscard]] const HallTiming& timing() const { return state_.timing; }
+  // How this detector's train IDs map to time now. It takes a DetectorConfig.
+  [[nodiscard]] const Beat& beat_of(const auto& detector) const {
+    const Beat& seen = state_.timing.beat;
+    return detector.gives_train_ids() && seen.period == detector.beat.period ? seen : detector.beat;
+  }
+  // Whether the run's train IDs are those that the detector gives now.
+  [[nodiscard]] bool follows_timing(const Run& run) const;
+
   [[nodiscard]] const Run* find(RunId run) const;
   [[nodiscard]] const Run* started_by(std::uint64_t request) const;
   [[nodiscard]] bool is_withdrawn(std::uint64_t request) const;
@@ -101,6 +118,7 @@ class Catalog {
   bool execute(const Restore& command);
   bool execute(const Confirm& command);
   bool execute(const SkipRunNumbers& command);
+  bool execute(const FollowTiming& command);
 
   void note_change();
   void note_change(const Command& command);

@@ -122,9 +122,25 @@ struct FinishImport {
   RunId run{};
 };
 
-using Command = std::variant<Barrier, StartRun, StopRun, DeleteRun, Decide, Place, Hold,
-                             RecordConstants, RecordReadings, Retune, WithdrawStart, UseConstants,
-                             Restore, Confirm, SkipRunNumbers, BeginImport, FinishImport>;
+// The detector's own train IDs have changed their timing. Takes effect only as the next revision.
+struct FollowTiming {
+  enum class Event : std::uint8_t {
+    moved,    // Trains follow the anchor.
+    paused,   // None comes. The anchor puts off the next, until a later one takes its place.
+    jumped,   // Trains follow the anchor, but the open runs end at `last`.
+    stopped,  // The pause has lasted too long, so they end likewise.
+  };
+  std::uint64_t revision = 0;
+  Event event{};
+  Duration period{};
+  Anchor anchor;
+  TrainId last{};
+};
+
+using Command =
+    std::variant<Barrier, StartRun, StopRun, DeleteRun, Decide, Place, Hold, RecordConstants,
+                 RecordReadings, Retune, WithdrawStart, UseConstants, Restore, Confirm,
+                 SkipRunNumbers, BeginImport, FinishImport, FollowTiming>;
 
 // One append to the replicated log.
 struct LogEntry {

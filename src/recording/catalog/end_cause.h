@@ -15,13 +15,18 @@ struct EndCauseText {
 };
 
 inline EndCauseText text_of(EndCause cause) {
-  constexpr std::array<EndCauseText, 4> kTexts{{
+  constexpr std::array<EndCauseText, 6> kTexts{{
       {"none", "", ""},
       {"hall_down", "interrupted", "The run was cut short because the hall went down."},
       {"stopped", "", ""},
       {"storage_full", "ended by full disks",
        "The run ended by itself because the storage disks were full. Fetch and delete runs to make "
        "room."},
+      {"train_ids_jumped", "ended by a jump in train IDs",
+       "The run ended by itself because the detector's train IDs jumped backwards, or forwards by "
+       "over a minute."},
+      {"train_ids_stopped", "ended by a silent detector",
+       "The run ended by itself because no train came from the detector for a minute."},
   }};
   return raw(cause) < kTexts.size()
              ? kTexts.at(raw(cause))

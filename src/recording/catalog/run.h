@@ -89,6 +89,8 @@ enum class EndCause : std::uint8_t {
   hall_down,     // The whole hall went down during it.
   stopped,       // Somebody asked.
   storage_full,  // The storage nodes had room for no more.
+  ids_jumped,    // The detector's train IDs went back, or far ahead.
+  ids_stopped,   // None came for a long time.
 };
 
 struct Run {

@@ -57,6 +57,8 @@ std::string_view explain(Reason reason) {
       return "its builder died, and no other copy was left";
     case Reason::no_constants:
       return "the dark run lacks the module, so its photons cannot be counted";
+    case Reason::packets_missing:
+      return "packets from the detector are missing";
   }
   return "";
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -29,6 +30,7 @@ enum class Reason : std::uint8_t {
   storage_full,
   builder_died,
   no_constants,  // The run stores photons, and its dark run lacks the module.
+  packets_missing,
 };
 
 std::string_view outcome_name(Outcome outcome);
@@ -44,6 +46,8 @@ struct Verdict {
   std::vector<Digest> pieces;  // By module, with size 0 if it is missing. Empty if lost.
   WallTime decided_at{};
   std::optional<TrainResult> result;  // None if there were no constants, or its builder died.
+  std::map<std::uint32_t, std::uint32_t>
+      lost_packets;  // By module, where that is why it is missing.
 
   [[nodiscard]] bool saved() const { return outcome != Outcome::lost; }
   [[nodiscard]] ModuleSet present() const;

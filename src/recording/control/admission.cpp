@@ -9,6 +9,7 @@
 #include "control/clock_step.h"
 #include "control/constants_admission.h"
 #include "control/room_forecast.h"
+#include "control/timekeeper.h"
 
 namespace trainline {
 namespace {
@@ -40,7 +41,7 @@ RunSettings settings_for(const Config& config, const Catalog& catalog,
   const Processing processing = request.processing.value_or(
       request.dark || dark == nullptr ? Processing::raw : Processing::offset);
   RunSettings settings{.shape = config.detector.shape,
-                       .beat = config.detector.beat,
+                       .beat = catalog.beat_of(config.detector).from(kNoHorizon),
                        .dark = request.dark,
                        .processing = processing,
                        .keep = request.keep,
@@ -73,6 +74,9 @@ std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
                      "the hall was started with another [detector] than this configuration has"};
   }
   if (auto step = clocks_stepped_back(catalog, view)) return Objection{for_now, std::move(*step)};
+  if (std::string cause = Timekeeper(config, view, catalog).hindrance(); !cause.empty()) {
+    return Objection{passing, std::move(cause)};
+  }
   if (const Run* other = catalog.triggering_at(view.hall_time())) {
     return Objection{
         for_now, fmt::format("run {} still has triggers to come; wait for it, or use `run stop`",

@@ -66,13 +66,23 @@ Duration Control::on_tick() {
   inquest_.on_tick();
   if (host_.now() - reported_ >= kReportEvery) send_report();
   coordinates_ = is_coordinator();
-  scribe_.on_tick(coordinates_);
+  const Timekeeper timekeeper(config_, view_, keeper_.catalog());
+  if (coordinates_) keep_time(timekeeper);
+  scribe_.on_tick(coordinates_, timekeeper.sure_until());
   if (coordinates_) placer_.on_tick();
   sweeper_.on_tick(coordinates_);
   if (coordinates_) room_.on_tick();
   desk_.on_tick();
   keeper_.on_tick(coordinates_);
   return is_busy() ? kTick : kRestingTick;
+}
+
+void Control::keep_time(const Timekeeper& timekeeper) {
+  if (!view_.knows_the_time() || host_.now() - timing_proposed_ < kReportEvery) return;
+  if (const std::optional<FollowTiming> correction = timekeeper.correction()) {
+    timing_proposed_ = host_.now();
+    keeper_.propose({*correction});
+  }
 }
 
 bool Control::is_busy() const {
@@ -104,6 +114,7 @@ void Control::describe(nlohmann::json& status) {
   if (const auto step = clocks_stepped_back(catalog, view_); step && is_coordinator()) {
     warnings.push_back(*step);
   }
+  if (is_coordinator()) Timekeeper(config_, view_, catalog).add_warnings(warnings);
   std::vector<std::string> in_service;
   for (const auto& [node, peer] : view_.peers()) {
     if (view_.is_up(node) && peer.report.duty != Duty::drained)
@@ -132,7 +143,8 @@ bool Control::comes_too_late(const Command& command) const {
   const auto* retune = std::get_if<Retune>(&command);
   const DetectorConfig& detector = config_.detector;
   return retune != nullptr && !keeper_.catalog().open_runs().empty() &&
-         retune->tuning.from < detector.beat.train_at(view_.hall_time() - detector.buffer / 2);
+         retune->tuning.from <
+             keeper_.catalog().beat_of(detector).train_at(view_.hall_time() - detector.buffer / 2);
 }
 
 // Verdicts that the log replays after a restart are not news.

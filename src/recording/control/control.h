@@ -7,6 +7,7 @@
 #include "control/room_watch.h"
 #include "control/run_desk.h"
 #include "control/sweeper.h"
+#include "control/timekeeper.h"
 
 namespace trainline {
 
@@ -27,6 +28,7 @@ class Control : public Node {
   void describe(nlohmann::json& status) override;
 
  private:
+  void keep_time(const Timekeeper& timekeeper);
   [[nodiscard]] bool comes_too_late(const Command& command) const;
   void count(const Command& command);
   void send_report();
@@ -49,6 +51,7 @@ class Control : public Node {
   bool coordinates_ = false;  // As of the last tick.
   Instant born_;
   Instant reported_{};
+  Instant timing_proposed_{};
   WallTime counting_since_;
   Tally counted_;  // Only rises, unlike the sum over runs, which can be deleted.
 };

@@ -18,9 +18,9 @@ constexpr Duration kWarnFor = 1min;
 
 }  // namespace
 
-void Scribe::on_tick(bool coordinates) {
+void Scribe::on_tick(bool coordinates, WallTime sure_until) {
   if (!has_devices()) return holds_.clear();
-  const WallTime horizon = source_->advance(host_.wall());
+  const WallTime horizon = std::min(source_->advance(host_.wall()), sure_until);
   const Catalog& catalog = keeper_.catalog();
   std::erase_if(holds_, [&](const auto& held) {
     const Placement* placement = catalog.placement(held.first);

@@ -17,7 +17,8 @@ class Scribe {
   Scribe(Host& host, CatalogKeeper& keeper, ReadingSource* source)
       : host_(host), keeper_(keeper), source_(source) {}
 
-  void on_tick(bool coordinates);
+  // When the trains after `sure_until` are triggered is not known yet.
+  void on_tick(bool coordinates, WallTime sure_until);
   // A range is waiting for its readings.
   [[nodiscard]] bool is_busy() const { return !holds_.empty(); }
   // Whether a decided range should not be placed yet. It waits for as long as its readings

@@ -140,7 +140,13 @@ void Sweeper::decide(const Survey& survey, const std::vector<Orphan>& orphans) {
   std::vector<Command> commands;
   for (const Orphan& orphan : orphans) {
     if (!seen_.contains({run->id, orphan.train})) continue;  // Someone has spoken up meanwhile.
-    const Verdict lost{.train = orphan.train, .outcome = Outcome::lost, .reason = orphan.reason};
+    Verdict lost{.train = orphan.train, .outcome = Outcome::lost, .reason = orphan.reason};
+    for (const NodeId node : view_.up(Role::frontend)) {
+      const auto& lost_packets = view_.peer(node).report.lost_packets;
+      if (const auto found = lost_packets.find(orphan.train); found != lost_packets.end()) {
+        lost.lost_packets[node.index] = found->second;
+      }
+    }
     const Adoption adoption = adopt(*run, survey, orphan.train);
     if (adoption.readable && salvage(*run, survey, *adoption.readable)) continue;
     commands.emplace_back(Decide{run->id, adoption.safe.value_or(lost)});

@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <ranges>
+
 namespace trainline {
 namespace {
 
@@ -19,6 +22,7 @@ Digitizer::Digitizer(Host& host, const DetectorConfig& detector, Feed feed, cons
       finished_(std::move(finished)),
       samples_(host, detector.shape),
       demand_{.lacks = [this](TrainKey train) { return lacks(train); }},
+      follower_(detector.beat.period),
       intake_(detector, host.self().index,
               [this, post = std::move(feed.post)] { post([this] { collect(); }); }),
       source_(std::move(feed.source)) {
@@ -33,8 +37,12 @@ Duration Digitizer::advance() {
   const SourceState state = source_->state();
   if (state.behind) behind_at_ = host_.now();
   collect();
+  sort_waiting();
   state_ = state;
-  const TrainId too_old = detector_.beat.train_at(host_.wall() - detector_.buffer);
+  TrainId too_old = catalog_.beat_of(detector_).train_at(host_.wall() - detector_.buffer);
+  for (const auto& [since, train] : waiting_) {
+    if (train.run) too_old = std::min(too_old, train.train - 1);
+  }
   read_through_ = state.delivered_through.value_or(std::max(newest_delivered_, too_old));
   return rest;
 }
@@ -43,17 +51,25 @@ void Digitizer::on_peek(NodeId builder, const Peek& peek) {
   if (!catalog_.open_runs().empty()) return samples_.refuse(builder, peek);
   samples_.add(builder, peek);
   for (const Delivery& stray : strays_) samples_.answer(stray.train, stray.stream);
+  for (const auto& [since, train] : waiting_) samples_.answer(train.train, train.stream);
   host_.tick_within({});
 }
 
 bool Digitizer::has_passed(TrainKey train) const {
   if (!known_runs_.contains(train.run)) return false;
   const bool is_ours = std::ranges::count(demand_.windows, train.run, &Demand::Window::run) != 0;
-  return !is_ours || train.train <= read_through_;
+  if (!is_ours || !detector_.gives_train_ids()) return !is_ours || train.train <= read_through_;
+  // The clock says nothing of a timing system that may have paused. But the builder that asks has
+  // the train from another module, so this one's is due.
+  const auto newest = newest_by_run_.find(train.run);
+  if (newest != newest_by_run_.end() && train.train <= newest->second) return true;
+  const Fragment* asked = buffer_.find(train);
+  const Duration patience = state_.has_backlog ? detector_.buffer : detector_.buffer * 3 / 5;
+  return asked != nullptr && host_.now() - asked->since > patience;
 }
 
 std::vector<std::string> Digitizer::warnings() {
-  std::vector<std::string> found;
+  std::vector<std::string> found = source_->figures().warnings;
   if (host_.now() - last_fault_at_ < kWarnFor) found.push_back(last_fault_);
   if (stalled()) found.emplace_back("the detector does not finish its readout");
   return found;
@@ -65,11 +81,18 @@ void Digitizer::state_demand() {
   std::vector<PackingIntake::Plan> plans;
   for (const RunId id : known_runs_) {
     const Run& run = *catalog_.find(id);
-    if (run.settings.shape != detector_.shape || run.settings.beat != detector_.beat) continue;
+    const Beat& beat = run.settings.beat;
+    if (run.settings.shape != detector_.shape || beat.period != detector_.beat.period ||
+        beat.anchors.empty() == detector_.gives_train_ids()) {
+      continue;
+    }
     demand_.windows.push_back(
         {id, run.first, run.last.value_or(TrainId{UINT64_MAX}), run.settings.dark});
     plans.push_back({demand_.windows.back(), references_.for_run(run)});
   }
+  // After a jump backwards two runs may have the same IDs, and they are then the newer run's.
+  std::ranges::reverse(plans);
+  std::erase_if(newest_by_run_, [this](const auto& it) { return !known_runs_.contains(it.first); });
   intake_.set_plans(std::move(plans));
   demand_.samples = samples_.wanted();
   demand_.hall_overloaded = host_.now() - overloaded_at_ < detector_.buffer;
@@ -80,6 +103,7 @@ void Digitizer::collect() {
 }
 
 void Digitizer::take(Delivery delivery) {
+  if (detector_.gives_train_ids()) return follow_id(std::move(delivery));
   const TrainId train = delivery.train;
   // Were it believed, every train up to it would count as missed.
   if (train > detector_.beat.train_at(host_.wall() + detector_.buffer)) {
@@ -93,6 +117,55 @@ void Digitizer::take(Delivery delivery) {
   if (delivery.outcome != Delivery::Outcome::whole) return;
   strays_.push_back(std::move(delivery));
   sort_strays();
+}
+
+void Digitizer::follow_id(Delivery delivery) {
+  using enum IdFollower::Belief;
+  const auto belief = follower_.hear({delivery.train, delivery.arrived.value_or(host_.wall())});
+  if (std::optional<Delivery> earlier = std::exchange(doubted_, std::nullopt)) {
+    if (belief == jumped) {
+      waiting_.emplace_back(host_.now(), std::move(*earlier));
+    } else {
+      note_fault(earlier->train, "gave an ID that is out of step");
+    }
+  }
+  if (belief == doubted) {
+    doubted_ = std::move(delivery);
+    return;
+  }
+  if (!delivery.run) samples_.answer(delivery.train, delivery.stream);
+  waiting_.emplace_back(host_.now(), std::move(delivery));
+  sort_waiting();
+}
+
+// Waiting trains use only the room that fragments leave.
+void Digitizer::sort_waiting() {
+  for (auto it = waiting_.begin(); it != waiting_.end();) {
+    const bool is_over = try_to_place(it->second) || host_.now() - it->first > detector_.buffer;
+    it = is_over ? waiting_.erase(it) : std::next(it);
+  }
+  while (waiting_.size() > std::max<std::size_t>(buffer_.free_slots(), 1)) waiting_.pop_front();
+}
+
+// False if the train must wait on.
+bool Digitizer::try_to_place(Delivery& delivery) {
+  const TrainId train = delivery.train;
+  const WallTime arrived = delivery.arrived.value_or(host_.wall());
+  for (const Demand::Window& window : demand_.windows | std::views::reverse) {
+    // Frames that were packed for one run cannot go to another.
+    if (!window.contains(train) || delivery.run.value_or(window.run) != window.run) continue;
+    const Run* run = catalog_.find(window.run);
+    // A module whose IDs are far from the others' is not believed.
+    if (run == nullptr || abs(arrived - run->settings.beat.trigger_of(train)) > detector_.buffer) {
+      continue;
+    }
+    TrainId& newest = newest_by_run_[window.run];
+    if (train <= newest) continue;
+    newest = train;
+    take_into_run({window.run, train}, std::move(delivery));
+    return true;
+  }
+  return false;
 }
 
 void Digitizer::take_into_run(TrainKey train, Delivery delivery) {
@@ -114,6 +187,9 @@ void Digitizer::take_into_run(TrainKey train, Delivery delivery) {
   if (delivery.outcome == Outcome::whole) {
     const bool catching_up = host_.now() - behind_at_ < detector_.buffer / 2;
     buffer_.admit(train, std::move(delivery.stream), catching_up);
+  } else if (delivery.lost_packets != 0) {
+    buffer_.drop(train, Reason::packets_missing);
+    buffer_.expect(train).lost_packets = delivery.lost_packets;
   } else {
     buffer_.drop(train,
                  delivery.outcome == Outcome::failed ? Reason::bad_readout : Reason::overload);
@@ -123,6 +199,7 @@ void Digitizer::take_into_run(TrainKey train, Delivery delivery) {
 
 // Strays use only the room that fragments leave. A dark run takes none, as the shutter was open.
 void Digitizer::sort_strays() {
+  if (strays_.empty()) return;
   const TrainId too_old = detector_.beat.train_at(host_.wall() - detector_.buffer);
   for (auto stray = strays_.begin(); stray != strays_.end();) {
     const auto window = std::ranges::find_if(

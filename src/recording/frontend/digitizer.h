@@ -8,6 +8,7 @@
 
 #include "catalog/catalog.h"
 #include "frontend/fragment_buffer.h"
+#include "frontend/id_follower.h"
 #include "frontend/live_samples.h"
 #include "frontend/packing_intake.h"
 #include "frontend/reference_loader.h"
@@ -39,6 +40,10 @@ class Digitizer {
   // No run's train up to this one is still to be read out.
   [[nodiscard]] TrainId read_through() const { return read_through_; }
 
+  // Nothing unless the detector gives its own train IDs.
+  [[nodiscard]] std::optional<Timing> timing() const { return follower_.timing(host_.wall()); }
+  [[nodiscard]] SourceFigures source_figures() { return source_->figures(); }
+
   // These three are as in SourceState.
   [[nodiscard]] bool behind() const { return state_.behind; }
   [[nodiscard]] bool shedding() const { return state_.shedding; }
@@ -59,6 +64,9 @@ class Digitizer {
   void state_demand();
   void collect();
   void take(Delivery delivery);
+  void follow_id(Delivery delivery);
+  void sort_waiting();
+  bool try_to_place(Delivery& delivery);
   void take_into_run(TrainKey train, Delivery delivery);
   void sort_strays();
   [[nodiscard]] bool lacks(TrainKey train) const;
@@ -75,6 +83,12 @@ class Digitizer {
   std::set<RunId> known_runs_;  // The open ones, when the demand was stated.
   // Whole trains of no known run, oldest first. Word of a run may come after its first trains.
   std::deque<Delivery> strays_;
+  // For a detector that gives its own IDs, which takes the place of the strays: trains wait here,
+  // oldest first, until the catalog knows both their run and that their time has come.
+  std::deque<std::pair<Instant, Delivery>> waiting_;
+  IdFollower follower_;
+  std::optional<Delivery> doubted_;
+  std::map<RunId, TrainId> newest_by_run_;
   SourceState state_;
   TrainId newest_delivered_{};
   TrainId read_through_{};

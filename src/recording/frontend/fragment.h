@@ -48,8 +48,9 @@ struct Fragment {
   Instant since;        // When it entered this state.
   PackedStream stream;  // While it is present.
   Reason why_gone = Reason::none;
-  bool stored = false;    // A builder has said that storage has this fragment.
-  bool orphaned = false;  // A builder that had claimed it has died or fallen silent.
+  std::uint32_t lost_packets = 0;  // If that is why.
+  bool stored = false;             // A builder has said that storage has this fragment.
+  bool orphaned = false;           // A builder that had claimed it has died or fallen silent.
   std::map<unsigned, Claimant> claimants;  // By builder. Lapsed ones are removed.
   Search search;
 

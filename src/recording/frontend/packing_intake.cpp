@@ -61,7 +61,7 @@ void PackingIntake::commit(Slot slot, TrainId train, unsigned first_frame, unsig
   }
   // Frames that come twice count once.
   if (frames == 0 || first_frame < state.packer.frames() ||
-      !state.early.try_emplace(first_frame, Frames{slot.number, frames}).second) {
+      !state.early.try_emplace(first_frame, Frames{slot.number, frames, slot.cell}).second) {
     return give_back(slot);
   }
   move_slot(slot.number, SlotPhase::with_source, SlotPhase::committed);
@@ -69,7 +69,8 @@ void PackingIntake::commit(Slot slot, TrainId train, unsigned first_frame, unsig
   if (state.packer.frames() == shape_.frames) deliver(train, Delivery::Outcome::whole);
 }
 
-void PackingIntake::fail_train(TrainId train, std::string_view cause) {
+void PackingIntake::fail_train(TrainId train, std::string_view cause, std::uint32_t lost_packets) {
+  open(train).lost_packets = lost_packets;
   deliver(train, Delivery::Outcome::failed, cause);
 }
 
@@ -94,9 +95,10 @@ PackingIntake::OpenTrain& PackingIntake::open(TrainId train) {
 void PackingIntake::pack_what_is_next(OpenTrain& train) {
   const std::size_t size = shape_.frame_bytes();
   while (auto next = train.early.extract(train.packer.frames())) {
-    const auto [slot, count] = next.mapped();
+    const auto [slot, count, cell] = next.mapped();
     for (unsigned i = 0; i < count; ++i) {
-      train.packer.add(slots_[slot].bytes.span().subspan(i * size, size));
+      train.packer.add(slots_[slot].bytes.span().subspan(i * size, size),
+                       cell ? std::optional<std::uint8_t>(*cell + i) : std::nullopt);
     }
     if (const std::optional<unsigned> previous = std::exchange(train.previous, slot)) {
       move_slot(*previous, SlotPhase::committed, SlotPhase::free);
@@ -117,7 +119,9 @@ void PackingIntake::deliver(TrainId train, Delivery::Outcome outcome, std::strin
     move_slot(frames.slot, SlotPhase::committed, SlotPhase::free);
   }
   if (state.previous) move_slot(*state.previous, SlotPhase::committed, SlotPhase::free);
-  Delivery delivery{outcome, train, state.run, state.packer.finish(), std::string(cause)};
+  Delivery delivery{
+      outcome,      train, state.run, state.packer.finish(), std::string(cause), state.lost_packets,
+      state.arrived};
   open_.erase(train);
   {
     const std::scoped_lock lock(mutex_);

@@ -29,6 +29,8 @@ class PackingIntake final : public Intake {
     std::optional<RunId> run;  // Whose window held the train when it began.
     PackedStream stream;       // Of a failed train, the frames before the first that is missing.
     std::string cause;         // Of a failure.
+    std::uint32_t lost_packets = 0;
+    std::optional<WallTime> arrived;
   };
 
   // `on_delivery` is called on the source's thread.
@@ -42,7 +44,9 @@ class PackingIntake final : public Intake {
   void give_back(Slot slot) override;
   void commit(Slot slot, TrainId train, unsigned first_frame, unsigned frames) override;
   void begin_train(TrainId train) override { open(train); }
-  void fail_train(TrainId train, std::string_view cause) override;
+  using Intake::fail_train;
+  void fail_train(TrainId train, std::string_view cause, std::uint32_t lost_packets) override;
+  void time_train(TrainId train, WallTime arrived) override { open(train).arrived = arrived; }
   void skip_train(TrainId train) override;
 
  private:
@@ -54,6 +58,7 @@ class PackingIntake final : public Intake {
   struct Frames {
     unsigned slot = 0;
     unsigned count = 0;
+    std::optional<std::uint8_t> cell;
   };
   struct OpenTrain {
     std::optional<RunId> run;
@@ -61,6 +66,8 @@ class PackingIntake final : public Intake {
     std::uint64_t order = 0;           // In which trains were begun.
     std::map<unsigned, Frames> early;  // By first frame. They wait for those before them.
     std::optional<unsigned> previous;  // The slot of the frame that was packed last.
+    std::uint32_t lost_packets = 0;
+    std::optional<WallTime> arrived;
   };
 
   OpenTrain& open(TrainId train);

@@ -12,11 +12,14 @@
 namespace trainline {
 namespace {
 
-enum class Code : std::uint16_t { as_it_is, against_offsets, against_previous };
+enum class Code : std::uint8_t { as_it_is, against_offsets, against_previous };
+
+constexpr std::uint8_t kNoCell = 255;
 
 struct Header {
   std::uint32_t body_bytes = 0;
   Code code = Code::as_it_is;
+  std::uint8_t cell = kNoCell;
   std::uint16_t peak = 0;  // See PackedFields.
   std::uint32_t sum = 0;
 };
@@ -36,7 +39,7 @@ std::uint32_t sum_of(const FragmentLabel& label, unsigned position, std::uint32_
                                            label.module,
                                            position,
                                            header.body_bytes,
-                                           raw(header.code),
+                                           raw(header.code) + header.cell * 256U,
                                            header.peak,
                                            header.code == Code::against_offsets ? offsets_crc : 0,
                                            frame_sum(body)};
@@ -83,7 +86,7 @@ FragmentPacker::FragmentPacker(const FragmentLabel& label, PackingReference refe
       stream_(max_stream_bytes(label.shape)),
       next_try_(reference_.constants.empty() ? 1 : 0) {}
 
-void FragmentPacker::add(std::span<const std::byte> frame) {
+void FragmentPacker::add(std::span<const std::byte> frame, std::optional<std::uint8_t> cell) {
   const Shape& shape = label_.shape;
   check(frame.size() == shape.frame_bytes() && frames_ < shape.frames, "a frame fits its fragment");
   Header header;
@@ -103,6 +106,7 @@ void FragmentPacker::add(std::span<const std::byte> frame) {
     }
   }
   header.body_bytes = body.size();
+  header.cell = cell.value_or(kNoCell);
   header.sum = sum_of(label_, frames_, reference_.crc, header, body);
   stream_.append(std::as_bytes(std::span(&header, 1)));
   stream_.append(body);
@@ -172,6 +176,7 @@ bool FragmentUnpacker::unpack(const Bytes& record, const FrameSink& sink) {
   const Header header = header_at(record.data());
   const Bytes body = record.slice(sizeof header, header.body_bytes);
   if (header.sum != sum_of(label_, frames_, reference_.crc, header, body.span())) return false;
+  if (header.cell != kNoCell && sink.on_cell) sink.on_cell(header.cell);
   switch (header.code) {
     case Code::as_it_is:
       if (body.size() != shape.frame_bytes()) return false;

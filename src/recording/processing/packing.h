@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
 
 #include "base/bytes.h"
@@ -44,7 +45,7 @@ class FragmentPacker {
                           SimdPath path = best_simd_path());
 
   // Takes the next frame, which must stay unchanged until the one after it has been added.
-  void add(std::span<const std::byte> frame);
+  void add(std::span<const std::byte> frame, std::optional<std::uint8_t> cell = {});
 
   [[nodiscard]] unsigned frames() const { return frames_; }
   // Call once. With frames missing, the stream is of use only to `first_frames_of`.
@@ -67,6 +68,8 @@ struct FrameSink {
   // them, if its raw values and its offsets are all below `differences_limit`.
   std::function<void(std::span<const std::byte>)> on_differences;
   std::uint16_t differences_limit = 0;
+  // Comes before a frame whose storage cell the detector named.
+  std::function<void(std::uint8_t)> on_cell;
 };
 
 // Takes a stream cut at any bytes, and gives the frames that pass their checksums.

@@ -13,7 +13,9 @@ namespace {
 // The index is one Entry a chunk, then a Footer, all little-endian.
 struct Entry {
   std::uint32_t size;
-  std::uint32_t position;
+  std::uint16_t position;
+  std::uint8_t has_cell;
+  std::uint8_t cell;
 };
 struct Footer {
   std::uint32_t constants_crc;
@@ -64,6 +66,7 @@ std::optional<PieceIndex> read_piece_index(std::span<const std::byte> tail,
     const auto entry = load<Entry>(stored.data() + i * sizeof(Entry));
     if (i > 0 && entry.position <= index.chunks.back().position) return std::nullopt;
     index.chunks.push_back({static_cast<std::uint32_t>(offset), entry.size, entry.position});
+    if (entry.has_cell != 0) index.chunks.back().named_cell = entry.cell;
     offset += entry.size;
   }
   if (offset + stored.size() != piece_bytes) return std::nullopt;
@@ -106,7 +109,9 @@ void PieceWriter::finish() {
   const auto stored = buffer_.span().subspan(size_, index_bytes(frames()));
   std::byte* next = stored.data();
   for (const Chunk& chunk : index_.chunks) {
-    store(next, Entry{chunk.size, chunk.position});
+    store(next, Entry{chunk.size, static_cast<std::uint16_t>(chunk.position),
+                      static_cast<std::uint8_t>(chunk.named_cell.has_value()),
+                      chunk.named_cell.value_or(0)});
     next += sizeof(Entry);
   }
   Footer footer{index_.constants_crc, frames(), kMagic, 0};
@@ -126,7 +131,8 @@ void PieceWriter::keep_only(std::span<const std::uint32_t> positions) {
   for (const std::uint32_t position : positions) {
     const Chunk& chunk = all[position];
     std::memcpy(buffer_.data() + size_, whole.data() + chunk.offset, chunk.size);
-    index_.chunks.push_back({static_cast<std::uint32_t>(size_), chunk.size, position});
+    index_.chunks.push_back(
+        {static_cast<std::uint32_t>(size_), chunk.size, position, chunk.named_cell});
     append(chunk.size);
   }
   finish();

@@ -17,7 +17,10 @@ namespace trainline {
 struct Chunk {
   std::uint32_t offset = 0;  // In the piece.
   std::uint32_t size = 0;
-  std::uint32_t position = 0;  // Of the frame in its train.
+  std::uint32_t position = 0;              // Of the frame in its train.
+  std::optional<std::uint8_t> named_cell;  // The storage cell, if the detector named it.
+
+  [[nodiscard]] unsigned cell() const { return named_cell ? *named_cell : position; }
 };
 
 struct PieceIndex {
@@ -49,6 +52,8 @@ class PieceWriter {
   void add_frame(std::span<const std::byte> frame);
   // The same, for a frame from which the offsets have already been subtracted.
   void add_differences(std::span<const std::byte> frame) { encode(frame, {}); }
+  // The last frame came from this storage cell.
+  void name_cell(std::uint8_t cell) { index_.chunks.back().named_cell = cell; }
   // Appends the index.
   void finish();
   // Makes a finished piece anew, of only the frames at these rising positions.

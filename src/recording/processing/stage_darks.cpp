@@ -25,8 +25,6 @@ constexpr std::array kAgipdGains{1.0, 1 / 35.0, 1 / 35.0 / 4.5};
 // that next stage, whose photons are then unknown.
 constexpr int kLeastLevelStep = 300;
 
-unsigned cell_of(const Chunk& chunk) { return chunk.position; }
-
 // Over the frames of one cell in one stage. They are integers, so that all machines agree.
 struct Sums {
   std::vector<std::uint32_t> samples;
@@ -51,8 +49,8 @@ class Renewal {
     std::map<unsigned, std::vector<Bytes>> by_cell;
     std::map<unsigned, unsigned> cell_by_position;
     for (const DarkFrame& frame : dark_frames_in(shape_, dark_.pieces)) {
-      by_cell[cell_of(frame.chunk)].push_back(frame.bytes);
-      cell_by_position.try_emplace(frame.chunk.position, cell_of(frame.chunk));
+      by_cell[frame.chunk.cell()].push_back(frame.bytes);
+      cell_by_position.try_emplace(frame.chunk.position, frame.chunk.cell());
     }
     start_from_earlier(std::max(shape_.frames, by_cell.empty() ? 0 : by_cell.rbegin()->first + 1));
     for (const auto& [cell, frames] : by_cell) measure(cell, frames);

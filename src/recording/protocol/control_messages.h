@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -57,6 +58,8 @@ struct Report {
   bool full = false;                   // Storage: it refuses new trains for lack of room.
   std::optional<Testimony> testimony;  // Nothing until it has read its copy of the catalog.
   Stamp log_end;                       // Control: the last entry that it has read.
+  std::optional<Timing> timing;        // Front-ends, if the detector gives its own train IDs.
+  std::map<TrainId, std::uint32_t> lost_packets;  // Front-ends: of the trains that have no verdict.
 };
 
 // The answer to a report.

@@ -40,6 +40,7 @@ struct LiveTrain {
   std::optional<TrainResult> result;
   std::vector<std::uint32_t> lit;   // Lit pixels of each frame.
   std::vector<std::uint32_t> hits;  // Positions.
+  WallTime triggered{};
 };
 
 // The payload is float32 (positions, modules, rows, cols): photons, or raw ADU if the train has no

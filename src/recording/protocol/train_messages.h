@@ -37,6 +37,7 @@ struct Offer {
 struct Lack {
   TrainKey train;
   Reason reason{};
+  std::uint32_t lost_packets = 0;
 };
 
 // The front-end cannot deliver this fragment yet.

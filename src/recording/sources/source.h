@@ -2,8 +2,10 @@
 
 #include <cstddef>
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -18,6 +20,9 @@ namespace trainline {
 struct Slot {
   std::span<std::byte> bytes;
   unsigned number = 0;
+  // The storage cell that its first frame was read from, if not the frame's position in the train.
+  // Further frames are from the cells that follow.
+  std::optional<std::uint8_t> cell;
 };
 
 // The front-end's side. Any thread may call it, but only one at a time.
@@ -37,7 +42,10 @@ class Intake {
   // Fixes the run that the train belongs to. A train's first commit does so too.
   virtual void begin_train(TrainId train) = 0;
   // The train will never be whole. `cause` completes the sentence "The detector ...".
-  virtual void fail_train(TrainId train, std::string_view cause) = 0;
+  virtual void fail_train(TrainId train, std::string_view cause, std::uint32_t lost_packets) = 0;
+  void fail_train(TrainId train, std::string_view cause) { fail_train(train, cause, 0); }
+  // When the train's first data came. Hardware that gives its own train IDs must say so.
+  virtual void time_train(TrainId train, WallTime arrived) = 0;
   // The source had no time for this train.
   virtual void skip_train(TrainId train) = 0;
 };
@@ -73,6 +81,13 @@ struct SourceState {
   bool behind = false;    // It will soon have to skip trains.
   bool shedding = false;  // It has lately skipped trains, as the other modules' sources do.
   bool stalled = false;
+  bool has_backlog = false;  // It has data that it has not looked at yet.
+};
+
+// What a source adds to its front-end's status.
+struct SourceFigures {
+  std::map<std::string, double> numbers;
+  std::vector<std::string> warnings;
 };
 
 // One module of a detector. The front-end calls it from its own thread.
@@ -85,6 +100,7 @@ class Source {
   // For a source with no thread of its own. Returns the time until it needs another tick.
   virtual Duration on_tick() { return Duration::max(); }
   [[nodiscard]] virtual SourceState state() { return {}; }
+  [[nodiscard]] virtual SourceFigures figures() { return {}; }
   // The CPU time that went into making frames, which real hardware would not need.
   [[nodiscard]] virtual double cpu_seconds() const { return 0; }
 };

@@ -1,0 +1,51 @@
+#include "base/beat.h"
+
+#include <algorithm>
+
+namespace trainline {
+namespace {
+
+// Half of what nanoseconds can count, so that an ID far from any anchor overflows nothing.
+constexpr Duration kFurthest = Duration::max() / 2;
+
+}  // namespace
+
+TrainId Beat::train_at(WallTime time) const {
+  if (anchors.empty()) return TrainId{static_cast<std::uint64_t>(time.time_since_epoch() / period)};
+  const auto next = std::ranges::upper_bound(anchors, time, {}, &Anchor::time);
+  if (next == anchors.begin()) {
+    const std::uint64_t back = (next->time - time + period - 1ns) / period;
+    return next->train - std::min(back, raw(next->train));
+  }
+  const Anchor& last = *std::prev(next);
+  const TrainId train = last.train + (time - last.time) / period;
+  return next == anchors.end() ? train : std::min(train, next->train - 1);
+}
+
+WallTime Beat::trigger_of(TrainId train) const {
+  if (anchors.empty()) {
+    return WallTime{Duration{raw(train) * static_cast<std::uint64_t>(period.count())}};
+  }
+  const auto span = [this](std::uint64_t trains) {
+    return period * static_cast<std::int64_t>(std::min<std::uint64_t>(trains, kFurthest / period));
+  };
+  const auto next = std::ranges::upper_bound(anchors, train, {}, &Anchor::train);
+  if (next == anchors.begin()) return next->time - span(next->train - train);
+  const Anchor& last = *std::prev(next);
+  const WallTime time = last.time + span(train - last.train);
+  return next == anchors.end() ? time : std::min(time, next->time);
+}
+
+void Beat::add(const Anchor& anchor) {
+  std::erase_if(anchors, [&](const Anchor& it) {
+    return it.train >= anchor.train || it.time >= anchor.time;
+  });
+  anchors.push_back(anchor);
+}
+
+Beat Beat::from(TrainId train) const {
+  const auto next = std::ranges::upper_bound(anchors, train, {}, &Anchor::train);
+  return {period, {next == anchors.begin() ? next : std::prev(next), anchors.end()}};
+}
+
+}  // namespace trainline

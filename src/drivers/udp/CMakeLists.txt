@@ -1,0 +1,1 @@
+trainline_component(udp trainline_sources)

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <stop_token>
+#include <string>
+
+#include "config/config.h"
+
+namespace trainline {
+
+// How an emulated JUNGFRAU module behaves. Trains are counted from 0, as they are sent.
+struct Emulation {
+  std::string host;  // Empty: where the front-end listens.
+  bool replay = false;
+  bool dark = false;
+  std::optional<std::uint64_t> trains;
+  double gbit_per_s = 10;  // Within a burst.
+  bool offload = true;     // Whether the kernel gets several datagrams at a time.
+  unsigned first_cell = 0;
+  unsigned cells = 16;  // Frames take them in turn.
+
+  // The timing system.
+  WallTime start{};
+  TrainId first_train{};
+  double drift_ppm = 0;
+  std::map<std::uint64_t, double> pauses;       // Seconds, before that train.
+  std::map<std::uint64_t, std::int64_t> jumps;  // Added to the ID from that train on.
+
+  // The share of the packets that each fault befalls.
+  double lose = 0;
+  double repeat = 0;
+  double reorder = 0;
+  double delay = 0;  // Until after the next train.
+  double shorten = 0;
+  double foreign = 0;  // Another module's packet comes with it.
+};
+
+struct Emulated {
+  std::uint64_t trains = 0;
+  std::uint64_t packets = 0;
+  std::uint64_t withheld = 0;     // Lost or shortened on purpose.
+  std::uint64_t late_trains = 0;  // Begun over half a period late, for lack of CPU.
+};
+
+// Sends one module's trains as bursts of datagrams, whether or not anybody receives them.
+Emulated emulate_module(const Config& config, unsigned module, const Emulation& emulation,
+                        const std::stop_token& stop);
+
+}  // namespace trainline

@@ -1,0 +1,256 @@
+#include "udp/udp_source.h"
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+#include <sys/wait.h>
+
+#include <cstring>
+#include <fstream>
+#include <mutex>
+#include <thread>
+
+#include "base/process.h"
+#include "sources/packet_sorter.h"
+#include "udp/intake_process.h"
+
+namespace trainline {
+namespace {
+
+constexpr Duration kPoll = 4ms;
+constexpr Duration kCheckIntakeEvery = 250ms;
+constexpr Duration kIntakeStartsWithin = 60s;
+constexpr Duration kIntakeStopsWithin = 2s;
+constexpr Duration kWarnFor = 60s;
+constexpr unsigned kRecordsPerTurn = 1024;
+
+Instant now() { return std::chrono::steady_clock::now(); }
+
+struct Counter {
+  const char* name;
+  std::uint64_t PacketCounts::*count;
+  const char* warning;  // For while it rises.
+};
+constexpr Counter kCounters[] = {
+    {"packets", &PacketCounts::received, nullptr},
+    {"packets_lost_on_wire", &PacketCounts::lost_on_wire,
+     "packets are being lost on the wire, before they reach its socket"},
+    {"packets_lost_in_socket", &PacketCounts::lost_here,
+     "packets are being lost in its own socket, or before it gets to them; run `trainline doctor`"},
+    {"packets_repeated", &PacketCounts::repeated, nullptr},
+    {"packets_late", &PacketCounts::late, nullptr},
+    {"packets_foreign", &PacketCounts::foreign,
+     "it ignores packets that are not its module's, or not of 8,240 bytes"},
+    {"packets_without_id", &PacketCounts::without_id,
+     "packets come without a train ID; check the timing system, and detector.udp_train_id"},
+};
+
+class UdpSource final : public Source {
+ public:
+  UdpSource(const Config& config, unsigned module)
+      : detector_(config.detector),
+        settings_(IntakeSettings::of(config, module)),
+        sorter_(detector_, module, [this](const PacketSorter::Train& train) { deliver(train); }) {
+    connect();
+  }
+  UdpSource(const UdpSource&) = delete;
+  UdpSource& operator=(const UdpSource&) = delete;
+
+  ~UdpSource() override {
+    reader_ = {};
+    dismiss();
+  }
+
+  void start(Intake& intake, const Demand& /*demand*/) override {
+    intake_ = &intake;
+    reader_ = std::jthread([this](const std::stop_token& stop) { read(stop); });
+  }
+
+  SourceState state() override { return {.has_backlog = has_backlog_}; }
+
+  SourceFigures figures() override {
+    const std::scoped_lock lock(mutex_);
+    SourceFigures figures{.numbers = {{"intake_cpu_s", to_seconds(intake_cpu_)}}};
+    for (const Counter& counter : kCounters) {
+      figures.numbers[counter.name] = static_cast<double>(counts_.*counter.count);
+    }
+    for (const auto& [warning, time] : warned_) {
+      if (now() - time < kWarnFor) figures.warnings.push_back(warning);
+    }
+    return figures;
+  }
+
+ private:
+  void connect() {
+    log_ = open_running_intake(settings_.folder);
+    if (log_ && (log_->header().settings != settings_.hash() || log_->header().dismissed))
+      dismiss();
+    if (!log_) start_intake();
+    log_->header().reader_seen = now();
+    position_ = log_->oldest();
+    drops_.reset();
+  }
+
+  void start_intake() {
+    std::vector<std::string> command = settings_.arguments();
+    command.insert(command.begin(), {this_program(), "intake"});
+    const std::filesystem::path output = settings_.folder / "intake.log";
+    std::filesystem::remove(output);
+    reap();
+    child_ = start_process(command, output, Bond::own_session);
+    const Instant deadline = now() + kIntakeStartsWithin;
+    for (; child_ != 0 && now() < deadline; reap()) {
+      log_ = open_running_intake(settings_.folder);
+      if (log_) return;
+      std::this_thread::sleep_for(kPoll);
+    }
+    std::string said;
+    std::getline(std::ifstream(output), said);
+    throw std::runtime_error("its intake process does not start: " + said);
+  }
+
+  void dismiss() {
+    if (!log_) return;
+    log_->header().dismissed = true;
+    log_.reset();
+    const Instant deadline = now() + kIntakeStopsWithin;
+    for (; (child_ != 0 || is_intake_running(settings_.folder)) && now() < deadline; reap()) {
+      std::this_thread::sleep_for(kPoll);
+    }
+  }
+
+  void reap() {
+    if (child_ != 0 && ::waitpid(child_, nullptr, WNOHANG) != 0) child_ = 0;
+  }
+
+  void read(const std::stop_token& stop) {
+    Instant checked = now();
+    while (!stop.stop_requested()) {
+      has_backlog_ = log_ && read_some();
+      publish();
+      if (has_backlog_) continue;
+      std::this_thread::sleep_for(kPoll);
+      if (now() - checked < kCheckIntakeEvery) continue;
+      checked = now();
+      if (!log_ || !is_intake_running(settings_.folder)) replace_intake();
+    }
+  }
+
+  void replace_intake() {
+    sorter_.forget_packets();
+    starts_.clear();
+    try {
+      connect();
+      warn("its intake process ended, and has been started again");
+    } catch (const std::exception& error) {
+      warn(error.what());
+    }
+  }
+
+  // False once it has read all.
+  bool read_some() {
+    const Instant began = now();
+    log_->header().reader_seen = began;
+    for (unsigned i = 0; i < kRecordsPerTurn; ++i) {
+      const std::optional<PacketLog::Entry> entry = log_->read(position_);
+      if (!log_->holds(oldest_in_use())) {
+        sorter_.forget_packets();
+        starts_.clear();
+        position_ = log_->oldest();
+      } else if (entry) {
+        sort(*entry);
+        position_ = entry->next;
+      } else {
+        sorter_.advance(began);
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void sort(const PacketLog::Entry& entry) {
+    const PacketLog::Record& record = entry.record;
+    if (std::exchange(drops_, record.drops).value_or(record.drops) != record.drops) {
+      sorter_.note_drops();
+    }
+    sorter_.advance(record.arrived);
+    starts_.emplace_back(record.arrived, position_);
+    const std::size_t step = std::max(record.datagram_bytes, 1U);
+    for (std::size_t at = 0; at < entry.bytes.size(); at += step) {
+      sorter_.add(entry.bytes.subspan(at, std::min(step, entry.bytes.size() - at)), record.port,
+                  record.arrived);
+    }
+  }
+
+  // The sorter refers to nothing before this position.
+  std::uint64_t oldest_in_use() {
+    const Instant since = sorter_.open_since().value_or(Instant::max());
+    while (!starts_.empty() && starts_.front().first < since) starts_.pop_front();
+    return starts_.empty() ? position_ : starts_.front().second;
+  }
+
+  void deliver(const PacketSorter::Train& train) {
+    intake_->begin_train(train.id);
+    intake_->time_train(train.id, std::chrono::system_clock::now() - (now() - train.began));
+    if (train.frames.empty()) return intake_->fail_train(train.id, train.flaw, train.missing);
+    const std::size_t frame_bytes = detector_.shape.frame_bytes();
+    for (unsigned position = 0; position < train.frames.size(); ++position) {
+      const PacketSorter::Frame& frame = train.frames[position];
+      std::optional<Slot> slot = intake_->take_slot();
+      if (!slot) return intake_->skip_train(train.id);
+      for (std::size_t at = 0; at < frame_bytes; at += jungfrau::kPixelBytes) {
+        std::memcpy(slot->bytes.data() + at, frame.packets[at / jungfrau::kPixelBytes],
+                    std::min(jungfrau::kPixelBytes, frame_bytes - at));
+      }
+      if (!log_->holds(starts_.front().second)) {
+        intake_->give_back(*slot);
+        return intake_->skip_train(train.id);
+      }
+      slot->cell = frame.cell;
+      intake_->commit(*slot, train.id, position, 1);
+    }
+  }
+
+  void publish() {
+    const std::scoped_lock lock(mutex_);
+    for (const Counter& counter : kCounters) {
+      if (counter.warning != nullptr && sorter_.counts().*counter.count != counts_.*counter.count) {
+        warned_[counter.warning] = now();
+      }
+    }
+    counts_ = sorter_.counts();
+    if (log_) intake_cpu_ = log_->header().cpu;
+  }
+
+  void warn(const std::string& warning) {
+    const std::scoped_lock lock(mutex_);
+    if (warned_.insert_or_assign(warning, now()).second) spdlog::warn("{}", warning);
+  }
+
+  const DetectorConfig detector_;
+  const IntakeSettings settings_;
+  Intake* intake_ = nullptr;
+
+  // The reader's.
+  std::unique_ptr<PacketLog> log_;
+  pid_t child_ = 0;
+  std::uint64_t position_ = 0;
+  std::deque<std::pair<Instant, std::uint64_t>> starts_;  // Of the records that the sorter uses.
+  std::optional<std::uint32_t> drops_;
+  PacketSorter sorter_;
+
+  std::atomic<bool> has_backlog_ = true;
+  std::mutex mutex_;  // Guards these three.
+  PacketCounts counts_;
+  Duration intake_cpu_{};
+  std::map<std::string, Instant> warned_;
+
+  std::jthread reader_;
+};
+
+}  // namespace
+
+std::unique_ptr<Source> open_udp_source(const Config& config, unsigned module) {
+  return std::make_unique<UdpSource>(config, module);
+}
+
+}  // namespace trainline

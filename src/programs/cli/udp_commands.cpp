@@ -1,0 +1,140 @@
+#include <fmt/format.h>
+
+#include <csignal>
+#include <future>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <numeric>
+
+#include "cli/command.h"
+#include "udp/emulator.h"
+#include "udp/intake_process.h"
+
+namespace trainline::cli {
+namespace {
+
+struct EmulateOptions {
+  Emulation emulation;
+  std::vector<unsigned> modules;
+  std::optional<std::uint64_t> first_train;
+  std::optional<double> start_at;
+  std::vector<std::pair<std::uint64_t, double>> pauses;
+  std::vector<std::pair<std::uint64_t, std::int64_t>> jumps;
+};
+
+Exit emulate(const Invocation& invocation, EmulateOptions options) {
+  const Config& config = invocation.config();
+  const DetectorConfig& detector = config.detector;
+  if (detector.source != DetectorConfig::Source::udp) {
+    return complain(Exit::usage, "the emulator needs a hall with detector.source = \"udp\"");
+  }
+  if (options.modules.empty()) {
+    options.modules.resize(detector.shape.modules);
+    std::iota(options.modules.begin(), options.modules.end(), 0);
+  }
+  if (std::ranges::max(options.modules) >= detector.shape.modules) {
+    return complain(Exit::usage, fmt::format("--modules must be below {}", detector.shape.modules));
+  }
+  // By default IDs follow the clock, so that emulators on several machines agree.
+  const TrainId next = detector.beat.train_at(std::chrono::system_clock::now() + 500ms) + 1;
+  Emulation& emulation = options.emulation;
+  emulation.start =
+      options.start_at ? WallTime(from_seconds(*options.start_at)) : detector.beat.trigger_of(next);
+  emulation.first_train = TrainId{options.first_train.value_or(raw(next))};
+  emulation.pauses = {options.pauses.begin(), options.pauses.end()};
+  emulation.jumps = {options.jumps.begin(), options.jumps.end()};
+
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  for (const int number : {SIGINT, SIGTERM}) ::sigaddset(&signals, number);
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  const std::stop_source stop;
+  std::vector<std::future<Emulated>> modules;
+  modules.reserve(options.modules.size());
+  for (const unsigned module : options.modules) {
+    modules.push_back(std::async(std::launch::async, [&, module] {
+      try {
+        return emulate_module(config, module, emulation, stop.get_token());
+      } catch (...) {
+        stop.request_stop();
+        throw;
+      }
+    }));
+  }
+  Emulated all;
+  for (std::future<Emulated>& module : modules) {
+    const timespec patience{.tv_nsec = 50'000'000};
+    while (module.wait_for(0s) != std::future_status::ready) {
+      if (::sigtimedwait(&signals, nullptr, &patience) > 0) stop.request_stop();
+    }
+    const Emulated one = module.get();
+    all = {std::max(all.trains, one.trains), all.packets + one.packets, all.withheld + one.withheld,
+           std::max(all.late_trains, one.late_trains)};
+  }
+  const nlohmann::json figures{{"trains", all.trains},
+                               {"packets", all.packets},
+                               {"withheld_packets", all.withheld},
+                               {"late_trains", all.late_trains}};
+  fmt::print("{}\n",
+             invocation.json
+                 ? figures.dump()
+                 : fmt::format("Sent {} trains, {} of them late, in {} packets. Withheld {}.",
+                               all.trains, all.late_trains, all.packets, all.withheld));
+  return Exit::done;
+}
+
+const Registration kEmulate([](Commands& commands) {
+  const auto options = std::make_shared<EmulateOptions>();
+  Emulation& it = options->emulation;
+  CLI::App& command =
+      commands.add("emulate", "Play the detector: send its frames to the front-ends as UDP packets",
+                   [options](const Invocation& in) { return emulate(in, *options); });
+  command.add_option("--modules", options->modules, "Which to play (default: all)")->delimiter(',');
+  command.add_option("--to", it.host, "The host to send to (default: each front-end's)");
+  command.add_flag("--replay", it.replay, "Send detector.replay_file, not synthetic frames");
+  command.add_flag("--dark", it.dark, "Close the shutter");
+  command.add_option("--trains", it.trains, "How many to send (default: until interrupted)");
+  command.add_option("--gbit", it.gbit_per_s, "The rate within a burst, in Gbit/s (default 10)")
+      ->check(CLI::Range(0.001, 1000.0));
+  command.add_flag("!--no-offload", it.offload, "Hand the kernel one packet at a time");
+  command.add_option("--first-cell", it.first_cell, "The first frame's storage cell (default 0)")
+      ->check(CLI::Range(0, 15));
+  command.add_option("--first-train", options->first_train, "The first ID (default: by the clock)");
+  command.add_option("--start-at", options->start_at, "The first trigger, in Unix seconds")
+      ->check(CLI::Range(0.0, 9e9));
+  command.add_option("--drift-ppm", it.drift_ppm, "How much longer a period is than configured")
+      ->check(CLI::Range(-5e5, 1e6));
+  command.add_option("--pause", options->pauses, "N:SECONDS pauses the IDs after N trains")
+      ->delimiter(':');
+  command.add_option("--jump", options->jumps, "N:BY adds BY to the IDs after N trains")
+      ->delimiter(':');
+  for (const auto& [name, share, fate] :
+       {std::tuple{"--lose", &it.lose, "are lost"},
+        {"--repeat", &it.repeat, "come twice"},
+        {"--reorder", &it.reorder, "change places"},
+        {"--delay", &it.delay, "come after the next train"},
+        {"--shorten", &it.shorten, "are cut short"},
+        {"--foreign", &it.foreign, "come with another module's"}}) {
+    command.add_option(name, *share, fmt::format("The share of packets that {}", fate))
+        ->check(CLI::Range(0.0, 1.0));
+  }
+});
+
+// Front-ends start this. It is not for users.
+const Registration kIntake([](Commands& commands) {
+  const auto settings = std::make_shared<IntakeSettings>();
+  CLI::App& command = commands.add("intake", "Receive a module's packets for its front-end",
+                                   [settings](const Invocation& /*invocation*/) {
+                                     run_intake(*settings);
+                                     return Exit::done;
+                                   });
+  command.group("");
+  command.add_option("folder", settings->folder)->required();
+  command.add_option("host", settings->host)->required();
+  command.add_option("socket-bytes", settings->socket_bytes)->required();
+  command.add_option("log-bytes", settings->log_bytes)->required();
+  command.add_option("ports", settings->ports)->required()->expected(1, 2);
+});
+
+}  // namespace
+}  // namespace trainline::cli

@@ -1,0 +1,51 @@
+// How the catalog follows the train IDs of a facility's timing system.
+
+#include <algorithm>
+
+#include "catalog/catalog.h"
+
+namespace trainline {
+namespace {
+
+constexpr std::size_t kMostAnchors = 4096;  // Of the hall. A run keeps all of its own.
+
+}  // namespace
+
+bool Catalog::follows_timing(const Run& run) const {
+  const Beat& own = run.settings.beat;
+  const Beat& hall = state_.timing.beat;
+  return !own.anchors.empty() && !hall.anchors.empty() && own.period == hall.period &&
+         own.anchors.back() == hall.anchors.back();
+}
+
+bool Catalog::execute(const FollowTiming& command) {
+  using enum FollowTiming::Event;
+  HallTiming& timing = state_.timing;
+  if (command.revision != timing.revision + 1 || command.period <= 0ns) return false;
+  const bool is_break = command.event == jumped || command.event == stopped;
+  for (const RunId id : std::set(open_runs_)) {
+    Run& run = state_.runs.at(id);
+    if (!follows_timing(run)) continue;
+    if (is_break) {
+      execute(StopRun{id, command.last,
+                      command.event == jumped ? EndCause::ids_jumped : EndCause::ids_stopped});
+      if (timing.paused && run.settings.beat.anchors.size() > 1)
+        run.settings.beat.anchors.pop_back();
+    } else {
+      run.settings.beat.add(command.anchor);
+    }
+    run.last_change = log_end();
+  }
+  if (is_break || timing.beat.period != command.period) timing.beat = {command.period};
+  timing.beat.add(command.anchor);
+  if (timing.beat.anchors.size() > kMostAnchors) {
+    timing.beat.anchors.erase(timing.beat.anchors.begin());
+  }
+  timing.paused = command.event == paused;
+  timing.revision = command.revision;
+  // The IDs that tunings were set for mean nothing now, so the newest one holds from the start.
+  if (command.event == jumped && !state_.tunings.empty()) forget_tunings_beyond(TrainId{});
+  return true;
+}
+
+}  // namespace trainline

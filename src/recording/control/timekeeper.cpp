@@ -1,0 +1,150 @@
+#include "control/timekeeper.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace trainline {
+namespace {
+
+using enum FollowTiming::Event;
+
+constexpr Duration kSilentAfter = 500ms;  // On top of two periods.
+constexpr Duration kClockNoise = 250ms;   // As in HallView.
+
+}  // namespace
+
+Timekeeper::Timekeeper(const Config& config, const HallView& view, const Catalog& catalog)
+    : config_(config), catalog_(catalog), period_(config.detector.beat.period) {
+  if (!config.detector.gives_train_ids()) return;
+  now_ = view.hall_time();
+  for (const NodeId node : view.up(Role::frontend)) {
+    const HallView::Peer& peer = view.peer(node);
+    if (!peer.report.timing) continue;
+    Timing timing = *peer.report.timing;
+    const Duration skew = peer.report.now + view.silence(node) - now_;
+    if (abs(skew) > kClockNoise) timing.anchor.time -= skew;
+    voices_.push_back({node, timing, {period_, {timing.anchor}}});
+  }
+  const auto silent = [this](const Voice& voice) { return is_silent(voice); };
+  if (!std::ranges::all_of(voices_, silent)) std::erase_if(voices_, silent);
+  // Of equal camps, the one that is nearest to the catalog wins.
+  std::pair<std::ptrdiff_t, Duration> best;
+  for (const Voice& voice : voices_) {
+    const std::pair rank(
+        std::ranges::count_if(voices_, [&](const Voice& it) { return agree(voice, it); }),
+        -abs(lag(voice, catalog.timing().beat)));
+    if (!majority_ || rank > best) std::tie(majority_, best) = std::tie(voice, rank);
+  }
+  if (!majority_) return;
+  for (const Voice& voice : voices_) {
+    if (agree(*majority_, voice) && voice.timing.newest > majority_->timing.newest) {
+      majority_->timing.newest = voice.timing.newest;
+      majority_->timing.silence = voice.timing.silence;
+    }
+  }
+}
+
+std::optional<FollowTiming> Timekeeper::correction() const {
+  if (!majority_) return std::nullopt;
+  if (is_silent(*majority_)) return on_silence(*majority_);
+  const Timing& seen = majority_->timing;
+  const HallTiming& known = catalog_.timing();
+  if (known.beat.anchors.empty() || known.beat.period != period_)
+    return change(jumped, seen.anchor);
+
+  Beat before = known.beat;
+  const TrainId awaited = before.anchors.back().train;
+  if (known.paused && before.anchors.size() > 1) before.anchors.pop_back();
+  const Anchor& last = before.anchors.back();
+  const Duration off = abs(lag(*majority_, before));
+  const bool is_news = seen.anchor.time > last.time;
+  const bool went_back =
+      is_news && (seen.anchor.train <= std::max(seen.jumped_from, last.train)) && off > period_ / 2;
+  if (went_back || off > kLongestJump) {
+    const TrainId end = seen.jumped_from != TrainId{} ? seen.jumped_from
+                                                      : known.beat.train_at(seen.anchor.time - 1ns);
+    return change(jumped, seen.anchor, end);
+  }
+  // After a pause the front-ends need a few trains to find the new time.
+  if (known.paused && seen.newest < awaited + (off > anchor_tolerance(period_) ? 0 : 2)) {
+    return std::nullopt;
+  }
+  if (!known.paused && off <= anchor_tolerance(period_)) return std::nullopt;
+  if (is_news && seen.anchor.train > last.train) return change(moved, seen.anchor);
+  return change(moved, {seen.newest, majority_->beat.trigger_of(seen.newest)});
+}
+
+// Until IDs come again, nobody can tell whether the timing system counts on. So the next train is
+// put off as far as a run will wait for it, and gets no verdict meanwhile.
+std::optional<FollowTiming> Timekeeper::on_silence(const Voice& voice) const {
+  const HallTiming& known = catalog_.timing();
+  const Timing& seen = voice.timing;
+  const bool is_awaited = std::ranges::any_of(catalog_.open_runs(), [&](RunId id) {
+    const Run& run = *catalog_.find(id);
+    return catalog_.follows_timing(run) && run.last.value_or(kNoHorizon) > seen.newest;
+  });
+  if (!is_awaited) return std::nullopt;
+  const WallTime heard = now_ - seen.silence;
+  if (seen.silence > kLongestJump + period_)
+    return change(stopped, {seen.newest, heard}, seen.newest);
+  if (known.paused || known.beat.anchors.back().train > seen.newest) return std::nullopt;
+  return change(paused, {seen.newest + 1, heard + kLongestJump + 2 * period_ + kSilentAfter});
+}
+
+WallTime Timekeeper::sure_until() const {
+  if (!majority_ || catalog_.timing().paused) return WallTime::max();
+  if (is_silent(*majority_) && !correction()) return WallTime::max();
+  // A front-end needs three trains to notice a change, and reports it a moment later.
+  return now_ - majority_->timing.silence - 3 * period_ - kClockNoise;
+}
+
+std::string Timekeeper::hindrance() const {
+  if (!config_.detector.gives_train_ids()) return {};
+  if (!majority_ || is_silent(*majority_)) {
+    return "no train IDs are coming from the detector at detector.train_rate_hz; start it, and see "
+           "`trainline status`";
+  }
+  const HallTiming& known = catalog_.timing();
+  const bool is_known = !known.paused && !known.beat.anchors.empty() &&
+                        known.beat.period == period_ &&
+                        abs(lag(*majority_, known.beat)) <= std::max(period_ / 2, kClockNoise / 5);
+  return is_known ? "" : "the detector's train IDs have just changed their timing";
+}
+
+void Timekeeper::add_warnings(std::vector<std::string>& warnings) const {
+  if (!majority_) return;
+  if (catalog_.timing().paused && !catalog_.open_runs().empty()) {
+    warnings.push_back(fmt::format("no train has come since {}, and the run waits for the next",
+                                   raw(majority_->timing.newest)));
+  }
+  for (const Voice& voice : voices_) {
+    if (agree(*majority_, voice)) continue;
+    const TrainId own = voice.timing.newest;
+    const TrainId theirs = majority_->beat.train_at(voice.beat.trigger_of(own) + period_ / 2);
+    warnings.push_back(fmt::format("{} gets train ID {} when the other modules get {}",
+                                   node_name(voice.frontend), raw(own), raw(theirs)));
+  }
+}
+
+bool Timekeeper::is_silent(const Voice& voice) const {
+  return voice.timing.silence > 2 * period_ + kSilentAfter;
+}
+
+// How much later the voice has its newest train than `behind` has.
+Duration Timekeeper::lag(const Voice& voice, const Beat& behind) const {
+  if (behind.anchors.empty()) return {};
+  const TrainId train = voice.timing.newest;
+  return voice.beat.trigger_of(train) -
+         Beat{behind.period, {behind.anchors.back()}}.trigger_of(train);
+}
+
+bool Timekeeper::agree(const Voice& one, const Voice& other) const {
+  return abs(lag(one, other.beat)) <= std::max(period_ * 3 / 4, 2 * anchor_tolerance(period_));
+}
+
+FollowTiming Timekeeper::change(FollowTiming::Event event, Anchor anchor, TrainId last) const {
+  return {catalog_.timing().revision + 1, event, period_, anchor, last};
+}
+
+}  // namespace trainline

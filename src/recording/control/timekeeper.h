@@ -1,0 +1,48 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "control/hall_view.h"
+
+namespace trainline {
+
+// For a detector that gives its own train IDs: compares what the front-ends have seen with the
+// catalog's map from IDs to time, and says how that must change. It goes by most of the modules.
+class Timekeeper {
+ public:
+  Timekeeper(const Config& config, const HallView& view, const Catalog& catalog);
+
+  // Nothing if the catalog is right.
+  [[nodiscard]] std::optional<FollowTiming> correction() const;
+  // The catalog's map is known to hold up to this time.
+  [[nodiscard]] WallTime sure_until() const;
+  // Why no run can start now. Empty if one can.
+  [[nodiscard]] std::string hindrance() const;
+  void add_warnings(std::vector<std::string>& warnings) const;
+
+ private:
+  struct Voice {
+    NodeId frontend;
+    Timing timing;
+    Beat beat;  // Of its anchor alone, on the hall's clock.
+  };
+
+  [[nodiscard]] bool is_silent(const Voice& voice) const;
+  [[nodiscard]] Duration lag(const Voice& voice, const Beat& behind) const;
+  [[nodiscard]] bool agree(const Voice& one, const Voice& other) const;
+  [[nodiscard]] std::optional<FollowTiming> on_silence(const Voice& voice) const;
+  [[nodiscard]] FollowTiming change(FollowTiming::Event event, Anchor anchor,
+                                    TrainId last = {}) const;
+
+  const Config& config_;
+  const Catalog& catalog_;
+  Duration period_;
+  WallTime now_;
+  std::vector<Voice> voices_;  // Of the modules that send, or of all if none does.
+  std::optional<Voice> majority_;
+};
+
+}  // namespace trainline

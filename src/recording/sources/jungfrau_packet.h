@@ -1,0 +1,58 @@
+#pragma once
+
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+#include "config/config.h"
+
+// The datagrams of a JUNGFRAU module: a header, and then 4,096 pixels. All is little-endian.
+namespace trainline::jungfrau {
+
+struct Header {
+  std::uint64_t frame = 0;  // The module's own counter.
+  std::uint32_t exposure = 0;
+  std::uint32_t packet = 0;  // Within the frame. Each port counts from 0.
+  std::uint64_t bunch_id = 0;
+  std::uint64_t time = 0;  // Since the acquisition began, in 100 ns.
+  std::uint16_t module = 0;
+  std::uint16_t row = 0;
+  std::uint16_t column = 0;
+  std::uint16_t unused = 0;
+  std::uint32_t flags = 0;
+  std::uint16_t unused_too = 0;
+  std::uint8_t detector_type = 3;
+  std::uint8_t version = 2;
+
+  [[nodiscard]] bool is_jungfrau() const { return detector_type == 3 && version == 2; }
+  [[nodiscard]] std::uint8_t cell() const { return flags >> 8U & 15U; }
+};
+static_assert(sizeof(Header) == 48 && std::endian::native == std::endian::little);
+
+inline constexpr std::size_t kPixelBytes = 8192;
+inline constexpr std::size_t kPacketBytes = sizeof(Header) + kPixelBytes;
+
+// The last packet of a frame is padded.
+inline unsigned packets_per_frame(const Shape& shape) {
+  return (shape.frame_bytes() + kPixelBytes - 1) / kPixelBytes;
+}
+
+// Nothing if the packet has no train ID.
+inline std::optional<TrainId> train_of(const Header& header, UdpConfig::TrainIdType type) {
+  std::uint64_t id = header.bunch_id;
+  if (type == UdpConfig::TrainIdType::floating) {
+    const auto number = std::bit_cast<double>(id);
+    if (!(number >= 1 && number <= 0x1p53)) return std::nullopt;
+    id = static_cast<std::uint64_t>(number);
+    if (static_cast<double>(id) != number) return std::nullopt;
+  }
+  return id == 0 || id == UINT64_MAX ? std::nullopt : std::optional(TrainId{id});
+}
+
+inline std::uint64_t bunch_id_of(TrainId train, UdpConfig::TrainIdType type) {
+  if (type == UdpConfig::TrainIdType::integer) return raw(train);
+  return std::bit_cast<std::uint64_t>(static_cast<double>(raw(train)));
+}
+
+}  // namespace trainline::jungfrau
