@@ -8,6 +8,7 @@ std::unique_ptr<Assembly> Analyst::begin(const Run& run, TrainId train) const {
 
 std::unique_ptr<Assembly> Analyst::begin_sample(TrainId train, unsigned frames) const {
   const RunSettings settings{.shape = config_.detector.shape,
+                             .beat = catalog_.beat_of(config_.detector).from(train),
                              .conversion = config_.processing.conversion};
   const Tuning& tuning = catalog_.tuning_at(train, tuning_horizon(config_.detector.beat, train));
   return begin({{{}, train}, settings, tuning, frames});

@@ -96,8 +96,9 @@ void Attempt::on_assembled(const FrameQueue::Entry& entry) {
   advance();
 }
 
-void Attempt::on_lack(unsigned module, Reason reason) {
+void Attempt::on_lack(unsigned module, Reason reason, std::uint32_t lost_packets) {
   if (!unsettled().contains(module)) return;
+  if (lost_packets != 0) lost_packets_[module] = lost_packets;
   if (reason == Reason::overload) pressed_.insert(module);
   if (reason == Reason::overload || reason == Reason::not_read_out ||
       reason == Reason::builder_died) {
@@ -358,6 +359,7 @@ void Attempt::advance_storing() {
               .frames = assembly_->piece(whole_.members().front()).frames(),
               .pieces = std::vector<Digest>(shape_.modules),
               .result = disowned_ ? std::nullopt : findings_->result};
+  verdict_.lost_packets = lost_packets_;
   for (const unsigned module : whole_.members()) {
     const PieceWriter& piece = assembly_->piece(module);
     verdict_.pieces[module] = {static_cast<std::uint32_t>(piece.bytes().size()), piece.crc()};

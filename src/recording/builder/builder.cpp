@@ -130,7 +130,8 @@ Duration Builder::on_tick() {
   reader_.on_tick();
   constants_.on_tick();
   desk_.on_tick();
-  sampler_.on_tick(desk_.wants_alignment() && mirror_.catalog().open_runs().empty());
+  sampler_.on_tick(mirror_.catalog().beat_of(config_.detector),
+                   desk_.wants_alignment() && mirror_.catalog().open_runs().empty());
   meter_.on_tick();
   verdicts_.on_tick();
   // In a long stall there are many attempts, and none of them is in a hurry.
@@ -190,7 +191,8 @@ void Builder::from_frontend(unsigned module, const Message& message, const Bytes
           },
           [&](const Offer& offer) { receive(module, offer); },
           [&](const Lack& lack) {
-            update(lack.train, [&](Attempt& it) { it.on_lack(module, lack.reason); });
+            update(lack.train,
+                   [&](Attempt& it) { it.on_lack(module, lack.reason, lack.lost_packets); });
           },
           [&](const Outbid& outbid) { update(outbid.train, [&](Attempt& it) { it.on_outbid(); }); },
           [&](const Assign& assign) {

@@ -13,10 +13,9 @@ constexpr std::size_t kBytesPerModule = 2 << 20;
 
 }  // namespace
 
-void Sampler::on_tick(bool wanted) {
+void Sampler::on_tick(const Beat& beat, bool wanted) {
   if (assembly_ && host_.now() - begun_ > kPatience) finish();
   if (!wanted || assembly_) return;
-  const Beat& beat = config_.detector.beat;
   const std::uint64_t stride = (kShortestGap + beat.period - 1ns) / beat.period;
   const std::uint64_t turn = raw(beat.train_at(host_.wall())) / stride;
   const TrainId train{turn * stride};

@@ -92,6 +92,10 @@ void Frontend::describe(nlohmann::json& status) {
                  {"second_copies", dispatcher_.copies()},
                  {"sent_bytes", sent_bytes_},
                  {"source_cpu_s", digitizer_.source_cpu_seconds()}});
+  for (const auto& [name, number] : digitizer_.source_figures().numbers) status[name] = number;
+  if (const std::optional<Timing> timing = digitizer_.timing()) {
+    status["newest_train_id"] = raw(timing->newest);
+  }
 }
 
 void Frontend::receive(unsigned builder, const Claim& claim) {
@@ -180,8 +184,10 @@ void Frontend::fill(Report& report) {
       add_train(report.trains, train.train, Reason::none);
     } else if (fragment.state == Fragment::State::gone) {
       add_train(report.trains, train.train, fragment.why_gone);
+      if (fragment.lost_packets != 0) report.lost_packets[train.train] = fragment.lost_packets;
     }
   }
+  report.timing = digitizer_.timing();
   report.read_through = digitizer_.read_through();
   report.overloaded = overloaded();
   report.stalled = digitizer_.stalled();
