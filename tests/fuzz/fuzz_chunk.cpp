@@ -4,6 +4,7 @@
 #include <random>
 
 #include "harness.h"
+#include "processing/chunk_decoder.h"
 #include "processing/piece.h"
 
 namespace trainline::fuzz {
@@ -30,6 +31,10 @@ void run(std::string_view input) {
   const auto bytes = std::as_bytes(std::span(input));
   std::vector<std::uint16_t> pixels(32);
   decode_chunk(bytes, pixels);
+  ChunkDecoder decoder;
+  for (const std::size_t count : {32, 1500}) {
+    decoder.decode({&bytes, 1}, count, [](std::size_t /*index*/, Planes /*planes*/) {});
+  }
 
   pixels.resize(input.size() / 2);
   if (pixels.empty()) return;

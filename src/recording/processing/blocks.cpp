@@ -26,13 +26,7 @@ Bits copy_length(const Huffman& code, unsigned length) {
 
 // Deflate's fixed code, with the bits for each number of repeats of the previous byte.
 struct RunCode {
-  Huffman code{[] {
-    Huffman::Lengths lengths;
-    lengths.fill(8);
-    std::fill(&lengths[144], &lengths[256], 9);
-    std::fill(&lengths[256], &lengths[280], 7);
-    return lengths;
-  }()};
+  Huffman code{fixed_code_lengths()};
   std::array<Bits, kLongestCopy + 1> repeats;
 
   RunCode() {

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "processing/blocks.h"
+#include "processing/chunk_decoder.h"
 #include "processing/frame_splitter.h"
 
 namespace trainline {
@@ -47,11 +48,6 @@ void put_plane(BitWriter& out, const Plan& plan, FrameSplitter& frame, Plane pla
   }
 }
 
-void unshuffle(const std::uint8_t* __restrict planes, std::size_t count,
-               std::uint16_t* __restrict pixels) {
-  for (std::size_t i = 0; i < count; ++i) pixels[i] = planes[i] | planes[count + i] << 8U;
-}
-
 }  // namespace
 
 std::size_t max_chunk_bytes(std::size_t pixels) {
@@ -89,17 +85,21 @@ std::size_t ChunkEncoder::encode(std::span<const std::byte> frame,
   return stream.next - begin;
 }
 
-bool decode_chunk(std::span<const std::byte> chunk, std::span<std::uint16_t> pixels) {
-  std::uint8_t* planes = scratch_planes(pixels.size_bytes());
+bool inflate_chunk(std::span<const std::byte> chunk, std::span<std::uint8_t> planes) {
   inflate_state state;
   isal_inflate_init(&state);
   state.crc_flag = ISAL_ZLIB;
   state.next_in = reinterpret_cast<std::uint8_t*>(const_cast<std::byte*>(chunk.data()));
   state.avail_in = chunk.size();
-  state.next_out = planes;
-  state.avail_out = pixels.size_bytes();
-  if (isal_inflate_stateless(&state) != ISAL_DECOMP_OK || state.avail_out != 0) return false;
-  unshuffle(planes, pixels.size(), pixels.data());
+  state.next_out = planes.data();
+  state.avail_out = planes.size();
+  return isal_inflate_stateless(&state) == ISAL_DECOMP_OK && state.avail_out == 0;
+}
+
+bool decode_chunk(std::span<const std::byte> chunk, std::span<std::uint16_t> pixels) {
+  const std::span planes(scratch_planes(pixels.size_bytes()), pixels.size_bytes());
+  if (!inflate_chunk(chunk, planes)) return false;
+  Planes{planes}.join(pixels);
   return true;
 }
 

@@ -37,6 +37,9 @@ class ChunkEncoder {
   std::size_t frames_ = 0;
 };
 
+// These take any zlib stream. For many chunks, ChunkDecoder is faster.
+// False if the chunk does not inflate to exactly `planes`.
+bool inflate_chunk(std::span<const std::byte> chunk, std::span<std::uint8_t> planes);
 // False if the chunk does not decode to exactly `pixels`.
 bool decode_chunk(std::span<const std::byte> chunk, std::span<std::uint16_t> pixels);
 

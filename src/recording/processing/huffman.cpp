@@ -130,8 +130,15 @@ Huffman::Lengths Huffman::lengths_for(std::span<const std::uint32_t> weights, un
   return lengths;
 }
 
+Huffman::Lengths fixed_code_lengths() {
+  Huffman::Lengths lengths;
+  lengths.fill(8);
+  std::fill(&lengths[144], &lengths[256], 9);
+  std::fill(&lengths[256], &lengths[280], 7);
+  return lengths;
+}
+
 BlockHeader::BlockHeader(const Huffman& code) {
-  constexpr std::array kOrder{16, 17, 18, 0, 8, 7, 9, 6, 10, 5, 11, 4, 12, 3, 13, 2, 14, 1, 15};
   constexpr Bits kDynamicBlock{2, 2};
   constexpr Bits kTwoDistances{1, 5};
 
@@ -140,13 +147,13 @@ BlockHeader::BlockHeader(const Huffman& code) {
   const Bits copy_symbols{lengths.size() - (kEndOfBlock + 1), 5};
   lengths.insert(lengths.end(), {1, 1});
   const auto symbols = abbreviate({lengths.data(), lengths.size()});
-  std::array<std::uint32_t, kOrder.size()> weights{};
+  std::array<std::uint32_t, kLengthOrder.size()> weights{};
   for (const LengthSymbol& symbol : symbols) ++weights[symbol.symbol];
   const Huffman length_code(Huffman::lengths_for(weights, 7));
 
   BitWriter out{bytes_.data()};
-  out.put(kDynamicBlock + copy_symbols + kTwoDistances + Bits{kOrder.size() - 4, 4});
-  for (const unsigned symbol : kOrder) out.put({length_code[symbol].count, 3});
+  out.put(kDynamicBlock + copy_symbols + kTwoDistances + Bits{kLengthOrder.size() - 4, 4});
+  for (const unsigned symbol : kLengthOrder) out.put({length_code[symbol].count, 3});
   for (const auto& [symbol, extra] : symbols) out.put(length_code[symbol] + extra);
   bit_count_ = (out.next - bytes_.data()) * 8 + out.pending.count;
 }

@@ -12,6 +12,10 @@ namespace trainline {
 inline constexpr unsigned kEndOfBlock = 256;
 inline constexpr unsigned kAlphabet = 288;
 
+// The order in which a block's header gives the code of its code's lengths.
+inline constexpr std::array kLengthOrder{16U, 17U, 18U, 0U, 8U,  7U, 9U,  6U, 10U, 5U,
+                                         11U, 4U,  12U, 3U, 13U, 2U, 14U, 1U, 15U};
+
 // A canonical Huffman code over at most kAlphabet symbols.
 class Huffman {
  public:
@@ -29,6 +33,9 @@ class Huffman {
   Lengths lengths_;
   std::array<std::uint16_t, kAlphabet> codes_{};
 };
+
+// Of deflate's fixed code.
+Huffman::Lengths fixed_code_lengths();
 
 // What describes a dynamic block's code to the reader, and follows the block's BFINAL bit.
 // The only distances are 1 and 2, with the one-bit codes 0 and 1.

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "processing/chunk_decoder.h"
 #include "processing/frame_splitter.h"
 #include "samples.h"
 
@@ -151,6 +152,58 @@ TEST_P(Chunks, SmallFramesSoonGetACodeThatFits) {
   const double settled = last_ratio(60, 400);
   EXPECT_GT(settled, 2.85);
   EXPECT_GT(last_ratio(70, 10), 0.99 * settled);
+}
+
+// Nothing if the decoder refuses them.
+std::optional<std::vector<Pixels>> decode_all(ChunkDecoder& decoder,
+                                              const std::vector<std::vector<std::byte>>& chunks,
+                                              std::size_t pixels) {
+  const std::vector<std::span<const std::byte>> spans(chunks.begin(), chunks.end());
+  std::vector frames(chunks.size(), Pixels(pixels));
+  const auto take = [&](std::size_t index, Planes planes) { planes.join(frames[index]); };
+  return decoder.decode(spans, pixels, take) ? std::optional(frames) : std::nullopt;
+}
+
+TEST_P(Chunks, TheFastDecoderNeedsNoLibraryForAnyOfThem) {
+  std::mt19937 random(2);
+  ChunkDecoder decoder(GetParam());
+  for (const std::size_t size : {1, 19, 20, 21, 64, 333, 2048, 7169, 20000, 65536}) {
+    std::vector<Pixels> frames;
+    std::vector<std::vector<std::byte>> chunks;
+    for (int frame = 0; frame < 60; ++frame) {
+      chunks.push_back(encode(encoder_, frames.emplace_back(random_frame(size, random))));
+    }
+    EXPECT_TRUE(decode_all(decoder, chunks, size) == frames) << size << " pixels";
+  }
+  EXPECT_EQ(decoder.foreign_chunks(), 0);
+}
+
+TEST_P(Chunks, TheFastDecoderTakesZlibsChunksAndRefusesDamage) {
+  const Pixels frame = gaussian_pixels(3000, 0, 10, 1);
+  std::vector<Bytef> planes;
+  for (const unsigned shift : {0, 8}) {
+    for (const std::uint16_t pixel : frame) planes.push_back(pixel >> shift);
+  }
+  std::vector<std::byte> foreign(compressBound(planes.size()));
+  uLongf size = foreign.size();
+  ASSERT_EQ(compress(reinterpret_cast<Bytef*>(foreign.data()), &size, planes.data(), planes.size()),
+            Z_OK);
+  foreign.resize(size);
+  const std::vector<std::byte> own = encode(encoder_, frame);
+  ChunkDecoder decoder(GetParam());
+  EXPECT_TRUE(decode_all(decoder, {own, foreign, own}, frame.size()) == std::vector(3, frame));
+  EXPECT_EQ(decoder.foreign_chunks(), 1);
+
+  EXPECT_FALSE(decode_all(decoder, {own}, frame.size() - 1));
+  EXPECT_FALSE(decode_all(decoder, {own}, frame.size() + 1));
+  for (std::size_t at = 0; at < own.size(); at += 3) {
+    std::vector<std::byte> damaged = own;
+    damaged[at] ^= std::byte{1} << at % 8;
+    const auto decoded = decode_all(decoder, {damaged}, frame.size());
+    EXPECT_TRUE(!decoded || decoded->front() == frame) << at;  // Some bits are padding.
+    damaged.resize(at);
+    EXPECT_FALSE(decode_all(decoder, {damaged}, frame.size())) << at;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Paths, Chunks, testing::ValuesIn(simd_paths()),
