@@ -111,6 +111,11 @@ std::optional<Piece> DiskShelf::read(const PieceKey& key) {
   return files_->get(file_of(key))->read(key);
 }
 
+std::vector<Piece> DiskShelf::read_together(std::span<const PieceKey> keys) {
+  std::vector<Piece> pieces = files_->get(file_of(keys.front()))->read_at_once(keys);
+  return pieces.size() == keys.size() ? pieces : Shelf::read_together(keys);
+}
+
 ShelfListing DiskShelf::list(RangeKey range, bool audit) {
   files_->folders.sync_once(range.run);
   // Trying each possible name costs the same however many files the run's folder has.

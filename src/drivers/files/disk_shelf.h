@@ -19,6 +19,7 @@ class DiskShelf final : public LabelledShelf {
   std::vector<RangeKey> ranges() override;
   void store(std::span<const Piece> pieces) override;
   std::optional<Piece> read(const PieceKey& key) override;
+  std::vector<Piece> read_together(std::span<const PieceKey> keys) override;
   ShelfListing list(RangeKey range, bool audit) override;
   ShelfListing audit_around_pieces(RangeKey range) override;
   void seal(FileKey file, std::span<const PieceKey> keep,

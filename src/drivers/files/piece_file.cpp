@@ -63,6 +63,31 @@ std::optional<Piece> PieceFile::read(const PieceKey& key) {
   throw keeps_changing(path());
 }
 
+std::vector<Piece> PieceFile::read_at_once(std::span<const PieceKey> keys) {
+  constexpr std::uint64_t kMostBytes = 8 << 20;
+  Lock lock(mutex_);
+  const auto file = open_for(Need::records, lock);
+  std::vector<Record> records;
+  for (const PieceKey& key : keys) {
+    const auto found = log_.records.find(key);
+    if (!file || found == log_.records.end()) return {};
+    records.push_back({found->second.offset, found->second.info});
+  }
+  lock.unlock();
+  const auto [first, last] = std::ranges::minmax(records, {}, &Record::offset);
+  if (last.end() - first.offset > kMostBytes) return {};
+  const Bytes stretch = file->read(first.offset, last.end() - first.offset);
+  std::vector<Piece> pieces;
+  for (const Record& record : records) {
+    if (record.end() > last.end()) return {};
+    const Bytes bytes =
+        stretch.slice(record.piece_offset() - first.offset, record.info.digest.size);
+    if (digest_of(bytes) != record.info.digest) return {};
+    pieces.push_back({record.info, bytes});
+  }
+  return pieces;
+}
+
 void PieceFile::list(bool audit, ShelfListing& listing) {
   Lock lock(mutex_);
   if (open_for(audit ? Need::audit : Need::records, lock)) {

@@ -26,6 +26,8 @@ class PieceFile {
 
   void store(std::span<const Piece> pieces);
   std::optional<Piece> read(const PieceKey& key);
+  // With one call to the disk. Empty unless all are there, intact and close together.
+  std::vector<Piece> read_at_once(std::span<const PieceKey> keys);
   void list(bool audit, ShelfListing& listing);
   // False unless the file is sealed, and all but the bytes of its pieces is as it should be.
   bool is_intact_around_pieces();

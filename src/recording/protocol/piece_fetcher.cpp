@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/bundle.h"
+
 namespace trainline {
 namespace {
 
@@ -23,9 +25,35 @@ PieceFetcher::PieceFetcher(Host& host, PieceReceiver& receiver) : host_(host), r
 }
 
 void PieceFetcher::fetch(unsigned node, const PieceKey& key, Done done) {
-  auto [entry, is_new] = requests_.try_emplace({node, key}, Request{host_.now(), {}});
+  if (await({node, key}, std::move(done))) host_.send(storage_node(node), PieceRequest{key});
+}
+
+void PieceFetcher::fetch(unsigned node, const PieceKey& key, std::size_t size, Done done) {
+  if (!unsent_ || size > kLargestBundledPiece) return fetch(node, key, std::move(done));
+  if (!await({node, key}, std::move(done))) return;
+  std::vector<PieceKey>& keys = (*unsent_)[{node, file_of(key)}];
+  keys.push_back(key);
+  if (keys.size() == kMostBundledPieces) ask_for_bundle(node, std::exchange(keys, {}));
+}
+
+void PieceFetcher::bundle(const std::function<void()>& ask) {
+  unsent_.emplace();
+  ask();
+  for (const auto& [place, keys] : *unsent_) {
+    if (!keys.empty()) ask_for_bundle(place.first, keys);
+  }
+  unsent_.reset();
+}
+
+bool PieceFetcher::await(const Id& id, Done done) {
+  auto [entry, is_new] = requests_.try_emplace(id, Request{host_.now(), {}, {}});
   entry->second.waiting.push_back(std::move(done));
-  if (is_new) host_.send(storage_node(node), PieceRequest{key});
+  return is_new;
+}
+
+void PieceFetcher::ask_for_bundle(unsigned node, const std::vector<PieceKey>& keys) {
+  requests_.at({node, keys.front()}).bundled = keys;
+  host_.send(storage_node(node), PieceRequest{keys.front(), keys});
 }
 
 void PieceFetcher::on_link(NodeId peer, bool up) {
@@ -52,8 +80,17 @@ StorageSet PieceFetcher::on_tick() {
 }
 
 void PieceFetcher::end(Id id, const std::optional<Piece>& piece) {
-  const auto request = requests_.extract(id);
-  if (request.empty()) return;
+  const auto found = requests_.find(id);
+  if (found == requests_.end()) return;
+  if (const auto bundled = std::exchange(found->second.bundled, {}); !bundled.empty()) {
+    std::map<PieceKey, std::optional<Piece>> pieces;
+    for (Piece& one : piece ? unbundle(*piece) : std::vector<Piece>{}) {
+      pieces[PieceKey(one.info.key)] = std::move(one);
+    }
+    for (const PieceKey& key : bundled) end({id.first, key}, pieces[key]);
+    return;
+  }
+  const auto request = requests_.extract(found);
   for (const Done& done : request.mapped().waiting) done(piece);
 }
 

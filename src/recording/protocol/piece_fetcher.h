@@ -21,6 +21,10 @@ class PieceFetcher {
 
   // `node` must be linked. `done` is never called before this returns.
   void fetch(unsigned node, const PieceKey& key, Done done);
+  // The same, but a piece of a small `size` may be bundled with others.
+  void fetch(unsigned node, const PieceKey& key, std::size_t size, Done done);
+  // Bundles what is fetched during the call of `ask`.
+  void bundle(const std::function<void()>& ask);
 
   void on_link(NodeId peer, bool up);
   // Gives up on nodes that have fallen silent, and returns them.
@@ -31,12 +35,18 @@ class PieceFetcher {
   struct Request {
     Instant asked;
     std::vector<Done> waiting;
+    std::vector<PieceKey> bundled;  // If the answer is a bundle.
   };
+  // True if nobody was waiting for that piece yet.
+  bool await(const Id& id, Done done);
+  void ask_for_bundle(unsigned node, const std::vector<PieceKey>& keys);
   void end(Id id, const std::optional<Piece>& piece);
 
   Host& host_;
   PieceReceiver& receiver_;
   std::map<Id, Request> requests_;
+  // By node and file, while `bundle` runs.
+  std::optional<std::map<std::pair<unsigned, FileKey>, std::vector<PieceKey>>> unsent_;
 };
 
 }  // namespace trainline

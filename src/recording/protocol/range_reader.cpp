@@ -101,7 +101,8 @@ class RangeReader::Gathering : public std::enable_shared_from_this<Gathering> {
     fetching_.insert(part);
     const PieceKey key = verdict_.key(survey_->range, part);
     reader_.fetcher_.fetch(
-        *node, key, [self = shared_from_this(), key, node = *node](std::optional<Piece> piece) {
+        *node, key, survey_->pieces.at(key).info.digest.size,
+        [self = shared_from_this(), key, node = *node](std::optional<Piece> piece) {
           Holding& listed = self->survey_->pieces.at(key);
           if (piece && piece->info.digest == listed.info.digest) {
             self->pieces_[key.part] = std::move(*piece);

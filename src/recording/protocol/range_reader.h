@@ -40,6 +40,9 @@ class RangeReader {
   void gather(const std::shared_ptr<Survey>& survey, const Verdict& verdict,
               std::vector<Part> wanted, std::function<void(std::optional<Pieces>)> done);
 
+  // Small pieces that are gathered during the call of `ask` travel together (bundle.h).
+  void bundle(const std::function<void()>& ask) { fetcher_.bundle(ask); }
+
   // As gather(), but it never rebuilds.
   void copy_parts(const std::shared_ptr<Survey>& survey, const Verdict& verdict,
                   std::vector<Part> wanted, std::function<void(std::optional<Pieces>)> done);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <vector>
 
 #include "catalog/keys.h"
 
@@ -76,6 +77,7 @@ struct Ping {
 
 struct PieceRequest {
   PieceKey key;
+  std::vector<PieceKey> bundled;  // If any, `key` is the first, and the answer a bundle (bundle.h).
 };
 
 }  // namespace trainline

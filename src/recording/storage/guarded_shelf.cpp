@@ -265,6 +265,11 @@ std::optional<Piece> GuardedShelf::read(const PieceKey& key) {
   return disk_.read(key);
 }
 
+std::vector<Piece> GuardedShelf::read_together(std::span<const PieceKey> keys) {
+  require_readable(keys.front().range.run);
+  return disk_.read_together(keys);
+}
+
 ShelfListing GuardedShelf::list(RangeKey range, bool audit) {
   require_readable(range.run);
   return disk_.list(range, audit);

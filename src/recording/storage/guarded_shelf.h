@@ -63,6 +63,7 @@ class GuardedShelf final : public Shelf {
   std::vector<RangeKey> ranges() override;
   void store(std::span<const Piece> pieces) override;
   std::optional<Piece> read(const PieceKey& key) override;
+  std::vector<Piece> read_together(std::span<const PieceKey> keys) override;
   ShelfListing list(RangeKey range, bool audit) override;
   ShelfListing audit_around_pieces(RangeKey range) override;
   void seal(FileKey file, std::span<const PieceKey> keep,

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <memory>
 
+#include "protocol/bundle.h"
+
 namespace trainline {
 namespace {
 
@@ -17,6 +19,20 @@ constexpr Duration kLongestBetweenReads = 2500ms;  // Past this, the disk itself
 constexpr Duration kLongestListing = 60s;
 constexpr Duration kLongestAudit = 30min;
 
+struct Answer {
+  std::optional<Piece> piece;
+  bool is_whole = false;  // A bundle may lack some pieces.
+};
+
+Answer read_answer(Shelf& shelf, const PieceRequest& request) {
+  if (request.bundled.empty()) {
+    const std::optional<Piece> piece = shelf.read(request.key);
+    return {piece, piece.has_value()};
+  }
+  const std::vector<Piece> pieces = shelf.read_together(request.bundled);
+  return {bundle(request.key, pieces), pieces.size() == request.bundled.size()};
+}
+
 }  // namespace
 
 PieceServer::PieceServer(Host& host, const Catalog& catalog, Shelf& shelf, Rebuilder& rebuilder,
@@ -28,11 +44,11 @@ PieceServer::PieceServer(Host& host, const Catalog& catalog, Shelf& shelf, Rebui
       spare_(spare),
       suspect_(std::move(suspect)),
       sender_(host, [this](NodeId to, const PieceKey& key, bool /*accepted*/) { let_go(to, key); }),
-      yielding_(host, sender_, spare) {}
+      yielding_(sender_, spare) {}
 
 bool PieceServer::on_message(NodeId from, const Message& message) {
   if (const auto* read = std::get_if<PieceRequest>(&message)) {
-    request(from, read->key);
+    take(from, *read);
     return true;
   }
   if (const auto* request = std::get_if<HoldingsRequest>(&message)) {
@@ -90,11 +106,12 @@ void PieceServer::resume() {
   }
 }
 
-// Ledgers and constants are small or hold up a run, and `run wait` waits for a range's first seal.
+// Ledgers are small, builders wait for constants, and `run wait` for a range's first seal.
 bool PieceServer::is_urgent(NodeId from, const PieceKey& key) const {
-  if (!is_of_train(key.part)) return true;
+  if (key.part.kind == Part::Kind::ledger) return true;
   const Placement* placement = catalog_.placement(key.range);
-  return from.role != Role::client && (placement == nullptr || !placement->sealed);
+  return from.role != Role::client &&
+         (!is_of_train(key.part) || placement == nullptr || !placement->sealed);
 }
 
 bool PieceServer::askers_are_idle() const {
@@ -103,13 +120,19 @@ bool PieceServer::askers_are_idle() const {
          });
 }
 
-void PieceServer::request(NodeId from, const PieceKey& key) {
+void PieceServer::take(NodeId from, const PieceRequest& request) {
+  const PieceKey& key = request.key;
+  const auto is_alike = [&key](const PieceKey& other) { return file_of(other) == file_of(key); };
+  if (request.bundled.size() > kMostBundledPieces ||
+      !std::ranges::all_of(request.bundled, is_alike)) {
+    return host_.send(from, PieceCancel{key});
+  }
   if (const auto rebuilt = from.role == Role::storage ? rebuilder_.take(key) : std::nullopt) {
     return send(from, *rebuilt);
   }
   auto& queue = is_urgent(from, key) ? askers_[from].urgent : askers_[from].background;
   if (queue.size() >= kMostWaiting) return host_.send(from, PieceCancel{key});
-  queue.push_back(key);
+  queue.push_back(request);
   resume();
 }
 
@@ -135,30 +158,31 @@ bool PieceServer::start_read(bool urgent) {
   auto& queue = urgent ? asker.urgent : asker.background;
   served_last_ = from;
   audit_is_next_ = true;
-  asker.in_hand.insert(queue.front());
+  asker.in_hand.insert(queue.front().key);
   read(from, queue.front(), urgent);
   queue.pop_front();
   return true;
 }
 
-void PieceServer::read(NodeId from, const PieceKey& key, bool urgent) {
+void PieceServer::read(NodeId from, const PieceRequest& request, bool urgent) {
   if (reading_++ == 0) read_at_ = host_.now();
-  const auto piece = std::make_shared<std::optional<Piece>>();
+  const auto answer = std::make_shared<Answer>();
   const std::optional<Instant> began = urgent ? std::nullopt : std::optional(spare_.begin_step());
   host_.offload(
-      Host::Pool::read, [piece, key, shelf = &shelf_] { *piece = shelf->read(key); },
-      [this, piece, from, key, began](const std::exception_ptr& /*error*/) {
+      Host::Pool::read,
+      [answer, request, shelf = &shelf_] { *answer = read_answer(*shelf, request); },
+      [this, answer, from, key = request.key, began](const std::exception_ptr& /*error*/) {
         --reading_;
         read_at_ = host_.now();
         if (began) spare_.end_step(*began);
-        if (!piece->has_value()) {
+        if (!answer->is_whole) suspect_(key.range);
+        if (!answer->piece) {
           host_.send(from, PieceCancel{key});
-          suspect_(key.range);
           return let_go(from, key);
         }
         if (const auto asker = askers_.find(from); asker != askers_.end()) {
-          asker->second.last_size = std::max<std::size_t>(1, piece->value().bytes.size());
-          send(from, piece->value());
+          asker->second.last_size = std::max<std::size_t>(1, answer->piece->bytes.size());
+          send(from, *answer->piece);
         }
         resume();
       });

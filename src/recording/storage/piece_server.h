@@ -38,8 +38,8 @@ class PieceServer {
  private:
   struct Asker {
     // Past their capacity, a request is answered as missing.
-    std::deque<PieceKey> urgent;
-    std::deque<PieceKey> background;
+    std::deque<PieceRequest> urgent;
+    std::deque<PieceRequest> background;
     std::set<PieceKey> in_hand;  // Being read, or offered.
     std::size_t last_size = SIZE_MAX;
 
@@ -58,9 +58,9 @@ class PieceServer {
   };
   [[nodiscard]] bool is_urgent(NodeId from, const PieceKey& key) const;
   [[nodiscard]] bool askers_are_idle() const;
-  void request(NodeId from, const PieceKey& key);
+  void take(NodeId from, const PieceRequest& request);
   bool start_read(bool urgent);
-  void read(NodeId from, const PieceKey& key, bool urgent);
+  void read(NodeId from, const PieceRequest& request, bool urgent);
   void send(NodeId to, const Piece& piece);
   void let_go(NodeId from, const PieceKey& key);
   bool start_listing(bool audit);

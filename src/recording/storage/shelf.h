@@ -50,6 +50,15 @@ class Shelf : public CatalogFile {
   // Checked against its checksum. Nothing if it is absent or damaged.
   virtual std::optional<Piece> read(const PieceKey& key) = 0;
 
+  // Of these small pieces, which all belong to one file, those that `read` would give.
+  virtual std::vector<Piece> read_together(std::span<const PieceKey> keys) {
+    std::vector<Piece> pieces;
+    for (const PieceKey& key : keys) {
+      if (std::optional<Piece> piece = read(key)) pieces.push_back(std::move(*piece));
+    }
+    return pieces;
+  }
+
   // Notices files that were removed or replaced. Pieces in open files are read and checked, unless
   // this process wrote or checked them. With `audit`, every byte of every file is.
   virtual ShelfListing list(RangeKey range, bool audit) = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 #include "protocol/node.h"
 
@@ -17,8 +18,23 @@ class SpareTime {
   SpareTime(Host& host, IsWriting is_writing) : host_(host), is_writing_(std::move(is_writing)) {}
 
   // A train's piece has come.
-  void note_beam() { beam_at_ = host_.now(); }
+  void note_beam(std::size_t bytes) {
+    beam_at_ = host_.now();
+    if (const Duration counted = beam_at_ - counting_since_; counted >= kCountFor) {
+      beam_bytes_per_s_ = static_cast<double>(std::exchange(beam_bytes_, 0)) / to_seconds(counted);
+      counting_since_ = beam_at_;
+    }
+    beam_bytes_ += bytes;
+  }
   [[nodiscard]] bool beam_is_on() const { return host_.now() - beam_at_ < kBeamOffAfter; }
+
+  // How much may be on its way out. The link is at least as fast as the trains come in by it, so
+  // these bytes hold up a grant for kLongestHoldUp at most.
+  [[nodiscard]] std::size_t bytes_to_send() const {
+    if (!beam_is_on()) return SIZE_MAX;
+    return std::max(kLeastBytes,
+                    static_cast<std::size_t>(beam_bytes_per_s_ * to_seconds(kLongestHoldUp)));
+  }
 
   // A disk that has no gaps still gives background work a sixteenth of its time.
   [[nodiscard]] bool may_use_disk() const {
@@ -40,12 +56,18 @@ class SpareTime {
 
  private:
   static constexpr Duration kBeamOffAfter = 2s;
+  static constexpr Duration kCountFor = 1s;
+  static constexpr Duration kLongestHoldUp = 5ms;
+  static constexpr std::size_t kLeastBytes = 128 << 10;
   static constexpr int kRestPerStep = 15;
   static constexpr Duration kLongestRest = 1s;
 
   Host& host_;
   IsWriting is_writing_;
   Instant beam_at_{};
+  Instant counting_since_{};
+  std::uint64_t beam_bytes_ = 0;
+  double beam_bytes_per_s_ = 0;
   unsigned steps_ = 0;
   Instant overdue_at_{};
 };

@@ -193,7 +193,7 @@ void Storage::take(NodeId builder, Piece piece) {
     host_.send(builder, PieceAck{key, false});
     return;
   }
-  spare_.note_beam();
+  spare_.note_beam(piece.bytes.size());
   const Duration linger = std::min(kLinger, config_.recovery.takeover / 10);
   const bool lingers = config_.detector.beat.period * kFewestToLingerFor <= linger &&
                        receiver_.reserved_bytes() < config_.hall.storage_memory_bytes / 2;

@@ -4,12 +4,6 @@
 #include <ranges>
 
 namespace trainline {
-namespace {
-
-// Shared by all receivers. At 10 Gbit/s, it holds a grant up for 0.1 ms.
-constexpr std::size_t kSliceBytes = 128 << 10;
-
-}  // namespace
 
 void YieldingSender::send(NodeId to, Piece piece) {
   on_ended(to, piece.info.key);  // An asker that gave up may ask again.
@@ -51,7 +45,7 @@ void YieldingSender::offer_more(NodeId to) {
     if (std::ranges::any_of(queue, [](const Outgoing& it) { return it.pulled < it.offered; })) {
       return;
     }
-    room = kSliceBytes / queues_.size();
+    room = spare_.bytes_to_send() / queues_.size();
   }
   for (Outgoing& next : queue) {
     const auto& [info, bytes] = next.piece;

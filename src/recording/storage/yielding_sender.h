@@ -14,8 +14,7 @@ namespace trainline {
 // answered, they have left every queue.
 class YieldingSender {
  public:
-  YieldingSender(Host& host, PieceSender& sender, const SpareTime& spare)
-      : host_(host), sender_(sender), spare_(spare) {}
+  YieldingSender(PieceSender& sender, const SpareTime& spare) : sender_(sender), spare_(spare) {}
 
   void send(NodeId to, Piece piece);
   // Call once the sender has answered the grant.
@@ -35,7 +34,6 @@ class YieldingSender {
   };
   void offer_more(NodeId to);
 
-  Host& host_;
   PieceSender& sender_;
   const SpareTime& spare_;
   std::map<NodeId, std::list<Outgoing>> queues_;  // Until a piece is wholly pulled. None is empty.

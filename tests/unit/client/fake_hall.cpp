@@ -2,6 +2,7 @@
 
 #include "processing/parity.h"
 #include "processing/piece.h"
+#include "protocol/bundle.h"
 
 namespace trainline {
 
@@ -125,14 +126,24 @@ void FakeHall::as_storage(unsigned node, const Message& message) {
     }
     reply(from, answer);
   } else if (const auto* request = std::get_if<PieceRequest>(&message)) {
-    if (const auto found = disk.find(request->key); found != disk.end()) {
+    bundles_.erase({from.index, request->key});
+    if (!request->bundled.empty()) {
+      std::vector<Piece> pieces;
+      for (const PieceKey& key : request->bundled) {
+        if (disk.contains(key)) pieces.push_back(disk.at(key));
+      }
+      const PieceInfo& info =
+          (bundles_[{from.index, request->key}] = bundle(request->key, pieces)).info;
+      reply(from, PieceOffer{info, info.digest.size, true});
+    } else if (const auto found = disk.find(request->key); found != disk.end()) {
       reply(from, PieceOffer{found->second.info, found->second.info.digest.size, true});
     } else {
       reply(from, PieceCancel{request->key});
     }
   } else if (const auto* pull = std::get_if<PiecePull>(&message)) {
-    reply(from, PieceData{pull->key, pull->offset},
-          disk.at(pull->key).bytes.slice(pull->offset, pull->size));
+    const auto bundled = bundles_.find({from.index, pull->key});
+    const Piece& piece = bundled != bundles_.end() ? bundled->second : disk.at(pull->key);
+    reply(from, PieceData{pull->key, pull->offset}, piece.bytes.slice(pull->offset, pull->size));
   }
 }
 

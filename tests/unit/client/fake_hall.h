@@ -63,6 +63,7 @@ class FakeHall final : public Host {
   std::deque<std::function<void(Session&)>> events_;
   StorageSet dead_;
   bool subscribed_ = false;
+  std::map<std::pair<unsigned, PieceKey>, Piece> bundles_;  // That nodes have offered.
 };
 
 }  // namespace trainline
