@@ -5,6 +5,7 @@ from .device import Action, Device
 from .driver import Driver, Property, Refusal, Setting, Target, command
 from .errors import Failed, Interrupted, Invalid, Refused, TrainlineError, Unknown
 from .hall import Hall, connect
+from .reader import FetchedRun, open_run
 from .records import CommandRecord, Difference, LedgerRow, Reading, Value
 from .run import Run
 from .server import Server, serve
@@ -18,6 +19,7 @@ __all__ = [
     "Driver",
     "Event",
     "Failed",
+    "FetchedRun",
     "Hall",
     "Interrupted",
     "Invalid",
@@ -36,5 +38,6 @@ __all__ = [
     "Value",
     "command",
     "connect",
+    "open_run",
     "serve",
 ]

@@ -1,5 +1,5 @@
 import threading
-from collections.abc import Generator
+from collections.abc import Iterable, Generator
 from dataclasses import dataclass, field
 from os import PathLike
 from pathlib import Path
@@ -7,7 +7,7 @@ from queue import SimpleQueue
 from typing import Any, Literal, Self
 
 from . import _core
-from .errors import Failed
+from .errors import Failed, Invalid
 from .records import LedgerRow
 
 
@@ -72,9 +72,26 @@ class Run:
         finally:
             abandoned.set()
 
-    def fetch(self, folder: str | PathLike[str]) -> Path:
-        """Gathers the run's files, for `extra_data.RunDirectory`."""
-        if losses := _core.fetch(self._config, self.number, folder):
+    def fetch(
+        self,
+        folder: str | PathLike[str],
+        *,
+        follow: bool = False,
+        trains: tuple[int, int] | None = None,
+        modules: Iterable[int] | None = None,
+        as_photons: bool = False,
+    ) -> Path:
+        """Gathers the trains that are saved so far, or with `follow` all until the run ends, for
+        `open_run` or `extra_data.RunDirectory`. `trains` are the first and the last ID."""
+        bits = None
+        if modules is not None:
+            chosen = {int(module) for module in modules}
+            if not chosen <= set(range(64)):
+                raise Invalid(f"{sorted(chosen)} are not all numbers of modules")
+            bits = sum(1 << module for module in chosen)
+        if losses := _core.fetch(
+            self._config, self.number, folder, follow, trains, bits, as_photons
+        ):
             raise Failed("; ".join(losses))
         self.refresh()
         return Path(folder)

@@ -1,7 +1,6 @@
 #include "client/client.h"
 
 #include <algorithm>
-#include <list>
 
 #include "catalog/dark_runs.h"
 #include "client/constants_control.h"
@@ -11,7 +10,6 @@
 #include "client/run_control.h"
 #include "client/run_facts.h"
 #include "client/run_wait.h"
-#include "client/tables_fetch.h"
 #include "client/verify.h"
 #include "net/socket_host.h"
 #include "security/credentials.h"
@@ -56,13 +54,6 @@ class Call {
  public:
   Session session;
 };
-
-Session::Step together(Session::Step one, Session::Step other) {
-  return [steps = std::list{std::move(one), std::move(other)}]() mutable {
-    steps.remove_if([](const Session::Step& step) { return step(); });
-    return steps.empty();
-  };
-}
 
 RunSummary summarise(const Session& session, RunId id) {
   const Run& run = session.run(id);
@@ -209,15 +200,13 @@ LedgerBlock Client::ledger_before(RunId run, TrainId end, std::uint64_t most) co
   return verdicts;
 }
 
-FetchReport Client::fetch(RunId run, const std::filesystem::path& folder) const {
+FetchReport Client::fetch(RunId run, const std::filesystem::path& folder,
+                          const FetchOptions& options) const {
   FetchReport report;
   Call call(config_, watcher_, Call::Reach::storage_too);
   Session& session = call.session;
-  call.perform({session.sync(kReadPatience), drain_step(session, run),
-                prepare_folder_step(session, run, folder), session.link_storage(kReadLinkPatience),
-                together(fetch_offsets_step(session, run, folder, report),
-                         fetch_trains_step(session, run, folder, report)),
-                fetch_tables_step(session, run, folder, report)});
+  call.perform({session.sync(kReadPatience), session.link_storage(kReadLinkPatience),
+                fetch_step(session, run, folder, options, report)});
   return report;
 }
 

@@ -81,9 +81,11 @@ class Client {
   // The run's last verdicts before train `end`, in train order: those of up to `most` train IDs.
   [[nodiscard]] LedgerBlock ledger_before(RunId run, TrainId end, std::uint64_t most) const;
 
-  // These wait for a run that is draining, and refuse one that has triggers to come. Data that is
-  // missing is in the report; it is not an error.
-  [[nodiscard]] FetchReport fetch(RunId run, const std::filesystem::path& folder) const;
+  // Both wait for a run that is draining. Data that is missing is in the report; it is not an
+  // error.
+  [[nodiscard]] FetchReport fetch(RunId run, const std::filesystem::path& folder,
+                                  const FetchOptions& options = {}) const;
+  // It refuses a run that has triggers to come.
   [[nodiscard]] VerifyReport verify(RunId run) const;
 
  private:

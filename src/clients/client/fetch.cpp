@@ -1,184 +1,237 @@
 #include "client/fetch.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
+#include <deque>
 #include <list>
+#include <ranges>
 
-#include "client/ledger_pages.h"
-#include "client/range_fetch.h"
+#include "client/fetch_folder.h"
 #include "client/run_facts.h"
-#include "files/label_file.h"
-#include "files/names.h"
-#include "files/run_tables.h"
+#include "client/run_wait.h"
+#include "files/constants_files.h"
 
 namespace trainline {
 namespace {
 
 namespace fs = std::filesystem;
+using Batch = Manifest::Batch;
 
 // Of compressed frames between storage and the disk. One more train may come on top.
 constexpr std::int64_t kMostBytesHeld = std::int64_t{768} << 20;
 // So that the link stays busy while a range is surveyed or its files are fsynced.
-constexpr std::size_t kMostOpenRanges = 4;
+constexpr std::size_t kMostOpenBatches = 6;
+// How often a fetch that follows a run begins new files. Shorter times give more, smaller ones.
+constexpr Duration kFollowEvery = 1500ms;
+// A run this near its last trigger is waited for: a stop takes effect a moment ahead.
+constexpr Duration kAboutToEnd = 1s;
 
-bool is_of_another_run(const std::string& name, const Run& run) {
-  if (!is_exdf_name(name)) return false;
-  if (name == readings_file_name(run) || name == ledger_file_name(run)) return false;
-  const std::optional<FileKey> key = parse_file_name(run.id, name);
-  return !key || key->range.index >= decided_ranges(run) ||
-         key->part.index >= run.settings.shape.modules ||
-         name != visible_name(*key, run.settings.processing);
+using Calibrators = decltype(FetchContext::calibrators);
+
+Calibrators read_calibrators(const fs::path& folder, const RunSettings& settings,
+                             const std::vector<ModuleConstants>& dark, ModuleSet modules) {
+  Calibrators calibrators;
+  for (const unsigned module : modules.members()) {
+    const Bytes constants = read_constants(folder, settings.shape, module, dark[module].digest.crc);
+    calibrators[module] = std::make_shared<const Calibrator>(
+        settings.shape, module, constants, settings.processing, settings.conversion);
+  }
+  return calibrators;
 }
 
-class OffsetsFetch {
+// Cuts the wanted trains into batches as they become readable, and has each fetched.
+class Fetch {
  public:
-  OffsetsFetch(Session& session, RunId run, fs::path folder, FetchReport& report)
-      : session_(session), run_(run), folder_(std::move(folder)), report_(report) {}
+  Fetch(Session& session, RunId run, fs::path folder, FetchOptions options, FetchReport& report)
+      : context_{session, run, std::move(folder), report},
+        options_(options),
+        run_has_ended_(finish_step(session, run, Unsealed::will_do)) {}
 
   bool operator()() {
-    const RunSettings& settings = session_.run(run_).settings;
-    if (!settings.needs_constants()) return true;
-    if (write_.idle()) {
-      if (!read(settings)) return false;
-      if (!write(settings)) return true;
+    if (phase_ == Phase::opening) open();
+    advance_batches();
+    if (phase_ == Phase::constants && is_idle() && load_calibrators()) {
+      waiting_ = std::exchange(resumed_, {});
+      phase_ = Phase::trains;
     }
-    if (!write_.ready()) return false;
-    if (const std::exception_ptr error = write_.take()) std::rethrow_exception(error);
-    report_.offsets = *path_;
-    return true;
-  }
+    if (phase_ != Phase::trains) return false;
 
- private:
-  bool read(const RunSettings& settings) {
-    for (auto module = static_cast<unsigned>(reads_.size()); module < settings.shape.modules;
-         ++module) {
-      reads_.emplace_back(session_, [this, module](auto done) {
-        // The catalog keeps a dark run's constants for as long as a run needs them.
-        const Run& dark = *session_.catalog().find(session_.run(run_).settings.dark_run);
-        const StorageSet nodes = dark.placement(RangeKey::kConstants)->nodes;
-        session_.reader().copy(constants_key(dark.id, module), dark.constants[module].digest,
-                               constants_holders(dark.settings, nodes, module), std::move(done));
-      });
-    }
-    bool ended = true;
-    for (StubbornRead<Piece>& read : reads_) ended = read.advance() && ended;
-    return ended;
-  }
-
-  // False if there is nothing to write.
-  bool write(const RunSettings& settings) {
-    std::vector<Bytes> constants;
-    ModuleSet lost;
-    for (StubbornRead<Piece>& read : reads_) {
-      const std::optional<Piece> piece = read.take();
-      if (!piece) lost.insert(constants.size());
-      constants.push_back(piece ? piece->bytes : Bytes{});
-    }
-    if (!lost.empty()) {
-      report_.losses.push_back(fmt::format(
-          "calibration/offset.h5: no storage node that answers has dark run {}'s constants for "
-          "{}",
-          raw(settings.dark_run), modules_text(lost)));
+    const Run& run = context_.session.run(context_.run);
+    const TrainId end = wanted_end(run);
+    cut_frames(run, end);
+    cut_tables(end);
+    advance_batches();
+    if (is_idle() && frames_end_ < end) {
+      is_sealed_or_stuck_ = run_has_ended_();  // It also tells the user what is being waited for.
       return false;
     }
-    session_.host().offload(
-        Host::Pool::write,
-        [path = path_, folder = folder_, settings, constants = std::move(constants)] {
-          *path = export_offsets(folder, settings.shape, settings.dark_run,
-                                 [&](unsigned module) { return constants[module]; });
-          export_pixel_maps(folder, settings, constants);
-        },
-        write_.expect());
-    return true;
-  }
-
-  Session& session_;
-  RunId run_;
-  fs::path folder_;
-  FetchReport& report_;
-  std::vector<StubbornRead<Piece>> reads_;  // By module.
-  Pending<std::exception_ptr> write_;
-  std::shared_ptr<fs::path> path_ = std::make_shared<fs::path>();
-};
-
-class TrainsFetch {
- public:
-  TrainsFetch(Session& session, RunId run, fs::path folder, FetchReport& report)
-      : session_(session), run_(run), folder_(std::move(folder)), report_(report) {}
-
-  bool operator()() {
-    const Run& run = session_.run(run_);
-    if (!pages_) pages_.emplace(session_, run_, 0, decided_ranges(run));
-    open_ranges(run);
-
-    std::int64_t room = kMostBytesHeld;
-    for (const RangeFetch& range : ranges_) room -= static_cast<std::int64_t>(range.held_bytes());
-    ranges_.remove_if([&](RangeFetch& range) { return range.advance(room); });
-
-    session_.report({Progress::Stage::fetching, report_.trains,
-                     run.tally.complete + run.tally.partial, report_.bytes});
-    if (!pages_->finished() || !ranges_.empty()) return false;
-    std::ranges::sort(report_.files);
+    const auto total = run.tally.complete + run.tally.partial;
+    context_.session.report(
+        {Progress::Stage::fetching, context_.report.trains, total, context_.report.bytes});
+    if (!is_idle() || tables_end_ < end) return false;
+    finish(run, end);
     return true;
   }
 
  private:
-  void open_ranges(const Run& run) {
-    while (ranges_.size() < kMostOpenRanges) {
-      std::optional<LedgerPage> page = pages_->next();
-      if (!page) return;
-      if (!page->verdicts) {
-        report_.losses.push_back(describe_unreadable_ledger(run, page->range.index));
-        continue;
-      }
-      std::erase_if(*page->verdicts, [](const Verdict& verdict) { return !verdict.saved(); });
-      if (page->verdicts->empty()) continue;
-      ranges_.emplace_back(session_, page->range, std::move(*page->verdicts), folder_, report_);
+  enum class Phase : std::uint8_t { opening, constants, trains };
+
+  [[nodiscard]] bool is_idle() const { return waiting_.empty() && open_.empty(); }
+
+  void open() {
+    const Run& run = context_.session.run(context_.run);
+    Manifest& manifest = context_.manifest = manifest_for(context_.session, run.id, options_);
+    writer_.emplace(take_folder(context_));
+    frames_end_ = tables_end_ = std::max(run.first, manifest.selection.first);
+    if (run.settings.needs_constants() && !manifest.batches.contains({Batch::Kind::constants, 0})) {
+      note({Batch::Kind::constants});
+    }
+    for (const Batch& batch : manifest.batches | std::views::values) {
+      (batch.kind == Batch::Kind::constants ? waiting_ : resumed_).push_back(batch);
+      if (batch.kind == Batch::Kind::frames) frames_end_ = batch.last + 1;
+      if (batch.kind == Batch::Kind::tables) tables_end_ = batch.last + 1;
+    }
+    const WallTime soon = context_.session.host().wall() + kAboutToEnd;
+    const bool has_triggers_to_come = state_of(run, soon) == RunState::recording &&
+                                      manifest.selection.last > run.settings.beat.train_at(soon);
+    if (!options_.follow && has_triggers_to_come) so_far_ = readable_end(run);
+    phase_ = Phase::constants;
+  }
+
+  // True once they are ready, or none are needed.
+  bool load_calibrators() {
+    if (!context_.manifest.selection.as_photons) return true;
+    if (!context_.report.losses.empty()) {
+      throw ClientError(ClientError::Kind::failed, context_.report.losses.front());
+    }
+    Session& session = context_.session;
+    if (calibrators_.idle()) {
+      const RunSettings& settings = session.run(context_.run).settings;
+      calibrators_.start(session.host(),
+                         std::bind_front(read_calibrators, context_.folder, settings,
+                                         session.catalog().find(settings.dark_run)->constants,
+                                         context_.manifest.selection.modules));
+    }
+    if (calibrators_.result() == nullptr) return false;
+    context_.calibrators = *calibrators_.result();
+    return true;
+  }
+
+  // One past the last train that this call fetches, as far as is known.
+  [[nodiscard]] TrainId wanted_end(const Run& run) const {
+    const TrainId never{UINT64_MAX - 1};
+    const TrainId last = std::min(context_.manifest.selection.last, run.last.value_or(never));
+    return std::min(last + 1, so_far_.value_or(last + 1));
+  }
+
+  // The trains before it have their verdicts, and their devices' values if they will ever have.
+  [[nodiscard]] TrainId readable_end(const Run& run) const {
+    const bool records_devices =
+        run.unread != run.first || recording_fingerprint(context_.session.config().devices) != 0;
+    if (!records_devices || is_sealed_or_stuck_) return run.undecided;
+    TrainId end = std::max(run.unread, frames_end_);
+    while (end < run.undecided && run.is_placed(run.range_of(end).index)) {
+      end = run.range_last(run.range_of(end).index) + 1;
+    }
+    return std::min(end, run.undecided);
+  }
+
+  void cut_frames(const Run& run, TrainId end) {
+    const Instant now = context_.session.host().now();
+    // A fetch that has fallen behind cuts nothing, so its next files are larger.
+    while (frames_end_ < end && waiting_.empty() && open_.size() < kMostOpenBatches) {
+      const std::uint32_t range = run.range_of(frames_end_).index;
+      const TrainId whole = std::min(end, run.range_last(range) + 1);
+      const TrainId cut = std::min(whole, readable_end(run));
+      const bool is_due = options_.follow && now - cut_at_ >= kFollowEvery;
+      if (cut <= frames_end_ || (cut < whole && !is_due)) return;
+      add({Batch::Kind::frames, std::max(range, next_sequence(Batch::Kind::frames)), frames_end_,
+           cut - 1});
+      frames_end_ = cut;
+      if (cut < whole) cut_at_ = now;
+      advance_batches();
     }
   }
 
-  Session& session_;
-  RunId run_;
-  fs::path folder_;
-  FetchReport& report_;
-  std::optional<LedgerPages> pages_;
-  std::list<RangeFetch> ranges_;
+  // Tables come after their trains' frames, so that readers meet no train whose frames are to come.
+  void cut_tables(TrainId end) {
+    if (!waiting_.empty()) return;
+    TrainId fetched = frames_end_;
+    for (const auto& fetch : open_) {
+      if (fetch->batch().kind == Batch::Kind::tables) return;
+      fetched = std::min(fetched, fetch->batch().first);
+    }
+    const Run& run = context_.session.run(context_.run);
+    const bool is_live = options_.follow && !run.all_decided();
+    if (fetched <= tables_end_ || (fetched < end && !is_live)) return;
+    add({Batch::Kind::tables, next_sequence(Batch::Kind::tables), tables_end_, fetched - 1});
+    tables_end_ = fetched;
+  }
+
+  [[nodiscard]] std::uint32_t next_sequence(Batch::Kind kind) const {
+    const auto& batches = context_.manifest.batches;
+    const auto after = batches.upper_bound({kind, UINT32_MAX});
+    if (after == batches.begin() || std::prev(after)->second.kind != kind) return 0;
+    return std::prev(after)->second.sequence + 1;
+  }
+
+  void add(const Batch& batch) {
+    note(batch);
+    waiting_.push_back(batch);
+  }
+
+  void note(const Batch& batch) {
+    context_.manifest.batches[{batch.kind, batch.sequence}] = batch;
+    writer_->note(batch);
+  }
+
+  void advance_batches() {
+    for (; !waiting_.empty() && open_.size() < kMostOpenBatches; waiting_.pop_front()) {
+      constexpr std::array kFetchers{fetch_constants, fetch_frames, fetch_tables};
+      open_.push_back(kFetchers.at(raw(waiting_.front().kind))(context_, waiting_.front()));
+    }
+    context_.room = kMostBytesHeld;
+    for (const auto& fetch : open_) context_.room -= static_cast<std::int64_t>(fetch->held_bytes());
+    open_.remove_if([this](const auto& fetch) {
+      if (!fetch->advance()) return false;
+      const Batch& batch = fetch->batch();
+      // Files that could not be written again may still be listed, and `verify` then names them.
+      if (batch.files &&
+          batch.files != context_.manifest.batches.at({batch.kind, batch.sequence}).files) {
+        note(batch);
+      }
+      return true;
+    });
+  }
+
+  void finish(const Run& run, TrainId end) {
+    FetchReport& report = context_.report;
+    std::ranges::sort(report.files);
+    report.more_to_come =
+        so_far_ && end <= std::min(context_.manifest.selection.last, run.last.value_or(end));
+    writer_->end(report.losses.empty() && !report.more_to_come);
+  }
+
+  FetchContext context_;
+  FetchOptions options_;
+  Session::Step run_has_ended_;
+  Phase phase_ = Phase::opening;
+  std::optional<ManifestWriter> writer_;
+  DiskWork<Calibrators> calibrators_;
+  std::deque<Batch> resumed_;  // An earlier fetch's frames and tables, until the constants are in.
+  std::deque<Batch> waiting_;
+  std::list<std::unique_ptr<BatchFetch>> open_;
+  TrainId frames_end_{};  // The trains before it are in some batch.
+  TrainId tables_end_{};
+  std::optional<TrainId> so_far_;  // Where it stops, if it does not wait for the run to end.
+  Instant cut_at_{};
+  bool is_sealed_or_stuck_ = false;
 };
 
 }  // namespace
 
-Session::Step prepare_folder_step(Session& session, RunId run, fs::path folder) {
-  return [&session, run, folder = std::move(folder)] {
-    std::error_code error;
-    fs::create_directories(folder, error);
-    if (error) {
-      throw ClientError(ClientError::Kind::failed, fmt::format("cannot make the folder {}: {}",
-                                                               folder.string(), error.message()));
-    }
-    for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
-      const std::string name = entry.path().filename();
-      const RunLabel owner = label_of(session.catalog().hall(), session.run(run));
-      if (!is_of_another_run(name, session.run(run)) &&
-          !(is_exdf_name(name) && names_another_run(entry.path(), owner))) {
-        continue;
-      }
-      throw ClientError(ClientError::Kind::bad_request,
-                        fmt::format("{} holds {}, which is not part of run {}; readers would mix "
-                                    "the two, so choose another folder",
-                                    folder.string(), name, raw(run)));
-    }
-    return true;
-  };
-}
-
-Session::Step fetch_offsets_step(Session& session, RunId run, fs::path folder,
-                                 FetchReport& report) {
-  return Session::make_step<OffsetsFetch>(session, run, std::move(folder), report);
-}
-
-Session::Step fetch_trains_step(Session& session, RunId run, fs::path folder, FetchReport& report) {
-  return Session::make_step<TrainsFetch>(session, run, std::move(folder), report);
+Session::Step fetch_step(Session& session, RunId run, fs::path folder, FetchOptions options,
+                         FetchReport& report) {
+  return Session::make_step<Fetch>(session, run, std::move(folder), options, report);
 }
 
 }  // namespace trainline

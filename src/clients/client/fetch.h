@@ -7,16 +7,9 @@
 
 namespace trainline {
 
-// The steps of a fetch, the folder first. They need a run that has finished, and add to `report`.
-
-// Makes the folder, and refuses one with files that readers would take for part of this run.
-Session::Step prepare_folder_step(Session& session, RunId run, std::filesystem::path folder);
-
-// Writes calibration/offset.h5 if the run is offset-corrected.
-Session::Step fetch_offsets_step(Session& session, RunId run, std::filesystem::path folder,
-                                 FetchReport& report);
-
-Session::Step fetch_trains_step(Session& session, RunId run, std::filesystem::path folder,
-                                FetchReport& report);
+// Gathers a run's saved trains in a folder, and goes on from what an earlier fetch left there.
+// It refuses a folder with files that readers would take for part of this run.
+Session::Step fetch_step(Session& session, RunId run, std::filesystem::path folder,
+                         FetchOptions options, FetchReport& report);
 
 }  // namespace trainline

@@ -5,10 +5,10 @@
 namespace trainline {
 
 FileLane::FileLane(Host& host, std::filesystem::path folder, FileKey key, FileContents contents,
-                   RunLabel owner)
+                   RunLabel owner, std::shared_ptr<const Calibrator> to_photons)
     : host_(host),
-      target_(
-          std::make_shared<Target>(Target{std::move(folder), key, std::move(contents), owner})) {}
+      target_(std::make_shared<Target>(
+          Target{std::move(folder), key, std::move(contents), owner, std::move(to_photons)})) {}
 
 void FileLane::add(Piece piece) {
   queued_bytes_ += piece.bytes.size();
@@ -31,7 +31,14 @@ void FileLane::advance() {
           target->file = std::make_unique<ExportFile>(target->folder, target->key, target->contents,
                                                       target->owner);
         }
-        for (const Piece& piece : pieces) target->file->add(piece);
+        for (Piece piece : pieces) {
+          piece.info.key.range = target->key.range;
+          if (target->to_photons) {
+            piece.bytes = target->to_photons->count_photons(piece.bytes);
+            piece.info.digest = digest_of(piece.bytes);
+          }
+          target->file->add(piece);
+        }
         if (last) target->finished = target->file->finish();
       },
       write_.expect());

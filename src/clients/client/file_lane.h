@@ -9,6 +9,7 @@
 
 #include "client/pending.h"
 #include "files/export_file.h"
+#include "processing/calibrator.h"
 #include "protocol/node.h"
 
 namespace trainline {
@@ -17,8 +18,9 @@ namespace trainline {
 // If it is destroyed before it has finished, it leaves no file.
 class FileLane {
  public:
+  // `key` may have another sequence number than the pieces' range. `to_photons` may be null.
   FileLane(Host& host, std::filesystem::path folder, FileKey key, FileContents contents,
-           RunLabel owner);
+           RunLabel owner, std::shared_ptr<const Calibrator> to_photons);
 
   void add(Piece piece);
   // No more pieces will come.
@@ -37,6 +39,7 @@ class FileLane {
     FileKey key;
     FileContents contents;
     RunLabel owner;
+    std::shared_ptr<const Calibrator> to_photons;
     std::unique_ptr<ExportFile> file;
     std::optional<std::filesystem::path> finished;
   };

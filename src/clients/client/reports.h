@@ -25,12 +25,22 @@ struct RunSummary {
   std::optional<ConstantsReport> constants;
 };
 
+struct FetchOptions {
+  bool follow =
+      false;  // Go on until the run ends. Otherwise, take the trains that are saved so far.
+  std::optional<std::pair<TrainId, TrainId>> trains;  // Both included.
+  std::optional<ModuleSet> modules;
+  bool as_photons = false;
+};
+
 struct FetchReport {
   std::vector<std::filesystem::path> files;   // The modules' files, in order of their names.
   std::vector<std::filesystem::path> tables;  // DA01 and DA02.
   std::optional<std::filesystem::path> offsets;
   std::uint64_t trains = 0;
   std::uint64_t bytes = 0;
+  std::uint64_t kept_trains = 0;     // Those that an earlier fetch had left in the folder.
+  bool more_to_come = false;         // The run is still recording trains that were asked for.
   std::uint64_t rebuilt_trains = 0;  // Those that needed parity.
   StorageSet silent;                 // Nodes that failed to answer at some time.
   std::vector<std::string> losses;   // What could not be recovered. Those files are not written.

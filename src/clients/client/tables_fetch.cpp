@@ -1,100 +1,94 @@
-#include "client/tables_fetch.h"
-
 #include <algorithm>
 
+#include "client/batch_fetch.h"
 #include "client/ledger_pages.h"
-#include "client/run_facts.h"
 #include "files/run_tables.h"
 
 namespace trainline {
 namespace {
 
-namespace fs = std::filesystem;
+using Paths = std::vector<std::filesystem::path>;
 
-class TablesFetch {
+class TablesFetch final : public BatchFetch {
  public:
-  TablesFetch(Session& session, RunId run, fs::path folder, FetchReport& report)
-      : session_(session), run_(run), folder_(std::move(folder)), report_(report) {}
-
-  bool operator()() {
-    if (write_.idle()) {
-      if (!read()) return false;
-      if (unreadable_)
-        report_.losses.push_back(*unreadable_ + ", so DA01 and DA02 are not written");
-      if (unreadable_ || tables_->verdicts.empty()) return true;
-      write();
-    }
-    if (!write_.ready()) return false;
-    if (const std::exception_ptr error = write_.take()) std::rethrow_exception(error);
-    report_.tables = tables_->files;
-    return true;
-  }
+  TablesFetch(FetchContext& context, const Manifest::Batch& batch)
+      : BatchFetch(context, batch),
+        session_(context.session),
+        pages_(session_, context.run, run().range_of(batch.first).index,
+               run().range_of(batch.last).index + 1) {}
 
  private:
-  struct Tables {
-    LedgerBlock verdicts;
-    std::vector<Readings> readings;
-    std::vector<fs::path> files;
-  };
+  [[nodiscard]] const Run& run() const { return session_.run(context().run); }
+
+  std::optional<Written> write() override {
+    if (written_.idle()) {
+      if (!read()) return std::nullopt;
+      if (is_unreadable_) {
+        context().report.losses.push_back(describe_unreadable_ledger(run(), range_) +
+                                          ", so DA01 and DA02 are not written");
+        return Written{.whole = false};
+      }
+      start_writing();
+    }
+    if (written_.result() == nullptr) return std::nullopt;
+    return Written{*written_.result()};
+  }
 
   // True when there is no more to read.
   bool read() {
-    const Run& run = session_.run(run_);
-    if (!pages_) pages_.emplace(session_, run_, 0, decided_ranges(run));
-    while (readings_ || !pages_->finished()) {
-      if (!readings_) {
-        std::optional<LedgerPage> page = pages_->next();
+    while (pending_readings_ || !pages_.finished()) {
+      if (!pending_readings_) {
+        std::optional<LedgerPage> page = pages_.next();
         if (!page) return false;
         range_ = page->range.index;
-        if (!page->verdicts) return give_up(run);
-        std::ranges::move(*page->verdicts, std::back_inserter(tables_->verdicts));
-        if (run.unread == run.first) continue;
-        readings_.emplace(session_, [this](auto done) {
-          session_.reader().readings(session_.run(run_), range_, std::move(done));
+        if (!page->verdicts) return is_unreadable_ = true;
+        std::ranges::move(*page->verdicts, std::back_inserter(verdicts_));
+        if (run().unread == run().first) continue;
+        pending_readings_.emplace(session_, [this](auto done) {
+          session_.reader().readings(run(), range_, std::move(done));
         });
       }
-      if (!readings_->advance()) return false;
-      std::optional<std::vector<Readings>> readings = readings_->take();
-      readings_.reset();
-      if (!readings) return give_up(run);
-      std::ranges::move(*readings, std::back_inserter(tables_->readings));
+      if (!pending_readings_->advance()) return false;
+      std::optional<std::vector<Readings>> readings = pending_readings_->take();
+      pending_readings_.reset();
+      if (!readings) return is_unreadable_ = true;
+      std::ranges::move(*readings, std::back_inserter(readings_));
     }
     return true;
   }
 
-  bool give_up(const Run& run) {
-    unreadable_ = describe_unreadable_ledger(run, range_);
-    return true;
-  }
-
-  void write() {
-    session_.host().offload(
-        Host::Pool::write,
-        [tables = tables_, folder = folder_, run = session_.run(run_)] {
-          if (!tables->readings.empty()) {
-            tables->files.push_back(export_readings(folder, run, tables->readings));
-          }
-          tables->files.push_back(export_ledger(folder, run, tables->verdicts));
-        },
-        write_.expect());
+  void start_writing() {
+    Run part = run();
+    part.settings = context().settings();
+    part.first = batch().first;
+    part.last = batch().last;
+    std::erase_if(verdicts_, [&](const Verdict& verdict) { return !part.contains(verdict.train); });
+    written_.start(session_.host(),
+                   [folder = context().folder, part = std::move(part), sequence = batch().sequence,
+                    verdicts = std::move(verdicts_), readings = std::move(readings_)] {
+                     Paths files;
+                     if (!readings.empty()) {
+                       files.push_back(export_readings(folder, part, readings, sequence));
+                     }
+                     files.push_back(export_ledger(folder, part, verdicts, sequence));
+                     return files;
+                   });
   }
 
   Session& session_;
-  RunId run_;
-  fs::path folder_;
-  FetchReport& report_;
-  std::optional<LedgerPages> pages_;
-  std::uint32_t range_ = 0;
-  std::optional<StubbornRead<std::vector<Readings>>> readings_;
-  std::optional<std::string> unreadable_;
-  std::shared_ptr<Tables> tables_ = std::make_shared<Tables>();
-  Pending<std::exception_ptr> write_;
+  LedgerPages pages_;
+  std::uint32_t range_ = 0;  // Of the last page.
+  std::optional<StubbornRead<std::vector<Readings>>> pending_readings_;
+  bool is_unreadable_ = false;
+  LedgerBlock verdicts_;
+  std::vector<Readings> readings_;
+  DiskWork<Paths> written_;
 };
 
 }  // namespace
 
-Session::Step fetch_tables_step(Session& session, RunId run, fs::path folder, FetchReport& report) {
-  return Session::make_step<TablesFetch>(session, run, std::move(folder), report);
+std::unique_ptr<BatchFetch> fetch_tables(FetchContext& context, const Manifest::Batch& batch) {
+  return std::make_unique<TablesFetch>(context, batch);
 }
 
 }  // namespace trainline

@@ -69,7 +69,8 @@ std::optional<FileStamp> stamp_of(const std::filesystem::path& path) {
 
 DiskFile::DiskFile(std::filesystem::path path, Mode mode)
     : path_(std::move(path)),
-      descriptor_(open_path(path_, O_RDWR | (mode == Mode::create ? O_CREAT : 0))) {
+      descriptor_(open_path(path_, (mode == Mode::read_only ? O_RDONLY : O_RDWR) |
+                                       (mode == Mode::create ? O_CREAT : 0))) {
   // A file system with no direct I/O (tmpfs before Linux 6.6) refuses this and works without it.
   ::fcntl(descriptor_.get(), F_SETFL, O_DIRECT);
 }

@@ -29,7 +29,7 @@ std::optional<FileStamp> stamp_of(const std::filesystem::path& path);
 // An open file whose reads and writes bypass the page cache. Failures throw std::system_error.
 class DiskFile {
  public:
-  enum class Mode : std::uint8_t { existing, create };
+  enum class Mode : std::uint8_t { existing, create, read_only };
   DiskFile(std::filesystem::path path, Mode mode);
 
   // The name that it was opened by.

@@ -38,6 +38,33 @@ hid_t checked(hid_t result) {
   throw std::runtime_error("HDF5: " + cause);
 }
 
+Handle open_to_read(const std::filesystem::path& path) {
+  const Handle access(H5Pcreate(H5P_FILE_ACCESS));
+  checked(H5Pset_file_locking(access, false, true));
+  try {
+    return Handle(H5Fopen(path.c_str(), H5F_ACC_RDONLY, access));
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error("cannot read " + path.string() + ": " + error.what());
+  }
+}
+
+std::vector<hsize_t> extent_of(hid_t dataset) {
+  const Handle space(H5Dget_space(dataset));
+  std::vector<hsize_t> extent(checked(H5Sget_simple_extent_ndims(space)));
+  checked(H5Sget_simple_extent_dims(space, extent.data(), nullptr));
+  return extent;
+}
+
+double number_attribute(hid_t object, const char* name) {
+  const Handle attribute(H5Aopen(object, name, H5P_DEFAULT));
+  if (H5Sget_simple_extent_npoints(Handle(H5Aget_space(attribute))) != 1) {
+    throw std::runtime_error(std::string("the attribute ") + name + " is not one number");
+  }
+  double value = 0;
+  checked(H5Aread(attribute, H5T_NATIVE_DOUBLE, &value));
+  return value;
+}
+
 Handle timeless(hid_t property_class) {
   Handle properties(H5Pcreate(property_class));
   checked(H5Pset_obj_track_times(properties, false));

@@ -3,6 +3,7 @@
 #include <hdf5.h>
 
 #include <cstdint>
+#include <filesystem>
 #include <mutex>
 #include <span>
 #include <string>
@@ -54,6 +55,11 @@ hid_t type_of() {
     return H5T_STD_U64LE;
   }
 }
+
+// Takes no lock on the file, which some file systems refuse.
+Handle open_to_read(const std::filesystem::path& path);
+std::vector<hsize_t> extent_of(hid_t dataset);
+double number_attribute(hid_t object, const char* name);
 
 // Creation properties without timestamps, so that the same data gives the same bytes.
 Handle timeless(hid_t property_class);

@@ -32,10 +32,6 @@ constexpr const char* kResultsSource = "HLS_DAQ/RESULTS/0:output/results";
 constexpr double kUnknown = std::numeric_limits<double>::quiet_NaN();
 constexpr std::int64_t kExactInFloat = std::int64_t{1} << std::numeric_limits<double>::digits;
 
-std::string table_name(const Run& run, const char* table) {
-  return exdf_name({run.id, 0}, run.settings.processing, table);
-}
-
 std::uint64_t nanoseconds(WallTime time) { return time.time_since_epoch().count(); }
 
 std::vector<std::uint64_t> count_up(std::uint64_t from, std::size_t size) {
@@ -59,14 +55,16 @@ fs::path write_file(const fs::path& path, const std::function<void(hid_t file)>&
 }
 
 // Writes a file whose sources each have one entry for every train of the run.
-fs::path write_table(const fs::path& path, const Run& run, std::vector<ExdfSource> sources,
+fs::path write_table(const fs::path& path, const Run& run, std::uint32_t sequence,
+                     std::vector<ExdfSource> sources,
                      const std::function<void(hid_t file)>& write_data) {
   const std::size_t size = *run.last + 1 - run.first;
   const std::vector<std::uint64_t> first = count_up(0, size);
   const std::vector<std::uint64_t> count(size, 1);
   for (ExdfSource& source : sources) std::tie(source.first, source.count) = std::tie(first, count);
   return write_file(path, [&](hid_t file) {
-    write_exdf_index(file, {run.id, 0}, run.settings.beat, count_up(raw(run.first), size), sources);
+    write_exdf_index(file, {run.id, sequence}, run.settings.beat, count_up(raw(run.first), size),
+                     sources);
     write_data(file);
   });
 }
@@ -170,11 +168,15 @@ void write_property(hid_t group, std::span<const Reading* const> column, const F
 
 }  // namespace
 
-std::string readings_file_name(const Run& run) { return table_name(run, "DA01"); }
-std::string ledger_file_name(const Run& run) { return table_name(run, "DA02"); }
+std::string readings_file_name(RangeKey sequence, Processing processing) {
+  return exdf_name(sequence, processing, "DA01");
+}
+std::string ledger_file_name(RangeKey sequence, Processing processing) {
+  return exdf_name(sequence, processing, "DA02");
+}
 
 fs::path export_readings(const fs::path& folder, const Run& run,
-                         const std::vector<Readings>& readings) {
+                         const std::vector<Readings>& readings, std::uint32_t sequence) {
   std::map<std::string, std::map<std::string, std::vector<Stretch>>> devices;
   for (const Readings& part : readings) {
     for (const Series& series : part.series) {
@@ -183,7 +185,8 @@ fs::path export_readings(const fs::path& folder, const Run& run,
   }
   std::vector<ExdfSource> sources;
   for (const auto& [device, properties] : devices) sources.push_back({"CONTROL", device});
-  return write_table(folder / readings_file_name(run), run, sources, [&](hid_t file) {
+  const fs::path path = folder / readings_file_name({run.id, sequence}, run.settings.processing);
+  return write_table(path, run, sequence, sources, [&](hid_t file) {
     for (const auto& [device, properties] : devices) {
       for (const auto& [property, stretches] : properties) {
         const Column column = spread(run, stretches);
@@ -201,7 +204,8 @@ fs::path export_readings(const fs::path& folder, const Run& run,
   });
 }
 
-fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerBlock& verdicts) {
+fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerBlock& verdicts,
+                       std::uint32_t sequence) {
   std::vector<std::uint64_t> trains, missing, decided;
   std::vector<std::uint32_t> frames;
   std::vector<std::string> outcomes, reasons;
@@ -214,7 +218,7 @@ fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerBlock
     reasons.emplace_back(explain(verdict.reason));
   }
   return write_table(
-      folder / ledger_file_name(run), run,
+      folder / ledger_file_name({run.id, sequence}, run.settings.processing), run, sequence,
       {{"INSTRUMENT", kLedgerSource}, {"INSTRUMENT", kResultsSource}}, [&](hid_t file) {
         const Handle group = create_group(file, std::string("INSTRUMENT/") + kLedgerSource);
         write_array(group, "trainId", trains);
@@ -245,6 +249,13 @@ fs::path export_pixel_maps(const fs::path& folder, const RunSettings& settings,
     hdf5::write_shaped(file, "gain", gain, extent);
     hdf5::write_shaped(file, "noise", noise, extent);
     hdf5::write_shaped(file, "mask", mask, extent);
+    const Handle supplements = create_group(file, "supplement");
+    hdf5::set_attribute(supplements, "gain_stages", std::uint32_t{raw(shape.gain_stages)});
+    for (unsigned module = 0; module < constants.size(); ++module) {
+      const auto bytes = constants[module].span().subspan(constants_bytes(shape));
+      write_array(supplements, std::to_string(module).c_str(), H5T_STD_U8LE, bytes.data(),
+                  bytes.size());
+    }
   });
 }
 

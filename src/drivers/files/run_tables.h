@@ -10,15 +10,17 @@ namespace trainline {
 
 // The two files of a fetched run that list every one of its trains, lost ones too (docs/files.md).
 
-std::string readings_file_name(const Run& run);  // RAW-R0001-DA01-S00000.h5
-std::string ledger_file_name(const Run& run);    // RAW-R0001-DA02-S00000.h5
+std::string readings_file_name(RangeKey sequence, Processing processing);  // …-DA01-S00000.h5
+std::string ledger_file_name(RangeKey sequence, Processing processing);    // …-DA02-S00000.h5
 
+// Both cover the trains from `run.first` to `run.last`, which a caller may narrow.
 // `readings` are in train order. Trains that they do not cover get unknown values.
 std::filesystem::path export_readings(const std::filesystem::path& folder, const Run& run,
-                                      const std::vector<Readings>& readings);
-// `verdicts` has one for each train of the run, in order.
+                                      const std::vector<Readings>& readings,
+                                      std::uint32_t sequence = 0);
+// `verdicts` has one for each of those trains, in order.
 std::filesystem::path export_ledger(const std::filesystem::path& folder, const Run& run,
-                                    const LedgerBlock& verdicts);
+                                    const LedgerBlock& verdicts, std::uint32_t sequence = 0);
 
 // Writes folder/calibration/pixels.h5, from each module's constants.
 std::filesystem::path export_pixel_maps(const std::filesystem::path& folder,

@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include <algorithm>
+#include <charconv>
 #include <memory>
 
 #include "cli/client_command.h"
@@ -9,6 +11,7 @@
 #include "cli/terminal.h"
 #include "client/client.h"
 #include "client/run_facts.h"
+#include "files/manifest.h"
 
 namespace trainline::cli {
 namespace {
@@ -25,12 +28,13 @@ std::string silence_text(StorageSet silent) {
   return silent.empty() ? "" : fmt::format("No answer from {}.\n", storage_names(silent));
 }
 
-FetchReport fetch_with_progress(const Config& config, RunId run, const fs::path& folder) {
+FetchReport fetch_with_progress(const Config& config, RunId run, const fs::path& folder,
+                                const FetchOptions& options) {
   const DeferredSignals deferred;  // So that it can remove its unfinished files.
   ProgressBar bar;
   Watcher watcher = bar.watcher();
   watcher.cancelled = DeferredSignals::caught;
-  return Client(config, watcher).fetch(run, folder);
+  return Client(config, watcher).fetch(run, folder, options);
 }
 
 std::string fetch_text(RunId run, const fs::path& folder, const FetchReport& report) {
@@ -43,6 +47,13 @@ std::string fetch_text(RunId run, const fs::path& folder, const FetchReport& rep
     return text + fmt::format("Fetched only part of run {}: {} in {}\n", raw(run),
                               count_text(report.files.size(), "file"), folder.string());
   }
+  if (report.kept_trains != 0) {
+    text += fmt::format("The folder had {} already.\n", count_text(report.kept_trains, "train"));
+  }
+  if (report.more_to_come) {
+    text += fmt::format(
+        "Run {} is still recording. Fetch it again for the rest, or use --follow.\n", raw(run));
+  }
   if (report.files.empty()) return text + fmt::format("Run {} has no saved trains.\n", raw(run));
   text +=
       fmt::format("Fetched run {}: {}, {} in {}, all checked, in {}\n", raw(run),
@@ -52,17 +63,20 @@ std::string fetch_text(RunId run, const fs::path& folder, const FetchReport& rep
   return text;
 }
 
-Exit fetch(const Invocation& invocation, RunId run, const fs::path& folder) {
-  const FetchReport report = fetch_with_progress(invocation.config(), run, folder);
+Exit fetch(const Invocation& invocation, RunId run, const fs::path& folder,
+           const FetchOptions& options) {
+  const FetchReport report = fetch_with_progress(invocation.config(), run, folder, options);
   if (invocation.json) {
     print_json_line({{"run", raw(run)},
                      {"ok", report.losses.empty()},
+                     {"complete", report.losses.empty() && !report.more_to_come},
                      {"dir", folder},
                      {"files", report.files},
                      {"tables", report.tables},
                      {"offsets", report.offsets ? nlohmann::json(*report.offsets) : nullptr},
                      {"trains", report.trains},
                      {"bytes", report.bytes},
+                     {"kept_trains", report.kept_trains},
                      {"rebuilt_trains", report.rebuilt_trains},
                      {"silent", names_of(report.silent)},
                      {"problems", report.losses}});
@@ -109,15 +123,100 @@ Exit verify(const Invocation& invocation, RunId run) {
   return report.problems.empty() ? Exit::done : Exit::failed;
 }
 
-const Registration kDataCommands([](Commands& commands) {
+Exit verify_fetched(const Invocation& invocation, const fs::path& folder) {
+  if (!fs::is_directory(folder)) {
+    return complain(Exit::usage,
+                    fmt::format("\"{}\" is neither a run's number nor a folder", folder.string()));
+  }
+  const FolderReport report = verify_folder(folder);
+  if (invocation.json) {
+    print_json_line({{"run", raw(report.run)},
+                     {"ok", report.problems.empty()},
+                     {"dir", folder},
+                     {"files", report.files},
+                     {"trains", report.trains},
+                     {"bytes", report.bytes},
+                     {"problems", report.problems}});
+  } else if (report.problems.empty()) {
+    print_now(fmt::format("{} is intact: {} of run {}, {} in {}.\n", folder.string(),
+                          count_text(report.trains, "saved train"), raw(report.run),
+                          bytes_text(static_cast<double>(report.bytes)),
+                          count_text(report.files, "file")));
+  } else {
+    for (const std::string& problem : report.problems) print_now(problem + "\n");
+    print_now(fmt::format("{} has {}.\n", folder.string(),
+                          count_text(report.problems.size(), "problem")));
+  }
+  return report.problems.empty() ? Exit::done : Exit::failed;
+}
+
+std::pair<TrainId, TrainId> parse_trains(const std::string& text) {
+  const std::size_t colon = text.find(':');
+  if (colon == std::string::npos) {
+    throw CLI::ValidationError("--trains", "give the first and the last train ID as A:B");
+  }
+  const auto id = [](const std::string& digits, std::uint64_t otherwise) {
+    return TrainId{digits.empty() ? otherwise : parse_number("--trains", digits, 0, INT64_MAX)};
+  };
+  return {id(text.substr(0, colon), 0), id(text.substr(colon + 1), UINT64_MAX)};
+}
+
+void add_fetch(Commands& commands) {
   const auto folder = std::make_shared<std::string>();
-  add_command_on_run(
-      commands, "fetch", "Gather a run's files in a folder, checked",
-      [folder](const Invocation& invocation, RunId run) { return fetch(invocation, run, *folder); })
-      .add_option("DIR", *folder, "The folder, which is made if need be")
+  const auto options = std::make_shared<FetchOptions>();
+  CLI::App& command =
+      add_command_on_run(commands, "fetch", "Gather a run's files in a folder, checked",
+                         [folder, options](const Invocation& invocation, RunId run) {
+                           return fetch(invocation, run, *folder, *options);
+                         });
+  command.add_option("DIR", *folder, "The folder, which is made if need be")
       ->type_name("")
       ->required();
-  add_command_on_run(commands, "verify", "Read all that is stored of a run, and check it", verify);
+  command.add_flag("--follow", options->follow, "Add trains as they are saved, until the run ends");
+  const auto read_trains = [options](const std::string& text) {
+    options->trains = parse_trains(text);
+  };
+  command
+      .add_option_function<std::string>("--trains", read_trains,
+                                        "Only these train IDs, both included")
+      ->type_name("A:B");
+  const auto read_modules = [options](const std::vector<std::string>& numbers) {
+    ModuleSet& modules = options->modules.emplace();
+    for (const std::string& number : numbers) {
+      modules.insert(parse_number("--modules", number, 0, ModuleSet::kCapacity - 1));
+    }
+  };
+  command
+      .add_option_function<std::vector<std::string>>("--modules", read_modules,
+                                                     "Only these modules, such as 0,3")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->type_name("LIST");
+  command
+      .add_option_function<std::string>(
+          "--as", [options](const std::string& /*form*/) { options->as_photons = true; },
+          "Store counts of photons, as a photons run does")
+      ->check(CLI::IsMember({"photons"}));
+}
+
+void add_verify(Commands& commands) {
+  const auto target = std::make_shared<std::string>();
+  const auto handler = [target](const Invocation& invocation) {
+    std::uint32_t run = 0;
+    const char* const end = target->data() + target->size();
+    const auto [stop, error] = std::from_chars(target->data(), end, run);
+    return error == std::errc{} && stop == end ? verify(invocation, RunId{run})
+                                               : verify_fetched(invocation, *target);
+  };
+  add_client_command(commands, "verify", "Read all that is stored of a run, and check it", handler)
+      .add_option("RUN", *target, "The run's number, or a folder that it was fetched to")
+      ->type_name("")
+      ->required();
+}
+
+const Registration kDataCommands([](Commands& commands) {
+  add_fetch(commands);
+  add_verify(commands);
 });
 
 }  // namespace

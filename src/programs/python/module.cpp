@@ -41,6 +41,7 @@ PYBIND11_MODULE(_core, module) {
         return config.detector.beat.period.count();
       });
   python::bind_devices(module);
+  python::bind_reader(module);
   python::bind_runs(module);
   python::bind_server(module);
 }

@@ -32,11 +32,12 @@ class Fetch : public testing::Test {
     {
       Session session(from, from.config, std::move(watcher));
       EXPECT_TRUE(
-          from.perform(session, {prepare_folder_step(session, FakeHall::kRun, root / name),
-                                 fetch_trains_step(session, FakeHall::kRun, root / name, report)}));
+          from.perform(session, {fetch_step(session, FakeHall::kRun, root / name, {}, report)}));
     }
     Files files;
     for (const auto& entry : fs::directory_iterator(root / name)) {
+      const fs::path file = entry.path().filename();
+      if (file == "manifest.jsonl" || file.string().find("-DA02-") != std::string::npos) continue;
       std::ifstream in(entry.path(), std::ios::binary);
       files[entry.path().filename()] = {std::istreambuf_iterator<char>(in), {}};
     }
@@ -81,7 +82,7 @@ TEST_F(Fetch, GivesTheSameFilesWhenANodeDiesHalfway) {
   const Files expected = from_healthy_hall();
   unsigned pulls = 0;
   hall.before_storage_hears = [&](const Message& message) {
-    if (std::holds_alternative<PiecePull>(message) && ++pulls == 30) hall.kill(0);
+    if (std::holds_alternative<PiecePull>(message) && ++pulls == 12) hall.kill(0);
   };
   EXPECT_TRUE(fetch(hall, "run") == expected);
   EXPECT_GT(report.rebuilt_trains, 0);

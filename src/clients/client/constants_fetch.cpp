@@ -1,0 +1,121 @@
+#include <fmt/format.h>
+
+#include "client/batch_fetch.h"
+#include "client/run_facts.h"
+#include "client/stubborn_read.h"
+#include "files/export_file.h"
+#include "files/run_tables.h"
+
+namespace trainline {
+namespace {
+
+namespace fs = std::filesystem;
+using Paths = std::vector<fs::path>;
+
+// Empty unless `from` has intact files of the same constants, and the disk can link to them.
+Paths link_constants(const fs::path& from, const fs::path& folder, const Manifest& wanted) try {
+  const std::optional<Manifest> found = read_manifest(from);
+  if (!found || found->hall != wanted.hall || found->dark_uid != wanted.dark_uid) return {};
+  const auto batch = found->batches.find({Manifest::Batch::Kind::constants, 0});
+  if (batch == found->batches.end() || !batch->second.files) return {};
+  Paths linked;
+  for (const FileSum& sum : *batch->second.files) {
+    if (find_change(from, sum)) return {};
+    const fs::path& link = linked.emplace_back(folder / sum.name);
+    const fs::path part = fs::path(link) += ".link";
+    fs::create_directories(link.parent_path());
+    fs::remove(part);
+    fs::create_hard_link(from / sum.name, part);
+    fs::rename(part, link);
+    fs::remove(part);  // It stays if the two were one file already.
+  }
+  sync_folder(folder / "calibration");
+  return linked;
+} catch (const std::runtime_error&) {
+  return {};  // The hall has them too.
+}
+
+Paths link_to_neighbour(const fs::path& folder, const Manifest& wanted) {
+  std::error_code unreadable;
+  for (const fs::directory_entry& entry :
+       fs::directory_iterator(fs::canonical(folder).parent_path(), unreadable)) {
+    if (Paths linked = link_constants(entry.path(), folder, wanted); !linked.empty()) return linked;
+  }
+  return {};
+}
+
+class ConstantsFetch final : public BatchFetch {
+ public:
+  using BatchFetch::BatchFetch;
+
+ private:
+  std::optional<Written> write() override {
+    Session& session = context().session;
+    if (linked_.idle()) {
+      linked_.start(session.host(), [folder = context().folder, wanted = context().manifest] {
+        return link_to_neighbour(folder, wanted);
+      });
+    }
+    if (linked_.result() == nullptr) return std::nullopt;
+    if (!linked_.result()->empty()) return Written{*linked_.result()};
+    if (written_.idle()) {
+      const RunSettings& settings = session.run(context().run).settings;
+      if (!read(settings)) return std::nullopt;
+      if (!start_writing(settings)) return Written{.whole = false};
+    }
+    if (written_.result() == nullptr) return std::nullopt;
+    return Written{*written_.result()};
+  }
+
+  bool read(const RunSettings& settings) {
+    Session& session = context().session;
+    for (auto module = static_cast<unsigned>(reads_.size()); module < settings.shape.modules;
+         ++module) {
+      reads_.emplace_back(session, [&session, id = settings.dark_run, module](auto done) {
+        // The catalog keeps a dark run's constants for as long as a run needs them.
+        const Run& dark = *session.catalog().find(id);
+        const StorageSet nodes = dark.placement(RangeKey::kConstants)->nodes;
+        session.reader().copy(constants_key(dark.id, module), dark.constants[module].digest,
+                              constants_holders(dark.settings, nodes, module), std::move(done));
+      });
+    }
+    bool ended = true;
+    for (StubbornRead<Piece>& read : reads_) ended = read.advance() && ended;
+    return ended;
+  }
+
+  // False if there is nothing to write.
+  bool start_writing(const RunSettings& settings) {
+    std::vector<Bytes> constants;
+    ModuleSet lost;
+    for (StubbornRead<Piece>& read : reads_) {
+      const std::optional<Piece> piece = read.take();
+      if (!piece) lost.insert(constants.size());
+      constants.push_back(piece ? piece->bytes : Bytes{});
+    }
+    if (!lost.empty()) {
+      context().report.losses.push_back(fmt::format(
+          "calibration/offset.h5: no storage node that answers has dark run {}'s constants for {}",
+          raw(settings.dark_run), modules_text(lost)));
+      return false;
+    }
+    written_.start(context().session.host(), [folder = context().folder, settings, constants] {
+      return Paths{export_offsets(folder, settings.shape, settings.dark_run,
+                                  [&](unsigned module) { return constants[module]; }),
+                   export_pixel_maps(folder, settings, constants)};
+    });
+    return true;
+  }
+
+  DiskWork<Paths> linked_;
+  std::vector<StubbornRead<Piece>> reads_;  // By module.
+  DiskWork<Paths> written_;
+};
+
+}  // namespace
+
+std::unique_ptr<BatchFetch> fetch_constants(FetchContext& context, const Manifest::Batch& batch) {
+  return std::make_unique<ConstantsFetch>(context, batch);
+}
+
+}  // namespace trainline

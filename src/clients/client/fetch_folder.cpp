@@ -1,0 +1,126 @@
+#include "client/fetch_folder.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "client/run_facts.h"
+#include "files/label_file.h"
+#include "files/names.h"
+#include "files/run_tables.h"
+
+namespace trainline {
+namespace {
+
+namespace fs = std::filesystem;
+using Kind = Manifest::Batch::Kind;
+
+template <class... Arguments>
+[[noreturn]] void refuse(fmt::format_string<Arguments...> cause, Arguments&&... arguments) {
+  throw ClientError(ClientError::Kind::bad_request,
+                    fmt::format(cause, std::forward<Arguments>(arguments)...));
+}
+
+// Whether this fetch would put a file with the same trains under that name.
+bool is_expected(const FetchContext& context, const std::string& name) {
+  const Run& run = context.session.run(context.run);
+  const Manifest& manifest = context.manifest;
+  const Processing processing = context.settings().processing;
+  // Such a folder may also date from before manifests.
+  const bool has_whole_ranges =
+      run.all_decided() &&
+      manifest.selection == Manifest::Selection{ModuleSet::first(run.settings.shape.modules)};
+  const RangeKey sequence{run.id, range_index_in(name)};
+  if (name == readings_file_name(sequence, processing) ||
+      name == ledger_file_name(sequence, processing)) {
+    return manifest.batches.contains({Kind::tables, sequence.index}) ||
+           (has_whole_ranges && sequence.index == 0);
+  }
+  const std::optional<FileKey> key = parse_file_name(run.id, name);
+  return key && name == visible_name(*key, processing, run.settings.detector_name) &&
+         manifest.selection.modules.contains(key->part.index) &&
+         (manifest.batches.contains({Kind::frames, sequence.index}) ||
+          (has_whole_ranges && sequence.index < decided_ranges(run)));
+}
+
+// True if there is one.
+bool adopt_manifest(FetchContext& context) {
+  std::optional<Manifest> found = read_manifest(context.folder);
+  if (!found) return false;
+  if (found->hall != context.manifest.hall || found->uid != context.manifest.uid) {
+    refuse(
+        "{} holds another run {}, which is not part of run {} of this hall; readers would mix "
+        "the two, so choose another folder",
+        context.folder.string(), raw(found->run), raw(context.run));
+  }
+  if (found->selection != context.manifest.selection) {
+    refuse(
+        "{} was fetched with another choice of trains, modules or photons; make the same "
+        "choice, or choose another folder",
+        context.folder.string());
+  }
+  context.manifest = std::move(*found);
+  return true;
+}
+
+}  // namespace
+
+Manifest manifest_for(const Session& session, RunId id, const FetchOptions& options) {
+  const Run& run = session.run(id);
+  const RunSettings& settings = run.settings;
+  const ModuleSet all = ModuleSet::first(settings.shape.modules);
+  Manifest manifest{.hall = session.catalog().hall(),
+                    .run = id,
+                    .uid = run.uid,
+                    .conversion = settings.conversion,
+                    .selection = {.modules = options.modules.value_or(all)}};
+  Manifest::Selection& selection = manifest.selection;
+  if (settings.needs_constants())
+    manifest.dark_uid = session.catalog().find(settings.dark_run)->uid;
+  if (selection.modules.empty()) refuse("choose at least one module");
+  if (const ModuleSet unknown = selection.modules - all; !unknown.empty()) {
+    refuse("run {} has no {}; it has {}", raw(id), modules_text(unknown), modules_text(all));
+  }
+  if (options.trains) {
+    std::tie(selection.first, selection.last) = *options.trains;
+    if (selection.first > selection.last) refuse("the first train comes after the last");
+    if (selection.last < run.first || (run.last && selection.first > *run.last)) {
+      refuse("run {} has none of those trains; its train IDs go from {}{}", raw(id), raw(run.first),
+             run.last ? fmt::format(" to {}", raw(*run.last)) : " on");
+    }
+  }
+  if (options.as_photons && !settings.needs_constants()) {
+    refuse("run {} was recorded without constants, so its photons cannot be counted", raw(id));
+  }
+  selection.as_photons = options.as_photons && settings.processing != Processing::photons;
+  return manifest;
+}
+
+ManifestWriter take_folder(FetchContext& context) {
+  const fs::path& folder = context.folder;
+  std::error_code error;
+  fs::create_directories(folder, error);
+  if (error) {
+    throw ClientError(ClientError::Kind::failed, fmt::format("cannot make the folder {}: {}",
+                                                             folder.string(), error.message()));
+  }
+  // A folder that is refused gets no manifest.
+  adopt_manifest(context);
+  const RunLabel owner = label_of(context.manifest.hall, context.session.run(context.run));
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
+    const std::string name = entry.path().filename();
+    if (is_exdf_name(name) &&
+        (!is_expected(context, name) || names_another_run(entry.path(), owner))) {
+      refuse(
+          "{} holds {}, which is not part of run {}; readers would mix the two, so choose "
+          "another folder",
+          folder.string(), name, raw(context.run));
+    }
+  }
+  ManifestWriter writer(folder);
+  if (!adopt_manifest(context)) writer.begin(context.manifest);
+  return writer;
+}
+
+}  // namespace trainline

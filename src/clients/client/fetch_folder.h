@@ -1,0 +1,15 @@
+#pragma once
+
+#include "client/batch_fetch.h"
+
+namespace trainline {
+
+// The manifest that a new folder gets. Throws ClientError if the run has nothing of the kind.
+Manifest manifest_for(const Session& session, RunId run, const FetchOptions& options);
+
+// Makes the folder and takes it for this fetch. If an earlier fetch of the same thing has left a
+// manifest there, that replaces the context's. Throws ClientError if the folder holds anything
+// else.
+ManifestWriter take_folder(FetchContext& context);
+
+}  // namespace trainline

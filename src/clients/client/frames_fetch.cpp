@@ -1,0 +1,218 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "client/batch_fetch.h"
+#include "client/file_lane.h"
+#include "client/ledger_pages.h"
+#include "client/run_facts.h"
+#include "files/names.h"
+#include "protocol/bundle.h"
+#include "storage/share.h"
+
+namespace trainline {
+namespace {
+
+// Bounds the requests that storage nodes must queue. Tiny trains share theirs, so more may go.
+constexpr std::size_t kMostTrainsInFlight = 32;
+
+// Gathers the batch's saved trains into one file for each module. A module that lacks a piece for
+// good gets no file, because a file without that piece would contradict the ledger.
+class FramesFetch final : public BatchFetch {
+ public:
+  FramesFetch(FetchContext& context, const Manifest::Batch& batch)
+      : BatchFetch(context, batch),
+        session_(context.session),
+        report_(context.report),
+        range_(session_.run(context.run).range_of(batch.first)),
+        ledger_(std::in_place, session_, context.run, range_.index, range_.index + 1) {}
+
+  [[nodiscard]] std::uint64_t held_bytes() const override;
+
+ private:
+  struct Gathering {
+    Pending<std::optional<RangeReader::Pieces>> pieces;
+    std::uint64_t bytes = 0;
+  };
+
+  std::optional<Written> write() override;
+  void open_files(LedgerBlock verdicts);
+  bool have_survey();
+  void ask(std::int64_t& room);
+  void collect();
+  void accept(const Verdict& verdict, const RangeReader::Pieces& pieces);
+  void start_over();
+  void give_up_on(const Verdict& verdict);
+  [[nodiscard]] ModuleSet wanted_of(const Verdict& verdict) const;
+  [[nodiscard]] ModuleSet without_copy(const Verdict& verdict) const;
+  [[nodiscard]] FileKey file_for(unsigned module) const {
+    return {{range_.run, batch().sequence}, module_part(module)};
+  }
+
+  Session& session_;
+  FetchReport& report_;
+  RangeKey range_;
+  std::optional<LedgerPages> ledger_;  // Until it has been read.
+  LedgerBlock saved_;
+  std::map<unsigned, FileLane> lanes_;  // By module.
+  Written written_;
+
+  Pending<std::shared_ptr<Survey>> survey_;
+  Instant survey_at_{};
+  std::size_t collected_ = 0;        // Trains of `saved_`.
+  std::deque<Gathering> gathering_;  // The trains after those.
+  std::uint64_t gathering_bytes_ = 0;
+  unsigned failures_ = 0;  // Of the next train to collect.
+};
+
+std::optional<FramesFetch::Written> FramesFetch::write() {
+  if (ledger_) {
+    std::optional<LedgerPage> page = ledger_->next();
+    if (!page) return std::nullopt;
+    ledger_.reset();
+    if (!page->verdicts) {
+      report_.losses.push_back(describe_unreadable_ledger(session_.run(range_.run), range_.index));
+      return Written{.whole = false};
+    }
+    open_files(std::move(*page->verdicts));
+  }
+  collect();
+  if (collected_ < saved_.size() && have_survey()) {
+    session_.reader().bundle([this] { ask(context().room); });
+  }
+
+  bool written = collected_ == saved_.size();
+  for (auto& [module, lane] : lanes_) {
+    if (collected_ == saved_.size()) lane.close();
+    lane.advance();
+    written = written && lane.path();
+  }
+  if (!written) return std::nullopt;
+  for (const auto& [module, lane] : lanes_) written_.files.push_back(*lane.path());
+  return written_;
+}
+
+void FramesFetch::open_files(LedgerBlock verdicts) {
+  saved_ = std::move(verdicts);
+  std::erase_if(saved_, [this](const Verdict& verdict) {
+    return !verdict.saved() || verdict.train < batch().first || verdict.train > batch().last;
+  });
+  if (saved_.empty()) return;
+  const FetchContext& fetch = context();
+  for (const unsigned module : fetch.manifest.selection.modules.members()) {
+    FileContents contents = contents_of(session_.catalog(), range_.run, saved_, module);
+    contents.settings = fetch.settings();
+    lanes_.try_emplace(module, session_.host(), fetch.folder, file_for(module), std::move(contents),
+                       label_of(fetch.manifest.hall, session_.run(range_.run)),
+                       fetch.calibrators.empty() ? nullptr : fetch.calibrators.at(module));
+  }
+}
+
+std::uint64_t FramesFetch::held_bytes() const {
+  std::uint64_t bytes = gathering_bytes_;
+  for (const auto& [module, lane] : lanes_) bytes += lane.unwritten_bytes();
+  return bytes;
+}
+
+bool FramesFetch::have_survey() {
+  if (survey_.idle() && session_.host().now() >= survey_at_) {
+    session_.reader().survey(range_, /*audit=*/false, survey_.expect(), saved_);
+  }
+  if (!survey_.ready()) return false;
+  const StorageSet all = StorageSet::first(session_.config().hall.storage);
+  report_.silent = report_.silent | (all - survey_.peek()->answered);
+  return true;
+}
+
+void FramesFetch::ask(std::int64_t& room) {
+  // After a failure, the train that failed goes alone.
+  const bool are_tiny = std::ranges::max(saved_[collected_].pieces).size <= kLargestBundledPiece;
+  const std::size_t most = failures_ != 0 ? 1 : are_tiny ? kMostBundledPieces : kMostTrainsInFlight;
+  while (room > 0 && gathering_.size() < most && collected_ + gathering_.size() < saved_.size()) {
+    const Verdict& verdict = saved_[collected_ + gathering_.size()];
+    std::vector<Part> wanted;
+    for (const unsigned module : wanted_of(verdict).members()) {
+      wanted.push_back(module_part(module));
+    }
+    Gathering& train = gathering_.emplace_back(Gathering{.bytes = stored_bytes(verdict)});
+    gathering_bytes_ += train.bytes;
+    room -= static_cast<std::int64_t>(train.bytes);
+    session_.reader().gather(survey_.peek(), verdict, std::move(wanted), train.pieces.expect());
+  }
+}
+
+void FramesFetch::collect() {
+  while (!gathering_.empty() && gathering_.front().pieces.ready()) {
+    if (!gathering_.front().pieces.peek()) {
+      // The trains behind it still take up memory until they end.
+      const auto ended = [](const Gathering& train) { return train.pieces.ready(); };
+      if (std::ranges::all_of(gathering_, ended)) start_over();
+      return;
+    }
+    accept(saved_[collected_++], *gathering_.front().pieces.take());
+    gathering_bytes_ -= gathering_.front().bytes;
+    gathering_.pop_front();
+  }
+}
+
+void FramesFetch::accept(const Verdict& verdict, const RangeReader::Pieces& pieces) {
+  if (std::exchange(failures_, 0) != 0) session_.recovered();
+  ++report_.trains;
+  ++written_.saved_trains;
+  if (!without_copy(verdict).empty()) ++report_.rebuilt_trains;
+  for (const auto& [part, piece] : pieces) {
+    report_.bytes += piece.bytes.size();
+    written_.stored_bytes += piece.bytes.size();
+    lanes_.at(part.index).add(piece);
+  }
+}
+
+// Repair may have moved the pieces since the survey, or a node may have come back.
+void FramesFetch::start_over() {
+  gathering_.clear();
+  gathering_bytes_ = 0;
+  if (const auto retry_at = session_.retry_at(++failures_)) {
+    survey_ = {};
+    survey_at_ = *retry_at;
+  } else {
+    give_up_on(saved_[collected_]);
+    failures_ = 0;
+  }
+}
+
+void FramesFetch::give_up_on(const Verdict& verdict) {
+  ModuleSet lost = without_copy(verdict);
+  if (lost.empty()) lost = wanted_of(verdict);
+  const RunSettings settings = context().settings();
+  written_.whole = false;
+  for (const unsigned module : lost.members()) {
+    lanes_.erase(module);
+    report_.losses.push_back(fmt::format(
+        "{}: module {} of train {} has no readable copy, and too little is left to rebuild it",
+        visible_name(file_for(module), settings.processing, settings.detector_name), module,
+        raw(verdict.train)));
+  }
+}
+
+ModuleSet FramesFetch::wanted_of(const Verdict& verdict) const {
+  ModuleSet open;
+  for (const auto& [module, lane] : lanes_) open.insert(module);
+  return verdict.present() & open;
+}
+
+ModuleSet FramesFetch::without_copy(const Verdict& verdict) const {
+  ModuleSet modules = wanted_of(verdict);
+  for (const auto& [part, nodes] : survey_.peek()->copies_of(verdict)) {
+    if (part.kind == Part::Kind::module) modules.erase(part.index);
+  }
+  return modules;
+}
+
+}  // namespace
+
+std::unique_ptr<BatchFetch> fetch_frames(FetchContext& context, const Manifest::Batch& batch) {
+  return std::make_unique<FramesFetch>(context, batch);
+}
+
+}  // namespace trainline

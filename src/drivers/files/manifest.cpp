@@ -1,0 +1,228 @@
+#include "files/manifest.h"
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+#include <charconv>
+#include <fstream>
+#include <ranges>
+#include <set>
+
+#include "base/archive.h"
+#include "base/crc.h"
+#include "files/names.h"
+#include "files/seal.h"
+
+namespace trainline {
+
+NLOHMANN_JSON_SERIALIZE_ENUM(Manifest::Batch::Kind,
+                             {{Manifest::Batch::Kind::constants, "constants"},
+                              {Manifest::Batch::Kind::frames, "frames"},
+                              {Manifest::Batch::Kind::tables, "tables"}})
+
+namespace {
+
+namespace fs = std::filesystem;
+using Json = nlohmann::ordered_json;
+
+constexpr unsigned kFormat = 1;
+constexpr std::uint64_t kReadBytes = 8 << 20;
+
+template <class Identity>
+Identity identity_in(const Json& text) {
+  return Identity{std::stoull(text.get<std::string>(), nullptr, 16)};
+}
+
+Manifest read_heading(const Json& line) {
+  if (line.at("trainline_manifest") != kFormat) {
+    throw std::invalid_argument("it was written by another version of Trainline");
+  }
+  Manifest manifest{
+      .hall = identity_in<HallId>(line.at("hall")),
+      .run = line.at("run"),
+      .uid = identity_in<RunUid>(line.at("run_identity")),
+      .dark_uid = identity_in<RunUid>(line.at("dark_run_identity")),
+      .conversion = {line.at("adu_per_photon"), line.at("common_mode"), line.at("ceiling_adu")},
+      .selection = {.as_photons = line.at("as_photons")}};
+  if (const Json& trains = line.at("trains"); !trains.is_null()) {
+    manifest.selection.first = trains.at(0);
+    manifest.selection.last = trains.at(1);
+  }
+  for (const unsigned module : line.at("modules")) {
+    if (module >= ModuleSet::kCapacity) throw std::invalid_argument("there is no such module");
+    manifest.selection.modules.insert(module);
+  }
+  return manifest;
+}
+
+Manifest::Batch read_batch(const Json& line) {
+  Manifest::Batch batch{line.at("batch"), line.at("sequence"), line.at("first_train"),
+                        line.at("last_train")};
+  if (!line.contains("files")) return batch;
+  batch.saved_trains = line.at("saved_trains");
+  batch.stored_bytes = line.at("stored_bytes");
+  batch.files.emplace();
+  for (const Json& file : line.at("files")) {
+    const fs::path name = file.at("name").get<std::string>();
+    if (name.has_parent_path() && name.parent_path() != "calibration") {
+      throw std::invalid_argument("it names a file outside the folder");
+    }
+    batch.files->push_back({name, file.at("bytes"), file.at("crc32c")});
+  }
+  return batch;
+}
+
+}  // namespace
+
+std::optional<FileKey> module_file_key(const std::string& name) {
+  if (!is_exdf_name(name)) return std::nullopt;
+  std::uint32_t run = 0;
+  std::from_chars(name.data() + name.find("-R") + 2, name.data() + name.size(), run);
+  return parse_file_name(RunId{run}, name);
+}
+
+FileSum sum_file(const fs::path& folder, const std::string& name) {
+  const DiskFile file(folder / name, DiskFile::Mode::read_only);
+  FileSum sum{name, file.stamp().size};
+  if (const std::optional<FileKey> key = module_file_key(name)) {
+    sum.crc = crc32c(std::as_bytes(std::span<const char>(to_archive(read_seal(file, *key)))));
+    return sum;
+  }
+  for (std::uint64_t at = 0; at < sum.bytes; at += kReadBytes) {
+    sum.crc = crc32c(file.read(at, std::min(kReadBytes, sum.bytes - at)).span(), sum.crc);
+  }
+  return sum;
+}
+
+std::optional<std::string> find_change(const fs::path& folder, const FileSum& sum) {
+  const std::optional<FileStamp> stamp = stamp_of(folder / sum.name);
+  if (!stamp) return sum.name + " is missing";
+  if (stamp->size != sum.bytes) {
+    return fmt::format("{} has {} bytes, but was written with {}", sum.name, stamp->size,
+                       sum.bytes);
+  }
+  if (sum_file(folder, sum.name) != sum) return sum.name + " fails its checksum";
+  const std::optional<FileKey> key = module_file_key(sum.name);
+  if (!key) return std::nullopt;
+  const DiskFile file(folder / sum.name, DiskFile::Mode::read_only);
+  const std::optional<Seal> seal = read_seal(file, *key);
+  if (!seal) return sum.name + " fails its checksum";
+  const auto damage = find_damage(file, *seal, scan_log(file, *key, seal->log_end));
+  return damage ? std::optional(sum.name + ": " + *damage) : std::nullopt;
+}
+
+std::optional<Manifest> read_manifest(const fs::path& folder) {
+  const fs::path path = folder / kManifestName;
+  if (!stamp_of(path)) return std::nullopt;
+  std::ifstream in(path);
+  if (!in) throw std::runtime_error("cannot read " + path.string());
+  std::optional<Manifest> manifest;
+  std::string text;
+  // A last line with no end was cut short by a crash, or is still being written.
+  for (std::size_t number = 1; std::getline(in, text) && !in.eof(); ++number) {
+    try {
+      const Json line = Json::parse(text);
+      if (!manifest) {
+        manifest = read_heading(line);
+      } else if (line.contains("complete")) {
+        manifest->complete = line.at("complete");
+      } else {
+        const Manifest::Batch batch = read_batch(line);
+        manifest->batches[{batch.kind, batch.sequence}] = batch;
+        manifest->complete = false;
+      }
+    } catch (const std::exception& error) {
+      throw std::runtime_error(
+          fmt::format("cannot understand line {} of {}: {}", number, path.string(), error.what()));
+    }
+  }
+  return manifest;
+}
+
+ManifestWriter::ManifestWriter(const fs::path& folder)
+    : file_(folder / kManifestName, DiskFile::Mode::create) {
+  if (!file_.try_lock()) throw std::runtime_error("another process is writing " + folder.string());
+  const Bytes text = file_.read(0, file_.stamp().size);
+  file_.truncate(text.text().rfind('\n') + 1);
+}
+
+void ManifestWriter::begin(const Manifest& manifest) {
+  const auto& [modules, first, last, as_photons] = manifest.selection;
+  const bool all_trains = first == TrainId{} && last == Manifest::Selection{}.last;
+  append(Json{{"trainline_manifest", kFormat},
+              {"hall", in_hex(manifest.hall)},
+              {"run", manifest.run},
+              {"run_identity", in_hex(manifest.uid)},
+              {"dark_run_identity", in_hex(manifest.dark_uid)},
+              {"adu_per_photon", manifest.conversion.adu_per_photon},
+              {"common_mode", manifest.conversion.common_mode},
+              {"ceiling_adu", manifest.conversion.ceiling_adu},
+              {"modules", modules.members()},
+              {"trains", all_trains ? Json() : Json::array({first, last})},
+              {"as_photons", as_photons}}
+             .dump());
+}
+
+void ManifestWriter::note(const Manifest::Batch& batch) {
+  Json line{{"batch", batch.kind},
+            {"sequence", batch.sequence},
+            {"first_train", batch.first},
+            {"last_train", batch.last}};
+  if (batch.files) {
+    line["saved_trains"] = batch.saved_trains;
+    line["stored_bytes"] = batch.stored_bytes;
+    Json& files = line["files"] = Json::array();
+    for (const auto& [name, bytes, crc] : *batch.files) {
+      files.push_back({{"name", name}, {"bytes", bytes}, {"crc32c", crc}});
+    }
+  }
+  append(line.dump());
+}
+
+void ManifestWriter::end(bool complete) {
+  append(Json{{"complete", complete}}.dump());
+  file_.sync();
+  sync_folder(fs::absolute(file_.path()).parent_path());
+}
+
+void ManifestWriter::append(const std::string& line) {
+  std::ofstream out(file_.path(), std::ios::app);
+  if (!(out << line + '\n' << std::flush)) {
+    throw std::system_error(errno, std::generic_category(),
+                            "cannot write " + file_.path().string());
+  }
+}
+
+FolderReport verify_folder(const fs::path& folder) {
+  const std::optional<Manifest> manifest = read_manifest(folder);
+  if (!manifest) {
+    throw std::runtime_error(fmt::format("{} has no {}; `trainline fetch` into it writes one",
+                                         folder.string(), kManifestName));
+  }
+  FolderReport report{.run = manifest->run};
+  bool complete = manifest->complete;
+  std::set<std::string> listed;
+  for (const Manifest::Batch& batch : manifest->batches | std::views::values) {
+    complete = complete && batch.files;
+    report.trains += batch.saved_trains;
+    for (const FileSum& sum : batch.files.value_or(std::vector<FileSum>{})) {
+      listed.insert(sum.name);
+      ++report.files;
+      report.bytes += sum.bytes;
+      if (auto change = find_change(folder, sum)) report.problems.push_back(std::move(*change));
+    }
+  }
+  if (!complete) {
+    report.problems.emplace_back("it holds only part of what was asked for; fetch it again");
+    return report;
+  }
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
+    if (const std::string name = entry.path().filename();
+        is_exdf_name(name) && !listed.contains(name)) {
+      report.problems.push_back(name + " is not part of the run, but readers would take it in");
+    }
+  }
+  return report;
+}
+
+}  // namespace trainline

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/tuning.h"
+#include "catalog/identity.h"
+#include "catalog/keys.h"
+#include "files/disk_file.h"
+
+namespace trainline {
+
+inline constexpr const char* kManifestName = "manifest.jsonl";
+
+// A file as it was written. The checksum of a module's file is that of its index, which holds
+// checksums of all the rest. That of any other is of all its bytes.
+struct FileSum {
+  std::string name;  // From the run's folder.
+  std::uint64_t bytes = 0;
+  std::uint32_t crc = 0;
+  bool operator==(const FileSum&) const = default;
+};
+
+// Nothing unless `name` is that of a module's HDF5 file, of any run.
+std::optional<FileKey> module_file_key(const std::string& name);
+
+FileSum sum_file(const std::filesystem::path& folder, const std::string& name);
+// Reads all of the file. Returns a sentence that names it, unless it is as it was written.
+std::optional<std::string> find_change(const std::filesystem::path& folder, const FileSum& sum);
+
+// What a folder outside the hall holds of a run (docs/files.md).
+struct Manifest {
+  // What was asked for.
+  struct Selection {
+    ModuleSet modules;
+    TrainId first{};
+    TrainId last{UINT64_MAX};
+    bool as_photons = false;
+    bool operator==(const Selection&) const = default;
+  };
+  // Files that are written together. A batch is listed before it is begun, so that a fetch that
+  // resumes gives the same trains the same file names.
+  struct Batch {
+    enum class Kind : std::uint8_t { constants, frames, tables };
+    Kind kind{};
+    std::uint32_t sequence = 0;  // The number after S in the files' names.
+    TrainId first{};
+    TrainId last{};
+    std::uint64_t saved_trains = 0;
+    std::uint64_t stored_bytes = 0;
+    std::optional<std::vector<FileSum>> files;  // Once they are all there.
+  };
+
+  HallId hall{};
+  RunId run{};
+  RunUid uid{};
+  RunUid dark_uid{};  // Whose constants the run applies.
+  Conversion conversion;
+  Selection selection;
+  std::map<std::pair<Batch::Kind, std::uint32_t>, Batch> batches;
+  bool complete = false;  // All that was asked for has been written.
+};
+
+// Nothing if the folder has none. Throws std::runtime_error if it cannot be understood.
+std::optional<Manifest> read_manifest(const std::filesystem::path& folder);
+
+// Adds lines to a folder's manifest, and keeps other writers out of the folder.
+class ManifestWriter {
+ public:
+  explicit ManifestWriter(const std::filesystem::path& folder);
+
+  // For a folder that had no manifest.
+  void begin(const Manifest& manifest);
+  void note(const Manifest::Batch& batch);
+  // Also makes all lines survive a power cut.
+  void end(bool complete);
+
+ private:
+  void append(const std::string& line);
+
+  DiskFile file_;
+};
+
+struct FolderReport {
+  RunId run{};
+  std::uint64_t files = 0;
+  std::uint64_t trains = 0;
+  std::uint64_t bytes = 0;
+  std::vector<std::string> problems;  // Empty if all is well.
+};
+
+// Reads every file that the manifest lists.
+FolderReport verify_folder(const std::filesystem::path& folder);
+
+}  // namespace trainline

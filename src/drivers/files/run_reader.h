@@ -1,0 +1,74 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "files/seal.h"
+#include "processing/calibrator.h"
+
+namespace trainline {
+
+// Reads the frames of a fetched run, with no hall. It knows the files that the folder had when it
+// was made. Every piece is checked against its checksum. Thread-safe.
+// It throws std::invalid_argument for what the folder does not hold, and otherwise runtime_error.
+class RunReader {
+ public:
+  explicit RunReader(std::filesystem::path folder);
+
+  [[nodiscard]] RunId run() const { return run_; }
+  [[nodiscard]] Processing processing() const { return processing_; }
+  [[nodiscard]] std::size_t rows() const { return rows_; }
+  [[nodiscard]] std::size_t cols() const { return cols_; }
+  // Of a stored frame. An AGIPD's has a second one, for its gain signal.
+  [[nodiscard]] std::size_t planes() const { return planes_; }
+  [[nodiscard]] ModuleSet modules() const { return modules_; }
+  // The saved trains, rising.
+  [[nodiscard]] std::vector<TrainId> trains() const;
+
+  // Where one train's frames of some modules are.
+  struct Train {
+    struct Module {
+      unsigned index = 0;
+      std::filesystem::path file;
+      std::optional<Record> record;  // Nothing if the train lacks the module.
+    };
+    std::vector<Module> modules;
+    std::vector<std::uint32_t> positions;  // Of its stored frames.
+  };
+  Train locate(TrainId train, std::span<const unsigned> modules);
+
+  // `out` has each frame's modules in turn. A module that the train lacks is 0, or NaN.
+  void read_stored(const Train& train, std::span<std::uint16_t> out, unsigned threads);
+  void read_photons(const Train& train, std::span<float> out, unsigned threads);
+
+ private:
+  template <class Pixel, class Put>
+  void read(const Train& train, std::span<Pixel> out, unsigned threads, Put put);
+  void learn_sequence(FileKey key, const std::filesystem::path& file);
+  [[nodiscard]] std::filesystem::path path_of(FileKey key) const;
+  std::optional<Record> find_record(FileKey key, TrainId train);
+  const Calibrator& calibrator(unsigned module, const std::filesystem::path& file);
+
+  std::filesystem::path folder_;
+  RunId run_{};
+  Processing processing_{};
+  Conversion conversion_;
+  bool has_constants_ = false;
+  std::string detector_;
+  std::size_t planes_ = 1;
+  std::size_t rows_ = 0;
+  std::size_t cols_ = 0;
+  ModuleSet modules_;
+  std::map<TrainId, std::uint32_t> sequences_;  // Which files have each train.
+  std::map<std::uint32_t, ModuleSet> files_;    // By sequence.
+
+  std::mutex mutex_;                                  // Guards the rest.
+  std::map<unsigned, Seal> seals_;                    // By module: of the file last used.
+  std::map<unsigned, const Calibrator> calibrators_;  // By module.
+};
+
+}  // namespace trainline

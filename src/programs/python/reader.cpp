@@ -1,0 +1,80 @@
+#include <pybind11/stl.h>
+#include <pybind11/stl/filesystem.h>
+
+#include "catalog/mode_names.h"
+#include "client/error.h"
+#include "files/run_reader.h"
+#include "python/bindings.h"
+
+namespace py = pybind11;
+
+namespace trainline::python {
+namespace {
+
+// Runs `call` without the GIL, and gives what it throws the package's own types.
+template <class Call>
+auto unlocked(Call call) {
+  const py::gil_scoped_release release;
+  try {
+    return call();
+  } catch (const std::invalid_argument& error) {
+    throw ClientError(ClientError::Kind::bad_request, error.what());
+  } catch (const std::runtime_error& error) {
+    throw ClientError(ClientError::Kind::failed, error.what());
+  }
+}
+
+template <class Pixel>
+std::span<Pixel> pixels_of(const py::buffer_info& array) {
+  check(array.itemsize == sizeof(Pixel) && PyBuffer_IsContiguous(array.view(), 'C') != 0,
+        "the array is of the frames' type, in one stretch");
+  return {static_cast<Pixel*>(array.ptr), static_cast<std::size_t>(array.size)};
+}
+
+void read(RunReader& reader, const RunReader::Train& train, const py::buffer& out,
+          unsigned threads) {
+  const py::buffer_info array = out.request(/*writable=*/true);
+  if (array.itemsize == sizeof(float)) {
+    unlocked(
+        [&, pixels = pixels_of<float>(array)] { reader.read_photons(train, pixels, threads); });
+  } else {
+    unlocked([&, pixels = pixels_of<std::uint16_t>(array)] {
+      reader.read_stored(train, pixels, threads);
+    });
+  }
+}
+
+std::vector<unsigned> missing_modules(const RunReader::Train& train) {
+  std::vector<unsigned> missing;
+  for (const RunReader::Train::Module& module : train.modules) {
+    if (!module.record) missing.push_back(module.index);
+  }
+  return missing;
+}
+
+}  // namespace
+
+void bind_reader(py::module_& module) {
+  py::class_<RunReader::Train>(module, "StoredTrain")
+      .def_readonly("positions", &RunReader::Train::positions)
+      .def_property_readonly("missing_modules", missing_modules);
+  py::class_<RunReader>(module, "RunReader")
+      .def(py::init([](const std::filesystem::path& folder) {
+        return unlocked([&] { return std::make_unique<RunReader>(folder); });
+      }))
+      .def("facts",
+           [](const RunReader& reader) {
+             std::vector<std::uint64_t> trains;
+             for (const TrainId train : reader.trains()) trains.push_back(raw(train));
+             return py::make_tuple(raw(reader.run()), processing_name(reader.processing()), trains,
+                                   reader.modules().members(), reader.planes(), reader.rows(),
+                                   reader.cols());
+           })
+      .def("locate",
+           [](RunReader& reader, std::uint64_t train, const std::vector<unsigned>& modules) {
+             return unlocked([&] { return reader.locate(TrainId{train}, modules); });
+           })
+      .def("read", read);
+}
+
+}  // namespace trainline::python

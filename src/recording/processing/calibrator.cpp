@@ -1,0 +1,90 @@
+#include "processing/calibrator.h"
+
+#include <algorithm>
+#include <limits>
+#include <stdexcept>
+
+#include "processing/constants.h"
+
+namespace trainline {
+namespace {
+
+constexpr float kUnknown = std::numeric_limits<float>::quiet_NaN();
+constexpr std::size_t kFramesAtOnce = 24;
+
+}  // namespace
+
+std::vector<std::span<const std::byte>> chunks_in(const Bytes& piece,
+                                                  std::span<const Chunk> chunks) {
+  std::vector<std::span<const std::byte>> spans;
+  spans.reserve(chunks.size());
+  for (const Chunk& chunk : chunks)
+    spans.emplace_back(piece.slice(chunk.offset, chunk.size).span());
+  return spans;
+}
+
+Calibrator::Calibrator(const Shape& shape, unsigned module, const Bytes& constants,
+                       Processing stored, const Conversion& conversion)
+    : shape_(shape),
+      constants_(constants),
+      stored_(stored),
+      corrector_(shape, module, constants, Processing::photons, conversion, Tuning{}) {}
+
+std::span<const std::uint16_t> Calibrator::restore(Planes frame, unsigned position) const {
+  if (position >= shape_.frames) throw std::runtime_error("a frame has no constants");
+  thread_local std::vector<std::uint16_t> pixels;
+  pixels.resize(shape_.as_stored(stored_).frame_words());
+  if (stored_ == Processing::offset) {
+    frame.join(pixels,
+               offsets_in(shape_, constants_).subspan(position * pixels.size(), pixels.size()));
+  } else {
+    frame.join(pixels);
+  }
+  return pixels;
+}
+
+void Calibrator::render(Planes frame, unsigned position, std::span<float> photons) const {
+  const std::span<const std::uint16_t> pixels = restore(frame, position);
+  if (stored_ != Processing::photons) {
+    return corrector_.render(std::as_bytes(pixels), position, photons);
+  }
+  const std::vector<std::uint32_t> mask = frame_mask_in(shape_, constants_, position, position);
+  for (std::size_t i = 0; i < pixels.size(); ++i) {
+    photons[i] =
+        mask[i] != 0 || pixels[i] == kUnknownCount ? kUnknown : static_cast<float>(pixels[i]);
+  }
+}
+
+Bytes Calibrator::count_photons(const Bytes& piece) const {
+  const std::optional<PieceIndex> index = read_piece_index(piece.span(), piece.size());
+  if (!index) throw std::runtime_error("a piece has no valid index");
+  const std::size_t pixels = shape_.frame_pixels();
+  PieceWriter writer(shape_.as_stored(Processing::photons), {}, 0);
+  writer.record_constants(index->constants_crc);
+  ChunkDecoder decoder;
+  std::vector<std::uint16_t> counts(kFramesAtOnce * pixels);
+  const auto frame = [&](std::size_t at) { return std::span(counts).subspan(at * pixels, pixels); };
+  std::vector<std::uint32_t> positions;
+  for (std::span rest(index->chunks); !rest.empty();) {
+    const auto chunks = rest.first(std::min(kFramesAtOnce, rest.size()));
+    rest = rest.subspan(chunks.size());
+    const auto count = [&](std::size_t at, Planes planes) {
+      const unsigned position = chunks[at].position;
+      std::ignore =
+          corrector_.correct(std::as_bytes(restore(planes, position)), position, {}, frame(at));
+    };
+    if (!decoder.decode(chunks_in(piece, chunks), shape_.frame_words(), count)) {
+      throw std::runtime_error("a frame cannot be decoded");
+    }
+    for (std::size_t at = 0; at < chunks.size(); ++at) {
+      // A writer takes every position. Those that the run did not keep are dropped below.
+      while (writer.frames() <= chunks[at].position) writer.add_frame(std::as_bytes(frame(at)));
+      positions.push_back(chunks[at].position);
+    }
+  }
+  writer.finish();
+  if (positions.size() != writer.frames()) writer.keep_only(positions);
+  return Bytes::copy_of(writer.bytes().span());  // The writer's buffer is many times larger.
+}
+
+}  // namespace trainline

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <span>
+
+#include "processing/chunk_decoder.h"
+#include "processing/corrector.h"
+#include "processing/piece.h"
+
+namespace trainline {
+
+// Where in a piece its chunks are.
+std::vector<std::span<const std::byte>> chunks_in(const Bytes& piece,
+                                                  std::span<const Chunk> chunks);
+
+// Turns one module's stored frames into photons, with the builders' own corrector. Thread-safe.
+class Calibrator {
+ public:
+  Calibrator(const Shape& shape, unsigned module, const Bytes& constants, Processing stored,
+             const Conversion& conversion);
+
+  // As Corrector::render. Counts that were stored stay as they are, with NaN if they are unknown.
+  void render(Planes frame, unsigned position, std::span<float> photons) const;
+
+  // The piece that a `photons` run would have stored. Throws if `piece` is malformed.
+  [[nodiscard]] Bytes count_photons(const Bytes& piece) const;
+
+ private:
+  // As the detector gave it, unless photons were stored. Good until this thread's next call.
+  [[nodiscard]] std::span<const std::uint16_t> restore(Planes frame, unsigned position) const;
+
+  Shape shape_;
+  Bytes constants_;
+  Processing stored_;
+  Corrector corrector_;
+};
+
+}  // namespace trainline

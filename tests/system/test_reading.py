@@ -1,0 +1,166 @@
+"""Reading a run while it records, parts of it, and with the fast reader."""
+
+import json
+import signal
+
+import device_halls
+import h5py
+import numpy as np
+import pytest
+import science
+from device_halls import MOTOR, trainline
+from extra_data import RunDirectory
+from extra_data.validation import RunValidator
+from science import stored, true_frames
+
+from trainline_check.rig import faults
+from trainline_check.rig.waiting import wait_for
+
+
+def flip_a_byte(file, at):
+    with file.open("r+b") as opened:
+        opened.seek(at)
+        byte = opened.read(1)[0]
+        opened.seek(at)
+        opened.write(bytes([byte ^ 1]))
+
+
+def trains_in(folder):
+    try:
+        return trainline.open_run(folder).trains
+    except trainline.Invalid:
+        return ()
+
+
+def test_the_reader_gives_what_h5py_does_and_photons_as_a_run_stores_them(rig, tmp_path):
+    hall = science.start(rig, dark=True)
+    modules = range(hall.spec.shape.modules)
+    runs = {
+        name: science.record(hall, 3, *options.split())
+        for name, options in {
+            "offset": "",
+            "raw": "--processing raw",
+            "photons": "--processing photons",
+            "hits": "--keep hits",
+        }.items()
+    }
+    files = {name: science.fetch(hall, run, tmp_path / name) for name, run in runs.items()}
+    for name in ("offset", "hits"):
+        hall.cli("fetch", runs[name]["run"], tmp_path / f"{name}-counted", "--as", "photons").ok()
+    assert hall.cli("fetch", runs["raw"]["run"], tmp_path / "none", "--as", "photons").code == 2
+    truth = true_frames(hall, runs["offset"])
+    hall.kill_everything()
+
+    for name, run in runs.items():
+        reader = trainline.open_run(tmp_path / name)
+        assert reader.trains == tuple(range(run["first_train"], run["last_train"] + 1))
+        for row, train in enumerate(reader.trains):
+            expected = np.stack([stored(files[name], m, "data")[row] for m in modules], axis=1)
+            frames = reader.frames(train)
+            assert frames.dtype == expected.dtype and np.array_equal(frames, expected)
+            assert np.array_equal(reader.frames(train, [3, 1]), expected[:, [3, 1]])
+            assert list(reader.positions(train)) == list(stored(files[name], 0, "cellId")[row])
+
+    bad = science.constants_in(tmp_path / "offset", "mask") != 0
+    assert bad.any()
+    for name in ("offset", "hits"):
+        reader = trainline.open_run(tmp_path / name)
+        counted = trainline.open_run(tmp_path / f"{name}-counted")
+        RunValidator(str(tmp_path / f"{name}-counted")).validate()
+        hall.cli("verify", tmp_path / f"{name}-counted").ok()
+        for train in reader.trains:
+            photons, counts = (it.frames(train, calibrated=True) for it in (reader, counted))
+            assert photons.dtype == np.float32 and np.isnan(photons[:, bad]).all()
+            assert reader.positions(train) == counted.positions(train)
+            # They differ by rounding and by common mode.
+            np.testing.assert_allclose(np.maximum(photons, 0), counts, atol=0.8)
+
+    reader = trainline.open_run(tmp_path / "offset")
+    with h5py.File(tmp_path / "offset/calibration/offset.h5") as file:
+        differences = (truth[0].astype(float) - file["offset"][:]).swapaxes(0, 1)
+    rough = differences * science.constants_in(tmp_path / "offset", "gain") / 66
+    assert np.nanmax(abs(reader.frames(reader.trains[0], calibrated=True) - rough)) < 0.01
+
+    with pytest.raises(trainline.Invalid, match="no train 5"):
+        reader.frames(5)
+    with pytest.raises(trainline.Invalid, match="no module 9"):
+        reader.frames(reader.trains[0], [9])
+    with pytest.raises(trainline.Invalid, match="without constants"):
+        trainline.open_run(tmp_path / "raw").frames(runs["raw"]["first_train"], calibrated=True)
+    flip_a_byte(next((tmp_path / "offset").glob("*AGIPD02*")), 20000)
+    with pytest.raises(trainline.Failed, match=r"AGIPD02.* is damaged"):
+        reader.frames(reader.trains[0])
+
+
+def test_a_choice_is_fetched_checked_without_the_hall_and_mended(rig, tmp_path):
+    hall = science.start(rig, dark=True)
+    run = science.record(hall, 24)
+    whole, part = tmp_path / "whole", tmp_path / "part"
+    science.fetch(hall, run, whole)
+    first = run["first_train"]
+    choice = ["--trains", f"{first + 14}:{first + 18}", "--modules", "0,3"]
+    assert hall.cli("fetch", run["run"], part, *choice).ok().one()["trains"] == 5
+
+    RunValidator(str(part)).validate()
+    assert RunDirectory(part).train_ids == list(range(first + 14, first + 19))
+    chosen, everything = trainline.open_run(part), trainline.open_run(whole)
+    assert chosen.modules == (0, 3)
+    for train in chosen.trains:
+        assert np.array_equal(chosen.frames(train), everything.frames(train, [0, 3]))
+    assert (part / "calibration/offset.h5").samefile(whole / "calibration/offset.h5")
+    assert hall.cli("fetch", run["run"], part).code == 2
+    for wrong in ("--trains 1:5", "--trains 5", "--modules 9", "--modules x", "--as adu"):
+        assert hall.cli("fetch", run["run"], tmp_path / "none", *wrong.split()).code == 2, wrong
+
+    damaged = ["CORR-R0002-AGIPD01-S00001.h5", "CORR-R0002-DA02-S00000.h5"]
+    for name in damaged:
+        flip_a_byte(whole / name, 9000)
+    damaged.append("CORR-R0002-AGIPD02-S00001.h5")
+    (whole / damaged[-1]).unlink()
+    hall.cli.config, config = tmp_path / "absent.toml", hall.cli.config
+    reply = hall.cli("verify", whole)
+    hall.cli("verify", part).ok()
+    hall.cli.config = config
+    problems = json.loads(reply.out)["problems"]
+    assert reply.code == 1 and sorted(it.split()[0].strip(":") for it in problems) == sorted(
+        damaged
+    )
+    assert hall.cli("fetch", run["run"], whole).ok().one()["kept_trains"] == 16
+    assert hall.cli("verify", whole).ok().one()["trains"] == 24
+
+
+def test_a_run_is_followed_through_a_dead_storage_node_and_a_killed_fetch(rig, tmp_path):
+    hall, devices = device_halls.start(rig)
+    folder = tmp_path / "live"
+    run = devices.start_run()
+    devices[MOTOR].set("targetPosition", 40)
+
+    def await_trains():
+        latest = max(devices.train_id(), run.first_train)
+        wait_for("new trains", lambda: latest in trains_in(folder))
+
+    follower = science.begin(rig, hall, "fetch", run.number, folder, "--follow")
+    await_trains()
+    faults.kill(hall, "storage-1")
+    await_trains()
+    follower.send_signal(signal.SIGKILL)
+    follower.wait()
+    assert hall.cli("verify", folder).code == 1
+    so_far = hall.cli("fetch", run.number, folder).ok().one()
+    assert so_far["kept_trains"] > 0 and not so_far["complete"]
+    RunValidator(str(folder)).validate()
+
+    follower = science.begin(rig, hall, "fetch", run.number, folder, "--follow")
+    await_trains()
+    devices.stop_run()
+    assert science.answer_of(follower)["complete"]
+    hall.cli("verify", folder).ok()
+    RunValidator(str(folder)).validate()
+
+    live, later = RunDirectory(folder), RunDirectory(run.fetch(tmp_path / "later"))
+    assert live.train_ids == later.train_ids == list(range(run.first_train, run.last_train + 1))
+    assert live.all_sources == later.all_sources
+    for source in later.all_sources:
+        for key in later[source].keys():
+            if not key.endswith(".timestamp"):
+                np.testing.assert_equal(live[source, key].ndarray(), later[source, key].ndarray())
