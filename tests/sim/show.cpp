@@ -63,6 +63,8 @@ std::string text(const T& value) {
           return name.substr(name.rfind(':') + 1) + text(chosen);
         },
         value);
+  } else if constexpr (requires { value.second; }) {
+    return text(value.first) + ":" + text(value.second);
   } else if constexpr (std::ranges::range<T>) {
     std::vector<std::string> items;
     for (const auto& item : value) items.push_back(text(item));
