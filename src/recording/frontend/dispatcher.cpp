@@ -15,6 +15,10 @@ constexpr int kWarmUp = 16;
 
 std::string name_of(unsigned builder) { return node_name(builder_node(builder)); }
 
+bool is_untouched(const Fragment& fragment) {
+  return fragment.claimants.empty() && fragment.search.offered_at == Instant{};
+}
+
 // Why each of the fragment's builders is not enough.
 std::string shortcomings(const Fragment& fragment, const Rivals& rivals, Instant now) {
   std::string text = fragment.search.setback;
@@ -98,6 +102,7 @@ void Dispatcher::on_claim(unsigned builder, const Claim& claim, Fragment& fragme
 
   if (claim.stage == Claim::Stage::stored) return on_stored(builder, claim, fragment);
 
+  if (is_untouched(fragment)) pace_.note_offer();  // By another front-end.
   const auto [entry, is_new] = fragment.claimants.try_emplace(builder);
   Claimant& claimant = entry->second;
   if (is_new) {
@@ -361,6 +366,8 @@ bool Dispatcher::is_worthwhile(const Fragment& fragment, const Rivals& all, Want
 bool Dispatcher::offer(TrainKey train, Fragment& fragment, Want want) {
   const Instant now = host_.now();
   const Duration lifetime = buffer_.lifetime();
+  const bool is_first = is_untouched(fragment);
+  if (is_first && !pace_.may_offer()) return false;
   const Offer::Kind kind = want == Want::copy ? Offer::Kind::copy : Offer::Kind::build;
   const std::optional<QuoteBoard::Choice> choice =
       board_.choose(train.train, fragment, kind, lifetime, pressed_ || overflows());
@@ -381,6 +388,7 @@ bool Dispatcher::offer(TrainKey train, Fragment& fragment, Want want) {
   fragment.search.offered_to = fragment.search.last_offered_to = choice->builder;
   fragment.search.offered_at = now;
   board_.note_offer(choice->builder);
+  if (is_first) pace_.note_offer();
   send_offer(choice->builder, train, fragment, kind);
   return true;
 }

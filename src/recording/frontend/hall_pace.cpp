@@ -32,6 +32,16 @@ void HallPace::note_sent(double fragments) {
   sending_until_ = std::min(std::max(sending_until_, now) + time, now + burst_ + times_.takeover);
 }
 
+void HallPace::note_offer() {
+  offering_until_ = std::max(offering_until_, host_.now()) + period_ / ScheduleTimes::kMargin;
+  offering_until_ = std::min(offering_until_, host_.now() + burst_);
+}
+
+// If a train is in before the next is due, the link has room to spare.
+bool HallPace::may_offer() const {
+  return intake_time_.get() <= burst_ || offering_until_ <= host_.now() + burst_ - period_ / ScheduleTimes::kMargin;
+}
+
 Duration HallPace::longest_silence() const {
   const Duration delay = ScheduleTimes::kMargin * answer_time_.get().value_or(0ns);
   return std::min(times_.takeover + delay, times_.lease);

@@ -24,6 +24,8 @@ class HallPace {
   void note_stored(std::optional<Duration> time);
   // This share of a fragment has been sent to a first attempt.
   void note_sent(double fragments);
+  // A train has been offered for the first time, by any front-end.
+  void note_offer();
   // No fragment is waiting for anything.
   void note_rest() { no_intake_since_ = none_stored_since_ = std::nullopt; }
 
@@ -37,6 +39,9 @@ class HallPace {
   [[nodiscard]] bool may_be_unsaved(Instant entered, Instant deadline) const;
   // A train that takes longer than this to be stored has a builder that is at fault.
   [[nodiscard]] Duration longest_storing() const;
+  // A backlog goes out at twice the beam's rate. All at once, its trains would share this
+  // front-end's link with the oldest ones, whose room is needed first.
+  [[nodiscard]] bool may_offer() const;
   [[nodiscard]] bool is_storing() const { return host_.now() - stored_at_ < times_.takeover; }
   // This front-end is sending much faster than the beam comes in, so its link may be what builders
   // are waiting for.
@@ -53,6 +58,7 @@ class HallPace {
   std::optional<Instant> no_intake_since_;    // The first claim since a train last went in.
   std::optional<Instant> none_stored_since_;  // The first intake since a train was last stored.
   Instant stored_at_{};
+  Instant offering_until_{};
   Instant sending_until_{};  // When a link somewhat faster than the beam would have sent it all.
 };
 

@@ -96,8 +96,9 @@ std::optional<QuoteBoard::Choice> QuoteBoard::choose(TrainId train, const Fragme
     const Duration wait = time_for(quote.backlog);
     const Duration finish = wait + train_time;
     if (wait > times_.renewal && (is_copy || finish > keep)) continue;
-    bids.push_back({{builder, finish},
-                    time_for(quote.unstored) + train_time + (quote.blocked ? times_.lease : 0ns),
+    // What a blocked builder has yet to store is not moving, and says nothing of its links.
+    const Duration cost = quote.blocked ? finish + times_.lease : time_for(quote.unstored) + train_time;
+    bids.push_back({{builder, finish}, cost,
                     rank == 0 || quote.train_time});
   }
   if (bids.empty()) return any_answers || is_copy ? std::nullopt : last_resort;
