@@ -39,7 +39,8 @@ void HallPace::note_offer() {
 
 // If a train is in before the next is due, the link has room to spare.
 bool HallPace::may_offer() const {
-  return intake_time_.get() <= burst_ || offering_until_ <= host_.now() + burst_ - period_ / ScheduleTimes::kMargin;
+  return intake_time_.get() <= burst_ ||
+         offering_until_ <= host_.now() + burst_ - period_ / ScheduleTimes::kMargin;
 }
 
 Duration HallPace::longest_silence() const {

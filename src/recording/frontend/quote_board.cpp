@@ -97,9 +97,9 @@ std::optional<QuoteBoard::Choice> QuoteBoard::choose(TrainId train, const Fragme
     const Duration finish = wait + train_time;
     if (wait > times_.renewal && (is_copy || finish > keep)) continue;
     // What a blocked builder has yet to store is not moving, and says nothing of its links.
-    const Duration cost = quote.blocked ? finish + times_.lease : time_for(quote.unstored) + train_time;
-    bids.push_back({{builder, finish}, cost,
-                    rank == 0 || quote.train_time});
+    const Duration cost =
+        quote.blocked ? finish + times_.lease : time_for(quote.unstored) + train_time;
+    bids.push_back({{builder, finish}, cost, rank == 0 || quote.train_time});
   }
   if (bids.empty()) return any_answers || is_copy ? std::nullopt : last_resort;
 

@@ -122,7 +122,6 @@ class DispatcherScript : public testing::Test, private Host {
   std::uint64_t random() override { return 0; }
   void tick_within(Duration /*wait*/) override {}
   [[nodiscard]] bool linked(NodeId peer) const override { return !unlinked_.contains(peer.index); }
-  [[nodiscard]] bool is_near(NodeId /*peer*/) const override { return false; }
   void offload(Pool /*pool*/, std::function<void()> /*work*/, Done /*done*/) override {}
 
   static constexpr Instant kStart{24h};
