@@ -35,8 +35,11 @@ unsigned PortCredit::senders() const {
   return std::min<std::size_t>(kLeastSenders * window_ / safe_window_, kMostSenders);
 }
 
+// Only those that are sending share the credit. If it were split among all that might, the last
+// flows of a train would get less in each round trip than they carried in the one before.
 std::size_t PortCredit::bytes_per_sender() const {
-  const double share = recent_ * to_seconds(kCreditTime + 3 * loaded_trip_) / senders();
+  const unsigned sharing = std::clamp(debtors_, kLeastSenders, senders());
+  const double share = recent_ * to_seconds(kCreditTime + 3 * loaded_trip_) / sharing;
   return std::max(safe_window_ / 4, std::min(static_cast<std::size_t>(share), kMostPerSender));
 }
 

@@ -179,6 +179,16 @@ TEST_F(PortTest, SlowFlowsOnALongPathFillThePortWithinTheFirstTrain) {
   EXPECT_GT(pull_trains(1).link_used, 0.75);
 }
 
+TEST_F(PortTest, TheLastFlowOnALongPathIsNotStarvedOfGrants) {
+  host.path.round_trip = host.path.loaded_round_trip = 30ms;
+  port_rate = 400e6;
+  sender_rates.assign(16, 100e6);
+  sender_rates[5] = 15e6;
+  queue_bytes = 1e12;
+  pull_trains(1);
+  EXPECT_GT(pull_trains(2).link_used, 0.40);  // That flow allows 0.42.
+}
+
 TEST_F(PortTest, SlowFlowsOnAShortPathAreAdmittedTogether) {
   sender_rates.assign(16, port_rate / 4);
   pull_trains(2);
