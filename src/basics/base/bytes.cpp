@@ -50,9 +50,10 @@ class Recycler {
     list_for(size).buffers.push_back(buffer);
   }
 
-  void keep(std::size_t count, std::size_t size) {
+  // Returns how many are kept in all.
+  std::size_t keep(std::size_t count, std::size_t size) {
     const std::scoped_lock lock(mutex_);
-    list_for(size).kept += count;
+    return list_for(size).kept += count;
   }
 
   void trim() {
@@ -125,15 +126,16 @@ void keep_buffers_ready(std::size_t count, std::size_t size, std::size_t used, B
            machine.freeram > machine.totalram / 4;
   };
   if (size < kRecycleFrom) return;
+  const std::size_t rounded = std::bit_ceil(size);
+  // Those of an earlier call are free, and so come first.
+  const std::size_t total = recycler_for(rounded, use).keep(count, rounded);
   std::vector<Bytes> buffers;
-  while (buffers.size() < count && may_go_on()) {
+  while (buffers.size() < total && may_go_on()) {
     std::byte* data = buffers.emplace_back(Bytes::allocate(size, use)).data();
     for (std::size_t done = 0; done < used && may_go_on(); done += kStep) {
       madvise(data + done, std::min(kStep, used - done), MADV_POPULATE_WRITE);
     }
   }
-  const std::size_t rounded = std::bit_ceil(size);
-  recycler_for(rounded, use).keep(count, rounded);
 }
 
 void trim_recycled_buffers() {

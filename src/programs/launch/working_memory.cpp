@@ -42,6 +42,8 @@ void ready_working_memory(const Config& config, NodeId self) {
     const std::size_t trains = ScheduleTimes(config).bunch;
     keep_buffers_ready(trains * shape.modules, PieceWriter::buffer_bytes(shape), ready);
     keep_buffers_ready(trains * parity_rows(run, run.storage), largest, ready);
+    // A bunch arrives faster than it is unpacked.
+    if (trains > 1) keep_buffers_ready(trains * shape.modules, usual, usual);
   } else if (role == Role::storage) {
     keep_buffers_ready(std::min(kPiecesInStorage, config.hall.storage_memory_bytes / largest),
                        largest, ready, Bytes::Use::direct_io);
