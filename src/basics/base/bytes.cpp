@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <chrono>
 #include <cstdint>
 #include <cstdlib>
 #include <mutex>
@@ -27,17 +26,24 @@ class Recycler {
  public:
   explicit Recycler(bool huge_pages) : huge_pages_(huge_pages) {}
 
-  std::byte* take(std::size_t size) {
+  // A free buffer, or else a new one. A large one may be of twice the size, since that costs
+  // nothing and fresh pages do.
+  std::span<std::byte> take(std::size_t size) {
     {
       const std::scoped_lock lock(mutex_);
-      FreeList& list = list_for(size);
-      if (!list.buffers.empty()) {
+      for (const std::size_t offered : {size, size >= kHugeFrom ? 2 * size : size}) {
+        FreeList& list = list_for(offered);
+        if (list.buffers.empty()) continue;
         std::byte* buffer = list.buffers.back();
         list.buffers.pop_back();
         list.unneeded = std::min(list.unneeded, list.buffers.size());
-        return buffer;
+        return {buffer, offered};
       }
     }
+    return {map(size), size};
+  }
+
+  [[nodiscard]] std::byte* map(std::size_t size) const {
     void* mapped = mmap(nullptr, size, PROT_READ | PROT_WRITE,
                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
     if (mapped == MAP_FAILED) throw std::bad_alloc();
@@ -50,10 +56,10 @@ class Recycler {
     list_for(size).buffers.push_back(buffer);
   }
 
-  // Returns how many are kept in all.
-  std::size_t keep(std::size_t count, std::size_t size) {
+  void give_for_good(std::byte* buffer, std::size_t size) {
     const std::scoped_lock lock(mutex_);
-    return list_for(size).kept += count;
+    list_for(size).buffers.push_back(buffer);
+    ++list_for(size).kept;
   }
 
   void trim() {
@@ -95,6 +101,11 @@ Recycler& recycler_for(std::size_t size, Bytes::Use use) {
   return recycler(size >= (use == Bytes::Use::direct_io ? kHugePage : kHugeFrom));
 }
 
+bool has_memory_to_spare() {
+  struct sysinfo machine {};
+  return sysinfo(&machine) == 0 && machine.freeram > machine.totalram / 4;
+}
+
 }  // namespace
 
 Bytes Bytes::allocate(std::size_t size, Use use) {
@@ -107,7 +118,8 @@ Bytes Bytes::allocate(std::size_t size, Use use) {
   }
   const std::size_t rounded = std::bit_ceil(size);
   Recycler& home = recycler_for(rounded, use);
-  return {{home.take(rounded), [&home, rounded](std::byte* buffer) { home.give(buffer, rounded); }},
+  const std::span<std::byte> taken = home.take(rounded);
+  return {{taken.data(), [&home, taken](std::byte* buffer) { home.give(buffer, taken.size()); }},
           size};
 }
 
@@ -118,23 +130,16 @@ Bytes Bytes::copy_of(std::span<const std::byte> bytes) {
 }
 
 void keep_buffers_ready(std::size_t count, std::size_t size, std::size_t used, Bytes::Use use) {
-  constexpr std::size_t kStep = 16 * kHugePage;
-  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(5);
-  const auto may_go_on = [deadline] {
-    struct sysinfo machine {};
-    return std::chrono::steady_clock::now() < deadline && sysinfo(&machine) == 0 &&
-           machine.freeram > machine.totalram / 4;
-  };
   if (size < kRecycleFrom) return;
   const std::size_t rounded = std::bit_ceil(size);
-  // Those of an earlier call are free, and so come first.
-  const std::size_t total = recycler_for(rounded, use).keep(count, rounded);
-  std::vector<Bytes> buffers;
-  while (buffers.size() < total && may_go_on()) {
-    std::byte* data = buffers.emplace_back(Bytes::allocate(size, use)).data();
-    for (std::size_t done = 0; done < used && may_go_on(); done += kStep) {
-      madvise(data + done, std::min(kStep, used - done), MADV_POPULATE_WRITE);
+  Recycler& home = recycler_for(rounded, use);
+  for (std::size_t made = 0; made < count && has_memory_to_spare(); ++made) {
+    std::byte* const buffer = home.map(rounded);
+    // In short steps, because other threads cannot map memory during one.
+    for (std::size_t done = 0; done < used; done += kHugePage) {
+      madvise(buffer + done, std::min(kHugePage, used - done), MADV_POPULATE_WRITE);
     }
+    home.give_for_good(buffer, rounded);
   }
 }
 

@@ -45,9 +45,9 @@ class Bytes {
   std::size_t size_ = 0;
 };
 
-// Has `count` buffers of `size` waiting, with their first `used` bytes already in memory, and never
-// trims them. A page's first touch costs up to ten times as much as building a train in it. Stops
-// early if that takes long, or if the machine is short of memory.
+// Adds `count` buffers of `size` to those that wait, with their first `used` bytes already in
+// memory, and never trims them. A page's first touch costs up to ten times as much as building a
+// train in it. This can take seconds, and stops early if the machine is short of memory.
 void keep_buffers_ready(std::size_t count, std::size_t size, std::size_t used,
                         Bytes::Use use = Bytes::Use::memory);
 

@@ -1,6 +1,9 @@
 #include "launch/working_memory.h"
 
 #include <algorithm>
+#include <future>
+#include <thread>
+#include <vector>
 
 #include "base/bytes.h"
 #include "catalog/layout.h"
@@ -12,7 +15,19 @@
 namespace trainline {
 namespace {
 
-constexpr std::size_t kPiecesInStorage = 32;
+constexpr Duration kLongestWait = 5s;
+constexpr std::size_t kPiecesOnSharedHost = 32;
+constexpr std::size_t kTrainsOnOwnHost = 3;  // One that enters, one that leaves, and a takeover.
+constexpr std::size_t kMessageBytes = 512 << 10;  // The largest part of a fragment that is sent.
+constexpr std::size_t kBytesInMessages = 64 << 20;
+
+// The arguments of keep_buffers_ready.
+struct Buffers {
+  std::size_t count = 0;
+  std::size_t size = 0;
+  std::size_t used = 0;
+  Bytes::Use use = Bytes::Use::memory;
+};
 
 bool has_host_nearly_to_itself(const Config& config, NodeId self) {
   const auto is_neighbour = [&](NodeId node) {
@@ -21,33 +36,65 @@ bool has_host_nearly_to_itself(const Config& config, NodeId self) {
   return std::ranges::count_if(config.nodes(), is_neighbour) <= 2;
 }
 
-}  // namespace
-
-void ready_working_memory(const Config& config, NodeId self) {
-  const Role role = self.role;
+// The most urgent come first.
+std::vector<Buffers> buffers_of(const Config& config, NodeId self) {
   const Shape& shape = config.detector.shape;
   const std::size_t largest = max_piece_bytes(shape);
   const std::size_t usual = shape.fragment_bytes() * 15 / 32;  // Corrected frames, and a margin.
   // Bright frames fill a piece, but nodes that share a host cannot all afford to be ready for them.
-  const std::size_t ready = has_host_nearly_to_itself(config, self) ? largest : usual;
-  if (role == Role::frontend) {
+  const bool is_alone = has_host_nearly_to_itself(config, self);
+  const std::size_t ready = is_alone ? largest : usual;
+  const bool has_own_host = is_alone && spans_hosts(config);
+
+  std::vector<Buffers> all;
+  if (self.role == Role::frontend) {
     // The buffer, and the fragment that is being packed.
     const std::size_t stream = max_stream_bytes(shape);
     const std::size_t page = PackedStream::page_bytes_for(stream);
-    keep_buffers_ready((config.detector.slots() + 1) * (stream / page), page, page,
-                       PackedStream::kPageUse);
-  } else if (role == Role::builder) {
+    all.push_back(
+        {(config.detector.slots() + 1) * (stream / page), page, page, PackedStream::kPageUse});
+  } else if (self.role == Role::builder) {
     const RunSettings run{
         .shape = shape, .storage = config.hall.storage, .redundancy = config.hall.redundancy};
-    const std::size_t trains = ScheduleTimes(config).bunch;
-    keep_buffers_ready(trains * shape.modules, PieceWriter::buffer_bytes(shape), ready);
-    keep_buffers_ready(trains * parity_rows(run, run.storage), largest, ready);
-    // A bunch arrives faster than it is unpacked.
-    if (trains > 1) keep_buffers_ready(trains * shape.modules, usual, usual);
-  } else if (role == Role::storage) {
-    keep_buffers_ready(std::min(kPiecesInStorage, config.hall.storage_memory_bytes / largest),
-                       largest, ready, Bytes::Use::direct_io);
+    const std::size_t rows = parity_rows(run, run.storage);
+    const std::size_t bunch = ScheduleTimes(config).bunch;
+    // Fragments arrive faster than they are unpacked.
+    if (usual <= kMessageBytes) {
+      all.push_back({bunch * shape.modules, usual, usual});
+    } else if (has_own_host) {
+      for (const std::size_t size : {kMessageBytes, kMessageBytes / 2}) {
+        all.push_back({kBytesInMessages / kMessageBytes, size, size});
+      }
+    }
+    const std::size_t affordable =
+        config.hall.builder_memory_bytes / ((shape.modules + rows) * largest);
+    const std::size_t trains =
+        std::min(affordable, std::max(bunch, has_own_host ? kTrainsOnOwnHost : 1));
+    for (std::size_t train = 0; train < trains; ++train) {
+      all.push_back({shape.modules, PieceWriter::buffer_bytes(shape), ready});
+      all.push_back({rows, largest, ready});
+    }
+  } else if (self.role == Role::storage) {
+    const std::size_t affordable = config.hall.storage_memory_bytes / largest;
+    // A buffer's time of the beam is the most that front-ends could send at once.
+    const std::size_t needed =
+        has_own_host ? std::max(kPiecesOnSharedHost, config.detector.slots() * shape.modules)
+                     : kPiecesOnSharedHost;
+    all.push_back({std::min(needed, affordable), largest, ready, Bytes::Use::direct_io});
   }
+  return all;
+}
+
+}  // namespace
+
+// The thread uses nothing that the end of the program destroys.
+void ready_working_memory(const Config& config, NodeId self) {
+  std::packaged_task<void()> work([all = buffers_of(config, self)] {
+    for (const auto& [count, size, used, use] : all) keep_buffers_ready(count, size, used, use);
+  });
+  const std::future<void> done = work.get_future();
+  std::thread(std::move(work)).detach();
+  done.wait_for(kLongestWait);
 }
 
 }  // namespace trainline
