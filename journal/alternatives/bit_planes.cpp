@@ -1,7 +1,7 @@
 // The first light code, with bit planes. It stood in src/recording/processing at commit 96780f0,
-// beside its header, and builds there. See ../packing.md.
+// and builds there. See ../packing.md.
 
-#include "processing/bit_planes.h"
+#include "bit_planes.h"
 
 #include <immintrin.h>
 
