@@ -206,8 +206,8 @@ class StageCorrection {
     const std::size_t last_block = shape_.frame_pixels() - std::min(kBlock, shape_.frame_pixels());
     std::array<std::size_t, kMostWaiting> waiting{};
     std::size_t queued = 0, done = 0;
-    const auto finish_oldest = [&]() __attribute__((always_inline)) {
-      const std::size_t at = waiting[done++ % kMostWaiting];
+    const auto finish = [&](std::size_t turn) __attribute__((always_inline)) {
+      const std::size_t at = waiting[turn % kMostWaiting];
       calibrate_block<kKind>(in, start + at, kBlock, values_ + at, states_ + at);
     };
     for (std::size_t at = 0; at < whole; at += kBlock) {
@@ -218,13 +218,13 @@ class StageCorrection {
         calibrate_plain_block(in, start + at, values_ + at, states_ + at);
         continue;
       }
-      if (queued - done == kMostWaiting) finish_oldest();
+      if (queued - done == kMostWaiting) finish(done++);
       waiting[queued++ % kMostWaiting] = at;
       for (const float* plane : {in.pedestal[1], in.pedestal[2], in.gain[1], in.gain[2]}) {
         prefetch_block(plane, start + at);
       }
     }
-    while (done < queued) finish_oldest();
+    while (done < queued) finish(done++);
     calibrate_block<kKind>(in, start + whole, all - whole, values_ + whole, states_ + whole);
   }
 
@@ -314,10 +314,11 @@ class StageCorrection {
       for (std::size_t i = 0; i < all; ++i) {
         const float adu = values[i] * adu_per_photon;
         const bool is_unknown = states[i] == State::unknown;
-        const std::int32_t fitted =
-            nearest(is_unknown ? kLargest : between(adu, -kLargest, kLargest));
-        out[i] = static_cast<std::int16_t>(states[i] == State::bad ? kMaskedPixel : fitted);
-        too_large += std::abs(is_unknown ? 0 : adu) > kLargest + 0.5F ? 1 : 0;
+        std::int32_t fitted = nearest(between(adu, -kLargest, kLargest));
+        fitted = is_unknown ? INT16_MAX : fitted;
+        fitted = states[i] == State::bad ? kMaskedPixel : fitted;
+        out[i] = static_cast<std::int16_t>(fitted);
+        too_large += (std::abs(adu) > kLargest + 0.5F ? 1U : 0U) & (is_unknown ? 0U : 1U);
       }
     }
     sums_.clipped += too_large;
