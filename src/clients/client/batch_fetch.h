@@ -21,6 +21,7 @@ struct FetchContext {
   std::filesystem::path folder;
   FetchReport& report;
   Manifest manifest;
+  std::map<unsigned, Bytes> constants;  // By module. None if the run has none, or they are lost.
   std::map<unsigned, std::shared_ptr<const Calibrator>> calibrators;  // To convert to photons.
   std::int64_t room = 0;  // How many more bytes may be asked for now.
 

@@ -4,6 +4,7 @@
 
 #include "catalog/dark_runs.h"
 #include "client/constants_control.h"
+#include "client/constants_import.h"
 #include "client/fetch.h"
 #include "client/ledger_feed.h"
 #include "client/retune.h"
@@ -126,6 +127,17 @@ ConstantsReport Client::use_constants(RunId dark_run) const {
   call.perform({session.sync(kChangePatience), use_constants_step(session, dark_run),
                 constants_in_use_step(session, dark_run)});
   return report_constants(session.catalog(), session.run(dark_run));
+}
+
+ConstantsReport Client::import_constants(const std::filesystem::path& file) const {
+  require_operator(config_);
+  std::vector<Bytes> constants = read_constants_to_import(config_, file);
+  RunId run{};
+  Call call(config_, watcher_, Call::Reach::storage_too);
+  Session& session = call.session;
+  call.perform({session.sync(kChangePatience), session.link_storage(kAuditLinkPatience),
+                import_step(session, std::move(constants), run)});
+  return wait(run).constants.value();
 }
 
 Recovery Client::recover() const {

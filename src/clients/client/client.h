@@ -65,6 +65,8 @@ class Client {
   // Puts this dark run's constants in use, also if they are poor or old. Returns when the builders
   // have them.
   [[nodiscard]] ConstantsReport use_constants(RunId dark_run) const;
+  // Stores the pedestals and gains in this HDF5 file as a dark run, and puts them in use.
+  [[nodiscard]] ConstantsReport import_constants(const std::filesystem::path& file) const;
 
   // Makes the control nodes restore what they lack from the nodes that are running, without waiting
   // for more. It deletes nothing, and changes nothing if they lack nothing.

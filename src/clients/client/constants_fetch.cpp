@@ -99,6 +99,9 @@ class ConstantsFetch final : public BatchFetch {
           raw(settings.dark_run), modules_text(lost)));
       return false;
     }
+    for (const unsigned module : context().manifest.selection.modules.members()) {
+      context().constants[module] = constants[module];
+    }
     written_.start(context().session.host(), [folder = context().folder, settings, constants] {
       return Paths{export_offsets(folder, settings.shape, settings.dark_run,
                                   [&](unsigned module) { return constants[module]; }),

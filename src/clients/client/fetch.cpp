@@ -9,6 +9,7 @@
 #include "client/run_facts.h"
 #include "client/run_wait.h"
 #include "files/constants_files.h"
+#include "files/crystallography.h"
 
 namespace trainline {
 namespace {
@@ -25,17 +26,15 @@ constexpr Duration kFollowEvery = 1500ms;
 // A run this near its last trigger is waited for: a stop takes effect a moment ahead.
 constexpr Duration kAboutToEnd = 1s;
 
-using Calibrators = decltype(FetchContext::calibrators);
+using Constants = decltype(FetchContext::constants);
 
-Calibrators read_calibrators(const fs::path& folder, const RunSettings& settings,
+Constants read_all_constants(const fs::path& folder, const Shape& shape,
                              const std::vector<ModuleConstants>& dark, ModuleSet modules) {
-  Calibrators calibrators;
+  Constants constants;
   for (const unsigned module : modules.members()) {
-    const Bytes constants = read_constants(folder, settings.shape, module, dark[module].digest.crc);
-    calibrators[module] = std::make_shared<const Calibrator>(
-        settings.shape, module, constants, settings.processing, settings.conversion);
+    constants[module] = read_constants(folder, shape, module, dark[module].digest.crc);
   }
-  return calibrators;
+  return constants;
 }
 
 // Cuts the wanted trains into batches as they become readable, and has each fetched.
@@ -49,7 +48,7 @@ class Fetch {
   bool operator()() {
     if (phase_ == Phase::opening) open();
     advance_batches();
-    if (phase_ == Phase::constants && is_idle() && load_calibrators()) {
+    if (phase_ == Phase::constants && is_idle() && load_constants()) {
       waiting_ = std::exchange(resumed_, {});
       phase_ = Phase::trains;
     }
@@ -67,7 +66,7 @@ class Fetch {
     const auto total = run.tally.complete + run.tally.partial;
     context_.session.report(
         {Progress::Stage::fetching, context_.report.trains, total, context_.report.bytes});
-    if (!is_idle() || tables_end_ < end) return false;
+    if (!is_idle() || tables_end_ < end || !describe_frames()) return false;
     finish(run, end);
     return true;
   }
@@ -97,22 +96,44 @@ class Fetch {
     phase_ = Phase::constants;
   }
 
-  // True once they are ready, or none are needed.
-  bool load_calibrators() {
-    if (!context_.manifest.selection.as_photons) return true;
-    if (!context_.report.losses.empty()) {
+  // For the frames' masks, and to count photons. True once they are ready, or there are none.
+  bool load_constants() {
+    Session& session = context_.session;
+    const RunSettings& settings = session.run(context_.run).settings;
+    const Manifest::Selection& selection = context_.manifest.selection;
+    if (!context_.report.losses.empty() && selection.as_photons) {
       throw ClientError(ClientError::Kind::failed, context_.report.losses.front());
     }
-    Session& session = context_.session;
-    if (calibrators_.idle()) {
-      const RunSettings& settings = session.run(context_.run).settings;
-      calibrators_.start(session.host(),
-                         std::bind_front(read_calibrators, context_.folder, settings,
+    if (!settings.needs_constants() || !context_.report.losses.empty()) return true;
+    if (context_.constants.empty()) {
+      if (constants_.idle()) {
+        constants_.start(session.host(),
+                         std::bind_front(read_all_constants, context_.folder, settings.shape,
                                          session.catalog().find(settings.dark_run)->constants,
-                                         context_.manifest.selection.modules));
+                                         selection.modules));
+      }
+      if (constants_.result() == nullptr) return false;
+      context_.constants = *constants_.result();
     }
-    if (calibrators_.result() == nullptr) return false;
-    context_.calibrators = *calibrators_.result();
+    if (!selection.as_photons) return true;
+    for (const auto& [module, constants] : context_.constants) {
+      context_.calibrators[module] = std::make_shared<const Calibrator>(
+          settings.shape, module, constants, settings.processing, settings.conversion);
+    }
+    return true;
+  }
+
+  // True once the files for crystallography programs are written, if the folder gets any.
+  bool describe_frames() {
+    const RunSettings settings = context_.settings();
+    if (!suits_crystallography(settings) || context_.constants.empty()) return true;
+    if (descriptions_.idle()) {
+      descriptions_.start(
+          context_.session.host(),
+          std::bind_front(export_for_crystallography, context_.folder, context_.run, settings));
+    }
+    if (descriptions_.result() == nullptr) return false;
+    context_.report.crystallography = *descriptions_.result();
     return true;
   }
 
@@ -216,7 +237,8 @@ class Fetch {
   Session::Step run_has_ended_;
   Phase phase_ = Phase::opening;
   std::optional<ManifestWriter> writer_;
-  DiskWork<Calibrators> calibrators_;
+  DiskWork<Constants> constants_;
+  DiskWork<std::vector<fs::path>> descriptions_;
   std::deque<Batch> resumed_;  // An earlier fetch's frames and tables, until the constants are in.
   std::deque<Batch> waiting_;
   std::list<std::unique_ptr<BatchFetch>> open_;

@@ -5,14 +5,15 @@
 namespace trainline {
 
 FileLane::FileLane(Host& host, std::filesystem::path folder, FileKey key, FileContents contents,
-                   RunLabel owner, std::shared_ptr<const Calibrator> to_photons)
+                   RunLabel owner, std::shared_ptr<const Calibrator> to_photons,
+                   std::optional<FrameMarks> marks)
     : host_(host),
-      target_(std::make_shared<Target>(
-          Target{std::move(folder), key, std::move(contents), owner, std::move(to_photons)})) {}
+      target_(std::make_shared<Target>(Target{std::move(folder), key, std::move(contents), owner,
+                                              std::move(to_photons), std::move(marks)})) {}
 
-void FileLane::add(Piece piece) {
+void FileLane::add(Piece piece, bool may_be_clipped) {
   queued_bytes_ += piece.bytes.size();
-  queue_.push_back(std::move(piece));
+  queue_.emplace_back(std::move(piece), may_be_clipped);
 }
 
 void FileLane::advance() {
@@ -31,15 +32,17 @@ void FileLane::advance() {
           target->file = std::make_unique<ExportFile>(target->folder, target->key, target->contents,
                                                       target->owner);
         }
-        for (Piece piece : pieces) {
+        for (auto [piece, may_be_clipped] : pieces) {
           piece.info.key.range = target->key.range;
           if (target->to_photons) {
             piece.bytes = target->to_photons->count_photons(piece.bytes);
             piece.info.digest = digest_of(piece.bytes);
           }
           target->file->add(piece);
+          if (target->marks) target->marks->add(piece, may_be_clipped);
         }
-        if (last) target->finished = target->file->finish();
+        if (last)
+          target->finished = target->file->finish(target->marks ? &*target->marks : nullptr);
       },
       write_.expect());
 }

@@ -9,6 +9,7 @@
 
 #include "client/pending.h"
 #include "files/export_file.h"
+#include "files/frame_marks.h"
 #include "processing/calibrator.h"
 #include "protocol/node.h"
 
@@ -20,9 +21,11 @@ class FileLane {
  public:
   // `key` may have another sequence number than the pieces' range. `to_photons` may be null.
   FileLane(Host& host, std::filesystem::path folder, FileKey key, FileContents contents,
-           RunLabel owner, std::shared_ptr<const Calibrator> to_photons);
+           RunLabel owner, std::shared_ptr<const Calibrator> to_photons,
+           std::optional<FrameMarks> marks);
 
-  void add(Piece piece);
+  // `may_be_clipped` is as for FrameMarks.
+  void add(Piece piece, bool may_be_clipped);
   // No more pieces will come.
   void close() { closed_ = true; }
   // Throws what a write threw.
@@ -40,13 +43,14 @@ class FileLane {
     FileContents contents;
     RunLabel owner;
     std::shared_ptr<const Calibrator> to_photons;
+    std::optional<FrameMarks> marks;
     std::unique_ptr<ExportFile> file;
     std::optional<std::filesystem::path> finished;
   };
 
   Host& host_;
   std::shared_ptr<Target> target_;
-  std::vector<Piece> queue_;
+  std::vector<std::pair<Piece, bool>> queue_;  // As `add` was given them.
   std::uint64_t queued_bytes_ = 0;
   std::uint64_t writing_bytes_ = 0;
   Pending<std::exception_ptr> write_;

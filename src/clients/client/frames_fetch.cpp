@@ -103,9 +103,17 @@ void FramesFetch::open_files(LedgerBlock verdicts) {
   for (const unsigned module : fetch.manifest.selection.modules.members()) {
     FileContents contents = contents_of(session_.catalog(), range_.run, saved_, module);
     contents.settings = fetch.settings();
+    // A mask that lacked the bad pixels would mislead, so lost constants leave a file without one.
+    std::optional<FrameMarks> marks;
+    if (fetch.constants.contains(module)) {
+      marks.emplace(contents.settings, fetch.constants.at(module));
+    } else if (!contents.settings.needs_constants()) {
+      marks.emplace(contents.settings, Bytes{});
+    }
     lanes_.try_emplace(module, session_.host(), fetch.folder, file_for(module), std::move(contents),
                        label_of(fetch.manifest.hall, session_.run(range_.run)),
-                       fetch.calibrators.empty() ? nullptr : fetch.calibrators.at(module));
+                       fetch.calibrators.empty() ? nullptr : fetch.calibrators.at(module),
+                       std::move(marks));
   }
 }
 
@@ -161,10 +169,12 @@ void FramesFetch::accept(const Verdict& verdict, const RangeReader::Pieces& piec
   ++report_.trains;
   ++written_.saved_trains;
   if (!without_copy(verdict).empty()) ++report_.rebuilt_trains;
+  const bool may_be_clipped =
+      verdict.result ? verdict.result->clipped != 0 : !context().constants.empty();
   for (const auto& [part, piece] : pieces) {
     report_.bytes += piece.bytes.size();
     written_.stored_bytes += piece.bytes.size();
-    lanes_.at(part.index).add(piece);
+    lanes_.at(part.index).add(piece, may_be_clipped);
   }
 }
 

@@ -37,6 +37,7 @@ struct FetchReport {
   std::vector<std::filesystem::path> files;   // The modules' files, in order of their names.
   std::vector<std::filesystem::path> tables;  // DA01 and DA02.
   std::optional<std::filesystem::path> offsets;
+  std::vector<std::filesystem::path> crystallography;  // The NXmx master, and CrystFEL's geometry.
   std::uint64_t trains = 0;
   std::uint64_t bytes = 0;
   std::uint64_t kept_trains = 0;     // Those that an earlier fetch had left in the folder.

@@ -91,9 +91,9 @@ void ExportFile::add(const Piece& piece) {
   if (state_->waiting_bytes >= kWriteBytes) state_->write_waiting();
 }
 
-fs::path ExportFile::finish() {
+fs::path ExportFile::finish(const FrameMarks* marks) {
   state_->write_waiting();
-  write_seal(state_->file.disk(), state_->key, state_->log, state_->contents, state_->owner);
+  write_seal(state_->file.disk(), state_->key, state_->log, state_->contents, state_->owner, marks);
   return state_->file.finish();
 }
 

@@ -8,6 +8,8 @@
 
 namespace trainline {
 
+class FrameMarks;
+
 // Copies of a run's files outside the hall. Each appears under its name only once it is whole and
 // fsynced, and replaces an earlier copy. Folders are made as needed. Failures throw
 // std::runtime_error. Different files may be written from different threads.
@@ -21,8 +23,8 @@ class ExportFile {
 
   // The module's piece of one of `contents.trains`. The caller has checked it against its digest.
   void add(const Piece& piece);
-  // Returns the file's path.
-  std::filesystem::path finish();
+  // Returns the file's path. `marks` must have been given the same pieces.
+  std::filesystem::path finish(const FrameMarks* marks = nullptr);
 
  private:
   struct State;

@@ -12,8 +12,8 @@
 #include "files/exdf_index.h"
 #include "files/hdf5.h"
 #include "files/names.h"
-#include "files/part_file.h"
 #include "files/result_table.h"
+#include "files/whole_file.h"
 #include "processing/constants.h"
 
 namespace trainline {
@@ -40,20 +40,6 @@ std::vector<std::uint64_t> count_up(std::uint64_t from, std::size_t size) {
   return numbers;
 }
 
-fs::path write_file(const fs::path& path, const std::function<void(hid_t file)>& fill) {
-  PartFile part(path);
-  {
-    const auto lock = hdf5::lock();
-    const Handle access(H5Pcreate(H5P_FILE_ACCESS));
-    checked(H5Pset_file_locking(access, false, true));  // The PartFile holds the lock.
-    Handle file(H5Fcreate(part.disk().path().c_str(), H5F_ACC_TRUNC,
-                          hdf5::timeless(H5P_FILE_CREATE), access));
-    fill(file);
-    file.close();
-  }
-  return part.finish();
-}
-
 // Writes a file whose sources each have one entry for every train of the run.
 fs::path write_table(const fs::path& path, const Run& run, std::uint32_t sequence,
                      std::vector<ExdfSource> sources,
@@ -62,7 +48,7 @@ fs::path write_table(const fs::path& path, const Run& run, std::uint32_t sequenc
   const std::vector<std::uint64_t> first = count_up(0, size);
   const std::vector<std::uint64_t> count(size, 1);
   for (ExdfSource& source : sources) std::tie(source.first, source.count) = std::tie(first, count);
-  return write_file(path, [&](hid_t file) {
+  return write_hdf5_file(path, [&](hid_t file) {
     write_exdf_index(file, {run.id, sequence}, run.settings.beat, count_up(raw(run.first), size),
                      sources);
     write_data(file);
@@ -243,7 +229,7 @@ fs::path export_pixel_maps(const fs::path& folder, const RunSettings& settings,
     noise.insert(noise.end(), maps.noise.begin(), maps.noise.end());
     mask.insert(mask.end(), maps.mask.begin(), maps.mask.end());
   }
-  return write_file(folder / "calibration" / "pixels.h5", [&](hid_t file) {
+  return write_hdf5_file(folder / "calibration" / "pixels.h5", [&](hid_t file) {
     const std::vector<hsize_t> extent{shape.modules, shape.rows, shape.cols};
     hdf5::set_attribute(file, "dark_run", raw(settings.dark_run));
     hdf5::write_shaped(file, "gain", gain, extent);

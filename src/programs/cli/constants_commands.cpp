@@ -24,7 +24,7 @@ Exit print(const Invocation& invocation, const std::optional<ConstantsReport>& c
 }
 
 const Registration kConstantsCommands([](Commands& commands) {
-  commands.add_group("constants", "Show or choose the calibration constants");
+  commands.add_group("constants", "Show, choose or import the calibration constants");
   add_client_command(commands, "constants show", "Show which constants new runs get",
                      [](const Invocation& invocation) {
                        return print(invocation, Client(invocation.config()).constants());
@@ -33,6 +33,14 @@ const Registration kConstantsCommands([](Commands& commands) {
                      [](const Invocation& invocation, RunId run) {
                        return print(invocation, Client(invocation.config()).use_constants(run));
                      });
+  const auto file = std::make_shared<std::string>();
+  add_client_command(
+      commands, "constants import", "Give new runs the pedestals and gains in a file",
+      [file](const Invocation& invocation) {
+        return print(invocation, Client(invocation.config()).import_constants(*file));
+      })
+      .add_option("FILE", *file, "An HDF5 file with /pedestal and /gain")
+      ->required();
 });
 
 }  // namespace

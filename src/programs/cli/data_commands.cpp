@@ -60,6 +60,11 @@ std::string fetch_text(RunId run, const fs::path& folder, const FetchReport& rep
                   count_text(report.trains, "train"), bytes_text(static_cast<double>(report.bytes)),
                   count_text(report.files.size(), "file"), folder.string());
   if (report.offsets) text += fmt::format("The offsets are in {}\n", report.offsets->string());
+  if (!report.crystallography.empty()) {
+    text += fmt::format("For DIALS and CrystFEL, there are {} and {}\n",
+                        report.crystallography.front().string(),
+                        report.crystallography.back().string());
+  }
   return text;
 }
 
@@ -74,6 +79,7 @@ Exit fetch(const Invocation& invocation, RunId run, const fs::path& folder,
                      {"files", report.files},
                      {"tables", report.tables},
                      {"offsets", report.offsets ? nlohmann::json(*report.offsets) : nullptr},
+                     {"crystallography", report.crystallography},
                      {"trains", report.trains},
                      {"bytes", report.bytes},
                      {"kept_trains", report.kept_trains},
