@@ -1,4 +1,4 @@
-"""Detectors with gain stages, and their calibration in NumPy from the formats' description alone."""
+"""Detectors with gain stages, and their calibration in plain NumPy."""
 
 import h5py
 import numpy as np
@@ -42,7 +42,7 @@ def replay(rig, hall, frames):
 
 
 class Detector:
-    """Its constants are (modules, stages, cells, rows, cols), and a train lacks the stages' axis."""
+    """Its constants are (modules, stages, cells, rows, cols). A train has no axis of stages."""
 
     def __init__(self, kind, modules, cells, rows, cols, gain_spread=0.05):
         self.kind, self.train = kind, (modules, cells, rows, cols)

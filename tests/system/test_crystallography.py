@@ -52,7 +52,7 @@ def test_masked_data_leaves_out_the_bad_pixels(rig, tmp_path, processing):
     science.record(hall, 8, "--dark")
     data = science.fetch(hall, science.record(hall, 3, "--processing", processing), tmp_path / "r")
     bad = science.constants_in(tmp_path / "r", "mask") != 0
-    masked = AGIPD1M(data).masked_data().ndarray()
+    masked = AGIPD1M(data).masked_data().ndarray(astype="f4")
     assert bad.any() and masked.shape == (2, 30, 96, 80)
     assert np.array_equal(np.isnan(masked), np.broadcast_to(bad[:, None], masked.shape))
 
@@ -86,7 +86,7 @@ def test_each_frame_has_its_own_mask_and_gain_stages(rig, tmp_path, kind):
     hall.cli("verify", tmp_path / "photons").ok()
     counts = AGIPD1M(science.RunDirectory(tmp_path / "photons")).select_trains(slice(1))
     expected = np.where(mask, np.nan, np.rint(calibrated).clip(0))
-    assert np.array_equal(counts.masked_data().ndarray(), expected, equal_nan=True)
+    assert np.array_equal(counts.masked_data().ndarray(astype="f4"), expected, equal_nan=True)
 
 
 @pytest.fixture
@@ -114,7 +114,9 @@ def place_in_master(file, module, row, col):
     """In mm, by following the chain of translations."""
     group = file[f"entry/instrument/detector/module{module:02}"]
     fast, slow = group["fast_pixel_direction"], group["slow_pixel_direction"]
-    place = (col + 0.5) * fast[()] * fast.attrs["vector"] + (row + 0.5) * slow[()] * slow.attrs["vector"]
+    place = (col + 0.5) * fast[()] * fast.attrs["vector"] + (row + 0.5) * slow[()] * slow.attrs[
+        "vector"
+    ]
     step = fast
     while (path := step.attrs["depends_on"]) != ".":
         step = file[path]
@@ -126,21 +128,34 @@ def test_the_master_file_is_valid_and_shows_all_modules(crystal, tmp_path):
     hall, master, counts = crystal
     assert (master.parent / "CORR-R0002-JNGFR01-S00000.h5").exists()
     assert np.array_equal(image(science.RunDirectory(master.parent), "data", 1, NAME), counts[1])
-    report = subprocess.check_output([Path(sys.executable).with_name("nxvalidate"), "-a", "NXmx", master], text=True, stderr=subprocess.STDOUT)
+    report = subprocess.check_output(
+        [Path(sys.executable).with_name("nxvalidate"), "-a", "NXmx", master],
+        text=True,
+        stderr=subprocess.STDOUT,
+    )
     assert re.search(r"Total number of errors: 0", report), report
     stacked = np.concatenate(counts, axis=1)
-    geom = dict(re.findall(r"^(\S+) = (.*)$", master.with_suffix(".geom").read_text(), re.MULTILINE))
+    geom = dict(
+        re.findall(r"^(\S+) = (.*)$", master.with_suffix(".geom").read_text(), re.MULTILINE)
+    )
     with h5py.File(master) as file:
         assert np.array_equal(file[geom["data"]], [*stacked, *stacked])
         assert np.argwhere(file[geom["mask0_data"]][:]).tolist() == [[96 + 5, 6]]
         for (module, row, col), (x, y) in SPOTS.items():
-            assert place_in_master(file, module, row, col) == pytest.approx([0.075 * x, 0.075 * y, 40])
-            fs, ss = (np.array(re.findall(r"[-+][\d.]+", geom[f"p{module}/{it}"]), float) for it in ("fs", "ss"))
+            assert place_in_master(file, module, row, col) == pytest.approx(
+                [0.075 * x, 0.075 * y, 40]
+            )
+            fs, ss = (
+                np.array(re.findall(r"[-+][\d.]+", geom[f"p{module}/{it}"]), float)
+                for it in ("fs", "ss")
+            )
             corner = [float(geom[f"p{module}/corner_{it}"]) for it in "xy"]
             assert corner + (col + 0.5) * fs + (row + 0.5) * ss == pytest.approx([x, y])
 
     # The detector moves, and a module fails.
-    hall.cli.config.write_text(hall.cli.config.read_text().replace("distance_mm = 40", "distance_mm = 55"))
+    hall.cli.config.write_text(
+        hall.cli.config.read_text().replace("distance_mm = 40", "distance_mm = 55")
+    )
     faults.kill(hall, "frontend-0")
     run = hall.cli("run", "start", "--trains", 1, "--processing", "photons", "--wait").lines()[0]
     for number, distance in [(2, 40), (run["run"], 55)]:
@@ -164,7 +179,7 @@ for spot in flex.reflection_table.from_file("strong.refl").rows():
 def test_dials_finds_the_spots_where_they_were_planted(crystal, tmp_path):
     for argv in [["dials.import", crystal[1]], ["dials.find_spots", "imported.expt", "nproc=1"]]:
         subprocess.run(argv, cwd=tmp_path, check=True)
-    lines = subprocess.check_output(["dials.python", "-c", LIST_SPOTS], cwd=tmp_path, text=True)
+    lines = subprocess.check_output(["libtbx.python", "-c", LIST_SPOTS], cwd=tmp_path, text=True)
     found = np.loadtxt(lines.splitlines())
     # The axes of DIALS have x and z the other way round.
     planted = [(at[0], -0.075 * x, 0.075 * y, -40) for at, (x, y) in SPOTS.items()]

@@ -64,7 +64,9 @@ def test_measured_jungfrau_frames_give_the_photons_that_another_program_finds(ri
     _, data = record_and_fetch(hall, tmp_path / "raw")
     assert np.array_equal(first_train(data, 1), raw)
 
-    hall.cli("constants", "import", stages.write(tmp_path / "c.h5", pedestal=pedestal, gain=gain)).ok()
+    hall.cli(
+        "constants", "import", stages.write(tmp_path / "c.h5", pedestal=pedestal, gain=gain)
+    ).ok()
     run, data = record_and_fetch(hall, tmp_path / "offset")
     assert run["processing"] == "offset" and run["clipped"] == 2 * np.isnan(theirs).sum()
     assert np.array_equal(raw_of(data, tmp_path / "offset", 1), raw)
