@@ -54,16 +54,6 @@ replayed detector is not known, so a frame with no value above 16383 is taken as
 The missing pixels could all have been lit, and one module of 16 is five times the default threshold. So the only rule that loses no hit keeps
 every frame. Judging by the share among the modules present had kept 48 frames for 52 hits.
 
-## Room for three gain stages and imported constants
-
-- Outside `processing/`, a module's constants are bytes with a digest. Today's size follows from the shape, so a layout with stages can be told by
-  its size, and stored constants stay readable.
-- `correct_pixels` is 32 bits wide, and takes 5 million ADU except in its rounding by addition (4.19 million) and its sums over 1,024 pixels.
-  A row of chips that has a pixel in a later stage can go there, while the rest keep the 16-bit loops.
-- `count_at_ceiling` and `ceiling_for` hold the rule for saturation, which JUNGFRAU replaces with "ADC 0 in the last stage".
-- An import can be a dark run with no trains, whose constants a client supplies, followed by `UseConstants`. `dark_runs.cpp` would have to
-  tell it from a dark run that lacks every module, which it now recognises by `dark_trains` being 0.
-
 ## The manual's caveats
 
 Each warning of the manual at f3bd1d3 that describes a wrong result or a loss under default settings, and what became of it.
