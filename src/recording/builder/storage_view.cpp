@@ -30,9 +30,10 @@ void StorageView::await(StorageSet nodes) {
     pinged_.insert(node);
   }
 
-  // On a port that is full, answers wait behind the data.
+  // On a port that is full, answers wait behind the data, or are lost and sent again.
   const Duration delay = ScheduleTimes::kMargin * answer_time_.get().value_or(0ns);
-  const StorageSet overdue = unanswered_for(times_.takeover - times_.renewal + delay);
+  const StorageSet overdue = unanswered_for(
+      std::clamp(storing_time_, times_.takeover - times_.renewal, times_.lease) + delay);
   if (2 * (unanswered_for(times_.renewal) | silent_).size() > linked_.size()) {
     stalled_ = stalled_ || !overdue.empty();
   } else if (std::exchange(stalled_, false)) {

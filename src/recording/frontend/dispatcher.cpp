@@ -343,20 +343,21 @@ Dispatcher::Want Dispatcher::want_of(TrainKey train, Fragment& fragment) {
   return needs_copy ? Want::copy : Want::nothing;
 }
 
-// Whether a builder that would have the train in after `finish` is worth the bandwidth.
+// Whether another attempt by the chosen builder is worth the bandwidth.
 bool Dispatcher::is_worthwhile(const Fragment& fragment, const Rivals& all, Want want,
-                               Duration finish) const {
+                               const QuoteBoard::Choice& choice) const {
   if (!all.leader()) return true;
   const Instant now = host_.now();
   const Duration lifetime = buffer_.lifetime();
-  const Duration time = std::max(finish, pace_.usual_intake());
+  const Duration time = std::max(choice.soonest, pace_.usual_intake());
   if (want == Want::copy) {
     // The train may yet be saved, so the copy is made as late as is safe. If the buffer cannot keep
     // a fragment for two builders in turn, copies would only crowd out new trains.
     const Duration left = fragment.since + lifetime - now;
-    return left <= kMargin * (finish + times_.takeover) && 2 * time <= lifetime;
+    return left <= kMargin * (choice.finish + times_.takeover) && 2 * time <= lifetime;
   }
-  const Instant clearly_later = now + std::max(time * kMargin, time + times_.takeover);
+  const Instant clearly_later =
+      now + std::max(time * kMargin, std::max(time, choice.finish) + times_.takeover);
   return std::ranges::none_of(fragment.claimants | std::views::values, [&](const Claimant& it) {
     return all.is_promising(it) &&
            (it.finish() < clearly_later || now - it.since < lifetime / kWarmUp);
@@ -374,7 +375,7 @@ bool Dispatcher::offer(TrainKey train, Fragment& fragment, Want want) {
   if (!choice) return false;
 
   const Rivals all = rivals(train, fragment);
-  if (!is_worthwhile(fragment, all, want, choice->finish)) return true;
+  if (!is_worthwhile(fragment, all, want, *choice)) return true;
 
   if (const std::string cause = shortcomings(fragment, all, now); !cause.empty()) {
     ++(want == Want::copy ? copies_ : takeovers_);

@@ -56,7 +56,7 @@ class Dispatcher {
   void tend(TrainKey train, Fragment& fragment);
   [[nodiscard]] Want want_of(TrainKey train, Fragment& fragment);
   [[nodiscard]] bool is_worthwhile(const Fragment& fragment, const Rivals& all, Want want,
-                                   Duration finish) const;
+                                   const QuoteBoard::Choice& choice) const;
   // False if no builder could be found.
   bool offer(TrainKey train, Fragment& fragment, Want want);
   void send_offer(unsigned builder, TrainKey train, const Fragment& fragment, Offer::Kind kind);

@@ -50,7 +50,8 @@ Duration HallPace::longest_silence() const {
 
 Duration HallPace::usual_intake() const {
   const Duration at_least = no_intake_since_ ? host_.now() - *no_intake_since_ : 0ns;
-  return std::max(intake_time_.get().value_or(0ns), at_least);
+  // The slower trains had queued behind others in their builders.
+  return std::max(intake_time_.quick(), at_least);
 }
 
 Duration HallPace::longest_storing() const {

@@ -103,10 +103,13 @@ std::optional<QuoteBoard::Choice> QuoteBoard::choose(TrainId train, const Fragme
   }
   if (bids.empty()) return any_answers || is_copy ? std::nullopt : last_resort;
 
-  const Duration enough = std::ranges::min(bids, {}, &Bid::cost).cost + times_.takeover;
-  return std::ranges::min(
-             bids, {}, [&](const Bid& bid) { return std::pair(bid.cost > enough, !bid.trusted); })
-      .choice;
+  const Bid best = std::ranges::min(bids, {}, &Bid::cost);
+  const Duration enough = best.cost + times_.takeover;
+  Choice choice = std::ranges::min(bids, {}, [&](const Bid& bid) {
+                    return std::pair(bid.cost > enough, !bid.trusted);
+                  }).choice;
+  choice.soonest = std::min(choice.finish, best.choice.finish);
+  return choice;
 }
 
 }  // namespace trainline

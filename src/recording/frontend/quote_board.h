@@ -15,7 +15,8 @@ class QuoteBoard {
  public:
   struct Choice {
     unsigned builder = 0;
-    Duration finish{};  // Until the train would be in.
+    Duration finish{};   // Until the train would be in.
+    Duration soonest{};  // The same for the quickest builder, which is at most a little sooner.
   };
 
   QuoteBoard(Host& host, const Config& config);
