@@ -198,7 +198,7 @@ const Calibrator& RunReader::calibrator(unsigned module, const fs::path& file) {
       .first->second;
 }
 
-// `put` is given a module's place in `train.modules`, a frame's position, its planes and its place.
+// `put` is given a module's place in `train.modules`, a frame's chunk, its planes and its place.
 template <class Pixel, class Put>
 void RunReader::read(const Train& train, std::span<Pixel> out, unsigned threads, Put put) {
   const std::size_t frames = train.positions.size();
@@ -226,7 +226,7 @@ void RunReader::read(const Train& train, std::span<Pixel> out, unsigned threads,
         continue;
       }
       const auto take = [&](std::size_t at, Planes planes) {
-        put(slot, train.positions[first + at], planes, place(at));
+        put(slot, piece.chunks[first + at], planes, place(at));
       };
       const auto chunks = chunks_in(piece.bytes, std::span(piece.chunks).subspan(first, count));
       if (!decoder.decode(chunks, words, take)) throw damaged(train.modules[slot].file);
@@ -242,7 +242,7 @@ void RunReader::read(const Train& train, std::span<Pixel> out, unsigned threads,
 
 void RunReader::read_stored(const Train& train, std::span<std::uint16_t> out, unsigned threads) {
   read(train, out, threads,
-       [](std::size_t /*slot*/, unsigned /*position*/, Planes planes,
+       [](std::size_t /*slot*/, const Chunk& /*chunk*/, Planes planes,
           std::span<std::uint16_t> place) { planes.join(place); });
 }
 
@@ -256,8 +256,8 @@ void RunReader::read_photons(const Train& train, std::span<float> out, unsigned 
     calibrators.push_back(module.record ? &calibrator(module.index, module.file) : nullptr);
   }
   read(train, out, threads,
-       [&](std::size_t slot, unsigned position, Planes planes, std::span<float> place) {
-         calibrators[slot]->render(planes, position, place);
+       [&](std::size_t slot, const Chunk& chunk, Planes planes, std::span<float> place) {
+         calibrators[slot]->render(planes, chunk, place);
        });
 }
 

@@ -43,12 +43,13 @@ std::span<const std::uint16_t> Calibrator::restore(Planes frame, unsigned positi
   return pixels;
 }
 
-void Calibrator::render(Planes frame, unsigned position, std::span<float> photons) const {
-  const std::span<const std::uint16_t> pixels = restore(frame, position);
+void Calibrator::render(Planes frame, const Chunk& chunk, std::span<float> photons) const {
+  const std::span<const std::uint16_t> pixels = restore(frame, chunk.position);
   if (stored_ != Processing::photons) {
-    return corrector_.render(std::as_bytes(pixels), position, photons);
+    return corrector_.render(std::as_bytes(pixels), chunk.position, photons, chunk.cell());
   }
-  const std::vector<std::uint32_t> mask = frame_mask_in(shape_, constants_, position, position);
+  const std::vector<std::uint32_t> mask =
+      frame_mask_in(shape_, constants_, chunk.position, chunk.cell());
   for (std::size_t i = 0; i < pixels.size(); ++i) {
     photons[i] =
         mask[i] != 0 || pixels[i] == kUnknownCount ? kUnknown : static_cast<float>(pixels[i]);
@@ -70,8 +71,8 @@ Bytes Calibrator::count_photons(const Bytes& piece) const {
     rest = rest.subspan(chunks.size());
     const auto count = [&](std::size_t at, Planes planes) {
       const unsigned position = chunks[at].position;
-      std::ignore =
-          corrector_.correct(std::as_bytes(restore(planes, position)), position, {}, frame(at));
+      std::ignore = corrector_.correct(std::as_bytes(restore(planes, position)), position, {},
+                                       frame(at), chunks[at].cell());
     };
     if (!decoder.decode(chunks_in(piece, chunks), shape_.frame_words(), count)) {
       throw std::runtime_error("a frame cannot be decoded");
@@ -79,6 +80,7 @@ Bytes Calibrator::count_photons(const Bytes& piece) const {
     for (std::size_t at = 0; at < chunks.size(); ++at) {
       // A writer takes every position. Those that the run did not keep are dropped below.
       while (writer.frames() <= chunks[at].position) writer.add_frame(std::as_bytes(frame(at)));
+      if (const auto cell = chunks[at].named_cell) writer.name_cell(*cell);
       positions.push_back(chunks[at].position);
     }
   }

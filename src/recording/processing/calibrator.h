@@ -19,7 +19,7 @@ class Calibrator {
              const Conversion& conversion);
 
   // As Corrector::render. Counts that were stored stay as they are, with NaN if they are unknown.
-  void render(Planes frame, unsigned position, std::span<float> photons) const;
+  void render(Planes frame, const Chunk& chunk, std::span<float> photons) const;
 
   // The piece that a `photons` run would have stored. Throws if `piece` is malformed.
   [[nodiscard]] Bytes count_photons(const Bytes& piece) const;
