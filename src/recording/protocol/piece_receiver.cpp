@@ -11,6 +11,8 @@ namespace {
 constexpr std::uint32_t kLargestPiece = 1U << 31U;
 // A transfer that stands still for this long gives its memory back. Its sender starts again.
 constexpr Duration kPatience = 5s;
+// So that a builder that is slow to send what it owes does not bring repair to a stand.
+constexpr Duration kLongestYield = 500ms;
 
 }  // namespace
 
@@ -81,6 +83,11 @@ void PieceReceiver::receive(NodeId from, const PieceOffer& offer) {
   }
   Transfer& transfer = transfers_[id];
   transfer.offer = offer;
+  if (from.role == Role::storage && host_.self().role == Role::storage && !offer.whole) {
+    slices_.emplace_back(id, host_.now());
+  } else {
+    transfer.grantable = size;
+  }
   if (!transfer.buffer.empty()) {
     advance(id, transfer);
   } else if (from.role == Role::builder) {
@@ -126,7 +133,7 @@ void PieceReceiver::advance(const Id& id, Transfer& transfer) {
   } else if (all_in) {
     end(id, Piece{info, transfer.buffer.slice(0, info.digest.size)});
   } else {
-    grants_.want(id.second, id.first, 0, info.digest.size);
+    grants_.want(id.second, id.first, 0, transfer.grantable);
   }
 }
 
@@ -152,7 +159,21 @@ void PieceReceiver::grant() {
     waiting_.erase(waiting_.begin());
     admit(id, transfer);
   }
-  grants_.grant([this](NodeId sender, const PiecePull& pull) { host_.send(sender, pull); });
+  do {
+    grants_.grant([this](NodeId sender, const PiecePull& pull) { host_.send(sender, pull); });
+  } while (release_slice());
+}
+
+bool PieceReceiver::release_slice() {
+  if (slices_.empty()) return false;
+  const auto [id, offered] = slices_.front();
+  if (grants_.bytes_in_flight() != 0 && host_.now() - offered < kLongestYield) return false;
+  slices_.pop_front();
+  if (const auto found = transfers_.find(id); found != transfers_.end()) {
+    found->second.grantable = found->second.offer.info.digest.size;
+    grants_.want(id.second, id.first, 0, found->second.grantable);
+  }
+  return true;
 }
 
 }  // namespace trainline

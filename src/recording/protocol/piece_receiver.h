@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -47,6 +48,7 @@ class PieceReceiver {
     Bytes buffer;  // Empty while the transfer waits for memory.
     Digest received;
     Instant active;
+    std::uint32_t grantable = 0;  // Bytes, from its start.
   };
 
   void receive(NodeId from, const PieceOffer& offer);
@@ -56,6 +58,7 @@ class PieceReceiver {
   void end(Id id, std::optional<Piece> piece);
   void refuse(const Id& id);
   void grant();
+  bool release_slice();
 
   Host& host_;
   GrantScheduler<PieceKey> grants_;
@@ -65,6 +68,9 @@ class PieceReceiver {
   std::map<Role, Handler> handlers_;
   std::map<Id, Transfer> transfers_;
   std::set<Id> waiting_;
+  // Repair comes in slices while the beam is on (storage/yielding_sender.h). These wait for a
+  // moment when this node's port is idle. Each is listed with the time of its offer.
+  std::deque<std::pair<Id, Instant>> slices_;
   std::map<unsigned, Instant> heard_from_storage_;
 };
 

@@ -54,6 +54,22 @@ TEST_F(DamageTest, AuditFindsAChangeToAnyByte) {
   }
 }
 
+TEST_F(DamageTest, ReadingThePiecesAndAuditingAroundThemFindsAChangeAnywhere) {
+  const std::string whole = make_sealed_file();
+  EXPECT_THAT(shelf->audit_around_pieces(kRange).problems, IsEmpty());
+  for (std::size_t offset = 0; offset < whole.size() && !HasFailure(); offset += 211) {
+    SCOPED_TRACE(offset);
+    overwrite(h5, whole);
+    flip(h5, offset);
+    restart();
+    for (const Piece& piece : shelf->read_together(keys_of(pieces))) {
+      EXPECT_EQ(digest_of(piece.bytes), piece.info.digest);
+    }
+    EXPECT_THAT(shelf->audit_around_pieces(kRange).problems, Contains(HasSubstr(h5.string())));
+    EXPECT_TRUE(fs::remove(log));
+  }
+}
+
 TEST_F(DamageTest, StoringAndSealingMendEveryRegion) {
   const std::string whole = make_sealed_file();
   for (std::size_t back = 1; back <= whole.size() && !HasFailure(); back += 23) {
