@@ -1,5 +1,5 @@
 import threading
-from collections.abc import Iterable, Generator
+from collections.abc import Generator, Iterable
 from dataclasses import dataclass, field
 from os import PathLike
 from pathlib import Path

@@ -81,6 +81,12 @@ def test_the_reader_gives_what_h5py_does_and_photons_as_a_run_stores_them(rig, t
     rough = differences * science.constants_in(tmp_path / "offset", "gain") / 66
     assert np.nanmax(abs(reader.frames(reader.trains[0], calibrated=True) - rough)) < 0.01
 
+    view = reader.frames(reader.trains[0])[2:, 1]
+    copy = view.copy()
+    for train in reader.trains[1:]:
+        reader.frames(train)
+    assert np.array_equal(view, copy), "memory that is still in use was used again"
+
     with pytest.raises(trainline.Invalid, match="no train 5"):
         reader.frames(5)
     with pytest.raises(trainline.Invalid, match="no module 9"):
@@ -161,6 +167,6 @@ def test_a_run_is_followed_through_a_dead_storage_node_and_a_killed_fetch(rig, t
     assert live.train_ids == later.train_ids == list(range(run.first_train, run.last_train + 1))
     assert live.all_sources == later.all_sources
     for source in later.all_sources:
-        for key in later[source].keys():
+        for key in sorted(later.keys_for_source(source)):
             if not key.endswith(".timestamp"):
                 np.testing.assert_equal(live[source, key].ndarray(), later[source, key].ndarray())

@@ -33,12 +33,12 @@ def speed(data_dir: Path, trains: int, modules: int) -> None:
         folder = recording.fetch(hall.folder / "fetched")
         hall.kill_everything()
         run = trainline.open_run(folder)
-        arrays = {flag: run.frames(run.trains[0], calibrated=flag) for flag in (False, True)}
+        run.frames(run.trains[0], calibrated=True)  # It loads the constants.
 
-        def ours(calibrated: bool, reuse: bool) -> Callable[[], None]:
+        def ours(calibrated: bool) -> Callable[[], None]:
             def read() -> None:
                 for train in run.trains:
-                    run.frames(train, None, calibrated, out=arrays[calibrated] if reuse else None)
+                    run.frames(train, calibrated=calibrated)
 
             return read
 
@@ -47,9 +47,7 @@ def speed(data_dir: Path, trains: int, modules: int) -> None:
         if copies := _bitshuffled(files):
             jobs.append(("h5py, bitshuffle-LZ4", 1, lambda: _read_with_h5py(copies)))
         for calibrated, name in (False, "stored"), (True, "calibrated"):
-            for cores in 1, 8:
-                jobs.append((name, cores, ours(calibrated, False)))
-                jobs.append((f"{name}, out=", cores, ours(calibrated, True)))
+            jobs += [(name, cores, ours(calibrated)) for cores in (1, 8)]
 
         table, cpus = Table(), sorted(os.sched_getaffinity(0))
         gigabytes = len(run.trains) * spec.shape.train_bytes / 1e9
