@@ -1,5 +1,6 @@
 """The halls that the system tests run on, in two sizes."""
 
+import subprocess
 from dataclasses import dataclass, replace
 from itertools import cycle
 
@@ -12,6 +13,7 @@ from trainline_check.rig.hall import OwnHall
 from trainline_check.rig.network import HOME, Network
 from trainline_check.rig.replay_input import BURST, write_replay
 from trainline_check.rig.spec import HallSpec
+from trainline_check.rig.waiting import wait_for
 
 BLOCKS = 11  # Prime, so that it shares no factor with the number of slots, builders or files.
 
@@ -20,6 +22,7 @@ BLOCKS = 11  # Prime, so that it shares no factor with the number of slots, buil
 class Profile:
     spec: HallSpec
     needs_whole_machine: bool
+    emulated: bool = False  # Replayed frames come from the emulator, as UDP packets.
 
 
 # Times are the same in both. Files are short, so that every fault is near a file boundary.
@@ -27,11 +30,13 @@ PROFILES = {
     "small": Profile(HallSpec(Shape(4, 44, 32, 32), 4, 4, trains_per_file=16), False),
     "hall": Profile(HallSpec(Shape(16, 352, 64, 64), 40, 8, trains_per_file=32), True),
 }
+PROFILES |= {f"{name}-udp": replace(it, emulated=True) for name, it in PROFILES.items()}
 
 
 class Rig:
     def __init__(self, profile, folder, inputs, stack):
         self.base = profile.spec
+        self._emulated = profile.emulated
         self.folder = folder
         self.stack = stack
         self.network = None
@@ -67,15 +72,40 @@ class Rig:
 
     def start(self, spec=None, dark=True, **options):
         """A running hall that has taken a dark run, so that it records with offset correction."""
-        hall = self.configure(spec, **options)
+        spec = spec or self.spec()
+        emulated = self._emulated and spec.replay_file and "source" not in spec.detector_keys
+        hall = self.configure(self.with_udp(spec) if emulated else spec, **options)
         hall.start()
+        if emulated:
+            self.emulate(hall)
         if dark:
             hall.take_dark()
         return hall
 
+    def with_udp(self, spec, **keys):
+        udp = {"source": "udp", "udp_port": self.base_port}
+        return replace(spec, detector_keys={**spec.detector_keys, **udp, **keys})
+
+    def emulate(self, hall, *options, wait=True):
+        """Starts an emulator that replays the hall's files, and waits until its trains come."""
+        argv = hall.cli.argv("emulate", "--replay", *options)
+        process = self.stack.enter_context(subprocess.Popen(argv, stdout=subprocess.PIPE))
+        self.stack.callback(process.kill)
+        if wait:
+            await_train_ids(hall)
+        return process
+
     def summary(self):
         runs = [run for hall in self._halls for run in hall.cli.history.runs if not run.dark]
         return "; ".join(_figures(run) for run in runs[:6])
+
+
+def await_train_ids(hall):
+    def heard():
+        status = hall.cli.status()
+        return all("newest_train_id" in status[node] for node in hall.spec.nodes("frontend"))
+
+    wait_for("train IDs at every front-end", heard)
 
 
 def _figures(run):

@@ -51,12 +51,12 @@ class HallSpec:
             "cols": self.shape.cols,
             "train_rate_hz": self.rate_hz,
             "buffer_s": self.buffer_s,
-            **self.detector_keys,
         }
         if self.bright:
             detector["scene"] = "bright"
         if self.replay_file:
             detector |= {"source": "replay", "replay_file": self.replay_file}
+        detector |= self.detector_keys
         tables = [_table("hall", hall), _table("hosts", self.hosts), _table("detector", detector)]
         file.write_text("\n".join([*tables, self.extra_toml]), encoding="utf-8")
 

@@ -1,0 +1,64 @@
+#pragma once
+
+// All that a detector's source needs (docs/guide/detectors.md). It links against nothing.
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+#include <stop_token>
+#include <string>
+#include <string_view>
+
+namespace trainline::sources {
+
+// The module, and the keys of the table `detector.plugin_options`.
+struct Setup {
+  unsigned module = 0;
+  unsigned frames = 0;  // In one train.
+  unsigned rows = 0;
+  unsigned cols = 0;
+  double train_rate_hz = 0;
+  std::map<std::string, double> numbers;  // Booleans are 0 and 1.
+  std::map<std::string, std::string> texts;
+
+  [[nodiscard]] double number(const std::string& key, double fallback) const {
+    const auto found = numbers.find(key);
+    return found == numbers.end() ? fallback : found->second;
+  }
+};
+
+// The front-end's side. No call waits, and only one thread may call it at a time.
+class Sink {
+ public:
+  // Room for one frame, row by row. It is the same room until the next `commit`.
+  virtual std::span<std::uint16_t> room() = 0;
+  // The room holds the frame at `position` in the train. Frames may come in any order, and those
+  // of up to four trains may be mixed. `cell` is the storage cell, below 255, if the detector
+  // names one. A train is delivered with its last missing frame.
+  virtual void commit(std::uint64_t train, unsigned position, std::optional<std::uint8_t> cell) = 0;
+  // The train will never be whole. `cause` completes the sentence "The detector ...".
+  virtual void fail(std::uint64_t train, std::string_view cause, std::uint32_t lost_packets) = 0;
+
+ protected:
+  ~Sink() = default;
+};
+
+// One module's readout. It lives in that module's front-end.
+class Source {
+ public:
+  virtual ~Source() = default;
+  // Runs on a thread of its own, and delivers every train, whether or not a run is recording. It
+  // must return soon after `stop` is requested. If it returns earlier or throws, `status` says so,
+  // and the source is made anew a second later.
+  virtual void run(Sink& sink, std::stop_token stop) = 0;
+};
+
+}  // namespace trainline::sources
+
+// Names a plugin's Source, which is constructed from a Setup. The symbol has the SDK's version.
+#define TRAINLINE_SOURCE_PLUGIN(Class)                                          \
+  extern "C" __attribute__((visibility("default"))) trainline::sources::Source* \
+  trainline_source_plugin_1(const trainline::sources::Setup& setup) {           \
+    return new Class(setup);                                                    \
+  }

@@ -1,0 +1,131 @@
+#include "source_plugin/plugin_source.h"
+
+#include <dlfcn.h>
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "source_sdk/source.h"
+
+namespace trainline {
+namespace {
+
+using Factory = sources::Source* (*)(const sources::Setup&);
+
+constexpr Duration kRestAfterFailure = 1s;
+constexpr Duration kWarnFor = 60s;
+constexpr std::size_t kTrainsRemembered = 4;  // As many as may be mixed.
+
+Factory load(const DetectorConfig& detector) {
+  void* library = ::dlopen(detector.plugin.c_str(), RTLD_NOW);
+  void* entry = library == nullptr ? nullptr : ::dlsym(library, "trainline_source_plugin_1");
+  if (entry == nullptr) throw std::runtime_error(fmt::format("detector.plugin: {}", ::dlerror()));
+  return reinterpret_cast<Factory>(entry);
+}
+
+sources::Setup setup_of(const DetectorConfig& detector, unsigned module) {
+  const Shape& shape = detector.shape;
+  sources::Setup setup{module, shape.frames, shape.rows, shape.cols,
+                       1 / to_seconds(detector.beat.period)};
+  const auto options = nlohmann::json::parse(detector.plugin_options_json);
+  for (const auto& [key, value] : options.items()) {
+    if (value.is_boolean() || value.is_number()) {
+      setup.numbers[key] = value.is_number() ? value.get<double>() : value == true ? 1 : 0;
+    } else {
+      setup.texts[key] = value.is_string() ? value.get<std::string>() : value.dump();
+    }
+  }
+  return setup;
+}
+
+class PluginSource final : public Source, private sources::Sink {
+ public:
+  PluginSource(const DetectorConfig& detector, unsigned module)
+      : factory_(load(detector)),
+        setup_(setup_of(detector, module)),
+        frame_bytes_(detector.shape.frame_bytes()) {}
+
+  void start(Intake& intake, const Demand& /*demand*/) override {
+    intake_ = &intake;
+    thread_ = std::jthread([this](const std::stop_token& stop) { keep_running(stop); });
+  }
+
+  SourceFigures figures() override {
+    const std::scoped_lock lock(mutex_);
+    if (failure_.empty() || std::chrono::steady_clock::now() - failed_at_ > kWarnFor) return {};
+    return {.warnings = {failure_}};
+  }
+
+ private:
+  void keep_running(const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      std::string failure = "its source plugin has stopped";
+      try {
+        std::unique_ptr<sources::Source>(factory_(setup_))->run(*this, stop);
+      } catch (const std::exception& error) {
+        failure = fmt::format("its source plugin failed: {}", error.what());
+      }
+      if (stop.stop_requested()) return;
+      std::unique_lock lock(mutex_);
+      if (std::exchange(failure_, failure) != failure) spdlog::error("{}", failure);
+      failed_at_ = std::chrono::steady_clock::now();
+      std::condition_variable_any().wait_for(lock, stop, kRestAfterFailure, [] { return false; });
+    }
+  }
+
+  std::span<std::uint16_t> room() override {
+    if (!slot_) slot_ = intake_->take_slot();
+    if (!slot_) throw std::logic_error("a source that holds no slot gets one");
+    return {reinterpret_cast<std::uint16_t*>(slot_->bytes.data()), frame_bytes_ / 2};
+  }
+
+  void commit(std::uint64_t train, unsigned position, std::optional<std::uint8_t> cell) override {
+    if (!slot_) throw std::logic_error("it committed a frame without asking for room");
+    Slot slot = *slot_;
+    slot_.reset();
+    slot.cell = cell;
+    note_arrival(TrainId{train});
+    intake_->commit(slot, TrainId{train}, position, 1);
+  }
+
+  void fail(std::uint64_t train, std::string_view cause, std::uint32_t lost_packets) override {
+    note_arrival(TrainId{train});
+    intake_->fail_train(TrainId{train}, cause, lost_packets);
+  }
+
+  void note_arrival(TrainId train) {
+    if (std::ranges::count(begun_, train) != 0) return;
+    begun_.push_back(train);
+    if (begun_.size() > kTrainsRemembered) begun_.pop_front();
+    intake_->time_train(train, std::chrono::system_clock::now());
+  }
+
+  const Factory factory_;
+  const sources::Setup setup_;
+  const std::size_t frame_bytes_;
+  Intake* intake_ = nullptr;
+  std::optional<Slot> slot_;
+  std::deque<TrainId> begun_;
+
+  std::mutex mutex_;  // Guards these two.
+  std::string failure_;
+  Instant failed_at_{};
+
+  std::jthread thread_;
+};
+
+}  // namespace
+
+std::unique_ptr<Source> open_plugin_source(const DetectorConfig& detector, unsigned module) {
+  return std::make_unique<PluginSource>(detector, module);
+}
+
+void check_plugin_source(const DetectorConfig& detector) { load(detector); }
+
+}  // namespace trainline

@@ -1,0 +1,245 @@
+"""A detector that sends UDP packets, with train IDs from its own timing system."""
+
+import json
+import os
+import signal
+import struct
+from pathlib import Path
+
+import expect
+import h5py
+import numpy as np
+import pytest
+from device_halls import BUILD
+from halls import await_train_ids
+from jungfrau_sender import Sender
+
+from trainline_check.rig import faults
+from trainline_check.rig.waiting import wait_for
+
+REAL = Path(__file__).resolve().parents[3] / "shared" / "real"
+FIRST = 2_000_000_000_123  # Far from the IDs that the clock would give.
+SIZES = {"modules": 2, "frames": 4, "rows": 64, "cols": 256}  # 16 packets a burst.
+
+
+def udp_hall(rig, sizes=SIZES, **keys):
+    return rig.start(rig.with_udp(rig.spec(**sizes), **keys), dark=False)
+
+
+def sending_hall(rig, first=FIRST, sizes=SIZES, **keys):
+    hall = udp_hall(rig, sizes, **keys)
+    sender = Sender(hall, first)
+    rig.stack.callback(sender.close)
+    await_train_ids(hall)
+    return hall, sender
+
+
+def ledger(hall, run):
+    return {row["train_id"]: row for row in hall.cli("ledger", run.run).lines()}
+
+
+def stored(folder, name):
+    """The dataset `image/NAME` of each file of module 0."""
+    for path in sorted(folder.glob("*00-S*.h5")):
+        with h5py.File(path) as file:
+            file.visit((paths := []).append)
+            for found in paths:
+                if found.startswith("INSTRUMENT") and found.endswith(f"image/{name}"):
+                    yield file[found][:]
+
+
+@pytest.mark.skipif(not REAL.is_dir(), reason="needs ../shared/real")
+def test_measured_frames_travel_as_packets_and_come_back_bit_for_bit(rig, tmp_path):
+    with h5py.File(REAL / "jungfrau.h5") as file, h5py.File(tmp_path / "raw.h5", "w") as copy:
+        raw = copy["data"] = file["raw"][:]
+    sizes = {"modules": 1, "frames": 4, "rows": 512, "cols": 1024, "rate_hz": 2}
+    hall = udp_hall(rig, sizes | {"replay_file": str(tmp_path / "raw.h5")})
+    rig.emulate(hall, "--gbit", 0.2)
+    run = hall.record("--trains", 3)
+    expect.flawless(hall, run)
+    frames = np.concatenate(list(stored(run.fetch(tmp_path / "run"), "data")))
+    assert np.array_equal(frames, np.tile(raw, (3, 1, 1)))
+
+
+@pytest.mark.parametrize("two_ports_and_doubles", [False, True])
+def test_another_sender_is_recorded_and_bad_packets_give_no_wrong_pixel(
+    rig, tmp_path, two_ports_and_doubles
+):
+    keys = {"udp_second_port": rig.base_port + 10, "udp_train_id": "double"}
+    hall, sender = sending_hall(rig, **keys if two_ports_and_doubles else {})
+
+    def changed(packet, at, new):
+        port, datagram = packet
+        return port, datagram[:at] + new + datagram[at + len(new) : 48] + b"\x55" * 8192
+
+    kept = []
+    harmless = [
+        lambda burst: burst[::-1],
+        lambda burst: burst[:5] + burst,
+        lambda burst: [(0, b"hello"), (0, b""), (0, burst[0][1][:4000]), *burst],
+        lambda burst: [changed(burst[0], 32, b"\x09\x00"), *burst],  # Another module's.
+        lambda burst: [changed(burst[0], 46, b"\x01"), *burst],  # Another kind of detector's.
+        lambda burst: [changed(burst[0], 16, bytes(8)), *burst],  # With no train ID.
+        lambda burst: [changed(burst[0], 12, struct.pack("<I", 99)), *burst],
+    ]
+    harmful = {  # With the packets that each costs.
+        20: (lambda burst: burst[:3] + burst[6:], 3),
+        22: (lambda burst: burst[4:], 4),  # The whole first frame.
+        24: (lambda burst: [*burst[:-1], (burst[-1][0], burst[-1][1][:-2])], 1),
+        26: (lambda burst: kept.append(burst.pop()) or burst, 1),
+        28: (lambda burst: [changed(burst[0], 0, b""), *burst], None),  # Two versions of one.
+    }
+    run = hall.record("--trains", 50)
+    start = run.first + 10
+    sender.faults |= {(start + i, 0): fault for i, fault in enumerate(harmless)}
+    sender.faults |= {(start + i, 1): fault for i, (fault, _) in harmful.items()}
+    sender.faults[start + 32, 1] = lambda burst: kept + burst
+    sender.faults |= {(start + 34, module): lambda burst: burst[2:] for module in (0, 1)}
+    assert sender.train < start
+    expect.sound(hall, run)
+
+    assert 0 < run.first - FIRST < 1000
+    spoiled = {
+        train - start: (row["outcome"], row.get("lost_packets"))
+        for train, row in ledger(hall, run).items()
+        if row["outcome"] != "complete"
+    }
+    assert spoiled == {
+        **{i: ("partial", count and {"1": count}) for i, (_, count) in harmful.items()},
+        34: ("lost", {"0": 2, "1": 2}),
+    }
+    assert "module 1 lost 3 packets" in hall.cli("ledger", run.run, as_json=False).ok().out
+    figures = hall.cli.status()["frontend-1"]
+    assert (figures["packets_lost_on_wire"], figures["packets_lost_in_socket"]) == (11, 0)
+    assert figures["packets_late"] == 1
+    expect.warning(hall, "frontend-1", "on the wire")
+    cells = np.concatenate(list(stored(run.fetch(tmp_path / "run"), "cellId")))
+    assert list(cells.ravel()) == [15, 0, 1, 2] * 49
+
+
+def test_the_emulators_faults_give_no_wrong_pixel(rig):
+    hall = udp_hall(rig)
+    harmful = ["--lose", 0.003, "--shorten", 0.003, "--delay", 0.003]
+    rig.emulate(hall, *harmful, "--repeat", 0.1, "--reorder", 0.3, "--foreign", 0.1)
+    run = hall.record("--trains", 60)
+    expect.sound(hall, run)
+    rows = ledger(hall, run).values()
+    assert 30 < sum(row["outcome"] == "complete" for row in rows) < 60
+    for row in rows:
+        assert [int(module) for module in row.get("lost_packets", [])] == row["missing_modules"]
+
+
+def test_loss_in_the_socket_is_told_from_loss_on_the_wire(rig):
+    hall = udp_hall(rig, SIZES | {"modules": 1, "frames": 64})
+    rig.emulate(hall, "--gbit", 0.5)
+    [intake] = {p.pid for p in hall.processes() if b"\0intake\0" in command_line(p.pid)}
+    os.kill(intake, signal.SIGSTOP)
+    wait_for("the socket to overflow", lambda: socket_drops(intake) > 0)
+    os.kill(intake, signal.SIGCONT)
+    expect.warning(hall, "frontend-0", "its own socket")
+    assert hall.cli.status()["frontend-0"]["packets_lost_on_wire"] == 0
+
+
+def command_line(pid):
+    return Path(f"/proc/{pid}/cmdline").read_bytes()
+
+
+def socket_drops(pid):
+    own = {os.readlink(fd) for fd in Path(f"/proc/{pid}/fd").iterdir()}
+    rows = map(str.split, Path(f"/proc/{pid}/net/udp").read_text().splitlines()[1:])
+    return sum(int(row[12]) for row in rows if f"socket:[{row[9]}]" in own)
+
+
+def test_a_pause_or_crash_of_a_front_end_and_faults_of_other_roles_cost_no_train(rig):
+    hall = udp_hall(rig, SIZES | {"buffer_s": 4})
+    rig.emulate(hall, "--first-train", FIRST)
+    hall.take_dark()
+    run = hall.record(seconds=10)
+    run.await_trigger(run.first + 5)
+    faults.pause(hall, 1, "frontend-0")
+    run.await_trigger(run.first + 25)
+    faults.kill(hall, "frontend-1")
+    hall.revive("frontend-1")
+    run.await_trigger(run.first + 60)
+    faults.kill(hall, faults.working_builder(hall))
+    run.await_trigger(run.first + 70)
+    faults.kill(hall, hall.leader())
+    run.await_trigger(run.first + 90)
+    faults.kill(hall, "storage-1")
+    expect.reads_back(hall, run)
+    expect.complete(run)
+
+    hall.cli("down").ok()
+    wait_for("the intake processes to end too", lambda: not hall.processes())
+
+
+def test_a_run_follows_ids_that_pause_jump_ahead_and_are_wrong_once(rig):
+    hall, sender = sending_hall(rig, first=1)
+    run = hall.record("--trains", 150)
+    start = run.first
+    sender.pauses[start + 15] = 4
+    sender.ids[start + 30] = start + 130
+    wrong = struct.pack("<Q", start + 145)
+    sender.faults[start + 140, 0] = lambda burst: [(0, d[:16] + wrong + d[24:]) for _, d in burst]
+    expect.sound(hall, run)
+
+    rows = ledger(hall, run)
+    expect.complete(run, {*range(start, start + 30), *range(start + 130, start + 150)} - {start + 140})
+    assert {rows[train]["outcome"] for train in range(start + 30, start + 130)} == {"lost"}
+    assert rows[start + 140]["missing_modules"] == [0]
+    for train in (start + 5, start + 25, start + 145):
+        assert rows[train]["triggered_at"] == pytest.approx(sender.sent_at[train], abs=0.5)
+
+
+@pytest.mark.parametrize("by", [-12, -10**9, 1000])
+def test_a_jump_back_or_far_ahead_ends_the_run_and_the_next_has_the_new_ids(rig, by):
+    hall, sender = sending_hall(rig)
+    run = hall.record()
+    jump = run.first + 15
+    sender.ids[jump] = jump + by
+    wait_for("the run to end", lambda: hall.cli("run", "list").one()["last_train"])
+    expect.flawless(hall, run)
+    assert (run.last, run.history.listed["end_cause"]) == (jump - 1, "train_ids_jumped")
+
+    before = sender.train
+    after = hall.record("--trains", 5)
+    assert before - 3 <= after.first <= sender.train + 5
+    expect.flawless(hall, after)
+
+
+def test_a_module_whose_ids_disagree_is_left_out_and_named(rig):
+    hall = udp_hall(rig, SIZES | {"modules": 3})
+    rig.emulate(hall, "--modules", "0,2", wait=False)
+    rig.emulate(hall, "--modules", 1, "--first-train", FIRST)
+    run = hall.record("--trains", 10)
+    expect.sound(hall, run)
+    assert {row.missing_modules for row in run.history.ledger} == {(1,)}
+    expect.warning(hall, "frontend-1 gets train ID")
+
+
+def test_no_run_starts_before_train_ids_come_and_a_stop_in_a_pause_ends_at_the_last(rig):
+    hall = udp_hall(rig)
+    assert "no train IDs" in hall.cli("run", "start").text
+    emulator = rig.emulate(hall, "--drift-ppm", 20_000)
+    run = hall.record()
+    run.await_trigger(run.first + 20)
+    emulator.terminate()
+    assert json.load(emulator.stdout)["trains"] > 20
+    expect.warning(hall, "the run waits")
+    hall.cli("run", "stop").ok()
+    expect.flawless(hall, run)
+    assert run.last == hall.cli.status()["frontend-0"]["newest_train_id"]
+
+
+def test_the_example_source_plugin_is_recorded(rig, tmp_path):
+    keys = {"source": "plugin", "plugin": f"{BUILD}/examples/sources/libtest_pattern.so"}
+    options = "[detector.plugin_options]\nid_offset = 5000\n"
+    hall = rig.start(rig.spec(detector_keys=keys, extra_toml=options, **SIZES), dark=False)
+    await_train_ids(hall)
+    run = hall.record("--trains", 5)
+    run.wait()
+    expect.complete(run)
+    frames = np.concatenate(list(stored(run.fetch(tmp_path / "run"), "data")))
+    trains = np.arange(run.first, run.last + 1).repeat(4)
+    expected = (trains + np.tile(np.arange(4), 5))[:, None] + np.arange(64 * 256)
+    assert np.array_equal(frames.reshape(20, -1), expected.astype("u2"))
