@@ -31,7 +31,8 @@ target_include_directories(trainline_plugin INTERFACE $<BUILD_INTERFACE:${PROJEC
 install(TARGETS trainline_plugin EXPORT TrainlineTargets COMPONENT development)
 install(EXPORT TrainlineTargets NAMESPACE Trainline:: DESTINATION lib/cmake/Trainline
         COMPONENT development)
-install(DIRECTORY src/basics/device_sdk src/basics/stage_sdk DESTINATION include/trainline COMPONENT development
+install(DIRECTORY src/basics/device_sdk src/basics/source_sdk src/basics/stage_sdk
+        DESTINATION include/trainline COMPONENT development
         FILES_MATCHING PATTERN *.h)
 install(FILES src/basics/base/time.h DESTINATION include/trainline/base COMPONENT development)
 write_basic_package_version_file(TrainlineConfigVersion.cmake COMPATIBILITY SameMinorVersion)

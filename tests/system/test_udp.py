@@ -10,13 +10,13 @@ import expect
 import h5py
 import numpy as np
 import pytest
-from device_halls import BUILD
 from halls import await_train_ids
 from jungfrau_sender import Sender
 
 from trainline_check.rig import faults
 from trainline_check.rig.waiting import wait_for
 
+BUILD = Path(__file__).resolve().parents[2] / "build"
 REAL = Path(__file__).resolve().parents[3] / "shared" / "real"
 FIRST = 2_000_000_000_123  # Far from the IDs that the clock would give.
 SIZES = {"modules": 2, "frames": 4, "rows": 64, "cols": 256}  # 16 packets a burst.

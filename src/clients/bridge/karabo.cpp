@@ -50,7 +50,7 @@ std::vector<zmq::message_t> encode_train(const DetectorConfig& detector, const L
   std::vector<zmq::message_t> parts;
   parts.push_back(packed({{"source", source},
                           {"content", "msgpack"},
-                          {"metadata", metadata(source, train, detector.beat.trigger_of(train))}}));
+                          {"metadata", metadata(source, train, frames.train.triggered)}}));
   parts.push_back(packed(scalars(detector, frames)));
   const auto add_array = [&](const char* path, const char* type,
                              const std::vector<std::size_t>& sizes, zmq::message_t payload) {

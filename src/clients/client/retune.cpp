@@ -64,19 +64,20 @@ class Retuning {
   void draft(const Catalog& catalog) {
     const DetectorConfig& detector = session_.config().detector;
     const WallTime now = session_.host().wall();
-    horizon_ = tuning_horizon(detector.beat, detector.beat.train_at(now));
+    const Beat& beat = catalog.beat_of(detector);
+    horizon_ = tuning_horizon(beat, beat.train_at(now));
     const TrainId earliest =
-        std::max(catalog.retunable_from(horizon_), detector.beat.train_at(now) + 1);
+        std::max(catalog.retunable_from(horizon_), beat.train_at(now) + 1);
     made_ = catalog.newest_tuning();
     apply(request_, detector.shape, made_);
     ++made_.revision;
-    made_.from = request_.from.value_or(std::max(earliest, detector.beat.train_at(now + kNotice)));
+    made_.from = request_.from.value_or(std::max(earliest, beat.train_at(now + kNotice)));
     if (made_.from < earliest) {
       throw ClientError(Kind::failed,
                         fmt::format("it is too late for train {}; the earliest is now {}",
                                     raw(made_.from), raw(earliest)));
     }
-    if (request_.from && made_.from > detector.beat.train_at(now + kFurthestTuning)) {
+    if (request_.from && made_.from > beat.train_at(now + kFurthestTuning)) {
       throw ClientError(Kind::bad_request,
                         fmt::format("train {} is more than an hour away", raw(made_.from)));
     }

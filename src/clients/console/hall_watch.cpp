@@ -26,9 +26,9 @@ constexpr Duration kStatusEvery = 1s;
 // Keeps an image near a megabyte: viewers share the control node's link with etcd.
 constexpr unsigned kLongestSide = 560;
 
-Json live_json(const LiveTrain& train, Beat beat) {
+Json live_json(const LiveTrain& train) {
   Json live{{"train_id", raw(train.train)},
-            {"triggered_at", unix_seconds(beat.trigger_of(train.train))},
+            {"triggered_at", unix_seconds(train.triggered)},
             {"run", raw(train.run)},
             {"modules", train.modules.size()},
             {"tuning", Json(tuning_json(train.tuning))},
@@ -106,6 +106,7 @@ class HallWatch final : public Node {
 
   void on_replaced() {
     timeline_.doubt_until(host_.wall());
+    timeline_.follow(mirror_.catalog().beat_of(config_.detector));
     for (const Run& run : mirror_.catalog().runs() | std::views::values) {
       for (const auto& [train, verdict] : run.verdicts) timeline_.add(run.settings.shape, verdict);
     }
@@ -138,6 +139,7 @@ class HallWatch final : public Node {
     const Catalog& catalog = mirror_.catalog();
     const bool in_contact = mirror_.synced() && mirror_.in_contact();
     if (!in_contact) timeline_.doubt_until(now);
+    timeline_.follow(catalog.beat_of(config_.detector));
     timeline_.forget_old(now);
     const Run* run = catalog.find(catalog.newest_run());
     const LiveTrain* live = feed_.newest();
@@ -145,7 +147,7 @@ class HallWatch final : public Node {
                       {{"in_contact", in_contact},
                        {"period_s", to_seconds(config_.detector.beat.period)},
                        {"run", run == nullptr || run->deleted ? Json() : Json(run_json(*run))},
-                       {"live", live == nullptr ? Json() : live_json(*live, config_.detector.beat)},
+                       {"live", live == nullptr ? Json() : live_json(*live)},
                        {"strip", timeline_.strip(catalog, now)},
                        {"series", timeline_.series(now)}});
   }
@@ -167,7 +169,7 @@ class HallWatch final : public Node {
     bulletin_.publish(
         Topic::image,
         {{"train_id", raw(train.train)},
-         {"triggered_at", unix_seconds(config_.detector.beat.trigger_of(train.train))},
+         {"triggered_at", unix_seconds(train.triggered)},
          {"position", frames.positions.front()},
          {"hit", std::ranges::count(train.hits, frames.positions.front()) != 0},
          {"unit", frames.unit()},

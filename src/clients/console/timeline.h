@@ -14,7 +14,10 @@ class Timeline {
   static constexpr unsigned kCells = 600;
   static constexpr std::int64_t kSeconds = 300;
 
-  Timeline(Beat beat, WallTime began) : beat_(beat), began_(began) {}
+  Timeline(Beat beat, WallTime began) : beat_(std::move(beat)), began_(began) {}
+
+  // A detector that gives its own train IDs may change their timing.
+  void follow(const Beat& beat) { beat_ = beat; }
 
   // A verdict may be repeated.
   void add(const Shape& shape, const Verdict& verdict);

@@ -58,7 +58,11 @@ void limit_first_values(Readings& readings) {
 void Recorder::reload(const Config& config) {
   if (std::ranges::none_of(config.devices, is_recorded)) return tables_.clear();
   client_ = client_ ? std::make_unique<Client>(config, *client_) : std::make_unique<Client>(config);
+  // A timeline keeps only a property's last reading in each period. If the triggers may come at any
+  // phase, it keeps more.
+  constexpr int kReadingsPerTrain = 20;
   beat_ = config.detector.beat;
+  if (config.detector.gives_train_ids()) beat_.period /= kReadingsPerTrain;
 
   std::vector<bool> recorded;
   std::ranges::transform(config.devices, std::back_inserter(recorded), is_recorded);

@@ -43,7 +43,7 @@ class Detector : public Driver {
   Progress call(std::string_view command, std::span<const Value> arguments) override {
     if (measurement_) end(command == "stop" ? "it was stopped" : "a later one replaced it");
     if (command == "stop") return Progress::finished;
-    measurement_ = {.after = config_->detector.beat.train_at(std::chrono::system_clock::now()),
+    measurement_ = {.after = std::chrono::system_clock::now(),
                     .wanted = std::get<std::int64_t>(arguments.front())};
     device_.set_state(State::acquiring);
     state_wishes();
@@ -53,7 +53,7 @@ class Detector : public Driver {
 
  private:
   struct Measurement {
-    TrainId after{};
+    WallTime after{};
     std::int64_t wanted = 0;
     std::int64_t trains = 0;
     double frames = 0;
@@ -66,7 +66,7 @@ class Detector : public Driver {
   void take(const LiveTrain& train, bool newest) {
     if (!train.result) return;
     if (newest) show(train, *train.result);
-    if (!measurement_ || train.train <= measurement_->after) return;
+    if (!measurement_ || train.triggered <= measurement_->after) return;
     Measurement& sums = *measurement_;
     if (!train.result->missing.empty() && device_.value("allowMissingModules") != Value(true)) {
       sums.passed_over = sums.passed_over | train.result->missing;

@@ -13,7 +13,8 @@ const std::set<std::string_view> kCounters{
     "accepted_trains", "bad_readouts",   "commands",       "complete_trains", "cpu_s",
     "declined_offers", "lost_trains",    "overflows",      "parkings",        "partial_trains",
     "received_bytes",  "repaired_bytes", "scrubbed_bytes", "sent_bytes",      "source_cpu_s",
-    "second_copies",   "takeovers",      "trains_read",    "updates",         "written_bytes"};
+    "second_copies",   "takeovers",      "trains_read",    "updates",         "written_bytes",
+"intake_cpu_s", "packets", "packets_foreign", "packets_late", "packets_lost_in_socket", "packets_lost_on_wire", "packets_repeated", "packets_without_id"};
 
 }  // namespace
 

@@ -21,12 +21,12 @@ struct Options {
   std::filesystem::path image;
 };
 
-nlohmann::ordered_json train_json(const LiveTrain& train, const Config& config) {
+nlohmann::ordered_json train_json(const LiveTrain& train) {
   nlohmann::ordered_json object{
       {"train_id", raw(train.train)},
       {"run",
        train.run == RunId{} ? nlohmann::ordered_json() : nlohmann::ordered_json(raw(train.run))},
-      {"triggered_at", to_seconds(config.detector.beat.trigger_of(train.train))},
+      {"triggered_at", to_seconds(train.triggered)},
       {"seen_at", to_seconds(WallTime{std::chrono::system_clock::now()})},
       {"modules", train.modules.members()},
       {"tuning", train.tuning.revision}};
@@ -77,7 +77,7 @@ Exit live(const Invocation& in, const Options& options) {
   require_own_hall(config);
   SocketHost host(config, SocketHost::new_client(), {.dial = LiveFeed::dials});
   const auto show = [&](const LiveTrain& train, const LiveFrames* image = nullptr) {
-    auto object = train_json(train, config);
+    auto object = train_json(train);
     if (image != nullptr)
       object.update({{"position", image->positions[0]}, {"unit", image->unit()}});
     in.json ? fmt::print("{}\n", object.dump()) : print_text(train);

@@ -18,9 +18,21 @@ struct EmulateOptions {
   std::vector<unsigned> modules;
   std::optional<std::uint64_t> first_train;
   std::optional<double> start_at;
-  std::vector<std::pair<std::uint64_t, double>> pauses;
-  std::vector<std::pair<std::uint64_t, std::int64_t>> jumps;
+  std::vector<double> pauses;  // These two hold pairs.
+  std::vector<std::int64_t> jumps;
 };
+
+template <class Amount>
+std::map<std::uint64_t, Amount> by_train(const std::vector<Amount>& pairs) {
+  std::map<std::uint64_t, Amount> amounts;
+  for (std::size_t i = 0; i < pairs.size(); i += 2) {
+    if (i + 1 == pairs.size() || !(pairs[i] >= 0 && pairs[i] < 1'000'000'000'000)) {
+      throw ConfigError("--pause and --jump take a number of trains, a colon, and an amount");
+    }
+    amounts[static_cast<std::uint64_t>(pairs[i])] = pairs[i + 1];
+  }
+  return amounts;
+}
 
 Exit emulate(const Invocation& invocation, EmulateOptions options) {
   const Config& config = invocation.config();
@@ -41,8 +53,8 @@ Exit emulate(const Invocation& invocation, EmulateOptions options) {
   emulation.start =
       options.start_at ? WallTime(from_seconds(*options.start_at)) : detector.beat.trigger_of(next);
   emulation.first_train = TrainId{options.first_train.value_or(raw(next))};
-  emulation.pauses = {options.pauses.begin(), options.pauses.end()};
-  emulation.jumps = {options.jumps.begin(), options.jumps.end()};
+  emulation.pauses = by_train(options.pauses);
+  emulation.jumps = by_train(options.jumps);
 
   sigset_t signals;
   ::sigemptyset(&signals);
@@ -105,7 +117,7 @@ const Registration kEmulate([](Commands& commands) {
   command.add_option("--drift-ppm", it.drift_ppm, "How much longer a period is than configured")
       ->check(CLI::Range(-5e5, 1e6));
   command.add_option("--pause", options->pauses, "N:SECONDS pauses the IDs after N trains")
-      ->delimiter(':');
+      ->check(CLI::Range(0.0, 1e9))->delimiter(':');
   command.add_option("--jump", options->jumps, "N:BY adds BY to the IDs after N trains")
       ->delimiter(':');
   for (const auto& [name, share, fate] :

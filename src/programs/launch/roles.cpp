@@ -28,6 +28,7 @@
 #include "launch/working_memory.h"
 #include "metrics/metrics_server.h"
 #include "net/socket_host.h"
+#include "source_plugin/plugin_source.h"
 #include "sources/frame_maker.h"
 #include "stages/child_stages.h"
 #include "storage/storage.h"
@@ -147,6 +148,9 @@ void check_inputs(const Config& config, std::span<const NodeId> nodes) {
     if (starts(Role::device_server) || starts(Role::control)) devices::check_devices(config);
     if (starts(Role::device_server)) devices::check_classes(config);
     if (starts(Role::frontend)) check_sample_motor(config);
+    if (starts(Role::frontend) && config.detector.source == DetectorConfig::Source::plugin) {
+      check_plugin_source(config.detector);
+    }
     if (starts(Role::builder)) check_stages(config);
     if (starts(Role::storage)) read_gain_file(config);
   } catch (const std::exception& error) {
@@ -163,6 +167,8 @@ void serve_role(const Config& config, NodeId self) {
       std::unique_ptr<Source> source;
       if (config.detector.source == DetectorConfig::Source::udp) {
         source = open_udp_source(config, self.index);
+      } else if (config.detector.source == DetectorConfig::Source::plugin) {
+        source = open_plugin_source(config.detector, self.index);
       } else {
         maker = open_frame_maker(config.detector, self.index, overlap_of(config));
       }
