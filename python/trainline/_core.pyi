@@ -13,8 +13,12 @@ class Event(NamedTuple):
     value: Any
     time: float
 
+class Beat:
+    def train_at(self, ns: int, /) -> int: ...
+    def trigger_of(self, train: int, /) -> int: ...
+
 class Config:
-    train_period_ns: int
+    def beat(self) -> Beat: ...
     def __init__(self, file: str | PathLike[str], /) -> None: ...
 
 class CommandOptions:

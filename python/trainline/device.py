@@ -169,12 +169,11 @@ class Device:
     ) -> list[tuple[Any, ...]]:
         if math.isnan(start) or math.isnan(end):
             raise Invalid("a time cannot be NaN")
-        period = self._hall._config.train_period_ns
-        span = (
-            (trains[0] * period, (trains[1] + 1) * period - 1)
-            if trains
-            else (start * 1e9, end * 1e9)
-        )
+        span = (start * 1e9, end * 1e9)
+        if trains:
+            beat = self._hall._config.beat()
+            begin, after = (max(0, min(2**64 - 1, it)) for it in (trains[0], trains[1] + 1))
+            span = (beat.trigger_of(begin), beat.trigger_of(after) - 1)
         first, last = (int(max(0, min(_LAST_NS, ns))) for ns in span)
         return self._hall._core.history(self.name, name, first, last, self._hall.timeout)
 

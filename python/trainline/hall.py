@@ -96,7 +96,7 @@ class Hall:
         """The newest train triggered at a Unix time, or now by this machine's clock."""
         # A trigger's time, cut to microseconds and held in a float, still names its own train.
         nanoseconds = time.time_ns() if at is None else int(at * 1e9) + 1500
-        return nanoseconds // self._config.train_period_ns
+        return self._config.beat().train_at(nanoseconds)
 
     def start_run(
         self,

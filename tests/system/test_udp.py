@@ -14,10 +14,11 @@ from halls import await_train_ids
 from jungfrau_sender import Sender
 
 from trainline_check.rig import faults
+from trainline_check.rig.client import default_program
 from trainline_check.rig.waiting import wait_for
 
-BUILD = Path(__file__).resolve().parents[2] / "build"
 REAL = Path(__file__).resolve().parents[3] / "shared" / "real"
+PATTERN = default_program().parents[1] / "examples/sources/libtest_pattern.so"
 FIRST = 2_000_000_000_123  # Far from the IDs that the clock would give.
 SIZES = {"modules": 2, "frames": 4, "rows": 64, "cols": 256}  # 16 packets a burst.
 
@@ -184,14 +185,16 @@ def test_a_run_follows_ids_that_pause_jump_ahead_and_are_wrong_once(rig):
     expect.sound(hall, run)
 
     rows = ledger(hall, run)
-    expect.complete(run, {*range(start, start + 30), *range(start + 130, start + 150)} - {start + 140})
+    expect.complete(
+        run, {*range(start, start + 30), *range(start + 130, start + 150)} - {start + 140}
+    )
     assert {rows[train]["outcome"] for train in range(start + 30, start + 130)} == {"lost"}
     assert rows[start + 140]["missing_modules"] == [0]
     for train in (start + 5, start + 25, start + 145):
         assert rows[train]["triggered_at"] == pytest.approx(sender.sent_at[train], abs=0.5)
 
 
-@pytest.mark.parametrize("by", [-12, -10**9, 1000])
+@pytest.mark.parametrize("by", [-12, -(10**9), 1000])
 def test_a_jump_back_or_far_ahead_ends_the_run_and_the_next_has_the_new_ids(rig, by):
     hall, sender = sending_hall(rig)
     run = hall.record()
@@ -201,6 +204,7 @@ def test_a_jump_back_or_far_ahead_ends_the_run_and_the_next_has_the_new_ids(rig,
     expect.flawless(hall, run)
     assert (run.last, run.history.listed["end_cause"]) == (jump - 1, "train_ids_jumped")
 
+    hall.cli.history.runs.clear()  # This timing system does use IDs twice.
     before = sender.train
     after = hall.record("--trains", 5)
     assert before - 3 <= after.first <= sender.train + 5
@@ -232,7 +236,7 @@ def test_no_run_starts_before_train_ids_come_and_a_stop_in_a_pause_ends_at_the_l
 
 
 def test_the_example_source_plugin_is_recorded(rig, tmp_path):
-    keys = {"source": "plugin", "plugin": f"{BUILD}/examples/sources/libtest_pattern.so"}
+    keys = {"source": "plugin", "plugin": str(PATTERN)}
     options = "[detector.plugin_options]\nid_offset = 5000\n"
     hall = rig.start(rig.spec(detector_keys=keys, extra_toml=options, **SIZES), dark=False)
     await_train_ids(hall)

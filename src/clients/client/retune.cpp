@@ -66,8 +66,7 @@ class Retuning {
     const WallTime now = session_.host().wall();
     const Beat& beat = catalog.beat_of(detector);
     horizon_ = tuning_horizon(beat, beat.train_at(now));
-    const TrainId earliest =
-        std::max(catalog.retunable_from(horizon_), beat.train_at(now) + 1);
+    const TrainId earliest = std::max(catalog.retunable_from(horizon_), beat.train_at(now) + 1);
     made_ = catalog.newest_tuning();
     apply(request_, detector.shape, made_);
     ++made_.revision;

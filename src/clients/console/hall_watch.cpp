@@ -166,17 +166,16 @@ class HallWatch final : public Node {
     const LiveTrain& train = frames.train;
     shown_ = train.train;
     const Picture picture = assemble(config_.detector.shape, frames.pixels(), kLongestSide);
-    bulletin_.publish(
-        Topic::image,
-        {{"train_id", raw(train.train)},
-         {"triggered_at", unix_seconds(train.triggered)},
-         {"position", frames.positions.front()},
-         {"hit", std::ranges::count(train.hits, frames.positions.front()) != 0},
-         {"unit", frames.unit()},
-         {"width", picture.width},
-         {"height", picture.height},
-         {"bin", picture.bin}},
-        std::as_bytes(std::span(picture.pixels)));
+    bulletin_.publish(Topic::image,
+                      {{"train_id", raw(train.train)},
+                       {"triggered_at", unix_seconds(train.triggered)},
+                       {"position", frames.positions.front()},
+                       {"hit", std::ranges::count(train.hits, frames.positions.front()) != 0},
+                       {"unit", frames.unit()},
+                       {"width", picture.width},
+                       {"height", picture.height},
+                       {"bin", picture.bin}},
+                      std::as_bytes(std::span(picture.pixels)));
   }
 
   const Config& config_;

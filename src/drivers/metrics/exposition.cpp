@@ -9,12 +9,35 @@ namespace trainline {
 namespace {
 
 // The figures that only rise while a process lives. All others are gauges.
-const std::set<std::string_view> kCounters{
-    "accepted_trains", "bad_readouts",   "commands",       "complete_trains", "cpu_s",
-    "declined_offers", "lost_trains",    "overflows",      "parkings",        "partial_trains",
-    "received_bytes",  "repaired_bytes", "scrubbed_bytes", "sent_bytes",      "source_cpu_s",
-    "second_copies",   "takeovers",      "trains_read",    "updates",         "written_bytes",
-"intake_cpu_s", "packets", "packets_foreign", "packets_late", "packets_lost_in_socket", "packets_lost_on_wire", "packets_repeated", "packets_without_id"};
+const std::set<std::string_view> kCounters{"accepted_trains",
+                                           "bad_readouts",
+                                           "commands",
+                                           "complete_trains",
+                                           "cpu_s",
+                                           "declined_offers",
+                                           "lost_trains",
+                                           "overflows",
+                                           "parkings",
+                                           "partial_trains",
+                                           "received_bytes",
+                                           "repaired_bytes",
+                                           "scrubbed_bytes",
+                                           "sent_bytes",
+                                           "source_cpu_s",
+                                           "second_copies",
+                                           "takeovers",
+                                           "trains_read",
+                                           "updates",
+                                           "written_bytes",
+                                           "intake_cpu_s",
+                                           "packets",
+                                           "packets_foreign",
+                                           "packets_late",
+                                           "packets_lost_in_socket",
+                                           "packets_lost_on_wire",
+                                           "packets_repeated",
+                                           "packets_surplus",
+                                           "packets_without_id"};
 
 }  // namespace
 

@@ -40,6 +40,8 @@ constexpr Counter kCounters[] = {
     {"packets_late", &PacketCounts::late, nullptr},
     {"packets_foreign", &PacketCounts::foreign,
      "it ignores packets that are not its module's, or not of 8,240 bytes"},
+    {"packets_surplus", &PacketCounts::surplus,
+     "the detector sends more frames in a train than detector.frames_per_train"},
     {"packets_without_id", &PacketCounts::without_id,
      "packets come without a train ID; check the timing system, and detector.udp_train_id"},
 };

@@ -7,6 +7,7 @@
 #include "cli/device_frame.h"
 #include "cli/replace_file.h"
 #include "cli/terminal.h"
+#include "client/timing.h"
 #include "device_client/restore.h"
 #include "device_protocol/values.h"
 
@@ -102,7 +103,7 @@ Exit restore(const Invocation& invocation, Client& client, const Settings& setti
                   fmt::format("{} position(s) still differ; --move restores them", targets_left));
 }
 
-devices::HistoryQuery plan(const Lookup& lookup, Beat beat) {
+devices::HistoryQuery plan(const Lookup& lookup, const Beat& beat) {
   constexpr double kLatest = 9e9;  // Near the end of what nanoseconds can count.
   const auto at = [](double seconds) {
     if (!(seconds >= 0 && seconds < kLatest)) {
@@ -111,7 +112,14 @@ devices::HistoryQuery plan(const Lookup& lookup, Beat beat) {
     return WallTime(from_seconds(seconds));
   };
   if (!lookup.trains.empty()) {
-    for (const auto train : lookup.trains) at(static_cast<double>(train) * to_seconds(beat.period));
+    const double train_zero =
+        beat.anchors.empty()
+            ? 0
+            : to_seconds(beat.anchors[0].time) -
+                  static_cast<double>(raw(beat.anchors[0].train)) * to_seconds(beat.period);
+    for (const auto train : lookup.trains) {
+      at(train_zero + static_cast<double>(train) * to_seconds(beat.period));
+    }
     return {lookup.device, lookup.property, beat.trigger_of(TrainId{lookup.trains.front()}),
             beat.trigger_of(TrainId{lookup.trains.back()} + 1) - 1ns};
   }
@@ -121,7 +129,7 @@ devices::HistoryQuery plan(const Lookup& lookup, Beat beat) {
 }
 
 Exit history(const Invocation& invocation, Client& client, const Lookup& lookup) {
-  const Beat beat = invocation.config().detector.beat;
+  const Beat beat = current_beat(invocation.config());
   const devices::History found = client.whole_history(plan(lookup, beat));
   const auto print = [&](WallTime time, json fields, const std::string& text) {
     const auto train = raw(beat.train_at(time));

@@ -117,7 +117,8 @@ const Registration kEmulate([](Commands& commands) {
   command.add_option("--drift-ppm", it.drift_ppm, "How much longer a period is than configured")
       ->check(CLI::Range(-5e5, 1e6));
   command.add_option("--pause", options->pauses, "N:SECONDS pauses the IDs after N trains")
-      ->check(CLI::Range(0.0, 1e9))->delimiter(':');
+      ->check(CLI::Range(0.0, 1e9))
+      ->delimiter(':');
   command.add_option("--jump", options->jumps, "N:BY adds BY to the IDs after N trains")
       ->delimiter(':');
   for (const auto& [name, share, fate] :

@@ -1,6 +1,7 @@
 #include <pybind11/stl/filesystem.h>
 
 #include "client/error.h"
+#include "client/timing.h"
 #include "config/load.h"
 #include "device_client/client.h"
 #include "python/bindings.h"
@@ -35,11 +36,16 @@ void translate(std::exception_ptr thrown) {
 PYBIND11_MODULE(_core, module) {
   using namespace trainline;
   py::register_exception_translator(python::translate);
+  py::class_<Beat>(module, "Beat")
+      .def("train_at", [](const Beat& beat,
+                          std::int64_t ns) { return raw(beat.train_at(WallTime{Duration{ns}})); })
+      .def("trigger_of", [](const Beat& beat, std::uint64_t train) {
+        const TrainId latest = beat.train_at(WallTime::max() - 24h);
+        return beat.trigger_of(std::min(TrainId{train}, latest)).time_since_epoch().count();
+      });
   py::class_<Config>(module, "Config")
       .def(py::init(&load_config))
-      .def_property_readonly("train_period_ns", [](const Config& config) {
-        return config.detector.beat.period.count();
-      });
+      .def("beat", current_beat, py::call_guard<py::gil_scoped_release>());
   python::bind_devices(module);
   python::bind_reader(module);
   python::bind_runs(module);

@@ -58,9 +58,8 @@ std::optional<FollowTiming> Timekeeper::correction() const {
   if (known.paused && before.anchors.size() > 1) before.anchors.pop_back();
   const Anchor& last = before.anchors.back();
   const Duration off = abs(lag(*majority_, before));
-  const bool is_news = seen.anchor.time > last.time;
-  const bool went_back =
-      is_news && (seen.anchor.train <= std::max(seen.jumped_from, last.train)) && off > period_ / 2;
+  const bool is_news = seen.anchor.time > last.time - kClockNoise;
+  const bool went_back = is_news && seen.anchor.train <= seen.jumped_from && off > period_ / 2;
   if (went_back || off > kLongestJump) {
     const TrainId end = seen.jumped_from != TrainId{} ? seen.jumped_from
                                                       : known.beat.train_at(seen.anchor.time - 1ns);
@@ -88,7 +87,7 @@ std::optional<FollowTiming> Timekeeper::on_silence(const Voice& voice) const {
   const WallTime heard = now_ - seen.silence;
   if (seen.silence > kLongestJump + period_)
     return change(stopped, {seen.newest, heard}, seen.newest);
-  if (known.paused || known.beat.anchors.back().train > seen.newest) return std::nullopt;
+  if (known.paused) return std::nullopt;
   return change(paused, {seen.newest + 1, heard + kLongestJump + 2 * period_ + kSilentAfter});
 }
 

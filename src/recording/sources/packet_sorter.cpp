@@ -52,7 +52,7 @@ void PacketSorter::add(std::span<const std::byte> datagram, unsigned port, Insta
     ++counts_.without_id;
     return;
   }
-  if (is_closed(*id, header.frame)) return;
+  if (is_closed(*id, header.frame, arrived)) return;
 
   Open& train = open(*id, header, port, arrived);
   train.heard = arrived;
@@ -110,7 +110,14 @@ bool PacketSorter::is_from_stranger(const Header& header, unsigned port, Instant
 }
 
 // The same ID with other frame numbers is another train: the timing system has repeated itself.
-bool PacketSorter::is_closed(TrainId id, std::uint64_t frame) {
+bool PacketSorter::is_closed(TrainId id, std::uint64_t frame, Instant now) {
+  if (!closed_.empty() && closed_.back().full && closed_.back().id == id &&
+      now - closed_.back().began < detector_.beat.period &&
+      (frame < closed_.back().first_frame || frame > closed_.back().last_frame)) {
+    ++counts_.surplus;
+    surplus_seen_ = now;
+    return true;
+  }
   const auto train = std::ranges::find_if(closed_, [&](const Closed& it) {
     const std::uint64_t frames = detector_.shape.frames;
     return it.id == id && frame + frames > it.last_frame && frame < it.first_frame + frames;
@@ -162,14 +169,17 @@ std::string PacketSorter::flaw_of(const Open& train, std::uint32_t missing) cons
 }
 
 void PacketSorter::close(Open train) {
-  const bool whole = is_whole(train);
+  // If bursts are longer than configured, frames that look whole may lack those before them.
+  const bool may_be_shifted = surplus_seen_ && train.began - *surplus_seen_ < kSenderGoneAfter;
+  const bool whole = is_whole(train) && !may_be_shifted;
   if (!whole && !is_plausible(train)) {
     counts_.foreign += train.received;
     drops_since_last_train_ |= train.saw_drops;
     return;
   }
-  const Closed closed{train.id, train.frames.begin()->first, train.frames.rbegin()->first,
-                      train.began, whole};
+  const Closed closed{
+      train.id,       train.frames.begin()->first, train.frames.rbegin()->first, train.began, whole,
+      is_whole(train)};
   Train result{.id = train.id,
                .began = train.began,
                .missing = packets_per_train_ - std::min(train.received, packets_per_train_)};

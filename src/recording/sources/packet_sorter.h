@@ -21,6 +21,7 @@ struct PacketCounts {
   std::uint64_t late = 0;     // Their train had been given up.
   std::uint64_t foreign = 0;  // Short, malformed, or from another sender.
   std::uint64_t without_id = 0;
+  std::uint64_t surplus = 0;  // Of frames beyond those that a train has.
 };
 
 // Sorts one module's JUNGFRAU datagrams into trains. It copies no pixels, but notes where they lie.
@@ -82,10 +83,11 @@ class PacketSorter {
     std::uint64_t last_frame = 0;
     Instant began;
     bool whole = false;
+    bool full = false;  // It had as many frames as a train has.
   };
 
   bool is_from_stranger(const jungfrau::Header& header, unsigned port, Instant now);
-  bool is_closed(TrainId id, std::uint64_t frame);
+  bool is_closed(TrainId id, std::uint64_t frame, Instant now);
   Open& open(TrainId id, const jungfrau::Header& header, unsigned port, Instant now);
   [[nodiscard]] bool is_whole(const Open& train) const;
   [[nodiscard]] bool is_plausible(const Open& train) const;
@@ -101,6 +103,7 @@ class PacketSorter {
   std::deque<Closed> closed_;     // The last few, oldest first.
   std::optional<Sender> sender_;  // Of the last whole train.
   Instant sender_heard_{};
+  std::optional<Instant> surplus_seen_;
   bool drops_since_last_train_ = false;
   PacketCounts counts_;
 };

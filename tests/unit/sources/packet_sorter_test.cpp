@@ -1,0 +1,110 @@
+#include "sources/packet_sorter.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <cstring>
+#include <random>
+
+namespace trainline {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::Pair;
+
+// Trains of three frames of two packets. A packet's first pixels say where it belongs.
+class PacketSorterTest : public ::testing::Test {
+ protected:
+  static constexpr unsigned kPackets = 6;
+
+  static std::uint64_t label(std::uint64_t train, unsigned index) { return train * 100 + index; }
+
+  static jungfrau::Header header(std::uint64_t train, unsigned index) {
+    return {.frame = train * 3 + index / 2, .packet = index % 2, .bunch_id = train};
+  }
+
+  void send(const jungfrau::Header& header, std::uint64_t pixels) {
+    std::vector<std::byte>& datagram = datagrams_.emplace_back(jungfrau::kPacketBytes);
+    std::memcpy(datagram.data(), &header, sizeof header);
+    std::memcpy(datagram.data() + sizeof header, &pixels, sizeof pixels);
+    sorter_.advance(now_);
+    sorter_.add(datagram, 0, now_);
+  }
+  void send(std::uint64_t train, std::vector<unsigned> indices = {0, 1, 2, 3, 4, 5}) {
+    for (const unsigned index : indices) send(header(train, index), label(train, index));
+    now_ += 100ms;
+  }
+
+  void take(const PacketSorter::Train& train) {
+    missing_.emplace_back(raw(train.id), train.frames.empty() ? std::max(train.missing, 1U) : 0);
+    unsigned index = 0;
+    for (const PacketSorter::Frame& frame : train.frames) {
+      for (const std::byte* pixels : frame.packets) {
+        std::uint64_t found = 0;
+        std::memcpy(&found, pixels, sizeof found);
+        EXPECT_EQ(found, label(raw(train.id), index++));
+      }
+    }
+  }
+
+  Instant now_{1h};
+  std::deque<std::vector<std::byte>> datagrams_;
+  std::vector<std::pair<std::uint64_t, unsigned>> missing_;
+  PacketSorter sorter_{{.shape = {1, 3, 64, 128}}, 0, [this](const auto& train) { take(train); }};
+};
+
+TEST_F(PacketSorterTest, CountsWholeTrainsThatNeverCameAndSaysWhereTheyWereLost) {
+  send(1);
+  send(4);
+  sorter_.note_drops();
+  send(5, {2, 3, 4, 5});
+  sorter_.advance(now_ + 2s);
+  EXPECT_THAT(missing_, ElementsAre(Pair(1, 0), Pair(4, 0), Pair(5, 2)));
+  EXPECT_EQ(sorter_.counts().lost_on_wire, 2 * kPackets);
+  EXPECT_EQ(sorter_.counts().lost_here, 2);
+}
+
+TEST_F(PacketSorterTest, AStrayPacketIsNoTrain) {
+  send(1);
+  send(900, {3});
+  send(2);
+  send(3);
+  EXPECT_THAT(missing_, ElementsAre(Pair(1, 0), Pair(2, 0), Pair(3, 0)));
+  EXPECT_EQ(sorter_.counts().foreign, 1);
+}
+
+TEST_F(PacketSorterTest, ALongerBurstThatLostItsFirstFrameIsNotTakenForATrain) {
+  for (std::uint64_t train = 1; train <= 5; ++train) {
+    for (unsigned index = train == 4 ? 2 : 0; index < 8; ++index) {
+      jungfrau::Header longer = header(train, index);
+      longer.frame += train;
+      send(longer, label(train, index));
+    }
+    now_ += 100ms;
+  }
+  sorter_.advance(now_ + 2s);
+  EXPECT_GE(sorter_.counts().surplus, 8);
+  EXPECT_THAT(missing_, ::testing::Not(::testing::Contains(Pair(4, 0))));
+}
+
+TEST_F(PacketSorterTest, AnyMixOfLossRepetitionAndDisorderGivesRightPixelsOrTheRightCount) {
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  send(1);
+  std::map<std::uint64_t, unsigned> expected{{1, 0}};
+  for (std::uint64_t train = 2; train < 500; ++train) {
+    std::vector<unsigned> indices{0};
+    expected[train] = 0;
+    for (unsigned index = 1; index < kPackets; ++index) {
+      const unsigned copies = random() % 10 == 0 ? 0 : 1 + random() % 2;
+      indices.insert(indices.end(), copies, index);
+      expected[train] += copies == 0 ? 1 : 0;
+    }
+    std::ranges::shuffle(indices, random);
+    send(train, indices);
+  }
+  sorter_.advance(now_ + 2s);
+  EXPECT_THAT(missing_, ::testing::ElementsAreArray(expected));
+}
+
+}  // namespace
+}  // namespace trainline
