@@ -104,12 +104,12 @@ class StoredOffsets {
     }
     StoredOffsets found;
     found.module_ = std::stoul(match[2]);
-    const Handle cells = open_dataset(frames, match.str(1) + "cellId");
-    if (sizes_of(*cells) != std::vector{sizes_of(frames).front()}) {
-      throw std::runtime_error("it has not one cellId for each image");
+    const Handle positions = open_dataset(frames, match.str(1) + "pulseId");
+    if (sizes_of(*positions) != std::vector{sizes_of(frames).front()}) {
+      throw std::runtime_error("it has not one pulseId for each image");
     }
-    found.cells_.resize(sizes_of(*cells).front());
-    read_part(*cells, {}, 0, H5T_NATIVE_UINT16, found.cells_.data());
+    found.positions_.resize(sizes_of(*positions).front());
+    read_part(*positions, {}, 0, H5T_NATIVE_UINT16, found.positions_.data());
     const fs::path path = file_of(frames).parent_path() / "calibration/offset.h5";
     found.subject_ = fmt::format(
         "it is from an offset run, and needs the offsets that `trainline fetch` writes to {}",
@@ -128,7 +128,7 @@ class StoredOffsets {
   void add_to(std::size_t image, std::span<std::int64_t> values) const {
     std::vector<std::uint16_t> offsets(values.size());
     about(subject_, [&] {
-      read_part(*offsets_, {module_, cells_[image]}, 1, H5T_NATIVE_UINT16, offsets.data());
+      read_part(*offsets_, {module_, positions_[image]}, 1, H5T_NATIVE_UINT16, offsets.data());
     });
     for (std::size_t i = 0; i < values.size(); ++i) {
       values[i] = static_cast<std::uint16_t>(values[i] + offsets[i]);
@@ -139,7 +139,7 @@ class StoredOffsets {
   Handle offsets_;
   std::string subject_;
   hsize_t module_ = 0;
-  std::vector<std::uint16_t> cells_;  // Each image's position in its train.
+  std::vector<std::uint16_t> positions_;  // Each image's position in its train.
 };
 
 }  // namespace
