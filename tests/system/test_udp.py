@@ -4,13 +4,14 @@ import json
 import os
 import signal
 import struct
+import subprocess
 from pathlib import Path
 
 import expect
 import h5py
 import numpy as np
 import pytest
-from halls import await_train_ids
+from halls import await_train_ids, need_privileges
 from jungfrau_sender import Sender
 
 from trainline_check.rig import faults
@@ -90,13 +91,13 @@ def test_another_sender_is_recorded_and_bad_packets_give_no_wrong_pixel(
         26: (lambda burst: kept.append(burst.pop()) or burst, 1),
         28: (lambda burst: [changed(burst[0], 0, b""), *burst], None),  # Two versions of one.
     }
-    run = hall.record("--trains", 50)
-    start = run.first + 10
+    run = hall.record("--trains", 80)
+    start = max(run.first, sender.train) + 10
     sender.faults |= {(start + i, 0): fault for i, fault in enumerate(harmless)}
     sender.faults |= {(start + i, 1): fault for i, (fault, _) in harmful.items()}
-    sender.faults[start + 32, 1] = lambda burst: kept + burst
+    sender.faults[start + 45, 1] = lambda burst: kept + burst
     sender.faults |= {(start + 34, module): lambda burst: burst[2:] for module in (0, 1)}
-    assert sender.train < start
+    assert sender.train < start < run.last - 45
     expect.sound(hall, run)
 
     assert 0 < run.first - FIRST < 1000
@@ -115,7 +116,7 @@ def test_another_sender_is_recorded_and_bad_packets_give_no_wrong_pixel(
     assert figures["packets_late"] == 1
     expect.warning(hall, "frontend-1", "on the wire")
     cells = np.concatenate(list(stored(run.fetch(tmp_path / "run"), "cellId")))
-    assert list(cells.ravel()) == [15, 0, 1, 2] * 49
+    assert list(cells.ravel()) == [15, 0, 1, 2] * 79
 
 
 def test_the_emulators_faults_give_no_wrong_pixel(rig):
@@ -198,7 +199,7 @@ def test_a_run_follows_ids_that_pause_jump_ahead_and_are_wrong_once(rig):
 def test_a_jump_back_or_far_ahead_ends_the_run_and_the_next_has_the_new_ids(rig, by):
     hall, sender = sending_hall(rig)
     run = hall.record()
-    jump = run.first + 15
+    jump = max(run.first, sender.train) + 15
     sender.ids[jump] = jump + by
     wait_for("the run to end", lambda: hall.cli("run", "list").one()["last_train"])
     expect.flawless(hall, run)
@@ -233,6 +234,18 @@ def test_no_run_starts_before_train_ids_come_and_a_stop_in_a_pause_ends_at_the_l
     hall.cli("run", "stop").ok()
     expect.flawless(hall, run)
     assert run.last == hall.cli.status()["frontend-0"]["newest_train_id"]
+
+
+def test_doctor_names_a_small_socket_buffer_and_a_small_mtu(rig):
+    need_privileges()  # So this is a network namespace of the test's own.
+    sizes = {"modules": 1, "frames": 900, "rows": 512, "cols": 1024}
+    hall = rig.configure(rig.with_udp(rig.spec(synthetic=True, **sizes)))
+    subprocess.run(["ip", "link", "set", "lo", "mtu", "1500"], check=True)
+    unprivileged = ["setpriv", "--bounding-set", "-net_admin"]
+    argv = [*unprivileged, *hall.cli.argv("doctor", as_json=False)]
+    said = subprocess.run(argv, capture_output=True, text=True, check=False).stdout
+    assert "net.core.rmem_max=1000000000" in said
+    assert "lo has an MTU of 1500" in said
 
 
 def test_the_example_source_plugin_is_recorded(rig, tmp_path):

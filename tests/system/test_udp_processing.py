@@ -55,30 +55,29 @@ def test_tunings_device_values_and_history_follow_the_detectors_ids(rig, tmp_pat
     assert 0 < live["train_id"] - FIRST < 1000
     assert abs(live["seen_at"] - live["triggered_at"]) < 5
 
-    with trainline.connect(hall.cli.config) as devices:
-        run = devices.start_run(40)
-        devices[MOTOR].set("targetPosition", 40)
-        tuned_from = hall.cli("tune", "--hit", 50).one()["from_train"]
-        run = run.wait()
-        data = science.fetch(hall, {"run": run.number}, tmp_path / "run")
-        assert [it == 50 for it in result(data, "hitPercent")] == [
-            train >= tuned_from for train in data.train_ids
-        ]
-        assert run.first_train - 5 < tuned_from < run.last_train
+    hall.await_up(["device-server-0"])
+    devices = trainline.connect(hall.cli.config)
+    run = devices.start_run(40)
+    devices[MOTOR].set("targetPosition", 40)
+    tuned_from = hall.cli("tune", "--hit", 50).one()["from_train"]
+    run = run.wait()
+    data = science.fetch(hall, {"run": run.number}, tmp_path / "run")
+    assert [it == 50 for it in result(data, "hitPercent")] == [
+        train >= tuned_from for train in data.train_ids
+    ]
+    assert run.first_train - 5 < tuned_from < run.last_train
 
-        positions = data[MOTOR, "actualPosition"].ndarray()
-        history = devices[MOTOR].history("actualPosition")
-        assert len(set(positions)) > 10
-        for row, position in zip(run.ledger(), positions, strict=True):
-            # The recorder tells times apart to a twentieth of a period.
-            early = [it.value for it in history if it.time <= row.triggered_at - 0.005][-1]
-            assert (
-                early <= position <= [it.value for it in history if it.time <= row.triggered_at][-1]
-            )
-            assert devices.train_id(row.triggered_at + 0.05) == row.train_id
+    positions = data[MOTOR, "actualPosition"].ndarray()
+    history = devices[MOTOR].history("actualPosition")
+    assert len(set(positions)) > 10
+    for row, position in zip(run.ledger(), positions, strict=True):
+        # The recorder tells times apart to a twentieth of a period.
+        early = [it.value for it in history if it.time <= row.triggered_at - 0.005][-1]
+        assert early <= position <= [it.value for it in history if it.time <= row.triggered_at][-1]
+        assert devices.train_id(row.triggered_at + 0.05) == row.train_id
 
-        train = run.first_train + 10
-        span = devices[MOTOR].history("actualPosition", trains=(train, train + 2))
-        lines = hall.cli("history", MOTOR, "actualPosition", "--trains", train, train + 2).lines()
-        assert [line["value"] for line in lines] == [it.value for it in span] != []
-        assert lines[-1]["train_id"] in range(train, train + 3)
+    train = run.first_train + 10
+    span = devices[MOTOR].history("actualPosition", trains=(train, train + 2))
+    lines = hall.cli("history", MOTOR, "actualPosition", "--trains", train, train + 2).lines()
+    assert [line["value"] for line in lines] == [it.value for it in span] != []
+    assert lines[-1]["train_id"] in range(train, train + 3)
