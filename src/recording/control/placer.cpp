@@ -16,6 +16,11 @@ constexpr Duration kWidenAfter = 15s;
 // A range is widened at once only from these versions, so a node that keeps leaving cannot hold it.
 constexpr std::uint32_t kEarlyVersions = 2;
 
+double trains_in(RangeKey range, const Run& run) {
+  if (range.is_constants()) return 0;
+  return static_cast<double>((run.range_last(range.index) + 1) - run.range_first(range.index));
+}
+
 }  // namespace
 
 void Placer::on_command(const Command& command) {
@@ -110,11 +115,9 @@ Placer::Storages Placer::without_full_nodes(RangeKey range, const Run& run,
       left_out = storages.working - placement.nodes;
     }
   } else {
-    const std::uint64_t trains =
-        range.is_constants() ? 0 : (run.range_last(range.index) + 1) - run.range_first(range.index);
     const auto lacks_room = [&](const auto& entry) {
       return static_cast<double>(view_.peer(storage_node(entry.first)).report.room_bytes) <
-             static_cast<double>(trains) * entry.second.taken_over;
+             trains_in(range, run) * entry.second.taken_over;
     };
     while (true) {
       const auto costs = train_costs(keeper_.catalog(), run.settings, &run, others);
@@ -129,6 +132,17 @@ Placer::Storages Placer::without_full_nodes(RangeKey range, const Run& run,
     *nodes = *nodes - left_out;
   }
   return storages;
+}
+
+// Those that could store their whole share of the range. A node that is nearly full says by turns
+// that it is and that it is not, and each change of placement would use up the others' room.
+StorageSet Placer::with_room(RangeKey range, const Run& run, StorageSet nodes) const {
+  if (nodes.size() < fewest_nodes(run.settings)) return nodes;
+  for (const auto& [node, cost] : train_costs(keeper_.catalog(), run.settings, &run, nodes)) {
+    const auto room = static_cast<double>(view_.peer(storage_node(node)).report.room_bytes);
+    if (room < trains_in(range, run) * cost.stored) nodes.erase(node);
+  }
+  return nodes;
 }
 
 // The nodes that the range should be on, or none to leave it.
@@ -153,7 +167,8 @@ StorageSet Placer::choose(RangeKey range, const Run& run, const Placement& place
     const StorageSet returned = storages.sound - placement.nodes;
     if (!returned.empty() && placement.version <= kEarlyVersions &&
         (placement.nodes - working).empty()) {
-      return placement.nodes | returned;
+      const StorageSet wider = placement.nodes | with_room(range, run, placement.nodes | returned);
+      if (wider != placement.nodes) return wider;
     }
   } else {
     // With two nodes gone, too little is left to rebuild from, so they are waited for.
