@@ -29,9 +29,11 @@ class Checker {
   Checker(World& world, std::deque<Disk>& disks) : world_(world), disks_(disks) {}
 
   void on_commit(std::string_view entry);
-  // The log is now only this. The catalog that is next served must have `known_changes`.
+  // The log is now only this. The catalog that is next served must have `known_changes`. If the
+  // hall sees that it has lost something, it must also wait for the nodes that are still starting.
   void on_roll_back(const std::deque<std::string>& entries);
   std::uint64_t known_changes = 0;
+  std::uint64_t known_to_starting_nodes = 0;
   // A node has deleted pieces of the range, of which these were sound.
   void on_dropped(RangeKey range, const std::vector<PieceKey>& sound);
   void on_visible(unsigned node, FileKey name, const Disk::File& file);

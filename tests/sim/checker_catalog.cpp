@@ -16,6 +16,9 @@ void Checker::on_unconfirmed_commit(std::string_view entry) {
   unconfirmed_->apply(entry, [&](const Command& command) {
     if (std::holds_alternative<Barrier>(command)) return;
     world_.note("LOG (unconfirmed) {}", show(command));
+    if (std::holds_alternative<Restore>(command)) {
+      known_changes = std::max(known_changes, known_to_starting_nodes);
+    }
     confirmed |= std::holds_alternative<Confirm>(command);
     if (confirmed || std::holds_alternative<Restore>(command) ||
         std::holds_alternative<SkipRunNumbers>(command)) {

@@ -6,6 +6,8 @@
 namespace trainline::sim {
 namespace {
 
+constexpr Duration kTestifiesWithin = 200ms;  // Of a node's start.
+
 std::uint64_t changes_known_to(Hall& hall, NodeId node) {
   if (hall.is_up(node)) return hall.status(node).value("catalog_changes", 0ULL);
   return catalog_in(node.role == Role::control ? hall.control_disks[node.index].records
@@ -40,14 +42,19 @@ Fault lose_control_disks(Hall& hall, const ControlLoss& loss, const ControlBacku
     hall.control_disks[node].records =
         backup.copies.empty() ? std::vector<std::string>() : backup.copies[node];
   }
+  std::map<NodeId, std::uint64_t> starting;
   if (loss.log_goes_back) {
-    hall.checker.known_changes = 0;
+    Checker& checker = hall.checker;
+    checker.known_changes = checker.known_to_starting_nodes = 0;
     for (const NodeId node : nodes) {
       // A control node that starts after the catalog is served is a late witness as well.
       const bool is_heard = node != loss.late && (node.role == Role::storage || hall.is_up(node));
       if (!is_witness(node) || !is_heard) continue;
-      hall.checker.known_changes =
-          std::max(hall.checker.known_changes, changes_known_to(hall, node));
+      const std::uint64_t changes = changes_known_to(hall, node);
+      if (!hall.is_up(node)) starting[node] = changes;
+      std::uint64_t& known =
+          hall.is_up(node) ? checker.known_changes : checker.known_to_starting_nodes;
+      known = std::max(known, changes);
     }
     hall.world.note("FAULT the log goes back to entry {}", backup.log.entries.size());
     hall.log.roll_back(backup.log);
@@ -55,9 +62,14 @@ Fault lose_control_disks(Hall& hall, const ControlLoss& loss, const ControlBacku
 
   Fault fault{.heals_within = 1s};
   fault.may_lose = true;
-  fault.heal = [&hall, stopped] {
+  fault.heal = [&hall, stopped, starting] {
     for (const NodeId node : stopped) {
-      hall.world.after(hall.world.random.between(0s, 1s), [&hall, node] { hall.start(node); });
+      const Duration delay = hall.world.random.between(0s, 1s);
+      hall.world.after(delay, [&hall, node] { hall.start(node); });
+      if (!starting.contains(node)) continue;
+      hall.world.after(delay + kTestifiesWithin, [&hall, changes = starting.at(node)] {
+        hall.checker.known_changes = std::max(hall.checker.known_changes, changes);
+      });
     }
   };
   return fault;

@@ -58,6 +58,24 @@ TEST_P(LostControl, ControlNodesThatKeepRunningNoticeThatTheirLogHasGoneBack) {
   expect_whole(hall, run, 20);
 }
 
+// The control nodes have read no further than the old log, so nothing tells them that the log is
+// another.
+TEST_P(LostControl, SurvivorsThatLagDoNotChangeTheOldLog) {
+  Hall& hall = open();
+  const trainline::Run& first = start(40);
+  const RunId run = first.id;
+  until([&] { return first.tally.complete >= 5; });
+  ControlBackup backup;
+  // The disks go back to just before a verdict, which nobody has read yet.
+  const std::uint64_t before = first.tally.complete;
+  while (first.tally.complete == before) {
+    backup = back_up_control(hall);
+    hall.wait(100us);
+  }
+  suffer(lose_control_disks(hall, {}, backup), 0s);
+  expect_whole(hall, run, 40);
+}
+
 TEST_P(LostControl, ARunThatOnlyALateStorageNodeStillKnowsComesBackWithIt) {
   Hall& hall = open();
   const ControlBackup backup = back_up_control(hall);

@@ -1,7 +1,6 @@
 #include "sim/log.h"
 
 #include <algorithm>
-#include <climits>
 #include <utility>
 
 #include "base/crc.h"
@@ -9,7 +8,6 @@
 namespace trainline::sim {
 namespace {
 
-constexpr Duration kAppendTimeout = 1s;
 constexpr Duration kKeepsUpWithin = 100ms;
 constexpr Duration kPoll = 50ms;
 
@@ -45,7 +43,13 @@ void Log::roll_back(Image image) {
   entries_ = std::move(image.entries);
   compact(image.snapshot_index, std::move(image.snapshot));
   for (Member& member : members_) {
-    member.rewind(entries_.size());
+    // The fence is always kept in a real hall. It is skipped when every running node has read
+    // further than the old log, to test that their entries' basis protects the log as well.
+    if (member.could_write_to(entries_.size())) {
+      fenced_until_ = world_.now() + ReplicatedLog::kFence;
+      stall(ReplicatedLog::kFence);
+    }
+    member.rewind();
     member.wake();
   }
 }
@@ -59,9 +63,6 @@ void Log::Member::start(Reader& reader) {
 void Log::Member::append(std::string entry, std::function<void(bool)> done) {
   Append append{std::move(entry), std::move(done), log_.world_.now() + kAppendTimeout,
                 log_.roll_backs_};
-  // Disks are not swapped and started within one append's timeout. Pretending that they are tests
-  // the entries' basis, but that cannot tell a writer which had read no further than the old disks.
-  if (rewound_ && !was_ahead_) append.roll_backs = UINT_MAX;
   if (log_.world_.random.percent(log_.options_.flaky_percent) && !rewound_) {
     return give_up(std::move(append));
   }
@@ -84,7 +85,10 @@ void Log::Member::attempt(Append append) {
 }
 
 void Log::Member::give_up(Append append) {
-  if (log_.world_.random.percent(50)) log_.commit_late(process_.machine(), std::move(append.entry));
+  // Behind the fence there is no leader that could have accepted it.
+  if (log_.world_.now() >= log_.fenced_until_ && log_.world_.random.percent(50)) {
+    log_.commit_late(process_.machine(), std::move(append.entry));
+  }
   process_.after(append.deadline - log_.world_.now(),
                  [done = std::move(append.done)] { done(false); });
 }

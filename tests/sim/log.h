@@ -58,9 +58,10 @@ class Log {
     void append(std::string entry, std::function<void(bool)> done) override;
     void compact(std::uint64_t index, std::string snapshot) override;
     void wake();
-    void rewind(std::size_t length) {
-      rewound_ = true;
-      was_ahead_ = read_ > length;
+    void rewind() { rewound_ = true; }
+    // Its entries would take effect in a log that has gone back to this length.
+    [[nodiscard]] bool could_write_to(std::size_t length) const {
+      return process_.alive() && read_ <= length;
     }
 
    private:
@@ -80,7 +81,6 @@ class Log {
     std::optional<std::uint64_t> read_;
     bool reading_ = false;
     bool rewound_ = false;  // The reader has yet to learn that the log has gone back.
-    bool was_ahead_ = false;
     Duration woken_{};
   };
 
@@ -97,6 +97,7 @@ class Log {
   std::uint64_t snapshot_index_ = 0;
   std::string snapshot_;
   Duration stalled_until_{};
+  Duration fenced_until_{};
   unsigned roll_backs_ = 0;
 };
 

@@ -3,6 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "control/replicated_log.h"
 
 namespace trainline::etcd {
 namespace {
@@ -66,6 +70,7 @@ Task<Entry> Admission::find_entry(OnWaiting on_waiting) {
   Spell blank_majority;
   Spell some_silent;
   Spell needed;
+  std::set<NodeId> seen_stopped;
   while (true) {
     const RollCall roll = co_await call_roll(context_, config_, self_);
     if (disk_.is_blank()) {
@@ -97,12 +102,17 @@ Task<Entry> Admission::find_entry(OnWaiting on_waiting) {
     } else {
       on_waiting("etcd has no data here, and is waiting for the other control nodes");
     }
-    const bool patient = without_quorum.update(!sponsor) < kElectionPatience;
+    const Duration leaderless = without_quorum.update(!sponsor);
+    const bool patient = leaderless < kElectionPatience;
+    for (const NodeId node : roll.waiting | std::views::keys) seen_stopped.insert(node);
+    for (const NodeId node : roll.blank | std::views::keys) seen_stopped.insert(node);
+    const bool is_fenced =
+        seen_stopped.size() + 1 == config_.hall.control || leaderless > ReplicatedLog::kFence;
     const bool all_answer = roll.answers() + 1 == config_.hall.control;
     const bool is_settled = some_silent.update(!all_answer) > kStartingTakes || all_answer;
     const bool is_own_turn = needed.update(!could_elect) > kTurnPatience ||
                              (is_settled && !disk_.is_unusable() && goes_first(roll));
-    if (disk_.has_log() && (could_elect ? !patient : is_own_turn)) co_return entry;
+    if (disk_.has_log() && is_fenced && (could_elect ? !patient : is_own_turn)) co_return entry;
     co_await sleep(kRetryAfter);
   }
 }

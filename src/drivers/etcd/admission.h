@@ -23,7 +23,9 @@ struct Entry {
 //  1. If the others have a quorum, the node's old member is removed and it joins as a learner.
 //  2. Otherwise a disk with a log votes, since only that can bring the quorum back. Such disks
 //     start one at a time, the furthest first, and only until they are a majority. So two old ones
-//     cannot elect each other while a current one looks on.
+//     cannot elect each other while a current one looks on. A node that may have kept
+//     running would write to an old disk's log as if it were the lost one. So unless every other
+//     member has been seen stopped, a disk first waits for ReplicatedLog::kFence.
 //  3. A blank disk votes only in a cluster that was founded with its ticket. The lowest of a
 //     majority of blank nodes founds one, if no other has a log.
 class Admission {

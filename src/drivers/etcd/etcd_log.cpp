@@ -83,7 +83,7 @@ class EtcdLog::Session : public std::enable_shared_from_this<Session> {
   Task<> put(KeepAlive /*self*/, std::uint64_t id, Json request) {
     bool committed = false;
     try {
-      const Json reply = co_await gateway_.post("/v3/kv/put", std::move(request), kTimeout);
+      const Json reply = co_await gateway_.post("/v3/kv/put", std::move(request), kAppendTimeout);
       term_ = number(field(reply, "header"), "raft_term");
       committed = true;
     } catch (const Error& error) {

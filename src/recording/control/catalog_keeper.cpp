@@ -22,7 +22,6 @@ constexpr Duration kBatchCrowdsFor = 50ms;
 constexpr std::ptrdiff_t kCrowd = 4;
 constexpr Duration kOvertakeAfter = 100ms;  // An append that a dead leader swallowed hangs.
 constexpr Duration kKeepAlive = 400ms;
-constexpr Duration kUnwritableAfter = 1500ms;
 constexpr std::size_t kEntryOverhead = 256;
 constexpr std::size_t kCompactFrom = 512 << 10;
 
@@ -132,7 +131,7 @@ void CatalogKeeper::catch_up_again() {
 }
 
 bool CatalogKeeper::has_quorum() const {
-  return caught_up_ && host_.now() - applied_ < kUnwritableAfter;
+  return caught_up_ && host_.now() - applied_ < ReplicatedLog::kUnwritableAfter;
 }
 
 // A writer is used again only once its last entry has been read. The next one's basis then includes

@@ -5,11 +5,20 @@
 #include <string>
 #include <string_view>
 
+#include "base/time.h"
+
 namespace trainline {
 
 // The log that control nodes agree on. All calls and callbacks are on the node's thread.
 class ReplicatedLog {
  public:
+  // A node must stop changing the catalog once it has read no entry for this long.
+  static constexpr Duration kUnwritableAfter = 1500ms;
+  static constexpr Duration kAppendTimeout = 1s;
+  // A log that may have gone back first commits nothing for this long. By then every node that
+  // read the lost log has stopped writing, and its last appends have failed.
+  static constexpr Duration kFence = kUnwritableAfter + kAppendTimeout + 500ms;
+
   class Reader {
    public:
     virtual ~Reader() = default;
@@ -24,7 +33,7 @@ class ReplicatedLog {
 
   virtual void start(Reader& reader) = 0;
 
-  // `done` comes within a second or so. After `false`, the entry may still be committed, even late.
+  // `done` comes within kAppendTimeout. After `false`, the entry may still be committed, even late.
   // Several appends may be under way at once.
   virtual void append(std::string entry, std::function<void(bool committed)> done) = 0;
 

@@ -133,6 +133,17 @@ TEST_F(EtcdMemberTest, TwoRestartTogether) {
   expect_whole("second");
 }
 
+TEST_F(EtcdMemberTest, ASurvivorsWritesHaveEndedBeforeRestartedDisksVote) {
+  begin();
+  crash(0);
+  crash(1);
+  const auto restarted = std::chrono::steady_clock::now();
+  start_all();
+  append(2, "second");
+  EXPECT_GT(std::chrono::steady_clock::now() - restarted, ReplicatedLog::kFence);
+  expect_whole("second");
+}
+
 TEST_F(EtcdMemberTest, PowerFailsWhileOneIsRejoining) {
   begin();
   crash(0);
