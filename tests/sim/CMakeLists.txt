@@ -44,8 +44,8 @@ function(plant_bug name source right wrong symptom)
 endfunction()
 
 plant_bug(ack_before_fsync recording/storage/storage.cpp
-  "spare_.note_beam()"
-  "host_.send(builder, PieceAck{key, true}), spare_.note_beam()"
+  "spare_.note_beam("
+  "host_.send(builder, PieceAck{key, true}), spare_.note_beam("
   "called saved, but not durable")
 plant_bug(ack_of_failed_fsync recording/storage/storage.cpp
   "PieceAck{key, fsynced}"
