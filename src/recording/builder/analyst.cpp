@@ -22,7 +22,13 @@ std::unique_ptr<Assembly> Analyst::begin(Recipe recipe) const {
     recipe.constants = *found;
   }
   Bytes corrected = stages_ != nullptr && !recipe.constants.empty() ? stages_->lease() : Bytes{};
-  return std::make_unique<Assembly>(std::move(recipe), std::move(corrected));
+  std::shared_ptr<const Corrections> corrections = last_corrections_.lock();
+  if (!corrections || !corrections->suit(recipe)) {
+    corrections = std::make_shared<Corrections>(recipe);
+    last_corrections_ = corrections;
+  }
+  return std::make_unique<Assembly>(std::move(recipe), std::move(corrected),
+                                    std::move(corrections));
 }
 
 std::shared_ptr<const Findings> Analyst::conclude(Assembly& assembly, ModuleSet present) {

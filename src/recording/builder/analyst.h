@@ -44,6 +44,7 @@ class Analyst {
   const ConstantsLoader& constants_;
   LiveDesk& desk_;
   StageRunner* stages_;
+  mutable std::weak_ptr<const Corrections> last_corrections_;
 };
 
 }  // namespace trainline

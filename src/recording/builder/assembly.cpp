@@ -1,5 +1,6 @@
 #include "builder/assembly.h"
 
+#include <algorithm>
 #include <limits>
 
 #include "processing/constants.h"
@@ -20,8 +21,28 @@ ModuleSet Recipe::unstorable() const {
   return ModuleSet::first(settings.shape.modules) - calibrated();
 }
 
-Assembly::Assembly(Recipe recipe, Bytes corrected)
-    : recipe_(std::move(recipe)), shape_(recipe_.settings.shape), corrected_(std::move(corrected)) {
+Corrections::Corrections(Recipe recipe) : recipe_(std::move(recipe)) {
+  const ModuleSet calibrated = recipe_.calibrated();
+  for (unsigned module = 0; module < recipe_.constants.size(); ++module) {
+    Module& made = modules_.emplace_back(Module{recipe_.corrector(module)});
+    if (calibrated.contains(module)) made.meter = DifferenceMeter::for_plan(made.corrector.plan());
+  }
+}
+
+bool Corrections::suit(const Recipe& other) const {
+  const auto memory = [](const Piece& piece) { return piece.bytes.data(); };
+  const RunSettings& settings = recipe_.settings;
+  return settings.shape == other.settings.shape &&
+         settings.processing == other.settings.processing &&
+         settings.conversion == other.settings.conversion && recipe_.tuning == other.tuning &&
+         std::ranges::equal(recipe_.constants, other.constants, {}, memory, memory);
+}
+
+Assembly::Assembly(Recipe recipe, Bytes corrected, std::shared_ptr<const Corrections> corrections)
+    : recipe_(std::move(recipe)),
+      shape_(recipe_.settings.shape),
+      corrected_(std::move(corrected)),
+      corrections_(corrections ? std::move(corrections) : std::make_shared<Corrections>(recipe_)) {
   const Processing processing = recipe_.settings.processing;
   if (processing == Processing::photons) photons_.resize(shape_.frame_pixels());
   const ModuleSet calibrated = recipe_.calibrated();
@@ -32,10 +53,10 @@ Assembly::Assembly(Recipe recipe, Bytes corrected)
     modules_.push_back(
         {PieceWriter(shape_.as_stored(processing), offsets, applied.info.digest.crc)});
     if (!photons_.empty()) modules_.back().writer.record_constants(applied.info.digest.crc);
-    if (!recipe_.constants.empty()) modules_.back().corrector = recipe_.corrector(module);
     modules_.back().calibrated = calibrated.contains(module);
-    if (calibrated.contains(module) && corrected_.empty()) {
-      modules_.back().meter = DifferenceMeter::for_plan(modules_.back().corrector->plan());
+    if (const Corrections::Module* own = corrections_->of(module)) {
+      modules_.back().corrector = &own->corrector;
+      if (own->meter && corrected_.empty()) modules_.back().meter = &*own->meter;
     }
   }
 }
@@ -46,7 +67,7 @@ bool Assembly::is_whole(unsigned module) const { return modules_[module].frames 
 void Assembly::add_frame(unsigned module, std::span<const std::byte> frame) {
   Module& state = modules_[module];
   if (photons_.empty()) state.writer.add_frame(frame);
-  if (state.corrector) {
+  if (state.corrector != nullptr) {
     std::span<std::int16_t> corrected;
     if (!corrected_.empty()) {
       const std::size_t index = std::size_t{module} * recipe_.frames + state.frames;
@@ -72,10 +93,10 @@ void Assembly::add_differences(unsigned module, std::span<const std::byte> diffe
 }
 
 FrameSink Assembly::sink(unsigned module) {
-  const std::optional<DifferenceMeter>& meter = modules_[module].meter;
+  const DifferenceMeter* meter = modules_[module].meter;
   return {.on_frame = [this, module](auto frame) { add_frame(module, frame); },
           .on_differences = [this, module](auto frame) { add_differences(module, frame); },
-          .differences_limit = meter ? meter->limit() : std::uint16_t{0},
+          .differences_limit = meter != nullptr ? meter->limit() : std::uint16_t{0},
           .on_cell = [this, module](std::uint8_t cell) { modules_[module].cell = cell; }};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -30,12 +31,36 @@ struct Recipe {
   }
 };
 
+// What corrects and measures each module's frames. Making it reads every gain, so trains that are
+// built at the same time share it.
+class Corrections {
+ public:
+  struct Module {
+    Corrector corrector;
+    std::optional<DifferenceMeter> meter;  // If frames need not be raw.
+  };
+
+  explicit Corrections(Recipe recipe);
+
+  [[nodiscard]] bool suit(const Recipe& other) const;
+  // Null if the recipe has no constants.
+  [[nodiscard]] const Module* of(unsigned module) const {
+    return modules_.empty() ? nullptr : &modules_[module];
+  }
+
+ private:
+  Recipe recipe_;
+  std::vector<Module> modules_;
+};
+
 // Turns one train's fragments into pieces as their frames arrive, each module at its own pace, and
 // measures each frame while it is in cache.
 class Assembly {
  public:
   // `corrected` is empty, or is filled with int16 (modules, frames, rows, cols).
-  explicit Assembly(Recipe recipe, Bytes corrected = {});
+  // Without `corrections`, it makes its own.
+  explicit Assembly(Recipe recipe, Bytes corrected = {},
+                    std::shared_ptr<const Corrections> corrections = {});
 
   // Takes a fragment's next frame.
   void add_frame(unsigned module, std::span<const std::byte> frame);
@@ -58,8 +83,8 @@ class Assembly {
  private:
   struct Module {
     PieceWriter writer;
-    std::optional<Corrector> corrector;
-    std::optional<DifferenceMeter> meter;  // If frames need not be raw.
+    const Corrector* corrector = nullptr;
+    const DifferenceMeter* meter = nullptr;
     bool calibrated = false;
     unsigned frames = 0;
     std::optional<std::uint8_t> cell;  // Of the next frame, if the detector named it.
@@ -77,6 +102,7 @@ class Assembly {
   Recipe recipe_;
   Shape shape_;
   Bytes corrected_;
+  std::shared_ptr<const Corrections> corrections_;
   std::vector<std::uint16_t> photons_;  // Of one frame, if that is what is stored.
   std::vector<Module> modules_;
 };

@@ -22,7 +22,6 @@ namespace {
 
 constexpr int kLargest = 32767;
 constexpr std::size_t kBlock = 1024;  // So many pixels cannot overflow a sum.
-constexpr unsigned kFramesToRepayUnitGains = 8;
 // Adding this leaves a float's nearest integer, ties to even, in the low bits of its mantissa.
 constexpr float kRounder = 12582912.0F;
 constexpr std::int32_t kRounderBits = 0x4B400000;
@@ -296,8 +295,7 @@ Corrector::Corrector(const Shape& shape, unsigned module, Bytes constants, Proce
   check(plan_.regions.size() <= Tuning::kMostRegions, "a tuning has few regions");
   plan_.stage_maps = stage_maps_in(shape, plan_.constants);
   check(plan_.stage_maps || shape.stages() == 1, "gain stages have stage maps");
-  if (!plan_.stage_maps && shape.frames >= kFramesToRepayUnitGains &&
-      stored != Processing::photons) {
+  if (!plan_.stage_maps && stored != Processing::photons) {
     plan_.unit_gains = unit_gains_in(pixel_maps_in(shape, plan_.constants).gain);
   }
   // A region may date from a larger detector.
