@@ -106,6 +106,7 @@ void PieceWriter::encode(std::span<const std::byte> frame, const Bytes& constant
 
 void PieceWriter::finish() {
   check(!std::exchange(finished_, true), "a piece is finished once");
+  encoder_ = ChunkEncoder();  // The next piece can use its codes' memory while that is in cache.
   const auto stored = buffer_.span().subspan(size_, index_bytes(frames()));
   std::byte* next = stored.data();
   for (const Chunk& chunk : index_.chunks) {
