@@ -85,8 +85,9 @@ class GrantScheduler {
     // Those ahead in the line keep their place even if they can be granted nothing now. A sender
     // that is further back is then not topped up, and so gives up its turn.
     unsigned ahead = 0;
+    bool goes_on = false;  // The last sender is still at the back, outside the heap.
     while (!waiting_.empty()) {
-      std::ranges::pop_heap(waiting_, goes_after);
+      if (!std::exchange(goes_on, false)) std::ranges::pop_heap(waiting_, goes_after);
       auto& [node, sender] = *waiting_.back();
       const auto& key = *sender.wanted.begin();
       Stream& stream = sender.streams.at(key);
@@ -113,6 +114,8 @@ class GrantScheduler {
       if (stream.granted == stream.available) sender.wanted.erase(sender.wanted.begin());
       if (sender.wanted.empty()) {
         waiting_.pop_back();
+      } else if (has_turn && size == stream.available && size < kSmallStream) {
+        goes_on = true;
       } else {
         std::ranges::push_heap(waiting_, goes_after);
       }
@@ -127,6 +130,10 @@ class GrantScheduler {
   }
 
  private:
+  // A sender keeps its turn after a whole stream under this size, since its next may be small too.
+  // Otherwise each would cost a round trip and a wake-up at both ends.
+  static constexpr std::uint32_t kSmallStream = 256 << 10;
+
   struct Stream {
     std::uint32_t received = 0;
     std::uint32_t granted = 0;
