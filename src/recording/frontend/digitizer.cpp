@@ -44,7 +44,9 @@ Duration Digitizer::advance() {
     if (train.run) too_old = std::min(too_old, train.train - 1);
   }
   read_through_ = state.delivered_through.value_or(std::max(newest_delivered_, too_old));
-  return rest;
+  // The last train of a group may never come, and the intake does not announce the others.
+  const ReadoutGroup group(detector_);
+  return group.trains() > 1 && !demand_.windows.empty() ? std::min(rest, group.time()) : rest;
 }
 
 void Digitizer::on_peek(NodeId builder, const Peek& peek) {

@@ -19,6 +19,7 @@ PackingIntake::PackingIntake(const DetectorConfig& detector, unsigned module,
     : shape_(detector.shape),
       module_(module),
       most_queued_(detector.slots()),
+      group_(detector),
       on_delivery_(std::move(on_delivery)),
       slots_(shape_.frames + kMostOpenTrains) {
   for (unsigned slot = slots_.size(); slot-- > 0;) free_.push_back(slot);
@@ -122,6 +123,7 @@ void PackingIntake::deliver(TrainId train, Delivery::Outcome outcome, std::strin
   Delivery delivery{
       outcome,      train, state.run, state.packer.finish(), std::string(cause), state.lost_packets,
       state.arrived};
+  const bool can_wait = state.run && !group_.ends_with(train);
   open_.erase(train);
   {
     const std::scoped_lock lock(mutex_);
@@ -129,7 +131,7 @@ void PackingIntake::deliver(TrainId train, Delivery::Outcome outcome, std::strin
     if (queue_.size() == most_queued_ + kMostOpenTrains) queue_.pop_front();
     queue_.push_back(std::move(delivery));
   }
-  on_delivery_();
+  if (!can_wait) on_delivery_();
 }
 
 void PackingIntake::move_slot(unsigned slot, SlotPhase from, SlotPhase to) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "config/config.h"
+#include "frontend/readout_group.h"
 #include "processing/packing.h"
 #include "sources/source.h"
 
@@ -33,7 +34,8 @@ class PackingIntake final : public Intake {
     std::optional<WallTime> arrived;
   };
 
-  // `on_delivery` is called on the source's thread.
+  // `on_delivery` is called on the source's thread. Within a run it is called only for the last
+  // train of each ReadoutGroup, so the front-end must also collect once in each group's time.
   PackingIntake(const DetectorConfig& detector, unsigned module, std::function<void()> on_delivery);
 
   // For the front-end's thread.
@@ -79,6 +81,7 @@ class PackingIntake final : public Intake {
   const Shape shape_;
   const unsigned module_;
   const std::size_t most_queued_;
+  const ReadoutGroup group_;
   const std::function<void()> on_delivery_;
 
   // The source's.

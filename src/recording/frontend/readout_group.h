@@ -14,9 +14,11 @@ class ReadoutGroup {
  public:
   explicit ReadoutGroup(const DetectorConfig& detector)
       : trains_(std::max<std::uint64_t>(
-            1, std::min(kLongest, detector.buffer / kShareOfBuffer) / detector.beat.period)) {}
+            1, std::min(kLongest, detector.buffer / kShareOfBuffer) / detector.beat.period)),
+        time_(detector.beat.period * static_cast<Duration::rep>(trains_)) {}
 
   [[nodiscard]] std::uint64_t trains() const { return trains_; }
+  [[nodiscard]] Duration time() const { return time_; }
   [[nodiscard]] bool ends_with(TrainId train) const { return end_up_to(train) == train; }
   // The newest train that ends a group, and is no later than `train`.
   [[nodiscard]] TrainId end_up_to(TrainId train) const {
@@ -28,6 +30,7 @@ class ReadoutGroup {
   static constexpr int kShareOfBuffer = 32;
 
   std::uint64_t trains_;
+  Duration time_;
 };
 
 }  // namespace trainline
