@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <list>
 #include <map>
+#include <set>
 
 #include "files/checked_archive.h"
 #include "files/names.h"
@@ -24,6 +25,9 @@ namespace fs = std::filesystem;
 constexpr std::size_t kMostOpenFiles = 2048;
 constexpr std::size_t kMostOtherFiles = 96;
 
+// Reading a folder of this many bytes costs about as much as trying every name of one range.
+constexpr off_t kLargestFolderToRead = 128 << 10;
+
 constexpr const char* kMarkName = "catalog-mark";
 
 std::vector<FileKey> possible_files(RangeKey range) {
@@ -36,6 +40,21 @@ std::vector<FileKey> possible_files(RangeKey range) {
 }
 
 bool is_possible(FileKey file) { return std::ranges::count(possible_files(file.range), file) > 0; }
+
+// The names in `folder` of this range's files, unless the folder is too large to be worth reading.
+std::optional<std::set<std::string>> names_if_few(const fs::path& folder, RangeKey range) {
+  struct stat status {};
+  if (::stat(folder.c_str(), &status) != 0 || status.st_size > kLargestFolderToRead)
+    return std::nullopt;
+  std::set<std::string> names;
+  std::error_code error;
+  for (fs::directory_iterator next(folder, error), end; !error && next != end;
+       next.increment(error)) {
+    std::string name = next->path().filename();
+    if (range_index_in(name) == range.index) names.insert(std::move(name));
+  }
+  return error ? std::nullopt : std::optional(std::move(names));
+}
 
 }  // namespace
 
@@ -120,8 +139,9 @@ ShelfListing DiskShelf::list(RangeKey range, bool audit) {
   files_->folders.sync_once(range.run);
   // Trying each possible name costs the same however many files the run's folder has.
   const fs::path folder = files_->folders.path(range.run);
-  const auto exists = [&folder](const std::string& name) {
-    return stamp_of(folder / name).has_value();
+  const std::optional<std::set<std::string>> names = names_if_few(folder, range);
+  const auto exists = [&](const std::string& name) {
+    return (!names || names->contains(name)) && stamp_of(folder / name).has_value();
   };
   ShelfListing listing;
   for (const FileKey file : possible_files(range)) {
