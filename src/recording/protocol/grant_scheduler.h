@@ -132,7 +132,7 @@ class GrantScheduler {
  private:
   // A sender keeps its turn after a whole stream under this size, since its next may be small too.
   // Otherwise each would cost a round trip and a wake-up at both ends.
-  static constexpr std::uint32_t kSmallStream = 256 << 10;
+  static constexpr std::uint32_t kSmallStream = 128 << 10;
 
   struct Stream {
     std::uint32_t received = 0;
