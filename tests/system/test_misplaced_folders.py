@@ -224,7 +224,9 @@ def test_a_fetch_that_fills_its_disk_leaves_the_earlier_copy_whole(rig):
     rig.stack.enter_context(small_disk(disk := rig.folder / "runs", 1 << 30))
     hall = rig.start()
     run = recorded(hall, 20)
-    before = contents(run.fetch(disk / "copy"))
+    # A whole copy would be kept as it is. One that lacks a file has to be written again.
+    max(run.fetch(disk / "copy").glob("CORR-*.h5")).unlink()
+    before = contents(disk / "copy")
     with filled(disk):
         reply = hall.cli("fetch", run.run, disk / "copy")
     assert reply.code == 1 and "No space left" in reply.text, reply

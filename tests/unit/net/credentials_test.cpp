@@ -142,15 +142,18 @@ TEST_F(CredentialsTest, AListenerMustProveThatItIsANode) {
 
 TEST_F(CredentialsTest, ANodeTakesFromAClientOnlyWhatItsRankAllows) {
   const std::vector<Message> looks{Subscribe{}, Propose{{Barrier{}}}, PieceRequest{}, Watch{}};
-  const std::vector<Message> acts{Propose{{DeleteRun{}}}, Propose{{Retune{}}},
-                                  Propose{{WithdrawStart{}}}, StartRequest{.request = 7},
-                                  StopRequest{}};
+  // An operator sends pieces to import constants.
+  const std::vector<Message> acts{Propose{{DeleteRun{}}},
+                                  Propose{{Retune{}}},
+                                  Propose{{WithdrawStart{}}},
+                                  StartRequest{.request = 7},
+                                  StopRequest{},
+                                  PieceOffer{},
+                                  PieceData{}};
   const std::vector<Message> of_nodes{Propose{{Decide{}}},
                                       Propose{{Barrier{}, Hold{}}},
                                       Propose{{StartRun{}}},
                                       ControlBeat{},
-                                      PieceOffer{},
-                                      PieceData{},
                                       CatalogEntry{},
                                       Pull{},
                                       Closed{}};
