@@ -8,6 +8,7 @@
 
 #include "processing/ceiling.h"
 #include "processing/common_mode.h"
+#include "processing/constants.h"
 #include "processing/jungfrau.h"
 
 // The loops are plain C++ that the compiler vectorises, once for each path. No multiply is fused
@@ -153,6 +154,11 @@ class StageCorrection {
     states_ = states.data();
     has_constants_ = maps.pedestal.covers(cell) && maps.gain.covers(cell) &&
                      (shape_.planes() == 1 || maps.threshold.covers(cell));
+    // A cell that no dark run has had a frame of is not one whose pixels are all bad.
+    if (has_constants_ && has_dark_frames(shape_, plan.constants)) {
+      has_constants_ =
+          !std::ranges::all_of(maps.pedestal.at(cell, 0), [](float it) { return std::isnan(it); });
+    }
     if (!has_constants_) return;
 
     in_.analog = frame.data();

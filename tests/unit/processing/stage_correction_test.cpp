@@ -51,13 +51,16 @@ TEST(StageCorrection, GivesTheSameOnEveryPath) {
 
 TEST(StageCorrection, ACellWithoutConstantsHasUnknownCounts) {
   const Shape shape{1, 2, 4, 4, GainStages::jungfrau};
-  const Bytes constants = encode_constants(
-      shape, constants_from(shape, {drawn(shape, 3, 0, 9), drawn(shape, 3, 1, 9)}), 66);
-  const std::vector<std::uint16_t> frame(16);
-  std::vector<std::uint16_t> photons(16);
+  ImportedArrays arrays{drawn(shape, 3, 0, 9), drawn(shape, 3, 1, 9)};
+  std::ranges::fill(arrays.pedestal.at(1, 0), NAN);
+  const Bytes constants = encode_constants(shape, constants_from(shape, std::move(arrays)), 66);
   const Corrector corrector(shape, 0, constants, Processing::photons, {}, {});
-  EXPECT_EQ(corrector.correct(std::as_bytes(std::span(frame)), 0, {}, photons, 15).clipped, 16);
-  EXPECT_EQ(photons, std::vector(16, kUnknownCount));
+  const std::vector<std::uint16_t> frame(16);
+  for (const unsigned cell : {1, 15}) {
+    std::vector<std::uint16_t> photons(16);
+    EXPECT_EQ(corrector.correct(std::as_bytes(std::span(frame)), 0, {}, photons, cell).clipped, 16);
+    EXPECT_EQ(photons, std::vector(16, kUnknownCount));
+  }
 }
 
 // Cell 5 of pixel 10 is stuck, and cell 7 of pixel 20 has ten times the noise.
