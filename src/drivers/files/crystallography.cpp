@@ -241,7 +241,7 @@ std::string crystfel_geometry(const std::string& master, const RunSettings& run)
   const ValueRange range = range_of(run);
   std::string out = fmt::format(
       "; {} as it is stored in {}\n\n"
-      "wavelength = {} A\nclen = {:.9g} m\nres = {:.9g}\nadu_per_photon = {}\n\n"
+      "wavelength = {} A\nclen = {:.9g}\nres = {:.9g}\nadu_per_photon = {}\n\n"
       "data = /entry/data/data\ndim0 = %\ndim1 = ss\ndim2 = fs\nflag_equal = {}\n"
       "mask0_data = /entry/instrument/detector/pixel_mask\nmask0_goodbits = 0\nmask0_badbits = "
       "{:#x}\n",
