@@ -25,6 +25,7 @@ constexpr std::size_t kBlock = 1024;  // So many pixels cannot overflow a sum.
 // Adding this leaves a float's nearest integer, ties to even, in the low bits of its mantissa.
 constexpr float kRounder = 12582912.0F;
 constexpr std::int32_t kRounderBits = 0x4B400000;
+constexpr float kNoValue = std::numeric_limits<float>::quiet_NaN();
 
 TRAINLINE_INLINE std::int32_t nearest(float value) {
   return std::bit_cast<std::int32_t>(value + kRounder) - kRounderBits;
@@ -58,6 +59,19 @@ TRAINLINE_INLINE void apply_constants(const std::byte* __restrict raw,
     out[i] = static_cast<std::int16_t>(std::bit_cast<std::int32_t>(gains[i]) == 0 ? kMaskedPixel
                                                                                   : fit(adu));
   }
+}
+
+TRAINLINE_INLINE void render_pixels(const Stretch& in, float photons_per_adu,
+                                    float* __restrict out) {
+  const auto [raw, offsets, gains, count] = in;
+  for (std::size_t i = 0; i < count; ++i) {
+    const std::int32_t adu = nearest(static_cast<float>(raw_at(raw, i) - offsets[i]) * gains[i]);
+    out[i] = static_cast<float>(adu) * (gains[i] == 0 ? kNoValue : photons_per_adu);
+  }
+}
+
+[[TRAINLINE_AVX2]] void render_pixels_avx2(const Stretch& in, float photons_per_adu, float* out) {
+  render_pixels(in, photons_per_adu, out);
 }
 
 // Calls `change` on each value of a chip.
@@ -346,13 +360,11 @@ void Corrector::render(std::span<const std::byte> frame, unsigned position, std:
     correct_by_stage(plain, path_, frame, cell.value_or(position), {.calibrated = out});
     return;
   }
-  constexpr float kNoValue = std::numeric_limits<float>::quiet_NaN();
   const std::span offsets = offsets_in(shape, plan_.constants).subspan(position * out.size());
   const std::span gain = pixel_maps_in(shape, plan_.constants).gain;
-  for (std::size_t i = 0; i < out.size(); ++i) {
-    const auto adu = static_cast<float>(raw_at(frame.data(), i) - offsets[i]);
-    out[i] = gain[i] == 0 ? kNoValue : std::rint(adu * gain[i]) * plan_.photons_per_adu;
-  }
+  const Stretch in{frame.data(), offsets.data(), gain.data(), out.size()};
+  path_ == SimdPath::portable ? render_pixels(in, plan_.photons_per_adu, out.data())
+                              : render_pixels_avx2(in, plan_.photons_per_adu, out.data());
   for (const std::uint32_t at : bad_cells_in(shape, plan_.constants, position)) {
     out[at % out.size()] = kNoValue;
   }
