@@ -48,6 +48,9 @@ I had expected the division to be the cost. It is memory: a pixel of 2 bytes nee
 stage. With half of all pixels in later stages the rate is 0.5 to 1.1. Constants of 16 bits would halve that traffic, but a count near a half
 would then round otherwise than in NumPy.
 
+I also joined the loop that adds up with the one that rounds to counts. GCC 12 then no longer vectorised it, and the rate fell to 0.2.
+Repeats at a load of 120 gave 1.7 to 2.9 for hits and 1.5 to 2.3 with photons, so these figures are rough.
+
 ## Offsets from a short dark run
 
 After 8 dark trains, noise adds 0.00059 photons a pixel at low flux, and the aim is 0.0005. A median of 8 has a variance of 0.168 σ², and

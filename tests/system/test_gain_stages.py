@@ -1,5 +1,6 @@
 """Photons are counted rightly in every gain stage, with constants from a file or from dark runs."""
 
+import shutil
 from pathlib import Path
 
 import gain_stages as stages
@@ -12,6 +13,7 @@ from gain_stages import UNKNOWN, Detector
 from science import result, stored
 
 from trainline_check.rig import faults, viewers
+from trainline_check.rig.waiting import wait_for
 
 REAL = Path(__file__).resolve().parents[3] / "shared" / "real" / "jungfrau.h5"
 PLAIN = "[processing]\ncommon_mode = false"
@@ -171,3 +173,28 @@ def test_a_file_that_does_not_fit_is_refused_with_the_cause(rig, tmp_path):
         answer = hall.cli("constants", "import", file)
         assert answer.code == 2 and cause in answer.err, answer
     assert hall.cli("run", "list").lines() == []
+
+
+def test_one_stage_constants_and_a_detectors_name_outlast_each_disk_in_turn(rig, tmp_path):
+    random = np.random.default_rng(1)
+    pedestal = random.uniform(4000, 6000, (2, 1, 3, 64, 128)).astype("f4")
+    gain = random.uniform(40, 90, (2, 1, 64, 128)).astype("f4")
+    photons = random.poisson(0.3, (2, 3, 64, 128))
+    shift = 25  # Common mode, which would turn some pixels' counts.
+    raw = np.rint(pedestal[:, 0] + gain * photons + shift).astype("u2")
+    hall = stages.start(rig, "none", raw, 3, name="FXE_DET_LPD1M-1")
+    file = stages.write(tmp_path / "constants.h5", pedestal=pedestal, gain=gain)
+    hall.cli("constants", "import", file).ok()
+    run = science.record(hall, 2)
+
+    for node in hall.spec.nodes("storage")[:3]:
+        hall.cli("down", node).ok()
+        shutil.rmtree(hall.cli.config.parent / "data" / node / "runs")
+        hall.revive(node)
+        wait_for("repair", lambda: hall.cli("verify", run["run"]).code == 0)
+    hall.cli("fetch", run["run"], tmp_path / "run", "--as", "photons").ok()
+    assert len(list(hall.cli.config.parent.glob("data/*/runs/*/CORR-R0002-LPD0?-S00000.h5"))) == 2
+    data = science.RunDirectory(tmp_path / "run")
+    for module in range(2):
+        counts = data[f"FXE_DET_LPD1M-1/DET/{module}CH0:xtdf", "image.data"].ndarray()
+        assert np.array_equal(counts[:3], photons[module])
