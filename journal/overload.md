@@ -1,5 +1,7 @@
 # Overload
 
+The dispatch rules on this page have since been replaced by [promised finish times](promised-finish-times.md).
+
 ## The problem
 
 At 150% of capacity the hall should save 90% of capacity. The first version saved 31% with

@@ -1,5 +1,7 @@
 # Several slow builders
 
+The dispatch rules on this page have since been replaced by [promised finish times](promised-finish-times.md).
+
 ## The problem
 
 One slow builder cost nothing, but ten of 40 cost whole trains, though the other thirty could have carried the beam

@@ -1,0 +1,264 @@
+// Plays the scenarios of journal/promised-finish-times.md, and prints one line for each.
+// Copy it to tests/sim/sweep_test.cpp, and run: CASE=N test_sim --gtest_filter=Sim/Sweep.Play/SEED
+
+#include <fmt/core.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include "sim/script.h"
+
+namespace trainline::sim {
+namespace {
+
+struct Case;
+class Sweep;
+using Story = std::function<void(Sweep&, Hall&, const trainline::Run&)>;
+
+struct Case {
+  std::string name;
+  unsigned builders = 40;
+  Story story;
+  double train_s = 0.63;  // To enter a healthy builder.
+  double buffer_s = 2;    // How long a front-end can keep a fragment.
+  unsigned trains = 300;
+  unsigned modules = 16;
+  unsigned storage = 8;
+  unsigned memory = 20;  // Trains in a builder.
+  Duration latency = 100us;
+  double frontend_x = 1;  // Times slower than a builder's link.
+  double storage_x = 0.4;
+  double capacity = 0;  // Trains a second. Then the share of it that is saved is printed.
+};
+
+class Sweep : public Script {
+ public:
+  using Script::all;
+  using Script::suffer;
+  using Script::until_trigger;
+  using Script::world;
+
+  void play(const Case& c) {
+    Plan plan = small_hall();
+    plan.config.detector.shape = {.modules = c.modules, .frames = 16, .rows = 4, .cols = 32};
+    const std::uint64_t train_bytes = plan.config.detector.shape.train_bytes();
+    plan.config.hall.builders = c.builders;
+    plan.config.hall.storage = c.storage;
+    plan.config.hall.trains_per_file = 64;
+    plan.config.hall.builder_memory_bytes = c.memory * train_bytes * 14 / 10;
+    plan.config.hall.storage_memory_bytes = 20 * train_bytes;
+    plan.config.network.port_queue_bytes = 1024;
+    plan.config.detector.buffer = from_seconds(c.buffer_s);
+    plan.network.latency = c.latency;
+    plan.job_time = 200us;
+    Hall& hall = open(plan);
+    const double wire_bytes = static_cast<double>(train_bytes) * 1.05;
+    const double byte_s = c.train_s / wire_bytes;
+    for (const NodeId n : all(Role::builder)) hall.machine(n).byte_time = from_seconds(byte_s);
+    for (const NodeId n : all(Role::frontend))
+      hall.machine(n).byte_time = from_seconds(byte_s * c.frontend_x);
+    for (const NodeId n : all(Role::storage))
+      hall.machine(n).byte_time = from_seconds(byte_s * c.storage_x);
+
+    double pulled = 0;
+    double pieces = 0;
+
+    hall.network.tap = [&](NodeId, NodeId, const Message& message) {
+      if (const auto* pull = std::get_if<Pull>(&message)) pulled += pull->size;
+      if (const auto* pull = std::get_if<PiecePull>(&message)) pieces += pull->size;
+
+      return true;
+    };
+    const auto& run = start(c.trains);
+    if (c.story) c.story(*this, hall, run);
+    until_trigger(std::max(*run.last + 1, run.settings.beat.train_at(world.wall()) + 1));
+    const double during = run.tally.complete;
+    const double pieces_during = pieces;
+    hall.await([&] { return run.all_decided(); }, 300s);
+    if (!run.all_decided()) return fmt::print(" [STUCK {}]", world.failure());
+    double attempts = 0;
+    double parkings = 0;
+    for (const NodeId n : all(Role::builder)) {
+      if (!hall.is_up(n)) continue;
+      attempts += hall.status(n).value("accepted_trains", 0U);
+      parkings += hall.status(n).value("parkings", 0U);
+    }
+    unsigned takeovers = hall.status(frontend_node(0)).value("takeovers", 0U);
+    unsigned copies = hall.status(frontend_node(0)).value("second_copies", 0U);
+    Duration longest{};
+    for (TrainId t = run.first; t <= *run.last; ++t) {
+      const auto& train = hall.checker.trains().at({run.id, t});
+      if (train.verdict.saved())
+        longest = std::max(longest, train.committed - run.settings.beat.trigger_of(t));
+    }
+    fmt::print(" | {:3}L {:2}P {:5.2f}s in {:.2f} out {:.2f} at {:.2f} pk {:3} tk {:3} cp {:3}",
+               run.tally.lost, run.tally.partial, to_seconds(longest),
+               pulled / wire_bytes / c.trains,
+               pieces_during / static_cast<double>(train_bytes) / c.trains, attempts / c.trains,
+               parkings, takeovers, copies);
+    if (c.capacity > 0) fmt::print(" {:3.0f}%", 100 * during / (c.capacity * c.trains / 10));
+  }
+
+  PureNoise noise;
+};
+
+Story slow(Role role, std::function<bool(unsigned)> is_slow, int times, unsigned from = 0) {
+  return [=](Sweep& s, Hall& hall, const trainline::Run& run) {
+    if (from != 0) s.until_trigger(run.first + from);
+    for (const NodeId n : s.all(role))
+      if (is_slow(n.index)) hall.machine(n).byte_time *= times;
+  };
+}
+auto first(unsigned count) {
+  return [=](unsigned index) { return index < count; };
+}
+auto every(unsigned step) {
+  return [=](unsigned index) { return index % step == 0; };
+}
+Story pauses(Role role, std::function<bool(unsigned)> which, Duration time, unsigned apart) {
+  return [=](Sweep& s, Hall& hall, const trainline::Run& run) {
+    for (TrainId train = run.first + 30; train < *run.last - 30; train = train + apart) {
+      s.until_trigger(train);
+      std::vector<Fault> faults;
+      for (const NodeId n : s.all(role))
+        if (which(n.index)) faults.push_back(pause(hall, n));
+      hall.wait(time);
+      for (const Fault& fault : faults) fault.heal();
+    }
+  };
+}
+// One fault after another, each at a node that has work.
+Story in_turn(Role role, std::function<Fault(Sweep&, Hall&, NodeId)> fault, Duration time = 3s) {
+  return [=](Sweep& s, Hall& hall, const trainline::Run& run) {
+    for (TrainId train = run.first + 30; train < *run.last - 40; train = train + 80) {
+      s.until_trigger(train);
+      hall.wait(s.world.random.between(0ms, 100ms));
+      std::vector<NodeId> nodes = s.all(role);
+      if (role == Role::builder)
+        std::erase_if(nodes, [&](NodeId n) { return hall.status(n).value("open_trains", 0) == 0; });
+      s.suffer(fault(s, hall, s.world.random.pick(nodes)), time);
+    }
+  };
+}
+Story death_in_stall(Duration after) {
+  return [=](Sweep& s, Hall& hall, const trainline::Run& run) {
+    s.until_trigger(run.first + 50);
+    const Fault stall = on_all(hall, Role::storage, pause);
+    hall.wait(after);
+    hall.power_off(std::ranges::max(s.all(Role::builder), {}, [&](NodeId n) {
+      return hall.status(n).value("open_trains", 0);
+    }));
+    s.suffer(stall, 2s);
+  };
+}
+
+std::vector<Case> cases() {
+  const Role B = Role::builder;
+  const Role S = Role::storage;
+  const Role F = Role::frontend;
+  const auto off = [](Sweep&, Hall& hall, NodeId n) { return power_off(hall, n); };
+  const auto paused = [](Sweep&, Hall& hall, NodeId n) { return pause(hall, n); };
+  const auto isolated = [](Sweep&, Hall& hall, NodeId n) { return isolate(hall, n, Way::both); };
+  const auto cut_from = [](Role role) {
+    return [=](Sweep& s, Hall& hall, NodeId n) { return cut(hall, n, s.all(role), Way::both); };
+  };
+  const auto one_peer = [](Sweep&, Hall& hall, NodeId n) {
+    return cut(hall, n, {frontend_node(2)}, Way::in);
+  };
+  std::vector<Case> all{
+      {"calm 40"},
+      {"calm 10", 10},
+      {.name = "calm 64/160/32",
+       .builders = 160,
+       .train_s = 1,
+       .trains = 200,
+       .modules = 64,
+       .storage = 32},
+      {"slow 10 of 40 /10 every 4th", 40, slow(B, every(4), 10)},
+      {"slow 10 of 40 /10 first", 40, slow(B, first(10), 10)},
+      {"slow 20 of 40 /4 every 2nd", 40, slow(B, every(2), 4)},
+      {"slow 20 of 40 /4 first", 40, slow(B, first(20), 4)},
+      {"slow 20 of 40 /4 mid-run", 40, slow(B, first(20), 4, 60)},
+      {"slow 30 of 40 /4", 40, slow(B, first(30), 4)},
+      {"slow 30 of 40 /10 mid-run", 40, slow(B, first(30), 10, 60)},
+      {"slow 30 of 40 /2", 40, slow(B, first(30), 2)},
+      {"slow 6 of 16 /4", 16, slow(B, every(3), 4)},
+      {"slow 6 of 16 /10 mid-run", 16, slow(B, every(3), 10, 60)},
+      {"slow 1 of 4 /10 (0.19 s)", 4, slow(B, first(1), 10, 60), 0.19},
+      {"slow 120 of 160 /10", 160, slow(B, first(120), 10)},
+      {"slow 150 of 160 /10", 160, slow(B, first(150), 10)},
+      {"slow 8 of 24 /4 (1 s)", 24, slow(B, every(3), 4, 60), 1},
+      {"slow 24 of 40 /4 (1 s)", 40, slow(B, first(24), 4, 60), 1},
+      {"slow 20 of 40 /10 buffer 4", 40, slow(B, first(20), 10), 0.63, 4},
+      {"slow 6 of 16 /10 buffer 10", 16, slow(B, first(6), 10), 0.63, 10},
+      {"slow 3 of 8 /10 buffer 0.6 (0.3 s)", 8, slow(B, first(3), 10, 60), 0.3, 0.6},
+      {"slow storage 1 of 8 /10", 40, slow(S, first(1), 10, 60)},
+      {"slow storage 3 of 8 /10", 40, slow(S, first(3), 10, 60)},
+      {"slow storage 4 of 8 /4", 40, slow(S, first(4), 4, 60)},
+      {"slow frontend /4, 10 builders", 10, slow(F, first(1), 4, 60)},
+      {"pause all frontends 1.2 in 6, 16", 16, pauses(F, every(1), 1200ms, 60)},
+      {"pause all frontends 1.2 in 4, 40", 40, pauses(F, every(1), 1200ms, 40)},
+      {"pause one frontend 1 in 4, 40", 40, pauses(F, first(1), 1000ms, 40)},
+      {"pause 1 of 10 builders 1.5", 10, pauses(B, first(1), 1500ms, 300)},
+      {"pause 8 of 16 builders 1.5 in 5", 16, pauses(B, every(2), 1500ms, 50)},
+      {"builder cut from storage", 40, in_turn(B, cut_from(S))},
+      {"builder cut from control", 40, in_turn(B, cut_from(Role::control))},
+      {"builder cut from a frontend", 40, in_turn(B, one_peer)},
+      {"stall 4 s, death, 40", 40, death_in_stall(4s)},
+      {"stall 15 s, death, 40", 40, death_in_stall(15s)},
+      {"stall 4 s, death, 16", 16, death_in_stall(4s)},
+      {"stall 4 s, death, 8 packed", 8, death_in_stall(4s), 0.28, 4.5},
+      {"stall 15 s, death, 40 packed", 40, death_in_stall(15s), 0.28, 4.5},
+      {.name = "over frontends", .trains = 600, .frontend_x = 0.15 / (0.63 / 16), .capacity = 6.67},
+      {.name = "over frontends 160",
+       .builders = 160,
+       .trains = 600,
+       .frontend_x = 0.15 / (0.63 / 16),
+       .capacity = 6.67},
+      {.name = "over storage", .trains = 600, .memory = 3, .storage_x = 1.55, .capacity = 6.67},
+      {.name = "over storage ample", .trains = 600, .storage_x = 1.55, .capacity = 6.67},
+  };
+  for (const unsigned builders : {4, 6, 8, 12, 16, 24}) {
+    all.push_back({.name = fmt::format("over builders {}", builders),
+                   .builders = builders,
+                   .train_s = 0.15 * builders / 1.23,
+                   .trains = 600,
+                   .frontend_x = 0.63 / (0.15 * builders),
+                   .storage_x = 0.3 / (0.15 * builders),
+                   .capacity = 6.67});
+  }
+  const std::map<std::string, Case> halls{
+      {"raw", {}},
+      {"packed", {.train_s = 0.28, .buffer_s = 4.5, .storage_x = 1}},
+      {"cloud", {.train_s = 0.8, .buffer_s = 4.5, .storage = 17, .latency = 6ms, .storage_x = 1}}};
+  for (auto [label, c] : halls) {
+    c.name = label + " calm";
+    all.push_back(c);
+    for (const Role role : {B, S, Role::control}) {
+      for (const auto& [what, fault] :
+           std::map<std::string, std::function<Fault(Sweep&, Hall&, NodeId)>>{
+               {"off", off}, {"pause", paused}, {"isolated", isolated}}) {
+        c.name = fmt::format("{} {} {}", label, role_name(role), what);
+        c.story = in_turn(role, fault);
+        all.push_back(c);
+      }
+    }
+  }
+  return all;
+}
+
+TEST_P(Sweep, Play) {
+  if (std::getenv("CASE") == nullptr) GTEST_SKIP();
+  const std::vector<Case> all = cases();
+  const std::size_t index = std::atoi(std::getenv("CASE"));
+  if (index >= all.size()) return;
+  const char* only = std::getenv("ONLY");
+  if (only != nullptr && all[index].name.find(only) == std::string::npos) return;
+  fmt::print("@ {:2} {:36}", index, all[index].name);
+  play(all[index]);
+  fmt::print(" {}\n", world.failure());
+}
+
+INSTANTIATE_TEST_SUITE_P(Sim, Sweep, kScriptSeeds);
+
+}  // namespace
+}  // namespace trainline::sim
