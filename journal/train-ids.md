@@ -32,6 +32,9 @@ found without any clock but the module's own: it is held until the next train sh
   time after they had been shown. An anchor now begins after the newest verdict.
 - A front-end told a builder that it lacked a train once the train's time was `buffer_s` past. After a pause that is true of every new train until the
   anchor has come. It now counts from the builder's first question.
+- I measured a module's silence on the wall clock. A hall's only front-end, woken from a pause of 1 s, then reported a pause of the timing system. One train got
+  its verdict while it was put off by a minute, the next anchor had to come after that, and the run ended on a jump that never was. Silence is now
+  counted while the front-end is awake, and the anchor of a pause is removed before the next is placed.
 
 ## Left
 

@@ -37,7 +37,9 @@ but sleeps 250 µs whenever the socket is empty in a burst. I did not measure th
 Loopback charges the network stack's receive path to the sender, so a real card adds its driver's work. `net.core.rmem_max` belongs to
 the whole machine, which was shared, so the first two rows got their buffer through `CAP_NET_ADMIN`.
 
-LONGRUN
+For 10 minutes, with offload, at a load of 90 to 160: 33,792,000 packets sent, as many received, and none missing from a train. The intake took 0.17
+and the front-end 0.24 CPU-s per GB. No run was recording, so the packed trains went no further. The emulator, short of CPU itself, began 354 of its 6,000
+bursts over 50 ms late, and then sent them back to back.
 
 ## Strange packets
 

@@ -16,6 +16,7 @@ from jungfrau_sender import Sender
 
 from trainline_check.rig import faults
 from trainline_check.rig.client import default_program
+from trainline_check.rig.preloads import WrongClock
 from trainline_check.rig.waiting import wait_for
 
 REAL = Path(__file__).resolve().parents[3] / "shared" / "real"
@@ -170,9 +171,28 @@ def test_a_pause_or_crash_of_a_front_end_and_faults_of_other_roles_cost_no_train
     faults.kill(hall, "storage-1")
     expect.reads_back(hall, run)
     expect.complete(run)
+    assert len(run.history.ledger) == 100
 
     hall.cli("down").ok()
     wait_for("the intake processes to end too", lambda: not hall.processes())
+
+
+def test_a_pause_of_the_only_front_end_is_not_taken_for_one_of_the_timing_system(rig):
+    hall = udp_hall(rig, SIZES | {"modules": 1, "buffer_s": 4})
+    rig.emulate(hall)
+    run = hall.record("--trains", 40)
+    run.await_trigger(run.first + 10)
+    faults.pause(hall, 1, "frontend-0")
+    expect.flawless(hall, run)
+    assert len(run.history.ledger) == 40
+
+
+def test_a_front_end_with_a_wrong_clock_loses_nothing(rig):
+    clock = WrongClock(rig.folder, -5)
+    spec = rig.with_udp(rig.spec(**SIZES | {"modules": 3}))
+    hall = rig.start(spec, dark=False, wrappers={"frontend-0": clock.wrapper})
+    rig.emulate(hall)
+    expect.flawless(hall, hall.record("--trains", 15))
 
 
 def test_a_run_follows_ids_that_pause_jump_ahead_and_are_wrong_once(rig):

@@ -23,29 +23,34 @@ bool Catalog::execute(const FollowTiming& command) {
   HallTiming& timing = state_.timing;
   if (command.revision != timing.revision + 1 || command.period <= 0ns) return false;
   const bool is_break = command.event == jumped || command.event == stopped;
-  Anchor anchor = command.anchor;
-  // A train that has a verdict keeps the time that was shown with it.
-  const Beat moved_beat{command.period, {anchor}};
+  std::vector<Run*> runs;
   for (const RunId id : open_runs_) {
-    const Run& run = state_.runs.at(id);
-    if (is_break || !follows_timing(run) || run.tally.total() == 0) continue;
-    const WallTime decided = run.settings.beat.trigger_of(run.newest_decided);
-    anchor.train =
-        std::max({anchor.train, run.newest_decided + 1, moved_beat.train_at(decided) + 1});
-    anchor.time = moved_beat.trigger_of(anchor.train);
+    if (Run& run = state_.runs.at(id); follows_timing(run)) runs.push_back(&run);
   }
-  for (const RunId id : std::set(open_runs_)) {
-    Run& run = state_.runs.at(id);
-    if (!follows_timing(run)) continue;
+  const auto end_pause = [&](Beat& beat) {
+    if (timing.paused && beat.anchors.size() > 1) beat.anchors.pop_back();
+  };
+  end_pause(timing.beat);
+
+  // A train that has a verdict keeps the time that was shown with it.
+  Anchor anchor = command.anchor;
+  const Beat new_beat{command.period, {anchor}};
+  for (Run* run : runs) {
+    end_pause(run->settings.beat);
+    if (is_break || run->tally.total() == 0) continue;
+    const WallTime decided = run->settings.beat.trigger_of(run->newest_decided);
+    anchor.train =
+        std::max({anchor.train, run->newest_decided + 1, new_beat.train_at(decided) + 1});
+    anchor.time = new_beat.trigger_of(anchor.train);
+  }
+  for (Run* run : runs) {
+    run->last_change = log_end();
     if (is_break) {
-      execute(StopRun{id, command.last,
+      execute(StopRun{run->id, command.last,
                       command.event == jumped ? EndCause::ids_jumped : EndCause::ids_stopped});
-      if (timing.paused && run.settings.beat.anchors.size() > 1)
-        run.settings.beat.anchors.pop_back();
     } else {
-      run.settings.beat.add(anchor);
+      run->settings.beat.add(anchor);
     }
-    run.last_change = log_end();
   }
   if (is_break || timing.beat.period != command.period) timing.beat = {command.period};
   timing.beat.add(anchor);

@@ -123,7 +123,8 @@ void Digitizer::take(Delivery delivery) {
 
 void Digitizer::follow_id(Delivery delivery) {
   using enum IdFollower::Belief;
-  const auto belief = follower_.hear({delivery.train, delivery.arrived.value_or(host_.wall())});
+  const auto belief =
+      follower_.hear({delivery.train, delivery.arrived.value_or(host_.wall())}, host_.now());
   if (std::optional<Delivery> earlier = std::exchange(doubted_, std::nullopt)) {
     if (belief == jumped) {
       waiting_.emplace_back(host_.now(), std::move(*earlier));
@@ -157,8 +158,12 @@ bool Digitizer::try_to_place(Delivery& delivery) {
     // Frames that were packed for one run cannot go to another.
     if (!window.contains(train) || delivery.run.value_or(window.run) != window.run) continue;
     const Run* run = catalog_.find(window.run);
-    // A module whose IDs are far from the others' is not believed.
-    if (run == nullptr || abs(arrived - run->settings.beat.trigger_of(train)) > detector_.buffer) {
+    if (run == nullptr) continue;
+    // A module whose IDs are far from the others' is not believed. But if a builder is waiting for
+    // this very train, it is our clock that is off.
+    const Fragment* asked = buffer_.find({window.run, train});
+    if (abs(arrived - run->settings.beat.trigger_of(train)) > detector_.buffer &&
+        (asked == nullptr || asked->state != Fragment::State::expected)) {
       continue;
     }
     TrainId& newest = newest_by_run_[window.run];

@@ -41,7 +41,7 @@ class Digitizer {
   [[nodiscard]] TrainId read_through() const { return read_through_; }
 
   // Nothing unless the detector gives its own train IDs.
-  [[nodiscard]] std::optional<Timing> timing() const { return follower_.timing(host_.wall()); }
+  [[nodiscard]] std::optional<Timing> timing() const { return follower_.timing(host_.now()); }
   [[nodiscard]] SourceFigures source_figures() { return source_->figures(); }
 
   // These three are as in SourceState.

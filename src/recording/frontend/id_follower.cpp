@@ -10,7 +10,7 @@ constexpr std::size_t kTrainsToAnchor = 3;  // Fewer may just have been held up 
 
 }  // namespace
 
-IdFollower::Belief IdFollower::hear(const Anchor& train) {
+IdFollower::Belief IdFollower::hear(const Anchor& train, Instant now) {
   const std::optional<Anchor> doubted = std::exchange(doubted_, std::nullopt);
   const auto follows = [&](const Anchor& earlier) {
     if (train.train <= earlier.train) return false;
@@ -22,6 +22,7 @@ IdFollower::Belief IdFollower::hear(const Anchor& train) {
   const bool is_next = newest_ && doubted && train.train == newest_->train + 2;
   if (!newest_ || follows(*newest_) || is_next) {
     newest_ = train;
+    heard_at_ = now;
     keep_time(train);
     return Belief::in_step;
   }
@@ -32,13 +33,14 @@ IdFollower::Belief IdFollower::hear(const Anchor& train) {
   jumped_from_ = newest_->train;
   anchor_ = doubted;
   newest_ = train;
+  heard_at_ = now;
   off_beat_.clear();
   return Belief::jumped;
 }
 
-std::optional<Timing> IdFollower::timing(WallTime now) const {
+std::optional<Timing> IdFollower::timing(Instant now) const {
   if (!anchor_ || !newest_) return std::nullopt;
-  return Timing{*anchor_, jumped_from_, newest_->train, now - newest_->time};
+  return Timing{*anchor_, jumped_from_, newest_->train, now - heard_at_};
 }
 
 void IdFollower::keep_time(const Anchor& train) {

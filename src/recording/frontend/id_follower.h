@@ -20,9 +20,10 @@ class IdFollower {
   explicit IdFollower(Duration period) : period_(period) {}
 
   // `train.time` is when its first data came.
-  Belief hear(const Anchor& train);
-  // Nothing until a few trains have kept time.
-  [[nodiscard]] std::optional<Timing> timing(WallTime now) const;
+  Belief hear(const Anchor& train, Instant now);
+  // Nothing until a few trains have kept time. `now` stands still while this process does, so that
+  // its own pause does not look like the detector's.
+  [[nodiscard]] std::optional<Timing> timing(Instant now) const;
 
  private:
   void keep_time(const Anchor& train);
@@ -30,6 +31,7 @@ class IdFollower {
 
   Duration period_;
   std::optional<Anchor> newest_;
+  Instant heard_at_{};
   std::optional<Anchor> doubted_;
   std::optional<Anchor> anchor_;
   TrainId jumped_from_{};
