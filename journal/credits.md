@@ -1,5 +1,8 @@
 # Credits
 
+The first two thirds of this page describe the scheme of 0.1.0, with grants of 32 KB. [The kernel's window](#the-kernels-window)
+replaced it.
+
 ## The problem
 
 Two things can overflow: a builder's memory, and the switch queue in front of its port. Sixteen
@@ -46,3 +49,74 @@ when the receiver stalls. `bench/incast` still dropped nothing. Senders that all
 could still overfill the queue, so the beam gets at most two queues extra; that case was not measured.
 
 Measurements on a capped port are in [incast.md](incast.md).
+
+## The kernel's window
+
+### How we knew
+
+On 67 separate machines the small grants held 0.92 GB/s, an eighth of the hall's rate, and used 40% of an emulated 10 Gbit/s port.
+The same code carried 3.69 GB/s with `port_queue_kib = 8192`. So the limit was the scheme: every 32 KB needed two threads to wake.
+
+The two places that matter want opposite things ([roofline.md](roofline.md)):
+
+| | A shallow switch port | Cloud machines |
+|---|---|---|
+| Shortest round trip | 0.07 ms | 1 to 2 ms, and 20 to 160 ms under load |
+| One flow | Fills the port | 0.67 Gbit/s, a sixth of the port |
+| 16 flows | Overflow it | Are needed: a packed train takes 3.64, 1.10 and 0.61 s with 1, 4 and 16 |
+| Retransmissions | Mean overflow | About one a fragment at any load, and mean nothing |
+
+### Options
+
+| Option | What happened |
+|---|---|
+| One sender at a time, in grants of megabytes | The design's proposal, and the first thing built. In a spike it had dropped almost nothing. With real nodes it dropped 0.12% and used 80% of the port on the busy work machine. A trace showed losses in half of all 20 ms samples *with one sender*: TCP's window grows past the queue, and any stall of the port then overflows it |
+| More senders while the intake rises, fewer when it does not | Failed in the simulator. When front-ends are the limit, all builders queue at module 0, each sees a low but steady intake, takes that for its port's limit, and stays at one sender. 26 of 600 trains were saved. A receiver cannot tell a full port from a busy sender by its intake alone |
+| Four senders, each paced at 24% with `SO_MAX_PACING_RATE` | Few drops, but the kernel's timer never catches up on lost time. It also needs the port's speed, which this trial was simply told |
+| **Two senders that share a TCP window of one queue** (`TCP_WINDOW_CLAMP`) | The old guarantee, that what is in flight fits the queue, but kept by the kernel as acknowledgements come. Grants then only hand out turns. Chosen |
+
+The losers are in [senders-and-pacing.patch](alternatives/senders-and-pacing.patch). `bench/incast --port builder-10g`, 20 bright
+trains of 738 MB, on three 8-core cloud machines. Those are too small for the rig, so compare the rows and not their level:
+
+| | Link used | Dropped | TCP timeouts |
+|---|---|---|---|
+| One at a time | 50%, 73%, 71% | 0.22%, 0.11%, 0.11% | 0, 0, 0 |
+| Four, paced | 61%, 66%, 68% | 0.030%, 0.029%, 0.010% | 0, 1, 0 |
+| Two, sharing a window | 61%, 89%, 85% | 0.003%, 0.001%, 0.002% | 0, 0, 0 |
+
+Fixed windows on the work machine at a load of 30, six trains each. The first train, which touches new memory, is left out of the range:
+
+| Senders × window | Link used | Dropped | TCP timeouts |
+|---|---|---|---|
+| 1 × 220 KiB | 78% to 89% | 0.0002% | 0 |
+| **2 × 120 KiB** | 82% to 98% | 0.003% | 0 |
+| 2 × 160 KiB | 84% to 96% | 0.14% | 1 |
+| 3 × 100 KiB | 84% to 96% | 0.04% | 2 |
+
+The second sender hides the change of turn. A total just over the queue is enough to bring timeouts back.
+
+### What went wrong on the way
+
+- **The kernel lifts the clamp** whenever it grows a receive buffer, and it kept growing them to 19 MB, because its estimate of the
+  round trip is poor on a connection that is mostly idle. `SO_RCVBUF` would stop that, but is capped at 208 KiB on a stock machine.
+  Setting a large `SO_RCVLOWAT` once makes the kernel grow the buffer, and `SO_BUF_LOCK` then keeps it there.
+- **Growing the window costs about 40 packets a try** on a shallow port, since the larger share stays advertised on idle connections.
+  So the wait after a loss starts at 5 s of sending and grows fourfold. The 1 Gbit/s rig, whose runs are short, now drops 0.05% to 0.3%
+  where small grants dropped nothing.
+- **The last flows of a train starved themselves.** Credit was the intake times a few round trips, split among 16 senders. With two
+  left, each round trip granted less than the one before had carried. A model port with one slow flow was 10% used, and is 42% with the
+  credit split among those that are sending, which is all that flow allows.
+- **A floor of one queue for each sender's credit** made the simulator's overloaded front-ends serve everybody too coarsely. A quarter
+  of that mended 13 of 16 failing cases.
+- **One overflow shows at every sender**, and at first cut the window once for each.
+- **BBR on cloud machines** was tried once and lost trains, but plain TCP on those machines fell from 11 to 3 GB/s in the same
+  minutes, so that says nothing. Cubic stays.
+
+### Beside it
+
+| Change | Why | Its own gain |
+|---|---|---|
+| A second connection for the beam's bytes | A claim or an offer could wait behind 16 MB. Messages may now overtake data, so a receiver takes from any message just the part that continues its stream | Not measured alone |
+| `SO_RCVLOWAT` at the rest of a payload | One wake-up for a payload, and not one for each packet | Not measured alone |
+| Parity made while the pieces grow | It began after the last frame, and then left through one flow of 80 MB/s | The quickest train on cloud machines went from 0.9 s to 0.7 s, on different machines. It is nothing where modules arrive one after another |
+| Eight modules' constants loaded at once | Each builder fetched them one by one | Not measured alone. Most of a dark run's minute turned out to be page faults on the storage nodes |

@@ -116,7 +116,7 @@ std::vector<NodeLoad> Pipeline::measure(const std::vector<NodeStatus>& statuses)
         .state = status.state,
         .buffer = slots > 0 ? share(slots - figure(now, "free_slots"), slots)
                             : share(figure(now, "reserved_bytes"), memory),
-        .credit = share(figure(now, "granted_bytes"), config_.network.port_queue_bytes),
+        .credit = share(figure(now, "granted_bytes"), config_.detector.shape.fragment_bytes()),
         .granted_bytes = figure(now, "granted_bytes"),
         .cores = std::max(0.0, rate("cpu_s") - rate("source_cpu_s")),
         // Each role reports one of these.

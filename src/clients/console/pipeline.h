@@ -15,7 +15,7 @@ struct NodeLoad {
   NodeId node;
   NodeState state = NodeState::down;
   double buffer = 0;  // The share of its slots or memory that is taken.
-  double credit = 0;  // The share of its switch queue that it has granted to senders.
+  double credit = 0;  // What it has granted to senders, as a share of one fragment.
   double granted_bytes = 0;
   double cores = 0;  // Without the time that a simulated detector takes.
   double bytes_per_s = 0;
