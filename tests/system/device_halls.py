@@ -66,13 +66,13 @@ def plugged(name, device_class, keys=""):
     return f'[[devices]]\nname = "{name}"\nclass = "{device_class}"\nplugin = "{PLUGIN}"\n{keys}\n'
 
 
-def spec(rig, tables=TABLES):
-    return rig.spec(extra_toml=tables, hall_keys={"device_servers": len(SERVERS)})
+def spec(rig, tables=TABLES, **changes):
+    return rig.spec(extra_toml=tables, hall_keys={"device_servers": len(SERVERS)}, **changes)
 
 
-def start(rig, tables=TABLES):
+def start(rig, tables=TABLES, **changes):
     """The running hall, and a Python connection to it."""
-    hall = rig.start(spec(rig, tables), dark=False)
+    hall = rig.start(spec(rig, tables, **changes), dark=False)
     hall.await_up(SERVERS)
     return hall, trainline.connect(hall.cli.config)
 

@@ -17,7 +17,7 @@ from halls import need_privileges
 
 ROOT = Path(__file__).resolve().parents[2]
 INCLUDES = [f"-I{layer}" for layer in ROOT.glob("src/*")]
-FENCE = re.compile(r"^(<!-- not run: .* -->\n)?```(\w*)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
+FENCE = re.compile(r"^(<!-- not run: [^\n]* -->\n)?```(\w*)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
 LANGUAGES = {"sh", "console", "python", "toml", "cpp"}
 
 # Commands that go on until Ctrl-C pass if they are still running after a while.

@@ -11,7 +11,7 @@ ALERTS = Path(__file__).parents[2] / "examples/prometheus/alerts.yml"
 
 
 def test_every_node_has_metrics_and_the_alerts_name_only_real_ones(rig):
-    hall, _ = device_halls.start(rig)
+    hall, _ = device_halls.start(rig, noise=True)  # Frames that cannot be packed for the wire.
     hall.record("--trains", 10).wait()
     nodes = viewers.scrape(hall)
 
