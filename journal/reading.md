@@ -31,6 +31,9 @@ decode, and h5py would then need a plugin.
 
 The reader finds pieces through the file's own index, so it calls libhdf5, with its global lock, only to open a run.
 
+End to end, a new array for each train gave 0.78 GB a CPU-second and a reused one 1.12, so the reader reuses results that have been dropped.
+Calibrated reading gave 0.48 with `rint` for each pixel and new arrays, and 0.64 with vectors and reuse. Eight cores could not be measured on that machine.
+
 ## Following a run
 
 A range's file is whole only after 25 s, and a follower needs trains within 5. There were three ways.

@@ -43,6 +43,9 @@ One run each, on a shared machine. The load average was about 40 for the first r
 No train was lost. The second row's p99 is the machine's noise, as its first column shows, but its p50 still rose by half beside a refill.
 Being first in line does not keep repair out, since a slice also goes whenever a turn is free. That led to the rule for the link in.
 
+That rule has a unit test, but no useful measurement yet. With it, at a load average of 115, the run's p50 and p99 were 2.1 and 5.5 s with no
+job, and 0.27 and 0.72 s beside a refill, which made 2% of a link. No train was lost.
+
 A fixed 128 KiB would give a reader only 6 MB/s over a round trip of 20 ms, so the slice now grows with the beam's rate.
 
 Alone, a refill used 83% to 87% of a link, and moving a dead node's share 65% to 77%. Beside a run at 85%, the refill made only 3% to 7% of a
