@@ -17,8 +17,8 @@ add_executable(test_sim ${scripts})
 target_link_libraries(test_sim PRIVATE trainline_sim GTest::gmock GTest::gtest_main)
 gtest_discover_tests(test_sim DISCOVERY_MODE PRE_TEST)
 
-foreach(first RANGE 1 3000 500)
-  math(EXPR last "${first} + 499")
+foreach(first RANGE 1 3000 100)
+  math(EXPR last "${first} + 99")
   add_test(NAME Simulate.Seeds${first}To${last} COMMAND simulate --seeds ${first}..${last})
 endforeach()
 
