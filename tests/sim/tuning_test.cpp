@@ -78,7 +78,15 @@ TEST_P(Retuning, ALateOneCostsNoTrainOfARunThatKeepsHits) {
   EXPECT_FALSE(verdict(run, train).result);
   EXPECT_EQ(run.tuning_of(verdict(run, train)).revision, 0U);
   EXPECT_TRUE(verdict(run, train + 35).result);
-  EXPECT_THAT(run.filtered_by_older_tuning, testing::AllOf(testing::Ge(30U), testing::Le(31U)));
+  // Trains 0 to 19 had left the front-ends' buffers. Builders start those from 31 on again, and
+  // one in between has the new tuning if a front-end happened to offer it again just then.
+  unsigned by_older_tuning = 0;
+  for (unsigned later = 0; train + later <= run.last.value(); ++later) {
+    const bool is_older = run.tuning_of(verdict(run, train + later)).revision == 0;
+    EXPECT_TRUE(is_older ? later <= 30 : later >= 20) << later;
+    by_older_tuning += is_older ? 1 : 0;
+  }
+  EXPECT_EQ(run.filtered_by_older_tuning, by_older_tuning);
   EXPECT_TRUE(reads_back(run));
 }
 
