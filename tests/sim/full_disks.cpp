@@ -22,25 +22,6 @@ std::uint64_t reserve_of(const Config& config) {
   return kPlenty - room.for_trains();
 }
 
-void shrink_disks(Hall& hall) {
-  Random& random = hall.world.random;
-  const RunSettings settings = settings_for(hall.config, hall.catalog(), {});
-  double needed = 0;
-  for (const auto& [node, cost] :
-       train_costs(hall.catalog(), settings, nullptr, hall.storage_up())) {
-    needed =
-        std::max(needed, static_cast<double>(kShortestRun / settings.beat.period) * cost.stored);
-  }
-  const unsigned spread = random.pick({0U, 0U, 20U, 150U});
-  for (Disk& disk : hall.disks) {
-    const double room = needed * (100 + random.between(0, spread)) / 100;
-    disk.capacity = disk.used_bytes() + reserve_of(hall.config) + static_cast<std::uint64_t>(room);
-    disk.ran_out = false;
-  }
-  hall.world.note("FAULT the disks have room for {} s", to_seconds(kShortestRun));
-  hall.wait(1s);
-}
-
 void fill_some_disks(Hall& hall) {
   const unsigned percent = hall.world.random.pick({30U, 100U});
   for (unsigned node = 0; node < hall.disks.size(); ++node) {
@@ -81,6 +62,25 @@ void delete_from_full_disks(Hall& hall, RunId run) {
 }
 
 }  // namespace
+
+void shrink_disks(Hall& hall) {
+  Random& random = hall.world.random;
+  const RunSettings settings = settings_for(hall.config, hall.catalog(), {});
+  double needed = 0;
+  for (const auto& [node, cost] :
+       train_costs(hall.catalog(), settings, nullptr, hall.storage_up())) {
+    needed =
+        std::max(needed, static_cast<double>(kShortestRun / settings.beat.period) * cost.stored);
+  }
+  const unsigned spread = random.pick({0U, 0U, 20U, 150U});
+  for (Disk& disk : hall.disks) {
+    const double room = needed * (100 + random.between(0, spread)) / 100;
+    disk.capacity = disk.used_bytes() + reserve_of(hall.config) + static_cast<std::uint64_t>(room);
+    disk.ran_out = false;
+  }
+  hall.world.note("FAULT the disks have room for {} s", to_seconds(kShortestRun));
+  hall.wait(1s);
+}
 
 void record_until_full(Hall& hall, Schedule& schedule, bool storm) {
   World& world = hall.world;

@@ -4,6 +4,9 @@
 
 namespace trainline::sim {
 
+// Leaves the disks room for about 7 s of recording, some perhaps for more.
+void shrink_disks(Hall& hall);
+
 // Call at rest. Leaves the disks room for a few seconds, starts a run with no end, and waits for it
 // to end by itself. Another program may fill some or all disks meanwhile, and the run may then be
 // deleted from the full disks. At last the disks get their room back. With `storm`, the schedule's

@@ -92,6 +92,8 @@ Placer::Storages Placer::classify() {
     if (host_.now() - view_.peer(node).working < wait) storages.expected.insert(index);
     if (!view_.is_up(node)) continue;
     const Report& report = view_.peer(node).report;
+    // What room it has is owed to pieces that are parked elsewhere.
+    if (report.device != 0 && report.room_bytes == 0) storages.full.insert(index);
     if (report.blocked) storages.blocked.insert(index);
     if (report.blocked || report.stalled) doubted_until_[index] = host_.now() + kWidenAfter;
     if (host_.now() >= doubted_until_[index]) storages.sound.insert(index);
@@ -103,7 +105,9 @@ Placer::Storages Placer::classify() {
 // share.
 Placer::Storages Placer::without_full_nodes(RangeKey range, const Run& run,
                                             const Placement& placement, Storages storages) const {
-  const StorageSet full = storages.full - placement.holding;
+  StorageSet full = storages.full - placement.holding;
+  // Closing a range has room of its own, and a move would waste what has been copied so far.
+  if (!placement.sealed) full = full - (placement.nodes - storages.blocked);
   const unsigned fewest = fewest_nodes(run.settings);
   StorageSet others = storages.working - storages.full;
   if (full.empty() || others.size() < fewest) return storages;
@@ -114,7 +118,10 @@ Placer::Storages Placer::without_full_nodes(RangeKey range, const Run& run,
     if (!placement.sealed && (placement.nodes - others).empty()) {
       left_out = storages.working - placement.nodes;
     }
+  } else if (const StorageSet roomy = with_room(run, others); !roomy.empty() && !placement.sealed) {
+    left_out = full | (others - roomy);
   } else {
+    // There may still be room if the others have their own shares already.
     const auto lacks_room = [&](const auto& entry) {
       return static_cast<double>(view_.peer(storage_node(entry.first)).report.room_bytes) <
              trains_in(range, run) * entry.second.taken_over;
@@ -134,15 +141,8 @@ Placer::Storages Placer::without_full_nodes(RangeKey range, const Run& run,
   return storages;
 }
 
-// Those that could store their whole share of the range. A node that is nearly full says by turns
-// that it is and that it is not, and each change of placement would use up the others' room.
-StorageSet Placer::with_room(RangeKey range, const Run& run, StorageSet nodes) const {
-  if (nodes.size() < fewest_nodes(run.settings)) return nodes;
-  for (const auto& [node, cost] : train_costs(keeper_.catalog(), run.settings, &run, nodes)) {
-    const auto room = static_cast<double>(view_.peer(storage_node(node)).report.room_bytes);
-    if (room < trains_in(range, run) * cost.stored) nodes.erase(node);
-  }
-  return nodes;
+StorageSet Placer::with_room(const Run& run, StorageSet nodes) const {
+  return nodes_with_room(config_, keeper_.catalog(), view_, run, nodes);
 }
 
 // The nodes that the range should be on, or none to leave it.
@@ -167,8 +167,9 @@ StorageSet Placer::choose(RangeKey range, const Run& run, const Placement& place
     const StorageSet returned = storages.sound - placement.nodes;
     if (!returned.empty() && placement.version <= kEarlyVersions &&
         (placement.nodes - working).empty()) {
-      const StorageSet wider = placement.nodes | with_room(range, run, placement.nodes | returned);
-      if (wider != placement.nodes) return wider;
+      // On nearly full disks, another change would use up the room that sealing needs.
+      const StorageSet wider = placement.nodes | returned;
+      if (with_room(run, wider) == wider) return wider;
     }
   } else {
     // With two nodes gone, too little is left to rebuild from, so they are waited for.

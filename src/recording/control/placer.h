@@ -34,7 +34,7 @@ class Placer {
   [[nodiscard]] Storages classify();
   [[nodiscard]] Storages without_full_nodes(RangeKey range, const Run& run,
                                             const Placement& placement, Storages storages) const;
-  [[nodiscard]] StorageSet with_room(RangeKey range, const Run& run, StorageSet nodes) const;
+  [[nodiscard]] StorageSet with_room(const Run& run, StorageSet nodes) const;
   [[nodiscard]] StorageSet choose(RangeKey range, const Run& run, const Placement& placement,
                                   const Storages& storages);
 

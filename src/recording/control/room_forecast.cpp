@@ -139,6 +139,17 @@ std::optional<RoomForecast> forecast_room(const Config& config, const Catalog& c
   return best;
 }
 
+StorageSet nodes_with_room(const Config& config, const Catalog& catalog, const HallView& view,
+                           const Run& run, StorageSet nodes) {
+  while (nodes.size() >= fewest_nodes(run.settings)) {
+    const RoomForecast room = forecast_on(
+        config, view, train_costs(catalog, run.settings, &run, nodes), unsealed_trains(run));
+    if (room.trains > 0) return nodes;
+    nodes.erase(room.node.index);
+  }
+  return {};
+}
+
 bool is_storage_full(const HallView& view, const RunSettings& settings) {
   const StorageSet full = view.full_storage();
   const auto up = static_cast<unsigned>(view.up(Role::storage).size());

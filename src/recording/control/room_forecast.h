@@ -35,6 +35,11 @@ std::optional<RoomForecast> forecast_room(const Config& config, const Catalog& c
                                           const HallView& view, const RunSettings& settings,
                                           const Run* run = nullptr);
 
+// As many of `nodes` as can seal the run's open files even if every piece has to move, or none. It
+// leaves nodes out in the forecast's order, so it finds the room that the forecast has kept.
+StorageSet nodes_with_room(const Config& config, const Catalog& catalog, const HallView& view,
+                           const Run& run, StorageSet nodes);
+
 // Whether so many storage nodes are full that trains with these settings cannot be stored.
 bool is_storage_full(const HallView& view, const RunSettings& settings);
 

@@ -14,7 +14,6 @@ constexpr std::uint64_t kBytesPerFrame = 64;   // HDF5's chunk index, and the fr
 constexpr std::uint64_t kBytesPerTrain = 512;  // The file's own index, or a row of the ledger.
 // The range that a run ends in, and the one before it.
 constexpr std::uint64_t kRangesToSeal = 2;
-constexpr std::uint64_t kPaddingBytes = 4096;  // Each piece is written as whole pages.
 // So that a node does not change its mind with each piece.
 constexpr std::uint64_t kPiecesToReopen = 4;
 

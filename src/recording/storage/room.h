@@ -15,6 +15,8 @@ namespace trainline {
 // ledgers and for the indexes that seal the files. The last is left to other nodes on this disk.
 class Room {
  public:
+  static constexpr std::uint64_t kPaddingBytes = 4096;  // Each piece is written as whole pages.
+
   Room(const Config& config, NodeId self);
 
   // `spent_before` is the part of spent() that had been written when the disk was asked.

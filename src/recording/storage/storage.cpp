@@ -37,7 +37,8 @@ Storage::Storage(Host& host, const Config& config, LabelledShelf& disk)
                .report =
                    [this](Report& report) {
                      report.free_bytes = free_bytes_;
-                     report.room_bytes = room_.for_trains();
+                     report.room_bytes =
+                         room_.for_trains() - std::min(room_.for_trains(), arrears_.bytes());
                      report.full = room_.is_full();
                      report.device = device_;
                      report.stalled = stalled();
@@ -240,8 +241,10 @@ bool Storage::ration(const PieceInfo& piece) {
   const bool is_closing = placement != nullptr && !placement->sealed;
   const bool fits = piece.key.part.kind == Part::Kind::ledger ||
                     piece.digest.size <= (is_closing ? room_.for_closing() : room_.for_trains());
-  if (fits) room_.spend(piece.digest.size);
-  return fits;
+  if (!fits) return false;
+  room_.spend(piece.digest.size);
+  arrears_.note_stored(mirror_.catalog(), piece.key);
+  return true;
 }
 
 void Storage::tell_builders_of_room() {
@@ -255,6 +258,7 @@ void Storage::tell_builders_of_room() {
 void Storage::measure_room() {
   if (!measured_ || host_.now() - *measured_ < kMeasureEvery) return;
   measured_.reset();
+  arrears_.update(mirror_.catalog());
   const auto room = std::make_shared<std::pair<std::uint64_t, std::uint64_t>>();
   const auto ranges = std::make_shared<std::optional<std::size_t>>();
   host_.offload(

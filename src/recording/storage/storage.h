@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/catalog_mirror.h"
+#include "storage/arrears.h"
 #include "storage/catalog_guard.h"
 #include "storage/custody.h"
 #include "storage/piece_server.h"
@@ -51,6 +52,7 @@ class Storage : public Node {
   PieceReceiver receiver_;
   RangeReader reader_;
   Room room_;
+  Arrears arrears_{host_.self().index};
   PieceStore store_;
   SpareTime spare_;
   Rebuilder rebuilder_;
