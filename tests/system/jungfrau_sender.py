@@ -1,11 +1,12 @@
-"""A JUNGFRAU module, written from the description of its datagrams. It shares no code with the hall."""
+"""A JUNGFRAU module, written from the description of its datagrams alone."""
 
 import socket
 import struct
 import threading
 import time
 
-# Frame number, exposure, packet number, bunch ID, time, module, row, column, 0, flags, 0, type, version.
+# Frame number, exposure, packet number, bunch ID, time, module, row, column, 0, flags, 0, detector
+# type and header version.
 HEADER = struct.Struct("<QII8sQHHHHIHBB")
 PIXELS = 4096
 
