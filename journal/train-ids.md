@@ -42,3 +42,9 @@ found without any clock but the module's own: it is held until the next train sh
 - A run's anchors are never thinned. At 100 ppm of drift there is one every 100 s.
 - The hall's map starts anew at a jump that ends runs, so device history from before it is labelled with the new IDs. Runs keep their own maps.
 - The simulator has no facility timing yet. It is tested with real processes.
+
+## Fault tests with emulators
+
+`pytest --profile small-udp` (or `hall-udp`) feeds the system tests' halls from the emulator. Of the 66 builder, storage and control fault tests, 64 pass
+at the small size, and one needs the `hall` profile. The other sets a front-end's clock back to make it read out 5 s late, which packets do not obey, so it
+times out before its fault. One test of each role also passed at the hall's node counts.

@@ -30,7 +30,7 @@ class PacketSorterTest : public ::testing::Test {
     sorter_.advance(now_);
     sorter_.add(datagram, 0, now_);
   }
-  void send(std::uint64_t train, std::vector<unsigned> indices = {0, 1, 2, 3, 4, 5}) {
+  void send(std::uint64_t train, const std::vector<unsigned>& indices = {0, 1, 2, 3, 4, 5}) {
     for (const unsigned index : indices) send(header(train, index), label(train, index));
     now_ += 100ms;
   }
