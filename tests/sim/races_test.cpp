@@ -283,7 +283,7 @@ TEST_P(Race, ABuilderThatStandsDownTakesNoFragmentWithIt) {
     const auto* pull = std::get_if<Pull>(&message);
     if (pull == nullptr || std::exchange(outbid, true)) return true;
     for (const NodeId frontend : all(Role::frontend)) {
-      hall.machine(frontend).process->send(from, Assign{pull->train, Assignment::surplus}, {});
+      hall.machine(frontend).process->send(from, Assign{pull->key, Assignment::surplus}, {});
     }
     return true;
   };

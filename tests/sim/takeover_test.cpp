@@ -178,7 +178,7 @@ TEST_P(Takeover, AFrontendTellsWhyItOfferedATrainAgain) {
   std::string told;
   hall.network.tap = [&](NodeId from, NodeId, const Message& message) {
     const auto* pull = std::get_if<Pull>(&message);
-    if (pull != nullptr && pull->train == train && told.empty()) {
+    if (pull != nullptr && pull->key == train && told.empty()) {
       told = node_name(from) + " ";
       hall.pause(from);
     }

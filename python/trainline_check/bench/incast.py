@@ -58,10 +58,17 @@ _SCENES = {
     # One train of sixteen 1 MiB fragments.
     "builder": Scene(HallSpec(Shape(16, 8, 512, 128), 1, 2), "frontend", "builder-0", 1),
     # Sixteen builders get a train each, far faster than the port passes their pieces.
-    "storage": Scene(HallSpec(Shape(2, 5, 512, 128), 16, 2, 3, 500), "builder", "storage-0", 16),
+    "storage": Scene(HallSpec(Shape(2, 64, 512, 128), 16, 2, 3, 25), "builder", "storage-0", 16),
     "builder-10g": Scene(HallSpec(_WHOLE, 1, 8, 3, 1), "frontend", "builder-0", 1, _TEN_GBIT, 7),
-    # With two storage nodes, each gets a whole train's bytes from each of four builders.
-    "storage-10g": Scene(HallSpec(_WHOLE, 4, 2, 3, 4), "builder", "storage-0", 4, _TEN_GBIT, 7),
+    # Four builders send whole trains to one storage node, twice as fast as its port passes them.
+    "storage-10g": Scene(
+        HallSpec(_WHOLE, 4, 1, 3, 4, hall_keys={"redundancy": False}),
+        "builder",
+        "storage-0",
+        4,
+        _TEN_GBIT,
+        7,
+    ),
 }
 
 

@@ -10,7 +10,6 @@ namespace {
 
 constexpr Duration kTick = 20ms;
 constexpr Duration kGapPerFragment = 200us;
-constexpr std::size_t kMessageBytes = 256 << 10;  // Fits the builder's cache.
 
 }  // namespace
 
@@ -112,28 +111,26 @@ void Frontend::receive(unsigned builder, const Claim& claim) {
 }
 
 void Frontend::receive(unsigned builder, const Pull& pull) {
-  Fragment* fragment = buffer_.find(pull.train);
+  Fragment* fragment = buffer_.find(pull.key);
   if (fragment == nullptr || fragment->state != Fragment::State::present) {
     if (fragment != nullptr) {
-      dispatcher_.answer(builder, pull.train, *fragment);
-    } else if (mirror_.catalog().is_closed(pull.train)) {
-      host_.send(builder_node(builder), Closed{pull.train});
+      dispatcher_.answer(builder, pull.key, *fragment);
+    } else if (mirror_.catalog().is_closed(pull.key)) {
+      host_.send(builder_node(builder), Closed{pull.key});
     } else {
-      host_.send(builder_node(builder), Lack{pull.train, Reason::not_read_out});
+      host_.send(builder_node(builder), Lack{pull.key, Reason::not_read_out});
     }
     return;
   }
-  const std::size_t end =
-      std::min<std::size_t>(std::size_t{pull.offset} + pull.size, fragment->size());
-  for (std::uint32_t offset = pull.offset; offset < end;) {
-    const Bytes bytes = fragment->stream.slice(offset, std::min(kMessageBytes, end - offset));
+  const std::size_t sent = pull.answer(fragment->size(), [&](std::uint32_t offset,
+                                                             std::size_t most) {
+    const Bytes bytes = fragment->stream.slice(offset, most);
     host_.send(builder_node(builder),
-               FragmentData{pull.train, offset, dispatcher_.pressed(), dispatcher_.crowded()},
-               bytes);
-    offset += bytes.size();
-    sent_bytes_ += bytes.size();
-  }
-  dispatcher_.on_pull(builder, *fragment, end - std::min<std::size_t>(end, pull.offset));
+               FragmentData{pull.key, offset, dispatcher_.pressed(), dispatcher_.crowded()}, bytes);
+    return bytes.size();
+  });
+  sent_bytes_ += sent;
+  dispatcher_.on_pull(builder, *fragment, sent);
 }
 
 // The builder has had no verdict, and may be cut off from the control nodes.

@@ -31,11 +31,7 @@ struct Grant {
 
 // ---- Moving fragments: from a front-end to a builder
 
-struct Pull {
-  TrainKey train;
-  std::uint32_t offset = 0;
-  std::uint32_t size = 0;
-};
+using Pull = Grant<TrainKey>;
 
 struct FragmentData {  // + payload: any stretch of the packed fragment (processing/packing.h)
   TrainKey train;
