@@ -72,11 +72,18 @@ TEST_F(SocketHostTest, FramesOfEverySizeArriveWholeAndInOrder) {
     for (unsigned i = 0; i < kCount; ++i) {
       frontend->host.send(kBuilder, StatusReply{std::string(4UL * i * i, static_cast<char>(i))},
                           payloads[i]);
+      frontend->host.send(kBuilder, FragmentData{.offset = i}, payloads[i]);
     }
   });
-  ASSERT_TRUE(builder.sees_messages(kCount));
-  const auto messages = builder.seen().messages;
+  ASSERT_TRUE(builder.sees_messages(2UL * kCount));
+  // Each of the link's two connections keeps its own order.
+  auto messages = builder.seen().messages;
+  std::ranges::stable_partition(
+      messages, [](const auto& seen) { return std::holds_alternative<StatusReply>(seen.message); });
   for (unsigned i = 0; i < kCount; ++i) {
+    const auto& bulk = messages[kCount + i];
+    EXPECT_EQ(std::get<FragmentData>(bulk.message).offset, i);
+    EXPECT_TRUE(bulk.payload.text() == messages[i].payload.text()) << i;
     EXPECT_EQ(messages[i].from, kFrontend);
     EXPECT_EQ(std::get<StatusReply>(messages[i].message).json,
               std::string(4UL * i * i, static_cast<char>(i)));

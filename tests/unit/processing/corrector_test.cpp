@@ -49,6 +49,7 @@ TEST(Corrector, GivesTheSameOnEveryPathWithOrWithoutOutput) {
             Pixels(count, 37000), Pixels(count, 0)}) {
         for (const auto stored : {Processing::raw, Processing::offset, Processing::photons}) {
           std::optional<Output> first;
+          std::optional<FrameSums> first_without_output;
           for (const SimdPath path : simd_paths()) {
             const Corrector corrector(shape, 0, constants, stored, {}, tuning, path);
             const auto bytes = std::as_bytes(std::span(frame));
@@ -58,7 +59,10 @@ TEST(Corrector, GivesTheSameOnEveryPathWithOrWithoutOutput) {
             out.sums = corrector.correct(bytes, 0, out.corrected, out.photons);
             if (!first) first = out;
             ASSERT_TRUE(out == first) << simd_path_name(path);
-            ASSERT_TRUE(agree(corrector.correct(bytes, 0), out.sums)) << simd_path_name(path);
+            const FrameSums sums = corrector.correct(bytes, 0);
+            if (!first_without_output) first_without_output = sums;
+            ASSERT_TRUE(sums == first_without_output) << simd_path_name(path);
+            ASSERT_TRUE(agree(sums, out.sums)) << simd_path_name(path);
           }
         }
       }
