@@ -18,6 +18,7 @@ namespace fs = std::filesystem;
 constexpr const char* kProgress =
     "progress";  // Inside the member's data, so that it moves with it.
 constexpr const char* kPrevious = "previous-member";
+constexpr const char* kUnmeasured = "member-before-upgrade";
 
 void flush(const fs::path& path) {
   const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC), path.c_str());
@@ -134,6 +135,10 @@ void MemberDisk::clear_for(std::uint64_t cluster) {
     spdlog::error("etcd: the others are in another cluster; this disk's data is kept in {}",
                   kept.string());
     fs::rename(data, kept);
+  } else if (has_log() && progress() == 0 && !fs::exists(previous) &&
+             !fs::exists(folder_ / kUnmeasured)) {
+    // Release 0.1.0 noted no progress and made no copies, so this may be the only current catalog.
+    fs::rename(data, folder_ / kUnmeasured);
   } else if (has_log() && (!fs::exists(previous) || progress() > read_note(previous / kProgress))) {
     if (fs::exists(previous)) fs::rename(previous, discarded);
     set_aside_ = progress();
