@@ -39,7 +39,7 @@ class Catalog {
     std::map<RunId, RunUid> deleted_runs;     // The orders on which storage deletes, kept for ever.
     Stamp last_change;                        // The last entry that did more than pass a barrier.
     std::uint64_t changes = 0;                // How many such there have been.
-    std::uint64_t era = 0;                    // How often it has been confirmed.
+    std::uint64_t era = 0;                    // When it was last confirmed, in Unix ms.
     std::uint64_t last_restore = 0;           // `history` when a copy was last taken in.
     std::map<Digest, std::string> restoring;  // The parts so far of copies that are on their way.
     HallTiming timing;

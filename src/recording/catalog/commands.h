@@ -102,6 +102,7 @@ struct Restore {
 struct Confirm {
   std::uint64_t identity = 0;   // It takes effect only on the catalog that has this one.
   std::vector<Stamp> given_up;  // Forgotten for good, by an operator's decision.
+  WallTime at{};
 };
 
 // No run will get a number up to this one.

@@ -94,7 +94,10 @@ void Catalog::take_in(const Catalog& other) {
 bool Catalog::execute(const Confirm& command) {
   if (command.identity != state_.identity) return false;
   state_.identity = state_.history | 1U;
-  ++state_.era;
+  // Counting confirmations would not tell which of two parted catalogs was served last. The era
+  // still rises when a clock has stepped back.
+  const std::int64_t at_ms = command.at.time_since_epoch() / 1ms;
+  state_.era = std::max<std::uint64_t>(state_.era + 1, std::max<std::int64_t>(at_ms, 0));
   state_.restoring.clear();
   if (state_.hall == HallId{}) state_.hall = HallId{state_.identity};
   for (const Stamp& stamp : command.given_up) {

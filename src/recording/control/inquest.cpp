@@ -127,7 +127,7 @@ std::string Inquest::examine(const Witnesses& all) {
            "recover` to go on without the runs that they have forgotten";
   }
   if (!skip_numbers_on_disk(all)) {
-    propose(Confirm{catalog.identity(), is_ordered() ? marks : std::vector<Stamp>()});
+    propose(Confirm{catalog.identity(), is_ordered() ? marks : std::vector<Stamp>(), host_.wall()});
   }
   return "the catalog is being checked against the storage nodes";
 }
@@ -142,7 +142,7 @@ std::string Inquest::watch(const Witnesses& all) {
     restoring_.reset();
     snapshot_ = {};
     const std::vector<Stamp> marks = is_ordered() ? marks_ahead(all) : std::vector<Stamp>();
-    if (!marks.empty()) propose(Confirm{catalog.identity(), marks});
+    if (!marks.empty()) propose(Confirm{catalog.identity(), marks, host_.wall()});
     is_settled_ = !skip_numbers_on_disk(all) && marks.empty();
     return {};
   }

@@ -20,9 +20,9 @@ class Side {
                   [&](const Command&) { took_effect = true; });
     return took_effect;
   }
-  void confirm() {
+  void confirm(Duration at = {}) {
     apply(Barrier{});
-    ASSERT_TRUE(apply(Confirm{catalog.identity()}));
+    ASSERT_TRUE(apply(Confirm{catalog.identity(), {}, WallTime(at)}));
   }
   // A run of two trains, from 100 times its number.
   void start() {
@@ -110,6 +110,26 @@ TEST(Merge, WhereVerdictsDisagreeTheCatalogThatWasServedLastPrevailsFromEitherSi
     EXPECT_EQ(side->catalog.find(kOne)->verdicts.at(TrainId{100}).reason, Reason::hall_down);
     EXPECT_TRUE(side->catalog.covers(late.catalog));
   }
+}
+
+TEST(Merge, ALongerHistoryThatWasAbandonedDisplacesNoRunOfTheOneThatWasServedSince) {
+  Side backup(1);
+  backup.confirm(1h);
+  Side abandoned(2, backup.catalog);
+  abandoned.confirm(2h);
+  abandoned.confirm(3h);
+  abandoned.start();
+  abandoned.lose(kOne, 0);
+  abandoned.lose(kOne, 1);
+  Side served(3, backup.catalog);
+  served.confirm(4h);
+  served.start();
+  const RunUid uid = served.catalog.find(kOne)->uid;
+
+  Side old_log(4, abandoned.catalog);
+  EXPECT_TRUE(old_log.restore(served));
+  EXPECT_TRUE(served.restore(abandoned));
+  for (const Side* side : {&old_log, &served}) EXPECT_EQ(side->catalog.find(kOne)->uid, uid);
 }
 
 TEST(Merge, AnEntryThatWasWrittenForAnotherLogIsIgnored) {
