@@ -170,3 +170,51 @@ Neither recurred, and both remain unexplained.
 
 The third pass had this one's faults, except the slow links and the front-end's cut. Its slowest trains took 1.67 s with a builder's
 fault, 2.21 s with a storage node's, 1.35 s with a control node's and 2.35 s with a front-end's. Its other figures are beside the new ones above.
+
+## A second check: operators' mistakes
+
+Someone who wrote none of the code read the day's changes to existing tests, matched each known fault to a test with real
+processes, and then abused real halls in combinations that those tests lack.
+
+### Method
+
+A driver on top of `python/trainline_check` ran 25 scenarios. Each hall had 3 front-ends, 3 builders, 4 storage nodes, 3 control nodes and
+2 device servers, with small frames at 10 Hz. Two subscribers and a stream of commands ran throughout. Another client asked for
+`run list` and a ledger several times a second, since a stale answer during recovery is as wrong as one afterwards. At the end every run
+was fetched and compared pixel by pixel, and then again with one more storage disk wiped.
+
+The scenarios: kills, pauses and one-way cuts, singly and seven at once; old, lost, swapped, cloned and foreign control folders; old,
+late, swapped, cloned and foreign storage folders, also under beam and together with a lost catalog; deleted runs and returning disks;
+full disks with a lost catalog; and a hall recorded by 0.1.0, upgraded and then abused. One pass judged about 3,700 verdicts, 160 million
+pixels and 1,800 run lists. The machine's load was 60 to 170 on 32 cores, so no time limit and no count of lost trains was judged.
+
+### What broke
+
+**A returning disk replaced a saved run.** Put a whole hall back to a backup and record, so that run 3 exists in two histories. When one
+storage disk of the abandoned history returned, its run 3 took the place of the current one, which could then never be fetched. The same
+happened when the only node that knew more had been down. The rule was "the catalog that was served last prevails", but "last" was a count
+of confirmations, with ties going to the longer history. Counts on two branches say nothing about their order. A confirmation now carries
+the time, and still raises the era by at least one if the clock has stepped back. Letting the serving catalog always win was the other
+option. It fails when both histories are present at a restart.
+
+**The first start after an upgrade could erase the only current catalog.** With old disks in two control nodes, the third rejoined and set its
+data aside until the new member was "as far". 0.1.0 notes no progress, so that was true at once. Such data is now kept for good. The hall
+still waits for an operator in this case, and marking the survivor dropped the log's last entry, a deletion. Reading 0.1.0's log into a
+witness copy before rejoining would remove both limits, and was not built.
+
+**Overload of the builders' intake.** The overload test had been changed so that the builders' outgoing links were the limit. With the intake as the
+limit again, side by side at a load of 115, 0.1.0 saved 0.895 of capacity with 5 takeovers, and fb21b53 saved 0.845 with 124. The promise is 0.9.
+The patch is `alternatives/overload-intake.patch`, for fb21b53.
+
+Two unit tests had lost checks, which are back: order on the bulk connection, and the count of clipped pixels on every SIMD path.
+
+### What looked wrong and was not
+
+- A node appends to `node.log` in another hall's folder. No data there changed.
+- A verdict that was shown under 0.1 s before every process died and every control disk was lost or old was missing afterwards. `promises.md` states this limit.
+- A deleted run's files stay on a disk that returns from before the upgrade, as they have no label. `status` names them.
+
+### Without a test on real processes
+
+The cost of a long control outage is checked only in the simulator. No system test has four builders that cannot reach control at once: the
+existing one has one. No system test has an incast; the benchmark does.
