@@ -6,18 +6,19 @@ Copy it into tests/system, and run it with `pytest -s --profile hall`.
 import os
 import time
 from pathlib import Path
+from typing import Any
 
 import pytest
 
 
-def pin(hall, cores):
+def pin(hall: Any, cores: set[int]) -> None:
     for pid in hall.pids.values():
         for thread in Path(f"/proc/{pid}/task").iterdir():
             os.sched_setaffinity(int(thread.name), cores)
 
 
 @pytest.mark.parametrize("core", [1, 2, 3])
-def test_starved(rig, core):
+def test_starved(rig: Any, core: int) -> None:
     hall = rig.start(rig.spec(synthetic=True, rate_hz=1000, frames=1, rows=128, cols=128))
     run = hall.record(seconds=12)
     run.await_trigger(run.first + 2000)

@@ -7,8 +7,6 @@
 namespace trainline::sim {
 namespace {
 
-using testing::HasSubstr;
-
 using Race = Script;
 
 TEST_P(Race, AWokenBuilderCannotDecideAnArchivedTrain) {

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/beat.h"
@@ -18,7 +19,7 @@ namespace trainline::devices {
 class Timeline {
  public:
   // Only the last change before each of the beat's triggers is kept.
-  explicit Timeline(Beat beat) : beat_(beat) {}
+  explicit Timeline(Beat beat) : beat_(std::move(beat)) {}
 
   // The subscription must include the property `state` of each device.
   void add_device(const std::string& name, const std::string& server);

@@ -75,7 +75,8 @@ void RunDesk::accept(NodeId client, std::uint64_t id, std::optional<StartRequest
     host_.send(client, Reply{id, Result::refused, {}, "too many requests are waiting"});
     return;
   }
-  requests_.try_emplace(id, Request{client, start, host_.now()}).first->second.client = client;
+  requests_.try_emplace(id, Request{client, std::move(start), host_.now()}).first->second.client =
+      client;
   on_tick();
 }
 

@@ -230,7 +230,7 @@ class StageCorrection {
         prefetch_block(plane, start + at);
       }
     }
-    while (done < queued) finish(done++);
+    for (; done < queued; ++done) finish(done);
     calibrate_block<kKind>(in, start + whole, all - whole, values_ + whole, states_ + whole);
   }
 

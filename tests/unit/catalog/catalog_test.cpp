@@ -31,7 +31,7 @@ class CatalogTest : public testing::Test {
     return took_effect;
   }
   bool start(TrainId first, std::optional<TrainId> last, RunSettings with = settings()) {
-    return apply(StartRun{++nonce_, with, first, last});
+    return apply(StartRun{++nonce_, std::move(with), first, last});
   }
   void settle(RangeKey range, StorageSet nodes = StorageSet::first(3)) {
     const std::uint32_t version = catalog.placement(range)->version + 1;
