@@ -46,7 +46,17 @@ The simulator found a third, in one seed of 8,000. An entry was committed and th
 it. The writer's next entry took the same index in the old log, so a witness of the first would have taken that log for its own.
 A writer's ID is now used again only after its last entry has been read. That makes such a fork visible, but does not prevent it:
 the second entry still takes effect. It needs disks that are swapped and started within one append's timeout of 1 s, and no older
-than what a surviving node has read. The simulator leaves that case out.
+than what a surviving node has read.
+
+That is now prevented by a fence in time. A control node stops writing when it has read nothing for 1.5 s, and an append ends
+after 1 s. So a disk that votes without a quorum to copy from first waits 3 s, unless it has seen every other member stopped.
+A whole hall that starts together does not wait. Two nodes that restart beside a survivor do, as does a hall with a dead control node,
+which waited 1 s before. A fence by etcd's term was not built: a put cannot be made to depend on the term, and each election would
+have needed a new confirmation.
+
+A script then showed a second way in. A paused node's clock leaves the pause out, and on waking it passed on the proposals that had
+queued up before its first tick could notice the pause. It now looks before each append. What is left is a write that freezes
+with its machine, after that look. No fence in time can stop it, and docs/promises.md names the case.
 
 ## etcd
 

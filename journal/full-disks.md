@@ -45,6 +45,9 @@ Its round leaves the disks room for about 7 s, records, and sometimes lets anoth
 | The first | 21 of 4,000 | The forecast gave each node an even share and files no cost, which is far off with one module or one train a file. Each builder in turn waited `patience_s` for room, so two builders took 90 s, and the verdict then said "not read out" |
 | Shares from the real layout; the sweeper applies `patience_s` once | 6 of 40,000 | A run went on without a full node, with just enough room to move that node's pieces. But nodes drop out one by one, so pieces move more than once, and the last file could not be sealed |
 | Going on without a node needs room for the open files a second time | 1 of 32,000 | A node assumed that all storage nodes of its host shared its disk. With separate disks it called itself full, took that back at each measurement, and so was given files to seal. It now compares its own writes with the fall in free space |
+| The same, with more seeds | 8 of about 500,000, in all rounds | In five, a builder had avoided a node for some seconds. The node's parked pieces had to come back, but their room had gone to new trains. In three, nodes filled one by one, and each new placement of the last file used up the others' room |
+| A node reports its room less what is parked elsewhere (`storage/arrears.h`), and a closing range stays on a full node until that is stuck | 4 of at most 6,000, with the scenario bent to large files and a full-disk round in every seed | The placer assumed that each node had its own share already, while the forecast assumed that every piece moves. So the placer chose other nodes than those that the forecast had kept room on |
+| The placer leaves nodes out as the forecast does, and widens a range early only if all have room | None in 100 s of the same, which is at most 8,000 seeds | |
 
 ## Clocks that step back
 

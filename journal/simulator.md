@@ -71,6 +71,9 @@ A seed tells its story only on the code and scenario of its day.
   needs more builders than a buffer has slots. But with 24 slow builders a train needs 3.6 s to
   enter one, which a 2 s buffer cannot cover, so that case has 6 again. The share of capacity saved
   is 95% with 4 or 6 builders, 90% with 8, 88% with 10, 81% with 12 and 73% with 16.
+- After a power cut with old control disks, it demanded what only a storage node knew that had not started yet (seeds 89623 and
+  193432). If no other node shows a loss, the hall cannot tell that node from a dead one, without which it must restart. Such a
+  node now counts from 200 ms after its start, or at once if anything was restored.
 
 ## How much it sees
 

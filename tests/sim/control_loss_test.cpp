@@ -23,6 +23,24 @@ class LostControl : public Script {
     rest();
     EXPECT_TRUE(reads_back(*hall.catalog().find(run)));
   }
+  // Control nodes write to it again before they have read their last entry.
+  static Plan with_slow_log() {
+    Plan plan = small_hall();
+    plan.log.latency = 200ms;
+    plan.config.detector.beat.period = 20ms;
+    return plan;
+  }
+  // Returns when a verdict has been committed that the backup lacks. No control node has read it,
+  // so nothing tells them that the old log is another.
+  static ControlBackup before_a_verdict(Hall& hall, RunId run) {
+    const Tally& tally = hall.catalog().find(run)->tally;
+    hall.await([&] { return tally.complete >= 5; }, kLimit);
+    ControlBackup backup;
+    for (const std::uint64_t before = tally.complete; tally.complete == before; hall.wait(100us)) {
+      backup = back_up_control(hall);
+    }
+    return backup;
+  }
   static constexpr IndexSet kAll = IndexSet::first(3);
 };
 
@@ -58,22 +76,21 @@ TEST_P(LostControl, ControlNodesThatKeepRunningNoticeThatTheirLogHasGoneBack) {
   expect_whole(hall, run, 20);
 }
 
-// The control nodes have read no further than the old log, so nothing tells them that the log is
-// another.
 TEST_P(LostControl, SurvivorsThatLagDoNotChangeTheOldLog) {
-  Hall& hall = open();
-  const trainline::Run& first = start(40);
-  const RunId run = first.id;
-  until([&] { return first.tally.complete >= 5; });
-  ControlBackup backup;
-  // The disks go back to just before a verdict, which nobody has read yet.
-  const std::uint64_t before = first.tally.complete;
-  while (first.tally.complete == before) {
-    backup = back_up_control(hall);
-    hall.wait(100us);
-  }
-  suffer(lose_control_disks(hall, {}, backup), 0s);
-  expect_whole(hall, run, 40);
+  Hall& hall = open(with_slow_log());
+  const RunId run = start(100).id;
+  suffer(lose_control_disks(hall, {}, before_a_verdict(hall, run)), 0s);
+  expect_whole(hall, run, 100);
+}
+
+TEST_P(LostControl, SurvivorsThatSleepThroughTheFenceDoNotChangeItEither) {
+  Hall& hall = open(with_slow_log());
+  const RunId run = start(100).id;
+  const ControlBackup backup = before_a_verdict(hall, run);
+  const Fault asleep = on_all(hall, Role::control, pause);
+  hall.log.roll_back(backup.log);
+  suffer(asleep, 2 * ReplicatedLog::kFence);
+  expect_whole(hall, run, 100);
 }
 
 TEST_P(LostControl, ARunThatOnlyALateStorageNodeStillKnowsComesBackWithIt) {

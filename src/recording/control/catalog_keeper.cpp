@@ -22,6 +22,7 @@ constexpr Duration kBatchCrowdsFor = 50ms;
 constexpr std::ptrdiff_t kCrowd = 4;
 constexpr Duration kOvertakeAfter = 100ms;  // An append that a dead leader swallowed hangs.
 constexpr Duration kKeepAlive = 400ms;
+constexpr Duration kLongestNap = 250ms;  // ReplicatedLog::kFence allows for this much.
 constexpr std::size_t kEntryOverhead = 256;
 constexpr std::size_t kCompactFrom = 512 << 10;
 
@@ -74,7 +75,9 @@ void CatalogKeeper::on_tick(bool may_compact) {
 void CatalogKeeper::on_entry(std::uint64_t index, std::string_view entry) {
   check(index == catalog_.index() + 1, "the log has no gaps");
   require_own_format("log entry", index, entry);
+  notice_absence();
   applied_ = host_.now();
+  asleep_when_applied_ = time_asleep();
   log_bytes_ += entry.size() + kEntryOverhead;
   CatalogEntry passed_on{catalog_.history(), index, std::string(entry)};
   CatalogFeed::Audience audience{};
@@ -122,6 +125,16 @@ void CatalogKeeper::on_snapshot(std::uint64_t index, std::string_view snapshot) 
   feed_.start_again();
 }
 
+Duration CatalogKeeper::time_asleep() const {
+  return host_.wall().time_since_epoch() - host_.now().time_since_epoch();
+}
+
+void CatalogKeeper::notice_absence() {
+  if (confirmed_ && (!has_quorum() || abs(time_asleep() - asleep_when_applied_) > kLongestNap)) {
+    catch_up_again();
+  }
+}
+
 void CatalogKeeper::catch_up_again() {
   caught_up_ = confirmed_ = false;
   own_barrier_ = host_.random();
@@ -148,6 +161,7 @@ std::uint64_t CatalogKeeper::take_writer() {
 }
 
 void CatalogKeeper::flush() {
+  notice_absence();
   const Instant now = host_.now();
   const Duration batch_for =
       crowded_ && std::ssize(queue_) < kMostInEntry ? kBatchCrowdsFor : kBatchFor;

@@ -44,10 +44,15 @@ class CatalogKeeper : public ReplicatedLog::Reader {
   void confirm() { confirmed_ = true; }
   // It is unconfirmed, and without a quorum, until a new barrier of its own has come back.
   void catch_up_again();
+  // While this node was cut off or paused, the others may have gone on and then lost their disks.
+  // So its catalog has to be confirmed again.
+  void notice_absence();
   // While a witness is known to be ahead, the catalog must not change.
   void set_doubted(bool doubted) { doubted_ = doubted; }
 
  private:
+  // Grows by the length of each pause, which Host::now() leaves out.
+  [[nodiscard]] Duration time_asleep() const;
   std::uint64_t take_writer();
   void flush();
 
@@ -62,6 +67,7 @@ class CatalogKeeper : public ReplicatedLog::Reader {
   Instant appended_{};
   bool crowded_ = false;  // The last entry had many commands.
   Instant applied_{};
+  Duration asleep_when_applied_{};
   std::uint64_t own_barrier_;
   std::vector<std::uint64_t> free_writers_;
   std::vector<std::uint64_t> busy_writers_;  // Their last entries have not been read yet.
