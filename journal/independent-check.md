@@ -1,6 +1,6 @@
 # An independent check
 
-A checker that wrote none of Trainline listed its promises, ran the hall on separate machines, recorded what clients
+The checker, a model that had not written the code, listed Trainline's promises, ran the hall on separate machines, recorded what clients
 sent and heard while nodes failed, and compared the two. This is its fourth pass, of 2027-01-06 at **09f3f3e**. It says
 nothing about later commits. **Every promise about trains, files and commands held.** Two times were over their limits:
 

@@ -31,7 +31,7 @@ ten slow builders from the start of a stall of all, when second attempts only ad
 
 ## The first fix lost trains of its own
 
-I had tried only slow builders. A reviewer tried hiccups, and found that 675428b lost trains that the old code saved.
+I had tried only slow builders. A model that had not written the code tried hiccups, and found that 675428b lost trains that the old code saved.
 A pause of all front-ends marked healthy builders as slow. The rest then took several trains each, fell behind and
 were marked too. Second attempts also made builders late, and so caused more second attempts, for as long as the run lasted.
 
@@ -64,7 +64,7 @@ Each cell is trains that were not complete, for three seeds. In brackets are byt
 
 ## Halls with few builders
 
-A second reviewer compared about 450 cases with the old code. None had a storm, but two lost a train more often. Each cell is seeds
+A second such model compared about 450 cases with the old code. None had a storm, but two lost a train more often. Each cell is seeds
 that lost one, of 60.
 
 | Case | Before | D, E and F | E for two turns, not 10 s; D not for silent builders | **D and E only with more builders than slots** |
