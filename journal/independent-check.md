@@ -173,7 +173,7 @@ fault, 2.21 s with a storage node's, 1.35 s with a control node's and 2.35 s wit
 
 ## A second check: operators' mistakes
 
-Someone who wrote none of the code read the day's changes to existing tests, matched each known fault to a test with real
+A model that had not written the code read the day's changes to existing tests, matched each known fault to a test with real
 processes, and then abused real halls in combinations that those tests lack.
 
 ### Method
