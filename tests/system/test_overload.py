@@ -33,7 +33,7 @@ def overloadable(rig, role):
     spec = rig.spec(noise=True, **changes)  # Noise has a known size on the wire.
     spec = replace(spec, hall_keys={"builder_memory_gb": builder_memory(spec) / 1e9})
     nodes, pieces = spec.nodes(role), spec.shape.modules
-    if role != "frontend":  # Parity leaves the builders and enters storage.
+    if role == "storage":
         pieces += math.ceil(pieces / (spec.storage - 1))
     link = CAPACITY_HZ * pieces * spec.shape.fragment_bytes / len(nodes) / PAYLOAD_SHARE
     return rig.start(spec, apart=nodes), link
@@ -41,9 +41,11 @@ def overloadable(rig, role):
 
 @contextmanager
 def overloaded(rig, hall, role, link):
+    # A builder's intake is to be the limit, though noise with its parity is larger on the way out.
+    outward = 6 if role == "builder" else 1
     with ExitStack() as stack:
         for node in hall.spec.nodes(role):
-            stack.enter_context(rig.network.capped(node, link))
+            stack.enter_context(rig.network.capped(node, link, outward))
         yield hall.cli.note("overload")
 
 

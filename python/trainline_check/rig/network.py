@@ -20,7 +20,7 @@ class Network:
         self._segments = segments  # Of one packet in the kernel. More stands for offloading.
         self.addresses = {node: f"198.18.0.{2 + index}" for index, node in enumerate(nodes)}
         self._holders: dict[str, subprocess.Popen[bytes]] = {}
-        self._caps: dict[str, list[int]] = {}
+        self._caps: dict[str, list[tuple[float, float]]] = {}
         self._run(None, f"ip link add switch mtu {MTU} type bridge")
         self._run(None, "ip link set switch addrgenmode none")
         # A bridge with no address of its own changes it as ports are added.
@@ -64,13 +64,13 @@ class Network:
             yield
 
     @contextmanager
-    def capped(self, node: str, bytes_per_s: float) -> Iterator[None]:
+    def capped(self, node: str, bytes_per_s: float, outward: float = 1) -> Iterator[None]:
         """Limits the node's link in both directions. Its queue holds a port's default 256 KiB.
 
-        Caps may be nested, and the innermost applies.
+        The node may send `outward` times as fast. Caps may be nested, and the innermost applies.
         """
         caps = self._caps.setdefault(node, [])
-        caps.append(int(bytes_per_s))
+        caps.append((bytes_per_s, outward * bytes_per_s))
         self._shape(node)
         try:
             yield
@@ -83,9 +83,10 @@ class Network:
             holder.communicate()
 
     def _shape(self, node: str) -> None:
-        for host, device in [(None, node), (node, "eth0")]:
+        for direction, (host, device) in enumerate([(None, node), (node, "eth0")]):
             if caps := self._caps[node]:
-                shaper = f"tbf rate {caps[-1]}bps burst {max(32_768, caps[-1] // 100)} limit 256kb"
+                rate = int(caps[-1][direction])
+                shaper = f"tbf rate {rate}bps burst {max(32_768, rate // 100)} limit 256kb"
                 self._run(host, f"tc qdisc replace dev {device} root {shaper}")
             else:
                 self._run(host, f"tc qdisc delete dev {device} root")

@@ -89,7 +89,9 @@ void Dispatcher::on_readout(TrainKey train, Fragment& fragment) {
   }
 }
 
-void Dispatcher::on_quote(unsigned builder, const Quote& quote) { board_.note(builder, quote); }
+void Dispatcher::on_quote(unsigned builder, const Quote& quote) {
+  board_.note(builder, quote, pace_.usual_answer());
+}
 
 void Dispatcher::on_claim(unsigned builder, const Claim& claim, Fragment& fragment) {
   const Instant now = host_.now();
@@ -219,7 +221,8 @@ void Dispatcher::answer(unsigned builder, TrainKey train, const Fragment& fragme
 }
 
 Rivals Dispatcher::rivals(TrainKey train, const Fragment& fragment) const {
-  return {fragment, board_.route(train.train), times_, host_.now()};
+  return {fragment,    board_.route(train.train), times_,
+          host_.now(), longest_silence(),         !overflows()};
 }
 
 // Notes which claimants are silent, removes claims that have lapsed, and tells each attempt its
@@ -232,8 +235,8 @@ void Dispatcher::review_claims(TrainKey train, Fragment& fragment,
   });
   for (auto& [builder, claimant] : fragment.claimants) {
     const Duration silence = board_.silence(builder);
-    if (silence > pace_.longest_silence() && !claimant.silent) board_.note_silence(builder);
-    claimant.silent = silence > pace_.longest_silence();
+    if (silence > longest_silence() && !claimant.silent) board_.note_silence(builder);
+    claimant.silent = silence > longest_silence();
     fragment.orphaned = fragment.orphaned || claimant.silent;
     claimant.lapsed = silence > times_.lease;
   }
@@ -253,6 +256,11 @@ void Dispatcher::note_intake(Claimant& claimant) {
   claimant.entered = host_.now();
   const Duration time = host_.now() - claimant.since;
   pace_.note_intake(claimant.claim.copy ? std::nullopt : std::optional(time));
+}
+
+// In an overload every port is full, and a second attempt takes the place of a train.
+Duration Dispatcher::longest_silence() const {
+  return pressed_ || overflows() ? times_.lease : pace_.longest_silence();
 }
 
 bool Dispatcher::overflows() const {
@@ -308,7 +316,7 @@ Dispatcher::Want Dispatcher::want_of(TrainKey train, Fragment& fragment) {
   const Instant now = host_.now();
   Search& search = fragment.search;
   if (search.offered_to) {
-    if (now - search.offered_at <= pace_.longest_silence()) return Want::nothing;
+    if (now - search.offered_at <= longest_silence()) return Want::nothing;
     search.setback = name_of(*search.offered_to) + " did not answer";
     board_.note_silence(*std::exchange(search.offered_to, std::nullopt));
   }

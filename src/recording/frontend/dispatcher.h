@@ -50,6 +50,7 @@ class Dispatcher {
   void review_claims(TrainKey train, Fragment& fragment, std::optional<unsigned> renewed = {});
   void on_stored(unsigned builder, const Claim& claim, Fragment& fragment);
   void note_intake(Claimant& claimant);
+  [[nodiscard]] Duration longest_silence() const;
   [[nodiscard]] bool overflows() const;
   void sweep();
   void tend_all();

@@ -29,6 +29,7 @@ class HallPace {
   // No fragment is waiting for anything.
   void note_rest() { no_intake_since_ = none_stored_since_ = std::nullopt; }
 
+  [[nodiscard]] Duration usual_answer() const { return answer_time_.get().value_or(0ns); }
   // After this a builder counts as silent. On a full port, messages wait behind the data too.
   [[nodiscard]] Duration longest_silence() const;
   // A builder cannot tell its own slowness from that of the front-ends' links. So no builder is

@@ -14,11 +14,11 @@ void QuoteBoard::set_builders(unsigned count) {
   if (count > entries_.size()) entries_.resize(count);
 }
 
-void QuoteBoard::note(unsigned builder, const Quote& quote) {
+void QuoteBoard::note(unsigned builder, const Quote& quote, Duration answer_time) {
   Entry& entry = entries_.at(builder);
   entry.quote = quote;
   entry.quoted = host_.now();
-  entry.offers = 0;
+  entry.offers = entry.quoted - entry.offered < answer_time ? std::min(entry.offers, 1U) : 0;
   entry.shunned_until = {};
 }
 
@@ -33,7 +33,10 @@ void QuoteBoard::note_silence(unsigned builder) {
   entry.offers = 0;
 }
 
-void QuoteBoard::note_offer(unsigned builder) { ++entries_.at(builder).offers; }
+void QuoteBoard::note_offer(unsigned builder) {
+  ++entries_.at(builder).offers;
+  entries_[builder].offered = host_.now();
+}
 
 // The builder may have restarted, and then says nothing until it gets an offer.
 void QuoteBoard::note_link(unsigned builder) {

@@ -23,7 +23,8 @@ class QuoteBoard {
 
   // Front-ends may disagree on this for a while, which costs only second attempts.
   void set_builders(unsigned count);
-  void note(unsigned builder, const Quote& quote);
+  // The quote does not yet count the offers of the last `answer_time`.
+  void note(unsigned builder, const Quote& quote, Duration answer_time = {});
   void note_decline(unsigned builder, const Quote& quote);
   // It has ignored an offer, or has stopped renewing its claims.
   void note_silence(unsigned builder);
@@ -55,6 +56,7 @@ class QuoteBoard {
   struct Entry {
     Quote quote;
     Instant quoted{};
+    Instant offered{};
     Instant resting_until{};  // It has just declined.
     Instant shunned_until{};  // It is silent, and gets an offer only if there is nobody else.
     unsigned offers = 0;      // Since its quote.

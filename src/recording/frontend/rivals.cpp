@@ -4,8 +4,14 @@
 
 namespace trainline {
 
-Rivals::Rivals(const Fragment& fragment, Route route, const ScheduleTimes& times, Instant now)
-    : fragment_(fragment), route_(route), times_(times), now_(now) {
+Rivals::Rivals(const Fragment& fragment, Route route, const ScheduleTimes& times, Instant now,
+               Duration longest_silence, bool may_race)
+    : fragment_(fragment),
+      route_(route),
+      times_(times),
+      now_(now),
+      longest_silence_(longest_silence),
+      may_race_(may_race) {
   for (const auto& [builder, claimant] : fragment.claimants) {
     if (is_promising(claimant) && (!leader_ || beats(builder, *leader_))) leader_ = builder;
   }
@@ -14,8 +20,9 @@ Rivals::Rivals(const Fragment& fragment, Route route, const ScheduleTimes& times
 // A front-end that wakes from a pause finds old claims that call it unheard. So those count only
 // once its answer has had time to arrive.
 bool Rivals::is_promising(const Claimant& claimant) const {
-  const bool is_deaf = claimant.unheard_since &&
-                       now_ - *claimant.unheard_since > ScheduleTimes::kMargin * times_.renewal;
+  const bool is_deaf =
+      claimant.unheard_since &&
+      now_ - *claimant.unheard_since > longest_silence_ - ScheduleTimes::kMargin * times_.renewal;
   const bool goes_without =
       claimant.claim.need == Claim::Need::lacking && fragment_.state == Fragment::State::present;
   return !claimant.silent && !claimant.superseded && !is_deaf && !goes_without &&
@@ -35,11 +42,18 @@ bool Rivals::beats(unsigned one, unsigned other) const {
   const bool is_even = a.copy != b.copy && a.whole == b.whole;
   if (!is_even && a.modules() != b.modules()) return a.modules() > b.modules();
   if (!is_promising(second)) return true;
-  if (abs(first.finish() - second.finish()) > times_.takeover) {
-    return first.finish() < second.finish();
-  }
+  const auto is_clearly_sooner = [&](const Claimant& quick, const Claimant& slow) {
+    const Duration left = std::max(quick.finish() - now_, 0ns);
+    return may_race_ &&
+           slow.finish() - now_ > std::max(left * ScheduleTimes::kMargin, left + times_.takeover);
+  };
+  if (is_clearly_sooner(first, second)) return true;
+  if (is_clearly_sooner(second, first)) return false;
   if (a.whole != b.whole) return true;
-  return a.copy != b.copy ? b.copy : route_.comes_before(one, other);
+  if (a.copy != b.copy) return b.copy;
+  // The earlier one has pulled more, though no fragment may be whole yet.
+  if (abs(first.since - second.since) > times_.renewal) return first.since < second.since;
+  return route_.comes_before(one, other);
 }
 
 Assignment Rivals::assignment_of(unsigned builder, Duration longest_storing) const {

@@ -13,7 +13,8 @@ namespace trainline {
 // train: the verdict picks one attempt.
 class Rivals {
  public:
-  Rivals(const Fragment& fragment, Route route, const ScheduleTimes& times, Instant now);
+  Rivals(const Fragment& fragment, Route route, const ScheduleTimes& times, Instant now,
+         Duration longest_silence, bool may_race);
 
   // Whether this attempt can still be counted on to save the fragment.
   [[nodiscard]] bool is_promising(const Claimant& claimant) const;
@@ -31,6 +32,8 @@ class Rivals {
   Route route_;
   const ScheduleTimes& times_;
   Instant now_;
+  Duration longest_silence_;
+  bool may_race_;  // Otherwise no bytes that have been pulled are given up for speed.
   std::optional<unsigned> leader_;
 };
 
