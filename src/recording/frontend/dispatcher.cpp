@@ -104,7 +104,10 @@ void Dispatcher::on_claim(unsigned builder, const Claim& claim, Fragment& fragme
 
   if (claim.stage == Claim::Stage::stored) return on_stored(builder, claim, fragment);
 
-  if (is_untouched(fragment)) pace_.note_offer();  // By another front-end.
+  if (is_untouched(fragment)) {
+    pace_.note_offer();
+    others_offered_at_ = now;
+  }
   const auto [entry, is_new] = fragment.claimants.try_emplace(builder);
   Claimant& claimant = entry->second;
   if (is_new) {
@@ -263,6 +266,13 @@ Duration Dispatcher::longest_silence() const {
   return pressed_ || overflows() ? times_.lease : pace_.longest_silence();
 }
 
+// In an overload offers arrive so late that front-ends would choose different builders for one
+// train. So module 0 chooses alone, for as long as its offers keep leading to claims.
+bool Dispatcher::leaves_offers_to_others() const {
+  return host_.self().index != 0 && overflows() &&
+         host_.now() - others_offered_at_ < pace_.longest_silence();
+}
+
 bool Dispatcher::overflows() const {
   return host_.now() - std::max(buffer_.last_overflow(), shed_at_) < buffer_.lifetime();
 }
@@ -376,7 +386,7 @@ bool Dispatcher::offer(TrainKey train, Fragment& fragment, Want want) {
   const Instant now = host_.now();
   const Duration lifetime = buffer_.lifetime();
   const bool is_first = is_untouched(fragment);
-  if (is_first && !pace_.may_offer()) return false;
+  if (is_first && (!pace_.may_offer() || leaves_offers_to_others())) return false;
   const Offer::Kind kind = want == Want::copy ? Offer::Kind::copy : Offer::Kind::build;
   const std::optional<QuoteBoard::Choice> choice =
       board_.choose(train.train, fragment, kind, lifetime, pressed_ || overflows());

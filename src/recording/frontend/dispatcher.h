@@ -51,6 +51,7 @@ class Dispatcher {
   void on_stored(unsigned builder, const Claim& claim, Fragment& fragment);
   void note_intake(Claimant& claimant);
   [[nodiscard]] Duration longest_silence() const;
+  [[nodiscard]] bool leaves_offers_to_others() const;
   [[nodiscard]] bool overflows() const;
   void sweep();
   void tend_all();
@@ -74,6 +75,7 @@ class Dispatcher {
   bool pressed_ = false;
   bool queueing_ = false;  // Fragments are waiting for a builder, and new ones go behind them.
   Instant shed_at_{};      // The last train that a builder shed.
+  Instant others_offered_at_{};  // The last claim on a train that another front-end had offered.
   Instant swept_{};
   std::uint64_t takeovers_ = 0;
   std::uint64_t copies_ = 0;
