@@ -111,7 +111,8 @@ On one machine at a load of 40 to 100, in the `small` profile. One run each, unl
 | One of two builders dies 4 s into a stall of storage; 15 s into it | 11 of 90; 65 of 200 | None |
 | A builder with the only copies cannot reach control | No verdicts in 10 s | All saved; the slowest took 5 s, most of it in the stall |
 | 150% of the front-ends' links; of storage's | | 94% to 96%; 94% to 96% |
-| 150% of the builders' *outgoing* links, of 0.9 MB/s each | | 87% to 89%, a miss. Claims and offers use some percent of so small a link, but I did not measure how much |
+| 150% of the builders' incoming links, of 0.6 MB/s each | 89.5% | 90.5% and 91.3% |
+| 150% of the builders' *outgoing* links, of 0.9 MB/s each | | 87% to 89% before the last two steps below, and not run since. Claims and offers use some percent of so small a link, but I did not measure how much |
 | A start after 10 s on one core, at 1,000 trains a second and the hall's node counts ([script](alternatives/starved_hall.py)) | | Accepted after 1.6, 2.0 and 2.2 s |
 
 Routing small trains in bunches alone took 1,000 one-image trains a second from 5.8 CPU-s per GB (0.1.0) to between 5.0 and 5.6. The builders'
@@ -141,6 +142,8 @@ Single seeds, while the grants were changing too, so compare only within a row.
 | Wait twice the last train's storing time before parking | 150% of storage, real processes | 77% | 95% |
 | Unanswered pings make a train overdue at once | A builder is cut off from storage; slowest train | 3.0 s | 2.3 s |
 | Offer a backlog at twice the beam's rate | All front-ends pause for 1.2 s, five seeds | A train lost in each | None |
+| In an overload, wait `3 T` for answers, give up no pulled bytes for speed, and count offers that are still on their way | 150% of the builders' incoming links, real processes | 85% to 87% | 88% to 89.5% |
+| In an overload, module 0 alone chooses the builders | The same | 88% to 89.5% | 90.5% to 91.3% |
 
 ## Wrong guesses
 
@@ -148,6 +151,8 @@ Single seeds, while the grants were changing too, so compare only within a row.
   measured itself as slow and every idle one looked quick. There were eight attempts at each train, and 5% of capacity was saved.
 - **All of that was races.** With races switched off it got worse. Builders that took the modules in one order, from a few
   senders at a time, moved from front-end to front-end as a convoy. That was cured in the grants.
+- **Front-ends that hear the same quotes choose alike.** Not when their offers wait 0.4 s behind the data in a builder's port.
+  About one saved train in six was then begun twice. The simulator's messages never wait behind data, so it did not show this.
 - **One late train means that all need copies.** A few slow builders then doubled the bytes pulled.
 - **Each front-end can pace its own offers.** Sixteen did, each for other trains. They now count each other's.
 
