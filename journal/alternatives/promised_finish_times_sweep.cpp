@@ -101,7 +101,7 @@ class Sweep : public Script {
   PureNoise noise;
 };
 
-Story slow(Role role, std::function<bool(unsigned)> is_slow, int times, unsigned from = 0) {
+Story slow(Role role, const std::function<bool(unsigned)>& is_slow, int times, unsigned from = 0) {
   return [=](Sweep& s, Hall& hall, const trainline::Run& run) {
     if (from != 0) s.until_trigger(run.first + from);
     for (const NodeId n : s.all(role))
@@ -114,7 +114,7 @@ auto first(unsigned count) {
 auto every(unsigned step) {
   return [=](unsigned index) { return index % step == 0; };
 }
-Story pauses(Role role, std::function<bool(unsigned)> which, Duration time, unsigned apart) {
+Story pauses(Role role, const std::function<bool(unsigned)>& which, Duration time, unsigned apart) {
   return [=](Sweep& s, Hall& hall, const trainline::Run& run) {
     for (TrainId train = run.first + 30; train < *run.last - 30; train = train + apart) {
       s.until_trigger(train);
@@ -127,7 +127,8 @@ Story pauses(Role role, std::function<bool(unsigned)> which, Duration time, unsi
   };
 }
 // One fault after another, each at a node that has work.
-Story in_turn(Role role, std::function<Fault(Sweep&, Hall&, NodeId)> fault, Duration time = 3s) {
+Story in_turn(Role role, const std::function<Fault(Sweep&, Hall&, NodeId)>& fault,
+              Duration time = 3s) {
   return [=](Sweep& s, Hall& hall, const trainline::Run& run) {
     for (TrainId train = run.first + 30; train < *run.last - 40; train = train + 80) {
       s.until_trigger(train);
