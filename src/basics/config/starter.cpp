@@ -45,13 +45,15 @@ cols = 128
 train_rate_hz = 10
 # A front-end holds this much beam, and no more.
 buffer_s = 2.0
-# "synthetic", or "replay" to play uint16 images from HDF5 files.
+# "synthetic", "replay" to play images from HDF5 files, "udp" to receive a JUNGFRAU's packets,
+# or "plugin" for any other detector. A JUNGFRAU also needs gain_stages = "jungfrau".
 source = "synthetic"
 # replay_file = "input/module{{module}}.h5"
 # replay_dataset = "/data"
 
 [processing]
-adu_per_photon = 66
+# The default suits the detector: 66, or 508 for a real JUNGFRAU.
+# adu_per_photon = 66
 # gain_file = "gain.h5"
 
 # A group of devices. The classes are "motor", "valve", "camera", "counter" and "detector".
