@@ -1,6 +1,6 @@
 """Steer a Trainline hall's devices and record runs. Begin with `connect`."""
 
-from ._core import Event
+from ._core import Event, __version__
 from .device import Action, Device
 from .driver import Driver, Property, Refusal, Setting, Target, command
 from .errors import Failed, Interrupted, Invalid, Refused, TrainlineError, Unknown
@@ -36,6 +36,7 @@ __all__ = [
     "TrainlineError",
     "Unknown",
     "Value",
+    "__version__",
     "command",
     "connect",
     "open_run",

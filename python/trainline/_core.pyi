@@ -2,6 +2,8 @@ from collections.abc import Callable, Mapping, Sequence
 from os import PathLike
 from typing import Any, Literal, NamedTuple, TypeAlias
 
+__version__: str
+
 _Outcome: TypeAlias = tuple[int, str, str]  # Exit code, completion, cause.
 _Row: TypeAlias = tuple[Any, ...]
 _Saved: TypeAlias = Mapping[str, Mapping[str, Any]]

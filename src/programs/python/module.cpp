@@ -35,6 +35,7 @@ void translate(std::exception_ptr thrown) {
 
 PYBIND11_MODULE(_core, module) {
   using namespace trainline;
+  module.attr("__version__") = TRAINLINE_VERSION;
   py::register_exception_translator(python::translate);
   py::class_<Beat>(module, "Beat")
       .def("train_at", [](const Beat& beat,
