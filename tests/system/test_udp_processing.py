@@ -44,6 +44,22 @@ def test_constants_are_those_of_the_cell_in_the_header(rig, tmp_path):
     assert np.array_equal(counted[:, 0], expected)
 
 
+def test_later_gain_stages_are_unknown_if_the_file_names_none(rig, tmp_path):
+    detector = stages.Detector("jungfrau", 1, 2, 64, 128)
+    photons = np.rint(np.exp(detector.random.uniform(0, 8, detector.train)))
+    raw, constants = detector.read_out(photons), detector.constants()
+    hall = stages.start(rig, "none", raw, 2, "[processing]\ncommon_mode = false", **udp_keys(rig))
+    rig.emulate(hall)
+    first_stage = {name: values[:, :1] for name, values in constants.items()}
+    hall.cli("constants", "import", stages.write(tmp_path / "c.h5", **first_stage)).ok()
+
+    run = science.record(hall, 2, "--processing", "photons")
+    counts = stored(science.fetch(hall, run, tmp_path / "photons"), 0, "data")[0]
+    is_later = detector.stages(raw) > 0
+    assert np.array_equal(counts, np.where(is_later, stages.UNKNOWN, photons)[0])
+    assert run["clipped"] == 2 * is_later.sum() > 0
+
+
 def test_tunings_device_values_and_history_follow_the_detectors_ids(rig, tmp_path):
     toml = f'[[devices]]\nname = "{MOTOR}"\nclass = "motor"\nrecord = true'
     sizes = {"modules": 1, "frames": 2, "rows": 64, "cols": 64}

@@ -23,6 +23,7 @@ constexpr unsigned kMaxStages = 4;
 constexpr unsigned kMaxSlots = 100'000;
 constexpr unsigned kMaxDevices = 1'000'000;
 constexpr double kJungfrauAduPerPhoton = 508;  // At 12.4 keV.
+constexpr std::uint16_t kJungfrauCeilingAdu = 16383;
 
 void read_seconds(Section& section, std::string_view key, Duration& into, double least,
                   double most) {
@@ -171,7 +172,14 @@ void read_processing(Section& section, const fs::path& folder, Config& config) {
   conversion.adu_per_photon =
       section.number("adu_per_photon", 1, 32767).value_or(conversion.adu_per_photon);
   conversion.common_mode = section.flag("common_mode").value_or(conversion.common_mode);
-  conversion.ceiling_adu = section.whole("ceiling_adu", 1, UINT16_MAX).value_or(0);
+  // UDP packets come from a JUNGFRAU. If its gain stages are not decoded, the words of later stages
+  // are above its 14-bit ceiling, and must not pass for the values of a 16-bit detector.
+  if (config.detector.source == DetectorConfig::Source::udp &&
+      config.detector.shape.gain_stages == GainStages::none) {
+    conversion.ceiling_adu = kJungfrauCeilingAdu;
+  }
+  conversion.ceiling_adu =
+      section.whole("ceiling_adu", 1, UINT16_MAX).value_or(conversion.ceiling_adu);
   if (const auto file = section.path("gain_file")) {
     processing.gain_file = (folder / *file).lexically_normal();
   }
