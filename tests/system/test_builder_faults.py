@@ -152,6 +152,38 @@ def test_stored_trains_of_a_builder_that_cannot_reach_control_are_saved_within_s
     expect.flawless(hall, run)
 
 
+def test_four_builders_that_cannot_reach_control_strand_no_train_and_do_not_stop_takeover(rig):
+    """The other two builders are down at first, so that they can hold no copy of a train."""
+    spec = rig.spec(builders=6, noise=True)
+    storage, control = spec.nodes("storage"), spec.nodes("control")
+    cut_off, others = spec.nodes("builder")[:4], spec.nodes("builder")[4:]
+    hall = rig.start(spec, apart=[*cut_off, *control])
+    faults.kill(hall, *others)
+
+    def await_verdicts(run):
+        trains = run.last - run.first + 1
+        wait_for("every verdict", lambda: len(run.history.heard()) == trains, 10)
+
+    stranded = hall.record(seconds=5)
+    stranded.await_trigger(stranded.first + 5)
+    with ExitStack() as cut:
+        with faults.paused(hall, *storage):
+            stranded.await_trigger(stranded.last, plus_s=0.2)
+            status = hall.cli.status()
+            assert all(status[builder]["open_trains"] > 0 for builder in cut_off)
+            cut.enter_context(rig.network.cuts(product(cut_off, control)))
+        await_verdicts(stranded)
+        stranded.wait()
+
+        hall.revive(*others)
+        later = hall.record(seconds=3)
+        with faults.paused(hall, working_builder_at(hall, later, "hit-burst")):
+            later.await_trigger(later.last)
+            await_verdicts(later)
+    expect.flawless(hall, stranded)
+    expect.flawless(hall, later)
+
+
 def test_trace_tells_why_a_train_was_late(rig):
     hall = rig.start()
     run = hall.record(seconds=5)

@@ -8,6 +8,7 @@ import pytest
 from halls import MOMENTS, moment
 
 from trainline_check.rig import faults
+from trainline_check.rig.network_counters import payload_received
 from trainline_check.rig.waiting import sleep_until
 
 
@@ -116,6 +117,26 @@ def test_a_run_outlives_all_control_nodes_for_20_s(rig, fault):
         hall.await_up(control)
     expect.flawless(hall, run)
     assert [line["run"] for line in hall.cli("run", "list").lines()] == [1, run.run]
+
+
+def test_the_cost_of_an_outage_does_not_grow_with_its_length(rig):
+    """Every train stays open meanwhile. What a front-end is told must not grow with them."""
+    spec = rig.spec(modules=2, frames=1, builders=2, rate_hz=100, trains_per_file=256)
+    hall = rig.start(spec, apart=["frontend-0"])
+    run = hall.record(seconds=12)
+    run.await_trigger(run.first + 10)
+    began = faults.kill(hall, *spec.nodes("control"))
+
+    def bytes_per_s(start_s, end_s):
+        sleep_until(began + start_s)
+        before, since = payload_received(hall.pids["frontend-0"]), time.time()
+        sleep_until(began + end_s)
+        return (payload_received(hall.pids["frontend-0"]) - before) / (time.time() - since)
+
+    early, late = bytes_per_s(1, 4), bytes_per_s(8, 11)
+    assert 0 < late < 2 * early  # By then almost four times as many trains are open.
+    hall.revive(*spec.nodes("control"))
+    expect.flawless(hall, run)
 
 
 def test_a_run_that_ends_while_control_is_down_loses_nothing(rig):
