@@ -76,38 +76,45 @@ class GrantSchedulerTest : public testing::Test {
 };
 
 // Sixteen senders behind one port, in steps of 0.1 ms. A sender that has been granted bytes sends
-// at its own rate. What the port cannot pass waits in its queue, and what does not fit that is
-// lost.
+// at its own rate, and at most a window in each round trip. What the port cannot pass waits in its
+// queue, and what does not fit that is lost.
 class PortTest : public GrantSchedulerTest {
  protected:
   static constexpr std::uint32_t kFragment = 36 << 20;
   static constexpr Duration kStep = 100us;
+  static constexpr Duration kStallEvery = 200ms;
   struct Outcome {
     double link_used = 0;
     double lossy_share = 0;  // Of the time.
     std::uint32_t largest_grant = 0;
+    std::uint64_t most_in_flight = 0;
   };
+
+  PortTest() {
+    for (unsigned sender = 0; sender < 16; ++sender) senders.push_back(frontend_node(sender));
+  }
 
   Outcome pull_trains(int trains) {
     Outcome outcome;
     Duration busy{};
     Duration lossy{};
     for (int train = 0; train < trains; ++train, ++key) {
-      host.time += 3s;
-      for (unsigned sender = 0; sender < 16; ++sender) {
-        scheduler.want(frontend_node(sender), key, 0, kFragment);
-      }
+      began = host.time += 3s;
+      for (const NodeId sender : senders) scheduler.want(sender, key, 0, kFragment);
       std::vector<Flow> flows(16);
-      for (grant(); scheduler.bytes_in_flight() > 0; grant(), busy += kStep) {
+      for (grant(); scheduler.bytes_in_flight() > 0; busy += kStep) {
         for (const auto& grant : std::exchange(granted, {})) {
-          flows[grant.sender.index].coming.emplace_back(host.time + host.path.round_trip,
-                                                        grant.size);
+          flows[grant.sender.index].coming.emplace_back(host.time + trip(), grant.size);
           outcome.largest_grant = std::max(outcome.largest_grant, grant.size);
         }
+        outcome.most_in_flight = std::max(outcome.most_in_flight, scheduler.bytes_in_flight());
         host.time += kStep;
         if (!step(flows)) lossy += kStep;
+        if ((host.time - began) % kStallEvery >= kStallEvery - stall) continue;
+        read(flows);
+        grant();
       }
-      for (unsigned sender = 0; sender < 16; ++sender) scheduler.forget(frontend_node(sender), key);
+      for (const NodeId sender : senders) scheduler.forget(sender, key);
     }
     outcome.link_used = 16.0 * kFragment * trains / port_rate / to_seconds(busy);
     outcome.lossy_share = to_seconds(lossy) / to_seconds(busy);
@@ -117,13 +124,34 @@ class PortTest : public GrantSchedulerTest {
   double port_rate = 1.25e9;
   std::vector<double> sender_rates = std::vector(16, port_rate);
   double queue_bytes = kQueue;
+  std::vector<NodeId> senders;
+  Duration stall{};  // For this long in every kStallEvery, the receiver neither reads nor grants.
+  std::vector<Duration> finished = std::vector<Duration>(16);  // Each sender, in the last train.
 
  private:
   struct Flow {
     std::deque<std::pair<Instant, std::uint32_t>> coming;
     std::uint32_t unsent = 0;
-    std::uint32_t sent = 0;
+    std::uint32_t unread = 0;
+    std::uint32_t read = 0;
   };
+
+  [[nodiscard]] Duration trip() const {
+    return std::max(host.path.round_trip, host.path.loaded_round_trip);
+  }
+  [[nodiscard]] double rate_of(unsigned sender) const {
+    if (trip() == 0s) return sender_rates[sender];
+    return std::min(sender_rates[sender], host.windows[sender] / to_seconds(trip()));
+  }
+
+  void read(std::vector<Flow>& flows) {
+    for (unsigned sender = 0; sender < 16; ++sender) {
+      Flow& flow = flows[sender];
+      if (flow.unread == 0) continue;
+      flow.read += arrive(senders[sender], key, flow.read, std::exchange(flow.unread, 0));
+      finished[sender] = host.time - began;
+    }
+  }
 
   // False if packets were lost.
   bool step(std::vector<Flow>& flows) {
@@ -136,7 +164,7 @@ class PortTest : public GrantSchedulerTest {
         flow.unsent += flow.coming.front().second;
       }
       if (flow.unsent == 0) continue;
-      offered += sender_rates[sender];
+      offered += rate_of(sender);
       most_on_way += host.windows[sender];
     }
     queued = std::clamp(queued + (offered - port_rate) * to_seconds(kStep), 0.0, most_on_way);
@@ -144,16 +172,16 @@ class PortTest : public GrantSchedulerTest {
     queued = std::min(queued, queue_bytes);
     if (!fits) ++host.path.out_of_order;
     for (unsigned sender = 0; sender < 16; ++sender) {
-      const double rate = sender_rates[sender] * std::min(1.0, port_rate / offered);
+      const double rate = rate_of(sender) * std::min(1.0, port_rate / offered);
       const auto size = std::min<std::uint32_t>(flows[sender].unsent, rate * to_seconds(kStep));
-      if (size == 0) continue;
       flows[sender].unsent -= size;
-      flows[sender].sent += arrive(frontend_node(sender), key, flows[sender].sent, size);
+      flows[sender].unread += size;
     }
     return fits;
   }
 
   int key = 0;
+  Instant began;
   double queued = 0;
 };
 
@@ -199,6 +227,52 @@ TEST_F(PortTest, ASlowSenderDoesNotHoldItsTurn) {
   pull_trains(10);
   sender_rates[2] = port_rate / 10;  // In its turn alone, it would leave 64% of the link used.
   EXPECT_GT(pull_trains(10).link_used, 0.9);
+}
+
+TEST_F(PortTest, AReceiverThatWakesDoesNotOverfillTheQueue) {
+  sender_rates.assign(16, 10 * port_rate);
+  pull_trains(10);
+  stall = 20ms;
+  const Outcome stalling = pull_trains(20);
+  EXPECT_GT(stalling.most_in_flight, kQueue);
+  EXPECT_LT(stalling.lossy_share, 0.001);
+}
+
+// The kernel goes on reporting the shortest round trip that it has seen.
+TEST_F(PortTest, ALongPathWhoseRoundTripHasGrownIsFilled) {
+  port_rate = 39e6;
+  sender_rates.assign(16, port_rate);
+  host.path.round_trip = host.path.loaded_round_trip = 1ms;
+  pull_trains(1);
+  host.path.loaded_round_trip = 15ms;
+  EXPECT_GT(pull_trains(1).link_used, 0.95);
+}
+
+// A storage node's port. Another storage node sends a piece for repair, and builders send the beam.
+class RepairTest : public PortTest {
+ protected:
+  RepairTest() {
+    senders[0] = storage_node(0);
+    for (unsigned sender = 1; sender < 16; ++sender) senders[sender] = builder_node(sender);
+  }
+
+  [[nodiscard]] double repair_s() const { return to_seconds(finished[0]); }
+  [[nodiscard]] double beam_s() const {
+    return to_seconds(*std::max_element(finished.begin() + 1, finished.end()));
+  }
+  [[nodiscard]] double fragment_s() const { return kFragment / port_rate; }
+};
+
+TEST_F(RepairTest, ItEndsLastAndLeavesThePortNoIdleTime) {
+  EXPECT_GT(pull_trains(10).link_used, 0.97);
+  EXPECT_GE(repair_s(), beam_s());
+}
+
+TEST_F(RepairTest, ItGetsWhatTheBeamLeaves) {
+  sender_rates[1] = port_rate / 32;
+  pull_trains(10);
+  EXPECT_LT(beam_s(), 33 * fragment_s());
+  EXPECT_LT(repair_s(), 16 * fragment_s());
 }
 
 TEST_F(GrantSchedulerTest, TheOldestTrainGoesFirstAndItsModulesTwoAtATimeInOrder) {
