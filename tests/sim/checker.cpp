@@ -35,6 +35,7 @@ void Checker::on_command(const Command& command) {
           [&](const Decide& decide) { on_verdict(*catalog_.find(decide.run), decide.verdict); },
           [&](const Hold& hold) { check_range(hold.range); },
           [&](const RecordConstants& record) { on_constants(record); },
+          [&](const DeleteRun& deletion) { deleted_.insert(deletion.run); },
           [&](const Restore&) { follow_restored_catalog(); },
           [](const auto&) {},
       },

@@ -90,6 +90,8 @@ std::string Checker::exposure(RangeKey range, StorageSet up, Count count) const 
 }
 
 void Checker::check_range(RangeKey range) {
+  // A node that has carried out the deletion is still down, and nobody else knows of it.
+  if (deleted_.contains(range.run) && !catalog_.deleted_runs().contains(range.run)) return;
   const std::string why = exposure(range, StorageSet::first(disks_.size()), Count::also_destroyed);
   if (!why.empty()) world_.fail("no longer durable: {}", why);
 }
