@@ -42,8 +42,6 @@ class CatalogKeeper : public ReplicatedLog::Reader {
   }
   [[nodiscard]] bool is_confirmed() const { return confirmed_; }
   void confirm() { confirmed_ = true; }
-  // It is unconfirmed, and without a quorum, until a new barrier of its own has come back.
-  void catch_up_again();
   // While this node was cut off or paused, the others may have gone on and then lost their disks.
   // So its catalog has to be confirmed again.
   void notice_absence();
@@ -51,6 +49,8 @@ class CatalogKeeper : public ReplicatedLog::Reader {
   void set_doubted(bool doubted) { doubted_ = doubted; }
 
  private:
+  // It is unconfirmed, and without a quorum, until a new barrier of its own has come back.
+  void catch_up_again();
   // Grows by the length of each pause, which Host::now() leaves out.
   [[nodiscard]] Duration time_asleep() const;
   std::uint64_t take_writer();

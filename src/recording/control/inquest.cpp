@@ -64,10 +64,7 @@ void Inquest::on_command(const Command& command) {
 void Inquest::on_tick() {
   hindrance_.clear();
   is_settled_ = false;
-  // While this node was cut off or paused, the others may have gone on and then lost their disks.
-  const bool has_just_woken =
-      std::exchange(knew_the_time_, view_.knows_the_time()) && !knew_the_time_;
-  if (keeper_.is_confirmed() && (has_just_woken || !keeper_.has_quorum())) keeper_.catch_up_again();
+  keeper_.notice_absence();
   if (!keeper_.has_quorum()) {
     began_.reset();
     doubt_.reset();

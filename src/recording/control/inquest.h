@@ -67,7 +67,6 @@ class Inquest {
   CatalogKeeper& keeper_;
   std::string hindrance_;
   std::optional<Instant> began_;  // Since when the log has been working.
-  bool knew_the_time_ = false;
   std::optional<Doubt> doubt_;
   std::string snapshot_;  // A witness's, while it is being restored.
   Digest digest_;
