@@ -120,3 +120,23 @@ The second sender hides the change of turn. A total just over the queue is enoug
 | `SO_RCVLOWAT` at the rest of a payload | One wake-up for a payload, and not one for each packet | Not measured alone |
 | Parity made while the pieces grow | It began after the last frame, and then left through one flow of 80 MB/s | The quickest train on cloud machines went from 0.9 s to 0.7 s, on different machines. It is nothing where modules arrive one after another |
 | Eight modules' constants loaded at once | Each builder fetched them one by one | Not measured alone. Most of a dark run's minute turned out to be page faults on the storage nodes |
+
+### On cloud machines
+
+The whole hall on 78 machines, with 738 MB trains, one run each. The losers ran on the code of 21abcbc, which still met page faults
+that the chosen scheme's run did not, so the paced row is a little unfair.
+
+| | Input | Complete | To saved: p50, p99 (s) |
+|---|---|---|---|
+| One sender at a time | 2.21 GB/s, as more was hopeless | 30 of 30 | 4.07, 5.18 |
+| Four, each paced at 300 MB/s, which no flow there reaches | 7.38 | 100 of 100 | 1.31, 2.89 |
+| Sixteen, as chosen for long paths | 7.38 | 200 of 200 | 1.08, 1.96 |
+
+### Known weak spots
+
+A model that had not written the code found these with the unit test's port. None has been seen on a network.
+
+- A path that was once shorter than 0.5 ms keeps its window. If its round trip grows to 15 ms, the next train uses 54% of the port.
+- When a train begins, all 16 senders get the share of two. That is 340 ms of a slow port granted at once, so an older train that
+  turns up then waits longer than it should.
+- Repair takes the second turn beside the beam's last sender, which made that train 7% later.
