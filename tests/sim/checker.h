@@ -86,7 +86,7 @@ class Checker {
   std::optional<Catalog> unconfirmed_;  // Of a log that has gone back.
   std::map<TrainKey, Train> trains_;
   std::map<TrainKey, Train> forgotten_;
-  std::set<RunId> deleted_;  // Also those whose deletion the catalog has forgotten.
+  std::set<RunId> deleted_;                  // Also those whose deletion the catalog has forgotten.
   std::map<std::uint64_t, RunId> requests_;  // RunId{} if the client heard a refusal.
   std::set<RunId> finished_;
   RunId newest_run_{};
