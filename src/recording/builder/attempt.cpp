@@ -157,7 +157,7 @@ void Attempt::tend() {
     return abandon(Reason::no_storage);
   } else if (findings_ && findings_->pending) {
     due_ = std::max(due_, now() + times.takeover);  // Stages have a deadline of their own.
-  } else if (context_.progress.oldest <= train_) {
+  } else if (context_.progress.oldest <= train_ && !delivery_->is_cut_off()) {
     due_ = std::max(due_, now() + storing_time_);
   }
   delivery_->tend();

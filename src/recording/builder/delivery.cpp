@@ -132,6 +132,10 @@ double Delivery::unstored() const {
   return 1 - static_cast<double>(std::min(done, all)) / static_cast<double>(all);
 }
 
+bool Delivery::is_cut_off() const {
+  return (context_.view.linked() - context_.view.silent()).size() < fewest_nodes(settings_);
+}
+
 bool Delivery::stored() const {
   return present_ &&
          std::ranges::any_of(layouts_, [&](const Layout& layout) { return owing(layout).empty(); });

@@ -50,6 +50,8 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
   [[nodiscard]] double unstored() const;
   // Every piece of one whole layout has been acknowledged.
   [[nodiscard]] bool stored() const;
+  // Too few storage nodes answer this builder, so its train is in no queue that moves.
+  [[nodiscard]] bool is_cut_off() const;
 
  private:
   struct Outgoing {

@@ -86,9 +86,11 @@ std::optional<QuoteBoard::Choice> QuoteBoard::choose(TrainId train, const Fragme
     const bool is_fresh = now - entry.quoted < ScheduleTimes::kMemory;
     const Quote quote = is_fresh ? entry.quote : Quote{};
     const Duration train_time = quote.train_time.value_or(hoped);
+    // By now an offer is in the quote, or lost. An idle builder sends no new quote that says so.
+    const unsigned offers = now - entry.offered < times_.lease ? entry.offers : 0;
     const auto time_for = [&](float trains) {
       const Duration quoted = from_seconds(trains * to_seconds(train_time));
-      return std::max(quoted - (now - entry.quoted), 0ns) + train_time * entry.offers;
+      return std::max(quoted - (now - entry.quoted), 0ns) + train_time * offers;
     };
     if (now < entry.shunned_until) {
       if (!last_resort) last_resort = Choice{builder, train_time};

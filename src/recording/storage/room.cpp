@@ -57,6 +57,7 @@ void Room::measured(std::uint64_t free_bytes, std::uint64_t spent_before) {
     const double ratio = static_cast<double>(free_ - free_bytes) /
                          static_cast<double>(spent_before - spent_at_measurement_);
     writers_ = std::clamp<double>(ratio, 1, neighbours_);
+    writers_are_known_ = ratio <= 2.0 * neighbours_;  // Or else another program has written.
   }
   free_ = free_bytes;
   spent_at_measurement_ = spent_before;
@@ -70,8 +71,14 @@ void Room::spend(std::uint64_t bytes) {
 
 std::uint64_t Room::for_trains() const { return less(for_closing(), only_for_closing_); }
 
-std::uint64_t Room::for_closing() const {
-  const double since = writers_ * static_cast<double>(spent_ - spent_at_measurement_);
+std::uint64_t Room::likely_for_trains() const {
+  return less(for_pieces(writers_are_known_ ? writers_ : 1), only_for_closing_);
+}
+
+std::uint64_t Room::for_closing() const { return for_pieces(writers_); }
+
+std::uint64_t Room::for_pieces(double writers) const {
+  const double since = writers * static_cast<double>(spent_ - spent_at_measurement_);
   return less(free_, not_for_pieces_ + static_cast<std::uint64_t>(since));
 }
 

@@ -25,18 +25,22 @@ class Room {
   [[nodiscard]] std::uint64_t spent() const { return spent_; }
 
   [[nodiscard]] std::uint64_t for_trains() const;
+  // The same for a forecast. It counts the neighbours' writes only once they have been seen.
+  [[nodiscard]] std::uint64_t likely_for_trains() const;
   [[nodiscard]] std::uint64_t for_closing() const;
   // False until the first measurement.
   [[nodiscard]] bool is_full() const { return full_; }
 
  private:
   void judge();
+  [[nodiscard]] std::uint64_t for_pieces(double writers) const;
 
   std::uint64_t not_for_pieces_;
   std::uint64_t only_for_closing_;
   std::uint64_t largest_piece_;
   unsigned neighbours_ = 0;  // The host's storage nodes, which may all be writing to this disk.
   double writers_ = 1;       // How many of them do, to judge by the last two measurements.
+  bool writers_are_known_ = false;
   std::uint64_t free_ = UINT64_MAX;
   std::uint64_t spent_ = 0;
   std::uint64_t spent_at_measurement_ = 0;

@@ -37,8 +37,8 @@ Storage::Storage(Host& host, const Config& config, LabelledShelf& disk)
                .report =
                    [this](Report& report) {
                      report.free_bytes = free_bytes_;
-                     report.room_bytes =
-                         room_.for_trains() - std::min(room_.for_trains(), arrears_.bytes());
+                     const std::uint64_t room = room_.likely_for_trains();
+                     report.room_bytes = room - std::min(room, arrears_.bytes());
                      report.full = room_.is_full();
                      report.device = device_;
                      report.stalled = stalled();
