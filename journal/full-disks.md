@@ -48,6 +48,7 @@ Its round leaves the disks room for about 7 s, records, and sometimes lets anoth
 | The same, with more seeds | 8 of about 500,000, in all rounds | In five, a builder had avoided a node for some seconds. The node's parked pieces had to come back, but their room had gone to new trains. In three, nodes filled one by one, and each new placement of the last file used up the others' room |
 | A node reports its room less what is parked elsewhere (`storage/arrears.h`), and a closing range stays on a full node until that is stuck | 4 of at most 6,000, with the scenario bent to large files and a full-disk round in every seed | The placer assumed that each node had its own share already, while the forecast assumed that every piece moves. So the placer chose other nodes than those that the forecast had kept room on |
 | The placer leaves nodes out as the forecast does, and widens a range early only if all have room | None in 100 s of the same, which is at most 8,000 seeds | |
+| The same, with more seeds | 5 of 12,000, bent likewise | With 7 or 8 nodes on a host, a node that had not yet seen whether they share its disk counted each write 8 times, and the run ended after 3 or 4 trains. Its report now counts only neighbours that it has seen writing. A script of this did not fail on the old code in 30 seeds, and was dropped |
 
 ## Clocks that step back
 

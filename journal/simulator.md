@@ -51,6 +51,8 @@ A seed tells its story only on the code and scenario of its day.
 | 12122, `ALateOneCostsNoTrainOfARunThatKeepsHits` | A late retune made builders start trains again that front-ends had let go | See [calibration.md](calibration.md) |
 | 441307, `ARestartedBuilderIsOffered…` | Front-ends passed over a silent builder for 5 s, even after it had restarted | A new link counts as speaking |
 | 3490311, `ASlowDiskIsWaitedForOnce…` | Each survey waited 2 s for the same slow disk, so a dark run of 20 files took 40 to 80 s to finish | A node that one survey did without is not waited for by the next |
+| 163036, `TheOnlyBuilderGetsTrainsAgain…` | An offer that crossed a builder's last quote counted against it for ever, so a front-end that was shedding never offered to it again | It counts for one lease |
+| 463549, `ABuilderThatCannotReachOneOfTwo…` | A builder that could not reach enough storage nodes took the other builder's verdicts for progress in its own queue | It is overdue. The script's longest wait fell from 1.40 to 1.52 s to 0.79 to 0.97 s, over 30 seeds |
 | `Overload` | It reproduced the collapse of [overload.md](overload.md), and hung on a storm of offers in the first fix | See there |
 
 ## Where the simulator itself was wrong
@@ -74,6 +76,7 @@ A seed tells its story only on the code and scenario of its day.
 - After a power cut with old control disks, it demanded what only a storage node knew that had not started yet (seeds 89623 and
   193432). If no other node shows a loss, the hall cannot tell that node from a dead one, without which it must restart. Such a
   node now counts from 200 ms after its start, or at once if anything was restored.
+- It asked that a deleted run be durable, when the catalog had forgotten the deletion and the only node that knew of it was down.
 
 ## How much it sees
 

@@ -43,19 +43,6 @@ TEST_P(FullDisks, NodesThatFillOneAfterAnotherLeaveRoomToSeal) {
   }
 }
 
-TEST_P(FullDisks, NodesThatShareAHostButNoDiskUseTheirRoom) {
-  Plan plan = small_hall();
-  plan.config.detector.shape.modules = 7;
-  plan.config.detector.beat.period = 200ms;
-  plan.config.hall.storage = 8;
-  plan.config.hall.trains_per_file = 256;
-  Hall& hall = open(plan);
-  shrink_disks(hall);
-  const trainline::Run& run = start(StartRequest{});
-  expect_sealed_without_loss(hall, run);
-  EXPECT_GE(run.tally.complete, 15U);
-}
-
 INSTANTIATE_TEST_SUITE_P(Sim, FullDisks, kScriptSeeds);
 
 }  // namespace

@@ -28,6 +28,9 @@ TEST_P(SmallHall, ABuilderThatCannotReachOneOfTwoStorageNodesSaysSoInTime) {
   Plan plan = small_hall();
   plan.config.hall.builders = plan.config.hall.storage = 2;
   plan.network.link_timeout = 3s;
+  plan.job_time = 10ms;
+  plan.byte_time = 50us;
+  plan.config.network.port_queue_bytes = 0;
   Hall& hall = open(plan);
   const auto& run = start(100);
   const Fault fault = cut(hall, builder_node(0), {storage_node(1)}, Way::out);
@@ -35,7 +38,7 @@ TEST_P(SmallHall, ABuilderThatCannotReachOneOfTwoStorageNodesSaysSoInTime) {
   fault.heal();
   rest();
   EXPECT_EQ(run.tally.complete, 100U);
-  EXPECT_LT(longest_wait(run), 1500ms);
+  EXPECT_LT(longest_wait(run), 1200ms);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sim, SmallHall, kScriptSeeds);
