@@ -87,6 +87,7 @@ def python(script, *arguments):
 @contextmanager
 def frozen(process):
     process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)  # All its threads.
     try:
         yield
     finally:
