@@ -137,6 +137,7 @@ that the chosen scheme's run did not, so the paced row is a little unfair.
 A model that had not written the code found these with the unit test's port. None has been seen on a network.
 
 - A path that was once shorter than 0.5 ms keeps its window. If its round trip grows to 15 ms, the next train uses 54% of the port.
+- On a long path nothing guards the queue any more, so a receiver that wakes from a stall can overfill it. Small grants prevented that.
 - When a train begins, all 16 senders get the share of two. That is 340 ms of a slow port granted at once, so an older train that
   turns up then waits longer than it should.
 - Repair takes the second turn beside the beam's last sender, which made that train 7% later.

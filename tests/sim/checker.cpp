@@ -48,6 +48,7 @@ void Checker::on_start(const Run& run) {
     world_.fail("run {} comes of a request that was refused or already met", raw(run.id));
   }
   newest_run_ = run.id;
+  deleted_.erase(run.id);
   last_start_ = world_.now();
   for (const auto& [id, other] : catalog_.runs()) {
     if (id != run.id && !other.deleted && other.contains(run.first)) {

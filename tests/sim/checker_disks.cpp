@@ -90,8 +90,15 @@ std::string Checker::exposure(RangeKey range, StorageSet up, Count count) const 
 }
 
 void Checker::check_range(RangeKey range) {
-  // A node that has carried out the deletion is still down, and nobody else knows of it.
-  if (deleted_.contains(range.run) && !catalog_.deleted_runs().contains(range.run)) return;
+  // A node that has carried out the deletion is still down, and nobody else knows of it. Constants
+  // must stay all the same, while a run that nobody has deleted needs them.
+  const auto needs_them = [&](const auto& entry) {
+    return !deleted_.contains(entry.first) && entry.second.settings.dark_run == range.run;
+  };
+  if (deleted_.contains(range.run) && !catalog_.deleted_runs().contains(range.run) &&
+      !(range.is_constants() && std::ranges::any_of(catalog_.runs(), needs_them))) {
+    return;
+  }
   const std::string why = exposure(range, StorageSet::first(disks_.size()), Count::also_destroyed);
   if (!why.empty()) world_.fail("no longer durable: {}", why);
 }
