@@ -164,6 +164,15 @@ std::string Checker::leftover(unsigned node, StorageSet up) const {
     const Disk::Image& image = disks_[node].image();
     if (run == nullptr && image.was_released && !image.run_labels.contains(name.range.run))
       continue;
+    // No copy of the catalog kept this run's start, and it never had a verdict. Its number was
+    // skipped, and its folder must stay: the hall cannot know that no witness will bring it back.
+    const RunId id = name.range.run;
+    if (run == nullptr && id <= catalog_.newest_run() && !catalog_.deleted_runs().contains(id) &&
+        !deleted_.contains(id) && std::ranges::none_of(forgotten_, [&](const auto& train) {
+          return train.first.run == id;
+        })) {
+      continue;
+    }
     if (run == nullptr || (run->deleted && !name.range.is_constants())) {
       return complain("a deleted run");
     }
