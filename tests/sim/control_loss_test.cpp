@@ -129,6 +129,26 @@ TEST_P(LostControl, WithTwoStorageNodesAwayItWaitsForThemOrForTheOperator) {
   expect_whole(hall, run, 4);
 }
 
+TEST_P(LostControl, ASubscriptionThatComesBeforeTheCatalogIsServedIsKept) {
+  Hall& hall = open();
+  const Fault fault = lose_control_disks(hall, {.nodes = kAll, .power_cut = true}, old_disks(hall));
+  for (const NodeId node : all(Role::control)) hall.start(node);
+  hall.wait(10s);
+  ASSERT_FALSE(hall.checker.is_confirmed());
+  hall.machine(kClient).process->send(control_node(1), Subscribe{}, {});
+  bool fed = false;
+  hall.network.tap = [&](NodeId from, NodeId to, const Message& message) {
+    fed |= from == control_node(1) && to == kClient &&
+           std::holds_alternative<CatalogSnapshot>(message);
+    return from != kClient;  // It cannot ask again.
+  };
+  hall.wait(1s);
+  EXPECT_FALSE(fed);
+  suffer(fault, 0s);
+  EXPECT_TRUE(hall.await([&] { return fed; }, 10s));
+  hall.network.tap = {};
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LostControl, kScriptSeeds);
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "control/catalog_feed.h"
 
 #include <ranges>
+#include <utility>
 
 #include "protocol/catalog_mirror.h"
 
@@ -33,6 +34,7 @@ Audience CatalogFeed::audience_of(const Command& command) {
 }
 
 void CatalogFeed::subscribe(NodeId node, const Subscribe& from) {
+  deferred_.erase(node);
   Subscriber& subscriber = subscribers_[node] = {from.index, host_.now() + kWaitsFor};
   // One that is behind may only have missed a Confirm. If not, it will refuse the next entry.
   const bool may_continue =
@@ -42,6 +44,15 @@ void CatalogFeed::subscribe(NodeId node, const Subscribe& from) {
   } else {
     catch_up(node, subscriber);
   }
+}
+
+void CatalogFeed::subscribe_deferred() {
+  for (const auto& [node, from] : std::exchange(deferred_, {})) subscribe(node, from);
+}
+
+void CatalogFeed::unsubscribe(NodeId node) {
+  subscribers_.erase(node);
+  deferred_.erase(node);
 }
 
 void CatalogFeed::on_proposal(NodeId node) {

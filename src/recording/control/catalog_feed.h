@@ -25,7 +25,11 @@ class CatalogFeed {
   CatalogFeed(Host& host, const Catalog& catalog) : host_(host), catalog_(catalog) {}
 
   void subscribe(NodeId node, const Subscribe& from);
-  void unsubscribe(NodeId node) { subscribers_.erase(node); }
+  // Keeps a request that comes while the catalog may not be served, as the mirror takes it for
+  // granted and is slow to ask again.
+  void defer(NodeId node, const Subscribe& from) { deferred_[node] = from; }
+  void subscribe_deferred();
+  void unsubscribe(NodeId node);
   void unsubscribe_all() { subscribers_.clear(); }
   void on_proposal(NodeId node);
   // Returns the index that the node should have reached, whichever control node feeds it.
@@ -53,6 +57,7 @@ class CatalogFeed {
   Host& host_;
   const Catalog& catalog_;
   std::map<NodeId, Subscriber> subscribers_;
+  std::map<NodeId, Subscribe> deferred_;
   std::deque<Recent> recent_;  // Also spares a mirror that changes its feed a snapshot.
   std::size_t recent_bytes_ = 0;
 };

@@ -103,6 +103,7 @@ void CatalogKeeper::on_entry(std::uint64_t index, std::string_view entry) {
   } else {
     copy_.on_entry(entry);
   }
+  if (is_confirmed()) feed_.subscribe_deferred();
 }
 
 void CatalogKeeper::on_snapshot(std::uint64_t index, std::string_view snapshot) {

@@ -45,7 +45,11 @@ void Control::on_message(NodeId from, const Message& message, const Bytes& paylo
     keeper_.feed().on_proposal(from);
     keeper_.propose(std::move(commands));
   } else if (const auto* subscribe = std::get_if<Subscribe>(&message)) {
-    if (keeper_.is_confirmed()) keeper_.feed().subscribe(from, *subscribe);
+    if (keeper_.is_confirmed()) {
+      keeper_.feed().subscribe(from, *subscribe);
+    } else {
+      keeper_.feed().defer(from, *subscribe);
+    }
   } else if (std::holds_alternative<Unsubscribe>(message)) {
     keeper_.feed().unsubscribe(from);
   } else if (std::holds_alternative<WitnessCopyRequest>(message)) {
