@@ -147,6 +147,3 @@ second verdict.
 
 Any change to timing gives every seed a new course, so each million is a new sample. Most of the large runs
 found something, at about two in a million, and a clean one does not mean that nothing is left.
-
-Seeds 525866 and 789977 each had one train wait on a builder that had just become slow, for 5.1 and 2.7 s. No time is promised for that, so the
-check now allows one such train 7.5 s. The scheduler could do better: a lone train is not raced, because its own wait counts as the hall's usual intake.

@@ -349,9 +349,6 @@ class Scenario {
     if (allowed.may_lose) return;
     const DetectorConfig& detector = hall_.config.detector;
     const ModuleSet due = ModuleSet::first(detector.shape.modules) - allowed.may_miss;
-    // No time is promised with a slow builder. The train that shows it to be slow may enter it at
-    // that speed, wait there to be stored, and only then go to another.
-    bool one_may_be_late = schedule_.slowed_a_builder();
     for (const auto& [key, train] : hall_.checker.trains()) {
       if (key.run <= after || key.run == allowed.may_lose_run) continue;
       if (!(due - train.verdict.present()).empty()) {
@@ -360,7 +357,6 @@ class Scenario {
       }
       const Duration took = train.committed - detector.beat.trigger_of(key.train);
       if (!allowed.may_delay && took > 2500ms) {
-        if (std::exchange(one_may_be_late, false) && took <= 7500ms) continue;
         world_.fail("one fault held {} up for {:.1f} s", show(key), to_seconds(took));
       }
     }

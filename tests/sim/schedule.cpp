@@ -30,7 +30,6 @@ void Schedule::begin_round(Duration span) {
   nodes_ = hall_.config.nodes();
   std::erase_if(nodes_, [&](NodeId node) { return !hall_.is_up(node); });
   allowed_ = {.may_delay = false};
-  slowed_a_builder_ = false;
   may_skew_far_ = true;
   persists_ = false;
   may_destroy_ = hall_.config.hall.redundancy;
@@ -126,10 +125,7 @@ Fault Schedule::on_node(NodeId node, Duration lasts) {
     if (lasts <= hall_.config.detector.buffer / 2) fault.may_miss = {};
     return fault;
   }
-  if (roll < 56) {
-    slowed_a_builder_ = slowed_a_builder_ || node.role == Role::builder;
-    return slow_down(hall_, node);
-  }
+  if (roll < 56) return slow_down(hall_, node);
   if (roll < 68) return isolate(hall_, node, way);
   if (roll < 82) {
     Fault fault = cut(hall_, node, {peer}, way);

@@ -29,7 +29,6 @@ class Schedule {
   [[nodiscard]] unsigned count() const { return count_; }
   // What this round's faults may cost, if each came alone.
   [[nodiscard]] const Fault& allowed() const { return allowed_; }
-  [[nodiscard]] bool slowed_a_builder() const { return slowed_a_builder_; }
 
  private:
   struct Ambush {
@@ -53,7 +52,6 @@ class Schedule {
   bool may_destroy_ = false;
   bool may_skew_far_ = false;
   bool persists_ = false;
-  bool slowed_a_builder_ = false;  // In this round.
   Action heal_lasting_;
   Disk::Image old_image_;
   std::list<Ambush> ambushes_;
