@@ -27,6 +27,10 @@ void FolderOwner::adopt(const std::string& token) {
     throw std::system_error(errno, std::generic_category(), draft);
   }
   std::filesystem::rename(draft, file_);
+  const std::string folder = file_.parent_path();
+  if (fsync(Descriptor(open(folder.c_str(), O_RDONLY | O_CLOEXEC), folder.c_str()).get()) != 0) {
+    throw std::system_error(errno, std::generic_category(), folder);
+  }
   token_ = token;
 }
 
