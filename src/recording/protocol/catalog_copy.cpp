@@ -66,6 +66,7 @@ void CatalogCopy::reread() {
   unwritten_.clear();
   room_for_entries_ = 0;
   waiting_.clear();
+  newest_on_disk_ = {};
 }
 
 void CatalogCopy::disregard_other_hall() {
@@ -75,6 +76,11 @@ void CatalogCopy::disregard_other_hall() {
 void CatalogCopy::remember(std::function<void()> done) {
   waiting_.push_back(std::move(done));
   host_.tick_within({});
+}
+
+void CatalogCopy::await_start_of(RunId run, std::function<void()> done) {
+  if (run <= newest_on_disk_ || !busy_ || !loaded_ || !failure_.empty()) return done();
+  awaiting_start_.emplace_back(run, std::move(done));
 }
 
 void CatalogCopy::advance(bool may_write) {
@@ -95,6 +101,7 @@ void CatalogCopy::load() {
       [this, stored] {
         loaded_ = true;
         exists_ = stored->has_value();
+        if (exists_) newest_on_disk_ = (*stored)->newest_run();
         if (exists_ && !(ahead_ && ahead_->covers(**stored))) ahead_ = std::move(*stored);
       });
 }
@@ -112,12 +119,14 @@ void CatalogCopy::write() {
   }
   unwritten_.clear();
   written_ = testimony_of(live_);
-  on_disk(Host::Pool::write, std::move(work), [this, covered = std::ssize(waiting_)] {
-    exists_ = true;
-    const std::vector served(waiting_.begin(), waiting_.begin() + covered);
-    waiting_.erase(waiting_.begin(), waiting_.begin() + covered);
-    for (const auto& done : served) done();
-  });
+  on_disk(Host::Pool::write, std::move(work),
+          [this, covered = std::ssize(waiting_), newest = live_.newest_run()] {
+            newest_on_disk_ = newest;
+            exists_ = true;
+            const std::vector served(waiting_.begin(), waiting_.begin() + covered);
+            waiting_.erase(waiting_.begin(), waiting_.begin() + covered);
+            for (const auto& done : served) done();
+          });
 }
 
 void CatalogCopy::on_disk(Host::Pool pool, std::function<void()> work, std::function<void()> then) {
@@ -135,6 +144,9 @@ void CatalogCopy::on_disk(Host::Pool pool, std::function<void()> work, std::func
                     then();
                   }
                   advance(may_write_);
+                  for (auto& [run, done] : std::exchange(awaiting_start_, {})) {
+                    await_start_of(run, std::move(done));
+                  }
                 });
 }
 

@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "catalog/catalog.h"
@@ -33,6 +34,8 @@ class CatalogCopy {
 
   // Calls `done` once the disk has the live catalog as it is now.
   void remember(std::function<void()> done);
+  // Calls `done` once the disk has the start of this run, or at once if it is not being written.
+  void await_start_of(RunId run, std::function<void()> done);
   // Reads the file at first. After that it writes what is new, if it may.
   void advance(bool may_write);
 
@@ -70,6 +73,8 @@ class CatalogCopy {
   std::vector<std::string> unwritten_;
   std::size_t room_for_entries_ = 0;  // Once that is used up, the next write is a snapshot.
   std::vector<std::function<void()>> waiting_;
+  RunId newest_on_disk_{};
+  std::vector<std::pair<RunId, std::function<void()>>> awaiting_start_;
 };
 
 }  // namespace trainline

@@ -201,7 +201,10 @@ void Storage::take(NodeId builder, Piece piece) {
   store_.store(
       std::move(piece),
       [this, builder, key](bool fsynced) {
-        host_.send(builder, PieceAck{key, fsynced});
+        // If every copy of the catalog lost the run's start, nothing could decide its trains again.
+        guard_.copy().await_start_of(key.range.run, [this, builder, key, fsynced] {
+          host_.send(builder, PieceAck{key, fsynced});
+        });
         on_stored(key);
         server_.resume();
       },
