@@ -58,6 +58,21 @@ TEST_P(LostControl, NothingIsServedUntilStorageIsBackHoweverLongTheNewLogGrows) 
   expect_whole(hall, run, 20);
 }
 
+TEST_P(LostControl, ARunWithASavedTrainIsNotForgottenThoughItsStartWaitedForSlowDisks) {
+  Hall& hall = open();
+  const RunId earlier = start(1).id;
+  rest();
+  // The deletion keeps each copy of the catalog busy, while pieces are written at full speed.
+  for (const NodeId node : all(Role::storage)) hall.machine(node).disk_delay = 2s;
+  hall.client().erase(earlier);
+  hall.wait(500ms);
+  for (const NodeId node : all(Role::storage)) hall.machine(node).disk_delay = 0s;
+  const RunId run = start(1).id;
+  until([&] { return hall.catalog().find(run)->tally.complete == 1; });
+  suffer(lose_control_disks(hall, {.nodes = kAll, .power_cut = true}, {}), 0s);
+  expect_whole(hall, run, 1);
+}
+
 TEST_P(LostControl, ARunningRunLosesNoTrain) {
   Hall& hall = open();
   const ControlBackup backup = old_disks(hall);
