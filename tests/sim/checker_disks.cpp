@@ -11,20 +11,6 @@
 #include "sim/show.h"
 
 namespace trainline::sim {
-namespace {
-
-// The range's run was deleted, but the catalog has gone back since. A node that has carried out the
-// deletion is still down, or lost power before its copy of the catalog had it. Constants must stay
-// all the same, while a run that nobody has deleted needs them.
-bool is_deletion_forgotten(const Catalog& catalog, const std::set<RunId>& deleted, RangeKey range) {
-  const auto needs_them = [&](const auto& entry) {
-    return !deleted.contains(entry.first) && entry.second.settings.dark_run == range.run;
-  };
-  return deleted.contains(range.run) && !catalog.deleted_runs().contains(range.run) &&
-         !(range.is_constants() && std::ranges::any_of(catalog.runs(), needs_them));
-}
-
-}  // namespace
 
 StorageSet Checker::holders(const PieceKey& key, Count count) const {
   StorageSet nodes;
@@ -104,7 +90,15 @@ std::string Checker::exposure(RangeKey range, StorageSet up, Count count) const 
 }
 
 void Checker::check_range(RangeKey range) {
-  if (is_deletion_forgotten(catalog_, deleted_, range)) return;
+  // A node that has carried out the deletion is still down, and nobody else knows of it. Constants
+  // must stay all the same, while a run that nobody has deleted needs them.
+  const auto needs_them = [&](const auto& entry) {
+    return !deleted_.contains(entry.first) && entry.second.settings.dark_run == range.run;
+  };
+  if (deleted_.contains(range.run) && !catalog_.deleted_runs().contains(range.run) &&
+      !(range.is_constants() && std::ranges::any_of(catalog_.runs(), needs_them))) {
+    return;
+  }
   const std::string why = exposure(range, StorageSet::first(disks_.size()), Count::also_destroyed);
   if (!why.empty()) world_.fail("no longer durable: {}", why);
 }
@@ -212,11 +206,6 @@ std::string Checker::unrest(StorageSet up) const {
   }
   for (const auto& [id, run] : catalog_.runs()) {
     for (const auto& [range, placement] : run.placements) {
-      // Nothing can bring back what was deleted on request, so the run stays with files missing.
-      if (is_deletion_forgotten(catalog_, deleted_, {id, range}) &&
-          !exposure({id, range}, StorageSet::first(disks_.size()), Count::also_destroyed).empty()) {
-        continue;
-      }
       if (!placement.settled() || !(placement.nodes - up).empty()) {
         return fmt::format("range {} of run {} has not settled", range, raw(id));
       }
