@@ -73,6 +73,24 @@ TEST_P(LostControl, ARunWithASavedTrainIsNotForgottenThoughItsStartWaitedForSlow
   expect_whole(hall, run, 1);
 }
 
+TEST_P(LostControl, ARunWhoseDeletionIsForgottenIsStillWhole) {
+  Hall& hall = open();
+  const RunId first = start(1).id;
+  rest();
+  const RunId run = start(4).id;
+  rest();
+  // The first deletion keeps each copy of the catalog busy, while files could go at full speed.
+  for (const NodeId node : all(Role::storage)) hall.machine(node).disk_delay = 2s;
+  hall.client().erase(first);
+  hall.wait(500ms);
+  for (const NodeId node : all(Role::storage)) hall.machine(node).disk_delay = 0s;
+  hall.client().erase(run);
+  hall.wait(500ms);
+  ASSERT_EQ(hall.catalog().find(run), nullptr);
+  suffer(lose_control_disks(hall, {.nodes = kAll, .power_cut = true}, {}), 0s);
+  expect_whole(hall, run, 4);
+}
+
 TEST_P(LostControl, ARunningRunLosesNoTrain) {
   Hall& hall = open();
   const ControlBackup backup = old_disks(hall);

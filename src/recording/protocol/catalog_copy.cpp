@@ -66,7 +66,7 @@ void CatalogCopy::reread() {
   unwritten_.clear();
   room_for_entries_ = 0;
   waiting_.clear();
-  newest_on_disk_ = {};
+  on_disk_ = {};
 }
 
 void CatalogCopy::disregard_other_hall() {
@@ -79,8 +79,18 @@ void CatalogCopy::remember(std::function<void()> done) {
 }
 
 void CatalogCopy::await_start_of(RunId run, std::function<void()> done) {
-  if (run <= newest_on_disk_ || !busy_ || !loaded_ || !failure_.empty()) return done();
-  awaiting_start_.emplace_back(run, std::move(done));
+  await({.newest_run = run}, std::move(done));
+}
+
+void CatalogCopy::await_present(std::function<void()> done) {
+  await({.changes = live_.changes()}, std::move(done));
+}
+
+void CatalogCopy::await(Extent wanted, std::function<void()> done) {
+  const bool is_there =
+      wanted.newest_run <= on_disk_.newest_run && wanted.changes <= on_disk_.changes;
+  if (is_there || !busy_ || !loaded_ || !failure_.empty()) return done();
+  awaiting_.emplace_back(wanted, std::move(done));
 }
 
 void CatalogCopy::advance(bool may_write) {
@@ -101,7 +111,7 @@ void CatalogCopy::load() {
       [this, stored] {
         loaded_ = true;
         exists_ = stored->has_value();
-        if (exists_) newest_on_disk_ = (*stored)->newest_run();
+        if (exists_) on_disk_ = {(*stored)->newest_run(), (*stored)->changes()};
         if (exists_ && !(ahead_ && ahead_->covers(**stored))) ahead_ = std::move(*stored);
       });
 }
@@ -119,14 +129,15 @@ void CatalogCopy::write() {
   }
   unwritten_.clear();
   written_ = testimony_of(live_);
-  on_disk(Host::Pool::write, std::move(work),
-          [this, covered = std::ssize(waiting_), newest = live_.newest_run()] {
-            newest_on_disk_ = newest;
-            exists_ = true;
-            const std::vector served(waiting_.begin(), waiting_.begin() + covered);
-            waiting_.erase(waiting_.begin(), waiting_.begin() + covered);
-            for (const auto& done : served) done();
-          });
+  on_disk(
+      Host::Pool::write, std::move(work),
+      [this, covered = std::ssize(waiting_), extent = Extent{live_.newest_run(), live_.changes()}] {
+        on_disk_ = extent;
+        exists_ = true;
+        const std::vector served(waiting_.begin(), waiting_.begin() + covered);
+        waiting_.erase(waiting_.begin(), waiting_.begin() + covered);
+        for (const auto& done : served) done();
+      });
 }
 
 void CatalogCopy::on_disk(Host::Pool pool, std::function<void()> work, std::function<void()> then) {
@@ -144,8 +155,8 @@ void CatalogCopy::on_disk(Host::Pool pool, std::function<void()> work, std::func
                     then();
                   }
                   advance(may_write_);
-                  for (auto& [run, done] : std::exchange(awaiting_start_, {})) {
-                    await_start_of(run, std::move(done));
+                  for (auto& [wanted, done] : std::exchange(awaiting_, {})) {
+                    await(wanted, std::move(done));
                   }
                 });
 }

@@ -36,6 +36,8 @@ class CatalogCopy {
   void remember(std::function<void()> done);
   // Calls `done` once the disk has the start of this run, or at once if it is not being written.
   void await_start_of(RunId run, std::function<void()> done);
+  // The same for the live catalog as it is now. Unlike `remember`, it gets past a full disk.
+  void await_present(std::function<void()> done);
   // Reads the file at first. After that it writes what is new, if it may.
   void advance(bool may_write);
 
@@ -52,6 +54,12 @@ class CatalogCopy {
   [[nodiscard]] const std::string& failure() const { return failure_; }
 
  private:
+  struct Extent {
+    RunId newest_run{};
+    std::uint64_t changes = 0;
+  };
+
+  void await(Extent wanted, std::function<void()> done);
   void load();
   void write();
   // `then` is not called if the work fails, or if the folder has changed meanwhile.
@@ -73,8 +81,8 @@ class CatalogCopy {
   std::vector<std::string> unwritten_;
   std::size_t room_for_entries_ = 0;  // Once that is used up, the next write is a snapshot.
   std::vector<std::function<void()>> waiting_;
-  RunId newest_on_disk_{};
-  std::vector<std::pair<RunId, std::function<void()>>> awaiting_start_;
+  Extent on_disk_;
+  std::vector<std::pair<Extent, std::function<void()>>> awaiting_;
 };
 
 }  // namespace trainline

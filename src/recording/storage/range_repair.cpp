@@ -22,7 +22,9 @@ void RangeRepair::on_listed() {
   }
   if (is_discarded(context_.catalog, range_)) {
     extras_can_go_ = true;
-    return withdraw();
+    if (listing_.files.empty() || (run() != nullptr && !run()->deleted)) return withdraw();
+    // The deletion goes to disk first, or a catalog restored from here would list lost files.
+    return context_.copy.await_present([self = shared_from_this()] { self->withdraw(); });
   }
   if (placement_.version == 0 || run() == nullptr) return end();
   run_ = run()->uid;

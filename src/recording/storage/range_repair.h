@@ -24,6 +24,7 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
     Host& host;
     const Config& config;
     const Catalog& catalog;
+    CatalogCopy& copy;
     Shelf& shelf;
     PieceStore& store;
     RangeReader& reader;
