@@ -69,6 +69,12 @@ Forcing a new cluster whenever there is no leader for long would split the hall 
 done only when every node answers and the member lists show that no majority can ever form. Founding a fresh cluster
 instead would have been simpler, but loses the device servers' deeds, which are not in the catalog.
 
+A forced cluster keeps its ID. An independent check brought back a disk from before a survival, whose log was longer. It went
+first, its entries reached the others, and their etcds panicked at every start. So a survival now begins a generation, which is noted on
+the disk and carried in the members' names, where joiners and the roll call can read it without a quorum. A disk that hears of a later
+generation of its cluster does not vote, and its data is kept as `member-of-generation-N` when it rejoins. This rests on the roll call:
+two running members that were cut off from each other when they started can still meet before the older one has stopped.
+
 ## The old format
 
 TLCAT002 is read by an archive that takes only as many leading fields of each struct as it had then. Frozen copies of

@@ -25,6 +25,8 @@ constexpr Duration kStartingTakes = 1s;
 constexpr Duration kTurnPatience = 6s;
 // etcd has room for one learner, which may have died.
 constexpr Duration kLearnerPatience = 15s;
+// The disk of a later generation may prove unusable, and a member of an earlier one may not stop.
+constexpr Duration kGenerationPatience = 10s;
 
 Json any_read() { return {{"key", to_base64("quorum")}}; }
 Json member_request(std::uint64_t id) { return {{"ID", std::to_string(id)}}; }
@@ -54,7 +56,6 @@ Admission::Admission(asio::io_context& context, const Config& config, NodeId sel
       config_(config),
       self_(self),
       disk_(disk),
-      name_(node_name(self) + "." + disk.ticket()),
       peer_url_(url_of(config, self, Service::etcd_peer)) {}
 
 Task<Entry> Admission::find_entry(OnWaiting on_waiting) {
@@ -63,22 +64,31 @@ Task<Entry> Admission::find_entry(OnWaiting on_waiting) {
     entry.way = Entry::Way::sole_survivor;
     co_return entry;
   }
-  const Notice notice(context_, config_, self_, name_, disk_);
+  std::optional<Notice> notice(std::in_place, context_, config_, self_, name(), disk_, false);
+  bool superseded = false;
 
   Spell without_quorum;
   Spell refused;
   Spell blank_majority;
   Spell some_silent;
   Spell needed;
+  Spell none_later;
+  Spell earlier_runs;
   std::set<NodeId> seen_stopped;
   while (true) {
     const RollCall roll = co_await call_roll(context_, config_, self_);
+    const bool hears_later = roll.supersedes(disk_.generation());
+    const bool later_is_gone = none_later.update(!hears_later) > kGenerationPatience;
+    if (superseded ? later_is_gone : hears_later) {
+      superseded = !superseded;
+      notice.emplace(context_, config_, self_, name(), disk_, superseded);
+    }
     if (disk_.is_blank()) {
       const bool has_log = std::ranges::any_of(
           roll.waiting, [](const auto& other) { return other.second.has_value(); });
       const Duration waited = blank_majority.update(
           roll.running.empty() && !has_log && 2 * (roll.blank.size() + 1) > config_.hall.control);
-      auto members = roll.running.empty() ? founders(roll, waited) : roll.invitation(name_);
+      auto members = roll.running.empty() ? founders(roll, waited) : roll.invitation(name());
       if (members) {
         entry = {Entry::Way::founder, std::move(*members)};
         co_return entry;
@@ -97,6 +107,8 @@ Task<Entry> Admission::find_entry(OnWaiting on_waiting) {
       on_waiting("etcd is replacing this node's old member");
       auto joined = co_await rejoin(*sponsor, oust_learner);
       if (joined) co_return std::move(*joined);
+    } else if (superseded) {
+      on_waiting("etcd's data here is from before a survival, so it waits for the other nodes");
     } else if (disk_.has_log()) {
       on_waiting("etcd is waiting for the other control nodes to elect a leader");
     } else {
@@ -112,7 +124,12 @@ Task<Entry> Admission::find_entry(OnWaiting on_waiting) {
     const bool is_settled = some_silent.update(!all_answer) > kStartingTakes || all_answer;
     const bool is_own_turn = needed.update(!could_elect) > kTurnPatience ||
                              (is_settled && !disk_.is_unusable() && goes_first(roll));
-    if (disk_.has_log() && is_fenced && (could_elect ? !patient : is_own_turn)) co_return entry;
+    // Such a member stops when it hears of this one.
+    const bool meets_earlier = roll.runs_earlier_than(disk_.generation());
+    const bool is_clear =
+        earlier_runs.update(meets_earlier) > kGenerationPatience || !meets_earlier;
+    const bool may_vote = disk_.has_log() && !superseded && is_clear;
+    if (may_vote && is_fenced && (could_elect ? !patient : is_own_turn)) co_return entry;
     co_await sleep(kRetryAfter);
   }
 }
@@ -130,7 +147,7 @@ std::optional<Members> Admission::founders(const RollCall& roll, Duration waited
   if (!lowest || !(unanimous || waited > kFoundingPatience)) return std::nullopt;
 
   auto names = roll.blank;
-  names[self_] = name_;
+  names[self_] = name();
   Members members;
   for (unsigned index = 0; index < config_.hall.control; ++index) {
     const NodeId node = control_node(index);
@@ -149,11 +166,12 @@ Task<std::optional<Entry>> Admission::rejoin(NodeId sponsor, bool oust_learner) 
     };
     co_await remove_members(sponsor, is_in_the_way);
     const Json added = co_await ask(sponsor, "/v3/cluster/member/add", learner_request(peer_url_));
-    disk_.clear_for(number(field(added, "header"), "cluster_id"));
-
     Entry entry{Entry::Way::learner, parse_members(field(added, "members"))};
+    disk_.clear_for(number(field(added, "header"), "cluster_id"),
+                    generation_of(entry.members).number);
+
     for (Member& member : entry.members) {
-      member.name = member.peer_url == peer_url_ ? name_ : std::to_string(member.id);
+      member.name = member.peer_url == peer_url_ ? name() : std::to_string(member.id);
     }
     co_return entry;
   } catch (const Error& error) {

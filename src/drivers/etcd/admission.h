@@ -28,13 +28,14 @@ struct Entry {
 //     member has been seen stopped, a disk first waits for ReplicatedLog::kFence.
 //  3. A blank disk votes only in a cluster that was founded with its ticket. The lowest of a
 //     majority of blank nodes founds one, if no other has a log.
+//  4. A disk counts as having no log while another node tells of a later Generation.
 class Admission {
  public:
   using OnWaiting = std::function<void(const std::string& sentence)>;
 
   Admission(asio::io_context& context, const Config& config, NodeId self, MemberDisk& disk);
 
-  [[nodiscard]] const std::string& name() const { return name_; }
+  [[nodiscard]] std::string name() const { return member_name(self_, disk_); }
 
   // This node's etcd must not be running: that is how the quorum is known to be the others'.
   Task<Entry> find_entry(OnWaiting on_waiting);
@@ -62,7 +63,6 @@ class Admission {
   const Config& config_;
   NodeId self_;
   MemberDisk& disk_;
-  std::string name_;
   std::string peer_url_;
 };
 

@@ -269,6 +269,10 @@ class EtcdMember::Keeper {
         const auto sponsor = co_await admission_.find_sponsor();
         left_out = sponsor ? left_out + 1 : 0;
         RollCall roll = co_await call_roll(context_, config_, self_);
+        if (roll.supersedes(disk_.generation())) {
+          wait_for("etcd's data here is from before a survival, and will be replaced");
+          co_return;
+        }
         if (members.is_array()) roll.running[self_] = parse_members(members);
         if (deadlock.falls_to(self_, config_, roll, std::chrono::steady_clock::now())) {
           carries_on_alone_ = true;

@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <ctime>
 #include <fstream>
 #include <random>
 #include <system_error>
@@ -46,7 +48,9 @@ void write_note(const fs::path& path, std::uint64_t value) {
 }  // namespace
 
 MemberDisk::MemberDisk(fs::path folder)
-    : folder_(std::move(folder)), cluster_(read_note(folder_ / "cluster")) {
+    : folder_(std::move(folder)),
+      cluster_(read_note(folder_ / "cluster")),
+      generation_(read_note(folder_ / "generation")) {
   fs::create_directories(folder_);
   fs::permissions(folder_, fs::perms::owner_all);
   std::uint64_t ticket = read_note(folder_ / "ticket");
@@ -86,6 +90,12 @@ void MemberDisk::note_cluster(std::uint64_t cluster) {
   cluster_ = cluster;
 }
 
+void MemberDisk::note_generation(std::uint64_t number) {
+  if (number == generation_) return;
+  write_note(folder_ / "generation", number);
+  generation_ = number;
+}
+
 std::uint64_t MemberDisk::progress() const { return read_note(folder_ / "member" / kProgress); }
 
 void MemberDisk::note_progress(std::uint64_t index) {
@@ -108,6 +118,8 @@ std::uint64_t MemberDisk::store_bytes() const {
 // the first snapshot, new members replay the log instead of copying the store, and would differ
 // from the survivor for ever. So the survivor replays it too.
 void MemberDisk::prepare_to_be_copied() {
+  // By the clock, because an old disk does not know of the survivals since its time.
+  note_generation(std::max(generation_ + 1, static_cast<std::uint64_t>(std::time(nullptr))));
   const fs::path snapshots = folder_ / "member" / "snap";
   if (!fs::exists(snapshots / "db")) return;
   for (const fs::path& file : fs::directory_iterator(snapshots)) {
@@ -122,7 +134,7 @@ void MemberDisk::remove_sole_survivor_mark() {
   flush(folder_);
 }
 
-void MemberDisk::clear_for(std::uint64_t cluster) {
+void MemberDisk::clear_for(std::uint64_t cluster, std::uint64_t generation) {
   require_same_folder();
   const fs::path data = folder_ / "member";
   const fs::path discarded = folder_ / "discarded";
@@ -139,6 +151,11 @@ void MemberDisk::clear_for(std::uint64_t cluster) {
              !fs::exists(folder_ / kUnmeasured)) {
     // Release 0.1.0 noted no progress and made no copies, so this may be the only current catalog.
     fs::rename(data, folder_ / kUnmeasured);
+  } else if (has_log() && generation > generation_) {
+    // Its progress was made on another branch, so that of the new member says nothing about it.
+    fs::path kept = folder_ / fmt::format("member-of-generation-{:x}", generation_);
+    while (fs::exists(kept)) kept += "+";
+    fs::rename(data, kept);
   } else if (has_log() && (!fs::exists(previous) || progress() > read_note(previous / kProgress))) {
     if (fs::exists(previous)) fs::rename(previous, discarded);
     set_aside_ = progress();
@@ -148,6 +165,7 @@ void MemberDisk::clear_for(std::uint64_t cluster) {
   }
   flush(folder_);
   note_cluster(cluster);
+  note_generation(generation);
   fs::remove_all(discarded);
 }
 

@@ -8,6 +8,17 @@
 
 namespace trainline::etcd {
 
+// A sole survivor keeps its cluster's ID but abandons the other members' logs, and so begins a new
+// generation. A log of an earlier one must never meet its logs: etcd would splice the two.
+struct Generation {
+  std::uint64_t cluster = 0;
+  std::uint64_t number = 0;  // 0 until the first survival.
+
+  [[nodiscard]] bool supersedes(const Generation& other) const {
+    return cluster == other.cluster && number > other.number;
+  }
+};
+
 // etcd's data folder, and the notes that are kept in it beside etcd's own files.
 class MemberDisk {
  public:
@@ -24,6 +35,7 @@ class MemberDisk {
   // As far as this disk knows, the node has never been in a cluster.
   [[nodiscard]] bool is_blank() const { return !has_log() && cluster_ == 0; }
   void note_cluster(std::uint64_t cluster);
+  [[nodiscard]] Generation generation() const { return {cluster_, generation_}; }
   // Throws if another folder has been mounted or moved to the path since this object was made.
   void require_same_folder() const;
   // Roughly how far etcd's log has got, by its Raft index. 0 if that is not known.
@@ -33,13 +45,13 @@ class MemberDisk {
   [[nodiscard]] std::uint64_t store_bytes() const;
 
   // Makes room for a new member of `cluster`. The old member's data is only set aside.
-  void clear_for(std::uint64_t cluster);
+  void clear_for(std::uint64_t cluster, std::uint64_t generation = 0);
 
   // An operator has declared this disk to be all that is left of the cluster.
   [[nodiscard]] std::filesystem::path sole_survivor_mark() const {
     return folder_ / "sole-survivor";
   }
-  // Call before etcd starts as the sole survivor.
+  // Call before etcd starts as the sole survivor. Begins a new generation.
   void prepare_to_be_copied();
   void remove_sole_survivor_mark();
 
@@ -47,10 +59,12 @@ class MemberDisk {
   static constexpr unsigned kMostFailedStarts = 3;
 
   [[nodiscard]] bool is_same_folder() const;
+  void note_generation(std::uint64_t number);
 
   std::filesystem::path folder_;
   std::string ticket_;
   std::uint64_t cluster_ = 0;
+  std::uint64_t generation_ = 0;
   unsigned failed_starts_ = 0;  // In a row.
   std::ofstream progress_;  // Kept open, so that a folder that is mounted over this one is spared.
   std::optional<std::uint64_t> set_aside_;  // The progress of that data.

@@ -1,5 +1,7 @@
 #include "etcd/roll_call.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
@@ -7,6 +9,7 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
+#include <sstream>
 
 #include "security/stream.h"
 
@@ -44,6 +47,26 @@ Task<> answer_all(std::shared_ptr<tcp::acceptor> acceptor, security::Tls tls, st
 
 }  // namespace
 
+std::string member_name(NodeId node, const MemberDisk& disk) {
+  const auto [cluster, generation] = disk.generation();
+  const std::string suffix = generation == 0 ? "" : fmt::format(".{}.{}", cluster, generation);
+  return node_name(node) + "." + disk.ticket() + suffix;
+}
+
+Generation generation_of(const Members& members) {
+  Generation latest;
+  for (const Member& member : members) {
+    std::string words = member.name;
+    std::ranges::replace(words, '.', ' ');
+    std::string node;
+    std::string ticket;
+    Generation told;
+    std::istringstream(words) >> node >> ticket >> told.cluster >> told.number;
+    if (told.number > latest.number) latest = told;
+  }
+  return latest;
+}
+
 Members parse_members(const Json& list) {
   Members members;
   for (const Json& entry : list) {
@@ -76,6 +99,16 @@ bool RollCall::could_elect(const Config& config) const {
   });
 }
 
+bool RollCall::supersedes(const Generation& own) const {
+  return std::ranges::any_of(generations,
+                             [&](const auto& other) { return other.second.supersedes(own); });
+}
+
+bool RollCall::runs_earlier_than(const Generation& own) const {
+  return std::ranges::any_of(
+      running, [&](const auto& other) { return generation_of(other.second).number < own.number; });
+}
+
 std::optional<Members> RollCall::invitation(const std::string& name) const {
   for (const auto& [node, members] : running) {
     const auto seat = std::ranges::find(members, name, &Member::name);
@@ -100,7 +133,13 @@ Task<RollCall> call_roll(asio::io_context& context, const Config& config, NodeId
     const NodeId node = control_node(index);
     if (node == self) continue;
     const Json said = co_await ask_peer_port(context, config, node);
-    if (said.is_array()) roll.running[node] = parse_members(said);
+    if (said.is_array()) {
+      roll.running[node] = parse_members(said);
+      roll.generations[node] = generation_of(roll.running[node]);
+    }
+    if (said.contains("generation")) {
+      roll.generations[node] = {number(said, "cluster"), number(said, "generation")};
+    }
     if (said.contains("blank")) roll.blank[node] = text(said, "blank");
     if (said.contains("waiting")) {
       roll.waiting[node] =
@@ -111,12 +150,16 @@ Task<RollCall> call_roll(asio::io_context& context, const Config& config, NodeId
 }
 
 Notice::Notice(asio::io_context& context, const Config& config, NodeId self,
-               const std::string& name, const MemberDisk& disk) {
+               const std::string& name, const MemberDisk& disk, bool superseded) {
   Json says;
   if (disk.is_blank()) {
     says["blank"] = name;
+  } else if (disk.has_log() && !disk.is_unusable() && !superseded) {
+    says["waiting"] = disk.progress();
+    says["cluster"] = std::to_string(disk.generation().cluster);
+    says["generation"] = std::to_string(disk.generation().number);
   } else {
-    says["waiting"] = disk.has_log() && !disk.is_unusable() ? Json(disk.progress()) : Json();
+    says["waiting"] = Json();
   }
   const tcp::endpoint endpoint(asio::ip::make_address(listen_host(config, self)),
                                address_of(config, self, Service::etcd_peer).port);

@@ -233,6 +233,38 @@ TEST_F(EtcdMemberTest, TwoLostDisksAreCopiedFromTheThirdWithoutAnOperator) {
   expect_whole("first");
 }
 
+TEST_F(EtcdMemberTest, ALongerLogFromBeforeASurvivalDoesNotVote) {
+  begin();
+  crash(2);
+  copy_disk(disk(2), config.hall.data_dir / "short");
+  start(2);
+  ASSERT_TRUE(all_vote());
+  crash(1);
+  start(1);  // As a member that the short log has never heard of.
+  ASSERT_TRUE(all_vote());
+  for (unsigned entry = 0; entry < 60; ++entry) append(1, "abandoned");
+  eventually([] { return false; }, 500ms);  // Progress is noted every 100 ms.
+  crash_all();
+  copy_disk(disk(1), config.hall.data_dir / "long");
+  fs::remove_all(disk(0));
+  fs::remove_all(disk(1));
+  copy_disk(config.hall.data_dir / "short", disk(2));
+  std::ofstream(disk(2) / "etcd/sole-survivor").put('\n');
+  start_all();
+  ASSERT_TRUE(all_vote());
+  append(0, "second");
+  crash_all();
+
+  copy_disk(config.hall.data_dir / "long", disk(1));
+  start(1);
+  ASSERT_TRUE(is_waiting(1, "no leader"));
+  start(2);
+  ASSERT_TRUE(is_waiting(1, "before a survival"));
+  start(0);
+  expect_whole("second");
+  EXPECT_TRUE(fs::exists(disk(1) / "etcd/member-of-generation-0/wal"));
+}
+
 TEST_F(EtcdMemberTest, AnEmptyDiskAndOneOfARemovedMemberAreMendedToo) {
   begin();
   crash(0);
