@@ -117,6 +117,7 @@ void Dispatcher::on_claim(unsigned builder, const Claim& claim, Fragment& fragme
   }
   claimant.claim = claim;
   claimant.renewed = now;
+  weigh_promise(claimant);
   if (claim.finish == 0ns && claim.whole > claim.coming) note_intake(claimant);
   if (claim.need != Claim::Need::unheard) {
     claimant.unheard_since.reset();
@@ -257,8 +258,24 @@ void Dispatcher::review_claims(TrainKey train, Fragment& fragment,
 void Dispatcher::note_intake(Claimant& claimant) {
   if (claimant.entered) return;
   claimant.entered = host_.now();
+  newest_entered_ = std::max(newest_entered_, claimant.since);
   const Duration time = host_.now() - claimant.since;
   pace_.note_intake(claimant.claim.copy ? std::nullopt : std::optional(time));
+}
+
+// The estimate of a builder that has just turned slow lags behind. So if its promise has slipped
+// far while later trains overtook it, it is expected to slip as far again. When an overload begins
+// all promises slip, but the trains keep their order.
+void Dispatcher::weigh_promise(Claimant& claimant) const {
+  claimant.doubt = 0ns;
+  if (claimant.claim.has_all_it_can()) return;
+  if (!claimant.first_promise) claimant.first_promise = claimant.finish();
+  const Duration slip = claimant.finish() - *claimant.first_promise;
+  const bool straggles = newest_entered_ > claimant.since + times_.renewal &&
+                         host_.now() - claimant.since > kMargin * pace_.usual_intake();
+  if (slip > kMargin * times_.takeover && straggles && !pressed_ && !overflows()) {
+    claimant.doubt = slip;
+  }
 }
 
 // In an overload every port is full, and a second attempt takes the place of a train.
@@ -367,7 +384,12 @@ bool Dispatcher::is_worthwhile(const Fragment& fragment, const Rivals& all, Want
   if (!all.leader()) return true;
   const Instant now = host_.now();
   const Duration lifetime = buffer_.lifetime();
-  const Duration time = std::max(choice.soonest, pace_.usual_intake());
+  const bool is_alone = want == Want::faster_builder && buffer_.present().size() == 1 &&
+                        fragment.claimants.size() == 1;
+  const Duration usual =
+      is_alone ? pace_.usual_intake_apart_from(fragment.claimants.begin()->second.since)
+               : pace_.usual_intake();
+  const Duration time = std::max(choice.soonest, usual);
   if (want == Want::copy) {
     // The train may yet be saved, so the copy is made as late as is safe. If the buffer cannot keep
     // a fragment for two builders in turn, copies would only crowd out new trains.

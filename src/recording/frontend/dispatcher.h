@@ -50,6 +50,7 @@ class Dispatcher {
   void review_claims(TrainKey train, Fragment& fragment, std::optional<unsigned> renewed = {});
   void on_stored(unsigned builder, const Claim& claim, Fragment& fragment);
   void note_intake(Claimant& claimant);
+  void weigh_promise(Claimant& claimant) const;
   [[nodiscard]] Duration longest_silence() const;
   [[nodiscard]] bool leaves_offers_to_others() const;
   [[nodiscard]] bool overflows() const;
@@ -76,6 +77,7 @@ class Dispatcher {
   bool queueing_ = false;  // Fragments are waiting for a builder, and new ones go behind them.
   Instant shed_at_{};      // The last train that a builder shed.
   Instant others_offered_at_{};  // The last claim on a train that another front-end had offered.
+  Instant newest_entered_{};     // When the newest attempt that has taken its train in began.
   Instant swept_{};
   std::uint64_t takeovers_ = 0;
   std::uint64_t copies_ = 0;

@@ -17,6 +17,8 @@ struct Claimant {
   Instant since;
   std::optional<Instant> entered;  // When it had all of the train that there was to pull.
   Instant renewed;
+  std::optional<Instant> first_promise;    // The first finish time that rested on a measurement.
+  Duration doubt{};                        // How much later than it says it is expected to finish.
   std::optional<Instant> unheard_since;    // Since when it has said that it cannot hear us.
   Assignment assigned = Assignment::lead;  // What it was last told.
   bool silent = false;                     // Its builder is, so its promise is void.
@@ -29,7 +31,7 @@ struct Claimant {
     return claim.need == Claim::Need::held && assigned != Assignment::surplus &&
            claim.assignment != Assignment::surplus;
   }
-  [[nodiscard]] Instant finish() const { return renewed + claim.finish; }
+  [[nodiscard]] Instant finish() const { return renewed + claim.finish + doubt; }
 };
 
 // How far the search for a builder has got.

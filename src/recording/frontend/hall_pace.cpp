@@ -54,6 +54,10 @@ Duration HallPace::usual_intake() const {
   return std::max(intake_time_.quick(), at_least);
 }
 
+Duration HallPace::usual_intake_apart_from(Instant claimed) const {
+  return no_intake_since_ == claimed ? intake_time_.quick() : usual_intake();
+}
+
 Duration HallPace::longest_storing() const {
   return ScheduleTimes::kMargin * storing_time_.get().value_or(times_.takeover) + times_.takeover;
 }

@@ -35,6 +35,9 @@ class HallPace {
   // A builder cannot tell its own slowness from that of the front-ends' links. So no builder is
   // expected to take a train in faster than this.
   [[nodiscard]] Duration usual_intake() const;
+  // The same for judging the attempt that began at `claimed`, when no other train is waiting. Its
+  // own wait does not show what is usual. Once that spans an earlier attempt too, it does.
+  [[nodiscard]] Duration usual_intake_apart_from(Instant claimed) const;
   // Whether a train that entered its builder at `entered` may still be unsaved at `deadline`:
   // either trains usually take that long, or this one or all are taking longer than usual.
   [[nodiscard]] bool may_be_unsaved(Instant entered, Instant deadline) const;
