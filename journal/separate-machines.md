@@ -54,7 +54,7 @@ machines, so the earlier p99 of 1.04 s was not reproduced. One builder in 40 wit
 would explain it. The commits differ in more than the window. The 9.7 lacks one builder, which is
 missing from one of the two `status` readings.
 
-The faults are in [the plot](../docs/performance.md#the-hall-on-separate-machines). The run began later
+The faults are in [the plot](time-to-saved.png). The run began later
 than I had planned, so two pairs of them overlapped. `watch` saw 6.2 million counts in order, apart
 from 1,000 notices such as `gap`, after each of which the check started afresh for that device.
 
@@ -217,3 +217,29 @@ machines at 6fb9c2f, pauses of 1.0, 1.5, 1.7, 1.8 and 1.9 s made 0, 3, 6, 8 and 
 only that module. The manual was corrected, and the system was not. The likely cause is that all waiting
 builders pull at once and share the front-end's link, so no slot is freed for some time. Serving the oldest
 train first should drain the buffer faster than it fills, and has not been tried.
+
+## The whole hall at full size
+
+Everything above is about 0.1.0 on scale models. These runs had 738 MB trains on 78 machines, after packing, large grants and promised
+finish times had gone in. The final figures are in [the manual](../docs/performance.md#the-hall-on-separate-machines). All 200 trains were
+complete in each of these runs, at 7.38 GB/s.
+
+| Set of machines | Code | p50; p99 (s) | CPU-s per GB | What we learnt |
+|---|---|---|---|---|
+| 1 | The first that had all three | 1.40; 3.18 | 1.58 | It also held 9.6 GB/s. A dark run took a minute |
+| 2 | cc065dc: parity made as pieces grow | 1.63; 3.39 | 1.85 | A profile showed page faults as up to half of a builder's CPU, and 6 s on a storage node's loop, which then looked silent |
+| 3 | 21abcbc: credit shared among active senders | 1.68; 4.39 | 1.73 | Plain TCP carried only 3.3 to 5.2 GB/s there just afterwards, and some machines lost half their CPU to their hosts |
+| 4 | f77ad74: memory readied ahead on hosts of one node | 1.66; 2.98 | 1.39 | Two front-ends had lost 75 s of CPU to their hosts. Every train needs every front-end |
+| 4, with those machines as builders | The same | 1.08; 1.96 | 1.27 | The slowest trains now waited a second for storage. 10.3 GB/s was lossless too, but not flat |
+
+The sets differ too much for these rows to give any one change's gain. I first blamed the spread on the protocol, and should have measured
+plain TCP and stolen CPU time beside every run from the start.
+
+**What limits it.** A train needs all 16 front-ends and 17 of 18 storage nodes, so its time is that of the slowest of 33 flows. A slow builder
+is routed around; a somewhat slow storage node is not, because parking waits for twice the builder's last storing time, and that grows along
+with the delay. Second copies then start, and add load. Whether that, or the neighbours on the hosts, made one of three final runs so slow
+is not known. The thing to try next is to give the slowest node's piece to the idle node.
+
+Parity also goes nearly all to the first idle node, and that node takes a failed one's pieces as well. With 8 GB disks it filled: one run
+of 28 s could not be sealed until there was room, and one of 20 s ended early. A power cut of the same four nodes at f77ad74 had held every
+train within 2.73 s.
