@@ -1,7 +1,6 @@
 #include "sim/full_disks.h"
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 
 #include "control/admission.h"
 #include "control/room_forecast.h"
@@ -62,23 +61,6 @@ void delete_from_full_disks(Hall& hall, RunId run) {
   }
 }
 
-bool a_disk_hangs(Hall& hall) {
-  return std::ranges::any_of(hall.storage_up().members(), [&](unsigned node) {
-    const nlohmann::json warnings = hall.status(storage_node(node)).at("warnings");
-    return std::ranges::count(warnings, nlohmann::json("its disk does not finish its writes")) != 0;
-  });
-}
-
-// A write that began while its disk was slow takes its full time, even if the fault has healed.
-// The hall rightly counts that node as stalled meanwhile, so such a start gets a second try.
-std::optional<Reply> start_run(Hall& hall) {
-  constexpr Duration kSlowestWrite = 10s;
-  auto reply = hall.await(hall.client().start({}), kLimit);
-  if (!reply || reply->result != Reply::Result::refused || !a_disk_hangs(hall)) return reply;
-  hall.await([&] { return !a_disk_hangs(hall); }, kSlowestWrite);
-  return hall.await(hall.client().start({}), kLimit);
-}
-
 }  // namespace
 
 void shrink_disks(Hall& hall) {
@@ -104,10 +86,11 @@ void record_until_full(Hall& hall, Schedule& schedule, bool storm) {
   World& world = hall.world;
   Random& random = world.random;
   // A node whose folder has just been changed has yet to notice, and will then write to it.
+  hall.outwait_slow_disks();
   hall.wait(1s);
   hall.await_rest(kLimit);
   shrink_disks(hall);
-  const auto reply = start_run(hall);
+  const auto reply = hall.await(hall.client().start({}), kLimit);
   if (!reply || reply->result != Reply::Result::done) {
     return world.fail("a run that fits was not started: {}", reply ? reply->cause : "no answer");
   }

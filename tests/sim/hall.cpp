@@ -198,6 +198,13 @@ std::string Hall::unrest() {
   return {};
 }
 
+void Hall::outwait_slow_disks() {
+  for (const unsigned node : storage_up().members()) {
+    const Duration left = machine(storage_node(node)).delayed_until - world.now();
+    if (left > 0s) wait(left + 1s);
+  }
+}
+
 void Hall::await_rest(Duration limit) {
   if (!await([this] { return unrest().empty(); }, limit) && !world.failed()) {
     world.fail("no progress after healing: {}", unrest());

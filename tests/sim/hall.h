@@ -73,6 +73,9 @@ class Hall {
   }
   // Waits until all is as it should finally be, and fails the world if that takes too long.
   void await_rest(Duration limit);
+  // A job that began while its disk was slow takes its full time, so that fault outlasts its
+  // healing.
+  void outwait_slow_disks();
 
  private:
   std::unique_ptr<Node> make_node(Process& process);

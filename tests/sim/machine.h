@@ -24,6 +24,7 @@ struct Machine {
   Duration readout_delay{};  // What each readout takes, give or take a tenth.
   Duration byte_time{};      // On its port, each way. Zero for no limit.
 
+  Duration delayed_until{};  // When the last job that met `disk_delay` ends.
   Duration sending_until{};
   Duration receiving_until{};
 

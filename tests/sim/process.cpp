@@ -66,6 +66,9 @@ void Process::begin(Pool pool, Jobs::iterator job) {
   if (uses_disk(pool)) {
     time *= random.percent(3) ? 10 : 1;
     time = time * machine_.slowness() + machine_.disk_delay;
+    if (machine_.disk_delay > 0s) {
+      machine_.delayed_until = std::max(machine_.delayed_until, world_.now() + time);
+    }
   } else if (pool == Pool::compute) {
     time = time / 4 * machine_.slowness() + machine_.compute_delay;
   } else if (const Duration delay = machine_.readout_delay; delay > 0s) {

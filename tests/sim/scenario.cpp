@@ -147,6 +147,7 @@ class Scenario {
   }
 
   void play_round() {
+    if (weather_ == Weather::single) hall_.outwait_slow_disks();
     world_.note("ROUND");
     const RunId before = hall_.catalog().newest_run();
     const bool long_run = random_.percent(weather_ == Weather::overload ? 80 : 20);
