@@ -218,3 +218,15 @@ Two unit tests had lost checks, which are back: order on the bulk connection, an
 
 The cost of a long control outage is checked only in the simulator. No system test has four builders that cannot reach control at once: the
 existing one has one. No system test has an incast; the benchmark does.
+
+## The operators' mistakes again, after the last fixes
+
+The second check's 25 scenarios ran with three seeds (two for one of them), each on a cloud machine of its own.
+
+At ca254c1, 73 of 74 held. In the other the hall was stuck for good, with no data lost. A control node had carried on as sole survivor, and
+later another came back with a disk from before that, whose log was longer. Its entries made the other two etcds panic at every start.
+[Generations](catalog-witnesses.md) now keep such a disk from voting. At 8743b08, the last change to `src/`, all 74 held. The failure depends on
+timing, so that is weak evidence for this fix, and its unit test is the better one.
+
+Each of these halls is small and on one machine. The check has not been repeated on a hall that spans machines at its full rate. There, only
+the benchmark's own checks of ledger and pixels have run.

@@ -147,3 +147,23 @@ second verdict.
 
 Any change to timing gives every seed a new course, so each million is a new sample. Most of the large runs
 found something, at about two in a million, and a clean one does not mean that nothing is left.
+
+## A million seeds with operators' faults
+
+| Commit | Seeds | Failed | What they were |
+|---|---|---|---|
+| 21abcbc | About 510,000 | 9 | Eight left no room to seal a run |
+| 02c1695 | 518,000 | 2 | A front-end never offered to a restarted builder again, and a cut-off builder took others' verdicts for its own progress |
+| 5a8a7e0 | 1,000,036 | 7 | See below |
+| 8743b08 | 1,000,036 | 4 | The scenario's fault, below |
+| The next commit to the simulator | 1,000,036 | 0 | |
+
+Five of the seven were bugs. A control node dropped a subscription that came before its catalog was confirmed (two seeds). A slow builder
+was not raced when its train was alone, or when its promise kept slipping (two). And a storage node acknowledged pieces, or removed a
+deleted run, before its copy of the catalog knew of the start or the deletion (one). The first answer to the slow builder was to allow
+it 7.5 s. That was reverted, and the scheduler mended instead.
+
+One of the other two, and all four of the next million, came from the scenario: a job that began on a slow disk ran its full 10 s after the fault had
+healed, so the next round had two faults and was held to the limits for one. Such a round now waits for that job. The last was the folder of
+a run whose start every disk had forgotten. The checker took it for a deleted run's, but leaving it alone is right. A model that had written
+neither change checked each. The exemption for that folder could still be narrower: it infers that the number was skipped, and does not look for the warning.
