@@ -8,6 +8,7 @@ import os
 import subprocess
 from pathlib import Path
 
+import device_halls
 import pytest
 from device_halls import BUILD
 from halls import need_privileges
@@ -114,3 +115,11 @@ class Ioc:
         """Each record's name and value that reached its hardware, in all of the IOC's lives."""
         lines = map(str.split, (self.folder / "ioc.log").read_text().splitlines())
         return [(words[1], float(words[2])) for words in lines if words[:1] == ["took"]]
+
+
+def start_beamline(rig, monkeypatch, database, tables):
+    """A running IOC with these records, a hall with these device tables, and a connection to it."""
+    confine(monkeypatch)
+    ioc = Ioc(rig, database)
+    ioc.start()
+    return ioc, *device_halls.start(rig, tables)

@@ -5,7 +5,7 @@ import math
 import device_halls
 import pytest
 from device_halls import await_value, frozen, trainline
-from epics_ioc import MOTOR_FIELDS, Ioc, confine, record, witnessed
+from epics_ioc import MOTOR_FIELDS, confine, record, start_beamline, witnessed
 
 from trainline_check.rig import faults
 from trainline_check.rig.waiting import wait_for
@@ -79,10 +79,7 @@ pv = "M1"
 
 @pytest.fixture
 def beamline(rig, monkeypatch):
-    confine(monkeypatch)
-    ioc = Ioc(rig, DATABASE)
-    ioc.start()
-    hall, connection = device_halls.start(rig, TABLES)
+    ioc, hall, connection = start_beamline(rig, monkeypatch, DATABASE, TABLES)
     await_ready(connection)
     return ioc, hall, connection
 

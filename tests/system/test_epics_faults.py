@@ -8,7 +8,7 @@ import numpy as np
 from bluesky import RunEngine
 from bluesky.plans import scan
 from device_halls import SERVERS, await_value
-from epics_ioc import MOTOR_FIELDS, Ioc, confine, record, witnessed
+from epics_ioc import MOTOR_FIELDS, record, start_beamline, witnessed
 from extra_data import RunDirectory
 from extra_data.validation import RunValidator
 
@@ -49,15 +49,6 @@ TABLES += device_halls.plugged("AWKWARD/0", "awkward", "applied_log = true")
 TABLES += device_halls.plugged("STAGE/{n}", "stage", "count = 3\napplied_log = true")
 
 
-def start(rig, monkeypatch):
-    confine(monkeypatch)
-    ioc = Ioc(rig, DATABASE)
-    ioc.start()
-    hall, connection = device_halls.start(rig, TABLES)
-    await_connected(connection)
-    return ioc, hall, connection
-
-
 def await_connected(connection):
     for device in connection.devices("LOAD/*"):
         wait_for(device.name, lambda it=device: "disconnected" not in it.status and it.gauge7)
@@ -70,7 +61,8 @@ def open_run(run, folder):
 
 
 def test_the_promises_hold_while_the_ioc_is_killed_and_restarted(rig, monkeypatch, tmp_path):
-    ioc, hall, connection = start(rig, monkeypatch)
+    ioc, hall, connection = start_beamline(rig, monkeypatch, DATABASE, TABLES)
+    await_connected(connection)
     run = connection.start_run()
     watcher = Watcher(hall, "watcher", ["LOAD/*"])
     rig.stack.callback(watcher.stop)
@@ -172,7 +164,8 @@ def check_the_files(data, ledger, outages):
 def test_a_bluesky_scan_has_the_motors_positions_by_train(rig, monkeypatch, tmp_path):
     from trainline.bluesky import Detector, Motor
 
-    ioc, _, connection = start(rig, monkeypatch)
+    ioc, _, connection = start_beamline(rig, monkeypatch, DATABASE, TABLES)
+    await_connected(connection)
     motor, detector, steps = Motor(connection[MOTOR], "x"), Detector(connection, trains=3), []
     note = {"event": lambda _, document: steps.append(document["data"])}
     RunEngine()(scan([detector], motor, -2, 2, 5), note)
