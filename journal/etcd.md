@@ -87,9 +87,20 @@ arrives during one (3.4.38), and stale linearizable reads after a pause (3.4.42,
 | conda-forge | 3.4.16 |
 | Go modules | 3.5.37 and 3.6.18, which need Go 1.26; 3.5.30 needs 1.25. Debian 12 has Go 1.19, and 1.23 in its backports |
 
-So a fixed etcd would need a compiler from outside the system's packages, and would change stored halls one way. We ship the
-system's, and do not depend on the three fixes. The tests of the driver, the stored halls of both releases, and the tests of deeds and
-credentials also pass with 3.5.37 and 3.6.18.
+The stale reads are fixed in 3.5.28, by etcd's changelog. So a fixed etcd needs a compiler from outside the system's packages.
+
+| Option | Verdict |
+|---|---|
+| Always the system's (up to 0.3.0) | Has all three faults |
+| Require Go 1.26 | The README's two commands would fail on a plain Debian |
+| Compile 3.6 | etcd promises to open only the minor version before its own, and the stored halls have 3.4's data |
+| **Compile 3.5.37 where Go 1.26 is found, and else take the system's** | Chosen. It costs about 170 CPU-seconds, once. The code still may not depend on the three fixes |
+
+With each of 3.5.37 and 3.6.18, the driver's 27 tests passed, and so did 55 system tests: of the store, membership, control faults, catalog loss, device claims and the
+stored halls of three releases. That was one run each, at a load of 60.
+
+The choice goes one way. Given a hall that had run with 3.5.37, 3.4.23 exited with "invalid downgrade", and `up` said for two minutes only that it was waiting for an election. It now
+says that etcd keeps exiting. With the `etcd` folders removed, the same hall was up in 0.9 s, with both its runs. For the same reason, `stored_halls.py` insists on 3.4.
 
 **No defragmenting.** It was only there to get back under the quota, and the quota protected nothing, since it was doubled whenever the
 store outgrew it. With a store of 20 MB, 8 MB free and the alarm raised, release 0.2.0 never cleared the alarm and refused every start. I

@@ -30,45 +30,92 @@ install_packages() {
     apt-get -o DPkg::Lock::Timeout=300 satisfy -y -qq --no-install-recommends "${missing[@]}" >&2
 }
 
-# Puts etcd and nats-server in build/libexec. Their packages are unpacked rather than installed,
-# since installing them starts system-wide services.
-unpack_servers() {
-  [[ -x build/libexec/etcd && -x build/libexec/nats-server ]] && return
-  say "Unpacking etcd and NATS"
-  local scratch deb
+# unpack_server PACKAGE PROGRAM
+# Puts a Debian package's program in build/libexec. Installing it would start a system-wide service.
+unpack_server() {
+  local name=${2##*/} scratch
+  [[ ! -x build/libexec/$name ]] || return 0
+  say "Unpacking $1"
   scratch=$(mktemp -d)
   chmod 777 "$scratch" # apt downloads as the user _apt.
-  (cd "$scratch" && apt-get download -qq etcd-server nats-server 2>/dev/null) || {
+  (cd "$scratch" && apt-get download -qq "$1" 2>/dev/null) || {
     apt_update
-    (cd "$scratch" && apt-get download -qq etcd-server nats-server)
+    (cd "$scratch" && apt-get download -qq "$1")
   }
-  for deb in "$scratch"/*.deb; do dpkg-deb -x "$deb" "$scratch/root"; done
-  install -D -m 644 "$scratch/root/usr/share/doc/etcd-server/copyright" build/licenses/etcd
-  install -D -m 644 "$scratch/root/usr/share/doc/nats-server/copyright" build/licenses/nats-server
-  install -D -t build/libexec "$scratch/root/usr/bin/etcd" "$scratch/root/usr/sbin/nats-server"
+  dpkg-deb -x "$scratch"/*.deb "$scratch/root"
+  install -D -m 644 "$scratch/root/usr/share/doc/$1/copyright" "build/licenses/$name"
+  install -D -t build/libexec "$scratch/root$2"
   rm -rf "$scratch"
 }
 
+# Before 3.5.28, etcd can read stale data after a pause. 3.6 is not meant to open the data of 3.4.
+ETCD_VERSION=3.5.37
+ETCD_NEEDS_GO=1.26
+PATH+=:/usr/local/go/bin # Where Go installs itself. sudo leaves it out.
+
+has_go_for_etcd() {
+  local version
+  version=$(go env GOVERSION 2>/dev/null) && dpkg --compare-versions "${version#go}" ge $ETCD_NEEDS_GO
+}
+
+# Compiles etcd into build/libexec. Its licence file covers every module that is compiled in.
+build_etcd() {
+  [[ $(build/libexec/etcd --version 2>/dev/null) != *"Version: $ETCD_VERSION"* ]] || return 0
+  say "Building etcd $ETCD_VERSION"
+  local module=go.etcd.io/etcd/server/v3 scratch name folder
+  scratch=$(mktemp -d)
+  (
+    cd "$scratch"
+    export CGO_ENABLED=0
+    { go mod init etcd && go get "$module@v$ETCD_VERSION"; } 2>log || { cat log >&2 && false; }
+    go build -trimpath -buildvcs=false -ldflags=-s -o etcd $module
+    go list -deps -f '{{with .Module}}{{.Path}} {{.Dir}}{{end}}' $module | sort -u |
+      cat - <(echo "go $(go env GOROOT)") | while read -r name folder; do
+      printf '\n==== %s\n\n' "$name"
+      find "$folder/" -maxdepth 1 -type f \( -name 'LICEN[CS]E*' -o -name 'NOTICE*' \) -exec cat {} +
+    done >licenses
+  )
+  install -D -m 644 "$scratch/licenses" build/licenses/etcd
+  install -D -t build/libexec "$scratch/etcd"
+  rm -rf "$scratch"
+}
+
+# Puts the servers that control nodes run, etcd and NATS, in build/libexec.
+provide_servers() {
+  unpack_server nats-server /usr/sbin/nats-server
+  if has_go_for_etcd; then
+    build_etcd
+  elif [[ ! -x build/libexec/etcd ]]; then
+    say "Taking this system's etcd. With Go $ETCD_NEEDS_GO or newer, it would be $ETCD_VERSION"
+    unpack_server etcd-server /usr/bin/etcd
+  fi
+}
+
 # One job a core, and one for each 2 GB of free memory, which the largest files need to compile.
+# That memory is shared among $builds_at_once.
 job_count() {
   local cores fit
   cores=$(nproc)
-  fit=$(awk '/^MemAvailable/ { print int($2 / 2000000) }' /proc/meminfo)
+  fit=$(($(awk '/^MemAvailable/ { print $2 }' /proc/meminfo) / 2000000 / ${builds_at_once:-1}))
   echo "${CMAKE_BUILD_PARALLEL_LEVEL:-$((fit < 1 ? 1 : fit < cores ? fit : cores))}"
 }
 
 # configure FOLDER [CMAKE_OPTION...]
+# A folder that has these options is left alone, since tests may be running from it.
 configure() {
   local folder=$1
   shift
+  [[ -f $folder/build.ninja && $(cat "$folder/options" 2>/dev/null) == "with $*" ]] && return
   cmake -S . -B "$folder" -G Ninja --log-level=WARNING "$@" >&2
+  echo "with $*" >"$folder/options"
 }
 
 # compile FOLDER [TARGET...]
+# It locks the folder, which several of CI's stages use at once.
 compile() {
   local folder=$1
   shift
-  cmake --build "$folder" -j "$(job_count)" --target "${@:-all}" >&2
+  flock "$folder" cmake --build "$folder" -j "$(job_count)" --target "${@:-all}" >&2
 }
 
 # Makes build/venv hold what scripts/requirements.txt lists.
@@ -110,7 +157,17 @@ build_peer() {
     --no-binary hdf5plugin --target build/bitshuffle hdf5plugin==7.1.0 >&2
 }
 
+# A check is timed if it runs on the real clock, and so can fail on a busy machine. A script does all
+# its checks, unless TRAINLINE_PART is `timed` or `untimed`.
+does_timed_part() { [[ ${TRAINLINE_PART:-} != untimed ]]; }
+
 # run_ctest FOLDER [CTEST_OPTION...]
 run_ctest() {
-  ctest --test-dir "$1" -j "$(nproc)" --output-on-failure --no-tests=error --timeout 1200 "${@:2}"
+  local part=()
+  case ${TRAINLINE_PART:-} in
+    untimed) part=(--label-regex untimed) ;;
+    timed) part=(--label-exclude untimed) ;;
+  esac
+  ctest --test-dir "$1" -j "$(nproc)" --output-on-failure --no-tests=error --timeout 1200 \
+    "${part[@]}" "${@:2}"
 }

@@ -1,3 +1,4 @@
+set_property(DIRECTORY PROPERTY LABELS untimed) # See scripts/common.sh.
 find_package(CLI11 REQUIRED)
 
 file(GLOB world CONFIGURE_DEPENDS *.cpp)

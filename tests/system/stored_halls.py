@@ -2,9 +2,11 @@
 
 Before a release, `PYTHONPATH=python build/venv/bin/python tests/system/stored_halls.py VERSION`
 stores one, and a device server's folder. A released archive is never made again.
+Put the oldest etcd that a build may bundle in build/libexec first: none opens a later one's data.
 """
 
 import json
+import subprocess
 import sys
 import tarfile
 import tempfile
@@ -12,6 +14,7 @@ from contextlib import closing
 from pathlib import Path
 
 from trainline_check.history import Shape
+from trainline_check.rig.client import default_program
 from trainline_check.rig.hall import OwnHall
 from trainline_check.rig.namespaces import own_ports
 from trainline_check.rig.replay_input import write_replay
@@ -82,6 +85,8 @@ def store(version, folder, base_port):
 
 
 if __name__ == "__main__":
+    etcd = subprocess.check_output([default_program().parents[1] / "libexec/etcd", "--version"])
+    assert b"Version: 3.4." in etcd, "build/libexec/etcd must be Debian 12's"
     with tempfile.TemporaryDirectory() as scratch, own_ports() as port:
         store(sys.argv[1], Path(scratch, "runs"), port)
         store_devices(sys.argv[1], Path(scratch, "devices"), port)

@@ -110,6 +110,8 @@ Task<Entry> JoinPolicy::find_entry(OnWaiting on_waiting) {
       if (joined) co_return std::move(*joined);
     } else if (superseded) {
       on_waiting("etcd's data here is from before a survival, so it waits for the other nodes");
+    } else if (disk_.is_unusable()) {
+      on_waiting("etcd keeps exiting on this node's data; etcd.log says why");
     } else if (disk_.has_log()) {
       on_waiting("etcd is waiting for the other control nodes to elect a leader");
     } else {

@@ -1,3 +1,4 @@
+set_property(DIRECTORY PROPERTY LABELS untimed) # See scripts/common.sh.
 trainline_component(processing trainline_base)
 # Fusing would make photon counts depend on the CPU. Trapping keeps GCC from vectorising.
 set_source_files_properties(
