@@ -86,7 +86,7 @@ def _read_bridge(endpoint: str, until: float) -> list[Sighting]:
 
 
 def _owner(train: int, builders: int) -> str:
-    """By the rule in docs/architecture.md."""
+    """By the rule in docs/architecture/builders.md."""
     stride = next(n for n in itertools.count(builders * 3 // 8) if math.gcd(n, builders) == 1)
     return f"builder-{train * stride % builders}"
 
