@@ -64,9 +64,10 @@ TEST_P(Archiving, TheOldestGoFirstAndTheDarkRunInUseStays) {
   const trainline::Run& dark = start({.trains = 8, .dark = true});
   rest();
   const trainline::Run& run = start(1500);
-  until([&] { return freed(run) != 0; });
+  ASSERT_TRUE(hall.await([&] { return freed(run) != 0; }, 1500 * run.settings.beat.period));
   hall.client().stop();
   rest();
+  hall.wait(6s);  // The exporter holds some of its orders back for up to 5 s.
   EXPECT_EQ(freed(dark), 0U);
   EXPECT_LT(freed(run), run.placements.size() / 2);
   EXPECT_TRUE(

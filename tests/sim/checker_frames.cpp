@@ -2,6 +2,7 @@
 // production corrector, so for those it tests the constants and the tuning, and not the arithmetic.
 
 #include "catalog/dark_runs.h"
+#include "control/adoption.h"
 #include "processing/constants.h"
 #include "processing/corrector.h"
 #include "processing/piece.h"
@@ -87,7 +88,8 @@ void Checker::check_frames(const Run& run, const Train& train) {
   const Tuning* tuning = &run.tuning_of(verdict);
   if (verdict.train <= run.in_doubt_through && !was_made_with(verdict.attempt, *tuning)) {
     for (const Tuning& other : tunings_) {
-      if (was_made_with(verdict.attempt, other)) tuning = &other;
+      // Its revision may have been used again since, for later trains.
+      if (was_made_with(verdict.attempt, other) && other.from <= verdict.train) tuning = &other;
     }
   }
   std::vector<unsigned> kept;
@@ -97,7 +99,11 @@ void Checker::check_frames(const Run& run, const Train& train) {
   const std::size_t pixels = settings.shape.frame_pixels();
   // An attempt that was adopted with no parity may have seen modules that it had yet to store.
   // Where those could decide, either choice is right.
-  const bool may_have_seen_more = !settings.redundancy && verdict.layout.modules.empty();
+  const PieceKey original{run.range_of(verdict.train), verdict.train, original_of(verdict),
+                          module_part(present.front())};
+  const bool is_copy = any_copy(original, verdict.pieces[present.front()]) != nullptr;
+  const bool may_have_seen_more =
+      is_copy || (!settings.redundancy && verdict.layout.modules.empty());
   const Bytes& first = train.pieces[present.front()];
   const auto index = read_piece_index(first.span(), first.size());
   for (unsigned position = 0; position < settings.shape.frames; ++position) {

@@ -3,6 +3,7 @@
 
 #include "sim/control_loss.h"
 #include "sim/script.h"
+#include "sim/stale_catalog.h"
 
 namespace trainline::sim {
 namespace {
@@ -202,6 +203,82 @@ TEST_P(LostControl, APartialTrainWithNoParityIsStillSavedAfterItsVerdictIsLost) 
   suffer(fault, 1s);
   rest();
   EXPECT_EQ(hall.checker.trains().at(train).verdict.outcome, Outcome::partial);
+}
+
+TEST_P(LostControl, APartialTrainWhoseParityIsAllOnTheAbsentNodeIsStillSaved) {
+  Plan plan = small_hall();
+  plan.config.hall.storage = 4;
+  Hall& hall = open(plan);
+  const Fault short_trains = glitch(hall, 1, Glitch::Kind::short_train);
+  const trainline::Run& run = start(20);
+  const TrainKey train{run.id, run.first + 1};
+  until([&] { return run.has_verdict(run.first); });
+  hall.wait(50ms);
+  const ControlBackup backup = back_up_control(hall);
+  hall.network.tap = [](NodeId from, NodeId to, const Message& /*message*/) {
+    return from.role != Role::control || to.role != Role::storage;  // So no copy has the verdict.
+  };
+  until([&] { return run.has_verdict(train.train); });
+  const Verdict told = verdict(run, train.train);
+  ASSERT_EQ(told.layout.parity.size(), 1U);
+  const NodeId absent = storage_node(told.layout.parity.front());
+  const Fault fault =
+      lose_control_disks(hall, {.nodes = kAll, .power_cut = true, .late = absent}, backup);
+  hall.network.tap = nullptr;
+  short_trains.heal();
+  suffer(fault, 1s);
+  until([&] { return hall.checker.is_confirmed() && hall.catalog().find(train.run)->finished(); });
+  EXPECT_EQ(hall.checker.trains().at(train).verdict.present(), told.present());
+  hall.start(absent);
+  rest();
+  EXPECT_TRUE(reads_back(*hall.catalog().find(train.run)));
+}
+
+TEST_P(LostControl, PiecesOfANodeThatKnowsMoreReviseNothingBeforeItsCopyIsMerged) {
+  Plan plan = small_hall();
+  plan.config.hall.storage = 4;
+  plan.config.recovery.repair_after = 1s;
+  Hall& hall = open(plan);
+  const trainline::Run& run = start(40);
+  const RunId id = run.id;
+  hall.wait(50ms);
+  for (const unsigned node : {2, 3}) hall.power_off(storage_node(node));
+  const ControlBackup backup = back_up_control(hall);
+  // A stop cuts off a train that is wholly stored, and whose verdict is still on its way.
+  const TrainId last = run.first + 25;
+  hall.network.tap = [&](NodeId /*from*/, NodeId /*to*/, const Message& message) {
+    return std::ranges::none_of(proposed(message),
+                                [&](const Decide& it) { return it.verdict.train > last; });
+  };
+  until_trigger(last + 2);
+  hall.client().mirror().propose({StopRun{id, last}});
+  until([&] { return run.finished(); });
+  hall.wait(1s);
+  for (const unsigned node : {0, 1}) hall.power_off(storage_node(node));
+  suffer(lose_control_disks(hall, {.nodes = kAll, .power_cut = true}, backup), 0s);
+  for (const unsigned node : {2, 3}) hall.start(storage_node(node));
+  recover(hall);
+  until([&] { return asks_to_give_up(hall); });
+  give_up(hall);
+  until([&] { return hall.catalog().find(id)->finished(); });
+
+  // Their disks are slow to give their copies, which their first reports therefore lack.
+  hall.network.tap = [&](NodeId from, NodeId to, const Message& message) {
+    if (const auto* report = std::get_if<Report>(&message);
+        report != nullptr && report->position && from.role == Role::storage && from.index < 2) {
+      Report without = *report;
+      without.position.reset();
+      hall.machine(from).process->send(to, without, {});
+      return false;
+    }
+    return true;
+  };
+  for (const unsigned node : {0, 1}) hall.start(storage_node(node));
+  hall.wait(8s);
+  hall.network.tap = nullptr;
+  rest();
+  EXPECT_EQ(hall.catalog().find(id)->last, last);
+  EXPECT_EQ(hall.catalog().find(id)->tally.complete, 26U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LostControl, kScriptSeeds);

@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -20,7 +21,7 @@ namespace trainline::sim {
 namespace {
 
 constexpr unsigned kMostJobs = 256;
-constexpr unsigned kHangAfterSeconds = 300;
+constexpr unsigned kHangAfterCpuSeconds = 300;
 
 struct Options {
   std::uint64_t first = 1;
@@ -48,7 +49,8 @@ void work(const Options& options, Progress& progress, unsigned job) {
     const std::uint64_t seed = progress.playing[job] = progress.next++;
     if (seed > options.last) return;
     ++progress.played;
-    alarm(kHangAfterSeconds);
+    const itimerval limit{.it_value = {.tv_sec = kHangAfterCpuSeconds}};
+    setitimer(ITIMER_PROF, &limit, nullptr);
     const Result result = simulate(seed, options.trace);
     if (!result.failure.empty() && result.failure.find(options.symptom) != std::string::npos) {
       report_failure(progress, seed, result.failure);

@@ -267,6 +267,24 @@ TEST_P(Race, AWokenControlNodeStartsNoRunThatAnotherHasRefused) {
   EXPECT_EQ(hall.catalog().runs().size(), 1U);
 }
 
+TEST_P(Race, AClockThatIsWrongOnlyWhileReportsArriveShiftsNoRun) {
+  Hall& hall = open();
+  const NodeId asked = hall.client().mirror().feed().value();
+  std::optional<Fault> wrong;
+  hall.network.tap = [&](NodeId from, NodeId to, const Message& message) {
+    if (!wrong && to == asked && from.role != Role::control &&
+        std::holds_alternative<Report>(message)) {
+      wrong = skew_clock(hall, asked, -26min);
+    }
+    return true;
+  };
+  while (!wrong) hall.wait(100us);
+  hall.network.tap = nullptr;
+  suffer(*wrong, 3ms);
+  const auto& run = start(1);
+  EXPECT_LT(run.settings.beat.trigger_of(run.first), world.wall() + 1s);
+}
+
 TEST_P(Race, AStartThatWasHeldUpStartsNoRunAfterItsRepeatWasRefused) {
   Plan plan = small_hall();
   plan.network.link_timeout = 30s;

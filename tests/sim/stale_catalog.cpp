@@ -16,6 +16,21 @@ std::set<RangeKey> freed_ranges(const Catalog& catalog) {
   return ranges;
 }
 
+// A node writes a run's start, a deletion or a freeing to its copy of the catalog before it acts on
+// it. So beside its files as they are now, no copy can lack one of those.
+std::vector<std::string> oldest_copy_beside_files(const std::vector<std::string>& old,
+                                                  const std::vector<std::string>& present) {
+  const Catalog now = catalog_in(present);
+  const auto has_all_orders = [&](const Catalog& then) {
+    return then.newest_run() == now.newest_run() && then.deleted_runs() == now.deleted_runs() &&
+           freed_ranges(then) == freed_ranges(now);
+  };
+  if (has_all_orders(catalog_in(old))) return old;
+  auto end = present.begin() + 1;
+  for (Catalog then = catalog_in({present.front()}); !has_all_orders(then);) then.apply(*end++);
+  return {present.begin(), end};
+}
+
 }  // namespace
 
 StaleCatalog::StaleCatalog(Hall& hall) : hall_(hall), by_pieces_(hall.world.random.percent(40)) {
@@ -39,16 +54,9 @@ void StaleCatalog::cut_power_and_start_early_nodes() {
   Random& random = hall_.world.random;
   for (const unsigned node : late_.members()) hall_.power_off(storage_node(node));
   for (const auto& [node, copy] : old_copies_) {
-    // Pieces cannot prove that a run was started or deleted, or that a range was freed.
-    const Catalog then = catalog_in(copy);
-    if (then.newest_run() != hall_.catalog().newest_run() ||
-        then.deleted_runs() != hall_.catalog().deleted_runs() ||
-        freed_ranges(then) != freed_ranges(hall_.catalog())) {
-      continue;
-    }
     hall_.world.note("FAULT storage-{} gets an old copy of the catalog", node);
     Disk::Image image = hall_.disks[node].image();
-    image.catalog = copy;
+    image.catalog = oldest_copy_beside_files(copy, image.catalog);
     hall_.disks[node].exchange(image);
   }
   const IndexSet controls = IndexSet::first(hall_.config.hall.control);

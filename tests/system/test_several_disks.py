@@ -255,6 +255,20 @@ def test_a_node_that_lacks_a_disk_does_not_testify_that_trains_were_lost(rig):
     expect.repaired(hall, run)
 
 
+def test_a_fetch_fails_while_saved_trains_lie_behind_some_that_stay_open(rig):
+    disk = ext4_at(rig, "a")
+    hall = rig.start(with_disks(rig, "ab"))
+    run = recording_on(hall, "a")
+    run.await_trigger(run.first + 10)
+    hall.kill_everything()
+    with disk.unmounted():
+        hall.start()
+        expect.warning(hall, "stays open after an outage", timeout_s=30)
+        sleep_until(time.time() + 2)
+        fetched = hall.cli("fetch", run.run, hall.folder / "so-far", "--modules", 0)
+    assert fetched.code == 1 and "has had no verdict since an outage" in fetched.err
+
+
 def test_a_hall_that_loses_its_data_dir_comes_back_from_its_disks(rig):
     hall = rig.start(with_disks(rig, "ab"))
     run = hall.record(seconds=2)

@@ -278,6 +278,16 @@ class Fetch {
     std::ranges::sort(report_.files);
     report_.more_to_come =
         so_far_ && end <= std::min(context_.manifest.selection.last, run.last.value_or(end));
+    // Unlike a train that is only under way, this one may never get a verdict by itself.
+    if (report_.more_to_come && run.undecided <= run.in_doubt_through &&
+        run.undecided < std::min(run.newest_decided, context_.manifest.selection.last)) {
+      report_.losses.push_back(fmt::format(
+          "trains {} to {}, because train {} has had no verdict since an outage; `trainline "
+          "status` "
+          "says what the run waits for",
+          raw(std::max(end, plan().begin())),
+          raw(std::min(run.newest_decided, context_.manifest.selection.last)), raw(run.undecided)));
+    }
     fs::remove_all(drafts_folder(context_.folder));
     context_.writer->end(report_.losses.empty() && !report_.more_to_come);
   }

@@ -35,7 +35,10 @@ bool ride_out_outage(Session& session, RunId run) {
 std::string obstacle_of(const Run& run, WallTime now) {
   if (!run.all_decided()) {
     if (run.settings.beat.trigger_of(run.undecided) > now) return {};
-    return fmt::format("the verdict on train {}", raw(run.undecided));
+    return fmt::format("the verdict on train {}{}", raw(run.undecided),
+                       run.undecided <= run.in_doubt_through
+                           ? ", which an outage left open (see `trainline status`)"
+                           : "");
   }
   for (const auto& [index, placement] : run.placements) {
     if (placement.sealed || index == RangeKey::kConstants) continue;

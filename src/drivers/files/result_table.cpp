@@ -105,6 +105,16 @@ void write_regions(hid_t group, const Run& run, const LedgerBlock& verdicts) {
   }
 }
 
+// After an outage, hits may have been chosen by a tuning that the catalog has lost.
+Tuning stated_tuning(const Run& run, const Verdict& verdict) {
+  const Tuning& known = run.tuning_of(verdict);
+  const bool is_forgotten = verdict.saved() && run.settings.keep == Keep::hits &&
+                            verdict.train <= run.in_doubt_through &&
+                            !was_made_with(verdict.attempt, known);
+  if (!is_forgotten) return known;
+  return {.revision = UINT32_MAX, .lit_photons = kUnknown, .hit_percent = kUnknown};
+}
+
 void write_stages(hid_t group, const LedgerBlock& verdicts) {
   std::map<std::string, std::map<std::size_t, const StageResult*>> stages;  // By name and row.
   for (std::size_t row = 0; row < verdicts.size(); ++row) {
@@ -139,7 +149,7 @@ void write_results(hid_t group, const Run& run, const LedgerBlock& verdicts) {
     });
   };
   const auto tuned = [&](const char* name, auto field) {
-    column(name, [&](const Verdict& it) { return run.tuning_of(it).*field; });
+    column(name, [&](const Verdict& it) { return stated_tuning(run, it).*field; });
   };
   column("trainId", [](const Verdict& it) { return raw(it.train); });
   column("known", [](const Verdict& it) -> std::uint8_t { return is_measured(it) ? 1 : 0; });

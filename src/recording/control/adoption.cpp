@@ -7,7 +7,26 @@
 namespace trainline {
 namespace {
 
-// Of a readable attempt: the modules that must be rebuilt before their checksums are known.
+// Keeps the bits that name the attempt's tuning.
+AttemptId attempt_beside(AttemptId attempt, std::uint64_t step) {
+  constexpr std::uint64_t kRandom = (1ULL << 48U) - 1;
+  return AttemptId{(raw(attempt) & ~kRandom) | ((raw(attempt) + step) & kRandom)};
+}
+
+// Never 0, and unlike for any two sets that are likely to meet.
+std::uint64_t step_to_copy(ModuleSet modules) {
+  std::uint64_t hash = 0;
+  for (const unsigned module : modules.members()) hash = (hash + module + 1) * 0x9e3779b97f4a7c15;
+  return hash >> 16U | 1U;
+}
+
+// An attempt that shows no parity may have some on an absent node, made of other modules. New
+// parity must not get the same key, so the modules are copied to an attempt of their own.
+AttemptId copy_of(const Verdict& verdict) {
+  return attempt_beside(verdict.attempt, step_to_copy(verdict.present()));
+}
+
+// Of a readable attempt: the modules that must be copied or rebuilt before all else.
 ModuleSet unknown_modules(const Survey& survey, const Verdict& verdict) {
   ModuleSet unknown;
   for (const unsigned module : verdict.present().members()) {
@@ -18,8 +37,8 @@ ModuleSet unknown_modules(const Survey& survey, const Verdict& verdict) {
   return unknown;
 }
 
-// The attempts of which storage has enough to give every module. Only parity can say that a partial
-// one has no more. A module that only parity can give has the parity's size for now.
+// The attempts of which storage has enough to give every module. Parity says which those are. A
+// module that only parity can give has the parity's size for now.
 std::vector<Verdict> readable_attempts(const Run& run, const Survey& survey, TrainId train,
                                        bool may_have_been_saved) {
   const unsigned modules = run.settings.shape.modules;
@@ -49,12 +68,14 @@ std::vector<Verdict> readable_attempts(const Run& run, const Survey& survey, Tra
     verdict.attempt = attempt;
     verdict.outcome = complete ? Outcome::complete : Outcome::partial;
     verdict.reason = complete ? Reason::none : Reason::frontend_silent;
-    const bool is_finished = complete || covered[attempt] == present ||
-                             (may_have_been_saved && !run.settings.redundancy);
-    if (!present.empty() && is_finished && run.is_in_tune(verdict) &&
-        can_rebuild(present, survey.copies_of(verdict))) {
-      readable.push_back(verdict);
+    const bool is_finished =
+        complete || covered[attempt] == present || attempts.contains(original_of(verdict));
+    if (present.empty() || !(is_finished || may_have_been_saved) || !run.is_in_tune(verdict) ||
+        !can_rebuild(present, survey.copies_of(verdict))) {
+      continue;
     }
+    readable.push_back(verdict);
+    if (!is_finished && run.settings.redundancy) readable.back().attempt = copy_of(verdict);
   }
   return readable;
 }
@@ -64,6 +85,10 @@ unsigned modules_in(const std::optional<Verdict>& verdict) {
 }
 
 }  // namespace
+
+AttemptId original_of(const Verdict& copy) {
+  return attempt_beside(copy.attempt, -step_to_copy(copy.present()));
+}
 
 Adoption adopt(const Run& run, const Survey& survey, TrainId train, bool may_have_been_saved) {
   Adoption found;
@@ -93,8 +118,10 @@ std::map<unsigned, SalvageRequest> plan_salvage(const Run& run, const Survey& su
   const Copies copies = survey.copies_of(verdict);
   SalvageRequest request{.range = survey.range, .verdict = verdict};
   request.unknown = unknown_modules(survey, verdict);
-  for (const auto& [part, holders] : copies) {
-    request.sources.push_back(survey.pieces.at(verdict.key(survey.range, part)));
+  Verdict source = verdict;
+  if (!can_rebuild(verdict.present(), copies)) source.attempt = original_of(verdict);
+  for (const auto& [part, holders] : survey.copies_of(source)) {
+    request.sources.push_back(survey.pieces.at(source.key(survey.range, part)));
   }
   std::map<unsigned, SalvageRequest> requests;
   const Layout layout = lay_out(run.settings, nodes, verdict.train);

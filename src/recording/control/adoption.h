@@ -14,9 +14,12 @@ struct Adoption {
   // A better one, of which there are enough pieces to read it, but too few to lose a node.
   std::optional<Verdict> readable;
 };
-// Without redundancy, nothing shows that a partial attempt was finished. It counts only if it
-// `may_have_been_saved`, and the survey has all that is left of it.
+// Only parity shows that a partial attempt was finished. One that shows none counts, with the
+// modules that it has, if it `may_have_been_saved` and the survey would then have enough to read
+// it. With redundancy, it is adopted as a copy, under another ID.
 Adoption adopt(const Run& run, const Survey& survey, TrainId train, bool may_have_been_saved);
+// The attempt that this one was copied from, if it is such a copy.
+AttemptId original_of(const Verdict& copy);
 
 // The newest train of the survey that can be read, if the run ends before it.
 std::optional<TrainId> readable_past_the_end(const Run& run, const Survey& survey);

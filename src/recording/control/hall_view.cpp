@@ -28,6 +28,7 @@ void HallView::follow_roster(Instant expected_since) {
 void HallView::note(NodeId node, const Report& report) {
   const auto found = peers_.find(node);
   if (found == peers_.end()) return;
+  watch_clock();  // It may be wrong for this report alone.
   const Instant now = host_.now();
   found->second = {report, now, report.stalled ? found->second.working : now,
                    report.now - host_.wall(), true};
@@ -83,8 +84,12 @@ WallTime HallView::hall_time() const {
 }
 
 bool HallView::knows_the_time() const {
+  int renewed = 0;
+  for (const auto& [node, peer] : peers_) {
+    if (is_up(node)) renewed += peer.heard > clock_jumped_ ? 1 : -1;
+  }
   return abs(clock_offset() - clock_offset_) < kClockNoise &&
-         host_.now() - clock_jumped_ > kReportsRenewedIn;
+         host_.now() - clock_jumped_ > kReportsRenewedIn && renewed >= 0;
 }
 
 void HallView::watch_clock() {

@@ -96,8 +96,11 @@ void Sweeper::on_tick(bool is_coordinator) {
 
   find_given_up(due);
 
+  // A node that knows more than the catalog may know that its pieces were cut from their run.
   StorageSet storage;
-  for (const NodeId node : view_.up(Role::storage)) storage.insert(node.index);
+  for (const NodeId node : view_.up(Role::storage)) {
+    if (view_.peer(node).report.folder.is_checked) storage.insert(node.index);
+  }
   for (auto& [range, orphans] : due) {
     if (!surveying_.insert(range).second) continue;
     surveyor_.survey(range, storage, false, HallView::kGrace,
@@ -276,7 +279,7 @@ std::optional<Command> Sweeper::decide(const Run& run, const Survey& survey, Sto
   const bool was_given_up = run.is_given_up(orphan.train);
   if (!was_given_up && !seen_.contains({run.id, orphan.train})) return {};  // Someone has it now.
   const bool may_have_been_saved =
-      (was_given_up || is_in_doubt(run, orphan)) && heard.size() == config_.hall.storage;
+      (was_given_up || is_in_doubt(run, orphan)) && heard.size() >= nodes_for_proof(config_);
   Adoption adoption = adopt(run, survey, orphan.train, may_have_been_saved);
   if (adoption.safe && adoption.safe->outcome == Outcome::partial) {
     adoption.safe->reason = why_partial(*adoption.safe);
