@@ -31,13 +31,10 @@ Database::Database(std::filesystem::path file, int format, const char* schema)
   handle_.reset(handle);
   require(status == SQLITE_OK);
   std::int64_t found = 0;
-  run("SELECT CASE WHEN user_version THEN user_version ELSE EXISTS (SELECT 1 FROM sqlite_master) "
-      "END "
-      "FROM pragma_user_version",
-      {}, [&](const Row& row) {
-        found = row.integer(0);
-        return false;
-      });
+  run("PRAGMA user_version", {}, [&](const Row& row) {
+    found = row.integer(0);
+    return false;
+  });
   if (found != 0 && found != format) {
     throw std::runtime_error(fmt::format(
         "{} is in format {}, but this release reads format {}; use the release that wrote it",

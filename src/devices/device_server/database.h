@@ -31,8 +31,7 @@ class Database {
     sqlite3_stmt* statement_;
   };
 
-  // Refuses, and leaves as it is, a file whose format is not `format`. A file that has no mark is
-  // new, or of format 1.
+  // Refuses, and leaves as it is, a file whose format is not `format`. A new one has no mark.
   Database(std::filesystem::path file, int format, const char* schema);
 
   // `sql` must be a literal. `visit` returns whether it wants more rows.
