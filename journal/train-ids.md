@@ -36,6 +36,12 @@ found without any clock but the module's own: it is held until the next train sh
   its verdict while it was put off by a minute, the next anchor had to come after that, and the run ended on a jump that never was. Silence is now
   counted while the front-end is awake, and the anchor of a pause is removed before the next is placed.
 
+## The first trains after a pause
+
+On two cores, the test of a 4 s pause once lost the two trains after it. A front-end anchors on three trains in steady time, and starts counting again at one that is half a period off.
+The trains before that anchor kept their times from before the pause, seemed 4 s late, and were not believed. The coordinator also ended the pause after two trains, with the old time if no new one had come.
+Holding the first train up by 0.16 and 0.45 s lost 4 and 7 trains. Now the new time is carried back to the first train after the pause, and the coordinator waits for it for half of `buffer_s`.
+
 ## Left
 
 - After a pause of under 0.7 s, which is too short to be announced, a few trains keep the times of the old map, and device values are taken at those.

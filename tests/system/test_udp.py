@@ -5,6 +5,7 @@ import os
 import signal
 import struct
 import subprocess
+import time
 from pathlib import Path
 
 import expect
@@ -211,6 +212,23 @@ def test_a_run_follows_ids_that_pause_jump_ahead_and_are_wrong_once(rig):
     assert {rows[train]["outcome"] for train in range(start + 30, start + 130)} == {"lost"}
     assert rows[start + 140]["missing_modules"] == [0]
     for train in (start + 5, start + 25, start + 145):
+        assert rows[train]["triggered_at"] == pytest.approx(sender.sent_at[train], abs=0.5)
+
+
+@pytest.mark.parametrize("late_s", [0.16, 0.45])
+def test_the_first_trains_after_a_pause_may_be_held_up(rig, late_s):
+    def held_up(burst):
+        time.sleep(late_s)
+        return burst
+
+    hall, sender = sending_hall(rig)
+    run = hall.record("--trains", 40)
+    sender.pauses[run.first + 15] = 4
+    sender.faults[run.first + 15, 0] = held_up
+    expect.flawless(hall, run)
+
+    rows = ledger(hall, run)
+    for train in (run.first + 14, run.first + 15, run.first + 16):
         assert rows[train]["triggered_at"] == pytest.approx(sender.sent_at[train], abs=0.5)
 
 

@@ -72,13 +72,22 @@ std::optional<FollowTiming> Timekeeper::correction() const {
                                                       : known.beat.train_at(seen.anchor.time - 1ns);
     return change(jumped, seen.anchor, end);
   }
-  // After a pause the front-ends need a few trains to find the new time.
-  if (known.paused && seen.newest < awaited + (off > anchor_tolerance(period_) ? 0 : 2 * step_)) {
-    return std::nullopt;
-  }
-  if (!known.paused && off <= anchor_tolerance(period_)) return std::nullopt;
-  if (is_news && seen.anchor.train > last.train) return change(moved, seen.anchor);
-  return change(moved, {seen.newest, majority_->beat.trigger_of(seen.newest)});
+  const bool has_moved = off > anchor_tolerance(period_);
+  if (!known.paused && !has_moved) return std::nullopt;
+  Anchor anchor = is_news && seen.anchor.train > last.train
+                      ? seen.anchor
+                      : Anchor{seen.newest, majority_->beat.trigger_of(seen.newest)};
+  if (!known.paused) return change(moved, anchor);
+
+  // After a pause the front-ends need some trains in steady time to find the new one, and report
+  // the old until then. They hold the trains meanwhile, as far as their buffers allow.
+  const auto held = std::max<std::uint64_t>(config_.detector.buffer / 2 / period_, 2);
+  if (seen.newest < awaited + (has_moved ? 0 : held * step_)) return std::nullopt;
+  // The new time holds from the first train after the pause, even if that came too unsteadily to
+  // be an anchor. Unless the IDs have jumped ahead, it would otherwise seem late by the pause.
+  const Anchor resumed{awaited, majority_->beat.trigger_of(awaited)};
+  if (resumed.train < anchor.train && resumed.time > before.trigger_of(awaited)) anchor = resumed;
+  return change(moved, anchor);
 }
 
 // Until IDs come again, nobody can tell whether the timing system counts on. So the next train is
