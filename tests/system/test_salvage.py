@@ -42,7 +42,7 @@ def test_a_bad_sector_costs_one_piece_which_is_rebuilt(rig, error):
 
 
 def trains_with_every_module(hall, run):
-    """As the record headers in the open files say (docs/files.md)."""
+    """As the record headers in the open files say (docs/operations/storage-folders.md)."""
     modules = defaultdict(set)
     for log in (hall.folder / "data").glob(f"storage-*/runs/r{run.run:04}/module*.log"):
         for record in log.read_bytes().split(b"TLRECORD")[1:]:
