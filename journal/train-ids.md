@@ -38,9 +38,14 @@ found without any clock but the module's own: it is held until the next train sh
 
 ## The first trains after a pause
 
-On two cores, the test of a 4 s pause once lost the two trains after it. A front-end anchors on three trains in steady time, and starts counting again at one that is half a period off.
-The trains before that anchor kept their times from before the pause, seemed 4 s late, and were not believed. The coordinator also ended the pause after two trains, with the old time if no new one had come.
-Holding the first train up by 0.16 and 0.45 s lost 4 and 7 trains. Now the new time is carried back to the first train after the pause, and the coordinator waits for it for half of `buffer_s`.
+On two cores, the test of a 4 s pause lost the two trains after it. They kept their times from before the pause, seemed 4 s late, and were not believed. There were three ways to that:
+
+- A front-end anchors on three trains in steady time, and starts counting again at one that is half a period off. The trains before its anchor kept the old time. Holding the first train up by 0.16 and 0.45 s lost 4 and 7 trains.
+- The coordinator ended the pause after two trains, with the old time if no new one had come.
+- It took any anchor that was 10 ms off the catalog's for the new time. But the first module to be heard again may always have been that far from the others.
+
+I mended the first two from reading, and three tests still failed. A log of the corrections showed the third. Now the coordinator waits for an anchor from after the pause, for up to half of `buffer_s`, and
+carries its time back to the first train.
 
 ## Left
 

@@ -72,8 +72,7 @@ std::optional<FollowTiming> Timekeeper::correction() const {
                                                       : known.beat.train_at(seen.anchor.time - 1ns);
     return change(jumped, seen.anchor, end);
   }
-  const bool has_moved = off > anchor_tolerance(period_);
-  if (!known.paused && !has_moved) return std::nullopt;
+  if (!known.paused && off <= anchor_tolerance(period_)) return std::nullopt;
   Anchor anchor = is_news && seen.anchor.train > last.train
                       ? seen.anchor
                       : Anchor{seen.newest, majority_->beat.trigger_of(seen.newest)};
@@ -82,7 +81,7 @@ std::optional<FollowTiming> Timekeeper::correction() const {
   // After a pause the front-ends need some trains in steady time to find the new one, and report
   // the old until then. They hold the trains meanwhile, as far as their buffers allow.
   const auto held = std::max<std::uint64_t>(config_.detector.buffer / 2 / period_, 2);
-  if (seen.newest < awaited + (has_moved ? 0 : held * step_)) return std::nullopt;
+  if (seen.anchor.train < awaited && seen.newest < awaited + held * step_) return std::nullopt;
   // The new time holds from the first train after the pause, even if that came too unsteadily to
   // be an anchor. Unless the IDs have jumped ahead, it would otherwise seem late by the pause.
   const Anchor resumed{awaited, majority_->beat.trigger_of(awaited)};
