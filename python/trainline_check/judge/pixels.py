@@ -28,9 +28,12 @@ class _Batch:
 
 
 def judge_pixels(
-    run: RunHistory, files: list[ModuleFile], truth: Truth, offsets: Path
+    run: RunHistory, files: list[ModuleFile], truth: Truth, offsets: Path, every: int = 1
 ) -> tuple[int, list[Violation]]:
-    """Returns the number of pixels compared. `offsets` is the calibration/offset.h5 of a fetch."""
+    """Returns the number of pixels compared. `offsets` is the calibration/offset.h5 of a fetch.
+
+    With `every` above 1, it reads only one train in that many of each file.
+    """
     corrected = run.started["processing"] == "offset"
     if corrected and (flaw := _offsets_flaw(run, offsets)):
         return 0, [Violation(Promise.SAVED, f"{offsets}: {flaw}")]
@@ -38,7 +41,7 @@ def judge_pixels(
     batches = [
         _Batch(file, entries, truth, run.dark, offsets if corrected else None)
         for file in files
-        for entries in _split(file, run)
+        for entries in _split(file, run, every)
     ]
     workers = min(
         len(os.sched_getaffinity(0)), len(run.ledger) * run.shape.train_bytes // _BATCH_BYTES
@@ -62,9 +65,9 @@ def _offsets_flaw(run: RunHistory, path: Path) -> str | None:
     return None if found == ("uint16", shape) else f"/offset is {found}"
 
 
-def _split(file: ModuleFile, run: RunHistory) -> Iterator[list[int]]:
+def _split(file: ModuleFile, run: RunHistory, every: int) -> Iterator[list[int]]:
     # Other counts than a whole train's are reported by judge_files.
-    whole = [i for i, count in enumerate(file.count) if count == run.shape.frames]
+    whole = [i for i, count in enumerate(file.count) if count == run.shape.frames][::every]
     step = max(1, _BATCH_BYTES // run.shape.fragment_bytes)
     for start in range(0, len(whole), step):
         yield whole[start : start + step]

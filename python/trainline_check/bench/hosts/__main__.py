@@ -98,6 +98,7 @@ def _make_parser() -> argparse.ArgumentParser:
     add = parser.add_argument_group("Trainline").add_argument
     add("--program", type=Path, default=default_program(), help="the `trainline` to measure")
     add("--secrets", type=Path, help="the same on all hosts, from `trainline init --secrets`")
+    add("--check-every", type=int, default=1, metavar="N", help="compares only every Nth train")
     add("--toml", nargs="+", default=[], metavar="LINE", help="more tables for the configuration")
     add("--start-after-s", type=float, default=0, help="from the step's start to its timed run")
     add("--give-up-s", type=float, default=360, help="from the last trigger, for the run to finish")

@@ -159,7 +159,8 @@ class _Operator:
         for host in hosts.values():
             self.figures.pixels_checked += host["pixels"]
             self.figures.violations += host["wrong"]
-        if stored := sum(host["bytes"] for host in hosts.values()):
+        stored = sum(host["bytes"] for host in hosts.values())
+        if stored and self._step.options.check_every == 1:
             self.figures.details["raw_per_stored"] = 2 * self.figures.pixels_checked / stored
 
     def close(self) -> None:
@@ -191,7 +192,10 @@ def _check_own_files(step: Step, mine: OwnHall, run: Json, sample_run: int) -> d
         paths = [path for folder in folders for path in folder.glob("*.h5")]
         files = [file for path in paths for file in read_index(path)]
         offsets = Path(fetched, "calibration", "offset.h5")
-        pixels, wrong = judge_pixels(history, files, mine.truth, offsets) if files else (0, [])
+        every = step.options.check_every
+        pixels, wrong = (
+            judge_pixels(history, files, mine.truth, offsets, every) if files else (0, [])
+        )
     findings = {
         "files": [asdict(file) | {"path": str(file.path)} for file in files],
         "bytes": sum(path.stat().st_size for path in paths),
