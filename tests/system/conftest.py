@@ -49,6 +49,7 @@ def pytest_configure(config):
     os.environ["XDG_CACHE_HOME"] = cache.name
     config.add_cleanup(cache.cleanup)
     config.addinivalue_line("markers", "hall_only: needs --profile hall")
+    config.addinivalue_line("markers", "fills_two_cores: on a small machine, it must run alone")
 
 
 def pytest_runtest_setup(item):
@@ -83,6 +84,22 @@ def inputs(tmp_path_factory):
     folder = tmp_path_factory.mktemp("inputs")
     yield folder
     shutil.rmtree(folder)
+
+
+@pytest.fixture(autouse=True)
+def _take_turns_on_a_small_machine(request, tmp_path_factory):
+    if len(os.sched_getaffinity(0)) >= 4 or not hasattr(request.config, "workerinput"):
+        yield
+        return
+    alone = request.node.get_closest_marker("fills_two_cores")
+    shared_by_workers = tmp_path_factory.getbasetemp().parent
+    with open(shared_by_workers / "cores.lock", "a") as cores:
+        # Whoever waits for the cores holds the queue, so that no later test gets in first.
+        with open(shared_by_workers / "queue.lock", "a") as queue:
+            fcntl.flock(queue, fcntl.LOCK_EX)
+            fcntl.flock(cores, fcntl.LOCK_EX if alone else fcntl.LOCK_SH)
+        yield
+        fcntl.flock(cores, fcntl.LOCK_UN)  # A forked child may still have the file open.
 
 
 @pytest.fixture

@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 
 import device_halls
 import numpy as np
+import pytest
 from bluesky import RunEngine
 from bluesky.plans import scan
 from device_halls import SERVERS, await_value
@@ -60,6 +61,7 @@ def open_run(run, folder):
     return RunDirectory(folder)
 
 
+@pytest.mark.fills_two_cores
 def test_the_promises_hold_while_the_ioc_is_killed_and_restarted(rig, monkeypatch, tmp_path):
     ioc, hall, connection = start_beamline(rig, monkeypatch, DATABASE, TABLES)
     await_connected(connection)
