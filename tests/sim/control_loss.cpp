@@ -19,6 +19,13 @@ std::uint64_t changes_known_to(Hall& hall, NodeId node) {
 
 bool is_witness(NodeId node) { return node.role == Role::control || node.role == Role::storage; }
 
+template <Role role>
+Fault cut_from(Hall& hall, NodeId node) {
+  std::vector<NodeId> peers = hall.config.nodes();
+  std::erase_if(peers, [](NodeId peer) { return peer.role != role; });
+  return cut(hall, node, peers, Way::both);
+}
+
 }  // namespace
 
 ControlBackup back_up_control(const Hall& hall) {
@@ -75,6 +82,27 @@ Fault lose_control_disks(Hall& hall, const ControlLoss& loss, const ControlBacku
     }
   };
   return fault;
+}
+
+Fault draw_unsettling_fault(Hall& hall) {
+  Random& random = hall.world.random;
+  const auto any = [&](Role role) { return NodeId{role, random.below(hall.config.count(role))}; };
+  switch (random.below(7)) {
+    case 0:
+      return glitch(hall, any(Role::frontend).index, Glitch::Kind::short_train);
+    case 1:
+      return cut_from<Role::builder>(hall, any(Role::frontend));
+    case 2:
+      return cut(hall, any(Role::frontend), {any(Role::builder)}, Way::both);
+    case 3:
+      return cut(hall, any(Role::builder), {any(Role::storage)}, Way::both);
+    case 4:
+      return isolate(hall, any(Role::builder), Way::both);
+    case 5:
+      return cut_from<Role::control>(hall, any(Role::storage));
+    default:
+      return on_all(hall, Role::storage, cut_from<Role::control>);
+  }
 }
 
 void suffer_control_loss(Hall& hall, const std::vector<ControlBackup>& backups) {

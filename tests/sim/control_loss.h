@@ -26,5 +26,7 @@ Fault lose_control_disks(Hall& hall, const ControlLoss& loss, const ControlBacku
 
 // Draws a loss of any number of disks, lets the hall suffer it, and starts every node again.
 void suffer_control_loss(Hall& hall, const std::vector<ControlBackup>& backups);
+// A fault that stops no node, but splits trains or holds up their verdicts.
+Fault draw_unsettling_fault(Hall& hall);
 
 }  // namespace trainline::sim

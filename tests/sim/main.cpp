@@ -30,6 +30,7 @@ struct Options {
   std::uint64_t most_failures = 20;
   std::string symptom;
   Trace trace = Trace::off;
+  Focus focus = Focus::all;
 };
 
 // In memory that all the processes share.
@@ -51,7 +52,7 @@ void work(const Options& options, Progress& progress, unsigned job) {
     ++progress.played;
     const itimerval limit{.it_value = {.tv_sec = kHangAfterCpuSeconds}};
     setitimer(ITIMER_PROF, &limit, nullptr);
-    const Result result = simulate(seed, options.trace);
+    const Result result = simulate(seed, options.trace, options.focus);
     if (!result.failure.empty() && result.failure.find(options.symptom) != std::string::npos) {
       report_failure(progress, seed, result.failure);
     }
@@ -141,6 +142,9 @@ int main(int argc, char** argv) {
       {"events", Trace::events}, {"messages", Trace::messages}, {"all", Trace::all}};
   app.add_option("--trace", options.trace, "Print what happens")
       ->transform(CLI::CheckedTransformer(levels));
+  app.add_flag_callback(
+      "--outages", [&] { options.focus = Focus::outages; },
+      "Play only stories in which control disks are lost");
   CLI11_PARSE(app, argc, argv);
   return play(options);
 }

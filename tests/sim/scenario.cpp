@@ -106,11 +106,16 @@ class Scenario {
         noise_(random_.percent(15) ? std::make_unique<PureNoise>() : nullptr),
         hall_(world, with_archive(draw_plan(random_, weather_), has_archive)) {}
 
-  Result play() {
+  Result play(Focus focus) {
+    is_amid_faults_ = focus == Focus::outages;
     slow_builders_ports();
     introduce();
     hall_.await_rest(kRestWithin);
     for (unsigned rounds = random_.pick({1, 1, 1, 2, 2, 3}); rounds > 0; --rounds) {
+      if (focus == Focus::outages) {
+        if (!world_.failed()) play_outage();
+        continue;
+      }
       const std::vector<Disk::Image> backup = back_up();
       if (!world_.failed()) play_round();
       if (!world_.failed() && weather_ != Weather::calm && random_.percent(20)) blunder(backup);
@@ -183,6 +188,25 @@ class Scenario {
     if (weather_ != Weather::calm && random_.percent(12)) meet_a_stale_catalog();
   }
 
+  void play_outage() {
+    if (random_.percent(40)) {
+      record(random_.between(1, 8));
+      settle();
+    }
+    hall_.disks.size() >= 3 && random_.percent(60) ? meet_a_stale_catalog() : lose_control_disks();
+  }
+
+  // Makes it likely that an outage finds partial trains, several attempts, and verdicts that few
+  // nodes have heard of.
+  void unsettle(Duration span) {
+    if (!is_amid_faults_) return;
+    schedule_.begin_round(span);
+    schedule_.spare_disks();
+    for (unsigned faults = random_.between(0, 4); faults > 0; --faults) {
+      schedule_.add_passing(span, [this] { return draw_unsettling_fault(hall_); });
+    }
+  }
+
   void meet_a_stale_catalog() {
     const unsigned nodes = hall_.disks.size();
     if (nodes < 3 || hall_.storage_up().size() != nodes || world_.failed()) return;
@@ -191,6 +215,7 @@ class Scenario {
     const Duration period = hall_.config.detector.beat.period;
     const unsigned trains = random_.between(2, 30);
     const Duration span = period * trains + 600ms;
+    unsettle(span);
     const Duration until_death = random_.between(0s, span);
     after_the_next_start(hall_.catalog().newest_run(), until_death,
                          [story] { story->kill_early_nodes(); });
@@ -227,6 +252,7 @@ class Scenario {
     const Duration span = hall_.config.detector.beat.period * trains + 600ms;
     for (unsigned times = random_.pick({1, 1, 2}); times > 0 && !world_.failed(); --times) {
       control_backups_.push_back(back_up_control(hall_));
+      unsettle(span);
       if (random_.percent(80)) record(trains);
       if (random_.percent(20)) erase_a_run();
       hall_.wait(random_.between(0s, span / 2));
@@ -491,13 +517,14 @@ class Scenario {
   Schedule schedule_{hall_};
   std::vector<ControlBackup> control_backups_;
   bool erased_ = false;
+  bool is_amid_faults_ = false;
 };
 
 }  // namespace
 
-Result simulate(std::uint64_t seed, Trace trace) {
+Result simulate(std::uint64_t seed, Trace trace, Focus focus) {
   World world(seed, trace);
-  return Scenario(world, /*has_archive=*/seed % 8 == 7).play();
+  return Scenario(world, /*has_archive=*/seed % 8 == 7).play(focus);
 }
 
 }  // namespace trainline::sim

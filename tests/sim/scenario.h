@@ -16,7 +16,12 @@ struct Result {
   unsigned faults = 0;
 };
 
+enum class Focus : std::uint8_t {
+  all,
+  outages,  // Only rounds that lose control disks, each amid other faults.
+};
+
 // Draws a hall, its runs and its faults from the seed, and plays them out.
-Result simulate(std::uint64_t seed, Trace trace = Trace::off);
+Result simulate(std::uint64_t seed, Trace trace = Trace::off, Focus focus = Focus::all);
 
 }  // namespace trainline::sim

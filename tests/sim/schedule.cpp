@@ -56,6 +56,19 @@ void Schedule::add(Duration span) {
   hall_.world.after(span, [this, &ambush] { spring(ambush, std::nullopt); });
 }
 
+void Schedule::add_passing(Duration span, const std::function<Fault()>& begin) {
+  ++count_;
+  ++ongoing_;
+  hall_.world.after(random_.between(0s, span), [this, begin] {
+    const Fault fault = begin();
+    hall_.note_fault();
+    hall_.world.after(random_.between(0s, random_.pick<Duration>({300ms, 1s, 3s})), [this, fault] {
+      fault.heal();
+      --ongoing_;
+    });
+  });
+}
+
 void Schedule::spring(Ambush& ambush, std::optional<NodeId> target) {
   if (std::exchange(ambush.sprung, true)) return;
   const Duration delay = random_.between(0s, hall_.plan.network.latency * 2);

@@ -18,6 +18,8 @@ class Schedule {
   // One fault, some time in the next `span`. Half of them lie in wait for a message of one kind and
   // strike its sender or receiver, since chance alone seldom hits the moments that matter.
   void add(Duration span);
+  // Likewise, but this fault, for up to 3 s.
+  void add_passing(Duration span, const std::function<Fault()>& begin);
   // This round's fault is of one node, and stays until `relent`.
   void persist() { persists_ = true; }
   void relent();
