@@ -88,8 +88,20 @@ void Checker::on_verdict(const Run& run, const Verdict& verdict) {
   if (!verdict.saved()) return;
 
   saved.on_saved(run, verdict);
-  const std::string why =
-      exposure(run, entry->second, StorageSet::first(disks_.size()), Count::also_destroyed);
+  StorageSet spread_over = verdict.layout.nodes();
+  if (spread_over.empty()) {  // It was adopted.
+    for (const unsigned module : verdict.present().members()) {
+      spread_over =
+          spread_over |
+          holders(verdict.key(run.range_of(verdict.train), module_part(module)), Count::intact);
+    }
+  }
+  for (unsigned node = 0; node < disks_.size(); ++node) {
+    const std::optional<DiskLabel>& label = disks_[node].image().label;
+    if (label && label->node != node) spread_over = {};  // An operator has moved its pieces.
+  }
+  const std::string why = exposure(run, entry->second, StorageSet::first(disks_.size()),
+                                   Count::also_destroyed, spread_over);
   if (!why.empty()) return world_.fail("called saved, but not durable: {}", why);
   read_pieces(run, entry->second);
   if (!world_.failed()) check_parity(run, entry->second);

@@ -85,8 +85,8 @@ class Checker {
 
   [[nodiscard]] StorageSet holders(const PieceKey& key, Count count) const;
   [[nodiscard]] const Piece* any_copy(const PieceKey& key, Digest digest) const;
-  [[nodiscard]] std::string exposure(const Run& run, const Train& train, StorageSet up,
-                                     Count count) const;
+  [[nodiscard]] std::string exposure(const Run& run, const Train& train, StorageSet up, Count count,
+                                     StorageSet spread_over) const;
   [[nodiscard]] std::string exposure(RangeKey range, StorageSet up, Count count) const;
   [[nodiscard]] std::string misfiled(const Run& run, std::uint32_t range, StorageSet up) const;
   [[nodiscard]] bool is_sealed_in(unsigned node, const PieceKey& key) const;

@@ -35,8 +35,8 @@ const Piece* Checker::any_copy(const PieceKey& key, Digest digest) const {
   return nullptr;
 }
 
-std::string Checker::exposure(const Run& run, const Train& train, StorageSet up,
-                              Count count) const {
+std::string Checker::exposure(const Run& run, const Train& train, StorageSet up, Count count,
+                              StorageSet spread_over) const {
   const Verdict& verdict = train.verdict;
   const RangeKey range = run.range_of(verdict.train);
   const ModuleSet present = verdict.present();
@@ -57,6 +57,14 @@ std::string Checker::exposure(const Run& run, const Train& train, StorageSet up,
   for (unsigned node = 0; node < disks_.size() && run.settings.redundancy; ++node) {
     if (!enough(up - StorageSet{1ULL << node})) {
       return fmt::format("{} would not survive storage-{}", show(key), node);
+    }
+  }
+  // While only one machine is to be had, nodes are counted instead.
+  for (const StorageSet machine : run.settings.machines) {
+    if (!(spread_over - machine).empty() && !(spread_over & machine).empty() &&
+        !enough(up - machine)) {
+      return fmt::format("{} would not survive the machine of storage-{}", show(key),
+                         machine.members().front());
     }
   }
   return {};
@@ -89,7 +97,10 @@ std::string Checker::exposure(RangeKey range, StorageSet up, Count count) const 
     const Placement* placement = run->placement(range.index);
     const bool may_be_freed = count != Count::intact || placement->is_freed();
     if (may_be_freed && saved.is_freed(range, train->verdict)) continue;
-    if (std::string why = exposure(*run, *train, up, count); !why.empty()) return why;
+    if (std::string why =
+            exposure(*run, *train, up, count, count == Count::intact ? up : StorageSet{});
+        !why.empty())
+      return why;
   }
   return {};
 }

@@ -234,6 +234,27 @@ TEST_P(LostControl, APartialTrainWhoseParityIsAllOnTheAbsentNodeIsStillSaved) {
   EXPECT_TRUE(reads_back(*hall.catalog().find(train.run)));
 }
 
+TEST_P(LostControl, AnAdoptedTrainSurvivesTheLossOfAMachineWithTwoNodes) {
+  Plan plan = small_hall();
+  plan.config.hall.storage = 4;
+  for (unsigned node = 0; node < 4; ++node) {
+    plan.config.hosts[storage_node(node)] = fmt::format("127.0.1.{}", node % 2);
+  }
+  Hall& hall = open(plan);
+  hall.network.tap = [](NodeId /*from*/, NodeId /*to*/, const Message& message) {
+    const auto* offer = std::get_if<PieceOffer>(&message);
+    return offer == nullptr || offer->info.key.part != parity_part(0);
+  };
+  const trainline::Run& run = start(1);
+  until_trigger(run.first + 1);
+  ASSERT_EQ(run.tally.total(), 0U);
+  const Fault outage = on_all(hall, std::nullopt, power_off);
+  hall.network.tap = nullptr;
+  suffer(outage, 1s);
+  rest();
+  EXPECT_EQ(run.tally.complete, 1U);
+}
+
 TEST_P(LostControl, PiecesOfANodeThatKnowsMoreReviseNothingBeforeItsCopyIsMerged) {
   Plan plan = small_hall();
   plan.config.hall.storage = 4;

@@ -66,10 +66,13 @@ std::uint64_t reserve_of(const Config& config) {
 void shrink_disks(Hall& hall) {
   Random& random = hall.world.random;
   const RunSettings settings = settings_for(hall.config, hall.catalog(), {});
-  const unsigned nodes = hall.storage_up().size();
+  // Machines get equal shares, so the nodes of the smallest get most.
+  const std::vector<StorageSet> groups = failure_groups(settings, hall.storage_up());
+  const std::size_t nodes = groups.size() * std::ranges::min(groups, {}, &StorageSet::size).size();
   const double needed = static_cast<double>(kShortestRun / settings.beat.period) *
                         expected_piece_footprint(hall.catalog(), settings, nullptr) *
-                        (settings.shape.modules + parity_rows(settings, nodes)) / nodes;
+                        (settings.shape.modules + parity_rows(settings, hall.storage_up())) /
+                        static_cast<double>(nodes);
   const unsigned spread = random.pick({0U, 0U, 20U, 150U});
   for (Disk& disk : hall.disks) {
     const double room = needed * (100 + random.between(0, spread)) / 100;

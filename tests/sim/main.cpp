@@ -145,6 +145,9 @@ int main(int argc, char** argv) {
   app.add_flag_callback(
       "--outages", [&] { options.focus = Focus::outages; },
       "Play only stories in which control disks are lost");
+  app.add_flag_callback(
+      "--machines", [&] { options.focus = Focus::machines; },
+      "Play only halls whose storage nodes share machines");
   CLI11_PARSE(app, argc, argv);
   return play(options);
 }

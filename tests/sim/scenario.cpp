@@ -95,16 +95,29 @@ Plan with_archive(Plan plan, bool has_archive) {
   return plan;
 }
 
+Plan with_machines(Plan plan, Random& random, bool are_shared) {
+  Config& config = plan.config;
+  if (!are_shared || !config.hall.redundancy) return plan;
+  config.hall.storage = std::max(config.hall.storage, random.pick({4U, 4U, 5U, 6U}));
+  const unsigned machines = random.between(config.hall.storage % 2 + 2, config.hall.storage - 1);
+  for (unsigned node = 0; node < config.hall.storage; ++node) {
+    config.hosts[storage_node(node)] = fmt::format("127.0.1.{}", node % machines);
+  }
+  return plan;
+}
+
 // A scenario is a few rounds. Each records runs while faults come and go, heals, waits for rest and
 // looks at what is left.
 class Scenario {
  public:
-  Scenario(World& world, bool has_archive)
+  Scenario(World& world, bool has_archive, bool shares_machines)
       : world_(world),
         random_(world.random),
         weather_(draw_weather(random_)),
         noise_(random_.percent(15) ? std::make_unique<PureNoise>() : nullptr),
-        hall_(world, with_archive(draw_plan(random_, weather_), has_archive)) {}
+        hall_(world,
+              with_archive(with_machines(draw_plan(random_, weather_), random_, shares_machines),
+                           has_archive)) {}
 
   Result play(Focus focus) {
     is_amid_faults_ = focus == Focus::outages;
@@ -524,7 +537,9 @@ class Scenario {
 
 Result simulate(std::uint64_t seed, Trace trace, Focus focus) {
   World world(seed, trace);
-  return Scenario(world, /*has_archive=*/seed % 8 == 7).play(focus);
+  return Scenario(world, /*has_archive=*/seed % 8 == 7,
+                  /*shares_machines=*/focus == Focus::machines)
+      .play(focus);
 }
 
 }  // namespace trainline::sim

@@ -18,7 +18,8 @@ struct Result {
 
 enum class Focus : std::uint8_t {
   all,
-  outages,  // Only rounds that lose control disks, each amid other faults.
+  outages,   // Only rounds that lose control disks, each amid other faults.
+  machines,  // Only halls whose storage nodes share machines.
 };
 
 // Draws a hall, its runs and its faults from the seed, and plays them out.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "config/survival.h"
 #include "sim/limps.h"
 
 namespace trainline::sim {
@@ -122,6 +123,9 @@ Fault Schedule::draw(std::optional<NodeId> target, Duration lasts) {
              : any(random_.pick({Role::frontend, Role::builder, Role::builder, Role::storage,
                                  Role::storage, Role::storage, Role::control}));
   if (node.role == Role::storage && roll < 55) return on_disk(node.index);
+  if (node.role == Role::storage && roll < 75 && !machines_to_survive(hall_.config).empty()) {
+    return on_machine(node.index);
+  }
   Fault fault = on_node(node, lasts);
   fault.may_delay = node.role != Role::builder;
   return fault;
@@ -160,6 +164,15 @@ Fault Schedule::on_node(NodeId node, Duration lasts) {
   // The hall goes by most clocks, so only one of a round is ever far out.
   const Duration most = random_.percent(15) && std::exchange(may_skew_far_, false) ? 1h : 4s;
   return skew_clock(hall_, node, random_.between(-most, most));
+}
+
+Fault Schedule::on_machine(unsigned node) {
+  std::vector<Action> heals;
+  for (const unsigned each : storage_beside(hall_.config, node).members()) {
+    if (std::ranges::count(nodes_, storage_node(each)) == 0) continue;
+    heals.push_back(power_off(hall_, storage_node(each)).heal);
+  }
+  return {.heal = [heals] { std::ranges::for_each(heals, &Action::operator()); }};
 }
 
 Fault Schedule::on_disk(unsigned node) {

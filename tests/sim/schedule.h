@@ -44,6 +44,7 @@ class Schedule {
   NodeId any(Role role);
   Fault draw(std::optional<NodeId> target, Duration lasts);
   Fault on_node(NodeId node, Duration lasts);
+  Fault on_machine(unsigned node);
   Fault on_disk(unsigned node);
   Fault on_hall();
 

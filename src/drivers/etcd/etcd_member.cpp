@@ -223,6 +223,7 @@ class EtcdMember::Keeper {
       }
       const Json status = co_await local_status();
       voting_status_ = Json();
+      if (number(status, "leader") != 0) policy_.note_quorum();
       const std::uint64_t id = number(field(status, "header"), "member_id");
       if (number(status, "leader") != 0 && field(status, "isLearner") != true) {
         if (way == Entry::Way::sole_survivor) co_await take_over(id);

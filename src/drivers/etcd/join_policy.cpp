@@ -121,8 +121,9 @@ Task<Entry> JoinPolicy::find_entry(OnWaiting on_waiting) {
     const bool patient = leaderless < kElectionPatience;
     for (const NodeId node : roll.waiting | std::views::keys) seen_stopped.insert(node);
     for (const NodeId node : roll.blank | std::views::keys) seen_stopped.insert(node);
-    const bool is_fenced =
-        seen_stopped.size() + 1 == config_.hall.control || leaderless > ReplicatedLog::kFence;
+    const bool is_fenced = has_started_since_quorum_ ||
+                           seen_stopped.size() + 1 == config_.hall.control ||
+                           leaderless > ReplicatedLog::kFence;
     const bool all_answer = roll.answers() + 1 == config_.hall.control;
     const bool is_settled = some_silent.update(!all_answer) > kStartingTakes || all_answer;
     const bool is_own_turn = needed.update(!could_elect) > kTurnPatience ||
@@ -132,7 +133,10 @@ Task<Entry> JoinPolicy::find_entry(OnWaiting on_waiting) {
     const bool is_clear =
         earlier_runs.update(meets_earlier) > kGenerationPatience || !meets_earlier;
     const bool may_vote = disk_.has_log() && !superseded && is_clear;
-    if (may_vote && is_fenced && (could_elect ? !patient : is_own_turn)) co_return entry;
+    if (may_vote && is_fenced && (could_elect ? !patient : is_own_turn)) {
+      has_started_since_quorum_ = true;
+      co_return entry;
+    }
     co_await sleep(kRetryAfter);
   }
 }
@@ -235,6 +239,7 @@ Task<std::optional<NodeId>> JoinPolicy::find_sponsor() {
     if (node == self_) continue;
     try {
       co_await ask(node, "/v3/kv/range", any_read());
+      note_quorum();
       co_return node;
     } catch (const Error& error) {
       spdlog::debug("etcd: no quorum at {}: {}", node_name(node), error.what());

@@ -25,7 +25,8 @@ struct Entry {
 //     start one at a time, the furthest first, and only until they are a majority. So two old ones
 //     cannot elect each other while a current one looks on. A node that may have kept
 //     running would write to an old disk's log as if it were the lost one. So unless every other
-//     member has been seen stopped, a disk first waits for ReplicatedLog::kFence.
+//     member has been seen stopped, a disk first waits for ReplicatedLog::kFence, once for each
+//     loss of the quorum.
 //  3. A blank disk votes only in a cluster that was founded with its ticket. The lowest of a
 //     majority of blank nodes founds one, if no other has a log.
 //  4. A disk counts as having no log while another node tells of a later Generation.
@@ -41,6 +42,8 @@ class JoinPolicy {
   Task<Entry> find_entry(OnWaiting on_waiting);
   // Another node whose member has just served a linearizable read.
   Task<std::optional<NodeId>> find_sponsor();
+  // Call whenever this node's own etcd has a leader.
+  void note_quorum() { has_started_since_quorum_ = false; }
   Task<> ask_for_promotion(std::uint64_t member);
 
   Task<bool> others_could_elect();
@@ -64,6 +67,7 @@ class JoinPolicy {
   NodeId self_;
   MemberDisk& disk_;
   std::string peer_url_;
+  bool has_started_since_quorum_ = false;  // From its disk, which might have run on ever since.
 };
 
 }  // namespace trainline::etcd

@@ -80,6 +80,15 @@ std::vector<Verdict> readable_attempts(const Run& run, const Survey& survey, Tra
   return readable;
 }
 
+// Machines count only while the nodes that can still take pieces are on several.
+bool is_redundant(const Run& run, const Survey& survey, const Verdict& verdict,
+                  StorageSet working) {
+  const Copies copies = survey.copies_of(verdict);
+  const bool may_be_spread = !working.empty() && !is_one_machine(run.settings, working);
+  return survives_any_node(verdict.present(), copies) &&
+         (!may_be_spread || survives_any_group(run.settings, verdict.present(), copies));
+}
+
 unsigned modules_in(const std::optional<Verdict>& verdict) {
   return verdict ? verdict->present().size() : 0;
 }
@@ -90,12 +99,12 @@ AttemptId original_of(const Verdict& copy) {
   return attempt_beside(copy.attempt, -step_to_copy(copy.present()));
 }
 
-Adoption adopt(const Run& run, const Survey& survey, TrainId train, bool may_have_been_saved) {
+Adoption adopt(const Run& run, const Survey& survey, TrainId train, StorageSet working,
+               bool may_have_been_saved) {
   Adoption found;
   for (const Verdict& verdict : readable_attempts(run, survey, train, may_have_been_saved)) {
     const bool is_safe = unknown_modules(survey, verdict).empty() &&
-                         (!run.settings.redundancy ||
-                          survives_any_node(verdict.present(), survey.copies_of(verdict)));
+                         (!run.settings.redundancy || is_redundant(run, survey, verdict, working));
     std::optional<Verdict>& best = is_safe ? found.safe : found.readable;
     // Of equals the last wins, which has the newest tuning.
     if (verdict.present().size() >= modules_in(best)) best = verdict;

@@ -17,7 +17,8 @@ struct Adoption {
 // Only parity shows that a partial attempt was finished. One that shows none counts, with the
 // modules that it has, if it `may_have_been_saved` and the survey would then have enough to read
 // it. With redundancy, it is adopted as a copy, under another ID.
-Adoption adopt(const Run& run, const Survey& survey, TrainId train, bool may_have_been_saved);
+Adoption adopt(const Run& run, const Survey& survey, TrainId train, StorageSet working,
+               bool may_have_been_saved);
 // The attempt that this one was copied from, if it is such a copy.
 AttemptId original_of(const Verdict& copy);
 

@@ -280,7 +280,8 @@ std::optional<Command> Sweeper::decide(const Run& run, const Survey& survey, Sto
   if (!was_given_up && !seen_.contains({run.id, orphan.train})) return {};  // Someone has it now.
   const bool may_have_been_saved =
       (was_given_up || is_in_doubt(run, orphan)) && heard.size() >= nodes_for_proof(config_);
-  Adoption adoption = adopt(run, survey, orphan.train, may_have_been_saved);
+  Adoption adoption = adopt(run, survey, orphan.train, view_.working_storage() & survey.answered,
+                            may_have_been_saved);
   if (adoption.safe && adoption.safe->outcome == Outcome::partial) {
     adoption.safe->reason = why_partial(*adoption.safe);
   }
