@@ -96,10 +96,8 @@ void Checker::on_verdict(const Run& run, const Verdict& verdict) {
           holders(verdict.key(run.range_of(verdict.train), module_part(module)), Count::intact);
     }
   }
-  for (unsigned node = 0; node < disks_.size(); ++node) {
-    const std::optional<DiskLabel>& label = disks_[node].image().label;
-    if (label && label->node != node) spread_over = {};  // An operator has moved its pieces.
-  }
+  // An operator may have moved its pieces to other machines.
+  if (std::ranges::any_of(disks_, &Disk::harmed)) spread_over = {};
   const std::string why = exposure(run, entry->second, StorageSet::first(disks_.size()),
                                    Count::also_destroyed, spread_over);
   if (!why.empty()) return world_.fail("called saved, but not durable: {}", why);
