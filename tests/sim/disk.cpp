@@ -11,6 +11,18 @@ namespace trainline::sim {
 
 using State = ShelfListing::State;
 
+namespace {
+
+std::uint64_t bytes_of(const Disk::File& file) {
+  std::uint64_t bytes = file.state == State::open ? 0 : Disk::kPageBytes;
+  for (const auto& [key, record] : file.records) {
+    bytes += Disk::kPageBytes + record.piece.bytes.size();
+  }
+  return bytes;
+}
+
+}  // namespace
+
 void Disk::remount() {
   writes_left_.reset();
   for (auto& [name, file] : image_.files) {
@@ -33,6 +45,9 @@ void Disk::replace(Image image) {
 Disk::Image Disk::exchange(Image image) {
   harmed = true;
   ++place_;
+  for (const Image* each : {&image_, &image}) {
+    for (const auto& [name, file] : each->files) changed_.insert(name);
+  }
   return std::exchange(image_, std::move(image));
 }
 
@@ -49,8 +64,8 @@ void Disk::uncover() {
   for (const auto& [name, file] : cover.files) {
     for (const auto& [key, record] : file.records) {
       if (record.damaged || intact(key) != nullptr) continue;
-      image_.files[name].records[key] = record;
-      image_.files[name].state = State::open;
+      change(name).records[key] = record;
+      change(name).state = State::open;
     }
   }
 }
@@ -63,7 +78,7 @@ void Disk::rot(const PieceKey& key) {
 }
 
 void Disk::lose(FileKey file) {
-  mourn(image_.files[file]);
+  mourn(change(file));
   image_.files.erase(file);
 }
 
@@ -82,12 +97,17 @@ const FileContents* Disk::Image::visible(FileKey name) const {
 }
 
 std::uint64_t Disk::used_bytes() const {
-  std::uint64_t bytes = 0;
-  for (const auto& [name, file] : image_.files) {
-    if (file.state != State::open) bytes += kPageBytes;
-    for (const auto& [key, record] : file.records) bytes += kPageBytes + record.piece.bytes.size();
+  for (const FileKey name : std::exchange(changed_, {})) {
+    const auto file = image_.files.find(name);
+    const std::uint64_t bytes = file == image_.files.end() ? 0 : bytes_of(file->second);
+    used_ += bytes - std::exchange(counted_[name], bytes);
   }
-  return bytes;
+  return used_;
+}
+
+Disk::File& Disk::change(FileKey name) {
+  changed_.insert(name);
+  return image_.files[name];
 }
 
 bool Disk::write_fails(bool needs_room) {
@@ -100,9 +120,9 @@ bool Disk::write_fails(bool needs_room) {
 }
 
 // A write that fails may have taken effect all the same.
-void Disk::write(bool needs_room, const Action& change) {
+void Disk::write(bool needs_room, const Action& effect) {
   const bool fails = write_fails(needs_room);
-  if (!fails || world_.random.percent(30)) change();
+  if (!fails || world_.random.percent(30)) effect();
   if (fails) throw std::runtime_error("input/output error");
 }
 
@@ -127,7 +147,7 @@ void Disk::store(std::span<const Piece> pieces) {
   if (pieces.empty()) return;
   const FileKey name = file_of(pieces.front().info.key);
   const bool fails = write_fails(true);
-  File& file = image_.files[name];
+  File& file = change(name);
   file.state = State::open;
   file.contents.reset();
   for (const Piece& piece : pieces) {
@@ -156,7 +176,7 @@ std::optional<Piece> Disk::read(const PieceKey& key) {
   }
   const auto file = image_.files.find(file_of(key));
   if (file != image_.files.end() && file->second.records.erase(key) != 0) {
-    file->second.state = State::open;
+    change(file->first).state = State::open;
   }
   return std::nullopt;
 }
@@ -172,7 +192,7 @@ ShelfListing Disk::list(RangeKey range, bool audit) {
       return record.second.damaged && (audit || (open && !record.second.checked));
     });
     if (dropped != 0) {
-      file.state = State::open;
+      change(entry->first).state = State::open;
       listing.problems.push_back(show(entry->first) + " is damaged");
     }
     listing.files[entry->first] = file.state;
@@ -191,7 +211,7 @@ void Disk::seal(FileKey name, std::span<const PieceKey> keep,
     }
   }
   write(true, [&] {
-    File& file = image_.files[name];
+    File& file = change(name);
     std::vector<PieceKey> sound;
     const auto dropped = std::erase_if(file.records, [&](const auto& record) {
       if (std::ranges::find(keep, record.first) != keep.end()) return false;
@@ -230,6 +250,7 @@ void Disk::remove(FileKey name) {
   write(false, [&] {
     const auto file = image_.files.extract(name);
     if (!file) return;
+    changed_.insert(name);
     std::vector<PieceKey> sound;
     for (const auto& [key, record] : file.mapped().records) {
       if (!record.damaged) sound.push_back(key);

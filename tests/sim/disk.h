@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "sim/world.h"
@@ -106,13 +107,19 @@ class Disk final : public LabelledShelf {
 
  private:
   [[nodiscard]] bool write_fails(bool needs_room);
-  void write(bool needs_room, const Action& change);
+  void write(bool needs_room, const Action& effect);
+  // For any change to its size. It is created if need be.
+  File& change(FileKey name);
   void begin_read();
   void mourn(const File& file);
 
   World& world_;
   std::string name_;
   Image image_;
+  // Each write asks for the room that is left, so only the files that have changed are counted.
+  mutable std::set<FileKey> changed_;
+  mutable std::map<FileKey, std::uint64_t> counted_;
+  mutable std::uint64_t used_ = 0;
   std::uint64_t place_ = 0;
   std::optional<std::uint64_t> catalog_place_;  // Of the folder that has the copy last written.
   std::optional<unsigned> writes_left_;
