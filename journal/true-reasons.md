@@ -57,3 +57,29 @@ builders called stalled.
 - A train has one reason, even if its modules are missing for different ones.
 - A partial train whose front-end overflowed during a storage outage says `overload`. Only lost trains get the coordinator's correction.
 - With a buffer under 1 s, a front-end can try only one builder before it overflows, and may say that it reached none.
+
+## A silence counts only after a question
+
+13 seeds in about a million still gave an untrue cause. Each had a node draw a conclusion from something that it had not seen.
+
+| Seeds | Said | What the node went by | Now |
+|---|---|---|---|
+| 27682, 120780, 555862 | Overload, from a front-end whose messages were lost | A builder had to say "unheard" first, which takes 0.3 s. A buffer of two slots overflowed 20 ms before that | Each `Claims` says how long ago the builder last heard this front-end. The front-end compares that with when it sent its offer |
+| 56218, 261948, 356767, 418018 | Could reach no builder | That it had had no answer for 0.9 s, and that *one* builder was silent or could not hear it. It had asked no other, being paused or having nothing that they wanted | It takes offers that two builders have ignored, with no answer from any since. A buffer too short to try a second takes one |
+| 300816 | Its builder died | One builder's silence passed 0.3 s before the other's did, while the front-end was deaf to both | A builder is blamed for silence only while others have been heard without a gap |
+| 182385 | Overload | The front-ends said "no builder", as their only one did not know the run. The builder that shed the train made "overload" of it, because that word also told the front-ends to skip trains | `Abandon` has a flag for that, and repeats the front-end's reason |
+| 557751 | Too few storage nodes | The coordinator noted when storage was out just after its clock had stepped back from an error of 54 min. Every overload of the next 54 min was storage's | It notes nothing until it knows the time |
+| 442467 | Too few storage nodes | A node that has failed one write is avoided for 3 s, and the coordinator took that caution for an outage | The node reports apart whether it is failing now. The coordinator's own search for counter-evidence is gone |
+
+`Reach` used to be a verdict that was renewed at each tick, copied into every fragment, and corrected afterwards in those that had gone. Now it keeps only the
+front-end's unanswered offers, and a fragment's reason is worked out from them at the moment when it goes.
+
+In two seeds the check was wrong:
+
+- **32914.** A front-end was cut from the one control node whose log it followed, heard of the run 0.6 s late, and overflowed with the trains that it then had at once.
+  The check wanted it cut from all control nodes. It now watches which one each node follows.
+- **288074.** Two of a train's three storage nodes took 10 s for each job, and the builder gave up after `patience_s`. The check saw that two other nodes worked. It now
+  also accepts that at least two, and at least half, of the nodes that were offered that train had failed.
+
+And it was too lenient. "No builder saved it in time" was excused by any builder's cut from any one control node, and both it and "overload" by any fault of any one control
+node. These now count only around a run's start, and for a builder only if it followed that node. Later on it takes a majority of the control nodes.

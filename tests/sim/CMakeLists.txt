@@ -86,8 +86,8 @@ plant_bug(displaced_parity_beside_its_module recording/catalog/layout.cpp
   "wanted.modules.front()"
   "durable")
 plant_bug(blame_the_detector recording/frontend/fragment_buffer.cpp
-  "evicted.held_up_by : Reason::no_builder"
-  "evicted.held_up_by : Reason::bad_readout"
+  "builders_unreachable : Reason::no_builder"
+  "builders_unreachable : Reason::bad_readout"
   "untrue cause")
 # As in release 0.2.0.
 plant_bug(discard_past_the_end recording/storage/retention.cpp

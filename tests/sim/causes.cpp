@@ -61,7 +61,8 @@ class Causes::Past {
   }
 
   // Whether something happened that this reason is a true account of.
-  [[nodiscard]] bool bears_out(Reason reason, const Run& run, NodeId frontend) const {
+  [[nodiscard]] bool bears_out(Reason reason, const Run& run, NodeId frontend,
+                               StorageSet offered) const {
     using enum Trouble;
     const auto is_out_of_reach = [&](NodeId node) { return was_out_of_reach(node); };
     switch (reason) {
@@ -78,7 +79,7 @@ class Causes::Past {
         return had(frontend, {stopped, slow}) || was_cut(frontend, Role::builder) ||
                was_cut(frontend, Role::control);
       case Reason::overload:
-        return lacked_capacity(frontend) || was_control_late();
+        return lacked_capacity(frontend) || was_catalog_late();
       case Reason::builders_unreachable:
         return count(Role::builder, [&](NodeId builder) {
                  return had(builder, {stopped, slow}) || was_cut(frontend, builder);
@@ -86,13 +87,15 @@ class Causes::Past {
       case Reason::builder_died:
         return any(Role::builder, [&](NodeId builder) { return has_failed(builder); });
       case Reason::no_builder:
-        // A builder declines a train that it takes for one of the future, or of no run.
-        return lacked_capacity(frontend) || any(Role::builder, is_out_of_reach) ||
-               was_control_late() ||
-               any(Role::builder, [&](NodeId it) { return had(it, {wrong_clock}); });
+        // A builder declines a train that it takes for one of the future. A short buffer may
+        // overflow before its front-end can be sure that it is cut off.
+        return lacked_capacity(frontend) || was_catalog_late() ||
+               any(Role::builder, [&](NodeId it) { return had(it, {wrong_clock}); }) ||
+               (has_short_buffer() && is_cut_off(frontend));
       case Reason::no_storage:
         return count(Role::storage, [&](NodeId node) { return !has_failed_to_store(node); }) <
                    fewest_nodes(run.settings) ||
+               have_most_failed(offered) ||
                any(Role::builder, [&](NodeId it) { return had(it, {slow_port}); }) ||
                config_.hall.storage_memory_bytes <
                    2 * run.settings.shape.modules * max_piece_bytes(run.settings.shape);
@@ -110,8 +113,8 @@ class Causes::Past {
 
   [[nodiscard]] std::string story() const {
     constexpr std::array<const char*, kTroubles> kNames{
-        "stopped",  "was slow", "had a slow port", "had a wrong clock",
-        "glitched", "was full", "had a bad disk",  "lost a link"};
+        "stopped",  "was slow",       "had a slow port", "had a wrong clock", "glitched",
+        "was full", "had a bad disk", "lost a link",     "lost its feed"};
     std::vector<std::string> events;
     for (const auto& [node, record] : records_) {
       for (std::size_t trouble = 0; trouble < kTroubles; ++trouble) {
@@ -132,14 +135,22 @@ class Causes::Past {
   [[nodiscard]] bool was_out_of_reach(NodeId node) const {
     return had(node, {Trouble::stopped}) || was_cut(node, Role::control);
   }
-  [[nodiscard]] bool was_control_late() const {
-    return started_late_ || any(Role::control, [&](NodeId node) {
-             return was_out_of_reach(node) || had(node, {Trouble::slow});
-           });
+  [[nodiscard]] bool has_lagged(NodeId control) const {
+    return was_out_of_reach(control) || had(control, {Trouble::slow});
   }
+  [[nodiscard]] bool was_control_late() const {
+    return started_late_ || any(Role::control, [&](NodeId node) { return has_lagged(node); });
+  }
+  // Once a run has begun, it does not notice the loss of a few control nodes.
+  [[nodiscard]] bool was_catalog_late() const {
+    if (started_late_ || last_start_ >= since_) return was_control_late();
+    return 2 * count(Role::control, [&](NodeId node) { return has_lagged(node); }) >
+           config_.hall.control;
+  }
+  [[nodiscard]] bool has_short_buffer() const { return config_.detector.buffer < 1s; }
   // A front-end tries one builder after another, and a short buffer leaves time for only one.
   [[nodiscard]] unsigned builders_tried() const {
-    return config_.detector.buffer < 1s ? 1 : std::min(2U, config_.hall.builders);
+    return has_short_buffer() ? 1 : std::min(2U, config_.hall.builders);
   }
   [[nodiscard]] bool is_cut_off(NodeId frontend) const {
     return all(Role::builder, [&](NodeId builder) { return was_cut(frontend, builder); });
@@ -155,9 +166,15 @@ class Causes::Past {
     return had(node, {stopped, slow, disk_full, disk_bad}) || was_cut(node, Role::builder) ||
            was_cut(node, Role::control);
   }
-  [[nodiscard]] bool missed_the_start(NodeId frontend) const {
-    return last_start_ >= since_ &&
-           all(Role::control, [&](NodeId node) { return was_cut(frontend, node); });
+  // Of the nodes that were offered a train. A builder goes round one, but waits for more.
+  [[nodiscard]] bool have_most_failed(StorageSet offered) const {
+    const unsigned failed = count(Role::storage, [&](NodeId node) {
+      return offered.contains(node.index) && has_failed_to_store(node);
+    });
+    return failed > 1 && 2 * failed >= offered.size();
+  }
+  [[nodiscard]] bool missed_the_start(NodeId node) const {
+    return last_start_ >= since_ && had(node, {Trouble::lost_feed});
   }
   // Something on the fragment's way was slow or out. A front-end that wakes, or hears of the run
   // late, has a buffer's worth of trains at once. The others hold theirs while builders wait for
@@ -172,7 +189,7 @@ class Causes::Past {
            config_.hall.storage_memory_bytes < usual.storage_memory_bytes ||
            any(Role::frontend, holds_up) ||
            any(Role::storage, [&](NodeId node) { return has_failed_to_store(node); }) ||
-           any(Role::builder, [&](NodeId builder) { return has_failed(builder); });
+           any(Role::builder, [&](NodeId it) { return has_failed(it) || missed_the_start(it); });
   }
 
   const std::map<NodeId, Record>& records_;
@@ -249,7 +266,13 @@ void Causes::look_at(NodeId node) {
 
 void Causes::note_cut(NodeId a, NodeId b) {
   if (!records_.contains(a) || !records_.contains(b)) return;
-  records_[a].last_cut[b] = records_[b].last_cut[a] = hall_.world.now();
+  for (const auto& [node, peer] : {std::pair{a, b}, std::pair{b, a}}) {
+    Record& record = records_.at(node);
+    record.last_cut[peer] = hall_.world.now();
+    if (feeds_.contains(node) && feeds_.at(node) == peer) {
+      record.last.at(raw(Trouble::lost_feed)) = hall_.world.now();
+    }
+  }
 }
 
 void Causes::check_status(NodeId builder) {
@@ -268,10 +291,12 @@ void Causes::check_status(NodeId builder) {
 void Causes::on_verdict(const Run& run, const Verdict& verdict) {
   const ModuleSet missing = ModuleSet::first(run.settings.shape.modules) - verdict.present();
   check_reason(verdict.saved() ? "partial" : "lost", run, verdict.train, missing, verdict.reason);
+  offered_.erase({run.id, verdict.train});
 }
 
 // A builder's trace repeats the reasons that it hears and gives.
 void Causes::on_message(NodeId from, NodeId to, const Message& message, bool dropped) {
+  if (std::holds_alternative<Subscribe>(message)) feeds_[from] = to;
   if (dropped) return note_cut(from, to);
   const auto check = [&](TrainKey train, ModuleSet missing, Reason reason) {
     const Run* run = hall_.catalog().find(train.run);
@@ -284,6 +309,9 @@ void Causes::on_message(NodeId from, NodeId to, const Message& message, bool dro
     check(lack->train, own, lack->reason);
   } else if (const auto* abandon = std::get_if<Abandon>(&message); abandon && to.index == 0) {
     check(abandon->train, ModuleSet::first(hall_.config.detector.shape.modules), abandon->reason);
+  } else if (const auto* offer = std::get_if<PieceOffer>(&message);
+             offer && from.role == Role::builder) {
+    offered_[{offer->info.key.range.run, offer->info.key.train}].insert(to.index);
   }
 }
 
@@ -302,7 +330,7 @@ void Causes::check_reason(const char* where, const Run& run, TrainId train, Modu
   }
   const Past past(*this, since, hall_.checker.start_of(run.id) + kDelivery >= triggered);
   for (const unsigned module : missing.members()) {
-    if (past.bears_out(reason, run, frontend_node(module))) return;
+    if (past.bears_out(reason, run, frontend_node(module), offered_[{run.id, train}])) return;
   }
   hall_.world.fail("untrue cause: {} of {} without modules {} says \"{}\", but {}", where,
                    show(TrainKey{run.id, train}), fmt::join(missing.members(), " "),

@@ -37,9 +37,10 @@ class Causes {
     glitch,
     disk_full,
     disk_bad,
-    lost_link  // Between a front-end and a builder.
+    lost_link,  // Between a front-end and a builder.
+    lost_feed   // It is cut from the control node whose log it follows.
   };
-  static constexpr std::size_t kTroubles = 8;
+  static constexpr std::size_t kTroubles = 9;
   struct Record {
     const Process* process = nullptr;
     std::array<std::optional<Duration>, kTroubles> last;  // When it last had each.
@@ -55,6 +56,8 @@ class Causes {
 
   Hall& hall_;
   std::map<NodeId, Record> records_;
+  std::map<NodeId, NodeId> feeds_;
+  std::map<TrainKey, StorageSet> offered_;  // Pieces of trains that have no verdict, to whom.
   Duration began_{};
   Duration look_at_{};
   Duration ask_at_{};

@@ -14,6 +14,10 @@ constexpr std::array kNotKept{Reason::overload,     Reason::not_read_out,
                               Reason::builder_died, Reason::no_builder,
                               Reason::run_unknown,  Reason::builders_unreachable};
 
+// Its front-end knows that it was not the load that kept a fragment waiting.
+constexpr std::array kNoBuilder{Reason::no_builder, Reason::builder_died,
+                                Reason::builders_unreachable};
+
 // What a front-end may have packed the module's frames against.
 PackingReference packing_reference(const Recipe& recipe, unsigned module) {
   if (!recipe.settings.needs_constants()) return {};
@@ -313,9 +317,8 @@ void Attempt::advance() {
   // The shedding rule. When most front-ends are short of room, one that overflows sheds the train
   // for all of them. Otherwise each would drop other trains, and all would be partial.
   if (phase_ <= Phase::processing && !overflowed_.empty() && most_are_pressed()) {
-    const bool had_no_builder =
-        why_lacking_ == Reason::builder_died || why_lacking_ == Reason::builders_unreachable;
-    abandon(had_no_builder ? why_lacking_ : Reason::overload);
+    is_shed_ = true;
+    abandon(std::ranges::count(kNoBuilder, why_lacking_) != 0 ? why_lacking_ : Reason::overload);
   }
   if (phase_ == Phase::polling) advance_polling();
   if (phase_ == Phase::pulling) advance_pulling();

@@ -79,6 +79,7 @@ class Attempt {
   [[nodiscard]] Phase phase() const { return phase_; }
   // Set once storage has everything, unless a builder with more modules should go first.
   [[nodiscard]] const Verdict* proposal() const;
+  [[nodiscard]] bool is_shed() const { return is_shed_; }
   // Why it was abandoned. `Reason::none` leaves the train to another builder.
   [[nodiscard]] Reason why_abandoned() const { return why_abandoned_; }
 
@@ -170,6 +171,7 @@ class Attempt {
   Instant renew_at_{};
   Verdict verdict_;
   Reason why_abandoned_ = Reason::none;
+  bool is_shed_ = false;
 };
 
 }  // namespace trainline

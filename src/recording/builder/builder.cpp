@@ -337,7 +337,7 @@ void Builder::abandon(Attempts::iterator open, Reason reason) {
                                       ? "left it to another builder"
                                       : fmt::format("gave it up: {}", explain(reason)));
   for (unsigned module = 0; module < modules(); ++module) {
-    host_.send(frontend_node(module), Abandon{open->first, reason});
+    host_.send(frontend_node(module), Abandon{open->first, reason, open->second.attempt.is_shed()});
   }
   drop(open);
 }
@@ -484,6 +484,7 @@ void Builder::send_claims(std::optional<TrainKey> only) {
   const Duration assumed = present.train_time.value_or(any_pressed ? config_.detector.buffer : 0ns);
   quoted_busy_until_ = host_.now() + from_seconds(present.unstored * to_seconds(assumed));
   for (unsigned module = 0; module < modules(); ++module) {
+    by_module[module].last_heard = host_.now() - meter_.heard(module);
     host_.send(frontend_node(module), std::move(by_module[module]));
   }
 }

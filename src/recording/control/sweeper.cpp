@@ -54,16 +54,6 @@ void heed_reports(const std::vector<const Report*>& reports, std::map<TrainId, R
   }
 }
 
-// Whether an open run has saved a train that was triggered after that time.
-bool has_saved_since(const Catalog& catalog, WallTime time) {
-  return std::ranges::any_of(catalog.open_runs(), [&](RunId id) {
-    const Run& run = *catalog.find(id);
-    return std::ranges::any_of(run.verdicts | std::views::values, [&](const Verdict& verdict) {
-      return verdict.saved() && run.settings.beat.trigger_of(verdict.train) > time;
-    });
-  });
-}
-
 }  // namespace
 
 void Sweeper::on_tick(bool is_coordinator) {
@@ -113,18 +103,11 @@ void Sweeper::on_tick(bool is_coordinator) {
 
 // A control node that hears no front-end either is more likely to be the one that is cut off.
 void Sweeper::watch_storage() {
-  const bool is_out = view_.working_storage().size() < (config_.hall.redundancy ? 2U : 1U) &&
-                      !view_.up(Role::frontend).empty();
-  const WallTime now = view_.hall_time();
-  if (!is_out) {
-    storage_out_since_.reset();
-  } else if (!storage_out_since_) {
-    storage_out_since_ = now;
-  } else if (has_saved_since(keeper_.catalog(), *storage_out_since_)) {
-    storage_out_since_ = WallTime::max();  // A node reports a failed write for some seconds more.
-  } else if (*storage_out_since_ < now) {
-    storage_out_at_ = now;
-  }
+  const auto serving = std::ranges::count_if(
+      view_.up(Role::storage), [&](NodeId node) { return !view_.peer(node).report.failing; });
+  const bool is_out = serving < (config_.hall.redundancy ? 2 : 1) &&
+                      !view_.up(Role::frontend).empty() && view_.knows_the_time();
+  if (std::exchange(is_storage_out_, is_out) && is_out) storage_out_at_ = view_.hall_time();
 }
 
 // Every node has either just reported, or been silent for the whole grace.

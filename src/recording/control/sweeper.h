@@ -57,8 +57,8 @@ class Sweeper {
   std::set<RangeKey> surveying_;
   std::map<TrainKey, Instant> salvaging_;  // Since when.
   Instant swept_{};
-  std::optional<WallTime> storage_out_since_;  // Too few nodes have worked to save a train.
-  WallTime storage_out_at_{};                  // When that was last so at two sweeps in a row.
+  bool is_storage_out_ = false;  // Too few nodes work to save a train.
+  WallTime storage_out_at_{};    // When that was last so at two sweeps in a row.
   Instant searched_for_given_up_{};
   std::vector<std::string> warnings_;
 };

@@ -25,12 +25,6 @@ constexpr int kFreeTries = 4;
 
 std::string name_of(unsigned builder) { return node_name(builder_node(builder)); }
 
-// Of a fragment in the buffer.
-Duration shortest_stay(const DetectorConfig& detector) {
-  const auto slots = static_cast<Duration::rep>(detector.slots());
-  return std::min(detector.buffer, detector.beat.period * slots);
-}
-
 bool is_untouched(const Fragment& fragment) {
   return fragment.claimants.empty() && fragment.search.offered_at == Instant{};
 }
@@ -67,14 +61,13 @@ Dispatcher::Dispatcher(Host& host, const Config& config, FragmentBuffer& buffer,
       patience_(config.recovery.patience),
       buffer_(buffer),
       log_(log),
-      reach_(std::min(times_.lease, shortest_stay(config.detector) - times_.renewal * 4 / 3),
-             times_.renewal / 3),
+      reach_(buffer.reach()),
       board_(host, config),
       pace_(host, config, board_.bunch_time()) {}
 
 void Dispatcher::on_tick(bool readouts_lag, bool catalog_works) {
   const Instant now = host_.now();
-  watch_reach();
+  buffer_.present().empty() ? reach_.note_answer() : reach_.watch_links();
   if (now - swept_ >= times_.takeover) sweep();
   for (const auto& [train, fragment] : buffer_.present()) {
     review_claims(train, *fragment);
@@ -113,13 +106,9 @@ void Dispatcher::on_readout(TrainKey train, Fragment& fragment) {
   }
 }
 
-void Dispatcher::heard_from(unsigned builder) {
-  board_.note_word(builder);
-  reach_.note_word(host_.now());
-}
+void Dispatcher::heard_from(unsigned builder) { board_.note_word(builder); }
 
 void Dispatcher::on_quote(unsigned builder, const Quote& quote) {
-  if (quote.room == Quote::Room::none) reach_.note_no_room(host_.now());
   board_.note(builder, quote, pace_.usual_answer());
 }
 
@@ -154,12 +143,10 @@ void Dispatcher::on_claim(unsigned builder, const Claim& claim, Fragment& fragme
   claimant.asked = false;
   weigh_promise(claim.train, claimant);
   if (claim.finish == 0ns && claim.whole > claim.coming) note_intake(claimant);
-  if (claim.need == Claim::Need::pulling) reach_.note_answer(now);
   if (claim.need != Claim::Need::unheard) {
     claimant.unheard_since.reset();
   } else {
     claimant.unheard_since = claimant.unheard_since.value_or(now);
-    reach_.note_unheard(builder, now);
   }
   review_claims(claim.train, fragment, builder);
   if (fragment.claimants.size() > 1 && rivals(claim.train, fragment).is_outbid(builder)) {
@@ -187,7 +174,7 @@ void Dispatcher::on_stored(unsigned builder, const Claim& claim, Fragment& fragm
 
 void Dispatcher::on_pull(unsigned builder, Fragment& fragment, std::size_t bytes) {
   check(fragment.state == Fragment::State::present, "only a fragment that is present is sent");
-  reach_.note_answer(host_.now());
+  reach_.note_answer();
   const auto entry = fragment.claimants.find(builder);
   if (entry == fragment.claimants.end()) return;
   entry->second.pulled = true;
@@ -196,7 +183,7 @@ void Dispatcher::on_pull(unsigned builder, Fragment& fragment, std::size_t bytes
 }
 
 void Dispatcher::on_decline(unsigned builder, const Decline& decline) {
-  reach_.note_answer(host_.now());
+  reach_.note_answer();
   board_.note_decline(builder, decline.quote);
   Fragment* fragment = buffer_.find(decline.train);
   if (fragment == nullptr || fragment->search.offered_to != builder) return;
@@ -218,7 +205,8 @@ void Dispatcher::on_closed(unsigned builder, const Fragment& fragment) {
 }
 
 void Dispatcher::on_abandon(unsigned builder, const Abandon& abandon) {
-  if (abandon.reason == Reason::overload) shed_at_ = host_.now();
+  reach_.note_abandon(builder);
+  if (abandon.is_shed) shed_at_ = host_.now();
   Fragment* fragment = buffer_.find(abandon.train);
   if (fragment == nullptr) return;
   fragment->claimants.erase(builder);
@@ -230,8 +218,8 @@ void Dispatcher::on_abandon(unsigned builder, const Abandon& abandon) {
   } else if (std::ranges::count(kOfTheTrain, abandon.reason) != 0) {
     buffer_.drop(abandon.train, abandon.reason);
   } else if (fragment->state != Fragment::State::gone) {
-    const bool was_held_up = fragment->held_up_by != Reason::overload;
-    buffer_.drop(abandon.train, was_held_up ? fragment->held_up_by : Reason::no_builder);
+    const Reason own = buffer_.why_shed(*fragment);
+    buffer_.drop(abandon.train, own == Reason::overload ? Reason::no_builder : own);
   }
 }
 
@@ -241,7 +229,7 @@ void Dispatcher::on_link(unsigned builder, bool up) {
     const bool was_offered = fragment.search.offered_to == builder;
     if (was_offered) fragment.search.offered_to.reset();
     if (fragment.claimants.erase(builder) == 0 && !was_offered) continue;
-    if (!reach_.is_in_doubt()) fragment.lose_builder();
+    if (reach_.can_blame_link(builder, board_.silence(builder))) fragment.lose_builder();
     fragment.search.setback = fmt::format("the link to {} broke", name_of(builder));
     review_claims(train, fragment);
   }
@@ -291,18 +279,22 @@ void Dispatcher::review_claims(TrainKey train, Fragment& fragment,
   const Instant now = host_.now();
   for (const auto& [builder, claimant] : fragment.claimants) {
     const bool had_last_copy = fragment.state == Fragment::State::gone && claimant.holds();
-    const bool is_lost = !reach_.is_in_doubt() && board_.silence(builder) > times_.lease;
-    if (had_last_copy && is_lost) fragment.lose_builder();
+    const bool is_lost = had_last_copy && board_.silence(builder) > times_.lease;
+    if (is_lost && reach_.can_blame_silence(builder)) fragment.lose_builder();
   }
   std::erase_if(fragment.claimants, [&](const auto& entry) {
     return now - entry.second.renewed > entry.second.claim.lease;
   });
   for (auto& [builder, claimant] : fragment.claimants) {
     const Duration silence = board_.silence(builder);
-    if (silence > longest_silence() && !claimant.silent) board_.note_silence(builder);
+    if (silence > longest_silence() && !claimant.silent) {
+      board_.note_silence(builder);
+      reach_.note_silence(builder);
+    }
     claimant.silent = silence > longest_silence();
     // One that has saved the train falls silent too, but then no other builder claims it.
-    if (claimant.silent && fragment.claimants.size() > 1) fragment.lose_builder();
+    const bool is_replaced = claimant.silent && fragment.claimants.size() > 1;
+    if (is_replaced && reach_.can_blame_silence(builder)) fragment.lose_builder();
     claimant.lapsed = silence > times_.lease;
   }
   const Rivals all = rivals(train, fragment);
@@ -388,36 +380,6 @@ void Dispatcher::ask_after(TrainKey train, Fragment& fragment) {
   }
 }
 
-// It takes a while to be sure, so this also corrects the reasons of fragments that went meanwhile.
-void Dispatcher::watch_reach() {
-  if (buffer_.present().empty()) {
-    waiting_since_ = Instant::max();
-    return;
-  }
-  // In a short buffer no single fragment waits for long.
-  waiting_since_ = std::min(waiting_since_, buffer_.present().begin()->second->since);
-  if (!board_.is_any_linked()) reach_.expect_word();
-  const Instant now = host_.now();
-  const bool is_cut_off = reach_.judge(waiting_since_, now);
-  const bool was_cut_off = std::exchange(is_cut_off_, is_cut_off);
-  if (!was_cut_off && is_cut_off) {
-    for (Fragment& fragment : buffer_.all() | std::views::values) {
-      const bool was_shed =
-          fragment.why_gone == Reason::overload || fragment.why_gone == Reason::builder_died;
-      if (was_shed && fragment.since > reach_.answered()) {
-        fragment.why_gone = Reason::builders_unreachable;
-      }
-    }
-  }
-  if (!is_cut_off && !was_cut_off) return;
-  for (Fragment* fragment : buffer_.present() | std::views::values) {
-    if (fragment->stored) continue;
-    // One that came just before a builder answered was not held up.
-    const bool has_waited = is_cut_off || now - fragment->since > times_.renewal;
-    fragment->held_up_by = has_waited ? Reason::builders_unreachable : Reason::overload;
-  }
-}
-
 // Tends the fragments that are not in the buffer. There can be many, so it is done seldom.
 void Dispatcher::sweep() {
   const Instant now = swept_ = host_.now();
@@ -427,8 +389,7 @@ void Dispatcher::sweep() {
     if (!fragment.claimants.empty() || now - fragment.since < patience_) continue;
     if (fragment.state == Fragment::State::present) {
       log_.note_incident(train, "given up, because no builder took it within patience_s");
-      const bool was_cut_off = fragment.held_up_by == Reason::builders_unreachable;
-      buffer_.drop(train, was_cut_off ? fragment.held_up_by : Reason::no_builder);
+      buffer_.drop(train, buffer_.why_unsaved(fragment));
     } else if (fragment.state == Fragment::State::expected ||
                buffer_.all().size() > kMostRecalled) {
       buffer_.forget(train);
@@ -564,7 +525,6 @@ bool Dispatcher::offer(TrainKey train, Fragment& fragment, Purpose want) {
   fragment.search.offered_to = fragment.search.last_offered_to = choice->builder;
   fragment.search.offered_at = now;
   board_.note_offer(choice->builder);
-  reach_.expect_word();
   if (is_first) pace_.note_offer();
   send_offer(choice->builder, train, fragment, kind);
   return true;
@@ -573,6 +533,7 @@ bool Dispatcher::offer(TrainKey train, Fragment& fragment, Purpose want) {
 void Dispatcher::send_offer(unsigned builder, TrainKey train, const Fragment& fragment,
                             Offer::Kind kind) {
   check(fragment.state == Fragment::State::present, "only a fragment that is present is offered");
+  reach_.note_offer(builder, kind);
   host_.send(builder_node(builder),
              Offer{train, kind, fragment.size(), buffer_.lifetime(), pressed_});
 }

@@ -4,7 +4,6 @@
 #include "frontend/fragment_buffer.h"
 #include "frontend/hall_pace.h"
 #include "frontend/quote_board.h"
-#include "frontend/reach.h"
 #include "frontend/rivals.h"
 
 namespace trainline {
@@ -55,7 +54,6 @@ class Dispatcher {
   [[nodiscard]] bool overflows() const;
   [[nodiscard]] Instant deadline_of(const Fragment& fragment, const Rivals& all) const;
   void ask_after(TrainKey train, Fragment& fragment);
-  void watch_reach();
   void sweep();
   void tend_all();
   void tend(TrainKey train, Fragment& fragment);
@@ -71,14 +69,12 @@ class Dispatcher {
   Duration patience_;
   FragmentBuffer& buffer_;
   TrainLog& log_;
-  Reach reach_;
+  Reach& reach_;
   QuoteBoard board_;
   HallPace pace_;
 
   std::vector<TrainKey> bunch_;  // Read out, and waiting for the rest of their bunch.
   bool pressed_ = false;
-  bool is_cut_off_ = false;
-  Instant waiting_since_ = Instant::max();  // The buffer has not been empty since.
   bool queueing_ = false;    // Fragments are waiting for a builder, and new ones go behind them.
   Instant shed_at_{};        // The last train that a builder shed.
   TrainKey others_offered_;  // The last train that another front-end has found a builder for,

@@ -5,6 +5,7 @@ namespace trainline {
 FragmentBuffer::FragmentBuffer(Host& host, const Config& config, TrainLog& log)
     : host_(host),
       log_(log),
+      reach_(host, config),
       slots_(config.detector.slots()),
       slot_bytes_(config.detector.shape.fragment_bytes()),
       period_(config.detector.beat.period),
@@ -13,6 +14,7 @@ FragmentBuffer::FragmentBuffer(Host& host, const Config& config, TrainLog& log)
 void FragmentBuffer::admit(TrainKey train, PackedStream stream, bool catching_up) {
   Fragment& fragment = expect(train);
   vacate(train, fragment);
+  if (catching_up) reach_.note_answer();  // It has not been listening.
   footprint_ += (static_cast<double>(stream.footprint()) - footprint_) / 4;
   while (slots_for(load_ + stream) > slots_) {
     // The reason counts only if that builder never gets the train saved.
@@ -21,8 +23,7 @@ void FragmentBuffer::admit(TrainKey train, PackedStream stream, bool catching_up
       if (!evicted.stored && evicted.holders() < 2) {
         log_.note_incident(*held, "left the full buffer unsaved, with a copy in only one builder");
       }
-      const bool was_cut_off = evicted.held_up_by == Reason::builders_unreachable;
-      drop(*held, was_cut_off ? evicted.held_up_by : Reason::no_builder);
+      drop(*held, why_unsaved(evicted));
       continue;
     }
     const std::optional<TrainKey> victim = choose_victim(catching_up);
@@ -31,7 +32,7 @@ void FragmentBuffer::admit(TrainKey train, PackedStream stream, bool catching_up
                               : "shed at its readout: the buffer was full of trains under way");
     // A new fragment is refused for the sake of old ones, and so shares their cause. After a pause,
     // that may be long over.
-    const Reason cause = present_.at(victim.value_or(present_.begin()->first))->held_up_by;
+    const Reason cause = why_shed(*present_.at(victim.value_or(present_.begin()->first)));
     drop(victim.value_or(train), !victim && catching_up ? Reason::overload : cause);
     if (!victim) return;
   }
@@ -40,6 +41,17 @@ void FragmentBuffer::admit(TrainKey train, PackedStream stream, bool catching_up
   fragment.since = host_.now();
   fragment.stream = std::move(stream);
   present_[train] = &fragment;
+}
+
+// It is an overload only if builders are answering.
+Reason FragmentBuffer::why_shed(const Fragment& fragment) const {
+  const bool is_unexplained = fragment.held_up_by == Reason::overload && reach_.is_in_doubt();
+  return is_unexplained || reach_.has_held_up(fragment.since) ? why_unsaved(fragment)
+                                                              : fragment.held_up_by;
+}
+
+Reason FragmentBuffer::why_unsaved(const Fragment& fragment) const {
+  return reach_.has_held_up(fragment.since) ? Reason::builders_unreachable : Reason::no_builder;
 }
 
 // Best is one that is in two other places. Failing that, one that no second builder is pulling.

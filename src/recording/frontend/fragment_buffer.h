@@ -5,6 +5,7 @@
 
 #include "config/config.h"
 #include "frontend/fragment.h"
+#include "frontend/reach.h"
 #include "protocol/train_log.h"
 
 namespace trainline {
@@ -24,6 +25,12 @@ class FragmentBuffer {
   // Frees the fragment's bytes, and remembers why for those who ask.
   void drop(TrainKey train, Reason reason);
   void forget(TrainKey train);
+
+  // The reason to give if a fragment that is present goes: for lack of room before any builder has
+  // it, or otherwise. Each is worked out only then, from what the front-end has seen itself.
+  [[nodiscard]] Reason why_shed(const Fragment& fragment) const;
+  [[nodiscard]] Reason why_unsaved(const Fragment& fragment) const;
+  Reach& reach() { return reach_; }
 
   Fragment& expect(TrainKey train);
   Fragment* find(TrainKey train);
@@ -62,6 +69,7 @@ class FragmentBuffer {
 
   Host& host_;
   TrainLog& log_;
+  Reach reach_;
   std::size_t slots_;
   std::size_t slot_bytes_;
   Duration period_;

@@ -35,13 +35,14 @@ void Frontend::on_message(NodeId from, const Message& message, const Bytes& payl
   dispatcher_.heard_from(builder);
   std::visit(Overloaded{[&](const Pull& pull) { receive(builder, pull); },
                         [&](const Claims& claims) {
+                          buffer_.reach().note_claims(builder, claims);
                           dispatcher_.on_quote(builder, claims.quote);
                           for (const Claim& claim : claims.claims) receive(builder, claim);
                         },
                         [&](const Decline& decline) { dispatcher_.on_decline(builder, decline); },
                         [&](const Abandon& abandon) {
                           // A train may be shed before any claim has told of the overload.
-                          if (abandon.reason == Reason::overload) digitizer_.note_overload();
+                          if (abandon.is_shed) digitizer_.note_overload();
                           dispatcher_.on_abandon(builder, abandon);
                         },
                         [&](const Propose& propose) { relay(builder, propose); },
@@ -119,6 +120,7 @@ void Frontend::receive(unsigned builder, const Claim& claim) {
 // The builder may only be passing on that the train is stored. Until the verdict is seen, others
 // may still ask for the fragment, and must not be told that it was never read out.
 void Frontend::receive(unsigned builder, const Closed& closed) {
+  buffer_.reach().note_answer();
   Fragment* fragment = buffer_.find(closed.train);
   if (fragment == nullptr) return;
   dispatcher_.on_closed(builder, *fragment);

@@ -52,13 +52,6 @@ void QuoteBoard::note_link(unsigned builder) {
   if (builder < entries_.size()) entries_[builder] = {};
 }
 
-bool QuoteBoard::is_any_linked() const {
-  for (unsigned builder = 0; builder < count_; ++builder) {
-    if (host_.linked(builder_node(builder))) return true;
-  }
-  return false;
-}
-
 Duration QuoteBoard::silence(unsigned builder) const {
   return host_.now() - entries_.at(builder).quoted;
 }

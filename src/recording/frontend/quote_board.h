@@ -52,7 +52,6 @@ class QuoteBoard {
     return period_ * static_cast<Duration::rep>(bunch_ - 1 - raw(train) / step_ % bunch_);
   }
 
-  [[nodiscard]] bool is_any_linked() const;
   // Since the builder's last quote.
   [[nodiscard]] Duration silence(unsigned builder) const;
 

@@ -1,67 +1,59 @@
 #pragma once
 
-#include <algorithm>
-#include <utility>
+#include <map>
+#include <optional>
 
-#include "base/time.h"
+#include "config/config.h"
+#include "protocol/node.h"
+#include "protocol/schedule_times.h"
 
 namespace trainline {
 
-// Whether a front-end can reach any builder. One that cannot must not blame them for their silence.
+// Whether a front-end can reach any builder, by what has become of its own offers. Idle builders
+// say nothing, so a silence counts only if it follows a question.
 class Reach {
  public:
-  // `round_trip` is ample for a builder that works to answer.
-  Reach(Duration patience, Duration round_trip) : patience_(patience), round_trip_(round_trip) {}
+  Reach(Host& host, const Config& config);
 
-  // Some builder ought to speak now. Idle ones say nothing unasked.
-  void expect_word() { is_word_due_ = true; }
-  void note_word(Instant now) {
-    heard_ = now;
-    is_word_due_ = false;
-  }
-  // A builder is pulling a train, or has declined one.
-  void note_answer(Instant now) {
-    answered_ = now;
-    suspected_ = Instant::max();
-  }
-  // That explains a wait too, unless several builders cannot hear this front-end.
-  void note_no_room(Instant now) {
-    if (unheard_by_another_ < now - patience_ / 2) note_answer(now);
-  }
-  // A builder has said that it cannot hear this front-end.
-  void note_unheard(unsigned builder, Instant now) {
-    if (std::exchange(unheard_by_, builder) != builder) unheard_by_another_ = unheard_;
-    unheard_ = now;
-  }
+  void note_offer(unsigned builder, Offer::Kind kind);
+  void note_claims(unsigned builder, const Claims& claims);
+  // The builder should have spoken by now.
+  void note_silence(unsigned builder);
+  // It has given a train up, which may be all that it says to an offer.
+  void note_abandon(unsigned builder) { questions_.erase(builder); }
+  // A builder has shown that it hears this front-end, or the questions so far no longer count.
+  void note_answer();
+  // Call regularly while there is something to offer.
+  void watch_links();
 
-  // It was cut off, or seemed so, when it was last judged.
-  [[nodiscard]] bool is_in_doubt() const { return suspected_ != Instant::max(); }
-  [[nodiscard]] Instant answered() const { return answered_; }
-  // Whether a front-end is cut off that has had some fragment to offer ever since `waiting_since`.
-  // One that wakes from a pause seems to be, until it has read its messages and answered them.
-  bool judge(Instant waiting_since, Instant now) {
-    suspected_ = seems_cut_off(waiting_since, now) ? std::min(suspected_, now) : Instant::max();
-    return suspected_ <= now - round_trip_;
-  }
+  // Whether it has been cut off while a fragment waited that was read out at `since`.
+  [[nodiscard]] bool has_held_up(Instant since) const;
+  // An offer is overdue, and no builder has answered since. That may yet be a dead one's fault.
+  [[nodiscard]] bool is_in_doubt(std::optional<unsigned> apart_from = {}) const;
+  // Whether a builder's silence is its own: other builders are heard, and none ignores offers.
+  [[nodiscard]] bool can_blame_silence(unsigned builder) const;
+  // Likewise for a broken link. One that breaks after a long silence has only timed out.
+  [[nodiscard]] bool can_blame_link(unsigned builder, Duration silence) const;
 
  private:
-  [[nodiscard]] bool seems_cut_off(Instant waiting_since, Instant now) const {
-    const Instant then = now - patience_;
-    const bool is_deaf = is_word_due_ && heard_ < then;
-    const bool was_last_word = unheard_ >= heard_ && unheard_ > answered_;
-    const bool is_mute = unheard_ > now - patience_ / 2 || was_last_word;
-    return waiting_since < then && answered_ < then && (is_deaf || is_mute);
-  }
+  // Of one builder, since any builder last answered.
+  struct Question {
+    Instant first;
+    Instant ignored_since = Instant::max();
+  };
 
-  Duration patience_;
-  Duration round_trip_;
-  Instant suspected_ = Instant::max();
-  bool is_word_due_ = false;
+  Question& ask(unsigned builder);
+  [[nodiscard]] bool ignores(unsigned builder) const;
+  [[nodiscard]] bool is_cut_off() const;
+
+  Host& host_;
+  const Config& config_;
+  ScheduleTimes times_;
+  Duration stay_;  // Of a fragment in the buffer, at the least.
+  std::map<unsigned, Question> questions_;
+  Instant cut_off_until_{};
   Instant heard_{};
-  Instant answered_{};
-  Instant unheard_{};
-  unsigned unheard_by_ = 0;
-  Instant unheard_by_another_{};
+  Instant hearing_since_{};  // Without a gap.
 };
 
 }  // namespace trainline

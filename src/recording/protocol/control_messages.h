@@ -64,6 +64,7 @@ struct Report {
   std::uint64_t device = 0;       // Storage: which of its host's disks those are on.
   bool overloaded = false;
   bool stalled = false;  // It answers, but does no work.
+  bool failing = false;  // Storage: that is so now, and not only suspected after a failed write.
   bool blocked = false;  // Storage cannot get pieces that it should hold; control hears nobody.
   bool wrong_folder = false;  // Storage: its folder is another node's or hall's.
   Duty duty = Duty::serving;

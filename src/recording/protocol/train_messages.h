@@ -118,6 +118,7 @@ struct Claim {
 struct Claims {
   Quote quote;
   std::vector<Claim> claims;
+  Duration last_heard{};  // How long ago the builder last had word from this front-end.
 };
 
 // The builder gives the train up, and nobody should try again. With no reason, it only stands down
@@ -125,6 +126,7 @@ struct Claims {
 struct Abandon {
   TrainKey train;
   Reason reason{};
+  bool is_shed = false;  // Because most front-ends are short of room, whatever has led to that.
 };
 
 // ---- Between a client and a front-end or builder

@@ -58,6 +58,7 @@ Storage::Storage(Host& host, const Config& config, LabelledShelf& disk)
                      report.full = room_.is_full();
                      report.device = device_;
                      report.stalled = stalled();
+                     report.failing = is_failing();
                      report.wrong_folder = custody_.is_wrong_folder() || disks_.has_none;
                      report.blocked = reconciler_.blocked();
                      report.duty = duty();
@@ -413,9 +414,13 @@ bool Storage::has_failed_within(Duration span) const {
   return store_.since_failure() < std::min(span, host_.now() - full_at_) && !room_.is_full();
 }
 
-bool Storage::stalled() const {
+bool Storage::is_failing() const {
   return guard_.alarmed() || custody_.is_somebody_elses() || disks_.has_none || disk_hangs() ||
-         has_failed_within(store_.has_written_since_failure() ? kMendedAfter : kStalledAfter);
+         has_failed_within(kMendedAfter);
+}
+
+bool Storage::stalled() const {
+  return is_failing() || (!store_.has_written_since_failure() && has_failed_within(kStalledAfter));
 }
 
 }  // namespace trainline

@@ -50,6 +50,7 @@ class Storage : public Node {
   [[nodiscard]] std::optional<Limp> limp() const;
   [[nodiscard]] bool disk_hangs() const;
   [[nodiscard]] bool has_failed_within(Duration span) const;
+  [[nodiscard]] bool is_failing() const;
   [[nodiscard]] bool stalled() const;
 
   Host& host_;

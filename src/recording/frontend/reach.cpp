@@ -1,0 +1,100 @@
+#include "frontend/reach.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace trainline {
+namespace {
+
+constexpr int kMargin = ScheduleTimes::kMargin;
+
+Duration shortest_stay(const DetectorConfig& detector) {
+  const auto slots = static_cast<Duration::rep>(detector.slots());
+  return std::min(detector.buffer, detector.beat.period * slots);
+}
+
+}  // namespace
+
+Reach::Reach(Host& host, const Config& config)
+    : host_(host), config_(config), times_(config), stay_(shortest_stay(config.detector)) {}
+
+// A builder whose attempt is over says nothing to an answer, so only its word can show one lost.
+void Reach::note_offer(unsigned builder, Offer::Kind kind) {
+  ask(builder);
+  if (kind != Offer::Kind::answer) note_silence(builder);
+}
+
+void Reach::note_silence(unsigned builder) {
+  Question& question = ask(builder);
+  question.ignored_since = std::min(question.ignored_since, host_.now());
+}
+
+void Reach::note_claims(unsigned builder, const Claims& claims) {
+  const Instant now = host_.now();
+  if (now - std::exchange(heard_, now) > kMargin * times_.renewal) hearing_since_ = now;
+  const auto asked = questions_.find(builder);
+  if (asked == questions_.end()) {
+    // That is its answer to any offer.
+    if (claims.quote.room == Quote::Room::none) note_answer();
+    return;
+  }
+  Question& question = asked->second;
+  if (now - claims.last_heard >= question.first) return note_answer();
+  // An earlier message may have crossed the offer.
+  if (now - question.first >= times_.renewal) question.ignored_since = question.first;
+}
+
+void Reach::note_answer() {
+  if (is_cut_off()) cut_off_until_ = host_.now();
+  questions_.clear();
+}
+
+void Reach::watch_links() {
+  const auto builders = std::views::iota(0U, config_.hall.builders);
+  const auto is_linked = [&](unsigned builder) { return host_.linked(builder_node(builder)); };
+  if (std::ranges::none_of(builders, is_linked)) note_silence(0);
+}
+
+// One that came just before a builder answered was not held up.
+bool Reach::has_held_up(Instant since) const {
+  return is_cut_off() || cut_off_until_ - since > times_.renewal;
+}
+
+bool Reach::can_blame_silence(unsigned builder) const {
+  const Instant now = host_.now();
+  return now - heard_ <= kMargin * times_.renewal && now - hearing_since_ >= times_.takeover &&
+         !is_in_doubt(builder);
+}
+
+bool Reach::can_blame_link(unsigned builder, Duration silence) const {
+  return silence < times_.lease ? !is_in_doubt(builder) : can_blame_silence(builder);
+}
+
+Reach::Question& Reach::ask(unsigned builder) {
+  return questions_.try_emplace(builder, Question{host_.now()}).first->second;
+}
+
+bool Reach::ignores(unsigned builder) const {
+  const auto asked = questions_.find(builder);
+  return asked != questions_.end() && asked->second.ignored_since <= host_.now() - times_.renewal;
+}
+
+// One builder that does not answer may be dead, but a short buffer leaves no time to try another.
+bool Reach::is_cut_off() const {
+  const Instant long_ago = host_.now() - std::min(times_.lease, stay_ / kMargin);
+  const auto is_old = [&](const Question& it) { return it.ignored_since <= long_ago; };
+  if (std::ranges::none_of(questions_ | std::views::values, is_old)) return false;
+  const unsigned builders = config_.hall.builders;
+  const auto failed = std::ranges::count_if(std::views::iota(0U, builders), [&](unsigned builder) {
+    return ignores(builder) || !host_.linked(builder_node(builder));
+  });
+  return failed >= std::min(stay_ < times_.lease ? 1U : 2U, builders);
+}
+
+bool Reach::is_in_doubt(std::optional<unsigned> apart_from) const {
+  return is_cut_off() || std::ranges::any_of(questions_ | std::views::keys, [&](unsigned other) {
+           return other != apart_from && ignores(other);
+         });
+}
+
+}  // namespace trainline

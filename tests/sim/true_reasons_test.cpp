@@ -1,0 +1,126 @@
+// Moments at which a node has little to go by. `Causes` judges each reason that is given.
+
+#include "sim/script.h"
+
+namespace trainline::sim {
+namespace {
+
+class TrueReasons : public Script {
+ protected:
+  static Plan with_buffer(Duration period, Duration buffer, unsigned builders) {
+    Plan plan = small_hall();
+    plan.config.detector.beat.period = period;
+    plan.config.detector.buffer = buffer;
+    plan.config.hall.builders = builders;
+    return plan;
+  }
+
+  static void slow_builders(Hall& hall, Duration delay) {
+    for (unsigned index = 0; index < hall.config.hall.builders; ++index) {
+      hall.machine(builder_node(index)).compute_delay = delay;
+    }
+  }
+
+  // Builders with room for one train take most of a second over each.
+  static Plan easily_overloaded() {
+    Plan plan = with_buffer(50ms, 500ms, 2);
+    plan.config.hall.storage = 2;
+    plan.config.hall.builder_memory_bytes = 1;
+    return plan;
+  }
+};
+
+// At each moment of a period, in each direction.
+TEST_P(TrueReasons, AFrontendWithTwoSlotsThatIsCutOffNeverCallsItOverload) {
+  Hall& hall = open(with_buffer(200ms, 500ms, 2));
+  for (const Way way : {Way::out, Way::in, Way::both}) {
+    for (Duration phase = 1ms; phase < 200ms; phase += 33ms) {
+      const auto& run = start(12);
+      until_trigger(run.first + 2);
+      hall.wait(phase);
+      suffer(isolate(hall, frontend_node(0), way), 900ms);
+      rest();
+      EXPECT_FALSE(run.by_reason.contains(Reason::overload));
+      hall.wait(3s);
+    }
+  }
+}
+
+TEST_P(TrueReasons, AWokenFrontendDoesNotCallAllBuildersUnreachableForOneThatIs) {
+  Hall& hall = open(with_buffer(100ms, 2s, 2));
+  for (unsigned builder = 0; builder < 2; ++builder) {
+    const auto& run = start(60);
+    until_trigger(run.first + 4);
+    const Fault away = pause(hall, builder_node(builder));
+    hall.wait(230ms);
+    suffer(pause(hall, frontend_node(0)), 2s);
+    suffer(away, 4s);
+    rest();
+    EXPECT_FALSE(run.by_reason.contains(Reason::builders_unreachable));
+  }
+}
+
+// Storage pauses, so that each train is in two builders when the front-end stops hearing them.
+TEST_P(TrueReasons, AFrontendThatIsDeafForAMomentBlamesNoBuilder) {
+  Hall& hall = open(with_buffer(200ms, 500ms, 4));
+  for (Duration phase = 0ms; phase < 200ms; phase += 20ms) {
+    const auto& run = start(10);
+    until_trigger(run.first + 2);
+    const Fault stall = on_all(hall, Role::storage, pause);
+    hall.wait(300ms + phase);
+    suffer(isolate(hall, frontend_node(0), Way::in), 330ms);
+    suffer(stall, 500ms);
+    rest();
+    EXPECT_FALSE(run.by_reason.contains(Reason::builder_died));
+  }
+}
+
+TEST_P(TrueReasons, TrainsThatABuilderDeclinesForNotKnowingTheRunAreNotCalledOverload) {
+  Hall& hall = open(with_buffer(20ms, 500ms, 1));
+  for (Duration time = 600ms; time < 800ms; time += 13ms) {
+    hall.network.tap = [](NodeId /*from*/, NodeId to, const Message& message) {
+      return to.role != Role::builder || !(std::holds_alternative<CatalogEntry>(message) ||
+                                           std::holds_alternative<CatalogSnapshot>(message));
+    };
+    const Fault unaware = cut(hall, builder_node(0), all(Role::control), Way::in);
+    const auto& run = start(80);
+    until_trigger(run.first);
+    hall.wait(time);
+    hall.network.tap = nullptr;
+    unaware.heal();
+    rest();
+    EXPECT_GT(run.tally.lost, 0U);
+    // These were waiting in the buffers while the builder still declined.
+    for (TrainId train = run.first; train < run.first + 20; ++train) {
+      EXPECT_NE(verdict(run, train).reason, Reason::overload);
+    }
+    hall.wait(3s);
+  }
+}
+
+TEST_P(TrueReasons, AClockThatStepsWhileStorageIsAwayDoesNotMakeLaterOverloadsItsFault) {
+  Hall& hall = open(easily_overloaded());
+  const Fault away = crash(hall, storage_node(0));
+  hall.wait(2s);
+  // Until fresh reports come, all other clocks seem to have stepped too.
+  hall.network.tap = [](NodeId /*from*/, NodeId /*to*/, const Message& message) {
+    return !std::holds_alternative<Report>(message);
+  };
+  for (const NodeId node : all(Role::control)) hall.machine(node).clock_error = 1h;
+  hall.wait(300ms);
+  hall.network.tap = nullptr;
+  away.heal();
+  for (const NodeId node : all(Role::control)) hall.machine(node).clock_error = 0s;
+  rest();
+  hall.wait(10s);
+  slow_builders(hall, 200ms);
+  const auto& run = start(60);
+  rest();
+  EXPECT_TRUE(run.by_reason.contains(Reason::overload));
+  EXPECT_FALSE(run.by_reason.contains(Reason::no_storage));
+}
+
+INSTANTIATE_TEST_SUITE_P(Sim, TrueReasons, kScriptSeeds);
+
+}  // namespace
+}  // namespace trainline::sim
