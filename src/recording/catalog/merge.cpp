@@ -21,11 +21,13 @@ std::uint64_t saved_trains(const Run& run) { return run.tally.complete + run.tal
 // Of two accounts of one run, the greater prevails. What a client may have been told is saved
 // outranks what was only inferred, and that outranks what was given up. Above all come the trains
 // that one side has freed: unlike the other's, they could not be found on storage again.
+// Constants outrank sealed files: runs may have used them, and their frames may have been freed.
 auto weight_of(const Run& run, const Run& rival) {
   const auto given_up = run.by_reason.find(Reason::given_up);
   return std::tuple(
       freed_unknown_to(run, rival), saved_trains(run), run.tally.complete,
       run.tally.total() - (given_up == run.by_reason.end() ? 0 : given_up->second),
+      run.has_constants(),
       std::ranges::count(run.placements | std::views::values, true, &Placement::sealed));
 }
 

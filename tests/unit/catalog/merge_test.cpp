@@ -29,9 +29,9 @@ class Side {
         catalog.identity(), {}, WallTime(at), hall, provisional ? 100U : 0U, WallTime(at)}));
   }
   // A run from 100 times its number.
-  void start(unsigned trains = 2) {
+  void start(unsigned trains = 2, bool dark = false) {
     const std::uint64_t number = raw(catalog.next_run());
-    const RunSettings settings{.shape = {1, 1, 1, 1}, .builders = 1, .storage = 2};
+    const RunSettings settings{.shape = {1, 1, 1, 1}, .dark = dark, .builders = 1, .storage = 2};
     const TrainId first{100 * number};
     ASSERT_TRUE(apply(StartRun{writer_ * 100 + number, settings, first, first + (trains - 1)}));
   }
@@ -43,8 +43,8 @@ class Side {
         catalog.find(run)->first + train, Outcome::complete, {}, AttemptId{writer_}, 1, {{9, 9}}};
   }
   void save(RunId run, unsigned train) { ASSERT_TRUE(apply(Decide{run, saved(run, train)})); }
-  void seal(RunId run) {
-    const RangeKey range{run, 0};
+  void seal(RunId run, std::uint32_t index = 0) {
+    const RangeKey range{run, index};
     ASSERT_TRUE(apply(Place{range, 1, StorageSet::first(2)}));
     for (const unsigned node : {0, 1}) ASSERT_TRUE(apply(Hold{range, 1, node}));
   }
@@ -92,6 +92,20 @@ TEST(Merge, AnEmptyCatalogBecomesTheCopyAndKeepsItsPlaceInTheLog) {
   EXPECT_EQ(empty.catalog.open_runs(), std::set{kOne});
   EXPECT_TRUE(empty.catalog.covers(old.catalog));
   EXPECT_FALSE(empty.restore(old));
+}
+
+TEST(Merge, ADarkRunKeepsItsConstantsThoughTheOtherSideHasSealedAsMuch) {
+  Side own(1);
+  own.confirm();
+  own.start(1, /*dark=*/true);
+  own.save(kOne, 0);
+  Side late(2, own.catalog);
+  own.seal(kOne);
+  ASSERT_TRUE(late.apply(RecordConstants{kOne, 0, {.digest = {8, 8}}}));
+  late.seal(kOne, RangeKey::kConstants);
+  ASSERT_TRUE(own.restore(late));
+  EXPECT_TRUE(own.catalog.find(kOne)->has_constants());
+  EXPECT_EQ(own.catalog.find(kOne)->constants[0].digest.size, 8U);
 }
 
 TEST(Merge, AnotherHallsCopyChangesNoCatalogThatHasRuns) {
