@@ -22,6 +22,8 @@ foreach(first RANGE 1 3000 100)
   math(EXPR last "${first} + 99")
   add_test(NAME Simulate.Seeds${first}To${last} COMMAND simulate --seeds ${first}..${last})
 endforeach()
+add_test(NAME Simulate.Outages COMMAND simulate --outages --seeds 1..200)
+add_test(NAME Simulate.Machines COMMAND simulate --machines --seeds 1..100)
 
 # Builds the simulator with one wrong line in a copy of a production file, whose object takes the
 # place of the library's, and tests that some seed then fails with `symptom`.
