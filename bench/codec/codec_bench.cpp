@@ -248,7 +248,7 @@ void add_benchmarks() {
     }
   }
   for (const SimdPath path : {SimdPath::portable, best_simd_path()}) {
-    const auto name = path == SimdPath::avx512 ? "gfni" : "library";
+    const auto name = path == SimdPath::portable ? "library" : simd_path_name(path);
     add(fmt::format("parity_16_plus_3/cold/{}", name), parity_16_plus_3, path, false);
     add(fmt::format("parity_16_plus_3/cached/{}", name), parity_16_plus_3, path, true);
   }

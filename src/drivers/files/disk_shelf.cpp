@@ -26,7 +26,7 @@ constexpr std::size_t kMostOpenFiles = 2048;
 constexpr std::size_t kMostOtherFiles = 96;
 
 // Reading a folder of this many bytes costs about as much as trying every name of one range.
-constexpr off_t kLargestFolderToRead = 128 << 10;
+constexpr off_t kLargestFolderToRead = 640 << 10;
 
 constexpr const char* kMarkName = "catalog-mark";
 
@@ -41,12 +41,12 @@ std::vector<FileKey> possible_files(RangeKey range) {
 
 bool is_possible(FileKey file) { return std::ranges::count(possible_files(file.range), file) > 0; }
 
-// This range's files in `folder`, unless the folder is too large to be worth reading.
-std::optional<std::set<FileKey>> files_if_few(const fs::path& folder, RangeKey range) {
+// This range's files in `folder`, once for each name, unless it is too large to be worth reading.
+std::optional<std::multiset<FileKey>> files_if_few(const fs::path& folder, RangeKey range) {
   struct stat status {};
   if (::stat(folder.c_str(), &status) != 0 || status.st_size > kLargestFolderToRead)
     return std::nullopt;
-  std::set<FileKey> files;
+  std::multiset<FileKey> files;
   std::error_code error;
   for (fs::directory_iterator next(folder, error), end; !error && next != end;
        next.increment(error)) {
@@ -140,7 +140,7 @@ ShelfListing DiskShelf::list(RangeKey range, bool audit) {
   files_->folders.sync_once(range.run);
   // Trying each possible name costs the same however many files the run's folder has.
   const fs::path folder = files_->folders.path(range.run);
-  const std::optional<std::set<FileKey>> seen = files_if_few(folder, range);
+  const std::optional<std::multiset<FileKey>> seen = files_if_few(folder, range);
   const auto is_there = [&](const std::string& name) {
     return stamp_of(folder / name).has_value();
   };
@@ -152,7 +152,7 @@ ShelfListing DiskShelf::list(RangeKey range, bool audit) {
     // A file that is being renamed can slip between the look-ups, but it is then remembered.
     if (exists(file) || files_->remembers(file)) {
       try {
-        files_->get(file)->list(audit, listing);
+        files_->get(file)->list(audit, listing, /*may_have_twins=*/!seen || seen->count(file) != 1);
       } catch (const Unrecognised& stranger) {
         listing.problems.emplace_back(stranger.what());
       }

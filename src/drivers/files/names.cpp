@@ -105,6 +105,7 @@ std::optional<FileKey> parse_file_name(RunId run, std::string_view name) {
     }
   }
   if (key.part.index >= ModuleSet::kCapacity) return std::nullopt;
+  if (name == open_name(key) || name == sealed_name(key)) return key;
   for (const std::string& possible : possible_names(key)) {
     if (possible == name) return key;
   }

@@ -88,9 +88,9 @@ std::vector<Piece> PieceFile::read_at_once(std::span<const PieceKey> keys) {
   return pieces;
 }
 
-void PieceFile::list(bool audit, ShelfListing& listing) {
+void PieceFile::list(bool audit, ShelfListing& listing, bool may_have_twins) {
   Lock lock(mutex_);
-  seek_twins_ = true;
+  seek_twins_ = seek_twins_ || may_have_twins;
   if (open_for(audit ? Need::audit : Need::records, lock)) {
     listing.files[key_] = state();
     for (const auto& [key, record] : log_.records) listing.pieces.push_back(record.info);

@@ -28,7 +28,7 @@ class PieceFile {
   std::optional<Piece> read(const PieceKey& key);
   // With one call to the disk. Empty unless all are there, intact and close together.
   std::vector<Piece> read_at_once(std::span<const PieceKey> keys);
-  void list(bool audit, ShelfListing& listing);
+  void list(bool audit, ShelfListing& listing, bool may_have_twins = true);
   // False unless the file is sealed, and all but the bytes of its pieces is as it should be.
   bool is_intact_around_pieces();
   void seal(std::span<const PieceKey> keep, const std::optional<FileContents>& contents);

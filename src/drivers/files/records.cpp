@@ -6,6 +6,7 @@
 #include <cstring>
 #include <stdexcept>
 
+#include "base/stream_copy.h"
 #include "files/checked_archive.h"
 
 namespace trainline {
@@ -81,7 +82,8 @@ class Batch {
     for (const auto& [offset, bytes] : staged_) {
       std::byte* const place = pages.data() + (offset - begin);
       std::fill(next, place, std::byte{});
-      next = std::copy_n(bytes.data(), bytes.size(), place);
+      stream_copy(bytes.span(), place);  // Only the disk will read it.
+      next = place + bytes.size();
     }
     std::fill(next, pages.data() + pages.size(), std::byte{});
     parts_.push_back(pages);

@@ -67,6 +67,12 @@ Assembly::Assembly(Recipe recipe, Bytes corrected, std::shared_ptr<const Correct
   }
 }
 
+void Assembly::share_codes() {
+  for (unsigned module = 0; module < shape_.modules; ++module) {
+    if (const auto* own = corrections_->of(module)) modules_[module].writer.share(own->encoder);
+  }
+}
+
 void Assembly::forget_constants() {
   check(!recipe_.settings.needs_constants(), "only raw frames do without constants");
   recipe_.constants.clear();

@@ -31,13 +31,14 @@ struct Recipe {
   }
 };
 
-// What corrects and measures each module's frames. Making it reads every gain, so trains that are
-// built at the same time share it.
+// What corrects, measures and encodes each module's frames. Making it reads every gain, so trains
+// that are built at the same time share it.
 class Corrections {
  public:
   struct Module {
     Corrector corrector;
     std::optional<DifferenceMeter> meter;  // If frames need not be raw.
+    std::shared_ptr<ChunkEncoder> encoder = std::make_shared<ChunkEncoder>();
   };
 
   explicit Corrections(Recipe recipe);
@@ -62,6 +63,9 @@ class Assembly {
   explicit Assembly(Recipe recipe, Bytes corrected = {},
                     std::shared_ptr<const Corrections> corrections = {});
 
+  // Uses the codes of the other trains that share its corrections and have called this. They learn
+  // from each frame, so one thread must add all their frames.
+  void share_codes();
   // Takes a fragment's next frame.
   void add_frame(unsigned module, std::span<const std::byte> frame);
   // Takes the module's frames as they are unpacked.

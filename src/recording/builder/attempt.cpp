@@ -42,6 +42,7 @@ Attempt::Attempt(const Context& context, const Run& run, TrainId train, bool is_
       delivery_(std::make_shared<Delivery>(context.delivery, run.settings,
                                            PieceKey{range_, train, id_, {}})),
       asking_(ModuleSet::first(shape_.modules)) {
+  assembly_->share_codes();
   Shape sent = shape_;
   sent.frames = run.settings.frames();
   for (unsigned module = 0; module < shape_.modules; ++module) {
@@ -240,7 +241,9 @@ double Attempt::backlog() const {
   if (phase_ > Phase::pulling) return 0;
   const Duration takeover = context_.times.takeover;
   double fragments = now() - started_ < takeover ? asking_.size() : 0;
-  for (const unsigned module : (pulling_ - silent_for(takeover)).members()) {
+  const ModuleSet coming = pulling_ - silent_for(takeover);
+  for (unsigned module = 0; module < shape_.modules; ++module) {
+    if (!coming.contains(module)) continue;
     fragments += 1 - static_cast<double>(intakes_[module].received) / intakes_[module].size;
   }
   return fragments / shape_.modules;
@@ -263,8 +266,9 @@ bool Attempt::is_overdue() const {
 ModuleSet Attempt::silent_for(Duration span) const {
   ModuleSet silent;
   const Instant since = now() - span;
+  if (started_ >= since) return silent;
   for (const unsigned module : unsettled().members()) {
-    if (std::max(started_, context_.meter.heard(module)) < since) silent.insert(module);
+    if (context_.meter.heard(module) < since) silent.insert(module);
   }
   return silent;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/ledger_encoding.h"
 #include "catalog/old_formats.h"
 
 namespace trainline {
@@ -95,10 +96,17 @@ LedgerBlock Run::ledger_block(std::uint32_t index) const {
 }
 
 Bytes Run::ledger_bytes(std::uint32_t index) const {
-  const LedgerBlock block = ledger_block(index);
-  if (settings.ledger_format == kCatalogFormat) return encode_ledger(block, readings_of(index));
-  return Bytes::copy_of(
-      old_formats::write_ledger(settings.ledger_format, block, readings_of(index)));
+  if (settings.ledger_format != kCatalogFormat) {
+    return Bytes::copy_of(
+        old_formats::write_ledger(settings.ledger_format, ledger_block(index), readings_of(index)));
+  }
+  std::vector<const Verdict*> block;
+  const TrainId end = range_last(index);
+  for (auto it = verdicts.lower_bound(range_first(index)); it != verdicts.end() && it->first <= end;
+       ++it) {
+    block.push_back(&it->second);
+  }
+  return encode_ledger_of(block, readings_of(index));
 }
 
 }  // namespace trainline

@@ -4,6 +4,7 @@
 
 #include "base/archive.h"
 #include "catalog/format.h"
+#include "catalog/ledger_encoding.h"
 #include "catalog/old_formats.h"
 
 namespace trainline {
@@ -104,8 +105,21 @@ std::uint64_t stored_bytes(const Verdict& verdict) {
   return bytes;
 }
 
+// The bytes are those of a StoredLedger.
+Bytes encode_ledger_of(const std::vector<const Verdict*>& verdicts,
+                       const std::vector<Readings>& readings) {
+  std::string stored = with_format_mark({});
+  Encoder out(stored);
+  out(cereal::make_size_tag(verdicts.size()));
+  for (const Verdict* verdict : verdicts) out(*verdict);
+  out(to_archive(readings));
+  return Bytes::copy_of(stored);
+}
+
 Bytes encode_ledger(const LedgerBlock& block, const std::vector<Readings>& readings) {
-  return Bytes::copy_of(with_format_mark(to_archive(StoredLedger{block, to_archive(readings)})));
+  std::vector<const Verdict*> verdicts;
+  for (const Verdict& verdict : block) verdicts.push_back(&verdict);
+  return encode_ledger_of(verdicts, readings);
 }
 
 std::optional<LedgerBlock> decode_ledger(const Bytes& bytes) {

@@ -25,30 +25,42 @@ constexpr unsigned nibble_of(unsigned width) { return width - width / 16; }
 constexpr unsigned width_of(unsigned nibble) { return nibble + (nibble + 1) / 16; }
 
 using Block = std::array<std::int16_t, kBlockPixels>;
+// ORed together, these words have as many bits as a block's differences need.
+using Changes = std::array<std::uint16_t, kBlockPixels / 2>;
+constexpr std::size_t kBlocksAtOnce = 8;
 
-// Each path has three functions of one block. The last two may touch all 64 bytes of `code`.
-//   `subtract` raises the peak, and returns a number with as many bits as the differences need.
+// Each path has these functions. The last two may touch all 64 bytes of `code`.
+//   `subtract` raises the peak, and gives a block's differences and changes.
+//   `measure` gives the widths of kBlocksAtOnce blocks.
 //   `put` writes the differences.
 //   `get` reads them, and adds `reference` unless that is null.
 
 struct Portable {
   std::uint16_t peak = 0;
 
-  unsigned subtract(const std::byte* pixels, const std::byte* reference, Block& differences) {
+  void subtract(const std::byte* pixels, const std::byte* reference, Block& differences,
+                Changes& changes) {
     std::array<std::uint16_t, kBlockPixels> values{};
     std::array<std::uint16_t, kBlockPixels> bases{};
     std::memcpy(values.data(), pixels, kBlockBytes);
     std::memcpy(bases.data(), reference, kBlockBytes);
-    std::uint16_t changes = 0;  // A bit is set if it differs from the one below it.
+    std::uint16_t changed = 0;  // A bit is set if it differs from the one below it.
     std::uint16_t most = peak;
     for (std::size_t i = 0; i < kBlockPixels; ++i) {
       most = std::max(most, std::max(values[i], bases[i]));
       const std::uint16_t difference = values[i] - bases[i];
-      changes |= difference ^ static_cast<std::uint16_t>(2 * difference);
+      changed |= difference ^ static_cast<std::uint16_t>(2 * difference);
       differences[i] = static_cast<std::int16_t>(difference);
     }
     peak = most;
-    return changes;
+    changes.front() = changed;
+  }
+
+  static void measure(const Changes* changes, unsigned* widths) {
+    for (std::size_t i = 0; i < kBlocksAtOnce; ++i) {
+      const unsigned bits = std::bit_width(changes[i].front());
+      widths[i] = bits == 15 ? 16 : bits;
+    }
   }
 
   static void put(const Block& differences, unsigned width, std::byte* code) {
@@ -143,9 +155,9 @@ struct Avx2 {
     return ~_mm_cvtsi128_si32(_mm_minpos_epu16(~both));
   }
 
-  [[TRAINLINE_AVX2]] unsigned subtract(const std::byte* pixels, const std::byte* reference,
-                                       Block& differences) {
-    __m256i changes{};
+  [[TRAINLINE_AVX2]] void subtract(const std::byte* pixels, const std::byte* reference,
+                                   Block& differences, Changes& changes) {
+    __m256i changed{};
     __m256i most{};
 #pragma GCC unroll 2
     for (std::size_t half = 0; half < 2; ++half) {
@@ -154,11 +166,33 @@ struct Avx2 {
       const __m256i larger = _mm256_max_epu16(values, bases);
       most = half == 0 ? larger : _mm256_max_epu16(most, larger);
       const __m256i difference = _mm256_sub_epi16(values, bases);
-      changes |= difference ^ _mm256_add_epi16(difference, difference);
+      changed |= difference ^ _mm256_add_epi16(difference, difference);
       store(&differences[16 * half], difference);
     }
     peaks = _mm256_max_epu16(peaks, most);
-    return largest_word(changes);
+    store(&changes, changed);
+  }
+
+  // Each step halves the words of each block, and puts two vectors' blocks into one. A float's
+  // exponent then counts the bits.
+  [[TRAINLINE_AVX2]] static void measure(const Changes* changes, unsigned* widths) {
+    __m256i twos[4];  // NOLINT(*-c-arrays): a template would drop its alignment.
+#pragma GCC unroll 4
+    for (std::size_t i = 0; i < 4; ++i) {
+      const __m256i a = load(&changes[2 * i]);
+      const __m256i b = load(&changes[2 * i + 1]);
+      twos[i] = _mm256_unpacklo_epi16(a, b) | _mm256_unpackhi_epi16(a, b);
+    }
+    const __m256i front =
+        _mm256_unpacklo_epi32(twos[0], twos[1]) | _mm256_unpackhi_epi32(twos[0], twos[1]);
+    const __m256i back =
+        _mm256_unpacklo_epi32(twos[2], twos[3]) | _mm256_unpackhi_epi32(twos[2], twos[3]);
+    const __m256i all = _mm256_unpacklo_epi64(front, back) | _mm256_unpackhi_epi64(front, back);
+    const __m256i words =
+        _mm256_cvtepu16_epi32(_mm256_castsi256_si128(all) | _mm256_extracti128_si256(all, 1));
+    const __m256i exponents = _mm256_srli_epi32(_mm256_castps_si256(_mm256_cvtepi32_ps(words)), 23);
+    const __m256i bits = _mm256_subs_epu16(exponents, _mm256_set1_epi32(126));
+    store(widths, _mm256_sub_epi32(bits, _mm256_cmpeq_epi32(bits, _mm256_set1_epi32(15))));
   }
 
   [[TRAINLINE_AVX2]] static __m256i in_order(__m256i packed_words) {
@@ -222,14 +256,19 @@ struct Avx512 {
                                                _mm512_maskz_extracti64x4_epi64(0xFF, x, 1)));
   }
 
-  [[TRAINLINE_AVX512]] unsigned subtract(const std::byte* pixels, const std::byte* reference,
-                                         Block& differences) {
+  [[TRAINLINE_AVX512]] void subtract(const std::byte* pixels, const std::byte* reference,
+                                     Block& differences, Changes& changes) {
     const __m512i values = _mm512_loadu_si512(pixels);
     const __m512i bases = _mm512_loadu_si512(reference);
     peaks = _mm512_max_epu16(peaks, _mm512_max_epu16(values, bases));
     const __m512i difference = _mm512_sub_epi16(values, bases);
     _mm512_storeu_si512(differences.data(), difference);
-    return largest_word(difference ^ _mm512_add_epi16(difference, difference));
+    const __m512i changed = difference ^ _mm512_add_epi16(difference, difference);
+    Avx2::store(&changes, _mm512_maskz_extracti64x4_epi64(0xFF, changed, 0) |
+                              _mm512_maskz_extracti64x4_epi64(0xFF, changed, 1));
+  }
+  [[TRAINLINE_AVX512]] static void measure(const Changes* changes, unsigned* widths) {
+    Avx2::measure(changes, widths);
   }
 
   [[TRAINLINE_AVX512]] static void put(const Block& differences, unsigned width, std::byte* code) {
@@ -268,15 +307,15 @@ PackedFields pack_frame(std::span<const std::byte> frame, const std::byte* refer
   std::byte* nibbles = out;
   std::byte* code = out + pairs_in(frame.size());
   alignas(64) std::array<Block, kTileBlocks> differences{};
+  alignas(64) std::array<Changes, kTileBlocks> changes{};
   std::array<unsigned, kTileBlocks> widths{};
   // In two passes, as one would be a chain too long for the CPU to overlap.
   const auto pack_blocks = [&](const std::byte* pixels, const std::byte* bases, std::size_t count) {
     for (std::size_t i = 0; i < count; ++i) {
       __builtin_prefetch(bases + i * kBlockBytes + kAheadBytes);
-      const unsigned bits = std::bit_width(
-          path.subtract(pixels + i * kBlockBytes, bases + i * kBlockBytes, differences[i]));
-      widths[i] = bits == 15 ? 16 : bits;
+      path.subtract(pixels + i * kBlockBytes, bases + i * kBlockBytes, differences[i], changes[i]);
     }
+    for (std::size_t i = 0; i < count; i += kBlocksAtOnce) Path::measure(&changes[i], &widths[i]);
     for (std::size_t i = 0; i < count; i += 2) {
       const unsigned first = widths[i];
       const unsigned second = widths[i + 1];

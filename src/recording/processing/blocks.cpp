@@ -68,11 +68,12 @@ std::uint64_t changes_from(Plane plane, std::size_t first) {
 }
 
 // One code in which the commoner sign takes 1 bit and the other 2. Literals alone would leave a
-// quarter of the code unused, so that goes to short copies from 1 or 2 bytes back.
+// quarter of the code unused, so that goes to short copies. Only those are written that
+// sign_filter.h can decode.
 class SignCode {
  public:
   explicit SignCode(std::uint8_t commoner)
-      : code(make_code(commoner)), header(code), groups(spell_all(), true) {}
+      : code(make_code(commoner)), header(code), groups(spell_all(commoner), true) {}
 
   const Huffman code;
   const BlockHeader header;
@@ -97,25 +98,24 @@ class SignCode {
   }
 
   // The shortest bits for a group, which are worked out from its end backwards.
-  [[nodiscard]] Bits spell(unsigned signs) const {
+  [[nodiscard]] Bits spell(unsigned signs, std::uint8_t commoner) const {
+    constexpr Bits kDistanceOne{0, 1};
+    const unsigned rarer = (signs ^ commoner) % 256;
     std::array<Bits, kSignGroup + 2> from{};
     for (unsigned at = kSignGroup; at > 0; --at) {
       from[at] = code[(signs >> at & 1U) * 0xFF] + from[at + 1];
-      for (unsigned distance = 1; distance <= std::min(at, 2U); ++distance) {
-        const unsigned matching = std::countr_zero((signs ^ signs << distance) >> at);
-        for (const unsigned length : kCopies) {
-          if (length > matching || at + length >= from.size()) continue;
-          const Bits bits = copy_length(code, length) + Bits{distance - 1, 1} + from[at + length];
-          if (bits.count < from[at].count) from[at] = bits;
-        }
+      for (const int length : {3, 5}) {
+        if (std::countr_one(rarer >> (at - 1)) <= length) continue;
+        const Bits bits = copy_length(code, length) + kDistanceOne + from[at + length];
+        if (bits.count < from[at].count) from[at] = bits;
       }
     }
     return from[1];
   }
 
-  [[nodiscard]] std::array<Bits, 256> spell_all() const {
+  [[nodiscard]] std::array<Bits, 256> spell_all(std::uint8_t commoner) const {
     std::array<Bits, 256> all;
-    for (unsigned signs = 0; signs < all.size(); ++signs) all[signs] = spell(signs);
+    for (unsigned signs = 0; signs < all.size(); ++signs) all[signs] = spell(signs, commoner);
     return all;
   }
 };

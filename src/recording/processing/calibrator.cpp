@@ -28,7 +28,8 @@ Calibrator::Calibrator(const Shape& shape, unsigned module, const Bytes& constan
     : shape_(shape),
       constants_(constants),
       stored_(stored),
-      corrector_(shape, module, constants, Processing::photons, conversion, Tuning{}) {
+      corrector_(shape, module, constants, Processing::photons, conversion, Tuning{}),
+      plain_(std::async(std::launch::deferred, plain_differences, shape, constants)) {
   const std::span mask = pixel_maps_in(shape, constants).mask;
   for (std::uint32_t pixel = 0; pixel < mask.size(); ++pixel) {
     if (mask[pixel] != 0) always_masked_.push_back(pixel);
@@ -48,6 +49,15 @@ std::span<const std::uint16_t> Calibrator::restore(Planes frame, unsigned row) c
 }
 
 void Calibrator::render(Planes frame, const Chunk& chunk, std::span<float> photons) const {
+  const Corrector::Plan& plan = corrector_.plan();
+  if (stored_ == Processing::offset && !plan.stage_maps && chunk.row() < shape_.frames &&
+      render_differences(frame, std::shared_future(plain_).get(),
+                         pixel_maps_in(shape_, constants_).gain, plan.photons_per_adu, photons)) {
+    for (const std::uint32_t at : bad_cells_in(shape_, constants_, chunk.row())) {
+      photons[at % photons.size()] = kUnknown;
+    }
+    return;
+  }
   const std::span<const std::uint16_t> pixels = restore(frame, chunk.row());
   if (stored_ != Processing::photons) {
     return corrector_.render(std::as_bytes(pixels), chunk.row(), photons, chunk.cell(), chunk.mode);

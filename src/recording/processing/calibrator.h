@@ -1,9 +1,11 @@
 #pragma once
 
+#include <future>
 #include <span>
 
 #include "processing/chunk_decoder.h"
 #include "processing/corrector.h"
+#include "processing/difference_render.h"
 #include "processing/piece.h"
 
 namespace trainline {
@@ -35,7 +37,8 @@ class Calibrator {
   Bytes constants_;
   Processing stored_;
   Corrector corrector_;
-  std::vector<std::uint32_t> always_masked_;  // Pixels.
+  std::vector<std::uint32_t> always_masked_;    // Pixels.
+  std::shared_future<PlainDifferences> plain_;  // Found when first needed.
 };
 
 }  // namespace trainline

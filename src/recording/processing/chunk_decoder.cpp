@@ -10,8 +10,8 @@
 #include "processing/block_code.h"
 #include "processing/chunk.h"
 #include "processing/scalar_lanes.h"
+#include "processing/sign_filter.h"
 #include "processing/vector_literals.h"
-#include "processing/vector_signs.h"
 
 namespace trainline {
 
@@ -19,7 +19,6 @@ struct KnownCode {
   std::shared_ptr<const BlockCode> code;
   // One of these, once it has served a large frame.
   std::optional<VectorLiterals> literals;
-  std::optional<VectorSigns> signs;
   std::optional<ScalarLanes> scalar;
 };
 
@@ -150,12 +149,11 @@ class Lane {
     const std::size_t plane = planes_.size() / 2;
     const bool of_signs = code_->kind() == BlockCode::Kind::signs;
     if (room() != plane && (of_signs || written() != 0)) return;
-    if (path == SimdPath::avx2) {
+    const std::uint8_t* const end = out_ + plane;
+    if (of_signs && has_quick_pext()) out_ += filter_signs(*code_, in_, {out_, plane});
+    if (path == SimdPath::avx2 || of_signs) {
       if (!known.scalar) known.scalar.emplace(*code_);
-      out_ += known.scalar->decode(*code_, in_, {out_, plane});
-    } else if (of_signs) {
-      if (!known.signs) known.signs.emplace(*code_);
-      out_ += known.signs->decode(*code_, in_, {out_, plane});
+      out_ += known.scalar->decode(*code_, in_, {out_, static_cast<std::size_t>(end - out_)});
     } else {
       if (!known.literals) known.literals.emplace(code_->lengths());
       out_ += known.literals->decode(*code_, in_, {out_, plane});

@@ -42,21 +42,29 @@ Sums sum_portably(const std::byte* values, Words words, std::int16_t above) {
   return sums;
 }
 
+// Each pixel gets its own bit of the mask, as a positive number.
 [[TRAINLINE_AVX2]] Sums sum_with_avx2(const std::byte* values, Words words, std::int16_t above) {
-  const __m256i own_bit = _mm256_setr_epi16(1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 1024, 2048, 4096,
-                                            8192, 16384, INT16_MIN);
-  const auto* halves = reinterpret_cast<const char*>(words.data());
+  constexpr std::int64_t kEach = 0x0101010101010101;
+  const __m256i own_bit = _mm256_broadcastsi128_si256(_mm_setr_epi16(1, 2, 4, 8, 16, 32, 64, 128));
   __m256i lit{};
   __m256i negated_adu{};
-  for (std::size_t i = 0; i < 2 * words.size(); ++i) {
-    const __m256i value = _mm256_loadu_si256(reinterpret_cast<const __m256i*>(values) + i);
-    std::int16_t bits = 0;
-    std::memcpy(&bits, halves + 2 * i, sizeof bits);
-    const __m256i is_above = _mm256_cmpgt_epi16(value, _mm256_set1_epi16(above));
-    const __m256i is_lit =
-        _mm256_cmpeq_epi16(is_above & _mm256_set1_epi16(bits) & own_bit, own_bit);
-    lit = _mm256_sub_epi16(lit, is_lit);
-    negated_adu = _mm256_add_epi32(negated_adu, _mm256_madd_epi16(value, is_lit));
+#pragma GCC unroll 2
+  for (std::size_t i = 0; i < words.size(); ++i) {
+    const __m256i word = _mm256_set1_epi32(static_cast<int>(words[i]));
+#pragma GCC unroll 2
+    for (const std::int64_t half : {0, 1}) {
+      const std::int64_t first = 2 * half * kEach;
+      const __m256i counts =
+          _mm256_shuffle_epi8(word,
+                              _mm256_setr_epi64x(first, first, first + kEach, first + kEach)) &
+          own_bit;
+      const __m256i value =
+          _mm256_loadu_si256(reinterpret_cast<const __m256i*>(values + i * kWordBytes) + half);
+      const __m256i is_lit =
+          _mm256_sign_epi16(_mm256_cmpgt_epi16(value, _mm256_set1_epi16(above)), counts);
+      lit = _mm256_sub_epi16(lit, is_lit);
+      negated_adu = _mm256_add_epi32(negated_adu, _mm256_madd_epi16(value, is_lit));
+    }
   }
   return {static_cast<std::uint64_t>(add_lanes(_mm256_madd_epi16(lit, _mm256_set1_epi16(1)))),
           static_cast<std::uint64_t>(-add_lanes(negated_adu))};

@@ -100,20 +100,37 @@ struct Coded {
   Lanes back;
 };
 
-[[TRAINLINE_AVX2, gnu::always_inline]] inline Coded join(__m256i last_bits, __m256i lengths) {
-  const __m256i top_byte = _mm256_set1_epi32(~0xFFFFFF);
+// Moves byte kFrom of each group of kGroup bytes to kTo, and clears the others.
+template <int kGroup, int kFrom, int kTo>
+[[TRAINLINE_AVX2, gnu::always_inline]] inline __m256i only(__m256i bytes) {
+  static constexpr auto kPattern = [] {
+    std::array<std::int8_t, 32> pattern{};
+    for (int i = 0; i < 32; ++i) {
+      pattern[i] = static_cast<std::int8_t>(i % kGroup == kTo ? i % 16 - kTo + kFrom : -1);
+    }
+    return pattern;
+  }();
+  return _mm256_shuffle_epi8(bytes, load(&kPattern));
+}
+
+// The codes of 32 symbols, a byte each: as in SmallTable.
+struct Codes {
+  __m256i last_bits;
+  __m256i lengths;
+};
+
+[[TRAINLINE_AVX2, gnu::always_inline]] inline Coded join(const Codes& codes) {
+  const auto [last_bits, lengths] = codes;
   const __m256i top_half = _mm256_set1_epi64x(~0xFFFFFFFFLL);
   // Each 32-bit lane has four codes. `early` joins its first two, and `late` the others.
-  const __m256i early = _mm256_srlv_epi32(_mm256_slli_epi32(last_bits, 24),
-                                          _mm256_srli_epi32(lengths, 8) & _mm256_set1_epi32(0xFF)) |
-                        (_mm256_slli_epi32(last_bits, 16) & top_byte);
-  const __m256i late = _mm256_srlv_epi32(_mm256_slli_epi32(last_bits, 8) & top_byte,
-                                         _mm256_srli_epi32(lengths, 24)) |
-                       (last_bits & top_byte);
+  const __m256i early =
+      _mm256_srlv_epi32(_mm256_slli_epi32(last_bits, 24), only<4, 1, 0>(lengths)) |
+      only<4, 1, 3>(last_bits);
+  const __m256i late = _mm256_srlv_epi32(only<4, 2, 3>(last_bits), _mm256_srli_epi32(lengths, 24)) |
+                       (last_bits & _mm256_set1_epi32(~0xFFFFFF));
   const __m256i pairs = _mm256_maddubs_epi16(lengths, _mm256_set1_epi8(1));
   const __m256i fours = _mm256_madd_epi16(pairs, _mm256_set1_epi16(1));
-  return {{_mm256_srlv_epi64(_mm256_slli_epi64(early, 32),
-                             _mm256_srli_epi64(pairs, 16) & _mm256_set1_epi64x(0xFF)) |
+  return {{_mm256_srlv_epi64(_mm256_slli_epi64(early, 32), only<8, 2, 0>(pairs)) |
                _mm256_slli_epi64(late, 32),
            _mm256_andnot_si256(top_half, fours)},
           {_mm256_srlv_epi64(early & top_half, _mm256_srli_epi64(pairs, 48)) | (late & top_half),
@@ -167,56 +184,68 @@ class LaneWriter {
 
 // A byte that the table lacks gets a length that no lane can hold.
 template <bool kByQuads>
-[[TRAINLINE_AVX2, gnu::always_inline]] inline Coded code(const SmallTable& table, __m256i bytes) {
+[[TRAINLINE_AVX2, gnu::always_inline]] inline Codes code(const SmallTable& table, __m256i bytes) {
   if constexpr (kByQuads) {
     const __m256i entries = _mm256_srli_epi16(bytes, 2) & _mm256_set1_epi8(63);
     // A code ends in its byte's two lowest bits, the lowest last.
     const __m256i endings =
         _mm256_shuffle_epi8(_mm256_set1_epi32(0x008040C0), bytes & _mm256_set1_epi8(kQuad - 1));
-    return join(look_up(table.last_bits, entries) | endings, look_up(table.lengths, entries));
+    return {look_up(table.last_bits, entries) | endings, look_up(table.lengths, entries)};
   }
   const __m256i entries =
       _mm256_sub_epi8(bytes, _mm256_set1_epi8(static_cast<char>(table.first_byte)));
   const __m256i lacking = _mm256_min_epu8(entries & _mm256_set1_epi8(~63), _mm256_set1_epi8(64));
-  return join(look_up(table.last_bits, entries), look_up(table.lengths, entries) | lacking);
+  return {look_up(table.last_bits, entries), look_up(table.lengths, entries) | lacking};
 }
 
 // Only for codes by quads, of which four always fill a byte and fit a lane.
-[[TRAINLINE_AVX2, gnu::always_inline]] inline void put_in_fours(LaneWriter& out,
-                                                                const Coded& coded) {
+[[TRAINLINE_AVX2, gnu::always_inline]] inline std::array<Lanes, 2> in_fours(const Coded& coded) {
   const Lanes even{_mm256_unpacklo_epi64(coded.front.tops, coded.back.tops),
                    _mm256_unpacklo_epi64(coded.front.counts, coded.back.counts)};
   const Lanes odd{_mm256_unpackhi_epi64(coded.front.tops, coded.back.tops),
                   _mm256_unpackhi_epi64(coded.front.counts, coded.back.counts)};
-  out.put({_mm256_permute2x128_si256(even.tops, odd.tops, 0x20),
-           _mm256_permute2x128_si256(even.counts, odd.counts, 0x20)});
-  out.put({_mm256_permute2x128_si256(even.tops, odd.tops, 0x31),
-           _mm256_permute2x128_si256(even.counts, odd.counts, 0x31)});
+  return {Lanes{_mm256_permute2x128_si256(even.tops, odd.tops, 0x20),
+                _mm256_permute2x128_si256(even.counts, odd.counts, 0x20)},
+          Lanes{_mm256_permute2x128_si256(even.tops, odd.tops, 0x31),
+                _mm256_permute2x128_si256(even.counts, odd.counts, 0x31)}};
 }
 
-// Takes whole vectors. In two passes, as one would be a chain too long for the CPU to overlap.
-template <bool kByQuads>
+// Takes whole vectors. In three passes, as one would be a chain too long for the CPU to overlap,
+// and could not keep its tables in registers.
+template <bool kByQuads, bool kLongCodes>
 [[TRAINLINE_AVX2]] void put_vectors(BitWriter& writer, const SymbolTable& table,
                                     std::span<const std::uint8_t> symbols, Tile ahead) {
-  const bool long_codes = table.long_codes;
-  std::array<Coded, 16> batch;
+  constexpr std::size_t kBatch = 32;
+  const SmallTable small = *table.small;  // Stores of bytes could otherwise alias it.
+  std::array<Codes, kBatch> codes;
+  std::array<std::array<Lanes, kLongCodes ? 2 : 1>, kBatch> joined;
   LaneWriter out(writer);
-  for (std::size_t done = 0; done < symbols.size(); done += 32 * batch.size()) {
-    const std::size_t count = std::min(batch.size(), (symbols.size() - done) / 32);
-    for (std::size_t i = 0; i < count; ++i) {
-      prefetch(ahead, done + 32 * i);
-      batch[i] = code<kByQuads>(*table.small, load(&symbols[done + 32 * i]));
-    }
+  for (std::size_t done = 0; done < symbols.size(); done += 32 * kBatch) {
+    const std::size_t count = std::min(kBatch, (symbols.size() - done) / 32);
     const std::uint8_t* next = out.finish().next;
+#pragma GCC unroll 2
     for (std::size_t i = 0; i < count; ++i) {
       __builtin_prefetch(next + 1024 + 32 * i, 1);
-      const Lanes eights = batch[i].front + batch[i].back;
+      codes[i] = code<kByQuads>(small, load(&symbols[done + 32 * i]));
+    }
+#pragma GCC unroll 2
+    for (std::size_t i = 0; i < count; ++i) {
+      const Coded coded = join(codes[i]);
+      if constexpr (kLongCodes) {
+        joined[i] = in_fours(coded);
+      } else {
+        joined[i][0] = {(coded.front + coded.back).tops,
+                        _mm256_sad_epu8(codes[i].lengths, __m256i{})};
+      }
+    }
+    for (std::size_t i = 0; i < count; ++i) {
+      prefetch(ahead, done + 32 * i);
       const __m256i most = _mm256_set1_epi64x(BitWriter::kMostBits);
-      if (!(kByQuads && long_codes) &&
-          _mm256_movemask_epi8(_mm256_cmpgt_epi32(eights.counts, most)) == 0) [[likely]] {
-        out.put(eights);
+      if (kLongCodes || _mm256_movemask_epi8(_mm256_cmpgt_epi32(joined[i][0].counts, most)) == 0)
+          [[likely]] {
+        for (const Lanes& lanes : joined[i]) out.put(lanes);
       } else if (kByQuads) {
-        put_in_fours(out, batch[i]);
+        for (const Lanes& lanes : in_fours(join(codes[i]))) out.put(lanes);
       } else {
         BitWriter plain = out.finish();
         put_symbols_singly(plain, table, symbols.subspan(done + 32 * i, 32), {});
@@ -231,7 +260,8 @@ template <bool kByQuads>
                                     std::span<const std::uint8_t> symbols, const Tile& ahead) {
   if (!table.small) return put_symbols_singly(out, table, symbols, ahead);
   const std::size_t whole = symbols.size() / 32 * 32;
-  const auto put = table.small->by_quads ? put_vectors<true> : put_vectors<false>;
+  const auto by_quads = table.long_codes ? put_vectors<true, true> : put_vectors<true, false>;
+  const auto put = table.small->by_quads ? by_quads : put_vectors<false, false>;
   put(out, table, symbols.first(whole), ahead);
   put_symbols_singly(out, table, symbols.subspan(whole), {});
 }

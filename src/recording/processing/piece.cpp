@@ -127,14 +127,15 @@ void PieceWriter::encode(std::span<const std::byte> frame, const Bytes& constant
     const std::size_t pixels = shape_.frame_words();
     offsets = offsets_in(shape_, constants).subspan(chunk.row() * pixels, pixels);
   }
-  chunk.size = encoder_.encode(frame, offsets, buffer_.span().subspan(size_));
+  if (!encoder_) encoder_ = std::make_shared<ChunkEncoder>();
+  chunk.size = encoder_->encode(frame, offsets, buffer_.span().subspan(size_));
   index_.chunks.push_back(chunk);
   append(chunk.size);
 }
 
 void PieceWriter::finish() {
   check(!std::exchange(finished_, true), "a piece is finished once");
-  encoder_ = ChunkEncoder();  // The next piece can use its codes' memory while that is in cache.
+  encoder_.reset();  // The next piece can use its codes' memory while that is in cache.
   const bool has_pulses = !pulses_.empty();
   const auto stored = buffer_.span().subspan(size_, index_bytes(frames(), has_pulses));
   std::byte* next = stored.data();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -59,6 +60,9 @@ class PieceWriter {
   // What each writer allocates.
   static std::size_t buffer_bytes(const Shape& shape);
 
+  // Writers that one thread feeds with like frames can share their codes. A new code costs as much
+  // as a fifth of a frame.
+  void share(std::shared_ptr<ChunkEncoder> encoder) { encoder_ = std::move(encoder); }
   // The frames that it is given have already been corrected, with these constants.
   void record_constants(std::uint32_t crc) { index_.constants_crc = crc; }
   // Takes the train's next frame, at any alignment.
@@ -86,7 +90,7 @@ class PieceWriter {
   Shape shape_;
   Bytes constants_;
   Pulses pulses_;
-  ChunkEncoder encoder_;
+  std::shared_ptr<ChunkEncoder> encoder_;  // From the first frame until it is finished.
   Bytes buffer_;
   std::size_t size_ = 0;
   std::uint32_t crc_ = 0;

@@ -4,8 +4,10 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <cmath>
 
+#include "processing/calibrator.h"
 #include "processing/constants.h"
 #include "samples.h"
 
@@ -138,6 +140,36 @@ TEST(Corrector, AModuleThatTheDarkRunLacksIsNeverLit) {
                 .correct(std::as_bytes(std::span(frame)), 0)
                 .lit,
             0U);
+}
+
+TEST(Calibrator, RendersStoredDifferencesAsTheCorrectorRendersTheRawFrame) {
+  const Shape shape{1, 1, 64, 64};
+  const std::size_t count = shape.frame_pixels();
+  for (const double pedestal : {100, 5000, 40000, 65400}) {
+    const Bytes constants = constants_for(shape, pedestal);
+    const Calibrator calibrator(shape, 0, constants, Processing::offset, {});
+    const Corrector corrector(shape, 0, constants, Processing::offset, {}, {});
+    // The one pixel's difference may wrap.
+    for (const unsigned odd_one : {0U, 3000U, 32767U, 40000U, 65535U}) {
+      Pixels frame = gaussian_pixels(count, pedestal, 10, odd_one);
+      std::fill_n(&frame[count - 5], 5, odd_one);
+      std::vector<std::uint8_t> planes(2 * count);
+      for (std::size_t i = 0; i < count; ++i) {
+        const std::uint16_t difference = frame[i] - offsets_in(shape, constants)[i];
+        planes[i] = difference % 256;
+        planes[count + i] = difference / 256;
+      }
+      std::vector<float> expected(count);
+      corrector.render(std::as_bytes(std::span(frame)), 0, expected);
+      const Bytes memory = Bytes::allocate((count + 1) * sizeof(float));
+      for (const std::size_t skipped : {0, 1}) {
+        const std::span photons(reinterpret_cast<float*>(memory.data()) + skipped, count);
+        calibrator.render({planes}, {}, photons);
+        EXPECT_TRUE(std::ranges::equal(std::as_bytes(photons), std::as_bytes(std::span(expected))))
+            << pedestal << ", " << odd_one;
+      }
+    }
+  }
 }
 
 }  // namespace
