@@ -247,7 +247,7 @@ void add_benchmarks() {
       add(name + std::string(simd_path_name(path)), decode, raw, path);
     }
   }
-  for (const SimdPath path : {SimdPath::portable, best_simd_path()}) {
+  for (const SimdPath path : simd_paths()) {
     const auto name = path == SimdPath::portable ? "library" : simd_path_name(path);
     add(fmt::format("parity_16_plus_3/cold/{}", name), parity_16_plus_3, path, false);
     add(fmt::format("parity_16_plus_3/cached/{}", name), parity_16_plus_3, path, true);
