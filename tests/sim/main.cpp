@@ -146,6 +146,8 @@ int main(int argc, char** argv) {
       "--outages", [&] { options.focus = Focus::outages; },
       "Play only stories in which control disks are lost");
   app.add_flag_callback(
+      "--storms", [&] { options.focus = Focus::storms; }, "Play only overlapping faults");
+  app.add_flag_callback(
       "--machines", [&] { options.focus = Focus::machines; },
       "Play only halls whose storage nodes share machines");
   CLI11_PARSE(app, argc, argv);

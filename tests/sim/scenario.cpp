@@ -24,8 +24,8 @@ enum class Weather : std::uint8_t {
   overload,  // Too little of something, and perhaps a storm as well.
 };
 
-Weather draw_weather(Random& random) {
-  const unsigned roll = random.below(100);
+Weather draw_weather(Random& random, Focus focus) {
+  const unsigned roll = focus == Focus::storms ? random.between(55, 99) : random.below(100);
   if (roll < 5) return Weather::calm;
   if (roll < 55) return Weather::single;
   return roll < 92 ? Weather::storm : Weather::overload;
@@ -110,14 +110,14 @@ Plan with_machines(Plan plan, Random& random, bool are_shared) {
 // looks at what is left.
 class Scenario {
  public:
-  Scenario(World& world, bool has_archive, bool shares_machines)
+  Scenario(World& world, bool has_archive, Focus focus)
       : world_(world),
         random_(world.random),
-        weather_(draw_weather(random_)),
+        weather_(draw_weather(random_, focus)),
         noise_(random_.percent(15) ? std::make_unique<PureNoise>() : nullptr),
-        hall_(world,
-              with_archive(with_machines(draw_plan(random_, weather_), random_, shares_machines),
-                           has_archive)) {}
+        hall_(world, with_archive(with_machines(draw_plan(random_, weather_), random_,
+                                                focus == Focus::machines),
+                                  has_archive)) {}
 
   Result play(Focus focus) {
     is_amid_faults_ = focus == Focus::outages;
@@ -130,7 +130,8 @@ class Scenario {
         continue;
       }
       const std::vector<Disk::Image> backup = back_up();
-      if (!world_.failed()) play_round();
+      if (!world_.failed()) play_round(focus);
+      if (focus == Focus::storms) continue;
       if (!world_.failed() && weather_ != Weather::calm && random_.percent(20)) blunder(backup);
       if (!world_.failed() && random_.percent(5)) run_out_of_room();
       if (!world_.failed() && weather_ != Weather::calm && random_.percent(6)) outlive_control();
@@ -172,7 +173,7 @@ class Scenario {
                 hall_.plan.log.flaky_percent);
   }
 
-  void play_round() {
+  void play_round(Focus focus) {
     if (weather_ == Weather::single) hall_.outwait_slow_disks();
     world_.note("ROUND");
     const RunId before = hall_.catalog().newest_run();
@@ -195,6 +196,7 @@ class Scenario {
     finish_despite_fault(trains);
     settle();
     if (weather_ <= Weather::single) check_cost(before);
+    if (focus == Focus::storms) return;
     if (weather_ != Weather::calm && random_.percent(12)) lose_a_storage_node();
     if (random_.percent(20)) read_back();
     if (weather_ != Weather::calm && random_.percent(15)) lose_control_disks();
@@ -537,9 +539,7 @@ class Scenario {
 
 Result simulate(std::uint64_t seed, Trace trace, Focus focus) {
   World world(seed, trace);
-  return Scenario(world, /*has_archive=*/seed % 8 == 7,
-                  /*shares_machines=*/focus == Focus::machines)
-      .play(focus);
+  return Scenario(world, /*has_archive=*/seed % 8 == 7, focus).play(focus);
 }
 
 }  // namespace trainline::sim

@@ -19,6 +19,7 @@ struct Result {
 enum class Focus : std::uint8_t {
   all,
   outages,   // Only rounds that lose control disks, each amid other faults.
+  storms,    // Only storms and overloads, without the rounds that may follow them.
   machines,  // Only halls whose storage nodes share machines.
 };
 

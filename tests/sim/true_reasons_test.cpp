@@ -98,6 +98,32 @@ TEST_P(TrueReasons, TrainsThatABuilderDeclinesForNotKnowingTheRunAreNotCalledOve
   }
 }
 
+// As after a restart of the whole hall: the others have most of a buffer's worth at once.
+TEST_P(TrueReasons, AFrontendThatWasDownCostsOnlyItsModuleWhileTheOthersCatchUp) {
+  Hall& hall = open();
+  const auto& run = start(40);
+  until_trigger(run.first + 4);
+  const Fault stall = on_all(hall, Role::builder, pause);
+  suffer(crash(hall, frontend_node(2)), 1s);
+  suffer(stall, 400ms);
+  rest();
+  EXPECT_EQ(run.tally.lost, 0U);
+  EXPECT_FALSE(run.by_reason.contains(Reason::overload));
+}
+
+TEST_P(TrueReasons, ABuilderThatMakesParityForALongBacklogIsNotCalledStalled) {
+  Plan plan = with_buffer(20ms, 2s, 1);
+  plan.job_time = 10ms;
+  Hall& hall = open(plan);
+  start(800);
+  suffer(on_all(hall, Role::storage, crash), 12s);
+  for (unsigned look = 0; look < 150; ++look) {
+    hall.wait(20ms);
+    ASSERT_FALSE(hall.status(builder_node(0)).value("stalled", true));
+  }
+  rest();
+}
+
 TEST_P(TrueReasons, AClockThatStepsWhileStorageIsAwayDoesNotMakeLaterOverloadsItsFault) {
   Hall& hall = open(easily_overloaded());
   const Fault away = crash(hall, storage_node(0));

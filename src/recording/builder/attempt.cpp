@@ -112,13 +112,15 @@ void Attempt::on_assembled(const FrameQueue::Entry& entry) {
   advance();
 }
 
-void Attempt::on_lack(unsigned module, const Lack& lack) {
+void Attempt::on_lack(unsigned module, const Lack& lack, bool is_new) {
   if (!unsettled().contains(module)) return;
   const Reason reason = lack.reason;
   if (lack.lost_packets != 0) lost_packets_[module] = lack.lost_packets;
   if (!lack.detail.empty()) details_.try_emplace(reason, lack.detail);
   if (reason == Reason::overload || reason == Reason::builders_unreachable) pressed_.insert(module);
-  if (std::ranges::count(kNotKept, reason) != 0) overflowed_.insert(module);
+  // One that has only just started has not fallen behind, and the others' modules are worth saving.
+  const bool was_down = is_new && reason == Reason::not_read_out;
+  if (std::ranges::count(kNotKept, reason) != 0 && !was_down) overflowed_.insert(module);
   do_without(module, reason);
   advance();
 }

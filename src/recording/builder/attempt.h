@@ -57,7 +57,8 @@ class Attempt {
   void on_offer(unsigned module, const Offer& offer);
   void on_data(unsigned module, const FragmentData& data, const Bytes& payload);
   void on_assembled(const FrameQueue::Entry& entry);
-  void on_lack(unsigned module, const Lack& lack);
+  // `is_new`: the link to that front-end is younger than the train.
+  void on_lack(unsigned module, const Lack& lack, bool is_new);
   void on_later(unsigned module) { delayed_.insert(module); }
   void on_link(unsigned module, bool up);
   void on_outbid();

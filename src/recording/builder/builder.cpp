@@ -126,6 +126,7 @@ void Builder::on_link(NodeId peer, bool up) {
   recent_.on_link(peer, up);
   if (peer.role == Role::client && !up) desk_.on_unlinked(peer);
   if (peer.role != Role::frontend || peer.index >= modules()) return;
+  linked_at_[peer.index] = host_.wall();
   for (auto it = attempts_.begin(); it != attempts_.end();) {
     it->second.attempt.on_link(peer.index, up);
     review(it++);
@@ -208,7 +209,10 @@ void Builder::from_frontend(unsigned module, const Message& message, const Bytes
           },
           [&](const Offer& offer) { receive(module, offer); },
           [&](const Lack& lack) {
-            update(lack.train, [&](Attempt& it) { it.on_lack(module, lack); });
+            const Run* run = mirror_.catalog().find(lack.train.run);
+            const bool is_new = run != nullptr && run->settings.beat.trigger_of(lack.train.train) <
+                                                      linked_at_[module];
+            update(lack.train, [&](Attempt& it) { it.on_lack(module, lack, is_new); });
           },
           [&](const Later& later) {
             update(later.train, [&](Attempt& it) { it.on_later(module); });

@@ -82,6 +82,7 @@ class Builder : public Node {
   Attempt::Context context_;
   Attempts attempts_;
   VerdictQueue verdicts_;
+  std::map<unsigned, WallTime> linked_at_;  // By module.
   bool draining_ = false;
   std::uint64_t reserved_ = 0;
   std::uint64_t train_memory_ = 0;         // What the last train that was offered needs.

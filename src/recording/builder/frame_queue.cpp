@@ -32,7 +32,7 @@ void FrameQueue::run() {
       [this, batch](const std::exception_ptr& error) {
         check(!error, "frames can be assembled");
         for (const Entry& entry : batch->entries) hooks_.assembled(entry);
-        took_ = busy_for();
+        took_before_ = std::exchange(took_, busy_for());
         running_ = false;
         const bool was_full = full();
         run();

@@ -42,8 +42,9 @@ class FrameQueue {
 
   // No more should be asked for.
   [[nodiscard]] bool full() const;
-  // How long the compute thread took for its last batch, or has had this one if that is longer.
-  [[nodiscard]] Duration lag() const { return std::max(took_, busy_for()); }
+  // How long the compute thread has needed for each of two batches in a row. A single one may have
+  // queued behind the parity of all the trains that were waiting for storage.
+  [[nodiscard]] Duration lag() const { return std::min(took_, std::max(took_before_, busy_for())); }
   [[nodiscard]] Duration busy_for() const { return running_ ? host_.now() - began_ : 0ns; }
 
  private:
@@ -60,6 +61,7 @@ class FrameQueue {
   bool running_ = false;
   Instant began_{};
   Duration took_{};
+  Duration took_before_{};
 };
 
 }  // namespace trainline
