@@ -37,3 +37,31 @@ The stages ran one after another in 20 minutes. The system tests mostly wait for
 builds and clang-tidy were put beside them, under `SCHED_IDLE` (in dbb305a's `.ci/run`). CI then took 21.5 to 23 minutes,
 with more tests, and once failed in the system tests. The overlap was [not shown to be the cause](steady-tests.md), but
 a stall of the disk does fail tests, and the gain was small. It was removed.
+
+## CI in two phases
+
+With all stages in turn, CI had grown to 43 minutes on 32 cores. The aim is 25. These CPU-seconds were sampled on a busy machine, and scaled up:
+
+| Work | CPU-seconds | From |
+|---|---|---|
+| The release build, with tests | 4,500 | Ninja's log |
+| Its CTest | 1,000 | One run on two cores |
+| A build with sanitizers | 4,200 | 215 files of the address build |
+| The simulator under AddressSanitizer | 4 to 6 times the release build's | 20 seeds and one scripted case |
+| clang-tidy | 5,700 | Every 28th file |
+
+So the work alone is about 15 minutes of 32 cores, and the system tests wait for another 7.5. The rest was tails, in which one link, one test or `cpack` had the machine to itself, and work that was done twice.
+
+| Change | Saves |
+|---|---|
+| Builds and simulated tests of all stages run first, in three lanes | The tails |
+| The timed checks get 20 cores to themselves. Linting, `pip` and the fuzzers get the other 12 | About 8,000 CPU-seconds move into the waiting. Unlike the earlier overlap, no core is shared |
+| The demo and the packages' tours run beside the system tests | Their waiting |
+| ccache serves the wheel and `pip install` from the release build | 320 of 322 compilations, twice. At first it served none, since scikit-build names the compiler differently |
+| The stage `wheel` is gone | `package` builds the same wheel |
+| ThreadSanitizer skips `Simulator.*` too | Its longest test. Like the other simulated halls it has one thread, but its name had escaped the pattern |
+
+## On two cores again
+
+Two tests failed for want of CPU alone. `test_epics_faults.py` keeps two cores busy by itself. Beside another hall its device servers stall for over 150 ms, and then rightly store values as unknown. On a small
+machine it now waits until the other worker is idle. Another failure was [a real loss of trains](train-ids.md#the-first-trains-after-a-pause).
