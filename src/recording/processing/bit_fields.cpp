@@ -6,6 +6,7 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <numeric>
 
 namespace trainline {
 namespace {
@@ -23,6 +24,21 @@ constexpr std::size_t bytes_of(unsigned width) { return width * kBlockPixels / 8
 constexpr unsigned low_bits_of(unsigned width) { return (width + 7) / 16 * 8; }
 constexpr unsigned nibble_of(unsigned width) { return width - width / 16; }
 constexpr unsigned width_of(unsigned nibble) { return nibble + (nibble + 1) / 16; }
+
+// By the byte that has their widths.
+struct Pair {
+  std::uint8_t first, second, first_bytes, bytes;
+};
+constexpr auto kPairs = [] {
+  std::array<Pair, 256> pairs{};
+  for (unsigned byte = 0; byte < pairs.size(); ++byte) {
+    const std::uint8_t first = width_of(byte % 16);
+    const std::uint8_t second = width_of(byte / 16);
+    pairs[byte] = {first, second, static_cast<std::uint8_t>(bytes_of(first)),
+                   static_cast<std::uint8_t>(bytes_of(first + second))};
+  }
+  return pairs;
+}();
 
 using Block = std::array<std::int16_t, kBlockPixels>;
 // ORed together, these words have as many bits as a block's differences need.
@@ -247,6 +263,60 @@ struct Avx2 {
   [[TRAINLINE_AVX2, nodiscard]] std::uint16_t highest() const { return largest_word(peaks); }
 };
 
+// With AVX-512, vectors for each width move a whole block, its low bytes too, with no branch.
+struct alignas(512) BlockTable {
+  // To read: each word takes the two bytes that hold its field, lifts the field to its top, and
+  // drops it to its place with its sign.
+  std::array<std::uint8_t, 64> spread{};
+  std::array<std::uint16_t, 32> lift{};
+  // To write: fields are joined in twos, and then in fours, which move to their place in a byte.
+  // Each byte of the code then has at most two sources. The second vector is the differences.
+  std::array<std::uint8_t, 64> first_source{};
+  std::array<std::uint8_t, 64> second_source{};
+  std::array<std::uint64_t, 8> place{};
+  std::uint64_t low_bytes = 0;  // A mask of the words' bytes.
+  std::uint64_t to_fours = 0;
+  std::uint32_t drop = 0;  // These four are pairs of words.
+  std::uint32_t low_bits = 0;
+  std::uint32_t mask = 0;
+  std::uint32_t to_twos = 0;
+};
+
+constexpr auto kBlockTables = [] {
+  constexpr std::uint32_t kBoth = 0x10001;
+  constexpr std::uint8_t kZero = 7;  // Four fields never reach the last byte of their lane.
+  std::array<BlockTable, 17> tables{};
+  for (unsigned width = 0; width < tables.size(); ++width) {
+    BlockTable& table = tables[width];
+    const unsigned low_bits = low_bits_of(width);
+    const unsigned bits = width - low_bits;
+    const std::size_t fields = bytes_of(low_bits);
+    table.low_bytes = low_bits == 0 ? 0 : 0x5555555555555555;
+    table.to_fours = 32 - 2 * bits;
+    table.drop = (16 - width) * kBoth;
+    table.low_bits = low_bits * kBoth;
+    table.mask = ((1U << bits) - 1) * kBoth;
+    table.to_twos = 1 + (1U << bits << 16U);
+    table.first_source.fill(kZero);
+    table.second_source.fill(kZero);
+    for (std::size_t i = 0; i < kBlockPixels; ++i) {
+      table.spread[2 * i] = fields + i * bits / 8;
+      table.spread[2 * i + 1] = fields + i * bits / 8 + 1;
+      table.lift[i] = 16 - bits - i * bits % 8;
+      if (low_bits != 0) table.first_source[i] = 64 + 2 * i;
+    }
+    for (std::size_t four = 0; four < table.place.size(); ++four) {
+      const std::size_t start = 4 * four * bits;
+      table.place[four] = start % 8;
+      for (std::size_t byte = 0; 8 * byte < start % 8 + 4 * bits; ++byte) {
+        (four % 2 == 0 ? table.first_source : table.second_source)[fields + start / 8 + byte] =
+            8 * four + byte;
+      }
+    }
+  }
+  return tables;
+}();
+
 // The masked forms, because GCC 12 warns of the others' undefined operands.
 struct Avx512 {
   __m512i peaks{};
@@ -271,28 +341,39 @@ struct Avx512 {
     Avx2::measure(changes, widths);
   }
 
-  [[TRAINLINE_AVX512]] static void put(const Block& differences, unsigned width, std::byte* code) {
-    const __m512i words = _mm512_loadu_si512(differences.data());
-    const unsigned low_bits = low_bits_of(width);
-    const __m512i tops = _mm512_srl_epi16(words, _mm_cvtsi32_si128(static_cast<int>(low_bits)));
-    Avx2::store(code, _mm512_maskz_cvtepi16_epi8(~0U, words));
-    Avx2::put_fields(_mm512_maskz_cvtepi16_epi8(~0U, tops), width - low_bits,
-                     code + bytes_of(low_bits));
+  [[TRAINLINE_AVX512]] static __m512i load(const void* from) { return _mm512_loadu_si512(from); }
+  [[TRAINLINE_AVX512]] static __m512i each(std::uint32_t pair) {
+    return _mm512_set1_epi32(static_cast<int>(pair));
   }
 
-  [[TRAINLINE_AVX512]] static __m512i get_fields(const std::byte* code, unsigned bits) {
-    const FieldTable& table = kTables[bits];
-    const __m512i words = _mm512_maskz_permutexvar_epi8(~0ULL, _mm512_loadu_si512(&table.spread),
-                                                        _mm512_castsi256_si512(Avx2::load(code)));
-    return _mm512_mulhi_epi16(_mm512_mullo_epi16(words, _mm512_loadu_si512(&table.lift)),
-                              _mm512_loadu_si512(&table.drop));
+  [[TRAINLINE_AVX512]] static void put(const Block& differences, unsigned width, std::byte* code) {
+    const BlockTable& table = kBlockTables[width];
+    const __m512i words = load(differences.data());
+    const __m512i twos = _mm512_madd_epi16(
+        _mm512_srlv_epi16(words, each(table.low_bits)) & each(table.mask), each(table.to_twos));
+    const __m512i to_fours = _mm512_set1_epi64(static_cast<std::int64_t>(table.to_fours));
+    const __m512i fours = _mm512_maskz_sllv_epi64(
+        0xFF,
+        (twos & _mm512_set1_epi64(UINT32_MAX)) | _mm512_maskz_srlv_epi64(0xFF, twos, to_fours),
+        load(&table.place));
+    _mm512_storeu_si512(
+        code, _mm512_permutex2var_epi8(fours, load(&table.first_source), words) |
+                  _mm512_maskz_permutexvar_epi8(~0ULL, load(&table.second_source), fours));
   }
+
   [[TRAINLINE_AVX512]] static void get(const std::byte* code, unsigned width,
                                        const std::byte* reference, std::byte* out) {
-    const unsigned low_bits = low_bits_of(width);
-    const __m512i tops = get_fields(code + bytes_of(low_bits), width - low_bits);
-    __m512i values = _mm512_sll_epi16(tops, _mm_cvtsi32_si128(static_cast<int>(low_bits))) |
-                     _mm512_maskz_cvtepu8_epi16(0U - low_bits / 8, Avx2::load(code));
+    static constexpr auto kLowBytes = [] {
+      std::array<std::uint16_t, kBlockPixels> bytes{};
+      std::iota(bytes.begin(), bytes.end(), 0);
+      return bytes;
+    }();
+    const BlockTable& table = kBlockTables[width];
+    const __m512i bytes = load(code);
+    const __m512i words = _mm512_maskz_permutexvar_epi8(~0ULL, load(&table.spread), bytes);
+    const __m512i tops =
+        _mm512_srav_epi16(_mm512_sllv_epi16(words, load(&table.lift)), each(table.drop));
+    __m512i values = _mm512_mask_permutexvar_epi8(tops, table.low_bytes, load(&kLowBytes), bytes);
     if (reference != nullptr) values = _mm512_add_epi16(values, _mm512_loadu_si512(reference));
     _mm512_storeu_si512(out, values);
   }
@@ -347,12 +428,11 @@ bool unpack_pairs(std::span<const std::byte> code, const std::byte* reference,
   std::size_t read = pairs_in(frame.size());
   if (code.size() < read) return false;
   const auto unpack_pair = [&](const std::byte* fields, const std::byte* bases, std::byte* out) {
-    const unsigned first = width_of(static_cast<unsigned>(*widths) % 16);
-    const unsigned second = width_of(static_cast<unsigned>(*widths++) / 16);
+    const auto [first, second, first_bytes, bytes] = kPairs[static_cast<unsigned>(*widths++)];
     Path::get(fields, first, kAddsReference ? bases : nullptr, out);
-    Path::get(fields + bytes_of(first), second, kAddsReference ? bases + kBlockBytes : nullptr,
+    Path::get(fields + first_bytes, second, kAddsReference ? bases + kBlockBytes : nullptr,
               out + kBlockBytes);
-    read += bytes_of(first + second);
+    read += bytes;
   };
   std::size_t at = 0;
   for (; at + kPairBytes <= frame.size() && read + kPairBytes <= code.size(); at += kPairBytes) {
