@@ -181,7 +181,8 @@ void Attempt::tend() {
                   Reason::frontend_silent);
     give_up_after(patience, unsettled(), Reason::no_builder);
   } else if (context_.delivery.view.neglected_for(pulled_at_) > config.recovery.patience) {
-    const bool is_own_fault = withheld_at_ > pulled_at_ + config.recovery.patience / 2;
+    const bool is_own_fault =
+        withheld_at_ > pulled_at_ + config.recovery.patience / 2 || !delivery_->has_no_way_round();
     return abandon(is_own_fault ? Reason::no_builder : Reason::no_storage);
   } else if (findings_ && findings_->pending) {
     due_ = std::max(due_, now() + times.takeover);  // Stages have a deadline of their own.

@@ -168,6 +168,15 @@ bool Delivery::is_cut_off() const {
   return (context_.view.linked() - context_.view.silent()).size() < fewest_nodes(settings_);
 }
 
+bool Delivery::has_no_way_round() const {
+  if (!present_ || layouts_.empty()) return layouts_.empty();
+  const StorageView& view = context_.view;
+  const StorageSet late = owing(layouts_.back());
+  const StorageSet others = view.with_room() - view.silent() - refusing() - behind_ - late;
+  return others.size() < fewest_nodes(settings_) ||
+         2 * late.size() > layouts_.back().nodes().size();
+}
+
 const Layout* Delivery::stored() const {
   if (!present_) return nullptr;
   const auto whole =

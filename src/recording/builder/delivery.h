@@ -50,6 +50,8 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
   [[nodiscard]] const Layout* stored() const;
   // Too few storage nodes answer this builder, so its train is in no queue that moves.
   [[nodiscard]] bool is_cut_off() const;
+  // It waits for so many nodes that parking their pieces on others would not help.
+  [[nodiscard]] bool has_no_way_round() const;
   [[nodiscard]] bool is_making_parity() const { return making_parity_; }
 
  private:
