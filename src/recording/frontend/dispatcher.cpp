@@ -287,10 +287,8 @@ void Dispatcher::review_claims(TrainKey train, Fragment& fragment,
   });
   for (auto& [builder, claimant] : fragment.claimants) {
     const Duration silence = board_.silence(builder);
-    if (silence > longest_silence() && !claimant.silent) {
-      board_.note_silence(builder);
-      reach_.note_silence(builder);
-    }
+    reach_.expect_claims(builder);
+    if (silence > longest_silence() && !claimant.silent) board_.note_silence(builder);
     claimant.silent = silence > longest_silence();
     // One that has saved the train falls silent too, but then no other builder claims it.
     const bool is_replaced = claimant.silent && fragment.claimants.size() > 1;

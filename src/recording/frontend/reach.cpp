@@ -20,28 +20,34 @@ Reach::Reach(Host& host, const Config& config)
 
 // A builder whose attempt is over says nothing to an answer, so only its word can show one lost.
 void Reach::note_offer(unsigned builder, Offer::Kind kind) {
-  ask(builder);
-  if (kind != Offer::Kind::answer) note_silence(builder);
+  std::optional<Instant>& offered = questions_[builder].offered;
+  offered = offered.value_or(host_.now());
+  if (kind != Offer::Kind::answer) await(builder);
 }
 
-void Reach::note_silence(unsigned builder) {
-  Question& question = ask(builder);
-  question.ignored_since = std::min(question.ignored_since, host_.now());
+void Reach::expect_claims(unsigned builder) {
+  if (!hears_any()) await(builder);
+}
+
+// That may be all that it says to an offer, but then it comes at once.
+void Reach::note_abandon(unsigned builder) {
+  if (!ignores(builder)) questions_.erase(builder);
 }
 
 void Reach::note_claims(unsigned builder, const Claims& claims) {
   const Instant now = host_.now();
-  if (now - std::exchange(heard_, now) > kMargin * times_.renewal) hearing_since_ = now;
+  if (!hears_any()) hearing_since_ = now;
+  heard_ = now;
   const auto asked = questions_.find(builder);
   if (asked == questions_.end()) {
     // That is its answer to any offer.
     if (claims.quote.room == Quote::Room::none) note_answer();
     return;
   }
-  Question& question = asked->second;
-  if (now - claims.last_heard >= question.first) return note_answer();
+  auto& [offered, ignored_since] = asked->second;
+  if (!offered || now - claims.last_heard >= *offered) return note_answer();
   // An earlier message may have crossed the offer.
-  if (now - question.first >= times_.renewal) question.ignored_since = question.first;
+  if (now - *offered >= times_.renewal) ignored_since = *offered;
 }
 
 void Reach::note_answer() {
@@ -52,7 +58,7 @@ void Reach::note_answer() {
 void Reach::watch_links() {
   const auto builders = std::views::iota(0U, config_.hall.builders);
   const auto is_linked = [&](unsigned builder) { return host_.linked(builder_node(builder)); };
-  if (std::ranges::none_of(builders, is_linked)) note_silence(0);
+  if (std::ranges::none_of(builders, is_linked)) await(0);
 }
 
 // One that came just before a builder answered was not held up.
@@ -61,18 +67,19 @@ bool Reach::has_held_up(Instant since) const {
 }
 
 bool Reach::can_blame_silence(unsigned builder) const {
-  const Instant now = host_.now();
-  return now - heard_ <= kMargin * times_.renewal && now - hearing_since_ >= times_.takeover &&
-         !is_in_doubt(builder);
+  return hears_any() && host_.now() - hearing_since_ >= times_.takeover && !is_in_doubt(builder);
 }
 
 bool Reach::can_blame_link(unsigned builder, Duration silence) const {
   return silence < times_.lease ? !is_in_doubt(builder) : can_blame_silence(builder);
 }
 
-Reach::Question& Reach::ask(unsigned builder) {
-  return questions_.try_emplace(builder, Question{host_.now()}).first->second;
+void Reach::await(unsigned builder) {
+  Instant& since = questions_[builder].ignored_since;
+  since = std::min(since, host_.now());
 }
+
+bool Reach::hears_any() const { return host_.now() - heard_ <= kMargin * times_.renewal; }
 
 bool Reach::ignores(unsigned builder) const {
   const auto asked = questions_.find(builder);

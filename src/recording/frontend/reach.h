@@ -17,10 +17,9 @@ class Reach {
 
   void note_offer(unsigned builder, Offer::Kind kind);
   void note_claims(unsigned builder, const Claims& claims);
-  // The builder should have spoken by now.
-  void note_silence(unsigned builder);
-  // It has given a train up, which may be all that it says to an offer.
-  void note_abandon(unsigned builder) { questions_.erase(builder); }
+  // Call regularly for each builder that has a claim, which it has promised to renew.
+  void expect_claims(unsigned builder);
+  void note_abandon(unsigned builder);
   // A builder has shown that it hears this front-end, or the questions so far no longer count.
   void note_answer();
   // Call regularly while there is something to offer.
@@ -38,11 +37,12 @@ class Reach {
  private:
   // Of one builder, since any builder last answered.
   struct Question {
-    Instant first;
+    std::optional<Instant> offered;  // First.
     Instant ignored_since = Instant::max();
   };
 
-  Question& ask(unsigned builder);
+  void await(unsigned builder);
+  [[nodiscard]] bool hears_any() const;
   [[nodiscard]] bool ignores(unsigned builder) const;
   [[nodiscard]] bool is_cut_off() const;
 

@@ -85,6 +85,27 @@ TEST_F(ReachTest, AnAnswerToAClaimIsLostOnlyIfTheBuilderSaysSo) {
   EXPECT_FALSE(reach.has_held_up(clock));
 }
 
+TEST_F(ReachTest, ClaimsThatAreNotRenewedRaiseDoubtUntilOneComes) {
+  hear(0, 80ms);
+  clock += 100ms;
+  reach.expect_claims(0);
+  clock += 100ms;
+  EXPECT_TRUE(reach.is_in_doubt());
+  hear(0, 80ms);
+  EXPECT_FALSE(reach.is_in_doubt());
+}
+
+TEST_F(ReachTest, GivingATrainUpAnswersOnlyAFreshOffer) {
+  reach.note_offer(0, kBuild);
+  reach.note_abandon(0);
+  clock += 1s;
+  EXPECT_FALSE(reach.is_in_doubt());
+  reach.note_offer(0, kBuild);
+  clock += 1s;
+  reach.note_abandon(0);
+  EXPECT_TRUE(reach.is_in_doubt());
+}
+
 TEST_F(ReachTest, ABuilderIsBlamedForSilenceOnlyWhileOthersAreHeard) {
   hear(1, 1s);
   EXPECT_TRUE(reach.can_blame_silence(0));
