@@ -20,6 +20,7 @@ from .errors import Failed, Invalid
 
 _Result = TypeVar("_Result")
 _MOST_GAPS_NAMED = 10
+_LINE = 64
 
 
 class FetchedRun:
@@ -138,7 +139,9 @@ class FetchedRun:
         except IndexError:
             memory = np.empty(0, np.uint8)
         if memory.size != size:
-            memory = np.empty(size, np.uint8)
+            # Whole cache lines can be written without being read first.
+            room = np.empty(size + _LINE, np.uint8)
+            memory = room[-room.ctypes.data % _LINE :][:size]
         flat = np.frombuffer(memory.data, dtype)  # Every view of the result keeps this alive.
         weakref.finalize(flat, self._spare.append, memory)
         return flat.reshape(shape)

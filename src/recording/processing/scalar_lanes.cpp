@@ -17,6 +17,7 @@ using Tables = ScalarLanes::Tables;
 
 constexpr unsigned kIndexBits = BlockCode::kLiteralBits;
 static_assert(BlockCode::kSignBits + 2 == kIndexBits);
+constexpr unsigned kOnes = 6;  // That nearly all long literals begin with.
 constexpr std::size_t kLanes = 5;
 constexpr std::size_t kFewest = 2048;  // Fewer bytes do not repay the lanes.
 constexpr std::size_t kMostAtOnce = 64 << 10;
@@ -69,8 +70,9 @@ struct Block {
 };
 
 // Takes one group, and returns its count. The compiler needs half as many instructions again.
-// Every processor with AVX2 has `movbe`.
-template <bool kSigns>
+// Every processor with AVX2 has `movbe`. A long literal stalls its lane until the round's last
+// group, which takes it without the branch that would be mispredicted.
+template <bool kSigns, bool kMayBeLong = false>
 [[gnu::always_inline]] inline std::size_t take_group(const Tables* tables, std::uint64_t& its_bits,
                                                      std::uint8_t*& its_out) {
   std::uint64_t bits = its_bits;
@@ -93,6 +95,22 @@ template <bool kSigns>
           [place] "=m"(*reinterpret_cast<std::uint8_t(*)[8]>(out))
         : [tables] "r"(tables), [width] "r"(kIndexBits),
           [sign_bytes] "i"(offsetof(Tables, sign_bytes)));
+  } else if constexpr (kMayBeLong) {
+    std::size_t later = 0;
+    asm("bzhi %k[width], %k[bits], %k[group]\n"
+        "mov (%[tables],%[group],4), %k[group]\n"
+        "rorx %[ones], %k[bits], %k[later]\n"
+        "movzbl %b[later], %k[later]\n"
+        "test %k[group], %k[group]\n"
+        "cmovz %c[long_literals](%[tables],%[later],4), %k[group]\n"
+        "shrx %[group], %[bits], %[bits]\n"
+        "movbe %k[group], %[place]\n"
+        "movzbl %h[group], %k[group]\n"
+        "add %[group], %[out]"
+        : [group] "=&Q"(group), [later] "=&r"(later), [bits] "+&r"(bits), [out] "+r"(out),
+          [place] "=m"(*reinterpret_cast<std::uint8_t(*)[4]>(out))
+        : [tables] "r"(tables), [width] "r"(kIndexBits), [ones] "i"(kOnes),
+          [long_literals] "i"(offsetof(Tables, long_literals)));
   } else {
     asm("bzhi %k[width], %k[bits], %k[group]\n"
         "mov (%[tables],%[group],4), %k[group]\n"
@@ -145,7 +163,7 @@ template <bool kSigns, std::size_t kCount>
         TRAINLINE_EACH_LANE take_group<kSigns>(tables, bits[i], outs[i]);
       }
       TRAINLINE_EACH_LANE {
-        const std::size_t count = take_group<kSigns>(tables, bits[i], outs[i]);
+        const std::size_t count = take_group<kSigns, true>(tables, bits[i], outs[i]);
         positions[i] = positions[i] + _lzcnt_u64(bits[i]);
         if (count == 0) [[unlikely]] {
           Place place{positions[i], outs[i]};
@@ -213,6 +231,8 @@ template <bool kSigns>
 
 ScalarLanes::ScalarLanes(const BlockCode& code) : tables_(std::make_unique<Tables>()) {
   const bool of_signs = code.kind() == BlockCode::Kind::signs;
+  constexpr unsigned kAllOnes = (1U << kOnes) - 1;
+  bool long_ones_are_alike = !of_signs;
   double bits = 0;
   double bytes = 0;
   for (unsigned index = 0; index < tables_->groups.size(); ++index) {
@@ -223,10 +243,18 @@ ScalarLanes::ScalarLanes(const BlockCode& code) : tables_(std::make_unique<Table
     group.first = from.output();
     group.second = from.output() >> 8U;
     if (of_signs) group.second ^= (index >> from.bits()) % 4;
+    if (group.count == 0 && (index & kAllOnes) != kAllOnes) long_ones_are_alike = false;
     bits += group.bits;
     bytes += group.count;
   }
   bits_per_byte_ = bits / std::max(bytes, 1.0);
+  for (unsigned later = 0; long_ones_are_alike && later < tables_->long_literals.size(); ++later) {
+    const BlockCode::Symbol symbol = code.symbol(later << kOnes | kAllOnes);
+    if (symbol.value >= kEndOfBlock || symbol.bits > kOnes + 8) continue;
+    tables_->long_literals[later] = {.bits = static_cast<std::uint8_t>(symbol.bits),
+                                     .count = 1,
+                                     .first = static_cast<std::uint8_t>(symbol.value)};
+  }
 }
 
 std::size_t ScalarLanes::decode(const BlockCode& code, BitReader& in, std::span<std::uint8_t> out) {

@@ -31,6 +31,8 @@ class ScalarLanes {
   struct Tables {
     std::array<Group, 1U << BlockCode::kLiteralBits> groups;
     std::array<std::uint64_t, 256> sign_bytes = kSignBytes;  // Here, it needs no register.
+    // Literals that are too long for `groups`, by the 8 bits after the 6 ones that they begin with.
+    std::array<Group, 256> long_literals;
   };
 
  private:

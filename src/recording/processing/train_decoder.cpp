@@ -10,7 +10,7 @@
 namespace trainline {
 namespace {
 
-constexpr std::size_t kFramesPerTask = 48;
+constexpr std::size_t kFramesPerTask = 16;
 constexpr std::size_t kPixelsWorthAThread = 256 << 10;
 
 // Nothing unless the piece has them all.

@@ -30,12 +30,15 @@ Share share_of_trains(const Catalog& catalog, RangeKey range, const Placement& p
   for (const Verdict& verdict : ledger) {
     if (!verdict.saved()) continue;
     const Layout layout = layout_in(run, placement, verdict);
-    for (const auto& [part, holder] : layout.parts(verdict.present())) {
-      if (holder != node) continue;
+    const auto add = [&](Part part, Digest digest) {
+      if (layout.node_of(part) != node) return;
       const PieceKey key = verdict.key(range, part);
-      const Digest digest = part.kind == Part::Kind::module ? verdict.pieces[part.index] : Digest{};
       share[file_of(key)].pieces.push_back({key, digest});
+    };
+    for (const unsigned module : verdict.present().members()) {
+      add(module_part(module), verdict.pieces[module]);
     }
+    for (unsigned row = 0; row < layout.parity.size(); ++row) add(parity_part(row), {});
   }
 
   const Homes homes = homes_of(run.settings, placement);
@@ -44,8 +47,10 @@ Share share_of_trains(const Catalog& catalog, RangeKey range, const Placement& p
     const auto own = std::ranges::find(segments, node, &Segment::node);
     if (own == segments.end()) continue;
     const std::size_t end = own + 1 == segments.end() ? ledger.size() : own[1].first;
-    const auto rows = ledger | std::views::take(end) | std::views::drop(own->first);
-    FileContents contents = contents_of(catalog, range.run, {rows.begin(), rows.end()}, module);
+    FileContents contents = contents_of(catalog, range.run, {}, module);
+    for (const Verdict& verdict : ledger | std::views::take(end) | std::views::drop(own->first)) {
+      if (verdict.saved()) contents.trains.push_back(verdict.train);
+    }
     contents.segment = own - segments.begin();
     if (!contents.trains.empty())
       share[{range, module_part(module)}].contents = std::move(contents);
