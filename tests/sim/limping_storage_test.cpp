@@ -42,6 +42,19 @@ class LimpingStorage : public Script {
     return from_seconds(to_seconds(piece_time_) / share_ / part);
   }
 
+  // 18 nodes whose links differ by up to 15% either way. The largest module and parity are 1.3 times
+  // an average piece, so 17 nodes have about 10% more than a train with two rows of parity needs.
+  void open_uneven() {
+    open_capped(18);
+    std::vector<double> speeds;
+    for (unsigned node = 0; node < 18; ++node) speeds.push_back(0.85 + 0.3 * node / 17);
+    for (unsigned node = 0; node < 18; ++node) {
+      std::swap(speeds[node], speeds[node + world.random.below(18 - node)]);
+      const double pieces = speeds[node] * 1.27;
+      hall->machine(storage_node(node)).byte_time = at(pieces / share_);
+    }
+  }
+
   // Records through the fault, which is never mended.
   void record_with(const std::function<Fault()>& fault) {
     run = &start(kTrains);
@@ -49,17 +62,20 @@ class LimpingStorage : public Script {
     fault_ = fault();
     hall->wait(5s);
     complaints = warnings(Role::control);
-    until([&] { return run->all_decided(); });
+    until([&] {
+      ever_relieved = ever_relieved | run->tables.back().relieved;
+      return run->all_decided();
+    });
     const Duration ended = world.now();
     until([&] { return run->finished(); });
     sealing = world.now() - ended;
     if (std::getenv("TRAINLINE_FIGURES") != nullptr) {
       fmt::print(
           "slowest {:.2f} s, 5th {:.2f} s, median {:.2f} s, sealed after {:.1f} s, moved {:.1f} "
-          "pieces, {} tables\n",
+          "pieces, {} tables, {} relieved\n",
           to_seconds(waits().back()), to_seconds(waits().at(kTrains - 5)),
           to_seconds(waits().at(kTrains / 2)), to_seconds(sealing), moved_pieces(),
-          run->tables.back().revision);
+          run->tables.back().revision, ever_relieved.size());
     }
     EXPECT_EQ(run->tally.complete, kTrains);
   }
@@ -72,6 +88,12 @@ class LimpingStorage : public Script {
     EXPECT_LT(sealing, 3s);
     EXPECT_LT(moved_pieces(), 3 * 10 * share_);
     EXPECT_EQ(complaints, "storage-3 cannot take its share, because of a " + cause + "\n");
+    mend();
+  }
+  // The slowest two of the others cannot take a large piece of every train.
+  void expect_no_spread() {
+    EXPECT_LE(ever_relieved.size(), 3U);
+    EXPECT_LT(waits().at(kTrains / 2), 2s);
     mend();
   }
   void mend() {
@@ -111,6 +133,7 @@ class LimpingStorage : public Script {
   Hall* hall = nullptr;
   const trainline::Run* run = nullptr;
   std::string complaints;  // The coordinator's, 5 s into the fault.
+  StorageSet ever_relieved;  // From then on.
   Duration sealing{};
 
  private:
@@ -248,6 +271,18 @@ TEST_P(LimpingStorage, NoSoundNodeIsGivenMoreThanItCanTake) {
     EXPECT_LT(load_of(node, run->first + 160, 90), 1.4) << "storage-" << node;
   }
   mend();
+}
+
+TEST_P(LimpingStorage, ReliefDoesNotSpreadFromASlowLinkAmongUnevenNodes) {
+  open_uneven();
+  record_with([&] { return narrow_link(*hall, kLame, at(0.75)); });
+  expect_no_spread();
+}
+
+TEST_P(LimpingStorage, ReliefDoesNotSpreadFromADeadNodeAmongUnevenNodes) {
+  open_uneven();
+  record_with([&] { return crash(*hall, storage_node(kLame)); });
+  expect_no_spread();
 }
 
 TEST_P(LimpingStorage, ANodeThatRecoversTakesItsShareAgain) {

@@ -1,6 +1,7 @@
 #include "control/apportion.h"
 
 #include <algorithm>
+#include <numeric>
 #include <tuple>
 
 #include "catalog/layout.h"
@@ -37,7 +38,7 @@ class Dealer {
     return (turns_[node] + more / 2.0) / nodes_.at(node).weight;
   }
   [[nodiscard]] double strain(unsigned node, unsigned more) const {
-    return std::max(1.0, (turns_[node] + more) / (nodes_.at(node).pace * kTurns));
+    return std::max(1.0, (turns_[node] + excess_[node] + more) / (nodes_.at(node).pace * kTurns));
   }
   // The node of the lowest `rank(node)`, among those that can take so many more.
   template <class Rank>
@@ -55,6 +56,8 @@ class Dealer {
     turns_[node] += more;
     group_turns_[group_[node]] += more;
   }
+  // The last `turns` that the node got are of pieces of this size.
+  void weigh(unsigned node, unsigned turns, double size) { excess_[node] += turns * (size - 1); }
   [[nodiscard]] unsigned modules_of(unsigned node) const { return turns_[node] / kTurns; }
 
  private:
@@ -62,6 +65,7 @@ class Dealer {
   const Allowances& nodes_;
   unsigned rows_;
   std::array<unsigned, StorageSet::kCapacity> turns_{};
+  std::array<double, StorageSet::kCapacity> excess_{};
   std::array<unsigned, StorageSet::kCapacity> group_{};  // The first node of each node's group.
   std::array<unsigned, StorageSet::kCapacity> group_turns_{};
 };
@@ -100,7 +104,7 @@ std::optional<unsigned> rows_to_fit(const RunSettings& run, const Allowances& no
 }
 
 StorageTable apportion(const RunSettings& run, const Allowances& nodes, unsigned rows,
-                       const Incumbents& incumbents) {
+                       const Incumbents& incumbents, const PieceSizes& sizes) {
   // First how many modules each node should have, to see which can stay.
   Dealer quotas(run, nodes, rows);
   for (unsigned module = 0; module < run.shape.modules; ++module) {
@@ -112,11 +116,18 @@ StorageTable apportion(const RunSettings& run, const Allowances& nodes, unsigned
   }
   StorageTable table{.modules = incumbents.modules};
   Dealer dealer(run, nodes, rows);
+  // A module that has moved before is the last to move again, since it could only go back.
+  std::vector<unsigned> modules(run.shape.modules);
+  std::iota(modules.begin(), modules.end(), 0U);
+  std::ranges::stable_sort(modules, std::greater{}, [&](unsigned module) {
+    return incumbents.may_rotate ? 0 : incumbents.former[module].size();
+  });
   std::vector<unsigned> moving;
-  for (unsigned module = 0; module < run.shape.modules; ++module) {
+  for (const unsigned module : modules) {
     const unsigned node = table.modules[module];
     if (dealer.modules_of(node) < quotas.modules_of(node)) {
       dealer.give(node, kTurns);
+      dealer.weigh(node, kTurns, sizes.of(module));
     } else {
       moving.push_back(module);
     }
@@ -127,12 +138,15 @@ StorageTable apportion(const RunSettings& run, const Allowances& nodes, unsigned
                         !incumbents.may_rotate && incumbents.former[module].contains(node),
                         dealer.crowding(node, kTurns));
     });
+    dealer.weigh(table.modules[module], kTurns, sizes.of(module));
   }
   table.parity_turns.resize(nodes.rbegin()->first + 1);
   for (unsigned turn = 0; turn < rows * kTurns; ++turn) {
-    ++table.parity_turns[dealer.deal(1, [&](unsigned node) {
+    const unsigned taker = dealer.deal(1, [&](unsigned node) {
       return std::pair(dealer.strain(node, 1), dealer.crowding(node, 1));
-    })];
+    });
+    dealer.weigh(taker, 1, sizes.parity);
+    ++table.parity_turns[taker];
   }
   return table;
 }

@@ -32,8 +32,16 @@ struct Incumbents {
   std::vector<StorageSet> former;  // By module.
 };
 
+// How much pieces count against a node's pace. An average module's count 1.
+struct PieceSizes {
+  std::vector<double> modules;
+  double parity = 1;
+
+  [[nodiscard]] double of(unsigned module) const { return modules.empty() ? 1 : modules[module]; }
+};
+
 // Shares out the modules and `rows` rows of parity, which must fit. Sets nothing else of the table.
 StorageTable apportion(const RunSettings& run, const Allowances& nodes, unsigned rows,
-                       const Incumbents& incumbents);
+                       const Incumbents& incumbents, const PieceSizes& sizes = {});
 
 }  // namespace trainline

@@ -20,14 +20,13 @@ constexpr Duration kLongestRest = 8s;
 constexpr Duration kTrial = 6s;
 constexpr Duration kLongestWeakness = 1s;  // Of a trial, before the node is named.
 constexpr unsigned kMostRelapses = 9;
-constexpr Duration kSpeedMemory = 1s;
+constexpr Duration kCauseMemory = 2s;
 constexpr Duration kRemembered = 1min;
-constexpr Duration kWarmUp = 2s;
+constexpr Duration kReturnTogether = 2s;
 constexpr double kProbingPerS = 0.05;
 constexpr double kSlower = 0.95;
-constexpr double kMuchSlower = 0.85;
-constexpr double kFarSlower = 0.5;
-constexpr double kUsableShare = 0.85;  // Of a slow node's speed, so that its queue stays short.
+constexpr double kMuchSlower = 0.8;
+constexpr double kNearlyAll = 0.85;
 
 template <class T>
 T median_of(std::vector<T> values) {
@@ -50,7 +49,7 @@ void StorageHealth::note(unsigned builder, const WaitsByNode& waits) {
   }
 }
 
-bool StorageHealth::on_tick() {
+bool StorageHealth::on_tick(const Helps& helps) {
   const Instant now = host_.now();
   if (!std::exchange(has_news_, false) && now - reviewed_ < kReviewEvery) return false;
   const Duration passed = std::min(now - std::exchange(reviewed_, now), 2 * kReviewEvery);
@@ -58,28 +57,65 @@ bool StorageHealth::on_tick() {
   const Duration longest_gap = std::max(3 * kReviewEvery, config_.detector.beat.period);
   const bool beam_is_on = now - noted_ < longest_gap;
   if (now - noted_ > 2 * longest_gap || 2 * view_.working_storage().size() < config_.hall.storage) {
-    excused_until_ = now + kWarmUp;
+    shared_outage_until_ = now + kReturnTogether;
   }
   const Means recent = beam_is_on ? means(kRecent) : Means{};
   const Means lasting = beam_is_on ? means(kLasting) : Means{};
-  if (const auto speeds = of_sound_nodes(&StoragePace::bytes_per_s, StorageSet::kCapacity);
-      beam_is_on && !speeds.empty()) {
-    const double weight = to_seconds(passed) / to_seconds(kSpeedMemory);
-    usual_s_per_byte_ = std::lerp(usual_s_per_byte_, 1 / std::max(median_of(speeds), 1e3), weight);
-  }
-  bool relieved_one = false;
+  if (beam_is_on) follow_speeds(recent, passed);
+  std::vector<unsigned> late;
   for (const auto& [node, standing] : standings_) {
-    const bool was_sound = standing.phase == Phase::sound;
-    review(node, is_late(node, recent, lasting), recent, beam_is_on ? passed : 0ns);
-    relieved_one |= was_sound && standing.phase != Phase::sound;
+    const bool lags = is_late(node, recent, lasting);
+    review(node, lags, recent, beam_is_on ? passed : 0ns);
+    if (lags && standing.phase == Phase::sound) late.push_back(node);
   }
-  // The pieces that a new table moves reach the others all at once.
-  if (relieved_one) excused_until_ = std::max(excused_until_, now + kSettlesIn * 2);
+  relieve(std::move(late), helps);
   return std::exchange(changed_, false);
 }
 
-std::map<unsigned, StorageHealth::Patient> StorageHealth::patients() const {
-  std::map<unsigned, Patient> found;
+void StorageHealth::follow_speeds(const Means& recent, Duration beam_time) {
+  const Duration takeover = config_.recovery.takeover;
+  const Duration no_queue =
+      std::min(usual(recent, StorageSet::kCapacity).value_or(0ns), takeover) + takeover / 6;
+  for (auto& [node, standing] : standings_) {
+    const bool has_queue = recent.contains(node) && recent.at(node) > no_queue;
+    standing.speed.follow(pace_of(node), has_queue, beam_time);
+    if (!has_queue && standing.phase == Phase::sound) standing.disk_was_slower = {};
+    if (!has_queue || pace_of(node).bottleneck == Limp::pauses) continue;
+    const Duration more = pace_of(node).bottleneck == Limp::disk ? beam_time : -beam_time;
+    standing.disk_was_slower = std::clamp(standing.disk_was_slower + more, -kCauseMemory, kCauseMemory);
+  }
+}
+
+// Of two that are equally slow, it may help only to relieve both.
+void StorageHealth::relieve(std::vector<unsigned> late, const Helps& helps) {
+  std::ranges::sort(late, {}, [this](unsigned node) { return relative_speed(node); });
+  const auto so_far = static_cast<std::size_t>(std::ranges::count_if(standings_, [](const auto& it) {
+    return it.second.phase == Phase::relieved || it.second.phase == Phase::on_trial;
+  }));
+  Patients more;
+  for (const unsigned node : late) {
+    more[node].bytes_per_s = relative_speed(node) > 0 ? speed_of(node).shown() : 0;
+    if (2 * (so_far + more.size()) > config_.hall.storage) return;
+    if (!helps(more)) continue;
+    for (const unsigned slow : more | std::views::keys) strike(slow, true);
+    return;
+  }
+}
+
+SpeedEstimate StorageHealth::speed_of(unsigned node) const {
+  return standings_.contains(node) ? standings_.at(node).speed : SpeedEstimate{};
+}
+
+double StorageHealth::usual_speed() const {
+  std::vector<double> speeds;
+  for (const Standing& standing : standings_ | std::views::values) {
+    if (standing.phase == Phase::sound) speeds.push_back(standing.speed.shown());
+  }
+  return speeds.empty() ? SpeedEstimate{}.shown() : median_of(speeds);
+}
+
+StorageHealth::Patients StorageHealth::patients() const {
+  Patients found;
   for (const auto& [node, standing] : standings_) {
     if (standing.phase == Phase::sound) continue;
     found[node] = {standing.bytes_per_s, standing.phase == Phase::on_trial,
@@ -105,34 +141,24 @@ std::optional<Duration> StorageHealth::usual(const Means& means, unsigned except
   return median_of(others);
 }
 
-// Pieces also wait longer for a node that merely has more of them, and to relieve that one would
-// do harm. So it must be slower too: the more so the shorter the wait. While the others already
-// stand in for a node, one that is only a little slower keeps its share, or each relief would cause
-// the next. A relieved node is slower by nature, and only must not lag far.
+// Pieces also wait longer for a node that merely has more of them. So it must be slower too: the
+// more so the shorter the wait.
 bool StorageHealth::is_late(unsigned node, const Means& recent, const Means& lasting) const {
   const auto exceeds = [&](const Means& means, double factor, Duration margin) {
     const std::optional<Duration> others = usual(means, node);
     return others && means.contains(node) && means.at(node) > factor * *others + margin;
   };
-  // After a hold-up of all, the nodes with the most pieces are the last to catch up.
-  const bool catches_up = recent.contains(node) && lasting.contains(node) &&
-                          recent.at(node) < kSlower * lasting.at(node);
-  if (catches_up) return false;
-  const bool others_are_sound = std::ranges::all_of(standings_, [node](const auto& it) {
-    return it.first == node || it.second.phase == Phase::sound;
-  });
-  const double slower = others_are_sound ? kSlower : kSlower * kMuchSlower;
+  const auto keeps_exceeding = [&](double factor, Duration margin) {
+    return exceeds(lasting, factor, margin) && exceeds(recent, 1, margin);
+  };
   const double speed = relative_speed(node);
   const Duration takeover = config_.recovery.takeover;
-  // In an overload the others cannot take more, and speeds differ by chance.
-  const bool is_overload = usual(lasting, node).value_or(0ns) > takeover;
-  if (is_overload && standings_.at(node).phase == Phase::sound && speed > kFarSlower) return false;
-  if (speed < kSlower * kMuchSlower && exceeds(recent, 2, takeover)) return true;
-  if (speed < slower && exceeds(recent, 2, takeover) && exceeds(lasting, 2, takeover)) return true;
-  if (standings_.at(node).phase == Phase::relieved || speed >= slower * kMuchSlower) return false;
-  const Duration margin = takeover / (pace_of(node).bottleneck == Limp::pauses ? 12 : 6);
-  return exceeds(recent, 1.5, takeover / 6) ||
-         (exceeds(lasting, 1.5, margin) && exceeds(recent, 1, margin));
+  if (pace_of(node).bottleneck == Limp::pauses && keeps_exceeding(1, takeover / 12)) return true;
+  if (speed < kMuchSlower) {
+    return exceeds(recent, 1.5, takeover / 6) || keeps_exceeding(1.5, takeover / 6);
+  }
+  return speed_of(node).shown() < kSlower * usual_speed() && exceeds(recent, 2, takeover) &&
+         exceeds(lasting, 2, takeover);
 }
 
 std::vector<double> StorageHealth::of_sound_nodes(float StoragePace::*figure,
@@ -144,13 +170,10 @@ std::vector<double> StorageHealth::of_sound_nodes(float StoragePace::*figure,
   return found;
 }
 
-// Against the median of the other sound nodes. 0 while it pauses or cannot be heard.
+// Against the median of the other sound nodes. 0 while it cannot be heard.
 double StorageHealth::relative_speed(unsigned node) const {
   const std::vector<double> others = of_sound_nodes(&StoragePace::bytes_per_s, node);
-  if (pace_of(node).bottleneck == Limp::pauses ||
-      view_.silence(storage_node(node)) > kRecent.time) {
-    return 0;
-  }
+  if (view_.silence(storage_node(node)) > kRecent.time) return 0;
   return others.empty() ? 1 : pace_of(node).bytes_per_s / std::max(median_of(others), 1.0);
 }
 
@@ -165,10 +188,10 @@ void StorageHealth::follow_trial(unsigned node, const Means& recent, Duration be
   const double share = median_of(intakes) * static_cast<double>(intakes.size()) /
                        static_cast<double>(standings_.size());
   const double taken = pace_of(node).taken_bytes_per_s;
-  if (taken >= kUsableShare * share) {
+  if (taken >= kNearlyAll * share) {
     standing.passed += beam_time;
-  } else if (recent.at(node) < kUsableShare * *others) {
-    standing.bytes_per_s = std::max(standing.bytes_per_s, kSlower * pace_of(node).bytes_per_s);
+  } else if (recent.at(node) < kNearlyAll * *others) {
+    standing.bytes_per_s = std::max(standing.bytes_per_s, pace_of(node).bytes_per_s / 0.9);
   } else {
     standing.failed += beam_time;
     standing.bytes_per_s *= 1 + kProbingPerS * to_seconds(beam_time);
@@ -185,18 +208,12 @@ void StorageHealth::review(unsigned node, bool is_late, const Means& recent, Dur
     return;
   }
   const Duration waited = now - standing.since;
-  const auto patients_so_far = std::ranges::count_if(standings_, [](const auto& it) {
-    return it.second.phase == Phase::relieved || it.second.phase == Phase::on_trial;
-  });
   switch (standing.phase) {
     case Phase::sound:
-      if (is_late && now >= excused_until_ && 2 * (patients_so_far + 1) <= config_.hall.storage) {
-        strike(node, true);
-      }
       return;
     case Phase::away:
       // Neither a lack of room nor an outage that it shared says anything of its speed.
-      if ((peer.report.full || now < excused_until_) && standing.strikes == 0) {
+      if ((peer.report.full || now < shared_outage_until_) && standing.strikes == 0) {
         return enter(standing, Phase::sound);
       }
       // A node that has been restarted was not slow, and is taken at its word the first time.
@@ -205,7 +222,10 @@ void StorageHealth::review(unsigned node, bool is_late, const Means& recent, Dur
       if (now - std::exchange(standing.cleared, now) < kRemembered) return strike(node, false);
       return enter(standing, Phase::sound);
     case Phase::relieved:
-      if (is_late) return strike(node, true);
+      // Its queue from before makes it late for a while, which is no reason to give it less.
+      if (is_late && pace_of(node).bytes_per_s < kSlower * standing.bytes_per_s) {
+        return strike(node, true);
+      }
       if (waited >
           std::min(kLongestRest, kFirstRest * (1U << std::min(standing.strikes - 1, 8U)))) {
         enter(standing, Phase::on_trial);
@@ -243,14 +263,12 @@ void StorageHealth::strike(unsigned node, bool was_measured) {
     const bool is_relapse = host_.now() - standing.cleared < kRemembered;
     standing.relapses = is_relapse ? std::min(standing.relapses + 1, kMostRelapses) : 0;
   }
-  // Its queue from before may make it late many times, which must not take ever more from it.
-  const double speed =
-      standing.phase == Phase::relieved
-          ? std::min(kUsableShare * pace.bytes_per_s, standing.bytes_per_s / kUsableShare)
-          : pace.bytes_per_s;
   // A node that is absent half of the time is of no use, however fast it is in between.
-  standing.bytes_per_s = was_measured && pace.bottleneck != Limp::pauses ? kUsableShare * speed : 0;
+  standing.bytes_per_s = was_measured && relative_speed(node) > 0 ? pace.bytes_per_s : 0;
   standing.limp = pace.bottleneck;
+  if (pace.bottleneck != Limp::pauses && standing.disk_was_slower != 0ns) {
+    standing.limp = standing.disk_was_slower > 0ns ? Limp::disk : Limp::link;
+  }
   enter(standing, Phase::relieved);
 }
 

@@ -1,17 +1,19 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
 
 #include "control/hall_view.h"
+#include "control/speed_estimate.h"
 #include "control/wait_history.h"
 
 namespace trainline {
 
-// Tells the storage nodes that cannot take their share, by comparing each with the others. If all
-// are slow, none is found slow: that is overload. Every control node keeps this view, so that it
-// can take over as coordinator.
+// Tells the storage nodes that cannot take their share, by comparing each with the others. A sound
+// node is relieved only if the busiest node is then less strained, so that one relief does not cause
+// the next. Every control node keeps this view, so that it can take over as coordinator.
 //
 //             is late, or away                 a while later
 //   sound  ------------------->  relieved  ------------------->  on trial
@@ -24,22 +26,26 @@ namespace trainline {
 class StorageHealth {
  public:
   struct Patient {
-    double bytes_per_s = 0;  // What it can take with time to spare.
+    double bytes_per_s = 0;  // With which it would be busy all the time.
     bool on_trial = false;
     std::optional<Limp> limp;  // From the second time that it is late.
   };
+  using Patients = std::map<unsigned, Patient>;  // By node.
+  // Whether it would help to relieve these nodes too.
+  using Helps = std::function<bool(const Patients&)>;
 
   StorageHealth(Host& host, const Config& config, const HallView& view)
       : host_(host), config_(config), view_(view) {}
 
   void note(unsigned builder, const WaitsByNode& waits);
   // True if a node's standing has changed.
-  bool on_tick();
+  bool on_tick(const Helps& helps);
 
   // The nodes that are relieved or on trial.
-  [[nodiscard]] std::map<unsigned, Patient> patients() const;
-  // How long a sound node has lately needed for a byte, while it had work. 0 if hardly any time.
-  [[nodiscard]] double usual_s_per_byte() const { return usual_s_per_byte_; }
+  [[nodiscard]] Patients patients() const;
+  [[nodiscard]] SpeedEstimate speed_of(unsigned node) const;
+  // The median of what the sound nodes have shown, in bytes a second.
+  [[nodiscard]] double usual_speed() const;
 
  private:
   enum class Phase : std::uint8_t { sound, away, relieved, on_trial };
@@ -53,6 +59,10 @@ class StorageHealth {
     Duration passed{};      // Of its trial: the time in which it took a whole share,
     Duration failed{};      // and in which it could take no more than a part.
     double bytes_per_s = 0;
+    SpeedEstimate speed;
+    // For how much longer its disk than its link was the slower, lately and while pieces queued.
+    // Without a queue, the link always seems to be.
+    Duration disk_was_slower{};
     Limp limp = Limp::link;
   };
   // By node.
@@ -68,6 +78,8 @@ class StorageHealth {
   [[nodiscard]] const StoragePace& pace_of(unsigned node) const {
     return view_.peer(storage_node(node)).report.pace;
   }
+  void follow_speeds(const Means& recent, Duration beam_time);
+  void relieve(std::vector<unsigned> late, const Helps& helps);
   void review(unsigned node, bool is_late, const Means& recent, Duration beam_time);
   void follow_trial(unsigned node, const Means& recent, Duration beam_time);
   void strike(unsigned node, bool was_measured);
@@ -79,9 +91,7 @@ class StorageHealth {
   std::map<unsigned, Standing> standings_;  // By storage node.
   Instant noted_{};
   Instant reviewed_{};
-  // When the beam begins, or most nodes come back, windows and queues are uneven for a while.
-  Instant excused_until_{};
-  double usual_s_per_byte_ = 0;
+  Instant shared_outage_until_{};  // A node that returns before then was not away alone.
   bool has_news_ = false;
   bool changed_ = false;
 };

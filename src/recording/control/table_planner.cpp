@@ -1,7 +1,7 @@
 #include "control/table_planner.h"
 
 #include <algorithm>
-#include <cmath>
+#include <numeric>
 #include <ranges>
 
 #include "catalog/layout.h"
@@ -13,12 +13,7 @@ namespace {
 constexpr unsigned kTurns = StorageTable::kTurns;
 constexpr Duration kPlanEvery = 200ms;
 constexpr Duration kRotateAhead = 500ms;  // So that every builder knows in time.
-// A slower node would take so long over a piece that it would hold its trains up.
-constexpr double kLeastPiecesATrain = 0.4;
-constexpr double kEasyPart = 0.8;  // Of a node's time.
-// The part of their time that sound nodes would be busy without the slow ones.
-constexpr double kBusyToHelp = 1.0;
-constexpr double kFarTooBusy = 1.2;
+constexpr double kWorthARelief = 1.05;  // Times less strain.
 constexpr unsigned kTurnsWorthATable = kTurns / 4;
 
 StorageTable usual_table(const RunSettings& run) {
@@ -37,24 +32,32 @@ bool is_much_like(const StorageTable& one, StorageTable other) {
          one.trial_turns == other.trial_turns;
 }
 
-unsigned turns_of(const StorageTable& table, unsigned node) {
-  return std::ranges::count(table.modules, node) * kTurns +
-         (node < table.parity_turns.size() ? table.parity_turns[node] : 0);
+// By the last trains. Parity is as large as a train's largest piece.
+PieceSizes sizes_in(const Run& run) {
+  constexpr int kTrains = 64;
+  PieceSizes sizes{.modules = std::vector<double>(run.settings.shape.modules, 1)};
+  for (const Verdict& verdict :
+       run.verdicts | std::views::reverse | std::views::take(kTrains) | std::views::values) {
+    if (verdict.outcome != Outcome::complete || verdict.pieces.size() != sizes.modules.size()) continue;
+    sizes.parity += std::ranges::max(verdict.pieces, {}, &Digest::size).size;
+    for (unsigned module = 0; module < sizes.modules.size(); ++module) {
+      sizes.modules[module] += verdict.pieces[module].size;
+    }
+  }
+  const double mean = std::reduce(sizes.modules.begin(), sizes.modules.end()) / run.settings.shape.modules;
+  for (double& size : sizes.modules) size /= mean;
+  sizes.parity /= mean;
+  return sizes;
 }
 
-// Limits each node to `pace_of(node)` pieces a train. If a train then does not fit, all are asked
-// for the same small part more, until it does.
-template <class Pace>
-Allowances paced(const RunSettings& run, const Allowances& all, const Pace& pace_of) {
-  for (unsigned turns = kTurns; turns <= run.shape.modules * kTurns; turns += turns / 16) {
-    Allowances nodes = all;
-    for (auto& [node, allowance] : nodes) {
-      allowance.pace = pace_of(node);
-      allowance.most = std::min(allowance.most, allowance.pace * turns / kTurns);
+Incumbents incumbents_of(const Run& run, const StorageTable& before, bool may_rotate) {
+  Incumbents incumbents{before.modules, may_rotate, std::vector<StorageSet>(before.modules.size())};
+  for (const StorageTable& table : run.tables) {
+    for (unsigned module = 0; module < table.modules.size(); ++module) {
+      incumbents.former[module].insert(table.modules[module]);
     }
-    if (rows_to_fit(run, nodes, 0)) return nodes;
   }
-  return all;
+  return incumbents;
 }
 
 }  // namespace
@@ -111,93 +114,73 @@ std::optional<StorageTable> TablePlanner::next_table(const Run& run) {
   return from(rotated, boundary);
 }
 
-// The pieces a train with which a sound node would be busy all the time.
-double TablePlanner::usual_speed(const Run& run) const {
-  const double piece_s =
-      expected_piece_size(keeper_.catalog(), run.settings, &run) * health_.usual_s_per_byte();
-  return to_seconds(run.settings.beat.period) / std::max(piece_s, 1e-9);
+bool TablePlanner::helps_to_relieve(const StorageHealth::Patients& late) const {
+  StorageHealth::Patients patients = health_.patients();
+  patients.insert(late.begin(), late.end());
+  return std::ranges::any_of(keeper_.catalog().open_runs(), [&](RunId id) {
+    const Run& run = *keeper_.catalog().find(id);
+    if (run.tables.empty()) return false;
+    const Allowances rooms = rooms_in(run);
+    const Incumbents incumbents = incumbents_of(run, run.tables.back(), false);
+    const StorageSpeeds speeds = speeds_in(run, patients, &SpeedEstimate::cautious);
+    StorageSpeeds unrelieved = speeds;
+    for (const unsigned node : late | std::views::keys) unrelieved.slow.erase(node);
+    const auto before = paced_table(run.settings, rooms, unrelieved, incumbents, false);
+    const auto after = paced_table(run.settings, rooms, speeds, incumbents, false);
+    return before && after && std::ranges::all_of(late | std::views::keys, [&](unsigned node) {
+             return speeds.strain(*before, node) > kWorthARelief * speeds.greatest_strain(*after);
+           });
+  });
 }
 
-// Slow nodes rest if the others are fast enough for what they then get, even if that takes more
-// parity. With one piece each, they get no more than a module was anyway.
-bool TablePlanner::can_do_without_patients(const Run& run, const Allowances& resting,
-                                           const StorageTable& before) const {
-  const RunSettings& settings = run.settings;
-  const std::optional<unsigned> rows = rows_to_fit(settings, resting, 0);
-  if (!rows || rows == 1U) return rows.has_value();
-  const auto sound = static_cast<double>(
-      std::ranges::count_if(resting, [](const auto& it) { return it.second.most > 0; }));
-  StorageSet all;
-  for (const unsigned node : resting | std::views::keys) all.insert(node);
-  const bool adds_parity = rows > parity_rows(settings, all);
-  const double most_modules = adds_parity ? std::ceil(settings.shape.modules / sound) : 0;
-  const double busy =
-      std::max(most_modules, (settings.shape.modules + *rows) / sound) / usual_speed(run);
-  const auto helps = [&](unsigned node) { return turns_of(before, node) != 0; };
-  // Nodes with time to spare seem slower than they are, so they get the benefit of the doubt if
-  // that takes no more parity.
-  const double most_busy = adds_parity ? kBusyToHelp : kFarTooBusy;
-  const bool any_helps = std::ranges::any_of(before.relieved.members(), helps);
-  return busy < (any_helps ? most_busy * kEasyPart : most_busy);
+StorageSpeeds TablePlanner::speeds_in(const Run& run,
+                                      const StorageHealth::Patients& patients,
+ double (SpeedEstimate::*figure)(double) const) const {
+  const double pieces_per_byte_per_s = to_seconds(run.settings.beat.period) /
+                                       expected_piece_size(keeper_.catalog(), run.settings, &run);
+  const double usual = health_.usual_speed();
+  StorageSpeeds speeds{.usual = pieces_per_byte_per_s * usual,
+                       .sizes = sizes_in(run)};
+  for (unsigned node = 0; node < config_.hall.storage; ++node) {
+    speeds.own[node] = pieces_per_byte_per_s * (health_.speed_of(node).*figure)(usual);
+  }
+  for (const auto& [node, patient] : patients) {
+    speeds.slow.insert(node);
+    speeds.own[node] = pieces_per_byte_per_s * patient.bytes_per_s;
+  }
+  return speeds;
+}
+
+Allowances TablePlanner::rooms_in(const Run& run) const {
+  const double piece_bytes = expected_piece_footprint(keeper_.catalog(), run.settings, &run);
+  const double lead = trains_until_heeded(view_, run.settings);
+  Allowances rooms;
+  for (const auto& [node, bytes] : rooms_of(config_, view_, view_.working_storage())) {
+    const double pieces = bytes / piece_bytes;
+    if (pieces >= 1) rooms[node] = {.weight = pieces, .most = pieces / lead};
+  }
+  return rooms;
 }
 
 std::optional<StorageTable> TablePlanner::plan(const Run& run, const StorageTable& before,
                                                bool may_rotate) const {
   const RunSettings& settings = run.settings;
-  const double piece_bytes = expected_piece_footprint(keeper_.catalog(), settings, &run);
-  const double lead = trains_until_heeded(view_, settings);
-  Allowances all;
-  for (const auto& [node, bytes] : rooms_of(config_, view_, view_.working_storage())) {
-    const double pieces = bytes / piece_bytes;
-    if (pieces >= 1) all[node] = {.weight = pieces, .most = pieces / lead};
-  }
-  const std::optional<unsigned> usual_rows = rows_to_fit(settings, all, 0);
-  if (!usual_rows) return std::nullopt;
+  const Allowances rooms = rooms_in(run);
+  const StorageHealth::Patients patients = health_.patients();
+  const bool slow_ones_help = std::ranges::any_of(
+      before.relieved.members(), [&](unsigned node) { return pieces_of(before, node) > 0; });
+  std::optional<StorageTable> table =
+      paced_table(settings, rooms, speeds_in(run, patients, &SpeedEstimate::hopeful), incumbents_of(run, before, may_rotate),
+                  slow_ones_help);
+  if (!table) return std::nullopt;
 
-  const std::map<unsigned, StorageHealth::Patient> patients = health_.patients();
-  // A hall is built for what a node gets while all work. More it gets only if it has the time.
-  const double sound_pace = std::max<double>(
-      settings.redundancy ? parity_rows(settings, StorageSet::first(settings.storage))
-                          : std::ceil(1.0 * settings.shape.modules / settings.storage),
-      kEasyPart * usual_speed(run));
-  Allowances resting = all;
-  for (const unsigned node : patients | std::views::keys) {
-    if (all.contains(node)) resting[node].most = 0;
-  }
-  const bool patients_rest = can_do_without_patients(run, resting, before);
-  const Allowances nodes = paced(settings, all, [&](unsigned node) {
-    if (!patients.contains(node)) return sound_pace;
-    const double pieces = patients.at(node).bytes_per_s * to_seconds(settings.beat.period) /
-                          expected_piece_size(keeper_.catalog(), settings, &run);
-    return patients_rest || pieces < kLeastPiecesATrain ? 0 : pieces;
-  });
-
-  Incumbents incumbents{before.modules, may_rotate, std::vector<StorageSet>(before.modules.size())};
-  for (const StorageTable& table : run.tables) {
-    for (unsigned module = 0; module < table.modules.size(); ++module) {
-      incumbents.former[module].insert(table.modules[module]);
-    }
-  }
-  // Within a range, no module moves only to save a row of parity.
-  unsigned most_modules = 0;
-  for (const StorageSet group : groups_in(settings, nodes)) {
-    unsigned staying = 0;
-    for (const unsigned node : group.members()) {
-      const unsigned count = std::ranges::count(before.modules, node);
-      if (!may_rotate && count <= nodes.at(node).most) staying += count;
-    }
-    most_modules = std::max(most_modules, staying);
-  }
-  const unsigned rows = rows_to_fit(settings, nodes, most_modules).value();
-  StorageTable table = apportion(settings, nodes, rows, incumbents);
-
-  const unsigned share =
-      std::max<unsigned>(kTurns, (settings.shape.modules + *usual_rows) * kTurns / all.size());
+  const unsigned pieces = settings.shape.modules + rows_to_fit(settings, rooms, 0).value();
+  const unsigned share = std::max<unsigned>(kTurns, pieces * kTurns / rooms.size());
   for (const auto& [node, patient] : patients) {
-    table.relieved.insert(node);
-    if (patient.limp) table.limping[node] = *patient.limp;
-    if (patient.on_trial && all.contains(node) && turns_of(table, node) == 0) {
-      table.trial_turns[node] = share;
+    table->relieved.insert(node);
+    if (patient.limp) table->limping[node] = *patient.limp;
+    if (patient.on_trial && rooms.contains(node) && pieces_of(*table, node) == 0) {
+      table->trial_turns[node] = share;
     }
   }
   return table;

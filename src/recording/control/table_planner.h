@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "control/apportion.h"
 #include "control/catalog_keeper.h"
+#include "control/pacing.h"
 #include "control/storage_health.h"
 
 namespace trainline {
@@ -21,12 +21,15 @@ class TablePlanner {
   // Call only on the coordinator.
   void on_tick(bool health_has_changed);
   [[nodiscard]] bool has_news() const { return has_news_; }
+  // Whether the busiest node would then be clearly less strained than each of these is now.
+  [[nodiscard]] bool helps_to_relieve(const StorageHealth::Patients& late) const;
 
  private:
   [[nodiscard]] std::optional<StorageTable> next_table(const Run& run);
-  [[nodiscard]] double usual_speed(const Run& run) const;
-  [[nodiscard]] bool can_do_without_patients(const Run& run, const Allowances& resting,
-                                             const StorageTable& before) const;
+  [[nodiscard]] StorageSpeeds speeds_in(const Run& run,
+                                        const StorageHealth::Patients& patients,
+ double (SpeedEstimate::*figure)(double) const) const;
+  [[nodiscard]] Allowances rooms_in(const Run& run) const;
   // Nothing if too few storage nodes can take a train.
   [[nodiscard]] std::optional<StorageTable> plan(const Run& run, const StorageTable& before,
                                                  bool may_rotate) const;

@@ -98,7 +98,7 @@ void PieceReceiver::receive(NodeId from, const PieceOffer& offer) {
 }
 
 void PieceReceiver::receive(NodeId from, const PieceData& data, const Bytes& payload) {
-  received_bytes_ += payload.size();
+  if (data.key.part.kind != Part::Kind::ledger) received_bytes_ += payload.size();
   const Bytes fresh = grants_.accept(from, data.key, data.offset, payload);
   if (fresh.empty()) return;
   const Id id{data.key, from};

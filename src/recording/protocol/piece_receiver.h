@@ -39,6 +39,7 @@ class PieceReceiver {
   [[nodiscard]] std::uint64_t bytes_in_flight() const { return grants_.bytes_in_flight(); }
   // For how long granted bytes have been on their way since the last call.
   Duration take_busy_time() { return grants_.take_busy_time(); }
+  // Without ledgers, which do not grow with the frames.
   [[nodiscard]] std::uint64_t received_bytes() const { return received_bytes_; }
   // Until when `sender` is known not to have been silent.
   [[nodiscard]] Instant last_heard(NodeId sender) const;

@@ -19,6 +19,8 @@ using WaitsByNode = std::map<std::uint8_t, Waits>;
 
 // What a storage node has lately seen of itself.
 struct StoragePace {
+  static constexpr float kUnmeasured = 1e15;  // The speed of a node that has hardly had any work.
+
   float bytes_per_s = 0;        // Of its link or its disk while that had work, whichever is less.
   float taken_bytes_per_s = 0;  // What it took in, over all of the time.
   Limp bottleneck = Limp::link;

@@ -8,7 +8,7 @@ namespace trainline {
 namespace {
 
 constexpr double kMemoryS = 0.5;
-constexpr double kUnmeasured = 1e15;  // Bytes a second, of a stage that has hardly had any work.
+constexpr double kUnmeasured = StoragePace::kUnmeasured;
 constexpr double kPauseMemoryS = 2;
 constexpr Duration kLateTick = 50ms;  // A tick that is later than this was held up by a pause.
 // Behind a slow link the disk is often idle. But a link seems busy for as long as builders are.
@@ -33,7 +33,7 @@ StoragePace PaceMeter::pace() const {
       disk_.bytes_per_s() < std::min(kUnmeasured, kDiskHasTimeToSpare * link_.bytes_per_s())
           ? Limp::disk
           : Limp::link;
-  return {static_cast<float>(std::min(link_.bytes_per_s(), disk_.bytes_per_s())),
+  return {static_cast<float>(std::min(link_.bytes_per_s(), disk_.bytes_per_s()) * (1 - paused_)),
           static_cast<float>(link_.bytes / kMemoryS),
           paused_ > kOftenPaused ? Limp::pauses : slower};
 }
