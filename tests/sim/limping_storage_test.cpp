@@ -42,8 +42,9 @@ class LimpingStorage : public Script {
     return from_seconds(to_seconds(piece_time_) / share_ / part);
   }
 
-  // 18 nodes whose links differ by up to 15% either way. The largest module and parity are 1.3 times
-  // an average piece, so 17 nodes have about 10% more than a train with two rows of parity needs.
+  // 18 nodes whose links differ by up to 15% either way. The largest module and parity are 1.3
+  // times an average piece, so 17 nodes have about 10% more than a train with two rows of parity
+  // needs.
   void open_uneven() {
     open_capped(18);
     std::vector<double> speeds;
@@ -132,7 +133,7 @@ class LimpingStorage : public Script {
 
   Hall* hall = nullptr;
   const trainline::Run* run = nullptr;
-  std::string complaints;  // The coordinator's, 5 s into the fault.
+  std::string complaints;    // The coordinator's, 5 s into the fault.
   StorageSet ever_relieved;  // From then on.
   Duration sealing{};
 

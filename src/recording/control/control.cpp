@@ -89,7 +89,7 @@ Duration Control::on_tick() {
   const Timekeeper timekeeper(config_, view_, keeper_.catalog());
   if (coordinates_) keep_time(timekeeper);
   readings_.on_tick(coordinates_, timekeeper.sure_until());
-  const bool health_has_changed = 
+  const bool health_has_changed =
       health_.on_tick(std::bind_front(&TablePlanner::helps_to_relieve, &planner_));
   if (coordinates_) planner_.on_tick(health_has_changed);
   if (coordinates_) placer_.on_tick();

@@ -10,7 +10,7 @@ namespace trainline {
 namespace {
 
 constexpr unsigned kTurns = StorageTable::kTurns;
-constexpr double kEasyStrain = 0.8;  // It keeps a node's queue short.
+constexpr double kEasyStrain = 0.8;       // It keeps a node's queue short.
 constexpr double kWorthTheirHelp = 1.02;  // Times less strain.
 constexpr double kWorthASwap = 1.05;
 // A slower node would take so long over a piece that it would hold its trains up.
@@ -28,15 +28,19 @@ Allowances paced(const RunSettings& run, const Allowances& rooms, const StorageS
   // A hall is built for what a node gets while all work. More it gets only if it has the time.
   const double rows = parity_rows(run, StorageSet::first(run.storage));
   const double share = std::max(1.0, (run.shape.modules + rows) / run.storage);
-  const double usual_pace = std::max(run.redundancy ? rows : std::ceil(share), kEasyStrain * speeds.usual);
+  const double usual_pace =
+      std::max(run.redundancy ? rows : std::ceil(share), kEasyStrain * speeds.usual);
   const double sound = std::max(share, std::min(usual_pace, speeds.usual));
   for (unsigned turns = kTurns; turns <= run.shape.modules * kTurns; turns += turns / 16) {
     Allowances nodes = rooms;
     for (auto& [node, allowance] : nodes) {
-      allowance.pace = speeds.slow.empty() ? usual_pace * speeds.sizes.parity : kEasyStrain * speeds.own.at(node);
+      allowance.pace = speeds.slow.empty() ? usual_pace * speeds.sizes.parity
+                                           : kEasyStrain * speeds.own.at(node);
       double most = std::floor(sound * turns / kTurns) + 1 - 1.0 / kTurns;
       if (speeds.slow.contains(node)) {
-        most = allowance.pace < kLeastPiecesATrain ? 0 : slow_part * speeds.own.at(node) * turns / kTurns;
+        most = allowance.pace < kLeastPiecesATrain
+                   ? 0
+                   : slow_part * speeds.own.at(node) * turns / kTurns;
       }
       allowance.most = std::min(allowance.most, most);
     }
@@ -50,7 +54,8 @@ Allowances paced(const RunSettings& run, const Allowances& rooms, const StorageS
 std::optional<StorageTable> eased(const StorageTable& table, const StorageSpeeds& speeds,
                                   const Incumbents& incumbents) {
   const auto strain = [&](unsigned node) { return speeds.strain(table, node); };
-  const unsigned busiest = std::ranges::max(std::views::iota(0U, unsigned{StorageSet::kCapacity}), {}, strain);
+  const unsigned busiest =
+      std::ranges::max(std::views::iota(0U, unsigned{StorageSet::kCapacity}), {}, strain);
   if (strain(busiest) <= 1) return std::nullopt;
   const auto may_move = [&](unsigned module, unsigned node) {
     const StorageSet former = incumbents.former[module];
@@ -136,7 +141,8 @@ std::optional<StorageTable> paced_table(const RunSettings& run, const Allowances
   if (speeds.greatest_strain(best) < bearable) return best;
   StorageTable helping = table_at(kEasyStrain);
   // Their last bit may save a row of parity.
-  if (StorageTable toiling = table_at(1); toiling.rows() < helping.rows() &&
+  if (StorageTable toiling = table_at(1);
+      toiling.rows() < helping.rows() &&
       speeds.greatest_strain(toiling) < speeds.greatest_strain(helping)) {
     helping = std::move(toiling);
   }

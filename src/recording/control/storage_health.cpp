@@ -82,16 +82,18 @@ void StorageHealth::follow_speeds(const Means& recent, Duration beam_time) {
     if (!has_queue && standing.phase == Phase::sound) standing.disk_was_slower = {};
     if (!has_queue || pace_of(node).bottleneck == Limp::pauses) continue;
     const Duration more = pace_of(node).bottleneck == Limp::disk ? beam_time : -beam_time;
-    standing.disk_was_slower = std::clamp(standing.disk_was_slower + more, -kCauseMemory, kCauseMemory);
+    standing.disk_was_slower =
+        std::clamp(standing.disk_was_slower + more, -kCauseMemory, kCauseMemory);
   }
 }
 
 // Of two that are equally slow, it may help only to relieve both.
 void StorageHealth::relieve(std::vector<unsigned> late, const Helps& helps) {
   std::ranges::sort(late, {}, [this](unsigned node) { return relative_speed(node); });
-  const auto so_far = static_cast<std::size_t>(std::ranges::count_if(standings_, [](const auto& it) {
-    return it.second.phase == Phase::relieved || it.second.phase == Phase::on_trial;
-  }));
+  const auto so_far =
+      static_cast<std::size_t>(std::ranges::count_if(standings_, [](const auto& it) {
+        return it.second.phase == Phase::relieved || it.second.phase == Phase::on_trial;
+      }));
   Patients more;
   for (const unsigned node : late) {
     more[node].bytes_per_s = relative_speed(node) > 0 ? speed_of(node).shown() : 0;
@@ -155,10 +157,10 @@ bool StorageHealth::is_late(unsigned node, const Means& recent, const Means& las
   const Duration takeover = config_.recovery.takeover;
   if (pace_of(node).bottleneck == Limp::pauses && keeps_exceeding(1, takeover / 12)) return true;
   if (speed < kMuchSlower) {
-    return exceeds(recent, 1.5, takeover / 6) || keeps_exceeding(1.5, takeover / 6);
+    return exceeds(recent, 1.5, takeover / 3) || keeps_exceeding(1.5, takeover / 6);
   }
-  return speed_of(node).shown() < kSlower * usual_speed() && exceeds(recent, 2, takeover) &&
-         exceeds(lasting, 2, takeover);
+  return speed_of(node).shown() < kSlower * usual_speed() && exceeds(recent, 2, takeover * 2 / 3) &&
+         exceeds(lasting, 2, takeover / 3);
 }
 
 std::vector<double> StorageHealth::of_sound_nodes(float StoragePace::*figure,

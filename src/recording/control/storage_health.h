@@ -12,8 +12,8 @@
 namespace trainline {
 
 // Tells the storage nodes that cannot take their share, by comparing each with the others. A sound
-// node is relieved only if the busiest node is then less strained, so that one relief does not cause
-// the next. Every control node keeps this view, so that it can take over as coordinator.
+// node is relieved only if the busiest node is then less strained, so that one relief does not
+// cause the next. Every control node keeps this view, so that it can take over as coordinator.
 //
 //             is late, or away                 a while later
 //   sound  ------------------->  relieved  ------------------->  on trial

@@ -13,7 +13,7 @@ namespace {
 constexpr unsigned kTurns = StorageTable::kTurns;
 constexpr Duration kPlanEvery = 200ms;
 constexpr Duration kRotateAhead = 500ms;  // So that every builder knows in time.
-constexpr double kWorthARelief = 1.05;  // Times less strain.
+constexpr double kWorthARelief = 1.05;    // Times less strain.
 constexpr unsigned kTurnsWorthATable = kTurns / 4;
 
 StorageTable usual_table(const RunSettings& run) {
@@ -38,13 +38,15 @@ PieceSizes sizes_in(const Run& run) {
   PieceSizes sizes{.modules = std::vector<double>(run.settings.shape.modules, 1)};
   for (const Verdict& verdict :
        run.verdicts | std::views::reverse | std::views::take(kTrains) | std::views::values) {
-    if (verdict.outcome != Outcome::complete || verdict.pieces.size() != sizes.modules.size()) continue;
+    if (verdict.outcome != Outcome::complete || verdict.pieces.size() != sizes.modules.size())
+      continue;
     sizes.parity += std::ranges::max(verdict.pieces, {}, &Digest::size).size;
     for (unsigned module = 0; module < sizes.modules.size(); ++module) {
       sizes.modules[module] += verdict.pieces[module].size;
     }
   }
-  const double mean = std::reduce(sizes.modules.begin(), sizes.modules.end()) / run.settings.shape.modules;
+  const double mean =
+      std::reduce(sizes.modules.begin(), sizes.modules.end()) / run.settings.shape.modules;
   for (double& size : sizes.modules) size /= mean;
   sizes.parity /= mean;
   return sizes;
@@ -133,14 +135,12 @@ bool TablePlanner::helps_to_relieve(const StorageHealth::Patients& late) const {
   });
 }
 
-StorageSpeeds TablePlanner::speeds_in(const Run& run,
-                                      const StorageHealth::Patients& patients,
- double (SpeedEstimate::*figure)(double) const) const {
+StorageSpeeds TablePlanner::speeds_in(const Run& run, const StorageHealth::Patients& patients,
+                                      double (SpeedEstimate::*figure)(double) const) const {
   const double pieces_per_byte_per_s = to_seconds(run.settings.beat.period) /
                                        expected_piece_size(keeper_.catalog(), run.settings, &run);
   const double usual = health_.usual_speed();
-  StorageSpeeds speeds{.usual = pieces_per_byte_per_s * usual,
-                       .sizes = sizes_in(run)};
+  StorageSpeeds speeds{.usual = pieces_per_byte_per_s * usual, .sizes = sizes_in(run)};
   for (unsigned node = 0; node < config_.hall.storage; ++node) {
     speeds.own[node] = pieces_per_byte_per_s * (health_.speed_of(node).*figure)(usual);
   }
@@ -170,8 +170,8 @@ std::optional<StorageTable> TablePlanner::plan(const Run& run, const StorageTabl
   const bool slow_ones_help = std::ranges::any_of(
       before.relieved.members(), [&](unsigned node) { return pieces_of(before, node) > 0; });
   std::optional<StorageTable> table =
-      paced_table(settings, rooms, speeds_in(run, patients, &SpeedEstimate::hopeful), incumbents_of(run, before, may_rotate),
-                  slow_ones_help);
+      paced_table(settings, rooms, speeds_in(run, patients, &SpeedEstimate::hopeful),
+                  incumbents_of(run, before, may_rotate), slow_ones_help);
   if (!table) return std::nullopt;
 
   const unsigned pieces = settings.shape.modules + rows_to_fit(settings, rooms, 0).value();

@@ -26,9 +26,8 @@ class TablePlanner {
 
  private:
   [[nodiscard]] std::optional<StorageTable> next_table(const Run& run);
-  [[nodiscard]] StorageSpeeds speeds_in(const Run& run,
-                                        const StorageHealth::Patients& patients,
- double (SpeedEstimate::*figure)(double) const) const;
+  [[nodiscard]] StorageSpeeds speeds_in(const Run& run, const StorageHealth::Patients& patients,
+                                        double (SpeedEstimate::*figure)(double) const) const;
   [[nodiscard]] Allowances rooms_in(const Run& run) const;
   // Nothing if too few storage nodes can take a train.
   [[nodiscard]] std::optional<StorageTable> plan(const Run& run, const StorageTable& before,

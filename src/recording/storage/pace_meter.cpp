@@ -39,15 +39,24 @@ StoragePace PaceMeter::pace() const {
 }
 
 void PaceMeter::Stage::add(double seconds, Queue queue) {
-  const double kept = std::exp(-seconds / kMemoryS);
-  busy_s = busy_s * kept + std::min(seconds, to_seconds(queue.busy));
+  const double busy = std::min(seconds, to_seconds(queue.busy));
+  batched_bytes = static_cast<double>(queue.batched_bytes);
+  if (queue.batched_bytes != 0 && queue.done_bytes == done_bytes) {
+    batch_s += busy;
+    return;
+  }
+  const double kept = std::exp(-(seconds + batch_s) / kMemoryS);
+  busy_s = busy_s * kept + busy + std::exchange(batch_s, 0);
   bytes = bytes * kept + static_cast<double>(queue.done_bytes - done_bytes);
   done_bytes = queue.done_bytes;
 }
 
 double PaceMeter::Stage::bytes_per_s() const {
   constexpr double kEnoughBusyS = 0.05;
-  return busy_s < kEnoughBusyS ? kUnmeasured : bytes / busy_s;
+  const auto rate = [](double bytes, double s) {
+    return s < kEnoughBusyS ? kUnmeasured : bytes / s;
+  };
+  return std::min(rate(bytes, busy_s), rate(batched_bytes, batch_s));
 }
 
 }  // namespace trainline

@@ -14,6 +14,8 @@ class PaceMeter {
   struct Queue {
     Duration busy{};  // Since the last sample. More than has passed counts as all of that.
     std::uint64_t done_bytes = 0;  // Since the node started.
+    // Of a stage that does its work in batches. Their time counts only together with their bytes.
+    std::uint64_t batched_bytes = 0;
   };
 
   // Call on each tick, with the time for which the last one asked to sleep. The wall clock is used
@@ -27,6 +29,8 @@ class PaceMeter {
     double busy_s = 0;
     double bytes = 0;
     std::uint64_t done_bytes = 0;
+    double batch_s = 0;  // So far.
+    double batched_bytes = 0;
 
     void add(double seconds, Queue queue);
     [[nodiscard]] double bytes_per_s() const;
