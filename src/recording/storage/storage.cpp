@@ -137,7 +137,8 @@ void Storage::set_draining(bool draining) {
 // Under beam it does not rest for long, so that it notices when it has been paused.
 Duration Storage::on_tick() {
   meter_.sample(host_.wall(), slept_, {receiver_.take_busy_time(), receiver_.received_bytes()},
-                {store_.unwritten_bytes() != 0 ? Duration::max() : 0ns, store_.written_bytes()});
+                {store_.unwritten_bytes() != 0 ? Duration::max() : 0ns, store_.written_bytes(),
+                 store_.unwritten_bytes()});
   slept_ = std::min(tick(), spare_.beam_is_on() ? kTick : Duration::max());
   return slept_;
 }
