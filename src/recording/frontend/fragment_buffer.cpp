@@ -45,7 +45,7 @@ void FragmentBuffer::admit(TrainKey train, PackedStream stream, bool catching_up
 
 // It is an overload only if builders are answering.
 Reason FragmentBuffer::why_shed(const Fragment& fragment) const {
-  const bool is_unexplained = fragment.held_up_by == Reason::overload && reach_.is_in_doubt();
+  const bool is_unexplained = fragment.held_up_by == Reason::overload && reach_.may_be_cut_off();
   return is_unexplained || reach_.has_held_up(fragment.since) ? why_unsaved(fragment)
                                                               : fragment.held_up_by;
 }

@@ -95,7 +95,7 @@ bool Reach::is_cut_off() const {
   const auto failed = std::ranges::count_if(std::views::iota(0U, builders), [&](unsigned builder) {
     return ignores(builder) || !host_.linked(builder_node(builder));
   });
-  return failed >= std::min(stay_ < times_.lease ? 1U : 2U, builders);
+  return failed >= std::min(is_short() ? 1U : 2U, builders);
 }
 
 bool Reach::is_in_doubt(std::optional<unsigned> apart_from) const {

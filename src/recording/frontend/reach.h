@@ -27,8 +27,8 @@ class Reach {
 
   // Whether it has been cut off while a fragment waited that was read out at `since`.
   [[nodiscard]] bool has_held_up(Instant since) const;
-  // An offer is overdue, and no builder has answered since. That may yet be a dead one's fault.
-  [[nodiscard]] bool is_in_doubt(std::optional<unsigned> apart_from = {}) const;
+  // An answer is overdue, and the buffer is so short that it may overflow before more is known.
+  [[nodiscard]] bool may_be_cut_off() const { return is_short() && is_in_doubt(); }
   // Whether a builder's silence is its own: other builders are heard, and none ignores offers.
   [[nodiscard]] bool can_blame_silence(unsigned builder) const;
   // Likewise for a broken link. One that breaks after a long silence has only timed out.
@@ -42,6 +42,8 @@ class Reach {
   };
 
   void await(unsigned builder);
+  [[nodiscard]] bool is_short() const { return stay_ < times_.lease; }
+  [[nodiscard]] bool is_in_doubt(std::optional<unsigned> apart_from = {}) const;
   [[nodiscard]] bool hears_any() const;
   [[nodiscard]] bool ignores(unsigned builder) const;
   [[nodiscard]] bool is_cut_off() const;

@@ -49,7 +49,7 @@ TEST_F(ReachTest, ItTakesTwoBuildersThatIgnoreOffers) {
   reach.note_offer(0, kBuild);
   clock += 5s;
   EXPECT_FALSE(reach.has_held_up(kStart));
-  EXPECT_TRUE(reach.is_in_doubt());
+  EXPECT_FALSE(reach.may_be_cut_off());
   reach.note_offer(1, kBuild);
   EXPECT_FALSE(reach.has_held_up(kStart));
   clock += 100ms;
@@ -60,7 +60,9 @@ TEST_F(ReachTest, AShortBufferHasTimeForOnlyOne) {
   const Config brief = with_buffer(400ms);
   Reach hurried(*this, brief);
   hurried.note_offer(0, kBuild);
-  clock += 250ms;
+  clock += 100ms;
+  EXPECT_TRUE(hurried.may_be_cut_off() && !hurried.has_held_up(kStart));
+  clock += 150ms;
   EXPECT_TRUE(hurried.has_held_up(kStart));
 }
 
@@ -90,20 +92,20 @@ TEST_F(ReachTest, ClaimsThatAreNotRenewedRaiseDoubtUntilOneComes) {
   clock += 100ms;
   reach.expect_claims(0);
   clock += 100ms;
-  EXPECT_TRUE(reach.is_in_doubt());
+  EXPECT_FALSE(reach.can_blame_link(2, 0s));
   hear(0, 80ms);
-  EXPECT_FALSE(reach.is_in_doubt());
+  EXPECT_TRUE(reach.can_blame_link(2, 0s));
 }
 
 TEST_F(ReachTest, GivingATrainUpAnswersOnlyAFreshOffer) {
   reach.note_offer(0, kBuild);
   reach.note_abandon(0);
   clock += 1s;
-  EXPECT_FALSE(reach.is_in_doubt());
+  EXPECT_TRUE(reach.can_blame_link(2, 0s));
   reach.note_offer(0, kBuild);
   clock += 1s;
   reach.note_abandon(0);
-  EXPECT_TRUE(reach.is_in_doubt());
+  EXPECT_FALSE(reach.can_blame_link(2, 0s));
 }
 
 TEST_F(ReachTest, ABuilderIsBlamedForSilenceOnlyWhileOthersAreHeard) {
