@@ -123,3 +123,42 @@ a ledger that has just been replaced. And a range counts as moved if any log mov
 Three planted bugs hold this in place: 0.2.0's removal of ranges past the end, dropping the pieces of lost trains, and closing a run on one node's word.
 The first seemed out of reach: with the merge put right, a node that has such a range also has the catalog that lengthens the run. The story therefore
 sometimes gives the late nodes old copies too. That showed the need for `LengthenRun`.
+
+## Wrong answers that 0.3.0 still gave
+
+| Found by | What happened | Fix |
+|---|---|---|
+| Seeds 1296971, 1910715 | A saved partial train was called lost. Its verdict had gone with the control disks, and all its parity was on the absent node | Below |
+| Seed 626751 | A stop had cut off a train that was wholly stored. A stale catalog adopted it from two returning nodes, 0.3 s before their copy was merged in. The merge could not lengthen a freed range | The coordinator asks only nodes whose copy its catalog covers |
+| Seed 379852 | The checker's fault: a forgotten tuning's revision had been used again, and it took the later one | It takes one that began by that train. The results table did name the wrong thresholds for such a train, and now calls them unknown |
+| Seed 256752 | A control node's clock was wrong between two ticks, just as reports arrived. It then took all other clocks to be 26 min ahead | It looks at its clock with each report, and trusts the time only once most reports are newer than the jump |
+| `--machines`, about 1 seed in 120 | Adoption counted nodes, so an adopted train need not survive its machine | It counts machines, while working nodes are on several |
+| `--outages`, seed 22391 | A merge chose the side without a dark run's constants, whose frames the other side had freed. The run never finished | Constants outrank sealed files |
+| Reading | After `--give-up`, a partial attempt on the few nodes at hand was final, although the absent ones had the whole train | Such a verdict has the reason "given up". In a revision and in a merge, more modules win |
+| Reading | A second `fetch` kept the files from before given-up trains came back, and exited 0 | Each batch notes how many fragments were given up, and is written again when that has changed |
+| Use | `fetch` of a recording run exited 0 with only the trains before an open gap | It fails, and names the trains |
+
+For the partial train with no parity in reach:
+
+| Option | For | Against |
+|---|---|---|
+| Call it lost, but open to revision | A few lines | It stays lost if the node never returns, though all its modules are there. After any power cut with a dead node, a range could never be freed |
+| Adopt it, with new parity | Final | The absent node may have other parity under the same key |
+| **Copy its modules to a new attempt, and adopt that** | Final, and the same rule as without redundancy. Storage needed no change | Trains that were under way at a power cut become partial instead of lost, and their pieces are kept twice |
+
+Only the last was built. The copy's ID is the original's plus a hash of its modules, so a later survey knows a finished copy with no record of it.
+
+Still open, from reading. No seed has shown either:
+
+- A merge cannot lengthen a run whose last range is archived. If nodes that died before they heard of a stop hold a whole train beyond it, a stale catalog can adopt that train, and the merge then drops it. Its bytes stay.
+- A merge does not join the two sides' tunings of a run. A verdict that overrules the winner's may have a result from a tuning that the winner lacks.
+
+### What the simulator had skipped
+
+The story in which pieces alone prove a train left a node its current catalog if the old copy lacked a start, a deletion or a freeing. No node can have such a copy beside its
+present files: it syncs those orders before it acts on them, and a backup of its folder has the files of its own time. But skipping the node threw away the rest of the story. It now gets the
+oldest copy that it could have had.
+
+Seed 370920 hid no busy loop in the product. Four fifths of its 22 s were the simulated disk adding up its 1,900 files' sizes. The limit for a hang now counts CPU time.
+
+`TheOldestGoFirstAndTheDarkRunInUseStays` failed on 3 seeds of 180, by its own fault. Twice it judged the order of freeing while the simulated exporter held an order back, and once it gave up before disks of the drawn size needed any room.

@@ -133,7 +133,18 @@ The rows are not the same draws: the first starts all nodes together, and the ot
 
 **The slow ones** are members whose etcd keeps exiting, mostly because the others have removed them. A disk counts as unusable after three
 such starts, and each start waits for the fence, for its turn, or up to 10 s for the others' election. The 76 s were two nodes going through
-that in turn. That is probably what was seen, and it is still so.
+that in turn. That is probably what was seen.
+
+The fence is now waited for once for each loss of the quorum: a disk that has been started since might as well have run on. The trial is in
+`alternatives/etcd-mixed-disks-trial.patch`. These are the same 40 seeds, once each, partly side by side, with etcd 3.4.23 and a load of 80 to 170:
+
+| The fence is waited for | Recoveries | Median | Over 10 s | Over 20 s | Slowest |
+|---|---|---|---|---|---|
+| At each start | 160 | 3.1 s | 36 | 13 | 45.0 s |
+| **Once** | 160 | 3.2 s | 39 | 5 | 25.5 s |
+
+Neither row has a wait of 65 s. In two of the slowest that are left, one node's etcd took 6 s for each of its exits, and the other hall waited 10 s for an election and
+10 s more to find a member left out.
 
 **The ones that never ended** all came after an earlier round, with one disk from before that recovery and one from after it. The two had committed different entries at the
 same index. The follower had voted for the leader and its log never grew, while the leader's did. As I read etcd's raft, it acknowledges what it has committed, refuses what follows, and

@@ -2,6 +2,7 @@
 // to any verdict or run number that is given twice, and to any harm to a saved train.
 
 #include "sim/control_loss.h"
+#include "processing/parity.h"
 #include "sim/script.h"
 #include "sim/stale_catalog.h"
 
@@ -232,6 +233,50 @@ TEST_P(LostControl, APartialTrainWhoseParityIsAllOnTheAbsentNodeIsStillSaved) {
   hall.start(absent);
   rest();
   EXPECT_TRUE(reads_back(*hall.catalog().find(train.run)));
+}
+
+TEST_P(LostControl, APartialAttemptThatTooFewNodesShowGivesWayToTheOneThatWasSaved) {
+  Plan plan = small_hall();
+  plan.config.hall.storage = 4;
+  Hall& hall = open(plan);
+  const trainline::Run& run = start(1);
+  const TrainKey train{run.id, run.first};
+  hall.wait(50ms);
+  for (const unsigned node : {2, 3}) hall.power_off(storage_node(node));
+  const ControlBackup backup = back_up_control(hall);
+  // Only their pieces will tell that the other two saved it.
+  hall.network.tap = [](NodeId from, NodeId to, const Message& /*message*/) {
+    return from.role != Role::control || to.role != Role::storage;
+  };
+  until([&] { return run.tally.complete == 1; });
+  for (const unsigned node : {0, 1}) hall.power_off(storage_node(node));
+  hall.network.tap = nullptr;
+
+  // The two that died had got an earlier attempt, with only module 0.
+  const Bytes frames = hall.checker.trains().at(train).pieces[0];
+  const Bytes parity = make_parity(std::vector{frames, Bytes(), Bytes()}, std::array{0U}).front();
+  const Verdict earlier{.train = train.train, .attempt = AttemptId{7}};
+  const auto plant = [&](unsigned node, Part part, const Bytes& bytes, ModuleSet covers) {
+    const PieceInfo info{earlier.key({train.run, 0}, part), digest_of(bytes), 2, covers};
+    Disk::Image image = hall.disks[node].image();
+    image.files[file_of(info.key)].records[info.key] = {{info, bytes}};
+    hall.disks[node].exchange(image);
+  };
+  plant(2, module_part(0), frames, {});
+  plant(3, parity_part(0), parity, ModuleSet::first(1));
+
+  suffer(lose_control_disks(hall, {.nodes = kAll, .power_cut = true}, backup), 0s);
+  for (const unsigned node : {2, 3}) hall.start(storage_node(node));
+  until([&] { return asks_to_give_up(hall); });
+  give_up(hall);
+  until([&] { return hall.catalog().find(train.run)->finished(); });
+  EXPECT_EQ(hall.catalog().find(train.run)->tally.partial, 1U);
+  for (const unsigned node : {0, 1}) hall.start(storage_node(node));
+  rest();
+  const trainline::Run& revised = *hall.catalog().find(train.run);
+  EXPECT_EQ(revised.tally.complete, 1U);
+  EXPECT_THAT(revised.missing_by_module, testing::Each(0U));
+  EXPECT_TRUE(reads_back(revised));
 }
 
 TEST_P(LostControl, AnAdoptedTrainSurvivesTheLossOfAMachineWithTwoNodes) {

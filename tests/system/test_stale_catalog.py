@@ -169,6 +169,30 @@ def test_trains_that_an_operator_gave_up_come_back_with_their_nodes(rig, proof):
     comes_back(hall, run, decided_again=proof == "pieces alone")
 
 
+@pytest.mark.parametrize("planned", [True, False])
+def test_a_second_fetch_adds_the_trains_that_have_come_back(rig, planned):
+    hall = rig.start(rig.spec(trains_per_file=8))
+    run = record_past_two_deaths(hall, 30, dying_after=10, planned=planned)
+    saved = len(run.history.ledger)
+    put_back(hall, hall.spec.nodes("control"))
+    hall.await_up(start_without_the_late(hall))
+    expect.warning(hall, "stays open", timeout_s=30)
+    hall.cli("recover", "--give-up").ok()
+    wait_for("the verdicts", lambda: is_decided(listing(hall, run)))
+    again, fresh = hall.folder / "again", hall.folder / "fresh"
+    hall.cli("fetch", run.run, again)  # Some of the first trains are out of reach, too.
+    assert listing(hall, run)["lost"] >= 15
+
+    hall.revive(*late_nodes(hall))
+    comes_back(hall, run)
+    for folder in (again, fresh):
+        assert hall.cli("fetch", run.run, folder).one()["trains"] == saved
+        hall.cli("verify", folder).ok()
+    assert {it.name: it.read_bytes() for it in again.glob("*.h5")} == {
+        it.name: it.read_bytes() for it in fresh.glob("*.h5")
+    }
+
+
 def test_trains_whose_verdicts_no_disk_remembers_are_found_though_a_node_stays_dead(rig):
     hall = rig.start(rig.spec(trains_per_file=256))
     control, storage = hall.spec.nodes("control"), hall.spec.nodes("storage")

@@ -1,6 +1,7 @@
 #include "client/batch_fetch.h"
 
 #include <algorithm>
+#include "client/fetch_plan.h"
 
 #include "files/names.h"
 
@@ -28,8 +29,11 @@ bool BatchFetch::advance() {
     if (!check()) return false;
     is_checked_ = true;
     // Noted before the files are written, so that an edit meanwhile leaves them out of date.
-    if (!batch_.files)
-      batch_.label_edits = context_.session.run(context_.run).settings.labels.edits;
+    if (!batch_.files) {
+      const Run& run = context_.session.run(context_.run);
+      batch_.label_edits = run.settings.labels.edits;
+      batch_.given_up = given_up_in(run, batch_);
+    }
   }
   if (!batch_.files) {
     if (!fetch()) return false;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 #include <list>
+#include <ranges>
 
 #include "client/descriptions.h"
 #include "client/fetch_folder.h"
@@ -278,6 +279,13 @@ class Fetch {
     std::ranges::sort(report_.files);
     report_.more_to_come =
         so_far_ && end <= std::min(context_.manifest.selection.last, run.last.value_or(end));
+    for (const Batch& batch : context_.manifest.batches | std::views::values) {
+      if (!batch.files || batch.given_up == given_up_in(run, batch)) continue;
+      report_.losses.push_back(fmt::format(
+          "those of trains {} to {} that had been given up, and have been found since; fetch again",
+          raw(batch.first), raw(batch.last)));
+      break;
+    }
     // Unlike a train that is only under way, this one may never get a verdict by itself.
     if (report_.more_to_come && run.undecided <= run.in_doubt_through &&
         run.undecided < std::min(run.newest_decided, context_.manifest.selection.last)) {

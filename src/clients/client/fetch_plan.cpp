@@ -4,6 +4,16 @@
 
 namespace trainline {
 
+std::uint64_t given_up_in(const Run& run, const Manifest::Batch& batch) {
+  std::uint64_t fragments = 0;
+  for (auto it = run.verdicts.lower_bound(batch.first);
+       it != run.verdicts.end() && it->first <= batch.last; ++it) {
+    if (it->second.reason != Reason::given_up) continue;
+    fragments += run.settings.shape.modules - it->second.present().size();
+  }
+  return fragments;
+}
+
 FetchPlan::FetchPlan(const Manifest& manifest, const Run& run)
     : manifest_(manifest),
       run_(run),
@@ -24,9 +34,10 @@ FetchPlan::Batch FetchPlan::batch(Batch::Kind kind, TrainId first, TrainId last)
 
 std::optional<FetchPlan::Batch> FetchPlan::join(Batch::Kind kind, TrainId first,
                                                 TrainId end) const {
-  Batch joined{.kind = kind, .first = first, .last = end - run_.step()};
+  Batch joined{.kind = kind, .first = first, .last = std::min(end, end_) - run_.step()};
   const auto is_current = [this](const Batch& batch) {
-    return !batch.files || batch.label_edits == run_.settings.labels.edits;
+    return !batch.files || (batch.label_edits == run_.settings.labels.edits &&
+                            batch.given_up == given_up_in(run_, batch));
   };
   if (const auto sequence = final_sequence(joined)) {
     const auto found = manifest_.batches.find({kind, *sequence});
@@ -36,9 +47,11 @@ std::optional<FetchPlan::Batch> FetchPlan::join(Batch::Kind kind, TrainId first,
     }
   }
   for (const Batch* old : manifest_.all(kind)) {
-    if (old->last < first || old->last >= end) continue;
+    // A run that was closed without some storage nodes may turn out to have ended sooner.
+    const TrainId last = std::min(old->last, end_ - run_.step());
+    if (last < first || last >= end) continue;
     if (joined.replaces.empty()) joined.first = old->first;
-    joined.last = old->last;
+    joined.last = last;
     joined.replaces.push_back(old->sequence);
   }
   if (joined.replaces.empty()) return std::nullopt;

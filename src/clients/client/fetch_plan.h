@@ -7,6 +7,9 @@
 
 namespace trainline {
 
+// How many fragments the batch's trains lack because they were given up. It falls as they return.
+std::uint64_t given_up_in(const Run& run, const Manifest::Batch& batch);
+
 // Which files a fetched folder has. In the end there is one batch of frames for each range, and one
 // of tables, however the fetch went. Until then trains may be in short batches, which are joined.
 class FetchPlan {

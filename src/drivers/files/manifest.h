@@ -65,6 +65,7 @@ struct Manifest {
     bool lacks_masks = false;                   // The constants could not be had.
     std::vector<std::uint32_t> replaces;  // Batches of its kind whose trains it has taken over.
     std::uint32_t label_edits = 0;        // Of the labels in its files.
+    std::uint64_t given_up = 0;  // Fragments that it lacks, and that absent nodes may bring back.
 
     [[nodiscard]] Id id() const { return {kind, sequence}; }
   };

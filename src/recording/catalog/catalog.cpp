@@ -50,28 +50,33 @@ void remember(std::vector<std::uint64_t>& requests, std::uint64_t request) {
   requests.push_back(request);
 }
 
-void count(Run& run, const Verdict& verdict) {
+// With `times` -1, it takes the verdict out of the run's sums again.
+void count(Run& run, const Verdict& verdict, int times = 1) {
+  const auto add = [times](std::uint64_t& sum, std::uint64_t amount = 1) {
+    sum = times < 0 ? sum - amount : sum + amount;
+  };
   if (verdict.outcome == Outcome::complete) {
-    ++run.tally.complete;
+    add(run.tally.complete);
   } else {
-    ++(verdict.saved() ? run.tally.partial : run.tally.lost);
-    ++run.by_reason[verdict.reason];
+    add(verdict.saved() ? run.tally.partial : run.tally.lost);
+    add(run.by_reason[verdict.reason]);
+    if (run.by_reason[verdict.reason] == 0) run.by_reason.erase(verdict.reason);
   }
   for (unsigned module = 0; module < verdict.pieces.size(); ++module) {
-    run.stored_bytes += verdict.pieces[module].size;
-    if (verdict.pieces[module].size == 0) ++run.missing_by_module[module];
+    add(run.stored_bytes, verdict.pieces[module].size);
+    if (verdict.pieces[module].size == 0) add(run.missing_by_module[module]);
   }
   if (run.tuning_of(verdict).revision != run.tuning_at(verdict.train).revision) {
-    ++run.filtered_by_older_tuning;
+    add(run.filtered_by_older_tuning);
   }
   if (!verdict.result) return;
-  run.harvest.frames += verdict.result->frames;
-  run.harvest.hits += verdict.result->hits;
-  run.harvest.clipped += verdict.result->clipped;
-  run.harvest.uncalibrated += verdict.result->uncalibrated;
-  run.harvest.invalid += verdict.result->invalid;
+  add(run.harvest.frames, verdict.result->frames);
+  add(run.harvest.hits, verdict.result->hits);
+  add(run.harvest.clipped, verdict.result->clipped);
+  add(run.harvest.uncalibrated, verdict.result->uncalibrated);
+  add(run.harvest.invalid, verdict.result->invalid);
   for (const StageResult& stage : verdict.result->stages) {
-    if (stage.state != StageResult::State::done) ++run.harvest.stage_misses[stage.name];
+    if (stage.state != StageResult::State::done) add(run.harvest.stage_misses[stage.name]);
   }
 }
 
@@ -360,19 +365,18 @@ bool Catalog::execute(const Decide& command) {
 bool Catalog::execute(const ReviseVerdict& command) {
   const Verdict& verdict = command.verdict;
   Run* run = live_run(command.run);
-  if (run == nullptr || !run->is_given_up(verdict.train) || !verdict.saved() ||
+  if (run == nullptr || !run->is_given_up(verdict.train) ||
+      !verdict.has_more_than(run->verdicts.at(verdict.train)) ||
       !is_well_formed(verdict, run->settings.shape.modules) || !run->is_in_tune(verdict)) {
     return false;
   }
-  overrule_loss(*run, verdict);
+  overrule(*run, verdict);
   return true;
 }
 
 // The train's range must not have been archived. It is sealed anew.
-void Catalog::overrule_loss(Run& run, const Verdict& verdict) {
-  const Reason reason = std::exchange(run.verdicts.at(verdict.train), verdict).reason;
-  --run.tally.lost;
-  if (--run.by_reason[reason] == 0) run.by_reason.erase(reason);
+void Catalog::overrule(Run& run, const Verdict& verdict) {
+  count(run, std::exchange(run.verdicts.at(verdict.train), verdict), -1);
   count(run, verdict);
   const RangeKey range = run.range_of(verdict.train);
   export_anew(run, range.index);

@@ -145,7 +145,7 @@ class Catalog {
   void settle_run_numbers(State& theirs);
   void merge_run(Run& run, Run other);
   void doubt_open_runs();
-  void overrule_loss(Run& run, const Verdict& verdict);
+  void overrule(Run& run, const Verdict& verdict);
   bool execute(const UseConstants& command);
   bool execute(const BeginImport& command);
   bool execute(const FinishImport& command);

@@ -126,7 +126,7 @@ struct LengthenRun {
   TrainId last{};
 };
 
-// Storage has a train that was given up, after all.
+// Storage has more of a train that was given up, after all.
 struct ReviseVerdict {
   RunId run{};
   Verdict verdict;

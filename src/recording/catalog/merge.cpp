@@ -146,8 +146,9 @@ void Catalog::merge_run(Run& run, Run other) {
     if (!verdict.saved()) continue;
     if (own == run.verdicts.end()) {
       execute(Decide{run.id, verdict});
-    } else if (!own->second.saved() && freed_to(run, run.range_of(train).index) == nullptr) {
-      overrule_loss(run, verdict);
+    } else if (verdict.has_more_than(own->second) &&
+               freed_to(run, run.range_of(train).index) == nullptr) {
+      overrule(run, verdict);
     }
   }
   merge_exports(run, other);

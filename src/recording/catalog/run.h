@@ -176,7 +176,7 @@ struct Run {
   // Likewise, its first train with this ID or a higher one.
   [[nodiscard]] TrainId train_from(TrainId id) const { return train_number(trains_before(id)); }
   [[nodiscard]] bool has_verdict(TrainId train) const;
-  // It is called lost, but only until storage turns out to have it.
+  // It is called lost or partial, but only until storage turns out to have more of it.
   [[nodiscard]] bool is_given_up(TrainId train) const;
   // It was cut short without the word of enough storage nodes.
   [[nodiscard]] bool may_be_longer() const {

@@ -62,6 +62,9 @@ struct Verdict {
 
   [[nodiscard]] bool saved() const { return outcome != Outcome::lost; }
   [[nodiscard]] ModuleSet present() const;
+  [[nodiscard]] bool has_more_than(const Verdict& other) const {
+    return present().size() > other.present().size();
+  }
   // Whether the train is saved, and each of these is one of its modules or a row of parity.
   [[nodiscard]] bool has(const std::vector<Part>& parts) const;
   [[nodiscard]] PieceKey key(RangeKey range, Part part) const {

@@ -263,27 +263,32 @@ std::optional<Command> Sweeper::decide(const Run& run, const Survey& survey, Sto
   if (!was_given_up && !seen_.contains({run.id, orphan.train})) return {};  // Someone has it now.
   const bool may_have_been_saved =
       (was_given_up || is_in_doubt(run, orphan)) && heard.size() >= nodes_for_proof(config_);
-  Adoption adoption = adopt(run, survey, orphan.train, view_.working_storage() & survey.answered,
-                            may_have_been_saved);
+  // A train that cannot be spread over machines in time is still saved, and spread when it is
+  // sealed.
+  const StorageSet takers = is_salvage_overdue({run.id, orphan.train})
+                                ? StorageSet{}
+                                : view_.working_storage() & survey.answered;
+  Adoption adoption = adopt(run, survey, orphan.train, takers, may_have_been_saved);
+  // A train that can be read without one node may have been saved with it.
+  const unsigned needed = adoption.readable ? config_.hall.storage : nodes_for_proof(config_);
+  const bool is_unproven = (was_given_up || is_in_doubt(run, orphan)) && heard.size() < needed;
   if (adoption.safe && adoption.safe->outcome == Outcome::partial) {
-    adoption.safe->reason = why_partial(*adoption.safe);
+    adoption.safe->reason = is_unproven ? Reason::given_up : why_partial(*adoption.safe);
   }
-  const bool is_being_salvaged = adoption.readable && salvage(run, survey, *adoption.readable);
   if (was_given_up) {
-    if (adoption.readable || !adoption.safe) return {};
-    return ReviseVerdict{run.id, *adoption.safe};
+    const Verdict& so_far = run.verdicts.at(orphan.train);
+    const Verdict best = adoption.readable.value_or(adoption.safe.value_or(so_far));
+    if (!best.has_more_than(so_far)) return {};
+    if (!adoption.readable) return ReviseVerdict{run.id, best};
+    salvage(run, survey, best);
+    return {};
   }
-  if (is_being_salvaged) return {};
+  if (adoption.readable && salvage(run, survey, *adoption.readable)) return {};
+  if (is_unproven && !run.gives_up) return {};
 
-  Verdict lost{.train = orphan.train, .outcome = Outcome::lost, .reason = orphan.reason};
-  if (is_in_doubt(run, orphan)) {
-    // A train that can be read without one node may have been saved with it.
-    const unsigned needed = adoption.readable ? config_.hall.storage : nodes_for_proof(config_);
-    if (heard.size() < needed) {
-      if (!run.gives_up) return {};
-      lost.reason = Reason::given_up;
-    }
-  }
+  Verdict lost{.train = orphan.train,
+               .outcome = Outcome::lost,
+               .reason = is_unproven ? Reason::given_up : orphan.reason};
   for (const NodeId node : view_.up(Role::frontend)) {
     const Report& report = view_.peer(node).report;
     if (lost.detail.empty()) lost.detail = detail_in(report, orphan.train, orphan.reason);
@@ -297,12 +302,17 @@ std::optional<Command> Sweeper::decide(const Run& run, const Survey& survey, Sto
 
 // Has storage add the pieces that the train lacks. False once that has taken too long.
 bool Sweeper::salvage(const Run& run, const Survey& survey, const Verdict& verdict) {
-  const Instant since = salvaging_.try_emplace({run.id, verdict.train}, host_.now()).first->second;
+  salvaging_.try_emplace({run.id, verdict.train}, host_.now());
   const StorageSet nodes = view_.working_storage() & survey.answered;
   for (const auto& [node, request] : plan_salvage(run, survey, verdict, nodes)) {
     host_.send(storage_node(node), request);
   }
-  return host_.now() - since <= config_.recovery.patience;
+  return !is_salvage_overdue({run.id, verdict.train});
+}
+
+bool Sweeper::is_salvage_overdue(TrainKey train) const {
+  const auto since = salvaging_.find(train);
+  return since != salvaging_.end() && host_.now() - since->second > config_.recovery.patience;
 }
 
 }  // namespace trainline

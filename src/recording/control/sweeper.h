@@ -47,6 +47,7 @@ class Sweeper {
   [[nodiscard]] std::optional<Command> decide(const Run& run, const Survey& survey,
                                               StorageSet heard, const Orphan& orphan);
   bool salvage(const Run& run, const Survey& survey, const Verdict& verdict);
+  [[nodiscard]] bool is_salvage_overdue(TrainKey train) const;
 
   Host& host_;
   const Config& config_;
