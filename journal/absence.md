@@ -133,6 +133,7 @@ sometimes gives the late nodes old copies too. That showed the need for `Lengthe
 | Seed 379852 | The checker's fault: a forgotten tuning's revision had been used again, and it took the later one | It takes one that began by that train. The results table did name the wrong thresholds for such a train, and now calls them unknown |
 | Seed 256752 | A control node's clock was wrong between two ticks, just as reports arrived. It then took all other clocks to be 26 min ahead | It looks at its clock with each report, and trusts the time only once most reports are newer than the jump |
 | `--machines`, about 1 seed in 120 | Adoption counted nodes, so an adopted train need not survive its machine | It counts machines, while working nodes are on several |
+| `--machines`, seed 10464 | That fix's own fault: a train that could not be spread over machines within `patience_s` was then called lost | After that time, nodes are counted again. It has no script. The checker still objects when that happens, as in 1 seed of 1,000, on full disks |
 | `--outages`, seed 22391 | A merge chose the side without a dark run's constants, whose frames the other side had freed. The run never finished | Constants outrank sealed files |
 | Reading | After `--give-up`, a partial attempt on the few nodes at hand was final, although the absent ones had the whole train | Such a verdict has the reason "given up". In a revision and in a merge, more modules win |
 | Reading | A second `fetch` kept the files from before given-up trains came back, and exited 0 | Each batch notes how many fragments were given up, and is written again when that has changed |
@@ -147,6 +148,8 @@ For the partial train with no parity in reach:
 | **Copy its modules to a new attempt, and adopt that** | Final, and the same rule as without redundancy. Storage needed no change | Trains that were under way at a power cut become partial instead of lost, and their pieces are kept twice |
 
 Only the last was built. The copy's ID is the original's plus a hash of its modules, so a later survey knows a finished copy with no record of it.
+
+With `--machines`, seed 8478 at c6c4a97 left a range on one machine at rest. By the code, the placer shuns nodes that count as slow, even if all others share a machine.
 
 Still open, from reading. No seed has shown either:
 
