@@ -74,10 +74,30 @@ builders called stalled.
 `Reach` used to be a verdict that was renewed at each tick, copied into every fragment, and corrected afterwards in those that had gone. Now it keeps only the
 front-end's unanswered offers, and a fragment's reason is worked out from them at the moment when it goes.
 
-In two seeds the check was wrong:
+Sweeps of the new code, many of them with `--storms`, found more. Some were the new code's own faults:
+
+| Said | Why | Now |
+|---|---|---|
+| Overload, from a deaf front-end with one builder | That builder had claimed the train, so there was nobody to make an offer to | Claims that are not renewed count as unanswered, while no builder is heard at all |
+| Overload, from one with two slots | With one fragment stuck, the next stays for a single period: 0.2 s, which no threshold can beat | While an answer is overdue, a short buffer says only "no builder saved it in time" |
+| Could reach no builder, after a pause | The questions from before the pause still stood | They are dropped when trains are read out late |
+| Could reach no builder | An `Abandon` was all that the builder said to an offer | It counts as the answer. At first any `Abandon` did, and a mute front-end then blamed its builder. Now only a prompt one does |
+| Too few storage nodes | One slow node, which a slow builder had not yet gone round | Storage is blamed only if parking could not have helped |
+| The builder is stalled | One batch of frames had queued behind the parity of 12 s of trains | It takes two slow batches in a row |
+| Overload, just after a restart of the whole hall (real processes, on two cores) | The front-ends that started first were catching up, and the last had not been there for the train. The shedding rule took that for an overflow, and lost the whole train | A front-end whose link is younger than the train has not overflowed. The train is saved without its module |
+
+**A wrong guess:** that an overdue answer should rule out "overload" with any buffer. On a machine that is short of CPU answers are often late, and a long buffer that
+overflows within a lease was nearly full anyway.
+
+Five of the seven scripts in `true_reasons_test.cpp` fail on 0.3.0. The two for a woken and for a briefly deaf front-end do not hit their moment there, so `reach_test.cpp` has those
+rules. The case of 442467 has no test.
+
+In three cases the check was wrong:
 
 - **32914.** A front-end was cut from the one control node whose log it followed, heard of the run 0.6 s late, and overflowed with the trains that it then had at once.
   The check wanted it cut from all control nodes. It now watches which one each node follows.
+  The same holds for a builder, which declines trains until it knows of the run.
+- **A buffer under 1 s.** Its front-end may say "no builder saved it in time" when it is cut off. It still may not say "overload", or blame a builder.
 - **288074.** Two of a train's three storage nodes took 10 s for each job, and the builder gave up after `patience_s`. The check saw that two other nodes worked. It now
   also accepts that at least two, and at least half, of the nodes that were offered that train had failed.
 
