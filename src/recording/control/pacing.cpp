@@ -140,10 +140,9 @@ std::optional<StorageTable> paced_table(const RunSettings& run, const Allowances
   const double worth = slow_ones_help ? 1 / kWorthTheirHelp : kWorthTheirHelp;
   if (speeds.greatest_strain(best) < bearable) return best;
   StorageTable helping = table_at(kEasyStrain);
-  // Their last bit may save a row of parity.
+  // Their last bit may be a whole module, or save a row of parity.
   if (StorageTable toiling = table_at(1);
-      toiling.rows() < helping.rows() &&
-      speeds.greatest_strain(toiling) < speeds.greatest_strain(helping)) {
+      kWorthTheirHelp * speeds.greatest_strain(toiling) < speeds.greatest_strain(helping)) {
     helping = std::move(toiling);
   }
   return worth * speeds.greatest_strain(helping) < speeds.greatest_strain(best) ? helping : best;
