@@ -174,9 +174,11 @@ void CatalogMirror::receive_snapshot(const Bytes& payload) {
     return;
   }
   if (!catalog->covers(catalog_)) {
-    const bool is_witness = host_.self().role != Role::client && catalog->hall() == catalog_.hall();
-    if (is_witness && !catalog->covers(furthest())) {
-      wants_snapshot_ = true;  // Once the control nodes have restored what they lack.
+    // A log that has really gone back is served only after a Confirm, which this one would lack.
+    const bool only_lags = catalog_.continues(catalog->log_end());
+    const bool is_witness = host_.self().role != Role::client && !catalog->covers(furthest());
+    if (catalog->hall() == catalog_.hall() && (only_lags || is_witness)) {
+      wants_snapshot_ = true;  // Once the control nodes have caught up, or restored what they lack.
       return;
     }
     forked_ = true;
