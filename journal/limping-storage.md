@@ -95,6 +95,47 @@ and "four times the usual wait" had ceased to mean anything. Now a node that is 
 In an overload of all storage links, speeds differ by chance, and healthy nodes were relieved at 63% to 87% of the others'. The hall then saved 80% to 84% of its capacity in
 `test_overload.py`. Now, while the others are late too, only a node under half their speed is relieved, and three runs saved 96% to 97%.
 
+## One question in place of four exemptions
+
+By 0.3.0 the rule had four exemptions: the first 2 s of beam, 0.8 s after a relief, a node that is catching up, and an overload. Each answered one false verdict, and relief still
+[spread](separate-machines.md#with-no-bandwidth-to-spare) on machines with no bandwidth to spare. `ReliefDoesNotSpread…` shows it in the simulator: 18 links that differ by 15% either way, and one of them
+at 75% or dead. Now a sound node is relieved only if the planner, asked for the table with and without that relief, finds the busiest node 5% less strained with it.
+
+Each row adds to the one before. Each cell pools three seeds of each fault, with links of 1.27 average pieces a train, which leaves about 10% to spare. It gives the range over those six runs.
+
+| Change | Nodes ever relieved | Median to saved (s) | Slowest (s) |
+|---|---|---|---|
+| 0.3.0 | 3 to 9 | 0.82 to 4.56 | 3.1 to 9.5 |
+| The question alone, with each node's own figure as its speed | 4 to 11 | 1.79 to 3.16 | 3.9 to 18.5 |
+| A speed is exact only while pieces queue (`SpeedEstimate`), and parity counts by its size | 2 to 9 | 0.88 to 3.96 | 3.8 to 9.0 |
+| Each module counts by its size, a node over 100% trades pieces, and ledgers are left out of the link's speed | 1 to 2 | 0.78 to 1.26 | 1.3 to 4.3 |
+| The question compares with the best table without relief, not the present one | 1 to 2 | 0.78 to 1.26 | 1.3 to 4.3 |
+| As landed, five seeds of each | 1 to 2 | 0.76 to 1.73 | 1.3 to 5.2 |
+
+The three changes of the fourth row were not measured apart. With links of 1.16 pieces, where no table fits, 0.3.0 relieved 8 to 13 nodes and took up to 61 s, and the fourth row 2 to 4 and 6.5 s.
+With 1.22, the fifth row relieved 1 to 4, with medians of 0.8 to 2.5 s. One run at 1.27 on the way, with other timing, relieved 4 and had a median of 3.6 s, so the test's limits will not hold for every seed.
+
+**The question alone made it worse,** and failed 7 of the 80 older limping cases. A trace of each node's figures showed why.
+
+| Guess | What the trace showed | Now |
+|---|---|---|
+| A node's speed while it has work is its speed | A link counts as busy while a granted builder is still sending to others. Links that could take 530 read 400, which was what they took in. So all seemed full, and a slow node was made to help | The figure is believed while pieces queue. Otherwise the most that the node has lately taken in is a lower bound. The question uses that bound, and the table 15% more |
+| All pieces are alike | The simulator's largest module is 1.3 times the mean, and so is parity. The node that fell behind was often only the one with that module | Sizes come from the last 64 verdicts. A trade needs no relief, and blames nobody |
+| Sealing does not disturb the figures | Ledgers travel free in the simulator. At each file's end most nodes read twice their link, and the rest were relieved at 45% | Ledgers are not counted |
+| The end of a run is harmless | Nodes that have finished report no speed, so the last ones were relieved at 0% | An estimate stands while there is no figure |
+| A disk can be timed tick by tick | A slow disk writes batches of a second. Between two of them it read a tenth of its speed. Two disks at 60% were then rested, and the others needed a fourth row | A batch's time counts with its bytes. In `bench/scale limp`, 30 s with bright frames: p99 1.96 s, against 5.7 and 7.8 s without, and 6.2 s for 0.3.0 |
+| The slower stage at the moment of a strike is the cause | With a small share, a link always reads slower than the disk | The stage that was slower for longer, while pieces queued |
+
+A node that pauses used to count as having no speed. It now has its speed less its pauses, and needs only 25 ms more wait than the others, however long theirs is.
+A stand-in's third module now leaves it in mid-range if the usual node cannot take three pieces, and the returned node has room.
+
+**Not solved.**
+
+- With ordinary frames, 2% loss makes pieces wait about 25 ms, against 13 ms for the others. The node keeps up, so waits cannot name it. That would take a count of lost packets in its report.
+- A link at 90% gains 0.1 s of backlog a second, and is named after 6 to 9 s. If it then carries a part, it can pass its trial with 85% of a share, and fall behind again.
+  The trial should know whether its pieces are real, and then ask for a whole share.
+- One outage of 2 or 3 s is named for about 8 s. It cannot be told from the first of many, which must be named within 5 s.
+
 ## Runs that did not finish
 
 In the first hour-long runs of `bench/scale soak`, 11 of 37 runs, and later 2 of 18, had not finished 120 s after their last trigger. `status` in a live one said
@@ -117,7 +158,7 @@ of parity, and two of them were relieved. The allowance now stops at 72% of its 
 - **A target is still a node, not a disk.** Layouts and tables name nodes, in sets of 64.
 - When a long backlog ends, the last node to catch up can still be relieved for some seconds. It costs no train.
 - Bytes that a builder has already queued for a slow link still arrive after it cancels. With the control nodes down for long, that queue grows.
-- A hall whose links all differ and also jitter, near its capacity, falls behind ([hedge](hedge.md)). The table knows sound and slow nodes, and does not weigh sound ones by speed.
+- A hall whose links all differ and also jitter, near its capacity, falls behind ([hedge](hedge.md)). That was measured before the table weighed sound nodes by speed.
 
 ## The grid in the scale model
 
