@@ -124,7 +124,7 @@ With 1.22, the fifth row relieved 1 to 4, with medians of 0.8 to 2.5 s. One run 
 | Sealing does not disturb the figures | Ledgers travel free in the simulator. At each file's end most nodes read twice their link, and the rest were relieved at 45% | Ledgers are not counted |
 | The end of a run is harmless | Nodes that have finished report no speed, so the last ones were relieved at 0% | An estimate stands while there is no figure |
 | A disk can be timed tick by tick | A slow disk writes batches of a second. Between two of them it read a tenth of its speed. Two disks at 60% were then rested, and the others needed a fourth row | A batch's time counts with its bytes. In `bench/scale limp`, 30 s with bright frames: p99 1.96 s, against 5.7 and 7.8 s without, and 6.2 s for 0.3.0 |
-| The slower stage at the moment of a strike is the cause | With a small share, a link always reads slower than the disk | The stage that was slower for longer, while pieces queued |
+| The slower stage at the moment of a strike is the cause | With a small share, a link always reads slower than the disk | The stage that was slower for longer, while pieces queued. At first that included the rests, in which the waits are old and the disk is idle: on separate machines a slow disk became a slow link after 28 s |
 
 A node that pauses used to count as having no speed. It now has its speed less its pauses, and needs only 25 ms more wait than the others, however long theirs is.
 A stand-in's third module now leaves it in mid-range if the usual node cannot take three pieces, and the returned node has room.

@@ -1,5 +1,7 @@
 // Halls on links like 10 GbE, in which a storage node works but cannot keep up.
 
+#include <set>
+
 #include "sim/limps.h"
 #include "sim/script.h"
 
@@ -65,6 +67,7 @@ class LimpingStorage : public Script {
     complaints = warnings(Role::control);
     until([&] {
       ever_relieved = ever_relieved | run->tables.back().relieved;
+      for (const auto& [node, limp] : run->tables.back().limping) causes_.insert(limp);
       return run->all_decided();
     });
     const Duration ended = world.now();
@@ -89,6 +92,7 @@ class LimpingStorage : public Script {
     EXPECT_LT(sealing, 3s);
     EXPECT_LT(moved_pieces(), 3 * 10 * share_);
     EXPECT_EQ(complaints, "storage-3 cannot take its share, because of a " + cause + "\n");
+    EXPECT_LE(causes_.size(), 1U);
     mend();
   }
   // The slowest two of the others cannot take a large piece of every train.
@@ -141,6 +145,7 @@ class LimpingStorage : public Script {
   Duration piece_time_{};  // For each byte, if one piece takes a whole period.
   double share_ = 0;
   Fault fault_;
+  std::set<Limp> causes_;  // All that the table has given, from 5 s into the fault.
 };
 
 TEST_P(LimpingStorage, AHealthyHallBlamesNobodyAndMovesNothing) {

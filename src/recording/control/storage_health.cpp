@@ -80,7 +80,9 @@ void StorageHealth::follow_speeds(const Means& recent, Duration beam_time) {
     const bool has_queue = recent.contains(node) && recent.at(node) > no_queue;
     standing.speed.follow(pace_of(node), has_queue, beam_time);
     if (!has_queue && standing.phase == Phase::sound) standing.disk_was_slower = {};
-    if (!has_queue || pace_of(node).bottleneck == Limp::pauses) continue;
+    // The waits of a node that rests are old, and its idle disk seems fast.
+    const bool is_tested = standing.phase == Phase::sound || standing.phase == Phase::on_trial;
+    if (!has_queue || !is_tested || pace_of(node).bottleneck == Limp::pauses) continue;
     const Duration more = pace_of(node).bottleneck == Limp::disk ? beam_time : -beam_time;
     standing.disk_was_slower =
         std::clamp(standing.disk_was_slower + more, -kCauseMemory, kCauseMemory);
