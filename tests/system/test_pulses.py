@@ -303,3 +303,50 @@ def test_a_source_plugin_says_that_its_trains_are_shorter(rig, tmp_path):
     assert list(stored(data, 0, "cellId")[0]) == CELLS
     first_pixels = stored(data, 0, "data")[0][:, 0, 0]
     assert np.array_equal(first_pixels, (run["first_train"] + np.arange(4)).astype("u2"))
+
+
+def test_an_offset_run_on_imported_constants_stores_no_frame_less_another_cell_s(rig, tmp_path):
+    dark, photons = plain_frames(1, 6)
+    lit = lit_up(dark, photons)
+    hall = stages.start(rig, "none", lit, 6, source="udp", udp_port=rig.base_port)
+    pedestals = stages.write(tmp_path / "c.h5", pedestal=dark[:, None].astype("f4"))
+    hall.cli("constants", "import", pedestals).ok()
+    usual, swapped = [0, 1, 2, 3, 4, 5], [1, 0, 2, 3, 5, 4]
+    emulator = None
+
+    def play(order, first_cell=0):
+        nonlocal emulator
+        if emulator:
+            emulator.kill()
+            emulator.wait()
+        frames = ",".join(map(str, order))
+        emulator = rig.emulate(hall, "--first-cell", first_cell, "--frames", frames)
+        await_newer_trains(hall)
+
+    def record_a_change(before, after, *options):
+        play(before)
+        number = hall.cli("run", "start", *options).one()["run"]
+        await_newer_trains(hall)
+        play(after)
+        await_newer_trains(hall)
+        hall.cli("run", "stop").ok()
+        hall.cli("run", "wait", number).ok()
+        hall.cli("fetch", number, tmp_path / str(number)).ok()
+        data = RunDirectory(tmp_path / str(number))
+        cells = data[SOURCE, "image.cellId"].ndarray().ravel()
+        assert len(cells) > 30
+        return number, cells, data[SOURCE, "image.data"].ndarray()
+
+    for before, after in [(usual, swapped), (swapped, usual)]:
+        number, cells, frames = record_a_change(before, after)
+        assert np.array_equal(frames, (lit - dark)[0, cells])
+        assert f"sends cell {after[0]} for pulse 0" in hall.cli("ledger", number).out
+
+    _, cells, frames = record_a_change(usual, swapped, "--processing", "photons")
+    assert set(cells[::6]) == {0, 1} and np.array_equal(frames, photons[0, cells])
+
+    play(usual, first_cell=1)
+    assert "no offsets of cell 6" in refusal(hall)
+    for_all_cells = stages.write(tmp_path / "all.h5", pedestal=dark[:, :1].astype("f4"))
+    hall.cli("constants", "import", for_all_cells).ok()
+    science.record(hall, 2)

@@ -9,12 +9,13 @@ namespace {
 bool has_offsets_of_other_cells(const Catalog& catalog, Assembly& assembly, ModuleSet present) {
   const std::vector<Piece>& constants = assembly.recipe().constants;
   if (constants.empty()) return false;
+  const RunSettings& run = assembly.recipe().settings;
   const Run* dark = catalog.find(constants.front().info.key.range.run);
   for (const unsigned module : present.members()) {
     for (const Chunk& chunk : assembly.piece(module).chunks()) {
       if (!chunk.named_cell) break;
       const unsigned cell = *chunk.named_cell;
-      if (cell_of_row(dark, module, chunk.row()).value_or(cell) != cell) return true;
+      if (cell_of_row(run, dark, module, chunk.row()).value_or(cell) != cell) return true;
     }
   }
   return false;

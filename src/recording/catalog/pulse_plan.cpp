@@ -2,10 +2,20 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 
 #include "catalog/dark_runs.h"
 
 namespace trainline {
+namespace {
+
+bool has_pedestals_by_cell(const ModuleConstants& module) {
+  return std::ranges::any_of(module.parts, [](const ConstantsPart& it) {
+    return it.kind == ConstantsPart::Kind::pedestals && it.last_cell != ConstantsPart::kEveryCell;
+  });
+}
+
+}  // namespace
 
 std::span<const std::uint8_t> cells_by_row(const Run* dark) {
   if (dark == nullptr) return {};
@@ -15,12 +25,29 @@ std::span<const std::uint8_t> cells_by_row(const Run* dark) {
   return {};
 }
 
-std::optional<unsigned> cell_of_row(const Run* dark, unsigned module, unsigned row) {
-  if (dark == nullptr || is_renewed_by_next_dark(*dark) || module >= dark->constants.size()) {
-    return std::nullopt;
+bool goes_by_rows(const RunSettings& run, const Run* dark) {
+  if (dark == nullptr) return false;
+  return !is_renewed_by_next_dark(*dark) ||
+         (run.shape.stages() == 1 && run.processing == Processing::offset &&
+          std::ranges::any_of(dark->constants, has_pedestals_by_cell));
+}
+
+std::optional<unsigned> cell_of_row(const RunSettings& run, const Run* dark, unsigned module,
+                                    unsigned row) {
+  if (!goes_by_rows(run, dark) || module >= dark->constants.size()) return std::nullopt;
+  const ModuleConstants& constants = dark->constants[module];
+  if (row < constants.cells.size()) return constants.cells[row];
+  // An import puts each cell's offsets in the row of that number.
+  return has_pedestals_by_cell(constants) ? std::optional(row) : std::nullopt;
+}
+
+bool has_other_cells(const RunSettings& run, const Run* dark, std::span<const std::uint8_t> cells) {
+  if (!goes_by_rows(run, dark)) return false;
+  if (const auto named = cells_by_row(dark); !named.empty()) {
+    return !std::ranges::equal(cells, named);
   }
-  const std::vector<std::uint8_t>& cells = dark->constants[module].cells;
-  return row < cells.size() ? std::optional<unsigned>(cells[row]) : std::nullopt;
+  return std::ranges::any_of(dark->constants, has_pedestals_by_cell) &&
+         !std::ranges::equal(cells, std::views::iota(std::size_t{0}, cells.size()));
 }
 
 std::optional<unsigned> row_of_cell(const Shape& shape, const Run* dark, unsigned cell,

@@ -37,9 +37,6 @@ std::string why_not_sent(const DetectorConfig& detector, const FramePattern& sen
                      pulse_list_text(cells), pulse_list_text(request.cells));
 }
 
-// Stage maps go by the cell instead.
-bool goes_by_rows(const Run* dark) { return dark != nullptr && !is_renewed_by_next_dark(*dark); }
-
 std::optional<Objection> lack_of_cells(const Config& config, const Catalog& catalog,
                                        const RunSettings& settings) {
   using enum Objection::Kind;
@@ -50,7 +47,7 @@ std::optional<Objection> lack_of_cells(const Config& config, const Catalog& cata
       return Objection{final, fmt::format("the detector's cells are 0 to {}, and the run has {}",
                                           shape.frames - 1, pulse.cell)};
     }
-    if (goes_by_rows(dark) && !row_of_cell(shape, dark, pulse.cell, pulse.row)) {
+    if (goes_by_rows(settings, dark) && !row_of_cell(shape, dark, pulse.cell, pulse.row)) {
       return Objection{for_now, fmt::format("dark run {} has no offsets of cell {}; take one with "
                                             "that cell among its frames",
                                             raw(dark->id), pulse.cell)};
@@ -68,10 +65,9 @@ Pulses pulses_for(const Catalog& catalog, const HallView& view, const RunSetting
   const FramePattern sending = usual_pattern(view);
   if (!request.flaw(shape.frames).empty()) return {};
   if (request.size() != 0) return plan_pulses(shape, dark, request, sending);
-  const bool has_other_cells =
-      settings.needs_constants() && goes_by_rows(dark) && sending.cells.size() == shape.frames &&
-      !cells_by_row(dark).empty() && !std::ranges::equal(sending.cells, cells_by_row(dark));
-  return has_other_cells ? pulses_sent(shape, dark, sending) : Pulses{};
+  const bool needs_rows = settings.needs_constants() && sending.cells.size() == shape.frames &&
+                          has_other_cells(settings, dark, sending.cells);
+  return needs_rows ? pulses_sent(shape, dark, sending) : Pulses{};
 }
 
 std::optional<Objection> misfit_of_pulses(const Config& config, const Catalog& catalog,

@@ -26,7 +26,7 @@ std::optional<ReadoutFault> misfit(const RunSettings& run, const Run* dark, unsi
     const Pulse pulse = pulse_at(run.pulses, at);
     const unsigned wanted = !run.pulses.empty() && cell != pulse.cell
                                 ? pulse.cell
-                                : cell_of_row(dark, module, pulse.row).value_or(cell);
+                                : cell_of_row(run, dark, module, pulse.row).value_or(cell);
     if (cell == wanted) continue;
     return ReadoutFault{
         Reason::wrong_readout,

@@ -37,7 +37,7 @@ struct Sums {
 // The frames of a dark run that are in one gain mode.
 struct Series {
   std::map<unsigned, std::vector<Bytes>> by_cell;
-  std::map<unsigned, unsigned> cell_by_position;
+  std::map<unsigned, unsigned> cell_by_position;  // The last train's, as the catalog records.
 };
 
 // Renews the pedestals of one gain mode, and what follows from them.
@@ -211,7 +211,7 @@ RenewedConstants compute_stage_constants(const Shape& shape, const StageDark& da
     const std::optional<unsigned> mode = mode_index(shape, chunk.mode);
     if (!mode) continue;
     by_mode[*mode].by_cell[chunk.cell()].push_back(bytes);
-    by_mode[*mode].cell_by_position.try_emplace(chunk.row(), chunk.cell());
+    by_mode[*mode].cell_by_position[chunk.row()] = chunk.cell();
   }
   RenewedConstants renewed{.only_fixed_gain = by_mode.empty() && !frames.empty()};
   StageConstants made = decode_constants(shape, dark.earlier, dark.adu_per_photon);
