@@ -50,3 +50,14 @@ by itself, or is refused. A run that began in the dark run's cells has no list, 
 
 Looking the row up for each train would keep those frames. But the front-end has packed them against the rows by position before it sees the whole pattern,
 and a piece of a run without pulses has no place for a row.
+
+## Imported constants
+
+Imported constants go by the cell, so none of these checks applied to them. But an `offset` run stores each frame less its *row*, and without gain stages
+users read that as the signal. A test that swapped two cells got frames less the other cell's pedestal.
+Now one question, `goes_by_rows`, decides for admission, front-ends and builders. It is also true for such a run, unless one pedestal stands for all cells. A row that no dark run has named is the cell of its number.
+`photons` and `raw` runs on imported constants stay free to change cells.
+
+Reading showed a second fault. If cells changed during a dark run that renewed imported constants, its rows were of the first train's cells, and the catalog recorded the last train's. Both now take the last.
+
+Constants that 0.2.0 imported do not say whether they differ by cell, so runs on them are not checked until the next import or dark run.

@@ -1,4 +1,5 @@
 import operator
+import os
 import threading
 import warnings
 from collections.abc import Generator, Iterable
@@ -139,6 +140,13 @@ class Run:
             raise Failed("; ".join(losses))
         self.refresh()
         return Path(folder)
+
+    def export(self, folder: str | PathLike[str]) -> Path:
+        """Has the storage nodes write the run to a folder that they all have at this path.
+        Returns when the run has ended, and every file has been read back and checked."""
+        whole = Path(os.path.abspath(folder))
+        self._update(_core.export(self._config, self.number, whole))
+        return whole
 
     def verify(self) -> list[str]:
         """Reads all that is stored, and returns what is wrong with it."""

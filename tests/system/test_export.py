@@ -7,6 +7,9 @@ import shutil
 import subprocess
 
 import expect
+import pytest
+import science
+from device_halls import trainline
 from extra_data import RunDirectory
 from halls import need_privileges
 
@@ -45,6 +48,11 @@ def with_archive(rig, disk_bytes=100 * MB, dark=False, init=True):
     if init:
         assert hall.cli("archive", "init").one()["new"]
     return hall, archive
+
+
+def resize_disks(hall, size):
+    for node in hall.spec.nodes("storage"):
+        subprocess.run(["mount", "-o", f"remount,size={size}", hall.folders[node]], check=True)
 
 
 def await_archived(hall, run):
@@ -176,7 +184,7 @@ def test_with_the_archive_gone_the_run_ends_cleanly_and_nothing_unarchived_is_fr
 
 
 def test_only_a_labelled_archive_of_this_hall_is_written_to(rig):
-    hall, archive = with_archive(rig, disk_bytes=2000 * MB, init=False)  # So that none is freed.
+    hall, archive = with_archive(rig, init=False)
     run = hall.record(seconds=1)
     run.wait()
     expect.warning(hall, "has no archive.json", "archive init")
@@ -186,7 +194,10 @@ def test_only_a_labelled_archive_of_this_hall_is_written_to(rig):
     assert hall.cli("archive", "init").code == 1
     assert [path.name for path in archive.iterdir()] == ["archive.json"]
     expect.flawless(hall, run)
+    assert listed(hall, run.run)["freed_trains"] == 0
 
+    resize_disks(hall, "2000M")  # The hall must keep its copy, to write a file again below.
+    wait_for("the room", lambda: hall.cli("status").one()["recording_left_s"] > 120)
     (archive / "archive.json").unlink()
     hall.cli("archive", "init").ok()
     assert not hall.cli("archive", "init").one()["new"]
@@ -207,8 +218,7 @@ def test_files_that_have_left_the_archive_are_written_again_before_any_is_freed(
     shutil.rmtree(archive / "r0001")
     next((archive / "r0002").glob("*AGIPD01*.h5")).write_bytes(b"")
 
-    for node in hall.spec.nodes("storage"):
-        subprocess.run(["mount", "-o", "remount,size=60M", hall.folders[node]], check=True)
+    resize_disks(hall, "60M")
     for run in runs:
         await_freed(hall, run, 40)
         await_archived(hall, run)
@@ -232,8 +242,7 @@ def test_a_file_that_has_rotted_in_the_archive_is_written_again_before_it_is_fre
     folder = archive / "r0001"
     rot(damaged := min(folder.glob("*AGIPD01*.h5")))
 
-    for node in hall.spec.nodes("storage"):
-        subprocess.run(["mount", "-o", "remount,size=60M", hall.folders[node]], check=True)
+    resize_disks(hall, "60M")
     await_freed(hall, run, 40)
     await_archived(hall, run)
     is_right(hall, run, folder)
@@ -286,6 +295,40 @@ def test_an_export_into_the_archive_or_a_nodes_store_is_refused(rig):
     hall.cli("export", 1, rig.folder / "archive2").ok()
 
 
+def test_a_fetch_into_the_archive_may_only_renew_an_archived_run(rig):
+    hall, archive = with_archive(rig)
+    (run := hall.record(seconds=0.5)).wait()
+    await_archived(hall, run)
+    (elsewhere := rig.folder / "mounted elsewhere").mkdir()
+    shutil.copy(archive / "archive.json", elsewhere)
+    for folder in [
+        archive,
+        archive / "r0002",
+        elsewhere,
+        f"{elsewhere}/r0002/",
+        elsewhere / "r0001",
+    ]:
+        reply = hall.cli("fetch", 1, folder)
+        assert (reply.code, "belongs to" in reply.err) == (2, True), reply.text
+    assert sorted(path.name for path in archive.iterdir()) == ["archive.json", "r0001"]
+    assert [path.name for path in elsewhere.iterdir()] == ["archive.json"]
+
+    hall.cli("run", "edit", 1, "--sample", "insulin").ok()
+    hall.cli("fetch", 1, archive / "r0001").ok()
+    is_right(hall, run, archive / "r0001")
+
+
+def test_python_exports_a_run(rig, monkeypatch):
+    hall = rig.start(dark=False)
+    (run := hall.record(seconds=0.5)).wait()
+    ours = trainline.connect(hall.cli.config).run(run.run)
+    monkeypatch.chdir(rig.folder)
+    assert ours.export("shared/r1/") == rig.folder / "shared/r1"
+    is_right(hall, run, rig.folder / "shared/r1")
+    with pytest.raises(trainline.Failed, match="cannot make the folder"):
+        ours.export("shared/r1/manifest.jsonl/below")
+
+
 def test_an_archive_on_the_halls_own_disks_is_refused(rig):
     hall = rig.start(rig.spec(extra_toml=archive_toml(rig.folder / "link")), dark=False)
     (inside := hall.folders["storage-0"] / "archive").mkdir()
@@ -319,6 +362,24 @@ def test_an_archive_that_hangs_holds_up_no_train(rig):
     is_right(hall, run, archive / "r0001")
 
 
+def test_an_export_that_hangs_does_not_hold_up_the_archive(rig):
+    need_privileges()
+    disk = VolatileDisk(shared := rig.folder / "shared", rig.folder / "shared.img", 1000 * MB)
+    rig.stack.callback(disk.close)
+    hall, archive = with_archive(rig, disk_bytes=2000 * MB)
+    first = hall.record(seconds=5)
+    export = science.begin(rig, hall, "export", first.run, shared / "run")
+    wait_for("the export to begin", lambda: list(shared.glob("run/*AGIPD*.h5")))
+    with hung(shared):
+        first.wait()
+        (second := hall.record(seconds=1)).wait()
+        await_archived(hall, second)
+        is_right(hall, second, archive / "r0002")
+        assert export.poll() is None
+    assert export.wait(60) == 0
+    is_right(hall, first, shared / "run")
+
+
 def test_ranges_are_freed_from_several_disks_and_stay_saved_if_data_dir_is_then_lost(rig):
     need_privileges()
     (archive := rig.folder / "archive").mkdir()
@@ -349,6 +410,15 @@ def test_ranges_are_freed_from_several_disks_and_stay_saved_if_data_dir_is_then_
     saved = len(run.history.with_outcome("complete"))
     await_freed(hall, run, saved)
     wait_for("the files to go", lambda: not hall.stored_files(run.run))
-    wait_for("the parity to go", lambda: not list(hall.folder.glob("?/*/runs/*/parity*")))
+    # A train that was in flight at the kill may have left unlisted pieces, which stay.
+    first_unsure = min({row.train_id for row in run.history.ledger} - shown.keys(), default=None)
+    sure = len(run.history.ledger) if first_unsure is None else first_unsure - run.first
+
+    def is_unlisted(parity):
+        is_unsure = int(parity.stem.rpartition("-S")[2]) >= sure // spec.trains_per_file
+        return is_unsure and hall.cli.status()[parity.parents[2].name]["unlisted"]
+
+    parity_files = "?/*/runs/*/parity*"
+    wait_for("the parity to go", lambda: all(map(is_unlisted, hall.folder.glob(parity_files))))
     expect.reads_back(hall, run)
     hall.cli("verify", archive / f"r{run.run:04}").ok()

@@ -75,7 +75,7 @@ bool BatchFetch::fetch() {
     written_ = write();
     if (!written_) return false;
     for (const fs::path& file : written_->files) report_file(file.lexically_relative(folder()));
-    if (!written_->whole) return true;
+    if (!written_->whole || !context_.writer) return true;  // Whoever lists drafts sums them.
     sums_.start(context_.session.host(), [folder = folder(), written = *written_] {
       std::vector<FileSum> sums = written.sums;
       for (const fs::path& file : std::span(written.files).subspan(sums.size())) {

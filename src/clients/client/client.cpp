@@ -19,6 +19,7 @@
 #include "config/folders.h"
 #include "config/geometry_file.h"
 #include "files/archive_label.h"
+#include "files/manifest.h"
 #include "net/socket_host.h"
 #include "security/credentials.h"
 
@@ -95,6 +96,28 @@ std::filesystem::path resolved(const std::filesystem::path& path) {
   std::error_code error;
   const std::filesystem::path found = std::filesystem::weakly_canonical(path, error);
   return error ? path : found;
+}
+
+[[noreturn]] void refuse_folder(const std::filesystem::path& folder, std::string_view fault) {
+  throw ClientError(ClientError::Kind::bad_request,
+                    fmt::format("{} {}; choose another folder", folder.string(), fault));
+}
+
+void require_free_folder(const Config& config, RunId run, const std::filesystem::path& folder) {
+  const auto whole = (std::filesystem::absolute(folder) / "").lexically_normal().parent_path();
+  for (const auto& name : {whole, resolved(whole)}) {
+    if (const auto fault = fault_of_export(config, run, name)) refuse_folder(folder, *fault);
+  }
+}
+
+// Anything else there would keep the exporters from a run's folder. This machine may have the
+// archive at another path than the storage nodes, so it is known by its label.
+void require_whole_run_if_in_archive(const std::filesystem::path& folder) {
+  const std::filesystem::path real = resolved(std::filesystem::absolute(folder) / ".") / "";
+  if (!is_an_archive(real) && !is_an_archive(real.parent_path().parent_path())) return;
+  if (const auto manifest = read_manifest(real); !manifest || !manifest->complete) {
+    refuse_folder(folder, "belongs to an archive, where a fetch may only renew an archived run");
+  }
 }
 
 }  // namespace
@@ -255,6 +278,8 @@ LedgerBlock Client::ledger_before(RunId run, TrainId end, std::uint64_t most) co
 
 FetchReport Client::fetch(RunId run, const std::filesystem::path& folder,
                           const FetchOptions& options) const {
+  require_free_folder(config_, run, folder);
+  require_whole_run_if_in_archive(folder);
   FetchReport report;
   Call call(config_, watcher_, Call::Reach::storage_too);
   Session& session = call.session;
@@ -265,12 +290,7 @@ FetchReport Client::fetch(RunId run, const std::filesystem::path& folder,
 
 Run Client::export_run(RunId run, const std::filesystem::path& folder) const {
   require_operator(config_);
-  for (const auto& name : {folder, resolved(folder)}) {
-    if (const auto fault = fault_of_export(config_, run, name)) {
-      throw ClientError(ClientError::Kind::bad_request,
-                        fmt::format("{} {}; choose another folder", folder.string(), *fault));
-    }
-  }
+  require_free_folder(config_, run, folder);
   Call call(config_, watcher_);
   call.perform({call.session.sync(kReadPatience), export_step(call.session, run, folder)});
   return call.session.run(run);

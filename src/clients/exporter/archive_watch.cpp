@@ -10,7 +10,7 @@ constexpr Duration kHangsAfter = 5s;
 
 }  // namespace
 
-void ArchiveWatch::advance() {
+bool ArchiveWatch::advance() {
   const std::filesystem::path& dir = session_.config().archive.dir;
   const Instant now = session_.host().now();
   if (ended_.ready()) {
@@ -27,7 +27,8 @@ void ArchiveWatch::advance() {
     archive_ = {};
     trouble_ = dir.string() + " does not answer";
   }
-  if (dir.empty() || ended_.waiting() || now - began_ < kReadEvery) return;
+  const bool has_looked = archive_ != ArchiveId{} || !trouble_.empty();
+  if (dir.empty() || ended_.waiting() || now - began_ < kReadEvery) return has_looked;
   began_ = now;
   session_.host().offload(
       Host::Pool::source,
@@ -35,6 +36,7 @@ void ArchiveWatch::advance() {
         *read = identify_archive(dir, hall);
       },
       ended_.expect());
+  return has_looked;
 }
 
 void ArchiveWatch::fill_in(ExportPoll& poll) const {

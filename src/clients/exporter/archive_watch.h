@@ -12,7 +12,8 @@ class ArchiveWatch {
  public:
   explicit ArchiveWatch(Session& session) : session_(session) {}
 
-  void advance();
+  // False until it has found the archive, or knows why it cannot.
+  bool advance();
   // Says which archive is there, or why none is.
   void fill_in(ExportPoll& poll) const;
 

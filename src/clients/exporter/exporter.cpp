@@ -56,7 +56,8 @@ const Export* export_for(const Catalog& catalog, const ExportJob& order) {
 
 class Exporter {
  public:
-  Exporter(Session& session, unsigned node) : node_(node), shop_{session}, watch_(session) {
+  Exporter(Session& session, unsigned node, Duty duty) : node_(node), shop_{session} {
+    if (duty == Duty::archive) watch_.emplace(session);
     session.on_other_message = [this](NodeId /*from*/, const Message& message) {
       if (const auto* jobs = std::get_if<ExportJobs>(&message)) on_orders(*jobs);
     };
@@ -67,7 +68,7 @@ class Exporter {
 
   bool operator()() {
     if (!shop_.session.mirror().synced()) return false;
-    watch_.advance();
+    if (watch_ && !watch_->advance()) return false;
     start_jobs();
     shop_.room = kMostBytesHeld;
     for (const Task& task : tasks_) {
@@ -186,7 +187,7 @@ class Exporter {
   void poll() {
     poll_at_ = now() + kPollEvery;
     ExportPoll poll{node_};
-    watch_.fill_in(poll);
+    if (watch_) watch_->fill_in(poll);
     for (const Task& task : tasks_) {
       if (!task.trouble.empty()) poll.troubles.try_emplace(task.order.id, task.trouble);
     }
@@ -199,7 +200,7 @@ class Exporter {
 
   unsigned node_;
   Workshop shop_;
-  ArchiveWatch watch_;
+  std::optional<ArchiveWatch> watch_;
   ExportJobs orders_;
   Instant ordered_at_{};
   std::uint64_t fresh_from_ = 0;
@@ -209,12 +210,12 @@ class Exporter {
 
 }  // namespace
 
-void serve(const Config& config, unsigned node) {
+void serve(const Config& config, unsigned node, Duty duty) {
   SocketHost host(config, SocketHost::new_client(), {.dial = [](NodeId peer) {
                     return peer.role == Role::control || peer.role == Role::storage;
                   }});
   Session session(host, config, {});
-  session.perform({Session::make_step<Exporter>(session, node)}, {});
+  session.perform({Session::make_step<Exporter>(session, node, duty)}, {});
   host.run(session);
 }
 

@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <future>
+
 #include "exporter/job.h"
 
 namespace trainline::exporter {
@@ -122,11 +124,21 @@ class InspectJob final : public Job {
   // Returns the modules whose files are missing or wrong.
   static ModuleSet sum_files(const Destination& destination, const RangeFiles& files,
                              std::vector<FileSum>& sums) {
-    ModuleSet missing;
+    const auto look = [&](unsigned module) {
+      auto flaw = files.find_flaw(destination.folder(), module, RangeFiles::Depth::index);
+      return std::pair(flaw,
+                       flaw ? FileSum{} : sum_file(destination.folder(), files.name_of(module)));
+    };
+    // All at once, since each takes a dozen round trips to a network file system.
+    std::map<unsigned, std::future<std::pair<std::optional<std::string>, FileSum>>> looks;
     for (const unsigned module : files.modules().members()) {
-      const auto flaw = files.find_flaw(destination.folder(), module, RangeFiles::Depth::index);
+      looks[module] = std::async(std::launch::async, look, module);
+    }
+    ModuleSet missing;
+    for (auto& [module, found] : looks) {
+      const auto [flaw, sum] = found.get();
       if (!flaw) {
-        sums.push_back(sum_file(destination.folder(), files.name_of(module)));
+        sums.push_back(sum);
       } else if (destination.is_archive()) {
         missing.insert(module);
       } else {

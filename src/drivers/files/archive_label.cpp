@@ -49,6 +49,13 @@ ArchiveId identify_archive(const fs::path& dir, HallId hall) {
                   dir.string(), in_hex(owner), in_hex(hall)));
 }
 
+bool is_an_archive(const fs::path& dir) try {
+  read_label(dir / kLabel);
+  return true;
+} catch (const std::runtime_error&) {
+  return false;
+}
+
 bool label_archive(const fs::path& dir, HallId hall, ArchiveId archive) {
   if (!fs::is_directory(dir)) {
     throw std::runtime_error(dir.string() + " is not a folder; mount or make it first");

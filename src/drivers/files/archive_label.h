@@ -13,6 +13,9 @@ namespace trainline {
 // Reads the label past the cache, and throws unless it is there and names this hall.
 ArchiveId identify_archive(const std::filesystem::path& dir, HallId hall);
 
+// Whether it has the label of any hall. It never throws.
+bool is_an_archive(const std::filesystem::path& dir);
+
 // Labels a folder that exists. False if it has this hall's label already.
 bool label_archive(const std::filesystem::path& dir, HallId hall, ArchiveId archive);
 

@@ -51,10 +51,11 @@ Exit init(const Invocation& invocation) {
   return Exit::done;
 }
 
-Exit serve(const Invocation& invocation, const std::string& name) {
+Exit serve(const Invocation& invocation, const std::string& name, bool orders) {
   const NodeId node = find_node(invocation.config(), name);
   if (node.role != Role::storage) return complain(Exit::usage, name + " is not a storage node");
-  exporter::serve(invocation.config(), node.index);
+  exporter::serve(invocation.config(), node.index,
+                  orders ? exporter::Duty::orders : exporter::Duty::archive);
   return Exit::done;
 }
 
@@ -70,11 +71,12 @@ const Registration kExportCommands([](Commands& commands) {
   commands.add_group("archive", "Set up the archive");
   add_client_command(commands, "archive init", "Label the configured folder as this hall's archive",
                      init);
-  add_client_command(commands, "archive serve", "Run an exporter, as a storage node does by itself",
-                     [text](const Invocation& invocation) { return serve(invocation, *text); })
-      .add_option("NODE", *text, "The storage node")
-      ->type_name("")
-      ->required();
+  const auto orders = std::make_shared<bool>();
+  CLI::App& server = add_client_command(
+      commands, "archive serve", "Run an exporter, as a storage node does by itself",
+      [text, orders](const Invocation& invocation) { return serve(invocation, *text, *orders); });
+  server.add_option("NODE", *text, "The storage node")->type_name("")->required();
+  server.add_flag("--orders", *orders, "Serve `export` commands, and not the archive");
 });
 
 }  // namespace

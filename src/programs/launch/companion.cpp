@@ -83,11 +83,11 @@ Companion Companion::console(const Config& config, NodeId self) {
           {this_program(), "console", "--config", config.file, "--serve", node_name(self)}};
 }
 
-Companion Companion::exporter(const Config& config, NodeId self) {
-  return {"the exporter",
-          std::nullopt,
-          config.node_dir(self) / "exporter.log",
-          {this_program(), "archive", "serve", "--config", config.file, node_name(self)},
+Companion Companion::exporter(const Config& config, NodeId self, bool for_orders) {
+  std::vector<std::string> command{this_program(), "archive",   "serve",
+                                   "--config",     config.file, node_name(self)};
+  if (for_orders) command.emplace_back("--orders");
+  return {"the exporter", std::nullopt, config.node_dir(self) / "exporter.log", std::move(command),
           false};
 }
 

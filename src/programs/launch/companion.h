@@ -16,7 +16,7 @@ class Companion {
   // In a process of its own, so that no viewer can delay the coordinator or take it down.
   static Companion console(const Config& config, NodeId self);
   // Likewise, so that no folder can hold up a storage node. It runs only while it is wanted.
-  static Companion exporter(const Config& config, NodeId self);
+  static Companion exporter(const Config& config, NodeId self, bool for_orders);
 
   // Does not block.
   void set_wanted(bool wanted) { wanted_ = wanted; }

@@ -20,18 +20,19 @@ bool is_being_exported(const Run& run) {
 Duration StorageNode::on_tick() {
   if (const Instant now = host_.now(); now >= look_at_) {
     look_at_ = now + kLookEvery;
-    if (config_.archive.exists() ||
-        std::ranges::any_of(storage_.catalog().runs() | std::views::values, is_being_exported)) {
+    if (std::ranges::any_of(storage_.catalog().runs() | std::views::values, is_being_exported)) {
       wanted_until_ = now + kLinger;
     }
-    exporter_.set_wanted(now < wanted_until_);
+    for_archive_.set_wanted(config_.archive.exists());
+    for_orders_.set_wanted(now < wanted_until_);
   }
   return NodeWrapper::on_tick();
 }
 
 void StorageNode::on_roster() {
   NodeWrapper::on_roster();
-  exporter_.restart();
+  for_archive_.restart();
+  for_orders_.restart();
 }
 
 }  // namespace trainline

@@ -6,14 +6,16 @@
 
 namespace trainline {
 
-// A storage node that runs its exporter while the hall has an archive, or a run to export.
+// A storage node that runs one exporter while the hall has an archive, and one while there is an
+// order to export a run.
 class StorageNode final : public NodeWrapper {
  public:
   StorageNode(Host& host, const Config& config, LabelledShelf& shelf)
       : host_(host),
         config_(config),
         storage_(host, config, shelf),
-        exporter_(Companion::exporter(config, host.self())) {}
+        for_archive_(Companion::exporter(config, host.self(), /*for_orders=*/false)),
+        for_orders_(Companion::exporter(config, host.self(), /*for_orders=*/true)) {}
 
   Duration on_tick() override;
   void on_roster() override;
@@ -24,7 +26,8 @@ class StorageNode final : public NodeWrapper {
   Host& host_;
   const Config& config_;
   Storage storage_;
-  Companion exporter_;
+  Companion for_archive_;
+  Companion for_orders_;
   Instant look_at_{};
   Instant wanted_until_{};
 };

@@ -138,6 +138,12 @@ void bind_runs(py::module_& module) {
           unlocked)
       .def("fetch", fetch, unlocked)
       .def(
+          "export",
+          [](const Config& config, Id run, const std::filesystem::path& folder) {
+            return interruptible(config).export_run(RunId{run}, folder);
+          },
+          unlocked)
+      .def(
           "verify",
           [](const Config& config, Id run) {
             return interruptible(config).verify(RunId{run}).problems;

@@ -22,8 +22,14 @@ constexpr Duration kFreeingShowsAfter = 1500ms;
 bool ExportDesk::on_message(NodeId from, const Message& message) {
   if (const auto* poll = std::get_if<ExportPoll>(&message)) {
     if (poll->node >= config_.hall.storage) return true;
-    if (exporters_.insert_or_assign(poll->node, Exporter{*poll, host_.now()}).second) plan_.reset();
-    if (coordinates_) send_jobs(from, poll->node);
+    const bool has_looked = poll->archive != ArchiveId{} || !poll->archive_trouble.empty();
+    Crew& crew = has_looked ? for_archive_ : for_orders_;
+    if (crew.exporters.insert_or_assign(poll->node, Exporter{*poll, host_.now()}).second) {
+      crew.plan.reset();
+    }
+    if (!coordinates_) return true;
+    if (!crew.plan) crew.plan = plan_for(crew);
+    host_.send(from, ExportJobs{keeper_.catalog().index(), (*crew.plan)[poll->node]});
     return true;
   }
   const auto* query = std::get_if<ExportQuery>(&message);
@@ -33,13 +39,13 @@ bool ExportDesk::on_message(NodeId from, const Message& message) {
   Reply reply{query->request, Reply::Result::done, query->run};
   if (copy != nullptr) reply.cause = trouble_with(*copy);
   if (!reply.cause.empty()) reply.result = Reply::Result::failed;
-  if (exporters_.empty()) reply.result = Reply::Result::refused;
+  if (copy != nullptr && crew_of(*copy).exporters.empty()) reply.result = Reply::Result::refused;
   host_.send(from, reply);
   return true;
 }
 
 void ExportDesk::on_command(const Command& command) {
-  if (!is_routine(command)) plan_.reset();
+  if (!is_routine(command)) for_archive_.plan = for_orders_.plan = std::nullopt;
   if (std::holds_alternative<FreeRange>(command)) freed_ = host_.now();
 }
 
@@ -48,9 +54,12 @@ void ExportDesk::on_tick(bool coordinates) {
   const Instant now = host_.now();
   if (now - looked_ < kLookEvery) return;
   looked_ = now;
-  std::erase_if(exporters_, [&](const auto& it) { return now - it.second.heard > kSilentAfter; });
-  plan_.reset();
-  const ArchiveId archive = exporters().archive;
+  for (Crew* crew : {&for_archive_, &for_orders_}) {
+    std::erase_if(crew->exporters,
+                  [&](const auto& it) { return now - it.second.heard > kSilentAfter; });
+    crew->plan.reset();
+  }
+  const ArchiveId archive = seen_archive().first;
   if (!coordinates || archive == ArchiveId{}) {
     to_free_.clear();
     keeps_room_ = false;
@@ -74,32 +83,35 @@ void ExportDesk::weigh_room(ArchiveId archive) {
       ranges_to_free(catalog, archive, config_.detector.shape, (wanted_s - room_s) * bytes_per_s);
 }
 
-Exporters ExportDesk::exporters() const {
-  Exporters found;
+std::pair<ArchiveId, StorageSet> ExportDesk::seen_archive() const {
   std::map<ArchiveId, StorageSet> by_archive;
-  for (const auto& [node, exporter] : exporters_) {
-    found.all.insert(node);
+  for (const auto& [node, exporter] : for_archive_.exporters) {
     if (exporter.poll.archive != ArchiveId{}) by_archive[exporter.poll.archive].insert(node);
   }
-  for (const auto& [archive, nodes] : by_archive) {
-    if (!config_.archive.exists() || nodes.size() <= found.at_archive.size()) continue;
-    found.archive = archive;
-    found.at_archive = nodes;
-  }
-  return found;
+  if (by_archive.empty() || !config_.archive.exists()) return {};
+  return *std::ranges::max_element(by_archive, {}, [](const auto& it) { return it.second.size(); });
 }
 
-void ExportDesk::send_jobs(NodeId to, unsigned node) {
-  if (!plan_) plan_ = plan_exports(keeper_.catalog(), exporters(), to_free_);
-  host_.send(to, ExportJobs{keeper_.catalog().index(), (*plan_)[node]});
+const ExportDesk::Crew& ExportDesk::crew_of(const Export& copy) const {
+  return copy.archive == ArchiveId{} ? for_orders_ : for_archive_;
+}
+
+JobsByNode ExportDesk::plan_for(const Crew& crew) const {
+  if (&crew == &for_archive_) {
+    const auto [archive, able] = seen_archive();
+    if (able.empty()) return {};
+    return plan_exports(keeper_.catalog(), archive, able, to_free_);
+  }
+  StorageSet able;
+  for (const unsigned node : crew.exporters | std::views::keys) able.insert(node);
+  return plan_exports(keeper_.catalog(), {}, able, {});
 }
 
 std::string ExportDesk::archive_trouble() const {
-  const StorageSet at_archive = exporters().at_archive;
-  for (const auto& [node, exporter] : exporters_) {
+  const StorageSet at_archive = seen_archive().second;
+  for (const auto& [node, exporter] : for_archive_.exporters) {
     const ExportPoll& poll = exporter.poll;
-    const bool has_looked = poll.archive != ArchiveId{} || !poll.archive_trouble.empty();
-    if (at_archive.contains(node) || !has_looked) continue;
+    if (at_archive.contains(node)) continue;
     return fmt::format("{}: {}",
                        at_archive.empty()
                            ? "nothing is being archived or freed"
@@ -107,13 +119,13 @@ std::string ExportDesk::archive_trouble() const {
                        poll.archive == ArchiveId{} ? poll.archive_trouble
                                                    : "it has another archive mounted than they");
   }
-  const bool are_silent = exporters_.empty() && host_.now() - born_ > 2 * kSilentAfter;
+  const bool are_silent = for_archive_.exporters.empty() && host_.now() - born_ > 2 * kSilentAfter;
   return are_silent ? "nothing is being archived or freed: no storage node's exporter answers" : "";
 }
 
 std::string ExportDesk::trouble_with(const Export& copy) const {
-  if (copy.archive != ArchiveId{} && exporters().archive == ArchiveId{}) return archive_trouble();
-  for (const auto& [node, exporter] : exporters_) {
+  if (copy.archive != ArchiveId{} && seen_archive().second.empty()) return archive_trouble();
+  for (const auto& [node, exporter] : crew_of(copy).exporters) {
     const auto found = exporter.poll.troubles.find(copy.id);
     if (found == exporter.poll.troubles.end()) continue;
     return fmt::format("{}: {}", node_name(storage_node(node)), found->second);
@@ -123,7 +135,7 @@ std::string ExportDesk::trouble_with(const Export& copy) const {
 
 void ExportDesk::describe(nlohmann::json& status) const {
   if (!coordinates_) return;
-  const ArchiveId archive = exporters().archive;
+  const ArchiveId archive = seen_archive().first;
   if (const std::string trouble = archive_trouble(); config_.archive.exists() && !trouble.empty()) {
     status["warnings"].push_back(trouble);
   }

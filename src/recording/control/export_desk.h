@@ -33,8 +33,16 @@ class ExportDesk {
     Instant heard;
   };
 
-  [[nodiscard]] Exporters exporters() const;
-  void send_jobs(NodeId to, unsigned node);
+  // A storage node has one exporter for the archive, and one for orders.
+  struct Crew {
+    std::map<unsigned, Exporter> exporters;  // By storage node, while they answer.
+    std::optional<JobsByNode> plan;          // None once it is out of date.
+  };
+
+  // The archive that most exporters see, and their nodes.
+  [[nodiscard]] std::pair<ArchiveId, StorageSet> seen_archive() const;
+  [[nodiscard]] const Crew& crew_of(const Export& copy) const;
+  [[nodiscard]] JobsByNode plan_for(const Crew& crew) const;
   void weigh_room(ArchiveId archive);
   // Empty if there is none.
   [[nodiscard]] std::string trouble_with(const Export& copy) const;
@@ -45,13 +53,13 @@ class ExportDesk {
   CatalogKeeper& keeper_;
   const RoomWatch& room_;
   Instant born_;
-  std::map<unsigned, Exporter> exporters_;  // By storage node, while they answer.
+  Crew for_archive_;
+  Crew for_orders_;
   bool coordinates_ = false;
   Instant looked_{};
   Instant freed_{};
   std::vector<RangeKey> to_free_;
   bool keeps_room_ = false;
-  std::optional<JobsByNode> plan_;  // None once it is out of date.
 };
 
 }  // namespace trainline

@@ -112,33 +112,29 @@ bool is_on_the_hall(const std::pair<const std::uint32_t, Placement>& entry) {
 
 }  // namespace
 
-JobsByNode plan_exports(const Catalog& catalog, const Exporters& exporters,
+JobsByNode plan_exports(const Catalog& catalog, ArchiveId archive, StorageSet able,
                         const std::vector<RangeKey>& to_free) {
   Planner planner;
   std::map<RunId, std::vector<std::uint32_t>> freeing;
   for (const RangeKey range : to_free) freeing[range.run].push_back(range.index);
   for (const auto& [id, ranges] : freeing) {
     const Run* run = catalog.find(id);
-    const Export* copy = run == nullptr ? nullptr : export_to(*run, exporters.archive);
+    const Export* copy = run == nullptr ? nullptr : export_to(*run, archive);
     if (copy == nullptr) continue;
     // Each range is read back whole, so the nodes take turns, and each has one of a run at a time.
     StorageSet busy;
     for (const std::uint32_t range : ranges) {
-      const unsigned node = one_of(exporters.at_archive, std::uint64_t{raw(id)} + range);
+      const unsigned node = one_of(able, std::uint64_t{raw(id)} + range);
       if (busy.contains(node) || !may_be_freed(*run, range, *copy)) continue;
       busy.insert(node);
       planner.add(node, {Kind::free, id, copy->id, {range}});
     }
   }
-  // The archive goes first, since recording depends on it.
-  for (const Run& run : catalog.runs() | std::views::values) {
-    if (const Export* copy = export_to(run, exporters.archive)) {
-      planner.plan(run, *copy, exporters.at_archive);
-    }
-  }
   for (const Run& run : catalog.runs() | std::views::values) {
     for (const Export& copy : run.exports) {
-      if (copy.archive == ArchiveId{}) planner.plan(run, copy, exporters.all);
+      const bool is_ours =
+          archive == ArchiveId{} ? copy.archive == archive : &copy == export_to(run, archive);
+      if (is_ours) planner.plan(run, copy, able);
     }
   }
   return planner.take();

@@ -9,17 +9,12 @@
 // Who exports what, and what is freed. Both are only advice: the catalog checks each outcome.
 namespace trainline {
 
-// The storage nodes whose exporters answer.
-struct Exporters {
-  StorageSet all;
-  ArchiveId archive{};  // The one that most of them see.
-  StorageSet at_archive;
-};
-
 using JobsByNode = std::map<unsigned, std::vector<ExportJob>>;
 
 // A module's file is written by the node that has most of it, so its bytes cross no link twice.
-JobsByNode plan_exports(const Catalog& catalog, const Exporters& exporters,
+// `archive` is none for the exports that operators have ordered. The nodes that are `able`
+// have exporters that answer, and may take these jobs.
+JobsByNode plan_exports(const Catalog& catalog, ArchiveId archive, StorageSet able,
                         const std::vector<RangeKey>& to_free);
 
 // The runs that have frames on the hall, or will have, and no export to this archive in `dir`.

@@ -9,13 +9,13 @@
 
 namespace trainline {
 
-// ---- Between the control nodes and the exporters, of which each storage node has one
+// ---- Between the control nodes and the exporters: a storage node has up to two
 
 // An exporter's heartbeat, to every control node.
 struct ExportPoll {
   std::uint32_t node = 0;       // The storage node that it works beside.
   ArchiveId archive{};          // None unless it has just read the label of this hall's archive.
-  std::string archive_trouble;  // Why it has not.
+  std::string archive_trouble;  // Why it has not. The exporter for orders gives neither.
   std::map<ExportId, std::string> troubles;  // Of the jobs that have failed lately.
 };
 

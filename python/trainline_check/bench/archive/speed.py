@@ -28,6 +28,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--slower", nargs="+", choices=["disk", "link"], default=["disk", "link"])
     parser.add_argument("--dead", action="store_true", help="kill a storage node first")
+    parser.add_argument("--repair-after", type=float, default=10, metavar="SECONDS")
 
 
 def _time_exports(options: argparse.Namespace, storage: int, slower: str) -> list[float]:
@@ -44,7 +45,7 @@ def _time_exports(options: argparse.Namespace, storage: int, slower: str) -> lis
         rate_hz=40,
         trains_per_file=-(-trains // 32),
         detector_keys={"scene": "noise"},
-        extra_toml="[recovery]\nscrub_mb_per_s = 0\n",
+        extra_toml=f"[recovery]\nscrub_mb_per_s = 0\nrepair_after_s = {options.repair_after}\n",
     )
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.data_dir)))
