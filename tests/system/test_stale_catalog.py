@@ -167,6 +167,8 @@ def test_trains_that_an_operator_gave_up_come_back_with_their_nodes(rig, proof):
     assert [reason for reason in reasons if reason and "given up" in reason]
     hall.revive(*late_nodes(hall))
     comes_back(hall, run, decided_again=proof == "pieces alone")
+    saved = [row for row in hall.cli("ledger", run.run).lines() if row["outcome"] != "lost"]
+    assert all(row["decided_at"] > row["triggered_at"] for row in saved)
 
 
 @pytest.mark.parametrize("planned", [True, False])

@@ -180,6 +180,7 @@ void CatalogKeeper::flush() {
   const WallTime wall = host_.wall();
   for (Command& command : queue_) {
     if (auto* decide = std::get_if<Decide>(&command)) decide->verdict.decided_at = wall;
+    if (auto* revise = std::get_if<ReviseVerdict>(&command)) revise->verdict.decided_at = wall;
   }
   std::ptrdiff_t count = std::min(std::ssize(queue_), kMostInEntry);
   const std::uint64_t writer = take_writer();
