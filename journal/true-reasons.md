@@ -85,11 +85,12 @@ Sweeps of the new code, many of them with `--storms`, found more. Some were the 
 | Too few storage nodes | One slow node, which a slow builder had not yet gone round | Storage is blamed only if parking could not have helped |
 | The builder is stalled | One batch of frames had queued behind the parity of 12 s of trains | It takes two slow batches in a row |
 | Overload, just after a restart of the whole hall (real processes, on two cores) | The front-ends that started first were catching up, and the last had not been there for the train. The shedding rule took that for an overflow, and lost the whole train | A front-end whose link is younger than the train has not overflowed. The train is saved without its module |
+| No builder saved it in time, of partial trains adopted after a power cut | Their front-end had restarted and knew nothing of them, and this was the default | It "did not answer", unless it has been up ever since the trigger |
 
 **A wrong guess:** that an overdue answer should rule out "overload" with any buffer. On a machine that is short of CPU answers are often late, and a long buffer that
 overflows within a lease was nearly full anyway.
 
-Five of the seven scripts in `true_reasons_test.cpp` fail on 0.3.0. The two for a woken and for a briefly deaf front-end do not hit their moment there, so `reach_test.cpp` has those
+Five of the scripts in `true_reasons_test.cpp` were seen to fail on 0.3.0. The two for a woken and for a briefly deaf front-end do not hit their moment there, so `reach_test.cpp` has those
 rules. The case of 442467 has no test.
 
 In three cases the check was wrong:

@@ -124,6 +124,22 @@ TEST_P(TrueReasons, ABuilderThatMakesParityForALongBacklogIsNotCalledStalled) {
   rest();
 }
 
+TEST_P(TrueReasons, TrainsAdoptedAfterAPowerCutBlameNoBuilderForAFrontendThatWasDead) {
+  Hall& hall = open();
+  const auto& run = start(60);
+  until_trigger(run.first + 4);
+  hall.crash(frontend_node(2));
+  until_trigger(run.first + 10);
+  on_all(hall, Role::control, crash);
+  until_trigger(run.first + 50);
+  for (const NodeId node : hall.config.nodes()) hall.power_off(node);
+  hall.wait(1s);
+  for (const NodeId node : hall.config.nodes()) hall.start(node);
+  rest();
+  EXPECT_EQ(verdict(run, run.first + 15).outcome, Outcome::partial);
+  EXPECT_EQ(verdict(run, run.first + 15).reason, Reason::frontend_silent);
+}
+
 TEST_P(TrueReasons, AClockThatStepsWhileStorageIsAwayDoesNotMakeLaterOverloadsItsFault) {
   Hall& hall = open(easily_overloaded());
   const Fault away = crash(hall, storage_node(0));

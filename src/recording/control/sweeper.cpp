@@ -244,7 +244,7 @@ void Sweeper::decide(const Survey& survey, const std::vector<Orphan>& orphans) {
 }
 
 // Its builder cannot be asked, so this goes by the front-end of the first module that it lacks.
-Reason Sweeper::why_partial(const Verdict& verdict) const {
+Reason Sweeper::why_partial(const Run& run, const Verdict& verdict) const {
   const ModuleSet missing = ModuleSet::first(verdict.pieces.size()) - verdict.present();
   const NodeId frontend = frontend_node(missing.members().front());
   if (config_.has(frontend) && view_.is_up(frontend)) {
@@ -252,7 +252,11 @@ Reason Sweeper::why_partial(const Verdict& verdict) const {
       const bool is_its = span.first <= verdict.train && verdict.train <= span.last;
       if (is_its && span.dropped != Reason::none) return span.dropped;
     }
-    return Reason::no_builder;  // It answers, but no longer knows.
+    // If it has been there ever since the train, it answers but no longer knows.
+    const Duration uptime = view_.peer(frontend).report.uptime + view_.silence(frontend);
+    if (view_.hall_time() - uptime < run.settings.beat.trigger_of(verdict.train)) {
+      return Reason::no_builder;
+    }
   }
   return Reason::frontend_silent;
 }
@@ -273,7 +277,7 @@ std::optional<Command> Sweeper::decide(const Run& run, const Survey& survey, Sto
   const unsigned needed = adoption.readable ? config_.hall.storage : nodes_for_proof(config_);
   const bool is_unproven = (was_given_up || is_in_doubt(run, orphan)) && heard.size() < needed;
   if (adoption.safe && adoption.safe->outcome == Outcome::partial) {
-    adoption.safe->reason = is_unproven ? Reason::given_up : why_partial(*adoption.safe);
+    adoption.safe->reason = is_unproven ? Reason::given_up : why_partial(run, *adoption.safe);
   }
   if (was_given_up) {
     const Verdict& so_far = run.verdicts.at(orphan.train);

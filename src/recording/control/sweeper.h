@@ -36,7 +36,7 @@ class Sweeper {
   };
 
   void watch_storage();
-  [[nodiscard]] Reason why_partial(const Verdict& verdict) const;
+  [[nodiscard]] Reason why_partial(const Run& run, const Verdict& verdict) const;
   [[nodiscard]] bool has_heard_enough() const;
   [[nodiscard]] std::vector<Orphan> find_orphans(const Run& run) const;
   [[nodiscard]] static bool is_in_doubt(const Run& run, const Orphan& orphan);
