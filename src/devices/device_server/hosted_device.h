@@ -30,7 +30,8 @@ struct Services {
   std::function<void(const std::string&)> on_disk_failure;
 };
 
-// One device in its server: the driver, and all that surrounds the driver's calls.
+// One device in its server. It owns the driver, checks each command before the driver sees it, and
+// publishes and stores what comes of it.
 class HostedDevice final : public Context {
  public:
   HostedDevice(const Services& services, const Group& group, const Directory::Entry& entry,

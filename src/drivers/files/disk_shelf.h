@@ -10,7 +10,7 @@
 namespace trainline {
 
 // The Shelf of a real disk: one file for each FileKey, in node_dir/runs/rNNNN/.
-// docs/files.md describes the files. Only one process may use a node's folder.
+// docs/operations/storage-folders.md describes them. Only one process may use a node's folder.
 class DiskShelf final : public LabelledShelf {
  public:
   explicit DiskShelf(std::filesystem::path node_dir);

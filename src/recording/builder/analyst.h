@@ -17,7 +17,8 @@ struct Findings {
   std::vector<std::uint32_t> hits;  // And frames that missing modules could have made hits.
 };
 
-// Decides how each train is processed, and takes what comes of it through the stages to viewers.
+// Decides how each train is corrected and measured. It passes the results through the users'
+// processing stages, and on to live viewers.
 class Analyst {
  public:
   // `stages` may be null.

@@ -28,8 +28,11 @@ struct SavingProgress {
   void note(TrainKey train) { oldest = std::min(oldest, train); }
 };
 
-// One builder's try at one train: it pulls from every front-end, streams the pieces to storage, and
-// ends with a verdict to propose. Any number of attempts may run at once; the catalog picks one.
+// One builder's try at one train. It pulls the fragment of every front-end, sends the pieces on to
+// storage while they grow, and ends with a verdict to propose.
+//
+// Several builders may try the same train at once. That is safe, because the catalog takes only the
+// first verdict.
 class Attempt {
  public:
   struct Context {

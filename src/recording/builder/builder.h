@@ -12,8 +12,15 @@
 
 namespace trainline {
 
-// Accepts the trains that it can promise to take in on time, runs an attempt at each, and proposes
-// their verdicts.
+// The node that gathers whole trains and stores them. It accepts a front-end's offer if it has the
+// memory for the train, and can take it in before the front-ends' buffers overflow. Each train that
+// it accepts is an Attempt:
+//
+//   front-ends -> FrameQueue -> Assembly ->  Delivery  ->  VerdictQueue
+//                 unpacks       corrects,    sends to      proposes to the
+//                               compresses   storage       control nodes
+//
+// See docs/architecture/builders.md.
 class Builder : public Node {
  public:
   Builder(Host& host, const Config& config, ConstantsCache& cache, StageRunner* stages = nullptr);

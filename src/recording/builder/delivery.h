@@ -13,9 +13,11 @@
 
 namespace trainline {
 
-// Gets one attempt's pieces and parity fsynced on storage, in a layout that survives the loss of
-// any node. Pieces and parity are sent while they grow. It follows the run's table. Until that
-// knows better, the pieces of a node that is dead, silent or far behind are parked on the rest.
+// Gets one attempt's pieces and parity fsynced on storage, so that the train would survive the loss
+// of any one node. It sends them while they are still growing.
+//
+// The run's table says which node gets each piece. A node may be dead, silent or far behind before
+// the table has taken it out. Its pieces are then "parked": sent to the other nodes instead.
 class Delivery : public std::enable_shared_from_this<Delivery> {
  public:
   struct Context {

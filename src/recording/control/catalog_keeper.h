@@ -11,9 +11,12 @@
 
 namespace trainline {
 
-// A control node's catalog. It batches commands into the log, applies what the log commits, and
-// passes that on to its feed and to the copy on its own disk. Until the catalog is confirmed
-// (catalog_check.h), it neither changes nor shows it.
+// Keeps one control node's catalog in step with the log. It appends proposed commands in batches,
+// and applies those that the log commits. It passes each change on to the other nodes (CatalogFeed)
+// and to the copy on its own disk.
+//
+// After a start, the log may have lost entries. So the catalog is neither changed nor shown until
+// CatalogCheck has confirmed it.
 class CatalogKeeper : public ReplicatedLog::Reader {
  public:
   CatalogKeeper(Host& host, ReplicatedLog& log, CatalogFile& file, Catalog::Observer observer);

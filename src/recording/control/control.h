@@ -14,8 +14,19 @@
 
 namespace trainline {
 
-// Every control node takes proposals, feeds mirrors and answers clients. The first one that is in
-// good health is also the coordinator. Two at once do no harm, as the catalog takes one's commands.
+// The node that keeps the catalog. Every control node appends other nodes' proposals to the log,
+// passes the catalog on, and answers clients.
+//
+// The first one that is in good health is also the coordinator, which decides for the whole hall:
+//
+//   TablePlanner   where builders send pieces
+//   Placer         which storage nodes keep each range
+//   Sweeper        the verdict on a train that nobody holds any more
+//   RoomWatch      when a run must end for lack of room
+//   ExportDesk     what is exported and freed
+//
+// Two coordinators at once do no harm. Their decisions are conditional commands, and the catalog
+// takes only the first. See docs/architecture/catalog.md.
 class Control : public Node {
  public:
   Control(Host& host, const Config& config, ReplicatedLog& log, CatalogFile& file,

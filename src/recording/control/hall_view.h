@@ -8,8 +8,8 @@
 
 namespace trainline {
 
-// What a control node has heard from the other nodes. It steers liveness only: no verdict and no
-// deletion is made safe by it.
+// What a control node has lately heard from each other node, in their reports. That may be out of
+// date. So it is used to keep work moving, and never as proof that a verdict or a deletion is safe.
 class HallView {
  public:
   struct Peer {

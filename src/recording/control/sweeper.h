@@ -12,10 +12,12 @@
 
 namespace trainline {
 
-// The coordinator's verdicts on the trains that no front-end and no builder holds. They are the
-// only source of lost verdicts, and come only after storage has been asked for a whole attempt.
-// A train that an outage has left in doubt stays open until enough of storage has answered
-// (storage_word.h), or an operator gives it up.
+// Makes sure that every train gets a verdict. Normally its builder proposes one. The coordinator
+// decides here on the trains that no front-end and no builder holds any more.
+//
+// It first asks storage whether an attempt left enough pieces to save the train. Otherwise the
+// train is lost, and this is the only place that says so. A train that an outage has left in doubt
+// stays open until enough of storage has answered (storage_word.h), or an operator gives it up.
 class Sweeper {
  public:
   Sweeper(Host& host, const Config& config, const HallView& view, CatalogKeeper& keeper)

@@ -24,7 +24,9 @@ struct Feed {
   std::function<void(std::function<void()>)> post;
 };
 
-// Tells the source what the hall wants, and puts the trains that it delivers into the buffer.
+// Stands between the detector's source and the buffer. It tells the source which trains the open
+// runs want, checks those that it delivers, and buffers each under its run. It also knows why a
+// train did not come.
 class Digitizer {
  public:
   // A train has been read out, or has failed to be.

@@ -10,9 +10,10 @@
 
 namespace trainline {
 
-// The fragments that a front-end keeps, which are freed in any order. It has the bytes of
-// `buffer_s` of raw data. A slot is the bytes of one raw fragment, so it has room for `slots()`
-// fragments that do not pack, and for more that do.
+// The fragments that a front-end keeps until their trains are saved. They are freed in any order.
+//
+// Its size is `buffer_s` of raw data, and is counted in slots. A slot is the bytes of one raw
+// fragment. So it has room for `slots()` fragments that do not pack, and for more that do.
 class FragmentBuffer {
  public:
   using Fragments = std::map<TrainKey, Fragment>;

@@ -7,7 +7,12 @@
 
 namespace trainline {
 
-// Keeps one module's fragments until their trains have verdicts, and serves them to builders.
+// The node that reads out one module. It keeps each fragment until its train has a verdict, and
+// sends it to any builder that asks. So if one builder fails, another can build the same train.
+//
+//   source -> Digitizer -> FragmentBuffer -> builders
+//
+// The Dispatcher decides which builder is offered each train. See docs/architecture/front-ends.md.
 class Frontend : public Node {
  public:
   Frontend(Host& host, const Config& config, Feed feed);

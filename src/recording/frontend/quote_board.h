@@ -17,7 +17,8 @@ enum class Purpose : std::uint8_t {
   copy,   // It may leave the buffer with only one builder holding it.
 };
 
-// What each builder has last said that it could promise, and the choice of a builder from that.
+// Keeps each builder's latest quote, which says how soon it could take in a train and whether it
+// has memory for one. From those it chooses the builder for the next offer.
 class QuoteBoard {
  public:
   struct Choice {

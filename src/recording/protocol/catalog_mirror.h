@@ -14,10 +14,12 @@ namespace trainline {
 // Commands that keep coming while the hall runs, and that give no idle node anything to do.
 bool is_routine(const Command& command);
 
-// A node's or client's copy of the catalog, fed by whichever control node is keeping up.
-// It may be behind, but it is never wrong. A node's mirror never goes back either: it says in its
-// reports how far it has got, and control nodes that have forgotten something restore it from
-// there. While no control node is in reach, it gets what its peers know (catalog_gossip.h).
+// The catalog in a node's or client's memory, fed by whichever control node is keeping up. While
+// none is in reach, it gets what its peers know (catalog_gossip.h).
+//
+// It may be behind, but it is never wrong. A node's mirror never goes back either. The node says in
+// its reports how far it has got, so control nodes that have forgotten something notice, and
+// restore it.
 class CatalogMirror {
  public:
   struct Hooks {

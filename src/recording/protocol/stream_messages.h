@@ -11,7 +11,7 @@
 
 namespace trainline {
 
-// How a group of workers shares the saved trains (docs/architecture.md, "Streams"). Each message
+// How a group of workers shares the saved trains (docs/architecture/live.md). Each message
 // states all that its sender knows, so any may be lost or repeated.
 
 inline constexpr Duration kStreamHeartbeat = 200ms;

@@ -17,10 +17,12 @@
 
 namespace trainline {
 
-// One pass that makes this node hold exactly its share of one range: it lists, fetches or rebuilds
-// what is missing, and seals. It removes a saved train's piece only when its run is deleted, when
-// its range is freed for the archive, or on the promises of the nodes that are to keep the range
-// (handover.h). What the ledger does not list stays (retention.h).
+// One pass over one range, after which this node holds exactly its share. It lists what the node
+// has, fetches or rebuilds what is missing, and seals the files.
+//
+// It removes a saved train's piece in only three cases: its run is deleted, its range is freed for
+// the archive, or the nodes that are to keep the range have promised to (handover.h). Pieces that
+// the ledger does not list stay (retention.h).
 class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
  public:
   struct Context {

@@ -14,9 +14,10 @@
 
 namespace trainline {
 
-// The one loop that makes a storage node hold what it should. Sealing, bringing parked pieces home,
-// rebuilding, taking over and deleting are all the same pass over a range
-// (range_repair.h); this class decides which ranges get one, and when.
+// Makes a storage node hold what the catalog says it should. Sealing a range, fetching pieces that
+// landed elsewhere, rebuilding a lost disk, taking over a dead node's share and deleting are all
+// one operation: a pass over the range (range_repair.h). This class decides which ranges get a
+// pass, and when.
 class Reconciler {
  public:
   Reconciler(Host& host, const Config& config, CatalogMirror& mirror, CatalogGuard& guard,

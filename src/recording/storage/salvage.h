@@ -8,10 +8,11 @@
 
 namespace trainline {
 
-// Makes a train safe that has no verdict, and enough pieces to be read: its builder died, or a
-// storage node did not come back from an outage. The coordinator says which parts this node should
-// add. It repeats itself until the train would survive the loss of any node, and then calls it
-// saved.
+// Completes a train that is on storage only in part, because its builder died or a storage node did
+// not come back from an outage. Such a train has no verdict, and enough pieces to be read.
+//
+// The coordinator tells this node which pieces to add. It keeps doing so until the train would
+// survive the loss of any node, and then calls it saved.
 class Salvage {
  public:
   // `stored` is told of each piece that has been written.

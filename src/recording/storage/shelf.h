@@ -56,9 +56,12 @@ struct DisksReport {
   bool has_none = false;      // No disk can be written to.
 };
 
-// A storage node's disk. Calls block, may come from several threads at once, and throw
-// std::runtime_error if the disk fails. What a call did survives a power cut once it has returned.
-// A damaged piece is forgotten when it is found, and its file is open again.
+// A storage node's disk, as its logic sees it: files of pieces, which can be added to, read and
+// sealed. Real disks and the simulator each implement it.
+//
+// Calls block, may come from several threads at once, and throw std::runtime_error if the disk
+// fails. What a call did survives a power cut once it has returned. When a piece is found to be
+// damaged, it is forgotten, and its file is no longer sealed.
 class Shelf : public CatalogFile {
  public:
   // The ranges that have any file. Does not read the files.
