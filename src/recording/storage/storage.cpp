@@ -35,7 +35,7 @@ Storage::Storage(Host& host, const Config& config, LabelledShelf& disk)
       mirror_(host, config.hall.control,
               {.on_command =
                    [this](const Command& command) {
-                     custody_.on_command(command);
+                     ownership_.on_command(command);
                      const auto* set = std::get_if<SetTable>(&command);
                      if (set != nullptr && !is_on_trial(set->run)) store_.withdraw_trial();
                      if (std::holds_alternative<ReviseVerdict>(command) ||
@@ -59,7 +59,7 @@ Storage::Storage(Host& host, const Config& config, LabelledShelf& disk)
                      report.device = device_;
                      report.stalled = stalled();
                      report.failing = is_failing();
-                     report.wrong_folder = custody_.is_wrong_folder() || disks_.has_none;
+                     report.wrong_folder = ownership_.is_wrong_folder() || disks_.has_none;
                      report.blocked = reconciler_.blocked();
                      report.duty = duty();
                      report.position = guard_.position();
@@ -68,14 +68,14 @@ Storage::Storage(Host& host, const Config& config, LabelledShelf& disk)
                .on_entry = [this](std::string_view entry) { guard_.copy().on_entry(entry); },
                .furthest = [this]() -> const Catalog& { return guard_.copy().furthest(); }}),
       guard_(host, mirror_, disk, shelf_),
-      custody_(host, mirror_, guard_, disk, shelf_,
-               {.is_busy = [this] { return reconciler_.is_working(); },
-                .on_changed =
-                    [this] {
-                      must_check_everything_ = true;
-                      // So that no run starts once `status` has told of it.
-                      if (custody_.is_somebody_elses()) mirror_.send_report();
-                    }}),
+      ownership_(host, mirror_, guard_, disk, shelf_,
+                 {.is_busy = [this] { return reconciler_.is_working(); },
+                  .on_changed =
+                      [this] {
+                        must_check_everything_ = true;
+                        // So that no run starts once `status` has told of it.
+                        if (ownership_.is_somebody_elses()) mirror_.send_report();
+                      }}),
       receiver_(host, config.network, config.hall.storage_memory_bytes),
       reader_(host, receiver_, config.hall.storage),
       room_(config, host.self()),
@@ -148,8 +148,8 @@ Duration Storage::tick() {
   measure_room();
   tell_builders_of_room();
   mirror_.on_tick();
-  guard_.on_tick(custody_.standing() == Standing::own);
-  custody_.on_tick();
+  guard_.on_tick(ownership_.standing() == Standing::own);
+  ownership_.on_tick();
   receiver_.on_tick();
   reader_.on_tick();
   rebuilder_.on_tick();
@@ -168,9 +168,9 @@ Duration Storage::tick() {
 }
 
 void Storage::describe(nlohmann::json& status) {
-  std::vector<std::string> warnings = custody_.warnings();
+  std::vector<std::string> warnings = ownership_.warnings();
   std::ranges::move(reconciler_.warnings(), std::back_inserter(warnings));
-  if (guard_.alarmed() && !custody_.is_somebody_elses()) {
+  if (guard_.alarmed() && !ownership_.is_somebody_elses()) {
     warnings.emplace_back(
         "the control nodes have lost their data or gone back in time, so this node stores and "
         "deletes nothing");
@@ -205,13 +205,13 @@ void Storage::describe(nlohmann::json& status) {
   }
   // Until its folder has a copy of the catalog, it would pass for a blank one after a power cut.
   const bool is_witness = guard_.copy().exists() || !guard_.copy().failure().empty();
-  status.update({{"ready", ((may_act() && is_witness) || custody_.is_somebody_elses()) &&
+  status.update({{"ready", ((may_act() && is_witness) || ownership_.is_somebody_elses()) &&
                                free_bytes_ + device_ != 0},
                  {"stalled", stalled()},
                  {"slow_link", limping == Limp::link},
                  {"slow_disk", limping == Limp::disk},
                  {"pausing", limping == Limp::pauses},
-                 {"wrong_folder", custody_.is_wrong_folder()},
+                 {"wrong_folder", ownership_.is_wrong_folder()},
                  {"catalog_changes", guard_.copy().furthest().changes()},
                  {"warnings", warnings},
                  {"free_bytes", free_bytes_},
@@ -223,7 +223,7 @@ void Storage::describe(nlohmann::json& status) {
                  {"repaired_bytes", reconciler_.repaired_bytes()},
                  {"scrubbed_bytes", reconciler_.scrubbed_bytes()},
                  {"ranges_to_check", reconciler_.ranges_to_check()}});
-  if (const std::optional<DiskLabel>& label = custody_.label()) {
+  if (const std::optional<DiskLabel>& label = ownership_.label()) {
     status["folder"] = {{"hall", in_hex(label->hall)},
                         {"node", node_name(storage_node(label->node))},
                         {"disk", in_hex(label->disk)}};
@@ -241,7 +241,7 @@ void Storage::describe(nlohmann::json& status) {
 // A node that starts while the control nodes are down cannot check the catalog, but goes on taking
 // the pieces of a run that it was recording.
 bool Storage::wants(const PieceKey& key) {
-  return is_of_train(key.part) && custody_.has_place_for(key) && !room_.is_full() &&
+  return is_of_train(key.part) && ownership_.has_place_for(key) && !room_.is_full() &&
          !guard_.alarmed() && (guard_.trusted() || !mirror_.in_contact()) &&
          store_.since_failure() > kRefuseAfterFailure &&
          (key.attempt == kTrialAttempt ? is_on_trial(key.range.run) : is_open_for(key));
@@ -282,7 +282,7 @@ bool Storage::wants_import(const PieceKey& key) const {
   const Run* run = mirror_.catalog().find(key.range.run);
   return run != nullptr && run->settings.imported && !run->deleted &&
          key.part.index < run->constants.size() && key == constants_key(run->id, key.part.index) &&
-         may_act() && custody_.has_place_for(key) && !room_.is_full();
+         may_act() && ownership_.has_place_for(key) && !room_.is_full();
 }
 
 void Storage::take_import(NodeId client, Piece piece) {
@@ -305,20 +305,21 @@ void Storage::on_stored(const PieceKey& key) {
 }
 
 void Storage::review_everything() {
-  custody_.on_replaced();
+  ownership_.on_replaced();
   must_check_everything_ = true;
 }
 
 FolderState Storage::folder_state() const {
   FolderState report = guard_.folder_state();
-  report.highest_run =
-      custody_.is_somebody_elses() ? RunId{} : std::max(report.highest_run, custody_.highest_run());
+  report.highest_run = ownership_.is_somebody_elses()
+                           ? RunId{}
+                           : std::max(report.highest_run, ownership_.highest_run());
   report.is_checked = may_act();
   report.lacks_until = std::max(report.lacks_until, disks_.lacks_until);
   return report;
 }
 
-bool Storage::may_act() const { return guard_.trusted() && custody_.standing() == Standing::own; }
+bool Storage::may_act() const { return guard_.trusted() && ownership_.standing() == Standing::own; }
 
 bool Storage::ration(const PieceInfo& piece) {
   const Placement* placement = mirror_.catalog().placement(piece.key.range);
@@ -345,7 +346,7 @@ void Storage::follow_disks() {
   disks_ = disk_.disks();
   if (disks_.changes == before) return;
   guard_.on_disks_changed();
-  custody_.on_disks_changed();
+  ownership_.on_disks_changed();
   must_check_everything_ = true;
   if (measured_) measured_ = Instant{};
   host_.tick_within({});
@@ -416,7 +417,7 @@ bool Storage::has_failed_within(Duration span) const {
 }
 
 bool Storage::is_failing() const {
-  return guard_.alarmed() || custody_.is_somebody_elses() || disks_.has_none || disk_hangs() ||
+  return guard_.alarmed() || ownership_.is_somebody_elses() || disks_.has_none || disk_hangs() ||
          has_failed_within(kMendedAfter);
 }
 

@@ -2,7 +2,7 @@
 
 #include "protocol/catalog_mirror.h"
 #include "storage/catalog_guard.h"
-#include "storage/custody.h"
+#include "storage/folder_ownership.h"
 #include "storage/pace_meter.h"
 #include "storage/piece_server.h"
 #include "storage/reconciler.h"
@@ -60,7 +60,7 @@ class Storage : public Node {
   GuardedShelf shelf_;
   CatalogMirror mirror_;
   CatalogGuard guard_;
-  Custody custody_;
+  FolderOwnership ownership_;
   PieceReceiver receiver_;
   RangeReader reader_;
   Room room_;

@@ -14,7 +14,7 @@ namespace trainline {
 
 // Keeps track of whose folder a storage node has. It tells the guarded shelf what the catalog says,
 // watches for another folder taking the node's path, and has each one examined before it is used.
-class Custody {
+class FolderOwnership {
  public:
   struct Hooks {
     // Whether work that began on the previous folder is still under way. The next one waits for it.
@@ -23,8 +23,8 @@ class Custody {
     std::function<void()> on_changed;
   };
 
-  Custody(Host& host, CatalogMirror& mirror, CatalogGuard& guard, LabelledShelf& disk,
-          GuardedShelf& shelf, Hooks hooks);
+  FolderOwnership(Host& host, CatalogMirror& mirror, CatalogGuard& guard, LabelledShelf& disk,
+                  GuardedShelf& shelf, Hooks hooks);
 
   void on_command(const Command& command);
   // The catalog has jumped to a snapshot.

@@ -1,4 +1,4 @@
-#include "storage/custody.h"
+#include "storage/folder_ownership.h"
 
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
@@ -27,8 +27,8 @@ KnownRun describe(const Catalog& catalog, const Run& run) {
 
 }  // namespace
 
-Custody::Custody(Host& host, CatalogMirror& mirror, CatalogGuard& guard, LabelledShelf& disk,
-                 GuardedShelf& shelf, Hooks hooks)
+FolderOwnership::FolderOwnership(Host& host, CatalogMirror& mirror, CatalogGuard& guard,
+                                 LabelledShelf& disk, GuardedShelf& shelf, Hooks hooks)
     : host_(host),
       mirror_(mirror),
       guard_(guard),
@@ -36,7 +36,7 @@ Custody::Custody(Host& host, CatalogMirror& mirror, CatalogGuard& guard, Labelle
       shelf_(shelf),
       hooks_(std::move(hooks)) {}
 
-void Custody::on_command(const Command& command) {
+void FolderOwnership::on_command(const Command& command) {
   if (!knows_catalog_) return;
   const Catalog& catalog = mirror_.catalog();
   if (std::holds_alternative<StartRun>(command) || std::holds_alternative<BeginImport>(command)) {
@@ -53,12 +53,12 @@ void Custody::on_command(const Command& command) {
   }
 }
 
-void Custody::on_replaced() {
+void FolderOwnership::on_replaced() {
   knows_catalog_ = false;
   if (!mirror_.synced()) examine_at_ = {};
 }
 
-void Custody::learn_catalog() {
+void FolderOwnership::learn_catalog() {
   const Catalog& catalog = mirror_.catalog();
   std::map<RunId, KnownRun> runs;
   for (const auto& [id, uid] : catalog.deleted_runs()) {
@@ -71,7 +71,7 @@ void Custody::learn_catalog() {
   examine_at_ = {};
 }
 
-void Custody::on_tick() {
+void FolderOwnership::on_tick() {
   if (!knows_catalog_ && mirror_.synced()) learn_catalog();
   if (busy_) return;
   const Instant now = host_.now();
@@ -85,7 +85,7 @@ void Custody::on_tick() {
   }
 }
 
-bool Custody::can_vouch() {
+bool FolderOwnership::can_vouch() {
   if (!guard_.trusted() || !seen_) return false;
   if (seen_->label) return true;
   const bool has_been_examined = found_.mount == *seen_;
@@ -95,7 +95,7 @@ bool Custody::can_vouch() {
 // A folder without a label may have been another node's, which said Hold for what is in it. This
 // node's Hold would then count one disk twice. So each range that has not settled is placed on the
 // same nodes anew. True once that is done.
-bool Custody::void_earlier_holds() {
+bool FolderOwnership::void_earlier_holds() {
   const Catalog& catalog = mirror_.catalog();
   if (!renumberings_) {
     renumberings_.emplace();
@@ -119,7 +119,7 @@ bool Custody::void_earlier_holds() {
   return renumberings_->empty();
 }
 
-void Custody::look() {
+void FolderOwnership::look() {
   busy_ = true;
   const auto mount = std::make_shared<Mount>();
   host_.offload(
@@ -131,7 +131,7 @@ void Custody::look() {
       });
 }
 
-void Custody::on_looked(const Mount& mount) {
+void FolderOwnership::on_looked(const Mount& mount) {
   if (mount == seen_) return;
   if (seen_)
     spdlog::warn("another folder has taken the place of this node's, or its label changed");
@@ -141,7 +141,7 @@ void Custody::on_looked(const Mount& mount) {
   host_.tick_within({});
 }
 
-void Custody::lose_standing() {
+void FolderOwnership::lose_standing() {
   renumberings_.reset();
   found_ = {.highest_run = found_.highest_run};
   examine_at_ = {};
@@ -150,7 +150,7 @@ void Custody::lose_standing() {
 
 // A node that has the catalog only from its peers stores by the labels of its folders alone. It may
 // have been down when a run began, and then has no folder for it yet.
-std::map<RunId, RunLabel> Custody::runs_to_rejoin() const {
+std::map<RunId, RunLabel> FolderOwnership::runs_to_rejoin() const {
   std::map<RunId, RunLabel> runs;
   if (mirror_.synced() || guard_.copy().is_ahead()) return runs;
   const Catalog& catalog = mirror_.catalog();
@@ -159,7 +159,7 @@ std::map<RunId, RunLabel> Custody::runs_to_rejoin() const {
   return runs;
 }
 
-void Custody::examine(bool is_vouched_for) {
+void FolderOwnership::examine(bool is_vouched_for) {
   busy_ = true;
   was_vouched_for_ = is_vouched_for;
   examine_at_ = host_.now() + kExamineEvery;
@@ -179,7 +179,7 @@ void Custody::examine(bool is_vouched_for) {
       });
 }
 
-void Custody::on_examined(GuardedShelf::Findings found) {
+void FolderOwnership::on_examined(GuardedShelf::Findings found) {
   const Standing before = standing();
   const bool is_own = found.standing == Standing::own;
   const bool came_labelled = seen_ && seen_->label;
@@ -196,7 +196,7 @@ void Custody::on_examined(GuardedShelf::Findings found) {
   hooks_.on_changed();
 }
 
-bool Custody::has_place_for(const PieceKey& key) const {
+bool FolderOwnership::has_place_for(const PieceKey& key) const {
   const RunId run = key.range.run;
   if (standing() == Standing::own) {
     return mirror_.catalog().find(run) != nullptr && !found_.unrecognised.contains(run);
@@ -206,7 +206,7 @@ bool Custody::has_place_for(const PieceKey& key) const {
          label->second.fits(key);
 }
 
-std::string Custody::say_whose() const {
+std::string FolderOwnership::say_whose() const {
   const std::optional<DiskLabel>& disk = label();
   if (!disk) {
     return "its folder holds only runs that this hall's catalog does not know, so it is left "
@@ -227,7 +227,7 @@ std::string Custody::say_whose() const {
       owner, in_hex(disk->hall), in_hex(hall_));
 }
 
-std::vector<std::string> Custody::warnings() const {
+std::vector<std::string> FolderOwnership::warnings() const {
   if (is_somebody_elses()) return {say_whose()};
   std::vector<std::string> found;
   if (!found_.unrecognised.empty()) {
