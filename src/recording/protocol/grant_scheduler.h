@@ -11,17 +11,17 @@
 #include "config/config.h"
 #include "protocol/node.h"
 #include "protocol/port_credit.h"
+#include "protocol/repair_budget.h"
 
 namespace trainline {
 
 // Decides who may send which bytes to this node. A stream is one fragment or piece from one sender.
-// Only a few senders have a turn at once (port_credit.h). The beam goes before repair, then the
-// lowest key, which is the oldest train, and then the lowest sender. So builders take their modules
-// in the same order, and seldom meet at a front-end. Grants belong to their stream, so none can
-// leak.
+// Only a few senders have a turn at once (port_credit.h). The lowest key goes first, which is the
+// oldest train, and then the lowest sender. So builders take their modules in the same order, and
+// seldom meet at a front-end. Grants belong to their stream, so none can leak.
 //
-// Senders that have a turn share the port equally. So beside the beam, all repair together gets one
-// sender's credit, and nothing while several of the beam's senders want more than they can owe.
+// Beside the beam, all repair together owes half of one sender's credit at most. While the beam has
+// bytes due, repair also keeps to a budget (repair_budget.h), and within that it goes first.
 template <class Key>
 class GrantScheduler {
  public:
@@ -56,6 +56,7 @@ class GrantScheduler {
     sender.owed -= fresh.size();
     sender.heard = host_.now();
     credit_.arrived(from, fresh.size());
+    if (!is_repair(from)) budget_.note_beam(fresh.size());
     return fresh;
   }
 
@@ -84,11 +85,18 @@ class GrantScheduler {
       if (is_repair(entry.first)) {
         round.repair_owed += sender.owed;
       } else {
-        round.has_beam = true;
+        round.beam_waiting += sender.wanted.empty() ? 0 : 1;
+        round.beam_is_due |= sender.owed > 0 || !sender.wanted.empty();
+        beam_until_ = round.now + kBeamLingers;
       }
       if (!sender.wanted.empty()) waiting_.push_back(&entry);
     }
-    if (round.has_beam) keep_repair_alive(round, send);
+    const std::size_t most = credit_.bytes_per_sender();
+    const bool has_beam = round.now < beam_until_;
+    budget_.earn(round.now, {credit_.bytes_per_s(), most, round.beam_waiting});
+    const auto goes_after = [has_beam](const Entry* a, const Entry* b) {
+      return place_in_line(*b, has_beam) < place_in_line(*a, has_beam);
+    };
     std::ranges::make_heap(waiting_, goes_after);
 
     // Those ahead in the line keep their place even if they can be granted nothing now. A sender
@@ -99,10 +107,11 @@ class GrantScheduler {
       if (!std::exchange(goes_on, false)) std::ranges::pop_heap(waiting_, goes_after);
       auto& [node, sender] = *waiting_.back();
       const Stream& stream = sender.streams.at(*sender.wanted.begin());
-      const std::size_t most = credit_.bytes_per_sender();
       const std::uint32_t size = next_size(sender);
-      if (round.has_beam && is_repair(node) && (ahead > 1 || round.repair_owed + size > most))
-        break;
+      if (has_beam && is_repair(node) && repair_must_wait(round, size, most)) {
+        waiting_.pop_back();
+        continue;
+      }
       const bool has_turn =
           ahead < credit_.senders() && (sender.owed > 0 || round.debtors < credit_.senders());
       if (!has_turn && round.owed + size > credit_.harmless_bytes()) break;
@@ -135,7 +144,7 @@ class GrantScheduler {
   // A sender keeps its turn after a whole stream under this size, since its next may be small too.
   // Otherwise each would cost a round trip and a wake-up at both ends.
   static constexpr std::uint32_t kSmallStream = 128 << 10;
-  static constexpr Duration kLongestRepairWait = 500ms;
+  static constexpr Duration kBeamLingers = 250ms;  // It bridges the gaps between trains.
 
   struct Stream {
     std::uint32_t received = 0;
@@ -156,7 +165,8 @@ class GrantScheduler {
     std::uint64_t owed = 0;
     unsigned debtors = 0;
     std::uint64_t repair_owed = 0;
-    bool has_beam = false;
+    unsigned beam_waiting = 0;
+    bool beam_is_due = false;
   };
 
   static bool is_repair(NodeId sender) { return sender.role == Role::storage; }
@@ -182,23 +192,15 @@ class GrantScheduler {
     round.owed += size;
     if (is_repair(node)) {
       round.repair_owed += size;
-      repair_granted_ = round.now;
+      budget_.spend(size);
     }
     if (stream.granted == stream.available) sender.wanted.erase(sender.wanted.begin());
   }
 
-  // A beam that never leaves a gap must not make repair's senders give up.
-  template <class Send>
-  void keep_repair_alive(Round& round, Send& send) {
-    const auto is_beam = [](const Entry* entry) { return !is_repair(entry->first); };
-    const auto repair = std::ranges::partition(waiting_, is_beam);
-    if (repair.empty() || round.repair_owed != 0) repair_granted_ = round.now;
-    if (round.now - repair_granted_ < kLongestRepairWait) return;
-    const auto longest_silent =
-        std::ranges::min_element(repair, {}, [](const Entry* it) { return it->second.heard; });
-    Entry& entry = **longest_silent;
-    give(entry, next_size(entry.second), round, send);
-    waiting_.erase(longest_silent);
+  [[nodiscard]] bool repair_must_wait(const Round& round, std::size_t size,
+                                      std::size_t most) const {
+    return (round.repair_owed != 0 && round.repair_owed + size > most / 2) ||
+           (round.beam_is_due && !budget_.has_some());
   }
 
   [[nodiscard]] const Stream* find(NodeId from, const Key& key) const {
@@ -208,19 +210,19 @@ class GrantScheduler {
     return stream == sender->second.streams.end() ? nullptr : &stream->second;
   }
 
-  static bool goes_after(const Entry* a, const Entry* b) {
-    const auto place = [](const Entry& entry) {
-      return std::tuple<bool, const Key&, NodeId>(is_repair(entry.first),
-                                                  *entry.second.wanted.begin(), entry.first);
-    };
-    return place(*b) < place(*a);
+  // Beside the beam, repair's senders take turns, or one could wait until it gives up.
+  static auto place_in_line(const Entry& entry, bool has_beam) {
+    const auto& [node, sender] = entry;
+    const Instant turn = has_beam && is_repair(node) ? sender.heard : Instant::max();
+    return std::tuple<Instant, const Key&, NodeId>(turn, *sender.wanted.begin(), node);
   }
 
   Host& host_;
   PortCredit credit_;
   std::map<NodeId, Sender> senders_;
   std::vector<Entry*> waiting_;  // A heap within grant(). It is a member to keep its memory.
-  Instant repair_granted_{};     // Or when it last had no need to be.
+  RepairBudget budget_;
+  Instant beam_until_{};
 };
 
 }  // namespace trainline

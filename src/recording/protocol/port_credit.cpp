@@ -51,6 +51,9 @@ Duration PortCredit::patience(std::uint64_t owed) const {
   return kSilence + 2 * loaded_trip_ + from_seconds(transfer_s);
 }
 
+// A burst inflates the one, and a link that has turned slow the other.
+double PortCredit::bytes_per_s() const { return std::min(recent_, peak_); }
+
 void PortCredit::turn_began(NodeId sender) {
   if (const auto [entry, is_new] = senders_.try_emplace(sender); is_new) {
     entry->second.out_of_order = host_.path_from(sender).out_of_order;

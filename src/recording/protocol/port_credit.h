@@ -33,6 +33,8 @@ class PortCredit {
   [[nodiscard]] std::size_t harmless_bytes() const { return safe_window_; }
   // After this much silence, a sender should lose its turn. All senders together owe `owed`.
   [[nodiscard]] Duration patience(std::uint64_t owed) const;
+  // What the port can carry, as far as it has shown that lately. 0 at first.
+  [[nodiscard]] double bytes_per_s() const;
 
   // A sender that owed nothing has been granted bytes.
   void turn_began(NodeId sender);

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <ranges>
 
 namespace trainline {
 namespace {
@@ -127,6 +128,7 @@ class PortTest : public GrantSchedulerTest {
   std::vector<NodeId> senders;
   Duration stall{};  // For this long in every kStallEvery, the receiver neither reads nor grants.
   std::vector<Duration> finished = std::vector<Duration>(16);  // Each sender, in the last train.
+  std::uint32_t repair_beside_beam = 0;  // What the first sender had sent when the last was done.
 
  private:
   struct Flow {
@@ -150,6 +152,7 @@ class PortTest : public GrantSchedulerTest {
       if (flow.unread == 0) continue;
       flow.read += arrive(senders[sender], key, flow.read, std::exchange(flow.unread, 0));
       finished[sender] = host.time - began;
+      if (sender == 15) repair_beside_beam = flows[0].read;
     }
   }
 
@@ -291,6 +294,25 @@ TEST_F(RepairTest, ItGetsWhatTheBeamLeaves) {
   EXPECT_LT(repair_s(), 16 * fragment_s());
 }
 
+TEST_F(RepairTest, ItGetsALittleOfAPortThatTheBeamFills) {
+  host.path.round_trip = 1ms;  // So that all have a turn.
+  queue_bytes = 1e12;
+  pull_trains(10);
+  EXPECT_GT(repair_beside_beam, 0.01 * 15 * kFragment);
+  EXPECT_LT(repair_beside_beam, 0.04 * 15 * kFragment);
+}
+
+// Each builder feeds many ports, so all wait for grants although this one has time.
+TEST_F(RepairTest, ManySlowBuildersDoNotStarveIt) {
+  host.path.round_trip = 1ms;
+  queue_bytes = 1e12;
+  pull_trains(3);
+  std::fill(sender_rates.begin() + 1, sender_rates.end(), port_rate / 20);
+  pull_trains(1);
+  EXPECT_LT(beam_s(), 21 * fragment_s());
+  EXPECT_LT(repair_s(), 10 * fragment_s());
+}
+
 TEST_F(GrantSchedulerTest, TheOldestTrainGoesFirstAndItsModulesTwoAtATimeInOrder) {
   learn_rate();
   for (const int train : {2, 1}) {
@@ -311,7 +333,9 @@ TEST_F(GrantSchedulerTest, TheBeamGoesBeforeRepair) {
   scheduler.want(builder_node(0), 2, 0, kStream);
   scheduler.want(builder_node(1), 2, 0, kStream);
   const auto order = deliver_all();
-  EXPECT_TRUE(std::ranges::is_sorted(order, std::greater(), &std::pair<int, unsigned>::first));
+  const auto after_first_grant = order | std::views::drop(1);  // Repair may have saved up for one.
+  EXPECT_TRUE(
+      std::ranges::is_sorted(after_first_grant, std::greater(), &std::pair<int, unsigned>::first));
   EXPECT_EQ(order.back().first, 1);
 }
 
@@ -334,28 +358,6 @@ TEST_F(GrantSchedulerTest, RepairGoesOnAtOnceWhenTheBeamHasArrived) {
   EXPECT_EQ(deliver_all().back().first, 1);
   EXPECT_EQ(host.time, began);
   EXPECT_EQ(scheduler.bytes_in_flight(), 0U);
-}
-
-TEST_F(GrantSchedulerTest, RepairWaitsForACrowdedBeamButNotForEver) {
-  host.path.round_trip = 1ms;
-  learn_rate();
-  for (unsigned node = 0; node < 3; ++node) scheduler.want(builder_node(node), 2, 0, 100 * kStream);
-  std::vector<Instant> repairs;
-  const auto grant_and_deliver = [&] {
-    std::vector<std::pair<NodeId, Grant<int>>> grants;
-    scheduler.grant([&](NodeId sender, const auto& grant) { grants.emplace_back(sender, grant); });
-    host.time += 10ms;
-    for (const auto& [sender, grant] : grants) {
-      if (sender.role == Role::storage) repairs.push_back(host.time);
-      scheduler.accept(sender, grant.key, grant.offset, Bytes::allocate(grant.size));
-    }
-  };
-  grant_and_deliver();
-  scheduler.want(storage_node(0), 1, 0, kStream);
-  const Instant began = host.time;
-  while (host.time < began + 900ms) grant_and_deliver();
-  ASSERT_EQ(repairs.size(), 1U);
-  EXPECT_GE(repairs.front() - began, 450ms);
 }
 
 TEST_F(GrantSchedulerTest, AnOlderTrainTakesItsTurnFromTheNewest) {
