@@ -249,7 +249,7 @@ unsigned Reconciler::trains_at_once(RangeKey range) const {
   // Other nodes may still be at work on such a range, and need the same links.
   const bool yields = own != passes_.end() && !own->second.urgent && !closing_.empty();
   if (!spare_.beam_is_on() && !yields) return 16;
-  if (context_.store.backlog() > kYieldAtBacklog) return 0;
+  if ((yields && spare_.beam_is_on()) || context_.store.backlog() > kYieldAtBacklog) return 0;
   return own == passes_.end() || own->second.urgent ? 2 : 1;
 }
 
