@@ -49,6 +49,26 @@ TEST_P(Returning, AStorageNodeThatKeepsLeavingIsNotWaitedForAgainAndAgain) {
   rest();
 }
 
+TEST_P(Returning, ARangeThatIsBeingRebuiltGoesBackToItsNode) {
+  Plan plan = capped_hall();
+  plan.config.recovery.repair_after = 2s;
+  Hall& hall = open(plan);
+  const auto& run = start(250);
+  rest();
+  const Homes homes = run.placement(0)->homes;
+  const Fault fault = isolate(hall, kAbsent, Way::both);
+  until([&] { return run.placement(0)->version == 2; });
+  suffer(fault, 5s);
+  const Duration back = world.now();
+  until([&] { return run.placement(0)->settled(); });
+  EXPECT_LT(to_seconds(world.now() - back), 5);
+  EXPECT_EQ(run.placement(0)->homes, homes);
+  rest();
+  EXPECT_EQ(hall.status(kAbsent)["repaired_bytes"], 0);
+  EXPECT_TRUE(reads_back(run));
+}
+
+// A new coordinator does not know where the range was.
 TEST_P(Returning, ARepairThatIsUnderWayCopiesFromTheNodeThatItReplaces) {
   Plan plan = capped_hall();
   plan.config.recovery.repair_after = 2s;
@@ -57,6 +77,7 @@ TEST_P(Returning, ARepairThatIsUnderWayCopiesFromTheNodeThatItReplaces) {
   rest();
   const Fault fault = isolate(hall, kAbsent, Way::both);
   until([&] { return run.placement(0)->version == 2; });
+  suffer(on_all(hall, Role::control, crash), 100ms);
   suffer(fault, 5s);
   unsigned copied = 0;
   hall.network.tap = [&](NodeId, NodeId to, const Message& message) {

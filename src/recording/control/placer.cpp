@@ -38,6 +38,7 @@ void Placer::on_command(const Command& command) {
   } else if (const auto* hold = std::get_if<Hold>(&command)) {
     if (keeper_.catalog().placement(hold->range)->settled()) {
       placed_at_.erase(hold->range);
+      former_.erase(hold->range);
       changed_ = true;
     }
   }
@@ -54,6 +55,7 @@ void Placer::on_tick() {
     const Placement* placement = keeper_.catalog().placement(it.first);
     return placement == nullptr || placement->settled();
   });
+  std::erase_if(former_, [&](const auto& it) { return !keeper_.catalog().placement(it.first); });
   std::size_t moving =
       proposed_at_.size() + std::ranges::count_if(placed_at_, [&](const auto& it) {
         return keeper_.catalog().placement(it.first)->sealed && now - it.second < kMoveCountsFor;
@@ -70,7 +72,10 @@ void Placer::on_tick() {
         continue;
       std::optional<Place> place = next_place(range, run, placement, storages);
       if (!place) continue;
-      if (placement.sealed && placement.settled()) ++moving;
+      if (placement.sealed && placement.settled()) {
+        ++moving;
+        if (!(placement.nodes & storages.dead).empty()) former_[range] = placement;
+      }
       proposed_at_[range] = now;
       commands.emplace_back(std::move(*place));
     }
@@ -109,6 +114,7 @@ Placer::Storages Placer::classify() {
 
 std::optional<Place> Placer::next_place(RangeKey range, const Run& run, const Placement& placement,
                                         Storages storages) {
+  if (std::optional<Place> place = return_to_former(range, placement, storages)) return place;
   // Slow nodes must stand in for one that cannot write, if there are too few others.
   if (!storages.choked.empty() &&
       (storages.working - storages.slow - storages.choked).size() < fewest_nodes(run.settings)) {
@@ -129,6 +135,22 @@ std::optional<Place> Placer::next_place(RangeKey range, const Run& run, const Pl
   const StorageSet nodes = choose(range, run, placement, storages);
   if (nodes.empty() || nodes == placement.nodes) return std::nullopt;
   return place_on(range, run, nodes, storages);
+}
+
+// No node deletes anything until a placement has settled, so all that the former one named is still
+// there. If a node has come back with an empty disk, it refills that.
+std::optional<Place> Placer::return_to_former(RangeKey range, const Placement& placement,
+                                              const Storages& storages) const {
+  const auto found = former_.find(range);
+  if (found == former_.end() || placement.settled()) return std::nullopt;
+  const Placement& former = found->second;
+  const StorageSet fit = (storages.working & storages.sound) - storages.full;
+  if ((former.nodes - placement.nodes).empty() || !(former.nodes - fit).empty())
+    return std::nullopt;
+  Place place{range, placement.version + 1, former.nodes};
+  place.homes = former.homes;
+  place.takers = former.takers;
+  return place;
 }
 
 Offers Placer::offers_of(const Run& run, StorageSet nodes, const Storages& storages) const {

@@ -15,7 +15,8 @@ namespace trainline {
 
 // The coordinator's choice of storage nodes for each decided range. Pieces stay where they
 // landed if they can (catalog/homes.h). A sealed range stays where it is until one of its nodes is
-// gone, so a node that comes back late moves no data.
+// gone. If that node is back before the others have rebuilt its share, the range returns to it. So
+// a node that comes back, early or late, moves no data.
 class Placer {
  public:
   Placer(Host& host, const Config& config, const HallView& view, const StorageHealth& health,
@@ -49,6 +50,8 @@ class Placer {
   [[nodiscard]] Storages classify();
   [[nodiscard]] std::optional<Place> next_place(RangeKey range, const Run& run,
                                                 const Placement& placement, Storages storages);
+  [[nodiscard]] std::optional<Place> return_to_former(RangeKey range, const Placement& placement,
+                                                      const Storages& storages) const;
   [[nodiscard]] Offers offers_of(const Run& run, StorageSet nodes, const Storages& storages) const;
   [[nodiscard]] Place place_on(RangeKey range, const Run& run, StorageSet nodes,
                                const Storages& storages) const;
@@ -67,6 +70,8 @@ class Placer {
   ReadingsWriter& readings_;
   std::map<RangeKey, Instant> placed_at_;  // For ranges that have not settled.
   std::map<RangeKey, Instant> proposed_at_;
+  // Where ranges had settled before they lost a node. Another coordinator does without this.
+  std::map<RangeKey, Placement> former_;
   std::map<unsigned, Instant> doubted_until_;  // By storage node.
   bool changed_ = false;
   Instant scanned_{};
