@@ -3,7 +3,7 @@
 import shutil
 import time
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from ...history import Shape
@@ -56,13 +56,27 @@ def repair(
             "nothing": _rest,
             "verify": lambda: _read(hall, "verify", run.run),
             "fetch": lambda: _read(hall, "fetch", run.run, hall.folder / "fetched"),
-            "refill a disk": lambda: _refill(hall, run.run),
         }
         table = Table()
         for name, job in jobs.items():
             size, seconds = job()
             beside = _beside_a_run(hall, job, shrink)
             table.add({_JOB: name, "GB/s alone": shrink * size / seconds / 1e9, **beside})
+
+        # A node's death costs a run something by itself. So the disk is first lost before the run,
+        # then the node is only restarted, and last both happen in the run.
+        size, seconds = _refill(hall, run.run)
+        _lose(hall, "storage-0", run.run)
+        hall.revive("storage-0")
+        beside = _beside_a_run(hall, lambda: _watch_refill(hall, run.run), shrink)
+        table.add({_JOB: "refill a disk", "GB/s alone": shrink * size / seconds / 1e9, **beside})
+        jobs = {
+            "restart a node": _once(lambda: _restart(hall)),
+            "both in a run": _once(lambda: _refill(hall, run.run)),
+        }
+        for name, job in jobs.items():
+            _await_rest(hall)
+            table.add({_JOB: name, **_beside_a_run(hall, job, shrink)})
         hall.cli("verify", run.run).ok()
         size, seconds = _take_over(hall, run.run)
         table.add({_JOB: "replace a node", "GB/s alone": shrink * size / seconds / 1e9})
@@ -104,7 +118,7 @@ def _beside_a_run(hall: OwnHall, job: Job, shrink: int) -> dict[str, float | str
     assert latency is not None
     hall.cli("run", "delete", run.run, "--yes").ok()
     return {
-        "GB/s beside a run": shrink * size / seconds / 1e9,
+        "GB/s beside a run": shrink * size / seconds / 1e9 if seconds else "",
         "its trains": len(rows),
         "not complete": totals["partial"] + totals["lost"],
         "to saved, p50 s": latency.p50,
@@ -130,8 +144,31 @@ def _refill(hall: OwnHall, run: int) -> tuple[float, float]:
     return size, _repair_s(hall)
 
 
+def _watch_refill(hall: OwnHall, run: int) -> tuple[float, float]:
+    before, began = _bytes_held(hall, "storage-0", run), time.monotonic()
+    time.sleep(1)
+    size = _bytes_held(hall, "storage-0", run) - before
+    return (size, time.monotonic() - began) if _ranges_to_check(hall) else (0, 0)
+
+
+def _restart(hall: OwnHall) -> tuple[float, float]:
+    faults.kill(hall, "storage-0")
+    hall.revive("storage-0")
+    return _rest()
+
+
+def _once(job: Job) -> Job:
+    """When it is repeated, it only lets time pass, which does not count."""
+    jobs = [job]
+    return lambda: jobs.pop()() if jobs else (_rest()[0], 0)
+
+
+def _await_rest(hall: OwnHall) -> None:
+    wait_for("storage to rest", lambda: not _ranges_to_check(hall), 900)
+
+
 def _take_over(hall: OwnHall, run: int) -> tuple[float, float]:
-    wait_for("storage to rest", lambda: not _ranges_to_check(hall))
+    _await_rest(hall)
     return _lose(hall, "storage-1", run), _repair_s(hall)
 
 
@@ -145,7 +182,11 @@ def _lose(hall: OwnHall, node: str, run: int) -> int:
 
 def _bytes_held(hall: OwnHall, node: str, run: int) -> int:
     folder = hall.folders[node] / "runs" / f"r{run:04}"
-    return sum(file.stat().st_blocks * 512 for file in folder.iterdir())
+    size = 0
+    for file in folder.glob("*"):
+        with suppress(FileNotFoundError):  # It has just been sealed, under another name.
+            size += file.stat().st_blocks * 512
+    return size
 
 
 def _repair_s(hall: OwnHall) -> float:
