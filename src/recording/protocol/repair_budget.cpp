@@ -7,11 +7,11 @@ namespace trainline {
 namespace {
 
 constexpr double kShareBesideOne = 1.0 / 12;
-// The port's speed is only an estimate.
-constexpr double kUsable = 0.95;
+// The port's speed is an estimate, and bytes that come in bursts inflate it.
+constexpr double kUsable = 0.85;
 // For each byte that the port has left idle. Without this charge, repair that had displaced the
 // beam would look like repair that fills a gap.
-constexpr double kGrantedPerIdle = 4;
+constexpr double kGrantedPerIdle = 8;
 // Its senders give up if they hear nothing for long.
 constexpr double kLeastShare = 1.0 / 50;
 

@@ -307,9 +307,9 @@ TEST_F(RepairTest, ManySlowBuildersDoNotStarveIt) {
   host.path.round_trip = 1ms;
   queue_bytes = 1e12;
   pull_trains(3);
-  std::fill(sender_rates.begin() + 1, sender_rates.end(), port_rate / 20);
+  std::fill(sender_rates.begin() + 1, sender_rates.end(), port_rate / 30);
   pull_trains(1);
-  EXPECT_LT(beam_s(), 21 * fragment_s());
+  EXPECT_LT(beam_s(), 31 * fragment_s());
   EXPECT_LT(repair_s(), 10 * fragment_s());
 }
 
