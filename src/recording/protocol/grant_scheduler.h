@@ -91,9 +91,9 @@ class GrantScheduler {
       }
       if (!sender.wanted.empty()) waiting_.push_back(&entry);
     }
-    const std::size_t most = credit_.bytes_per_sender();
     const bool has_beam = round.now < beam_until_;
-    budget_.earn(round.now, {credit_.bytes_per_s(), most, round.beam_waiting});
+    budget_.earn(round.now,
+                 {credit_.bytes_per_s(), credit_.bytes_per_sender(), round.beam_waiting});
     const auto goes_after = [has_beam](const Entry* a, const Entry* b) {
       return place_in_line(*b, has_beam) < place_in_line(*a, has_beam);
     };
@@ -107,6 +107,7 @@ class GrantScheduler {
       if (!std::exchange(goes_on, false)) std::ranges::pop_heap(waiting_, goes_after);
       auto& [node, sender] = *waiting_.back();
       const Stream& stream = sender.streams.at(*sender.wanted.begin());
+      const std::size_t most = credit_.bytes_per_sender();
       const std::uint32_t size = next_size(sender);
       if (has_beam && is_repair(node) && repair_must_wait(round, size, most)) {
         waiting_.pop_back();
