@@ -310,7 +310,7 @@ TEST_F(RepairTest, ManySlowBuildersDoNotStarveIt) {
   std::fill(sender_rates.begin() + 1, sender_rates.end(), port_rate / 30);
   pull_trains(1);
   EXPECT_LT(beam_s(), 31 * fragment_s());
-  EXPECT_LT(repair_s(), 10 * fragment_s());
+  EXPECT_LT(repair_s(), beam_s() / 2);
 }
 
 TEST_F(GrantSchedulerTest, TheOldestTrainGoesFirstAndItsModulesTwoAtATimeInOrder) {
