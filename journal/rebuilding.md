@@ -78,3 +78,20 @@ dying in a run of 140, over five seeds:
 
 So redundancy returns about a sixth later, probably because nodes fall out of step and share fewer rebuilds. On separate machines
 the 199 s became 23 s, and the whole repair took 265 s instead of 248.
+
+## A node that is back keeps its share
+
+A node that was dead for 25 s lost its sealed ranges after 10 s. When it returned, the placement was widened to include it, but with the heirs' files. So the heirs copied 256 trains from it, and
+it fetched 192 pieces of parity for the new layout. The next death found that still under way. In the soak such work never ended, and went before the sealing of newer ranges, since older trains are granted first.
+
+Nothing is deleted until a placement has settled, so the former one is still whole. The coordinator now remembers it, and proposes it again once all its nodes work. No byte moves.
+It is kept only in memory, so that the catalog's format stays. After a change of coordinator, the range is widened as before.
+
+Under beam, routine repair also starts no train while any range waits for its first sealing. I did not measure these two changes apart. Together, and with a rule at the port that still starved repair,
+one scripted soak went from 88 s to 1.7 s and another from over 100 s to 82 ([yielding.md](yielding.md#waiting-builders-do-not-show-that-a-port-is-full)).
+
+## The roofline of repair alone
+
+For each train a refill restores 2.4 pieces, through one port. Each of the seven helpers takes in 2.0 and sends 2.3. So all ports are about equally full, and the limit is the whole link, less headers.
+When a node is replaced, an heir takes in a module of every train as well as its 2.0 pieces as a helper. The limit is then 2.4 / 3.0, or 80% less headers.
+To pass that, heirs would have to help less than the others.

@@ -68,3 +68,47 @@ so every slice waited its 0.5 s. It is now a rule of `GrantScheduler`, for all r
 | One grant every 0.25 s whatever the beam does | Repair then ended before the beam in `RepairTest`. It is 0.5 s, which serves 16 senders within their patience of 10 s |
 
 The first seal's pieces now also leave in slices. By itself that had no effect that I could measure.
+
+## The run that went from 0.145 to 1.18 s
+
+That row killed a node, emptied it and refilled it, all in one run. I took the three apart, on the same hall with 64 stored trains. One run each, on a busy machine:
+
+| In the run | p50; p99 (s) |
+|---|---|
+| Nothing | 0.153; 0.249 |
+| A node is killed and stays dead, within the 10 s before repair begins | 0.45; 0.70 |
+| It is killed and restarted at once, with its disk | 0.48; 0.83 |
+| It is killed, emptied and restarted | 0.51; 0.82 |
+| A refill that began before the run | 0.21; 0.30 |
+
+So most of it was not repair. A link that 2.4 pieces fill to 85% carries 2.8. With one node out, two others get three whole modules, which is 107%, and the time to saved
+climbs by about 0.05 s each second. The modules stayed there after the node had returned. That is the table's matter ([limping-storage.md](limping-storage.md)).
+The benchmark now has a row for each.
+
+## Waiting builders do not show that a port is full
+
+In the hour's soak, sealing took up to 120 s after a node's death. We had blamed the 16 pieces that a rebuild reads. A log of each pass showed otherwise: one node took 100 s to get **two** pieces,
+through a link with a tenth to spare. Bright frames fill a builder's own link, so it feeds each storage port slowly, and two builders nearly always want more.
+Repair then had its one grant every 0.5 s. And that grant was no larger than a slice, which is 18 KB when a sender serves seven askers. That makes 36 KB/s, on a link of 11 MB/s.
+
+With ordinary frames the same rule was too generous. One builder at a time fills the port, and repair took half of it until a second was waiting.
+
+I timed two things. One is the run beside a refill, as above. The other is a bright hall as in the soak, in which storage-2 is dead from 48 to 76 s, storage-5 from 80 to 105 s, and storage-1 then keeps restarting.
+It gives the time from the last trigger, at 75 s, until the run has finished. From the second row on, [ranges return to their node](rebuilding.md#a-node-that-is-back-keeps-its-share).
+
+| Rule for the link in | p99 beside a refill (s), against 0.12 to 0.15 | Finished after (s) |
+|---|---|---|
+| Nothing while two builders wait, but one grant in 0.5 s | 0.30, against 0.25 | Over 100 |
+| One grant at a time, then a rest of 8 times its length for each waiting builder | 0.16, 0.17 | 82 |
+| A budget in bytes: a small share, or what the beam leaves of 95% of the port's peak | 0.97, 1.28 | 3.3 |
+| The same, with the lower of the peak and the recent speed | 0.32, 0.31 | 2.2 |
+| The same, of 85% (kept) | [performance.md](../docs/performance.md#reading-back-and-repair) | |
+
+The second row failed because a small grant waits as long for its turn as a large one. Several must be on their way, so the limit has to count bytes. It also left the port idle beside one slow builder.
+The third failed, I believe, because a new process's peak begins with its first sample, which a burst inflates.
+
+Two other forms failed in the unit tests. Half of the idle time is too little beside one slow builder. And "the port's speed less the beam's bytes" feeds itself: what repair takes from the beam looks like room.
+
+**What remains.** The port's speed is known only from what has come through it. Beside slow builders that is little more than the beam, so repair gets about its least share. With a node that stays dead, at a load of 85%,
+the hall rebuilt 0.4 trains a second while five links were a fifth idle. The links would allow about 3. A rebuild took 2 to 48 s, by helper, and an asker that has two trains under way soon waits for the slowest.
+Choosing helpers by their speed is the next step. All askers must still agree, or each train is rebuilt twice.
