@@ -132,6 +132,7 @@ void Network::transmit(Socket& from, Packet&& packet) {
   const Duration latency = world_.random.between(options_.latency / 4, options_.latency);
   packet.arrives += latency * (world_.random.percent(1) ? 10 : 1) *
                     std::max(sender.slowness(), receiver.slowness());
+  if (holds_up) packet.arrives += holds_up(sender.id, receiver.id, packet.message);
 
   const bool is_beam = carries_beam(sender.id, receiver.id) && is_bulk(packet.message);
   Lane& lane = to.lanes[is_beam ? 1 : 0];

@@ -52,6 +52,8 @@ class Network {
   std::function<void(NodeId from, NodeId to, const Message& message, bool dropped)> on_sent;
   // Sees each message that arrives with a payload. Returning true flips a bit of that.
   std::function<bool(const Message& message)> corrupts;
+  // Sees each message as it is sent. It and all behind it on its connection come so much later.
+  std::function<Duration(NodeId from, NodeId to, const Message& message)> holds_up;
 
  private:
   struct Packet {

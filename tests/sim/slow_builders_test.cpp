@@ -1,5 +1,6 @@
 // Halls on links like 10 GbE, where builders are slow or only seem to be.
 
+#include "frontend/routing.h"
 #include "sim/script.h"
 
 namespace trainline::sim {
@@ -30,6 +31,14 @@ class SlowBuilders : public Script {
     // The simulated frames compress half as well as a detector's.
     for (const NodeId node : all(Role::storage)) hall.machine(node).byte_time = byte_time / 2;
     return hall;
+  }
+
+  unsigned attempts(Hall& hall) {
+    unsigned sum = 0;
+    for (const NodeId node : all(Role::builder)) {
+      sum += hall.status(node).value("accepted_trains", 0U);
+    }
+    return sum;
   }
 
   void expect_no_loss(const std::function<bool(unsigned)>& is_slow, int times_slower) {
@@ -104,12 +113,49 @@ TEST_P(SlowBuilders, LinksOfChangingSpeedCauseNoExtraAttempts) {
     }
     hall.wait(500ms);
   }
-  unsigned attempts = 0;
-  for (const NodeId node : all(Role::builder)) {
-    attempts += hall.status(node).value("accepted_trains", 0U);
-  }
   EXPECT_EQ(run.tally.complete, kTrains);
-  EXPECT_LT(attempts, kTrains * 102 / 100);
+  EXPECT_LT(attempts(hall), kTrains * 102 / 100);
+  rest();
+}
+
+// A promise made just after such a wait is far too late, and the next one is not.
+TEST_P(SlowBuilders, TcpTimeoutsAndShortWaitsForACpuCauseNoExtraAttempts) {
+  Hall& hall = open_capped(40, 4s);
+  const auto& run = start(100);
+  for (TrainId train = run.first + 10; train < *run.last; train = train + 2) {
+    until_trigger(train);
+    hall.wait(world.random.between(0ms, 100ms));
+    const NodeId victim = builder_node(candidate(train - world.random.below(4), 40, 0));
+    if (world.random.percent(50)) {
+      suffer(pause(hall, victim), 100ms);
+    } else {
+      hall.network.holds_up = [&](NodeId /*from*/, NodeId to, const Message& message) {
+        return to == victim && std::holds_alternative<FragmentData>(message) ? 220ms : 0ms;
+      };
+      hall.wait(20ms);
+      hall.network.holds_up = nullptr;
+    }
+  }
+  until([&] { return run.all_decided(); });
+  EXPECT_EQ(run.tally.complete, 100U);
+  EXPECT_EQ(attempts(hall), 100U);
+  rest();
+}
+
+// Packed trains take a third of the time, and the buffer lasts far longer than anybody should wait.
+TEST_P(SlowBuilders, ATrainIsTakenOverWheneverItsBuilderTurnsSlow) {
+  Hall& hall = open_capped(40, 4500ms);
+  for (const NodeId node : hall.config.nodes()) hall.machine(node).byte_time /= 3;
+  const auto& run = start(130);
+  for (unsigned turn = 1; turn <= 9; ++turn) {
+    const TrainId train = run.first + 13 * turn;
+    until_trigger(train);
+    hall.wait(turn * 25ms);
+    hall.machine(builder_node(candidate(train, 40, 0))).byte_time *= 10;
+  }
+  until([&] { return run.all_decided(); });
+  EXPECT_EQ(run.tally.complete, 130U);
+  EXPECT_LT(longest_wait(run), 1500ms);
   rest();
 }
 

@@ -19,6 +19,13 @@ constexpr Duration kStalledFor = 10s;
 constexpr Duration kMostEarly = 5s;  // An offer from further ahead comes from a wrong clock.
 constexpr std::size_t kMostOpenTrains = 20'000;
 
+// A front-end that cannot hear this builder goes on sending these, and serves no pull.
+bool is_unprompted(const Message& message) {
+  const auto* offer = std::get_if<Offer>(&message);
+  return offer != nullptr ? offer->kind != Offer::Kind::answer
+                          : std::holds_alternative<Assign>(message);
+}
+
 }  // namespace
 
 Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageRunner* stages)
@@ -87,11 +94,7 @@ void Builder::update(TrainKey train, Event&& event) {
 void Builder::on_message(NodeId from, const Message& message, const Bytes& payload) {
   if (mirror_.on_message(from, message, payload)) return;
   if (from.role == Role::frontend && from.index < modules()) {
-    // A front-end that cannot hear this builder keeps making offers, and serves no pull.
-    const auto* offer = std::get_if<Offer>(&message);
-    if (offer == nullptr || offer->kind == Offer::Kind::answer || !meter_.is_pulling(from.index)) {
-      meter_.heard_from(from.index);
-    }
+    if (!is_unprompted(message) || !meter_.is_pulling(from.index)) meter_.heard_from(from.index);
     from_frontend(from.index, message, payload);
     grant();
     queue_.run();
@@ -482,10 +485,7 @@ void Builder::send_claims(std::optional<TrainKey> only) {
   if (!only) claimed_ = host_.now();
   quoted_ = present;
   // Without a measurement, pressed front-ends take the backlog to last as long as their buffers.
-  const bool any_pressed =
-      std::ranges::any_of(attempts_ | std::views::values,
-                          [](const Open& open) { return open.attempt.most_are_pressed(); });
-  const Duration assumed = present.train_time.value_or(any_pressed ? config_.detector.buffer : 0ns);
+  const Duration assumed = present.train_time.value_or(config_.detector.buffer);
   quoted_busy_until_ = host_.now() + from_seconds(present.unstored * to_seconds(assumed));
   for (unsigned module = 0; module < modules(); ++module) {
     by_module[module].last_heard = host_.now() - meter_.heard(module);

@@ -55,7 +55,9 @@ void IntakeMeter::arrived(std::size_t bytes, std::size_t fragment_bytes, bool cr
 }
 
 std::optional<Duration> IntakeMeter::train_time() const {
-  const bool long_gap = gap_ > times_.renewal;
+  // A shorter gap may be one TCP timeout or a wait for a CPU, which the next fragments will not
+  // meet.
+  const bool long_gap = gap_ > times_.takeover;
   if (!long_gap && (!measured_ || is_stale())) return std::nullopt;
   double fragment_s = arrived_ > 0 ? seconds_ / arrived_ : 0;
   // Not even a part of a fragment has come in this time.

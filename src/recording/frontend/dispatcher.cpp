@@ -11,8 +11,9 @@ namespace trainline {
 namespace {
 
 constexpr int kMargin = ScheduleTimes::kMargin;
-// A builder's first measurements are low while its connections gather speed. So it is not raced
-// before this part of the buffer's time has passed.
+// A builder's measurements are low while its connections gather speed, and just after a TCP timeout
+// or a wait for a CPU. So it is raced only once its promises have been late for this part of the
+// buffer's time.
 constexpr int kWarmUp = 16;
 // A builder's other reasons for giving a train up are true of only some of its modules.
 constexpr std::array kOfTheTrain{Reason::overload, Reason::no_builder, Reason::no_storage,
@@ -142,6 +143,8 @@ void Dispatcher::on_claim(unsigned builder, const Claim& claim, Fragment& fragme
   claimant.renewed = now;
   claimant.asked = false;
   weigh_promise(claim.train, claimant);
+  claimant.late_since =
+      is_late(fragment, claimant) ? std::optional(claimant.late_since.value_or(now)) : std::nullopt;
   if (claim.finish == 0ns && claim.whole > claim.coming) note_intake(claimant);
   if (claim.need != Claim::Need::unheard) {
     claimant.unheard_since.reset();
@@ -297,7 +300,7 @@ void Dispatcher::review_claims(TrainKey train, Fragment& fragment,
   }
   const Rivals all = rivals(train, fragment);
   for (auto& [builder, claimant] : fragment.claimants) {
-    const Assignment due = all.assignment_of(builder, pace_.longest_storing());
+    const Assignment due = all.assignment_of(builder, longest_attempt());
     if (due == claimant.assigned && (builder != renewed || due == claimant.claim.assignment)) {
       continue;
     }
@@ -336,6 +339,14 @@ void Dispatcher::weigh_promise(TrainKey train, Claimant& claimant) const {
   }
 }
 
+Duration Dispatcher::longest_attempt() const { return pace_.longest_attempt(buffer_.lifetime()); }
+
+// Half of the buffer's time is kept for a second attempt, should this one fail at its end.
+bool Dispatcher::is_late(const Fragment& fragment, const Claimant& claimant) const {
+  return claimant.finish() > std::min(fragment.since + buffer_.lifetime() / kMargin,
+                                      claimant.since + longest_attempt());
+}
+
 // In an overload every port is full, and a second attempt takes the place of a train.
 Duration Dispatcher::longest_silence() const {
   return pressed_ || overflows() ? times_.lease : pace_.longest_silence();
@@ -361,11 +372,14 @@ bool Dispatcher::overflows() const {
 }
 
 // When a second builder should have the train. The builder of a straggler is probably slow, and is
-// not given the room that other trains have left.
+// not given the room that other trains have left. If that room shows that newer trains are being
+// saved in good time, storage is not to blame, and the straggler is taken over now.
 Instant Dispatcher::deadline_of(const Fragment& fragment, const Rivals& all) const {
-  const std::optional<Instant> entered = fragment.claimants.at(all.leader().value()).entered;
-  return entered && pace_.straggles(*entered) ? fragment.since + buffer_.lifetime()
-                                              : buffer_.safe_until(fragment);
+  const Instant claimed = fragment.claimants.at(all.leader().value()).since;
+  const Instant safe_until = buffer_.safe_until(fragment);
+  if (host_.now() - claimed <= longest_attempt()) return safe_until;
+  const Instant own_end = fragment.since + buffer_.lifetime();
+  return safe_until - own_end > longest_attempt() / kMargin ? host_.now() : own_end;
 }
 
 // A builder that has seen the verdict says no more of the train. If this front-end is cut off from
@@ -436,26 +450,25 @@ std::optional<Purpose> Dispatcher::want_of(TrainKey train, Fragment& fragment) {
   if (now < search.resume_at) return std::nullopt;
 
   const Rivals all = rivals(train, fragment);
-  std::optional<Instant> finish;
+  const Claimant* soonest = nullptr;
   unsigned live = 0;
   bool overdue = false;
   for (const Claimant& claimant : fragment.claimants | std::views::values) {
     if (all.is_promising(claimant)) {
-      finish = std::min(finish.value_or(Instant::max()), claimant.finish());
+      if (soonest == nullptr || claimant.finish() < soonest->finish()) soonest = &claimant;
     } else if (claimant.silent || !claimant.holds()) {
       continue;
     }
     overdue = overdue || claimant.claim.stage == Claim::Stage::overdue;
     ++live;
   }
-  if (!finish) {
+  if (soonest == nullptr) {
     // If nothing at all is being saved, the fault is not the builder's.
     if (!overdue || pace_.is_storing()) return Purpose::build;
     return live < 2 ? std::optional(Purpose::copy) : std::nullopt;
   }
   const Claimant& leader = fragment.claimants.at(all.leader().value());
-  // Half of the buffer's time is kept for a second attempt, should this one fail at its end.
-  if (*finish > std::max(fragment.since + buffer_.lifetime() / kMargin, now + times_.takeover)) {
+  if (soonest->late_since && soonest->finish() > now + times_.takeover) {
     // If a single fragment is late, only its front-end knows whether its own link is to blame.
     const bool may_judge = !leader.holds() || !leader.claim.has_all_it_can();
     if (overflows()) return std::nullopt;
@@ -490,7 +503,8 @@ bool Dispatcher::is_worthwhile(const Fragment& fragment, const Rivals& all, Purp
   const Duration warm_up =
       from_seconds(std::ldexp(to_seconds(lifetime) / kWarmUp, excess_tries(fragment)));
   return std::ranges::none_of(fragment.claimants | std::views::values, [&](const Claimant& it) {
-    return all.is_promising(it) && (it.finish() < clearly_later || now - it.since < warm_up);
+    return all.is_promising(it) &&
+           (it.finish() < clearly_later || now - it.late_since.value_or(now) < warm_up);
   });
 }
 

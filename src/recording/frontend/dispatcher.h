@@ -49,6 +49,8 @@ class Dispatcher {
   void on_stored(unsigned builder, const Claim& claim, Fragment& fragment);
   void note_intake(Claimant& claimant);
   void weigh_promise(TrainKey train, Claimant& claimant) const;
+  [[nodiscard]] Duration longest_attempt() const;
+  [[nodiscard]] bool is_late(const Fragment& fragment, const Claimant& claimant) const;
   [[nodiscard]] Duration longest_silence() const;
   [[nodiscard]] bool waits_for_module_0(TrainKey train, Search& search) const;
   [[nodiscard]] bool overflows() const;

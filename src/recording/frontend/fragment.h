@@ -20,6 +20,7 @@ struct Claimant {
   Instant renewed;
   std::optional<Instant> first_promise;    // The first finish time that rested on a measurement.
   Duration doubt{};                        // How much later than it says it is expected to finish.
+  std::optional<Instant> late_since;       // Every promise since then has been too late.
   std::optional<Instant> unheard_since;    // Since when it has said that it cannot hear us.
   Assignment assigned = Assignment::lead;  // What it was last told.
   bool silent = false;                     // Its builder is, so its promise is void.

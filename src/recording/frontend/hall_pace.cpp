@@ -58,15 +58,10 @@ Duration HallPace::usual_intake_apart_from(Instant claimed) const {
   return no_intake_since_ == claimed ? intake_time_.quick() : usual_intake();
 }
 
-Duration HallPace::longest_storing() const {
-  return ScheduleTimes::kMargin * storing_time_.get().value_or(times_.takeover) + times_.takeover;
-}
-
-bool HallPace::straggles(Instant entered) const {
-  const Duration whole =
-      intake_time_.get().value_or(0ns) + storing_time_.get().value_or(times_.takeover);
-  return host_.now() - entered >
-         std::max(times_.takeover, from_seconds(to_seconds(whole) * kUnusual));
+Duration HallPace::longest_attempt(Duration otherwise) const {
+  if (!intake_time_.get()) return otherwise;
+  const Duration usual = *intake_time_.get() + storing_time_.get().value_or(times_.takeover);
+  return std::max(ScheduleTimes::kMargin * usual, times_.lease);
 }
 
 bool HallPace::may_be_unsaved(Instant entered, Instant deadline) const {

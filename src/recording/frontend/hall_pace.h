@@ -41,10 +41,9 @@ class HallPace {
   // Whether a train that entered its builder at `entered` may still be unsaved at `deadline`:
   // trains usually take that long, or it will if it needs as long again, or none is being stored.
   [[nodiscard]] bool may_be_unsaved(Instant entered, Instant deadline) const;
-  // A train that takes longer than this to be stored has a builder that is at fault.
-  [[nodiscard]] Duration longest_storing() const;
-  // Storing has taken so long that another builder could have had the train in and stored by now.
-  [[nodiscard]] bool straggles(Instant entered) const;
+  // An attempt that takes longer than this from its claim to its verdict is a *straggler*: another
+  // builder could have made up for it by then. Until a train has gone in, it is `otherwise`.
+  [[nodiscard]] Duration longest_attempt(Duration otherwise) const;
   // A backlog goes out at twice the beam's rate. All at once, its trains would share this
   // front-end's link with the oldest ones, whose room is needed first.
   [[nodiscard]] bool may_offer() const;

@@ -76,15 +76,15 @@ bool Rivals::is_overtaken(unsigned builder) const {
          (best.modules() >= claimant.claim.modules() || is_trailing_copy(claimant));
 }
 
-Assignment Rivals::assignment_of(unsigned builder, Duration longest_storing) const {
+Assignment Rivals::assignment_of(unsigned builder, Duration longest_attempt) const {
   using enum Assignment;
   const Claimant& it = fragment_.claimants.at(builder);
   const Claimant& leader = fragment_.claimants.at(leader_.value_or(builder));
   const bool copy = it.claim.copy;
   const bool overtaken = is_overtaken(builder);
   const bool another_holds = fragment_.holders() > (it.holds() ? 1U : 0U);
-  const bool leader_is_late = leader.claim.stage == Claim::Stage::storing && leader.entered &&
-                              now_ - *leader.entered > longest_storing;
+  const bool leader_is_late =
+      leader.claim.stage == Claim::Stage::storing && now_ - leader.since > longest_attempt;
   const bool has_only_copy = it.claim.need == Claim::Need::held &&
                              fragment_.state != Fragment::State::present && !leader.holds();
 

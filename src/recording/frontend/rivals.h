@@ -21,8 +21,8 @@ class Rivals {
   [[nodiscard]] bool is_promising(const Claimant& claimant) const;
   // The best of those that can.
   [[nodiscard]] std::optional<unsigned> leader() const { return leader_; }
-  // A copy stands by only while the leader has been storing for less than `longest_storing`.
-  [[nodiscard]] Assignment assignment_of(unsigned builder, Duration longest_storing) const;
+  // A copy stands by only while the leader has been at work for less than `longest_attempt`.
+  [[nodiscard]] Assignment assignment_of(unsigned builder, Duration longest_attempt) const;
   // Whether another attempt's verdict should go before a partial one from this builder.
   [[nodiscard]] bool is_outbid(unsigned builder) const;
 

@@ -14,6 +14,8 @@ constexpr unsigned kLeastSenders = 2;
 // they go on sending while the receiver waits for a CPU.
 constexpr Duration kCreditTime = 40ms;
 constexpr Duration kLongestTrip = 100ms;  // A deep queue must not win itself ever more credit.
+// Messages wait in the port's queue too. A slow port is given no more than it passes in this time.
+constexpr Duration kLongestQueue = 2 * kCreditTime;
 constexpr std::size_t kMostPerSender = 16 << 20;
 constexpr Duration kSilence = 100ms;
 
@@ -33,6 +35,12 @@ PortCredit::PortCredit(Host& host, std::size_t queue_bytes)
 
 bool PortCredit::is_long_path() const { return round_trip_ >= kLongPath; }
 
+// Only a builder can do that. A storage node's grants may wait in a builder's full port, and less
+// credit would then starve it.
+bool PortCredit::keeps_queue_short() const {
+  return host_.self().role == Role::builder && safe_window_ != kUnlimited && !is_long_path();
+}
+
 unsigned PortCredit::senders() const {
   if (is_long_path()) return kMostSenders;
   return std::min<std::size_t>(kLeastSenders * window_ / safe_window_, kMostSenders);
@@ -42,8 +50,16 @@ unsigned PortCredit::senders() const {
 // flows of a train would get less in each round trip than they carried in the one before.
 std::size_t PortCredit::bytes_per_sender() const {
   const unsigned sharing = std::clamp(debtors_, kLeastSenders, senders());
-  const double share = recent_ * to_seconds(kCreditTime + 3 * loaded_trip_) / sharing;
-  return std::max(safe_window_ / 4, std::min(static_cast<std::size_t>(share), kMostPerSender));
+  Duration time = kCreditTime + 3 * loaded_trip_;
+  if (keeps_queue_short()) time = std::min(time, kLongestQueue);
+  const double share = recent_ * to_seconds(time) / sharing;
+  return std::max(harmless_bytes() / 4, std::min(static_cast<std::size_t>(share), kMostPerSender));
+}
+
+std::size_t PortCredit::harmless_bytes() const {
+  if (recent_ == 0 || !keeps_queue_short()) return safe_window_;
+  const auto passed = static_cast<std::size_t>(recent_ * to_seconds(kLongestQueue));
+  return std::clamp(passed, safe_window_ / 8, safe_window_);
 }
 
 Duration PortCredit::patience(std::uint64_t owed) const {
@@ -111,8 +127,10 @@ Duration PortCredit::take_busy_time() {
 
 void PortCredit::end_sample() {
   const double rate = sample_.bytes / to_seconds(sample_.length);
+  // A port that has turned far slower shows it by one long sample.
+  recent_ =
+      keeps_queue_short() && sample_.length > kLongestQueue ? rate : std::max(rate, 0.9 * recent_);
   sample_ = {};
-  recent_ = std::max(rate, 0.9 * recent_);
   smooth_ = smooth_ == 0 ? rate : (3 * smooth_ + rate) / 4;
   peak_ = std::max(smooth_, 0.998 * peak_);
   // A few lost packets are better than a port that slow or busy senders leave half empty.

@@ -29,8 +29,9 @@ class PortCredit {
   [[nodiscard]] unsigned senders() const;
   // The most that one sender may owe.
   [[nodiscard]] std::size_t bytes_per_sender() const;
-  // Any number of senders may together owe this much, since it fits the queue if it comes at once.
-  [[nodiscard]] std::size_t harmless_bytes() const { return safe_window_; }
+  // Any number of senders may together owe this much, since it fits the queue if it comes at once,
+  // and holds up no message for long.
+  [[nodiscard]] std::size_t harmless_bytes() const;
   // After this much silence, a sender should lose its turn. All senders together owe `owed`.
   [[nodiscard]] Duration patience(std::uint64_t owed) const;
   // What the port can carry, as far as it has shown that lately. 0 at first.
@@ -60,6 +61,7 @@ class PortCredit {
   void look_at(NodeId node, Sender& sender);
   void note_loss();
   [[nodiscard]] bool is_long_path() const;
+  [[nodiscard]] bool keeps_queue_short() const;
   void count_busy_time();
   void end_sample();
 

@@ -257,6 +257,22 @@ TEST_F(PortTest, AReceiverThatWakesDoesNotOverfillTheQueue) {
   EXPECT_LT(stalling.lossy_share, 0.001);
 }
 
+TEST_F(PortTest, APortThatTurnsVerySlowSoonHoldsUpNoMessageForLong) {
+  learn_rate();
+  host.path.loaded_round_trip = 100ms;
+  senders.resize(4);
+  for (const NodeId sender : senders) scheduler.want(sender, 0, 0, kStream);
+  constexpr double kRate = 600e3;
+  const auto pass = [&](int grants) {
+    for (grant(); grants-- > 0; deliver_oldest()) {
+      host.time += from_seconds(granted.front().size / kRate);
+    }
+  };
+  pass(100);
+  EXPECT_LT(scheduler.bytes_in_flight() / kRate, 0.1);
+  EXPECT_GT(scheduler.bytes_in_flight() / kRate, 0.04);
+}
+
 // The kernel goes on reporting the shortest round trip that it has seen.
 TEST_F(PortTest, ALongPathWhoseRoundTripHasGrownIsFilled) {
   port_rate = 39e6;
