@@ -23,7 +23,7 @@ from ..history import Shape
 from ..rig.client import CommandError
 from ..rig.hall import OwnHall
 from ..rig.namespaces import own_ports, privileged
-from ..rig.network import HOME, Network
+from ..rig.network import HOME, HOST_QUEUE_KIB, Network
 from ..rig.network_counters import tcp_counter
 from ..rig.spec import HallSpec
 from ..rig.waiting import repeating
@@ -31,7 +31,6 @@ from .figures import Latency
 
 _WHOLE = Shape(16, 352, 512, 128)
 _TEN_GBIT = 1_250_000_000
-_CARD_QUEUE_KIB = 8192
 _MOST_DROPPED = 0.0001
 _SAMPLE_S = 0.001
 _BULK_BYTES = 8000  # In one sample. Heartbeats and claims are less.
@@ -161,7 +160,7 @@ def _measure(name: str, scene: Scene, grants: bool, bursts: int, folder: Path) -
         _steer_packets(network, hosts)
         port = Port(scene.receiver, scene)
         for sender in senders:
-            card = ["tc", "qdisc", "add", "dev", "eth0", "root", *scene.shaper(_CARD_QUEUE_KIB)]
+            card = ["tc", "qdisc", "add", "dev", "eth0", "root", *scene.shaper(HOST_QUEUE_KIB)]
             subprocess.run([*network.prefix(sender), *card], check=True)
         spec = replace(
             scene.spec,

@@ -14,11 +14,13 @@ from .waiting import wait_for
 
 HOME = "198.18.0.1"
 MTU = 9000
+HOST_QUEUE_KIB = 8192  # Linux queues 1,000 packets or more for a network card.
 
 
 class Network:
     def __init__(self, nodes: Sequence[str], segments: int = 1) -> None:
         self._segments = segments  # Of one packet in the kernel. More stands for offloading.
+        self.sender_queue_kib = 256  # Inside a capped host. Later caps use it.
         self.addresses = {node: f"198.18.0.{2 + index}" for index, node in enumerate(nodes)}
         self._holders: dict[str, subprocess.Popen[bytes]] = {}
         self._caps: dict[str, list[tuple[float, float]]] = {}
@@ -105,7 +107,8 @@ class Network:
         for direction, (host, device) in enumerate([(None, node), (node, "eth0")]):
             if caps := self._caps[node]:
                 rate = int(caps[-1][direction])
-                shaper = f"tbf rate {rate}bps burst {max(32_768, rate // 100)} limit 256kb"
+                queue_kib = self.sender_queue_kib if host else 256
+                shaper = f"tbf rate {rate}bps burst {max(32_768, rate // 100)} limit {queue_kib}kb"
                 self._run(host, f"tc qdisc replace dev {device} root {shaper}")
             else:
                 self._run(host, f"tc qdisc delete dev {device} root")

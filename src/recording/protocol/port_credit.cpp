@@ -22,8 +22,9 @@ constexpr Duration kSilence = 100ms;
 constexpr Duration kSampleTime = 20ms;
 constexpr unsigned kSampleArrivals = 4;
 constexpr unsigned kSamplesInATurn = 4;
-constexpr unsigned kLeastCaution = 256;
-constexpr unsigned kMostCaution = 4096;
+// Each try at a larger window costs a short queue some dozens of packets. So after a loss the
+// window waits for this many samples before it grows, unless the port is far from full.
+constexpr unsigned kCaution = 4096;
 
 }  // namespace
 
@@ -31,7 +32,8 @@ constexpr unsigned kMostCaution = 4096;
 PortCredit::PortCredit(Host& host, std::size_t queue_bytes)
     : host_(host),
       safe_window_(queue_bytes == 0 ? kUnlimited : queue_bytes - queue_bytes / 16),
-      window_(safe_window_) {}
+      window_(safe_window_),
+      calm_(kCaution) {}
 
 bool PortCredit::is_long_path() const { return round_trip_ >= kLongPath; }
 
@@ -98,7 +100,7 @@ void PortCredit::look_at(NodeId node, Sender& sender) {
   sender.bytes_since_look = 0;
   if (std::exchange(sender.out_of_order, path.out_of_order) < path.out_of_order) note_loss();
   // Senders beyond those that have a turn owe only harmless bytes, unless a loss has just ended it.
-  const bool is_set_back = caution_ > 0 && calm_ < kSamplesInATurn;
+  const bool is_set_back = calm_ < kSamplesInATurn;
   const unsigned sharing =
       std::clamp(debtors_, kLeastSenders, is_set_back ? kMostSenders : senders());
   if (!is_long_path()) host_.limit_window(node, window_ / sharing);
@@ -107,7 +109,6 @@ void PortCredit::look_at(NodeId node, Sender& sender) {
 // One overflow shows at several senders, but counts once.
 void PortCredit::note_loss() {
   if (calm_ == 0) return;
-  if (calm_ > caution_) caution_ = std::clamp(4 * caution_, kLeastCaution, kMostCaution);
   window_ = std::max(safe_window_, window_ / 2);
   calm_ = 0;
 }
@@ -134,7 +135,7 @@ void PortCredit::end_sample() {
   smooth_ = smooth_ == 0 ? rate : (3 * smooth_ + rate) / 4;
   peak_ = std::max(smooth_, 0.998 * peak_);
   // A few lost packets are better than a port that slow or busy senders leave half empty.
-  const bool may_grow = ++calm_ > caution_ || smooth_ < 0.6 * peak_;
+  const bool may_grow = ++calm_ > kCaution || smooth_ < 0.6 * peak_;
   // A window that is not in use shows nothing by losing no packet.
   const double on_the_wire = rate * to_seconds(round_trip_);
   const bool is_in_use = debtors_ >= senders() || 4 * on_the_wire >= static_cast<double>(window_);

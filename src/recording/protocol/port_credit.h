@@ -14,7 +14,7 @@ namespace trainline {
 // it: each sender's share becomes the TCP window of its connection. Grants can therefore be far
 // larger, and only say who has a turn. The window starts at what the queue holds, with two senders,
 // so that one sends while the other's turn ends. It grows while it is used up and no packet is
-// lost, and the number of senders grows with it. A loss sets it back, and for longer each time.
+// lost, and the number of senders grows with it. A loss sets it back for a long time.
 //
 // On a long path the queue holds too little of a round trip's bytes to be worth guarding, and one
 // flow seldom fills the port. Then all senders go at once, under TCP's own congestion control.
@@ -81,8 +81,7 @@ class PortCredit {
   Sample sample_;
   Instant counted_{};
   Duration busy_{};
-  unsigned caution_ = 0;  // After a loss, the window waits for this many samples before it grows.
-  unsigned calm_ = 0;     // Samples since the last loss.
+  std::uint64_t calm_;  // Samples since the last loss.
 };
 
 }  // namespace trainline

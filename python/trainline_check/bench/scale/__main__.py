@@ -7,6 +7,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from ...rig.client import default_program
+from ...rig.network import HOST_QUEUE_KIB
 from . import fill, growth, limp, memory, model, repair, soak, starve
 
 
@@ -49,6 +50,7 @@ def main() -> None:
         storage=8,
         buffer_s=2.0,
         bright=False,
+        sender_queue_kib=HOST_QUEUE_KIB,
     )
     grid: dict[str, float | str] = {
         "program": str(default_program()),
