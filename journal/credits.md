@@ -141,3 +141,21 @@ A model that had not written the code found these with the unit test's port. Non
 - When a train begins, all 16 senders get the share of two. That is 340 ms of a slow port granted at once, so an older train that
   turns up then waits longer than it should.
 - Repair takes the second turn beside the beam's last sender, which made that train 7% later.
+
+### One wait after a loss
+
+`builder-10g` dropped 0.011% of its packets in ten bursts. The window is tried at a larger size until a packet is lost, and it was tried again after 5 s of sending, then 20 s, then 80 s.
+The first two waits bought nothing that the rule for a port far from full does not, so there is now only the last. A single try still costs about 70 packets, which is 0.008% of ten bursts and 0.1% of the 1 Gbit/s rigs' short runs.
+
+### The scale model's slowest trains
+
+With no fault, about one train in twenty took 0.47 s instead of 0.35, and p99 missed its aim. Each had entered its builder on time, and lost 0.12 s on the way to storage.
+The rig gave each host's *own* outgoing queue the switch's 256 KiB. A builder sends to eight storage nodes at once, and dropped 1,624 packets there in one run. TCP counted no timeout.
+Linux queues 1,000 packets or more for a card, and `bench/incast` already modelled that.
+
+| A host's own queue | Dropped there | p50; p99; slowest (s) |
+|---|---|---|
+| 256 KiB | 1,624 | 0.35; 0.52; 0.53 |
+| 8 MiB | 0 | 0.35; 0.38; 0.38, and 0.35; 0.37; 0.42 |
+
+So this gain is the model's and not the program's. `bench/scale model --sender-queue-kib 256` gives the old one, which the tests and the other benchmarks keep.

@@ -121,3 +121,25 @@ whose links are two to three times slower than the hall's.
 At the hall's size, a start was accepted in the middle of a storage overload. It was refused only while
 front-ends overflowed, and 40 builders can hold minutes of backlog before they do. The small profile hid
 that. A start is now also refused while most builders have waited over 3 s with the last run's trains.
+
+## A short queue at a very slow port
+
+`test_150_percent_of_capacity_for_60_s[builder]` saved 89.8%, 90.5% and 91.5% of capacity, against a limit of 90%. The builders' links were always full.
+But each builder kept a whole queue of 240 KiB granted, which its link of 0.6 MB/s needs 0.4 s to pass. Every offer, answer and storage grant waited that long.
+So a train took 0.6 to 1.6 s to be stored after it had entered, front-ends raced builders on stale quotes, and the port dropped 1.3% of its packets.
+
+| Credit | Saved in 30 s | Saved in 60 s | From entering to stored (s) | Packets dropped |
+|---|---|---|---|---|
+| A queue's worth | 85.5% | 89.8% to 91.5% | 0.6 to 1.6 | 1.3% |
+| Every receiver grants 100 ms of its intake | 90.0% | | 0.6 to 1.9 | None to speak of |
+| Only builders do: 100 ms; 50 ms | 91.5%; 92.0% | | 0.3 to 0.4 | |
+| **Only builders do: 80 ms** | | 93.0%, 93.0% | 0.2 to 0.3 | None |
+
+Storage must not do it. Its grants wait in the builder's port, so a smaller credit lowers its intake, which lowers its credit again.
+
+What is left is close to the limit. Claims, grants and acknowledgements take about 4% of so small a link, and the trains that are under way at the end are about 2%.
+
+**A wrong guess** was that the abandoned attempts were the waste. There are still about 200 in 600. Nearly all of those that were read ended within 0.1 s, at the
+first answer of a front-end that had shed the train, while older trains had the link.
+
+With 16 senders the least grants still add up to 0.3 s of such a link. Smaller ones would spend a tenth of it on headers.

@@ -71,3 +71,36 @@ every train in a long stall.
   never overdue, and the copy had been its rescue.
 - **The other front-ends can each wait a fixed time for module 0.** In an overload module 0 holds trains back on purpose. 84% of capacity was saved, and 92% once
   they also waited while older trains were still being claimed.
+
+## One bad promise is not a slow builder
+
+With 64 modules on separate machines, 3 to 13 trains of 320 got a second attempt with no fault. Cases 96 to 101 of the sweep model that hall for 160 trains, each with one kind of trouble. One seed each.
+
+| Case | Trouble | Before | After |
+|---|---|---|---|
+| 97 | Ten flows of frames a second stall for a TCP timeout | None | |
+| 99 | Once a second, all frames sent to one builder within 20 ms do | None | |
+| 100 | 50 times a second, a builder or front-end waits up to 150 ms for a CPU | 6 races, against promises of 2.4 to 5.4 s | None |
+| 98 | Ten connections for messages a second stall, a tenth of them for two timeouts | 5 takeovers of a builder that could not hear one module | |
+| 101 | All of these, less often | 1 race, 3 takeovers | 3 takeovers |
+
+A builder that had got nothing for 75 ms took that as the time of one fragment, and multiplied it by the modules that it lacked. With 16 modules that seldom passed half of the buffer's time. With 64 it did.
+Now only a gap of `T` counts so, and a builder is raced only once its promises have been late for a sixteenth of the buffer's time. That wait used to run from the claim.
+It costs about 75 ms for each slow builder that a train meets: with 120 of 160 slow, the slowest train took 2.6 s instead of 2.1.
+
+The takeovers stay. They need 0.45 s without a word from one front-end, which is how a cut looks. The model probably makes them too common, since a front-end answers each claim anew, and a real TCP then finds the loss sooner.
+
+## A builder that turns slow late in a train
+
+In the scale model, a builder whose link fell to a tenth kept its train for 1.8 to 2.0 s. Packed frames make the buffer last 4.5 s, and both a race and a copy waited for a share of that.
+Neither asked how long a train should take. Now one time does, `HallPace::longest_attempt`: twice the usual from claim to verdict, and at least `3 T`. It replaced two others.
+
+| The attempt | Remedy |
+|---|---|
+| Promises to pass that time while it takes the train in | A race |
+| Has the train, has passed that time, and newer trains are being saved | A copy, which stores it at once |
+
+In case 102, twelve builders turn slow in turn, each at a random moment of a train. The slowest train took 2.81 s before, and 1.37 and 1.63 s on two seeds now.
+In the slower one a race began, was given up when the first builder's promise improved, and was followed by a copy.
+
+The first test for "newer trains are being saved" was that any train begun `T` later had been. In a backlog of storage one often is, by chance. The room that the buffer has gained says it without new state.

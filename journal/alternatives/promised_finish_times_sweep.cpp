@@ -2,6 +2,7 @@
 // Copy it to tests/sim/sweep_test.cpp, and run: CASE=N test_sim --gtest_filter=Sim/Sweep.Play/SEED
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -69,6 +70,7 @@ class Sweep : public Script {
 
       return true;
     };
+    if (std::getenv("LOG")) spdlog::set_level(spdlog::level::info);
     const auto& run = start(c.trains);
     if (c.story) c.story(*this, hall, run);
     until_trigger(std::max(*run.last + 1, run.settings.beat.train_at(world.wall()) + 1));
@@ -187,6 +189,60 @@ Story stall_for(Duration time) {
   return [=](Sweep& s, Hall& hall, const trainline::Run& run) {
     s.until_trigger(run.first + 50);
     s.suffer(on_all(hall, Role::storage, pause), time);
+  };
+}
+
+// TCP timeouts of 200 to 250 ms, a tenth of which are followed by a second of twice that. `flows`
+// and `messages` are how many come in a second on single connections for frames and for messages.
+// In a `burst`, all frames sent to one builder within 20 ms are lost. In a `nap` a builder or a
+// front-end waits up to 150 ms for its CPU.
+Story lossy(unsigned flows, unsigned messages, unsigned bursts, unsigned naps) {
+  return [=](Sweep& s, Hall& hall, const trainline::Run& run) {
+    struct State {
+      unsigned flows = 0, messages = 0, bursts = 0;
+      NodeId burst_at;
+      Duration burst_until{};
+    };
+    const auto state = std::make_shared<State>();
+    Random& random = s.world.random;
+    hall.network.holds_up = [&, state](NodeId from, NodeId to, const Message& message) -> Duration {
+      const auto timeout = [&] {
+        return random.between(200ms, 250ms) * (random.percent(10) ? 3 : 1);
+      };
+      if (std::holds_alternative<FragmentData>(message)) {
+        if (state->bursts > 0 && random.percent(5)) {
+          --state->bursts;
+          state->burst_at = to;
+          state->burst_until = s.world.now() + 20ms;
+        }
+        if (to == state->burst_at && s.world.now() < state->burst_until)
+          return random.between(200ms, 250ms);
+        if (state->flows > 0 && random.percent(5)) return --state->flows, timeout();
+      } else if (from.role == Role::frontend && to.role == Role::builder) {
+        // The builder's port is the full one.
+        if (state->messages > 0 && random.percent(5)) return --state->messages, timeout();
+      } else if (from.role == Role::builder && to.role == Role::frontend && std::getenv("BOTH")) {
+        if (state->messages > 0 && random.percent(1)) return --state->messages, timeout();
+      }
+      return 0ns;
+    };
+    std::multimap<Duration, Fault> asleep;
+    std::map<NodeId, Duration> until;
+    while (s.world.wall() < run.settings.beat.trigger_of(*run.last)) {
+      state->flows += random.percent(flows);
+      state->messages += random.percent(messages);
+      state->bursts += random.percent(bursts);
+      if (random.percent(naps)) {
+        const NodeId n = random.pick(s.all(random.percent(70) ? Role::builder : Role::frontend));
+        if (until[n] + 20ms < s.world.now())
+          asleep.emplace(until[n] = s.world.now() + random.between(10ms, 150ms), pause(hall, n));
+      }
+      hall.wait(10ms);
+      for (; !asleep.empty() && asleep.begin()->first <= s.world.now();
+           asleep.erase(asleep.begin()))
+        asleep.begin()->second.heal();
+    }
+    for (auto& it : asleep) it.second.heal();
   };
 }
 
@@ -312,6 +368,37 @@ std::vector<Case> cases() {
                      .frontend_x = x});
     }
   }
+  for (const auto& [what, story] :
+       std::vector<std::pair<std::string, Story>>{{"calm", nullptr},
+                                                  {"flows", lossy(10, 0, 0, 0)},
+                                                  {"messages", lossy(0, 10, 0, 0)},
+                                                  {"bursts", lossy(0, 0, 1, 0)},
+                                                  {"naps", lossy(0, 0, 0, 50)},
+                                                  {"all", lossy(5, 3, 1, 50)}}) {
+    all.push_back({.name = "64/160/32 " + what,
+                   .builders = 160,
+                   .story = story,
+                   .train_s = 0.55,
+                   .buffer_s = 4,
+                   .trains = 160,
+                   .modules = 64,
+                   .storage = 32,
+                   .latency = 4ms,
+                   .storage_x = 1});
+  }
+  all.push_back({"packed builder turns slow", 40,
+                 [](Sweep& s, Hall& hall, const trainline::Run& run) {
+                   for (TrainId t = run.first + 20; t < *run.last - 30; t = t + 23) {
+                     s.until_trigger(t);
+                     hall.wait(s.world.random.between(0ms, 100ms));
+                     std::vector<NodeId> nodes = s.all(Role::builder);
+                     std::erase_if(nodes, [&](NodeId n) {
+                       return hall.status(n).value("assembling_trains", 0) == 0;
+                     });
+                     hall.machine(s.world.random.pick(nodes)).byte_time *= 10;
+                   }
+                 },
+                 0.28, 4.5});
   return all;
 }
 
