@@ -63,5 +63,15 @@ So the work alone is about 15 minutes of 32 cores, and the system tests wait for
 
 ## On two cores again
 
-Two tests failed for want of CPU alone. `test_epics_faults.py` keeps two cores busy by itself. Beside another hall its device servers stall for over 150 ms, and then rightly store values as unknown. On a small
-machine it now waits until the other worker is idle. Another failure was [a real loss of trains](train-ids.md#the-first-trains-after-a-pause).
+All of CTest and pytest ran once on two cores of a busy machine, with the code of 0.3.0 and etcd 3.5.37. CTest passed its 1,343 tests in 16 minutes. pytest took 65, with 839 passed, 24 skipped and 5 failed:
+
+| Failure | Cause |
+|---|---|
+| Two trains lost after a pause of the timing system | [A real fault](train-ids.md#the-first-trains-after-a-pause) |
+| "The control nodes have lost part of the catalog", with no fault injected | A real fault, found by reading. etcd had been without a leader, and so the catalog was confirmed anew. A client takes a lagging control node's snapshot from before that for a log that has gone back. It now ignores one whose last entry it has itself |
+| A train called "overload" just after the whole hall had restarted | An untrue reason |
+| Parity left after all ranges were freed | The test. A train that is in flight at the kill leaves unlisted pieces, which stay |
+| Device values unknown | Want of CPU |
+
+For the last, `test_epics_faults.py` keeps two cores busy by itself. Beside another hall its device servers stall for over 150 ms, and then rightly store values as unknown. On a small
+machine it now waits until the other worker is idle.
