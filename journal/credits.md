@@ -145,7 +145,8 @@ A model that had not written the code found these with the unit test's port. Non
 ### One wait after a loss
 
 `builder-10g` dropped 0.011% of its packets in ten bursts. The window is tried at a larger size until a packet is lost, and it was tried again after 5 s of sending, then 20 s, then 80 s.
-The first two waits bought nothing that the rule for a port far from full does not, so there is now only the last. A single try still costs about 70 packets, which is 0.008% of ten bursts and 0.1% of the 1 Gbit/s rigs' short runs.
+A port that is far from full grows its window anyway, so there is now only the last. A single try still costs about 70 packets, which is 0.008% of ten bursts and 0.1% of the 1 Gbit/s rigs' short runs.
+The gain is small beside the noise: just before the change one run dropped 0.0076%, with one TCP timeout, and after it two dropped 0.0083% and 0.0067%, with none.
 
 ### The scale model's slowest trains
 
@@ -159,3 +160,5 @@ Linux queues 1,000 packets or more for a card, and `bench/incast` already modell
 | 8 MiB | 0 | 0.35; 0.38; 0.38, and 0.35; 0.37; 0.42 |
 
 So this gain is the model's and not the program's. `bench/scale model --sender-queue-kib 256` gives the old one, which the tests and the other benchmarks keep.
+
+Bright frames did not gain: their p99 was 0.99 s with 8 MiB and 0.84 s with 256 KiB, in one run each. A builder's grants may wait behind its own pieces in the longer queue, but the machine's load was not ruled out.

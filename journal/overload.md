@@ -133,7 +133,7 @@ So a train took 0.6 to 1.6 s to be stored after it had entered, front-ends raced
 | A queue's worth | 85.5% | 89.8% to 91.5% | 0.6 to 1.6 | 1.3% |
 | Every receiver grants 100 ms of its intake | 90.0% | | 0.6 to 1.9 | None to speak of |
 | Only builders do: 100 ms; 50 ms | 91.5%; 92.0% | | 0.3 to 0.4 | |
-| **Only builders do: 80 ms** | | 93.0%, 93.0% | 0.2 to 0.3 | None |
+| **Only builders do: 80 ms** | | 93.0%, three times | 0.2 to 0.3 | None |
 
 Storage must not do it. Its grants wait in the builder's port, so a smaller credit lowers its intake, which lowers its credit again.
 

@@ -170,6 +170,13 @@ The count covers the dispatcher, the buffer's policy, the builder, the attempt, 
 The aim was under half, and it is missed. The rest are ticks, batch sizes and the limits for `status`. The code is also longer,
 since copies, the relay and the trace are new.
 
+A count for 0.3.1 found 37 in the front-end's and the builder's scheduling, with bare numbers, so the aim is still missed. It leaves out majorities and the port's credit.
+
+| Kind | Count | They are |
+|---|---|---|
+| Steer a takeover, a copy, a parking or shedding | 20 | `kWarmUp`, `kFreeTries`, `kUnusual`, `kMargin`, `kMemory`, `kLagFactor`, `kLongestLater`; the renewal and the lease; 60% of the buffer; the nine usual times and their quartile; the footprint's weight; two halves of the patience; room for two trains; two turns in the buffer; half of `keep`; the rest between claims; two senders for a measurement |
+| Ticks, sizes, bounds and `status` | 17 | The rest |
+
 ## What is left
 
 - When 150 of 160 builders are slow from the start, trains are shed in the first seconds, while the ten healthy ones are found.

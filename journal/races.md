@@ -104,3 +104,10 @@ In case 102, twelve builders turn slow in turn, each at a random moment of a tra
 In the slower one a race began, was given up when the first builder's promise improved, and was followed by a copy.
 
 The first test for "newer trains are being saved" was that any train begun `T` later had been. In a backlog of storage one often is, by chance. The room that the buffer has gained says it without new state.
+
+With real processes, the slowest train beside one slow builder took 1.08, 1.09, 1.25, 1.28 and 1.53 s in five runs, and 1.40 s in a hall of five builders. 0.3.0 took 1.78 and 2.01 s.
+With every fourth builder slow it took 0.90, 0.93, 0.95, 1.13 and 1.63 s, where 0.3.0 took 0.95 s in its one run.
+
+Two builders at 150% of their links saved 90.4% of capacity and 172 of 200 trains, with 30 extra attempts. 0.3.0 saved 92% and 193. The machine and the hosts' queues differed too, and the cause was not found.
+
+These and the figures on the performance page were measured just before repair got its budget and the rules for relief last changed, on a machine at a load of 100 to 220.
