@@ -150,3 +150,25 @@ to 8.2, and the same values.
   weight of the longest code beforehand won back what sharing lengths costs.
 - The dark median's sorting network was left to the vectoriser. GCC made branches of it, and a
   module took 20 s. With SSE2 written out it takes 2.7 s, about half of that in inflate.
+
+## For 0.3.1
+
+On a shared Zen 5, old and new kernels took turns in one process, 16 frames at a time, because separate runs there differ by half. Figures are medians, in ms for each GB.
+
+| Change | Before | After |
+|---|---|---|
+| AVX2's Huffman loop in three passes, with shuffles for shifts and masks. The whole encoder: differences; cold offsets; bright frames | 474; 475; 775 | 436; 445; 705 |
+| Packing finds eight blocks' widths at once: AVX2; AVX-512 | 114; 116 | 107; 99 |
+| With AVX-512, a table for each width moves a whole block: packing; unpacking | 133; 44 | 115; 39 |
+| The meter spreads a 32-bit mask with shuffles, with AVX2 | 41 | 33 |
+
+Parity has an AVX2 kernel that prefetches. In a hall's profile it took 44 to 48, as ISA-L's AVX-512 loop had. It was not timed against ISA-L's AVX2 loop, so it has not been shown to be twice as fast.
+Queueing the scattered stores and summing two vectors at once gained nothing. With the join in the last pass, bright frames seemed slower.
+
+Trains that a builder has at once now share their codes, so a piece does depend on what its builder has seen. Pieces are named by their attempt, and nothing compares those of two.
+
+Signs use only two kinds of copy, [for the reader's sake](reading.md#signs-without-a-table). The ratio fell from 2.32 to 2.313, with 10 dark trains from 2.30 to 2.293, and with offsets wrong by 20 ADU from 2.52 to 2.48.
+
+**No gain showed in a whole hall of full-size trains.** On a quiet Zen 3, 2a48821 took 1.59, 1.73 and 1.75 CPU-s per GB, and f3bd1d3 took 1.54, 1.58 and 1.66, in alternating runs of 8 s.
+Release 0.3.0 had taken 1.58 against 1.72 and 1.67, in runs of 16 s. Storage and control rose as much as the builders, so the shorter run may be the cause, but a loss has not been ruled out.
+Half of the peer's CPU is out of these kernels' reach. With AVX-512, pixels and packing take 0.5, and the kernel's sends and receives 0.35, before any disk or control node.

@@ -73,3 +73,32 @@ Fusing unpacking, splitting and measuring could save at most half of their 0.08,
 On fresh virtual machines, first touches of memory cost more than any of these: seconds for each GB. So a node with a host of its own now readies three
 trains, or all of storage's memory, and goes on in the background after 5 s. Before, a second call for buffers of one size had only touched the first call's
 again, so parity was never ready.
+
+## For 0.3.1
+
+Profiles are of half a hall (8 modules, 20 builders, 5 storage nodes) on 8 cores of a shared Zen 5, forced to AVX2. Totals there vary by more than any one change, so each
+change is judged by its own functions, in ms of CPU for each GB, from one profile before and one after.
+
+| Change | Before | After |
+|---|---|---|
+| The trains of a bunch share each module's encoder, so a code is made three times a bunch and not for each piece | About 90 | About 10 |
+| Parity takes its tables ready-made, and pads the pieces' ragged ends into one product | 6, or 25 with 16 modules | 1 |
+| Ledgers are encoded without copying verdicts, messages reserve their room, and claims list no modules | `malloc` and `free`: 325 | 258 |
+| Small pieces are copied into their pages past the cache | 70 | 58 to 77: no gain shown |
+| A listing seeks twins only of a file that it saw twice | `stat`: 40 | 30 to 38: little gain |
+| [The kernels](encoder.md#for-031) | | About 45 less |
+
+A listing now reads a folder of up to 640 KB, since a module's file has 62 possible names. That was not timed, nor was copying less in `share_of_trains`.
+
+On a quiet Zen 3, 2a48821 took 2.79, 2.89, 3.13 and 3.13, and f3bd1d3 took 7.56, 7.65 and 7.25. Release 0.3.0 had taken 3.06 to 3.22 on another such machine, but **the two were not run side by side**.
+
+| Not kept | Measured | Why not |
+|---|---|---|
+| Lingering for 60 ms, verdicts every 100 ms and readouts of 32 ms, together | 3,157 to 3,138 in all; p50 from 0.17 to 0.23 s | No gain. A bunch already comes in one burst |
+| mimalloc, preloaded | The allocator from 325 to 179 | A new dependency of every node, and not enough by itself |
+| A larger thread cache in glibc | From 325 to 262 | It can be set only in the environment |
+| Buffers of up to 256 KB cut from huge pages | About 140 less, in `vmsplice` and `recvmsg` | A builder's pieces would need about three times the memory |
+
+**The aim of 2.5 is missed.** What is left in that profile: pixels and packing 0.75; the kernel moving payloads 0.5; the loops' own bookkeeping 0.8, of which the allocator is 0.25;
+writing and sealing 0.4; control, at half a hall, 0.5. I had expected system calls for offers, grants and acknowledgements to dominate, but they already share packets: all `sendmsg`, `epoll_wait` and
+`getsockopt` in the loops are 0.17. One transfer for a bunch would aim at the bookkeeping, and was not built.

@@ -83,6 +83,24 @@ Calibrated reading still writes its floats through the cache, and adds offsets o
 before it returns, since a thread that outlived the call would hang a forked child. With writing past the cache and shorter tasks, that took eight cores from 5.6 to 5.9 GB/s to
 4.7 to 7.4, on a machine too busy to tell the three apart.
 
+## Signs without a table
+
+The encoder now spells signs with `0`, `10`, and two copies of the rarer sign, `1100` and `11100`. The Huffman code is the same, so every older decoder reads them. Each output bit then depends on only
+the four input bits before it, and one `pext` decodes 48 bits. That replaced the AVX-512 lanes for signs. Older runs, and processors with a slow `pext`, use the scalar lanes. A fetched run grew by 0.75%.
+
+| Change, with AVX2 on a shared Zen 5 | ms for each GB |
+|---|---|
+| The filter, old and new chunks in turn | 614 to 563 |
+| A round's last look-up takes a long literal with `cmov`. One round in six had mispredicted | 494 to 479 |
+| Lanes that keep a byte pointer, and count their position in the mark | No gain; dropped |
+| Photons straight from the planes, with no offsets, if no difference can have wrapped | End to end, from 0.98 to 1.18 GB/s |
+
+Aligning the results, so that photons are written past the cache, and tasks of 16 frames were not timed by themselves.
+A quiet Zen 3 now reads 1.96 GB/s, or 1.62 calibrated. Release 0.3.0 read 1.74 and 1.34 on another, and 2.94 and 1.71 on the busy Zen 5. Literals are 60% of what is left.
+By a count of instructions, AVX2 lanes would save at most a fifth of that, and were not built.
+
+From memory, eight cores of the Zen 3 give 4.4 times one. Each does only 70% as much in a CPU-second as one alone, and they are busy for 80% of the time: the first two trains wait for their first pieces.
+
 ## Following a run
 
 A range's file is whole only after 25 s, and a follower needs trains within 5. There were three ways.
