@@ -11,7 +11,8 @@ That adds a third way to remove saved bytes, beside `run delete` and keep promis
 | One node fetches a whole range | Reuses `fetch` as it is, but 7/8 of the bytes would enter a storage node by the link that the beam fills |
 | **A client beside each storage node fetches that node's modules** | Chosen. It is `fetch_frames` with a choice of modules, so rebuilding, masks and yielding come with it. Its bytes cross loopback, and then the archive's link. A hang stops only that process |
 
-The exporter runs only while there is an archive or an order, so other halls pay nothing for it.
+An exporter runs only while there is an archive or an order, so other halls pay nothing for it. At first one process served both. An `export` to a frozen disk then took all its threads and job slots, and nothing
+was archived. Now each has its own process. Separate threads would not do, since some calls on a folder are made from the session's thread. An exporter's poll tells which it is: only the archive's names a label or a trouble.
 
 Exporters keep no state. The coordinator works out their jobs from the catalog and from who polls, and each outcome is a conditional command. A job may be done twice:
 a file is written in a folder of drafts, fsynced, read back with `O_DIRECT` against the ledger, and only then renamed. So no lock is held while frames are written, and a paused node blocks nobody.
@@ -36,7 +37,8 @@ Ledger blocks stay on the hall. They are small, `ledger` and the closing tables 
 The label is written only by `archive init`. Writing it at first sight would take an empty mount point for the archive on the first day.
 
 The configuration refuses an archive inside the hall's own folders by name alone, since every command loads it, and resolving a path on a mount that hangs would stop them all. `archive init` follows symbolic links too.
-For the same reason `run delete` gives up its look at an export after 5 s. It once repeated the catalog's word, and called a run archived whose folder had been removed.
+`fetch` knows an archive by its label too, since a client may have it mounted at another path. It may only renew a complete folder there, as any other choice of trains would keep the exporters out.
+For the same reason as the configuration, `run delete` gives up its look at an export after 5 s. It once repeated the catalog's word, and called a run archived whose folder had been removed.
 
 ## Stale catalogs
 
@@ -66,7 +68,40 @@ model now does too, and an export has 32 ranges and lasts 32 s. That alone gave 
 waited in the reading threads' queue, behind whole files, while it counted as a writer. With that look on a thread of its own, and 8 jobs at once, it is 84%.
 [performance.md](../docs/performance.md#export-and-the-archive) has the present figures. A run still ends with a stretch in which files are only read back.
 
-With a node dead, every train is read twice: once for its own modules, and once to rebuild the dead node's. Handing the first reading on to the rebuilder was not tried.
+## With a node dead
+
+Every train is read twice: once for its own modules, and once to rebuild the dead node's. Wrong guess: that this was why such an export made a quarter of the limit.
+[A patch](alternatives/export-whole-ranges.patch) gives the whole range to the node that rebuilds, so that each train is read once. One export each, with 8 nodes, disks of 10 MB/s and a load over 100:
+
+| MB/s, of a limit of 70 for seven disks | With repair put off (`--repair-after 1000`) | With repair |
+|---|---|---|
+| Each node writes its own modules | 33.9 | 20.4 |
+| Whole ranges | 41.1 | 19.1 |
+| Also those under repair, and from the newest on, so as not to meet repair | | 19.0 |
+
+The last column's second and third exports had twice the bytes of the others. Repair begins after 10 s and reads every train from the same disks, and then the patch gains nothing. So it is not used.
+Repair and export could share one reading. That was not tried.
+
+## A real network file system
+
+MooseFS and GlusterFS from Debian's packages, through FUSE, on 22 virtual machines. Each storage node's one link carried both the hall's traffic and the export, and was capped at 33.5 MB/s each way.
+
+| Links slower | 2 nodes | 4 | 8 |
+|---|---|---|---|
+| GlusterFS, files of 4, 8 and 16 MB | 31% | 34% | 42% |
+| MooseFS, the same | 43% | 46% | 44% |
+| With 32 jobs and 64 threads of each kind, and 12 writers (4 nodes) or 3 (8 nodes) | | 45% | 46% |
+| Files of 33 or 67 MB, 2 writers, and a range's files listed all at once | 61% | Not done in 150 s | 53% |
+
+Each is one export. On the same MooseFS mount, `cp` of the small files made 76% alone and 90% with four at once. `dd` that also read each file back made 63% with 8 at once, and 71% with 32.
+
+- The preloaded model has no round trips, and so hid the cost. Here a `stat` waited 50 to 300 ms behind the frames, and a file takes dozens of such calls, one after another.
+- Wrong guess: that more jobs and threads would hide them. The kernel may serialize the calls within a folder; that was not checked.
+- Reading back is not free on a full-duplex link, since each direction's requests and replies queue behind the other's data. Four large `dd`s each way made 77% to 88%.
+- Drafts are no longer summed, which nobody used, and listing looks at a range's files at once. Their gains were not measured apart from that of the larger files.
+- In the export that did not end, the hall's links to one storage node timed out again and again. It resumed and ended when the cap was lifted. The cause was not traced. The exporter's traffic is not paced, and that hall was also the slowest with the disks capped.
+- A file is read back only once it is whole, so an export ends with seconds in which the disks rest. Reading it back as it is written would shorten that.
+- When the file system ran out of room, `export` named the cause and failed, as it should.
 
 ## A crash on the way
 
