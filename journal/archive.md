@@ -106,3 +106,8 @@ Each is one export. On the same MooseFS mount, `cp` of the small files made 76% 
 ## A crash on the way
 
 `make_shared<Findings>` in the client made builders crash. Two unrelated structs had that name in one namespace, and the linker kept one of the two instantiations.
+
+## Earlier figures
+
+Before the second read-back, the 30 minutes of `bench/archive shift` were archived 7 s after the last trigger. With it they took 40 s, at a load of 150 on 32 cores, so the two cannot be compared.
+That run had the patch for whole ranges. `bench/reading follow` once had slowest trains of 3.5 s (healthy), 3.1 s (killed) and 5.0 s (paused).
