@@ -102,7 +102,10 @@ It gives the time from the last trigger, at 75 s, until the run has finished. Fr
 | One grant at a time, then a rest of 8 times its length for each waiting builder | 0.16, 0.17 | 82 |
 | A budget in bytes: a small share, or what the beam leaves of 95% of the port's peak | 0.97, 1.28 | 3.3 |
 | The same, with the lower of the peak and the recent speed | 0.32, 0.31 | 2.2 |
-| The same, of 85% (kept) | [performance.md](../docs/performance.md#reading-back-and-repair) | |
+| The same, of 85% (kept) | 0.39, 0.23 | 3.8 |
+
+The last row's first two figures come from a machine with a load average of 300. So the aim of a rise under 25% is missed, and only the second row met it. I kept the budget because a run must finish.
+Before this work, at 24 stored trains, p99 was 0.145 s alone, 0.160 beside `verify` and 0.170 beside `fetch`, and moving a dead node's share used 72% of a link. With 64 trains that was 70% and 74%.
 
 The second row failed because a small grant waits as long for its turn as a large one. Several must be on their way, so the limit has to count bytes. It also left the port idle beside one slow builder.
 The third failed, I believe, because a new process's peak begins with its first sample, which a burst inflates.
@@ -112,3 +115,5 @@ Two other forms failed in the unit tests. Half of the idle time is too little be
 **What remains.** The port's speed is known only from what has come through it. Beside slow builders that is little more than the beam, so repair gets about its least share. With a node that stays dead, at a load of 85%,
 the hall rebuilt 0.4 trains a second while five links were a fifth idle. The links would allow about 3. A rebuild took 2 to 48 s, by helper, and an asker that has two trains under way soon waits for the slowest.
 Choosing helpers by their speed is the next step. All askers must still agree, or each train is rebuilt twice.
+
+Beside a run at 85%, a refill can take minutes. The benchmark used to record until it ended, and two such runs side by side used up the machine's memory. Each row now lasts about 10 s.

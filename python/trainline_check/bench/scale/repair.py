@@ -71,12 +71,13 @@ def repair(
         beside = _beside_a_run(hall, lambda: _watch_refill(hall, run.run), shrink)
         table.add({_JOB: "refill a disk", "GB/s alone": shrink * size / seconds / 1e9, **beside})
         jobs = {
-            "restart a node": _once(lambda: _restart(hall)),
-            "both in a run": _once(lambda: _refill(hall, run.run)),
+            "restart a node": _once(lambda: _restart(hall, wipe=False)),
+            "both in a run": _once(lambda: _restart(hall, wipe=True)),
         }
         for name, job in jobs.items():
             _await_rest(hall)
             table.add({_JOB: name, **_beside_a_run(hall, job, shrink)})
+        _await_rest(hall)
         hall.cli("verify", run.run).ok()
         size, seconds = _take_over(hall, run.run)
         table.add({_JOB: "replace a node", "GB/s alone": shrink * size / seconds / 1e9})
@@ -151,10 +152,13 @@ def _watch_refill(hall: OwnHall, run: int) -> tuple[float, float]:
     return (size, time.monotonic() - began) if _ranges_to_check(hall) else (0, 0)
 
 
-def _restart(hall: OwnHall) -> tuple[float, float]:
+def _restart(hall: OwnHall, wipe: bool) -> tuple[float, float]:
+    """It does not wait for the refill, since the run would fill the disk meanwhile."""
     faults.kill(hall, "storage-0")
+    if wipe:
+        hall.wipe("storage-0")
     hall.revive("storage-0")
-    return _rest()
+    return 0, 0
 
 
 def _once(job: Job) -> Job:
