@@ -25,8 +25,10 @@ constexpr Duration kRemembered = 1min;
 constexpr Duration kReturnTogether = 2s;
 constexpr double kProbingPerS = 0.05;
 constexpr double kSlower = 0.95;
-constexpr double kMuchSlower = 0.8;
-constexpr double kNearlyAll = 0.85;
+constexpr double kMuchSlower = 0.85;
+constexpr double kWorthARelief = 1.05;  // Times less strain.
+constexpr double kWorthAQuickRelief = 1.18;
+constexpr double kNearlyAll = 0.9;
 
 template <class T>
 T median_of(std::vector<T> values) {
@@ -68,7 +70,7 @@ bool StorageHealth::on_tick(const Helps& helps) {
     review(node, lags, recent, beam_is_on ? passed : 0ns);
     if (lags && standing.phase == Phase::sound) late.push_back(node);
   }
-  relieve(std::move(late), helps);
+  relieve(std::move(late), lasting, helps);
   return std::exchange(changed_, false);
 }
 
@@ -80,17 +82,19 @@ void StorageHealth::follow_speeds(const Means& recent, Duration beam_time) {
     const bool has_queue = recent.contains(node) && recent.at(node) > no_queue;
     standing.speed.follow(pace_of(node), has_queue, beam_time);
     if (!has_queue && standing.phase == Phase::sound) standing.disk_was_slower = {};
-    // The waits of a node that rests are old, and its idle disk seems fast.
+    // The waits of a node that rests are old, and its idle disk seems fast. So does a slow disk
+    // whose work has just begun, which is why the disk counts more.
     const bool is_tested = standing.phase == Phase::sound || standing.phase == Phase::on_trial;
     if (!has_queue || !is_tested || pace_of(node).bottleneck == Limp::pauses) continue;
-    const Duration more = pace_of(node).bottleneck == Limp::disk ? beam_time : -beam_time;
+    const Duration more = pace_of(node).bottleneck == Limp::disk ? 3 * beam_time : -beam_time;
     standing.disk_was_slower =
         std::clamp(standing.disk_was_slower + more, -kCauseMemory, kCauseMemory);
   }
 }
 
-// Of two that are equally slow, it may help only to relieve both.
-void StorageHealth::relieve(std::vector<unsigned> late, const Helps& helps) {
+// Of two that are equally slow, it may help only to relieve both. A queue that is new may be only
+// another node's backlog, so the gain must then be greater.
+void StorageHealth::relieve(std::vector<unsigned> late, const Means& lasting, const Helps& helps) {
   std::ranges::sort(late, {}, [this](unsigned node) { return relative_speed(node); });
   const auto so_far =
       static_cast<std::size_t>(std::ranges::count_if(standings_, [](const auto& it) {
@@ -100,7 +104,9 @@ void StorageHealth::relieve(std::vector<unsigned> late, const Helps& helps) {
   for (const unsigned node : late) {
     more[node].bytes_per_s = relative_speed(node) > 0 ? speed_of(node).shown() : 0;
     if (2 * (so_far + more.size()) > config_.hall.storage) return;
-    if (!helps(more)) continue;
+    const Duration long_wait = usual(lasting, node).value_or(0ns) + config_.recovery.takeover / 2;
+    const bool has_lasted = lasting.contains(node) && lasting.at(node) > long_wait;
+    if (!helps(more, has_lasted || pace_of(node).bottleneck == Limp::pauses ? kWorthARelief : kWorthAQuickRelief)) continue;
     for (const unsigned slow : more | std::views::keys) strike(slow, true);
     return;
   }
@@ -152,15 +158,11 @@ bool StorageHealth::is_late(unsigned node, const Means& recent, const Means& las
     const std::optional<Duration> others = usual(means, node);
     return others && means.contains(node) && means.at(node) > factor * *others + margin;
   };
-  const auto keeps_exceeding = [&](double factor, Duration margin) {
-    return exceeds(lasting, factor, margin) && exceeds(recent, 1, margin);
-  };
   const double speed = relative_speed(node);
   const Duration takeover = config_.recovery.takeover;
-  if (pace_of(node).bottleneck == Limp::pauses && keeps_exceeding(1, takeover / 12)) return true;
-  if (speed < kMuchSlower) {
-    return exceeds(recent, 1.5, takeover / 3) || keeps_exceeding(1.5, takeover / 6);
-  }
+  const bool pauses = pace_of(node).bottleneck == Limp::pauses;
+  if (pauses && exceeds(lasting, 1, takeover / 12) && exceeds(recent, 1, takeover / 12)) return true;
+  if ((pauses || speed < kMuchSlower) && exceeds(recent, 1.5, takeover / 6)) return true;
   return speed_of(node).shown() < kSlower * usual_speed() && exceeds(recent, 2, takeover * 2 / 3) &&
          exceeds(lasting, 2, takeover / 3);
 }

@@ -31,8 +31,8 @@ class StorageHealth {
     std::optional<Limp> limp;  // From the second time that it is late.
   };
   using Patients = std::map<unsigned, Patient>;  // By node.
-  // Whether it would help to relieve these nodes too.
-  using Helps = std::function<bool(const Patients&)>;
+  // Whether to relieve these nodes too would leave so many times less strain.
+  using Helps = std::function<bool(const Patients&, double gain)>;
 
   StorageHealth(Host& host, const Config& config, const HallView& view)
       : host_(host), config_(config), view_(view) {}
@@ -79,7 +79,7 @@ class StorageHealth {
     return view_.peer(storage_node(node)).report.pace;
   }
   void follow_speeds(const Means& recent, Duration beam_time);
-  void relieve(std::vector<unsigned> late, const Helps& helps);
+  void relieve(std::vector<unsigned> late, const Means& lasting, const Helps& helps);
   void review(unsigned node, bool is_late, const Means& recent, Duration beam_time);
   void follow_trial(unsigned node, const Means& recent, Duration beam_time);
   void strike(unsigned node, bool was_measured);

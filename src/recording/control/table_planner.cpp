@@ -13,7 +13,6 @@ namespace {
 constexpr unsigned kTurns = StorageTable::kTurns;
 constexpr Duration kPlanEvery = 200ms;
 constexpr Duration kRotateAhead = 500ms;  // So that every builder knows in time.
-constexpr double kWorthARelief = 1.05;    // Times less strain.
 constexpr unsigned kTurnsWorthATable = kTurns / 4;
 
 StorageTable usual_table(const RunSettings& run) {
@@ -116,7 +115,7 @@ std::optional<StorageTable> TablePlanner::next_table(const Run& run) {
   return from(rotated, boundary);
 }
 
-bool TablePlanner::helps_to_relieve(const StorageHealth::Patients& late) const {
+bool TablePlanner::helps_to_relieve(const StorageHealth::Patients& late, double gain) const {
   StorageHealth::Patients patients = health_.patients();
   patients.insert(late.begin(), late.end());
   return std::ranges::any_of(keeper_.catalog().open_runs(), [&](RunId id) {
@@ -130,7 +129,7 @@ bool TablePlanner::helps_to_relieve(const StorageHealth::Patients& late) const {
     const auto before = paced_table(run.settings, rooms, unrelieved, incumbents, false);
     const auto after = paced_table(run.settings, rooms, speeds, incumbents, false);
     return before && after && std::ranges::all_of(late | std::views::keys, [&](unsigned node) {
-             return speeds.strain(*before, node) > kWorthARelief * speeds.greatest_strain(*after);
+             return speeds.strain(*before, node) > gain * speeds.greatest_strain(*after);
            });
   });
 }

@@ -21,8 +21,8 @@ class TablePlanner {
   // Call only on the coordinator.
   void on_tick(bool health_has_changed);
   [[nodiscard]] bool has_news() const { return has_news_; }
-  // Whether the busiest node would then be clearly less strained than each of these is now.
-  [[nodiscard]] bool helps_to_relieve(const StorageHealth::Patients& late) const;
+  // Whether the busiest node would then be `gain` times less strained than each of these is now.
+  [[nodiscard]] bool helps_to_relieve(const StorageHealth::Patients& late, double gain) const;
 
  private:
   [[nodiscard]] std::optional<StorageTable> next_table(const Run& run);
