@@ -135,8 +135,10 @@ std::optional<StorageTable> paced_table(const RunSettings& run, const Allowances
   };
   StorageTable best = table_at(0);
   if (speeds.slow.empty()) return best;
-  // Those that help go on for longer, so that the table does not swing.
-  const double bearable = slow_ones_help ? kEasyStrain : 1;
+  // Those that help go on for longer, so that the table does not swing. Nor is a row of parity
+  // added in the mere hope that the others can take it.
+  const bool adds_parity = best.rows() > rows_to_fit(run, rooms, 0);
+  const double bearable = slow_ones_help || adds_parity ? kEasyStrain : 1;
   const double worth = slow_ones_help ? 1 / kWorthTheirHelp : kWorthTheirHelp;
   if (speeds.greatest_strain(best) < bearable) return best;
   StorageTable helping = table_at(kEasyStrain);

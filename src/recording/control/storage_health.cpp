@@ -28,6 +28,7 @@ constexpr double kSlower = 0.95;
 constexpr double kMuchSlower = 0.85;
 constexpr double kWorthARelief = 1.05;  // Times less strain.
 constexpr double kWorthAQuickRelief = 1.18;
+constexpr double kWorthAnotherQuickRelief = 1.5;
 constexpr double kNearlyAll = 0.9;
 
 template <class T>
@@ -92,21 +93,24 @@ void StorageHealth::follow_speeds(const Means& recent, Duration beam_time) {
   }
 }
 
-// Of two that are equally slow, it may help only to relieve both. A queue that is new may be only
-// another node's backlog, so the gain must then be greater.
+// Of two that are equally slow, it may help only to relieve both. A queue that is new may pass, so
+// the gain must then be greater, and more so if it may be a relieved node's backlog.
 void StorageHealth::relieve(std::vector<unsigned> late, const Means& lasting, const Helps& helps) {
   std::ranges::sort(late, {}, [this](unsigned node) { return relative_speed(node); });
   const auto so_far =
       static_cast<std::size_t>(std::ranges::count_if(standings_, [](const auto& it) {
         return it.second.phase == Phase::relieved || it.second.phase == Phase::on_trial;
       }));
+  const double quick = so_far == 0 ? kWorthAQuickRelief : kWorthAnotherQuickRelief;
   Patients more;
   for (const unsigned node : late) {
     more[node].bytes_per_s = relative_speed(node) > 0 ? speed_of(node).shown() : 0;
     if (2 * (so_far + more.size()) > config_.hall.storage) return;
     const Duration long_wait = usual(lasting, node).value_or(0ns) + config_.recovery.takeover / 2;
     const bool has_lasted = lasting.contains(node) && lasting.at(node) > long_wait;
-    if (!helps(more, has_lasted || pace_of(node).bottleneck == Limp::pauses ? kWorthARelief : kWorthAQuickRelief)) continue;
+    if (!helps(more,
+               has_lasted || pace_of(node).bottleneck == Limp::pauses ? kWorthARelief : quick))
+      continue;
     for (const unsigned slow : more | std::views::keys) strike(slow, true);
     return;
   }
@@ -161,7 +165,8 @@ bool StorageHealth::is_late(unsigned node, const Means& recent, const Means& las
   const double speed = relative_speed(node);
   const Duration takeover = config_.recovery.takeover;
   const bool pauses = pace_of(node).bottleneck == Limp::pauses;
-  if (pauses && exceeds(lasting, 1, takeover / 12) && exceeds(recent, 1, takeover / 12)) return true;
+  if (pauses && exceeds(lasting, 1, takeover / 12) && exceeds(recent, 1, takeover / 12))
+    return true;
   if ((pauses || speed < kMuchSlower) && exceeds(recent, 1.5, takeover / 6)) return true;
   return speed_of(node).shown() < kSlower * usual_speed() && exceeds(recent, 2, takeover * 2 / 3) &&
          exceeds(lasting, 2, takeover / 3);
