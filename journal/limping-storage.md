@@ -110,7 +110,7 @@ Each row adds to the one before. Each cell pools three seeds of each fault, with
 | A speed is exact only while pieces queue (`SpeedEstimate`), and parity counts by its size | 2 to 9 | 0.88 to 3.96 | 3.8 to 9.0 |
 | Each module counts by its size, a node over 100% trades pieces, and ledgers are left out of the link's speed | 1 to 2 | 0.78 to 1.26 | 1.3 to 4.3 |
 | The question compares with the best table without relief, not the present one | 1 to 2 | 0.78 to 1.26 | 1.3 to 4.3 |
-| As landed, five seeds of each | 1 to 2 | 0.76 to 1.73 | 1.3 to 5.2 |
+| With the later changes [below](#the-grid-for-031), five seeds of each | 1 to 2 | 0.76 to 0.97 | 1.2 to 3.1 |
 
 The three changes of the fourth row were not measured apart. With links of 1.16 pieces, where no table fits, 0.3.0 relieved 8 to 13 nodes and took up to 61 s, and the fourth row 2 to 4 and 6.5 s.
 With 1.22, the fifth row relieved 1 to 4, with medians of 0.8 to 2.5 s. One run at 1.27 on the way, with other timing, relieved 4 and had a median of 3.6 s, so the test's limits will not hold for every seed.
@@ -132,7 +132,7 @@ A stand-in's third module now leaves it in mid-range if the usual node cannot ta
 **Not solved.**
 
 - With ordinary frames, 2% loss makes pieces wait about 25 ms, against 13 ms for the others. The node keeps up, so waits cannot name it. That would take a count of lost packets in its report.
-- A link at 90% gains 0.1 s of backlog a second, and is named after 6 to 9 s. If it then carries a part, it can pass its trial with 85% of a share, and fall behind again.
+- A link at 90% that carries a part can pass its trial with less than a whole share, and fall behind again.
   The trial should know whether its pieces are real, and then ask for a whole share.
 - One outage of 2 or 3 s is named for about 8 s. It cannot be told from the first of many, which must be named within 5 s.
 
@@ -364,3 +364,86 @@ hall fault   c/p/l   beam filled least useful fin  files px
 - **Bright runs with a limping node now finish within 2 s**, where some took 14 to 35 s. Both runs with 32 nodes finish too, but fill 87% and 88%, down from 92% and 94%.
 - **Still wrong, with no cause found:** packet loss is not named with ordinary frames, and short pauses only after 26 s. A healthy link was called slow in one run,
   and a slow disk also a slow link in another. One node did not come back within 35 s.
+
+## The grid for 0.3.1
+
+`bench/scale limp --shrink 128`, on 8 cores of a Zen 3 whose load was 120 to 250. The columns are those of its `--help`, without headings. The code changed as the grid found faults.
+
+| Batch | Code |
+|---|---|
+| The first run, and those from 11:11 and 11:22 | 9e1eb7b. A resting node's slow disk could still turn into a slow link (`DL`), which 2f86d72 mends |
+| From 11:27 on | With the first of the two commits that end in c8d687a, nearly as landed. A is that, and B is 0.2.0 |
+
+```
+8b link-90 750/0/0 0.92 1.64 1.77 yes 26 1.22 61 0.08 6.10L 0 18.9 ok
+From 11:11:40:
+8b none 750/0/0 0.84 1.33 1.57 yes 0 1.09 48 0.00 - 0 - ok
+8b kill 750/0/0 0.99 1.47 1.69 yes 0 5.84 50 5.97 - 0 - ok
+8b two-disk-60 750/0/0 1.77 2.96 3.36 yes 536 1.93 57 0.00 3.13D 0 28.9 ok
+8b stutter 750/0/0 0.97 1.32 1.36 NO 0 4.67 59 7.03 2.72P 0 25.3 ok
+8b link-50 750/0/0 0.97 1.29 1.54 yes 8 1.27 50 0.00 3.14L 0 15.5 ok
+8b link-75 750/0/0 0.94 1.26 1.51 yes 1 1.32 56 0.08 5.26L 0 14.1 ok
+8b disk-50 750/0/0 0.99 1.30 1.46 yes 0 1.99 52 0.08 2.73DL 0 8.30 ok
+8b disk-75 750/0/0 0.96 1.32 1.63 yes 0 2.38 52 0.00 3.05DL 0 16.1 ok
+8b disk-5 750/0/0 1.02 1.50 1.62 yes 23 1.53 50 0.67 3.17D 0 16.4 ok
+8b loss-2 750/0/0 0.92 2.34 2.71 yes 26 1.17 48 0.00 - 0 3.49 ok
+8b link-25 750/0/0 1.05 1.63 2.13 yes 11 1.30 52 0.38 2.92L 0 9.49 ok
+8b two-link-60 750/0/0 1.57 2.98 3.35 yes 418 1.25 58 0.21 4.84L 0 16.6 ok
+From 11:22:21:
+8 none 750/0/0 0.46 0.66 0.77 yes 0 0.90 48 0.00 - 0 - ok
+8 kill 750/0/0 0.46 0.69 0.87 yes 0 0.88 48 7.75 - 0 - ok
+8 link-75 750/0/0 0.46 0.78 0.87 yes 0 0.88 50 0.00 4.81L 0 13.1 ok
+8 two-disk-60 750/0/0 0.48 0.85 1.14 yes 0 0.94 52 0.00 3.00DL 0 16.8 ok
+8 link-5 750/0/0 0.44 0.58 0.87 yes 0 0.68 50 0.72 3.58L 0 15.2 ok
+8 disk-50 750/0/0 0.44 0.57 1.04 yes 0 0.66 50 0.00 2.57DL 0 15.2 ok
+8 disk-5 750/0/0 0.44 0.88 1.52 yes 0 0.67 50 4.89 2.85D 0 15.7 ok
+8 stutter 750/0/0 0.44 0.52 0.68 yes 0 0.65 50 0.00 4.10P 0 11.9 ok
+From 11:27:56:
+8b loss-2 750/0/0 0.79 1.09 1.44 yes 0 0.95 48 0.25 - 0 3.28 ok
+8b link-90 750/0/0 0.95 1.56 1.78 yes 36 1.30 60 0.38 4.62L 1 15.6 ok
+8b disk-75 750/0/0 0.99 1.32 1.77 yes 0 1.28 50 0.08 3.16D 0 33.1 ok
+From 11:30:30:
+B 8b two-disk-60 400/4/2 31.8 64.2 67.5 NO 1360 NO 10 0.04 - 40 - -
+A 8b two-disk-60 352/3/9 45.2 72.6 73.1 NO 1008 NO 3 0.00 3.07PD 11 - -
+A 8b two-disk-60 337/5/59 35.4 73.6 74.2 NO 1500 NO 4 0.76 2.95PD 6 - -
+A 8b two-disk-60 110/0/0 1.41 18.6 19.0 NO 1223 NO 0 0.00 3.10D 2 - -
+B 8b two-disk-60 154/0/12 11.6 29.9 29.9 NO 1539 NO 0 0.00 - 40 - -
+B 8b two-disk-60 135/0/0 8.64 27.3 27.4 NO 1307 NO 0 0.00 - 40 - -
+From 11:36:45:
+18 disk-5 389/199/29 14.1 67.1 67.5 NO 556 NO 18 4.38 2.19D 8 - -
+18 kill 524/153/73 18.1 56.9 59.6 NO 440 23.8 55 13.0 - 11 - ok
+18 link-90 750/0/0 25.1 59.3 61.4 NO 49 20.7 49 0.00 2.68L 3 23.6 ok
+18 stutter 622/124/4 20.2 57.2 61.6 NO 805 27.6 65 86.4 3.94P 19 - ok
+From 11:40:07:
+```
+
+**The batches from 11:30 on ran on an overloaded machine.** It ran out of memory at 11:35, and these halls, each far behind, may have helped to fill it. So there is no comparison with 0.2.0,
+no figure for 18 nodes, and `bench/scale fill` was not run. Whether the collapse of A with two slow disks had any cause in the code is not known. An earlier try with two bright halls on 4 cores
+collapsed too, with a killed node and with a link at 90%: p99 over 110 s, and 5 partial trains.
+
+**A lower margin for one case was a higher one for another.** At first a sound node needed 100 ms of extra wait and under 80% of the others' speed. A link at 90% was then named too late
+on 7 of 7 fresh seeds, although the usual five passed, and bright frames with 2% loss had a p99 of 2.34 s.
+
+| Try | Link at 90%, 7 seeds | Uneven nodes with a slow link |
+|---|---|---|
+| 50 ms and 80% | 3 fail | 3 of 10 fail |
+| 50 ms and 85% | None | 2 of 5 fail |
+| And a new queue needs a gain of 18%, not 5% | None | 3 of 10 fail |
+| And no row of parity is added on hope, on code merged with other changes | Not run | 2 of 5 fail |
+| And a new queue needs a gain of 50% while another node is relieved | None | None of 10 |
+
+The last is an exemption again, in the form of a price. The node that it protects is the spare: it had little work, so its speed reads low just when a relieved node's backlog reaches it.
+Measuring a link only while its senders are free would remove the need.
+
+**The soak** ran on the code of f475539, without that day's changes to repair. Runs 3 to 29 were whole. Run 30 had 33 partial and 6 lost trains, run 32 had 70 and 567, and run 33 had 26 partial.
+They began as the overloaded batches did. Run 34 was whole, but its `fetch` of ten trains failed.
+
+### Disks that fill, in 0.3.0
+
+The part of the working nodes' space that `bench/scale fill` filled. Those marked † are from an earlier commit, on a busy machine.
+
+| Storage nodes | No fault | One killed | One link at 25% | One disk a third of the size |
+|---|---|---|---|---|
+| 8 | 94% † | 94% † | 94% † | 94% † |
+| 18 | 90% † | 94% † | 95% † | 93% † |
+| 32 | 91% † | 87% | 88% | 92% † |
