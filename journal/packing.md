@@ -49,6 +49,8 @@ released 0.1.0 did not make. In one pair of runs against 0.1.0, front-ends and b
 So packing pays for itself on one machine, but cannot by itself bring AVX2 to half of the peer's CPU. The AVX2 encoder,
 at about 300 ms a GB, is still the largest part.
 
+On [separate machines](separate-machines.md#three-runs-of-each-row) it more than doubles the hall's rate.
+
 On the scale model of 10 GbE, a front-end's pause of 1.5 or 1.8 s now costs nothing. On noise it made 3 and 9 trains partial.
 
 ## The reference

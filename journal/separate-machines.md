@@ -379,7 +379,7 @@ On those machines Trainline's highest flat rate was 1.2 times the peer's, where 
 
 ## With no bandwidth to spare
 
-These are the runs of 590b95c. [The manual](../docs/performance.md#while-nodes-fail) has those in which nodes fail. Plain TCP carried only 7.3 to 8.8 GB/s on these machines, against 11.9 on the last.
+These are the runs of 590b95c. With a storage node killed, p99 was 12.3 s at 7.38 GB/s (0.2.0: 6.3) and 1.65 s at 5.17. Plain TCP carried only 7.3 to 8.8 GB/s on these machines, against 11.9 on the last.
 
 Each of these lasted 75 s, and every train was complete. The link was capped from 3 s into the run.
 
@@ -410,7 +410,31 @@ In that run `status` called one storage link slow for the first 10 s, and twice 
 
 ## The slow storage node again
 
-[The manual](../docs/performance.md#a-slow-storage-node) has the runs of cf734f6, made with no other hall beside them. Plain TCP carried 10.2 GB/s, in one trial of 8 s with 4 transfers at once.
+One run each of cf734f6, with no other hall beside them, had a p99 of 1.60 s with no fault, 1.52 with the slow link, 1.81 with the slow disk and 1.61 with loss. Plain TCP carried 10.2 GB/s, in one trial of 8 s with 4 transfers at once.
 No healthy node was called slow in any of the four runs, and builders parked 6 to 19 times. Both the code and the machines differ from the last section's, so this does not show that dced676 cures
 a hall with no bandwidth to spare. With 18 nodes for 17 pieces, the slow node was simply left out: it wrote 0.6 GB with the slow link and 2.3 GB with the slow disk, against 15 GB for the others.
 Pixels were not checked in these four runs.
+
+## Three runs of each row
+
+The manual's first set of machines ran b9712be. Its second ran ef6320a, which has the [one question](limping-storage.md) for relief, but not repair's budget or the later fixes to relief and races.
+One hall ran at a time. A step costs 30 s before its first trigger, and comparing every pixel 1.5 times the run's length, so the long runs compared every tenth train (`--check-every`).
+
+**The peer is better than we had said.** The last comparison had it at 3.7 GB/s, on machines where plain TCP carried 7. Here it held 6.27 of 12.9. Both times that is half of plain TCP,
+because it sends raw frames, 2.5 times our packed ones, but no parity. So twice its rate needs nearly all that the network carries, on any set of machines.
+
+**Packing on separate machines** was the one trade-off not yet measured there. With [no packing](alternatives/no-packing.patch), on c4ecdc9, the hall lost 19 of 140 trains at 5.17 GB/s, at a CPU of 1.48.
+With packing, in the run before, it lost none at 11.1 GB/s, at 1.23. That is one run each. Without packing we are no faster than the peer.
+
+**The slow node's cost is the time to notice it.** In five of the six runs with a slow link or disk, the slowest train lay in the run's second 3 s, at 2.5 to 3.1 s, and later windows were mostly
+as in a run with no fault. In the sixth, a disk at 140 MiB/s was not relieved for 28 s, with trains of up to 3.0 s meanwhile; why is not known. A quicker verdict is what made relief spread before.
+The single runs of cf734f6, above, looked better than these (slowest 1.75 and 2.35 s). They were on other machines, so a small loss from the new rule is not ruled out.
+
+**A slow disk turned into a slow link** after 20 s and after 50 s of rest. A resting node's old waits counted as a queue while its disk was idle. 2f86d72 mends that.
+
+**One 3 s outage is named for 7 to 12 s afterwards**, as "keeps pausing" or "slow link". It cannot be told from the first flap of a node that will go on flapping.
+
+**Wrong guess.** I had called a p99 of 1.6 s a miss, without timing plain TCP for one train on the same machines. That takes 1.46 s in and out, one after the other. Our median is 1.1 s, since a builder sends while it receives.
+
+**Not run.** A third run of bright frames lost a machine, which the cloud took back; the benchmark then gives up, and keeps no figures. Also not run: three runs at the highest rates, three of 0.2.0 with the slow disk or the loss,
+a third long run with no fault, and the new rule for relief on machines with no bandwidth to spare.
