@@ -434,7 +434,7 @@ The single runs of cf734f6, above, looked better than these (slowest 1.75 and 2.
 
 **One 3 s outage is named for 7 to 12 s afterwards**, as "keeps pausing" or "slow link". It cannot be told from the first flap of a node that will go on flapping.
 
-**Wrong guess.** I had called a p99 of 1.6 s a miss, without timing plain TCP for one train on the same machines. That takes 1.46 s in and out, one after the other. Our median is 1.1 s, since a builder sends while it receives.
+**Wrong guess.** I had called a p99 of 1.6 s a miss, without timing plain TCP for one train on the same machines. That takes 1.46 s in and out, one after the other. Our median is 1.1 s.
 
 **Not run.** A third run of bright frames lost a machine, which the cloud took back; the benchmark then gives up, and keeps no figures. Also not run: three runs at the highest rates, three of 0.2.0 with the slow disk or the loss,
 a third long run with no fault, and the new rule for relief on machines with no bandwidth to spare.
