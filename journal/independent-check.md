@@ -272,3 +272,81 @@ In the first two runs, each of 654 commands succeeded and was applied once. Outs
 The counting began afresh after the notices of the server's pause.
 
 **Not checked:** the archive on separate machines, which shared no file system; front-ends' faults there; UDP detectors; EPICS; the console; and rates above 8.86 GB/s.
+
+## Before 0.3.1
+
+On 2027-01-07 a model that had not written the code checked the hall again, with its own clients, judges and h5py reader.
+**On separate machines, at c8d687a, no promise about trains, files or commands was broken.** In every run with faults, the slowest train missed the aim of 2.5 s.
+
+### The promises
+
+| Promise | How it was checked on separate machines | Result |
+|---|---|---|
+| Every train has one verdict | Each ledger against its run's range | 1,592 complete, 106 partial and 62 lost. None missing |
+| Answers do not change | `ledger --follow` against the final ledger, and that against the readings of 48 other machines (four runs) | No outcome or list of modules changed. After the power cut, two trains were decided again, as `promises.md` allows |
+| A saved train reads back, in order | 48 machines each fetched a third of one module, and compared it with `trainline frames` (four runs) | 22,307 fragments, or 5 × 10¹¹ pixels. None wrong, missing or out of order |
+| A node with an old or empty disk gives no stale answer | `run list` up to twice a second, during faults and recovery | In 245 answers, no run vanished and no count fell |
+| One builder, storage node or control node costs no train, and a front-end only its module | The runs below | Held |
+| A command that succeeds was applied once, and a refused one was not | `set` from three shell loops, each with a value of its own, against the applied logs (three runs) | 3,093 applied once. 3 refused, and not applied |
+| Changes arrive in order, and none is missed without a `gap` | One `watch` of 12,000 counters | 520,000 changes, no exception |
+| Changes arrive within 500 ms | The slowest of each second | At most 0.3 s. This is weak evidence: the servers' clock was 0.1 to 0.2 s ahead of the client's |
+
+### On 78 machines, at c8d687a
+
+The hall had 16 front-ends, 40 builders, 18 storage nodes and 3 control nodes, with trains of 738 MB, offset correction, parity and default settings.
+Each row is one run, with its faults in turn. Times run from the trigger until the client heard the verdict, by the client's clock.
+
+| Input (GB/s) | Faults | Trains | Median; slowest (s) |
+|---|---|---|---|
+| 9.6 | A builder loses power, one pauses for 3 s, and one is cut off. A storage node loses power, and returns empty. One control node returns empty, and another with an old disk. A device server is killed | 480 complete | 1.2; **2.9**, as the storage node died |
+| 9.6 | A storage link at 300 Mbit/s, a storage disk at 40 MiB/s, and a storage node that cannot send. A control node and a device server pause. A front-end is killed and restarted | 460 complete. 20 lack that front-end's module | 1.3; **3.8**, as the link turned slow |
+| 9.6 | A front-end loses power. Then the whole hall does, and drops its unsynced writes. All control disks are lost, and one storage node stays away until the run has been fetched | 22 complete, 86 partial. 62 lost in the outage | The run closed by itself, 48 s after the restart |
+| 10.3 | None | 280 complete | 1.4; 2.4 |
+| 10.3 | A builder, a control node and a storage node lose power. The first stays down, and the other two are down together for 5 s | 350 complete | 1.3; **3.6**, as the storage node died |
+
+- The first and third runs were fetched with a storage node down. In the first, two of the three fetches that had to rebuild that node's module were ended at the check's limit of 100 s. So 224 fragments were not compared.
+- The run with no fault passed `verify`, but its pixels were not compared. At its end `status` called one storage node's link too slow.
+- In the third run, 26 trains that were under way at the cut were closed without module 6, which was probably on the absent node. None had been reported saved.
+  They stayed partial when it returned. Their one reason, "the front-end did not answer", is true only of the other missing module.
+
+### On one machine
+
+Each random story had two runs on a small hall, some with an archive or with storage nodes that share machines. Nodes were killed, restarted or wiped, and then all were killed at once.
+The control disks came back intact, old or empty, and up to two storage nodes came late, with `recover` and often `--give-up`.
+The run was fetched in that state, fetched again into the same folder at the end, and exported or archived. Every folder's frames and ledger were compared with the final ledger and the source.
+
+| What broke, on earlier builds of that day | Fixed by |
+|---|---|
+| A train that was given up and came back had no time of decision. `ledger` printed `-1799320427.700 s` | 95beb6a |
+| After an outage, trains that lacked a dead front-end's module said "no builder saved it in time" | f66db86 |
+| A second `fetch` left a train that had come back as lost in the folder's ledger | 2eff706, which that build lacked |
+
+At 5332530, all 26 stories held, with 4,543 trains and 4.5 × 10⁸ pixels. Only storage relief changed after it.
+
+A hall of 0.3.0 with etcd 3.4 was upgraded, on a build from before those fixes. It held after a clean stop, after a crash with two old control disks, and after a crash with one empty control disk and one empty storage disk.
+Going back to etcd 3.4 worked as the manual says.
+
+**Left as it is:**
+
+- Trains that were given up come back a few at a time, the last one up to 41 s after their nodes, on a busy machine. `run wait` and `verify` can pass before that.
+- If an outage leaves a run open and its last trigger has passed, `fetch` waits for the absent nodes. Until then it writes nothing of a range that has an open train, not even its saved trains.
+
+### The tests that changed
+
+Every change to an existing test since 0.3.0 was read. None hides a broken promise, but these allow more than they did:
+
+| Test | Now allows |
+|---|---|
+| The simulator's reasons | `overload` if a node was cut from the one control node that it follows as a run starts. `no_storage` if half of the nodes that were offered the train had failed. `no_builder` from a front-end that is cut off and has under 1 s of buffer. Faults of a single control node excuse less |
+| The simulator's frames | With `--keep hits`, an adopted copy may lack frames that only its missing modules could have made hits |
+| `TheOldestGoFirstAndTheDarkRunInUseStays` | 150 s instead of 120 until something is freed, and 6 s more before the order is judged |
+| `TheBeamGoesBeforeRepair` | The first grant may be repair's |
+| `RepairWaitsForACrowdedBeamButNotForEver` | It is gone with the rule that it pinned. Its successor lets repair have 4% of the beam's bytes. The new test of many slow builders was eased from 75% of the port to 50% |
+| `test_ranges_are_freed_from_several_disks…` | Parity may stay for trains that were in flight at the kill |
+| The EPICS fault test | It runs alone on a machine of under 4 cores |
+
+### Not checked
+
+Overload, incast, full or rotten disks, wrong clocks, swapped or foreign folders, a second hall on the same ports, UDP detectors, `photons` and `--keep hits`, EPICS and the console.
+Nor was the Python package, so its faster reader was not compared with h5py. Export and the archive ran only on one machine, and never had to free anything.
+No run lasted over 37 s. The source's frames are still the same program's `frames`.
