@@ -64,3 +64,15 @@ Not explained, since no traces were kept:
 - With a builder's link slowed, the slowest train took 0.96 s in a run with a second attempt, and 1.85, 1.78 and 2.01 s in runs with none. Probably the train was already in,
   and left by the slow link. A copy is made only as late as is safe for the buffer.
 - While an emptied storage node was refilled at 85% load, the median time to saved was 0.71 s against 0.125, for 212 s.
+
+## After 0.3.0
+
+The full-size figures are for 905fe2e against b9712be (0.3.0), in three alternating pairs on an idle Zen 3, with 90 GB touched beforehand. The first ran etcd 3.5.37, and 0.3.0 ran 3.4.23.
+The median CPU per GB is 3.8% higher, inside 0.3.0's range. But that range is wide only through its first run, in which the CPUs waited 9.8 s for the host's.
+In the two quiet pairs, with waits of 0.3 to 1.2 s, 905fe2e took 3.8% and 5.2% more: storage 0.505 and 0.484, against 0.463 and 0.459. So a small regression is not ruled out.
+
+The figures that these replace were from runs of 8 s: 1.59, 1.73 and 1.75, alternating with 0.1.0's 1.54, 1.58 and 1.66.
+
+The peer was not measured, and 1,000 trains a second only once, with no run of 0.3.0 beside it. A first try ran out of time in its builds:
+0.3.0 took 188 s on 32 cores, and 905fe2e with the peer had not finished bitshuffle after 330 s. Both versions at once, without the peer, took 314 s.
+That left no time to repeat [the comparison with the baseline](baseline.md).
