@@ -447,3 +447,7 @@ The part of the working nodes' space that `bench/scale fill` filled. Those marke
 | 8 | 94% † | 94% † | 94% † | 94% † |
 | 18 | 90% † | 94% † | 95% † | 93% † |
 | 32 | 91% † | 87% | 88% | 92% † |
+
+The soak went on to run 50, and runs 34 to 50 lost no train. Run 34's `fetch` failed: "module 14 of train … has no readable copy, and too little is left to rebuild it", and likewise module 15.
+Only the end of that message was kept, and the run had been deleted before anyone looked. So it is not known whether pieces were gone, or only out of reach in the overload.
+The soak should stop and keep its hall at such a failure.

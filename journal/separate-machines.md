@@ -438,3 +438,18 @@ The single runs of cf734f6, above, looked better than these (slowest 1.75 and 2.
 
 **Not run.** A third run of bright frames lost a machine, which the cloud took back; the benchmark then gives up, and keeps no figures. Also not run: three runs at the highest rates, three of 0.2.0 with the slow disk or the loss,
 a third long run with no fault, and the new rule for relief on machines with no bandwidth to spare.
+
+## Four times the nodes, after the change to races
+
+The simulator had [explained](races.md) the extra attempts as races that one short gap set off, and that was mended. On 260 machines, c8d687a still had 18, 19 and 16 in 320 trains, against 3 and 13 before.
+So that was not the cause here, or not the only one. Front-end 0's log of the first run names only two trains of the timed run. Both went to other builders "because builder-N was silent", and were offered anew every 20 to 40 ms, to four builders each.
+So a few silences may make all the extra attempts. A message connection that waits for two TCP timeouts looks like a dead builder, and this hall has some 400 timeouts in 32 s. The other 63 logs were not read.
+Next: find which connections time out, and why one train is offered to four builders within 60 ms.
+
+Each run also relieved one or two storage nodes, three times from its first 2 s on. A node here takes two or three pieces of each train through a link like all the others. Not traced.
+
+## A start that was refused for another reason
+
+`test_a_start_is_refused_while_an_overload_drains` failed once in a whole run of the tests at c8d687a, at a load of 100. Three of its four storage nodes, whose links it caps at a tenth of the need,
+dropped all their connections with "its machine does not answer". So the start was refused for too few storage nodes, and not for overload. Probably acknowledgements waited too long in the full queue.
+An export over capped links also saw the hall's links time out ([archive.md](archive.md)). Neither the test nor the code was changed.
