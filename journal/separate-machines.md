@@ -453,3 +453,6 @@ Each run also relieved one or two storage nodes, three times from its first 2 s 
 `test_a_start_is_refused_while_an_overload_drains` failed once in a whole run of the tests at c8d687a, at a load of 100. Three of its four storage nodes, whose links it caps at a tenth of the need,
 dropped all their connections with "its machine does not answer". So the start was refused for too few storage nodes, and not for overload. Probably acknowledgements waited too long in the full queue.
 An export over capped links also saw the hall's links time out ([archive.md](archive.md)). Neither the test nor the code was changed.
+
+Repeated to learn how often, it failed in the same way in 1 of 60 runs, and in none of 12 with 0.3.0. A link is judged by its own silence, so a port whose queue takes longer than
+that limit to drain looks like a dead machine. Builders now keep such a queue short, and storage nodes do not.
