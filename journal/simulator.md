@@ -283,3 +283,26 @@ Also left open:
   Adopting it with new parity is not safe: an unfinished attempt may have other parity under the same key on the absent node. The verdict would have to stay open to revision.
 - A node that has failed one write, and is then offered none, counts as stalled for 3 s. An overload in that time is blamed on storage (442467).
 - On 60 seeds, all scripts but `LimpingStorage`, which was left out, passed at 22c62b6, except seed 42 of `TheOldestGoFirstAndTheDarkRunInUseStays`. Its cause is not known.
+
+### The sweep before 0.3.1
+
+**The sweep was not clean.** 10 of the first 760000 seeds failed.
+It ran on c8d687a, at idle priority on a shared 32-core machine. The first 135,000 seeds or so had the ordinary build with mimalloc, and the rest `-march=native`, link-time and
+profile-guided optimization as well. None of the failures is mended, and none was a removed byte or a wrong pixel.
+
+| Seeds | Failure | Cause |
+|---|---|---|
+| 43760, 132610 | No visible file lists a saved train | It had been given up, and was revised to saved while the operator had old folders in place on all storage nodes. Their own folders then came back as they were before the revision, and the range was not sealed again |
+| 313192 | One fault lost two whole trains, as overload, instead of one module | A front-end's clock was 3.4 s ahead, so it read out 34 trains at once, in a hall whose builders need 0.2 s for a train. Why those two were shed whole was not traced |
+| 54577, 347334 | `trace` says "its builder died", of a front-end whose messages were lost | A quote of "no room" counts as an answer, even from a builder that cannot hear the front-end. So it does not doubt itself, and blames the links that time out |
+| 124122, 618301 | A dark run had not finished after 60 s beside a storage port of 130 or 200 bytes a second | In 124122 one module's constants took 47 s. In 618301 two nodes had not confirmed the constants' new placement, which included the slow one. Not traced further |
+| 135828 | A run that filled the disks was not sealed (1 module on 6 nodes) | The module had been on five nodes in turn, and one never confirmed the last placement. Not traced further |
+| 496588 | One slow builder held a train up for 2.6 s, against a limit of 2.5 s | The second builder was offered it only after 2.3 s, as a copy |
+
+The untrue causes of the sweep before are mended: see [true-reasons.md](true-reasons.md).
+
+What made seeds cheaper, and what did not, each in one run on a busy machine:
+
+- The simulated disk added up all its pieces at each write, which was about a fifth of the profile. It now counts only the files that have changed.
+- A size-class allocator of 20 lines was slower than mimalloc: 4.7 s against 3.5 s for 101 seeds.
+- A profile from an hour earlier gained nothing over the ordinary build with mimalloc. The sweep's build had a fresh one, and `-fprofile-partial-training`.
