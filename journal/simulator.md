@@ -286,18 +286,21 @@ Also left open:
 
 ### The sweep before 0.3.1
 
-**The sweep was not clean.** 10 of the first 760000 seeds failed.
+**The million was reached, but was not clean: 13 of seeds 1 to 1,000,000 failed.** They had 4.46 million faults in 6,538 simulated hours, and took 42 min.
 It ran on c8d687a, at idle priority on a shared 32-core machine. The first 135,000 seeds or so had the ordinary build with mimalloc, and the rest `-march=native`, link-time and
 profile-guided optimization as well. None of the failures is mended, and none was a removed byte or a wrong pixel.
 
 | Seeds | Failure | Cause |
 |---|---|---|
-| 43760, 132610 | No visible file lists a saved train | It had been given up, and was revised to saved while the operator had old folders in place on all storage nodes. Their own folders then came back as they were before the revision, and the range was not sealed again |
+| 43760, 132610, 772240 | No visible file lists a saved train | It had been given up, and was revised to saved while the operator had old folders in place on all storage nodes. Their own folders then came back as they were before the revision, and the range was not sealed again |
 | 313192 | One fault lost two whole trains, as overload, instead of one module | A front-end's clock was 3.4 s ahead, so it read out 34 trains at once, in a hall whose builders need 0.2 s for a train. Why those two were shed whole was not traced |
 | 54577, 347334 | `trace` says "its builder died", of a front-end whose messages were lost | A quote of "no room" counts as an answer, even from a builder that cannot hear the front-end. So it does not doubt itself, and blames the links that time out |
 | 124122, 618301 | A dark run had not finished after 60 s beside a storage port of 130 or 200 bytes a second | In 124122 one module's constants took 47 s. In 618301 two nodes had not confirmed the constants' new placement, which included the slow one. Not traced further |
 | 135828 | A run that filled the disks was not sealed (1 module on 6 nodes) | The module had been on five nodes in turn, and one never confirmed the last placement. Not traced further |
 | 496588 | One slow builder held a train up for 2.6 s, against a limit of 2.5 s | The second builder was offered it only after 2.3 s, as a copy |
+| 816477 | A dark run had not finished after 60 s beside a disk that takes 1 s for each job | Not traced |
+| 945529 | `trace` says "its builder died", of a front-end that was deaf for 12 s | Not traced. It was said just after the cut had healed |
+| 744941 | `status` calls a builder stalled a minute after it had been slow, while it waited for the only control node | Probably it had had no frames since, so its last two batches were still slow ones |
 
 The untrue causes of the sweep before are mended: see [true-reasons.md](true-reasons.md).
 
