@@ -14,7 +14,7 @@ namespace trainline::devices {
 // All that device servers and their clients say to each other. Each message travels through two
 // brokers, so any may be lost, repeated, late or out of order.
 
-inline constexpr std::uint32_t kDeviceProtocolVersion = 4;
+inline constexpr std::uint32_t kDeviceProtocolVersion = 5;
 
 enum class Incarnation : std::uint64_t {};  // One life of a server. Random, and never 0.
 

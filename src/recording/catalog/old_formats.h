@@ -1,6 +1,6 @@
 #pragma once
 
-// Reads what was stored in the formats TLCAT002 and TLCAT003 into today's structs. Each function
+// Reads what was stored in the formats TLCAT002 to TLCAT004 into today's structs. Each function
 // takes the bytes with their mark, and gives nothing if they are damaged or of another format.
 
 #include <optional>
