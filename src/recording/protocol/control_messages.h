@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "catalog/commands.h"
+#include "protocol/id_stretch.h"
 #include "protocol/storage_pace.h"
 
 namespace trainline {
@@ -75,11 +76,12 @@ struct Report {
   std::optional<Timing> timing;             // Front-ends, if the detector gives its own train IDs.
   std::map<TrainId, std::uint32_t> lost_packets;  // Front-ends: of the trains that have no verdict.
   std::map<TrainId, std::string>
-      details;                // Likewise. Each holds for its train and those up to the next.
-  std::string complaint;      // Front-ends: why the detector's trains cannot be recorded.
-  WaitsByNode storage_waits;  // Builders.
-  StoragePace pace;           // Storage.
-  FolderState folder;         // Storage.
+      details;                   // Likewise. Each holds for its train and those up to the next.
+  std::string complaint;         // Front-ends: why the detector's trains cannot be recorded.
+  WaitsByNode storage_waits;     // Builders.
+  StoragePace pace;              // Storage.
+  FolderState folder;            // Storage.
+  std::optional<IdStretch> ids;  // Front-ends, if the detector gives its own train IDs.
 };
 
 // The answer to a report.
@@ -88,6 +90,7 @@ struct ControlBeat {
   std::uint64_t index = 0;
   bool writable = false;  // Its appends to the log are going through, and its catalog is served.
   std::string hindrance;  // Why it is not served, if the log itself works.
+  std::optional<IdRuling> ids;  // On those of the report. Nothing if it cannot tell yet.
 };
 
 // A control node asks for all that a node's CatalogPosition stands for.
