@@ -17,6 +17,7 @@ struct ExportPoll {
   ArchiveId archive{};          // None unless it has just read the label of this hall's archive.
   std::string archive_trouble;  // Why it has not. The exporter for orders gives neither.
   std::map<ExportId, std::string> troubles;  // Of the jobs that have failed lately.
+  std::string archive_dir;                   // Where it has read that label.
 };
 
 // Each may be done twice, also by two exporters at once. It ends with a proposal.
