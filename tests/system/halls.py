@@ -84,7 +84,9 @@ class Rig:
 
     def with_udp(self, spec, **keys):
         udp = {"source": "udp", "udp_port": self.base_port}
-        return replace(spec, detector_keys={**spec.detector_keys, **udp, **keys})
+        return replace(
+            spec, detector_keys={"gain_stages": "none", **spec.detector_keys, **udp, **keys}
+        )
 
     def emulate(self, hall, *options, wait=True):
         """Starts an emulator that replays the hall's files, and waits until its trains come."""

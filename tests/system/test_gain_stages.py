@@ -143,7 +143,7 @@ def test_a_dark_run_renews_imported_pedestals_and_keeps_the_gains(rig, tmp_path)
     imported = hall.cli("constants", "import", file).one()["dark_run"]
     dark = science.record(hall, 8, "--dark")
     assert hall.cli("constants", "show").one()["dark_run"] == dark["run"]
-    hall.cli("run", "delete", imported, "--yes").ok()
+    assert hall.cli("run", "delete", imported, "--yes").code == 3  # Its gains are in use.
 
     raw = detector.read_out(scene(detector))
     stages.replay(rig, hall, raw)

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 
 #include "base/ids.h"
@@ -9,6 +10,10 @@ namespace trainline {
 
 // Stored: add only at the end.
 enum class GainUnit : std::uint8_t { nominal, per_photon, per_kev };
+
+// In ADU, the noise that most pixels stay within, for each later gain stage that a dark run has
+// measured. The key is the stage, plus 3 in high gain.
+using LaterNoise = std::map<std::uint8_t, float>;
 
 // Something that a module's constants have, and where it came from.
 struct ConstantsPart {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/erase.hpp>
 #include <charconv>
 #include <cmath>
 #include <fstream>
@@ -114,6 +115,7 @@ std::vector<Keys> read_panels(std::istream& in, const std::string& file) {
   for (const auto range : std::views::split(all, '\n')) {
     std::string line(range.begin(), std::ranges::find(range, ';'));
     std::erase_if(line, [](unsigned char letter) { return std::isspace(letter) != 0; });
+    boost::erase_all(line, "\u00A0");  // The no-break space of text from a web page.
     ++number;
     if (line.empty()) continue;
     const std::size_t equals = line.find('=');
@@ -121,6 +123,10 @@ std::vector<Keys> read_panels(std::istream& in, const std::string& file) {
       throw ConfigError(fmt::format("{}:{}: is not of the form key = value", file, number));
     }
     const std::string key = line.substr(0, equals);
+    if (std::ranges::any_of(key, [](unsigned char letter) { return letter > '~'; })) {
+      throw ConfigError(
+          fmt::format("{}:{}: the key has a character that is not ASCII", file, number));
+    }
     const Value value{line.substr(equals + 1), number};
     if (const std::size_t slash = key.find('/'); slash == std::string::npos) {
       top[key] = value;
@@ -167,6 +173,12 @@ Panel place_of(const Keys& keys, const Geometry& geometry, double configured_mm)
   }
   const double z_mm = agreed_distance(keys, configured_mm) - geometry.distance_mm +
                       (keys.values.contains("coffset") ? 1000 * keys.number("coffset") : 0);
+  if (const double away = geometry.distance_mm + z_mm; !(away >= 1 && away <= 1e6)) {
+    keys.fail(
+        "clen",
+        fmt::format("with coffset, it puts the panel at {:g} mm, and the limits are 1 and 1000000",
+                    away));
+  }
   Panel panel{.corner = {keys.number("corner_x"), keys.number("corner_y"), z_mm / pixel_mm},
               .col_step = keys.direction("fs"),
               .row_step = keys.direction("ss")};

@@ -156,8 +156,13 @@ void read_detector(Section& section, const fs::path& folder, DetectorConfig& det
   if (!is_detector_name(detector.name)) {
     section.fail("name", "must have 1 to 64 letters, digits, underscores and hyphens");
   }
+  detector.source = static_cast<DetectorConfig::Source>(
+      section.choice("source", {"synthetic", "replay", "udp", "plugin"}).value_or(0));
+  // UDP packets are a JUNGFRAU's.
+  const GainStages usual =
+      detector.source == DetectorConfig::Source::udp ? GainStages::jungfrau : GainStages::none;
   shape.gain_stages = static_cast<GainStages>(
-      section.choice("gain_stages", {"none", "jungfrau", "agipd"}).value_or(0));
+      section.choice("gain_stages", {"none", "jungfrau", "agipd"}).value_or(raw(usual)));
   section.read("modules", shape.modules, 1, ModuleSet::kCapacity);
   section.read("frames_per_train", shape.frames, 1, 2700);
   section.read("rows", shape.rows, 1, 65535);
@@ -166,8 +171,6 @@ void read_detector(Section& section, const fs::path& folder, DetectorConfig& det
     detector.beat.period = from_seconds(1 / *rate);
   }
   read_seconds(section, "buffer_s", detector.buffer, 0.001, 3600);
-  detector.source = static_cast<DetectorConfig::Source>(
-      section.choice("source", {"synthetic", "replay", "udp", "plugin"}).value_or(0));
   detector.replay_file =
       (folder / section.path("replay_file").value_or("input/module{module}.h5")).lexically_normal();
   detector.replay_dataset = section.text("replay_dataset").value_or(detector.replay_dataset);

@@ -46,7 +46,7 @@ train_rate_hz = 10
 # A front-end holds this much beam, and no more.
 buffer_s = 2.0
 # "synthetic", "replay" to play images from HDF5 files, "udp" to receive a JUNGFRAU's packets,
-# or "plugin" for any other detector. A JUNGFRAU also needs gain_stages = "jungfrau".
+# or "plugin" for any other detector.
 source = "synthetic"
 # replay_file = "input/module{{module}}.h5"
 # replay_dataset = "/data"

@@ -68,7 +68,8 @@ Credentials read_highest(const Config& config, Rank least) {
 }
 
 void sync_folder(const fs::path& folder) {
-  ::fsync(Descriptor(::open(folder.c_str(), O_RDONLY | O_CLOEXEC), folder.c_str()).get());
+  const Descriptor opened(::open(folder.c_str(), O_RDONLY | O_CLOEXEC), folder.c_str());
+  if (::fsync(opened.get()) != 0) throw std::system_error(errno, std::generic_category(), folder);
 }
 
 }  // namespace
@@ -92,9 +93,14 @@ Rank own_rank(const Config& config) {
   return credentials ? credentials->rank : Rank::node;
 }
 
+bool has_secrets(const Config& config) {
+  return std::ranges::any_of(
+      kRanks, [&](Rank rank) { return fs::exists(config.hall.secrets_dir / rank_name(rank)); });
+}
+
 bool make_secrets(const Config& config) {
   const fs::path& folder = config.hall.secrets_dir;
-  if (fs::exists(folder) && !fs::is_empty(folder)) return false;
+  if (has_secrets(config)) return false;
   fs::create_directories(folder.parent_path());
   std::string draft = folder.string() + ".XXXXXX";
   if (::mkdtemp(draft.data()) == nullptr) {
@@ -124,7 +130,14 @@ bool make_secrets(const Config& config) {
   fs::rename(draft, folder, error);
   if (!error) return true;
   fs::remove_all(draft);
-  if (error == std::errc::directory_not_empty || error == std::errc::file_exists) return false;
+  if (has_secrets(config)) return false;
+  if (error == std::errc::directory_not_empty || error == std::errc::file_exists ||
+      error == std::errc::device_or_resource_busy) {
+    throw ConfigError(
+        fmt::format("{}: hall.secrets_dir: {} has no secrets, but is not empty or is a mount "
+                    "point. Empty it, or name a new folder inside it",
+                    config.file.string(), folder.string()));
+  }
   throw std::system_error(error, folder);
 }
 

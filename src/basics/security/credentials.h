@@ -35,6 +35,8 @@ Rank own_rank(const Config& config);
 // Makes `hall.secrets_dir`, whole or not at all. False if it was there, or another process was
 // first.
 bool make_secrets(const Config& config);
+// Whether this machine has those of any rank.
+bool has_secrets(const Config& config);
 
 // A sentence that says what to copy where.
 std::string how_to_copy(const Config& config, Rank rank);

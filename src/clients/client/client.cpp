@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "catalog/constants_coverage.h"
 #include "catalog/dark_runs.h"
 #include "client/constants_control.h"
 #include "client/constants_import.h"
@@ -69,7 +70,8 @@ RunSummary summarise(const Session& session, RunId id) {
   const Run& run = session.run(id);
   const Run* dark = run.settings.dark ? &run : session.catalog().find(run.settings.dark_run);
   if (dark == nullptr || !dark->has_constants()) return {run};
-  return {run, report_constants(session.catalog(), *dark)};
+  return {run, report_constants(session.catalog(), *dark),
+          run.settings.dark ? "" : why_gains_misfit(*dark, run.settings)};
 }
 
 void require_sense(const RunRequest& request, const Shape& shape) {

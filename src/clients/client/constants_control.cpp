@@ -64,12 +64,10 @@ ConstantsReport report_constants(const Catalog& catalog, const Run& dark) {
 }
 
 Session::Step await_constants_step(Session& session, const StartRequest& request) {
-  return [&session,
-          wanted = may_use_constants(session.config().detector.shape, request.dark,
-                                     request.processing, request.keep),
-          until = session.host().now() + kLongestWaitForConstants] {
-    const Run* dark = pending_dark(session.catalog(), session.config().detector.shape);
-    const bool waits = wanted && dark != nullptr && session.host().now() < until &&
+  return [&session, request, until = session.host().now() + kLongestWaitForConstants] {
+    const Run* dark = dark_to_await(session.catalog(), session.config().detector.shape,
+                                    request.dark, request.processing, request.keep);
+    const bool waits = dark != nullptr && session.host().now() < until &&
                        session.cut_off_for() < kLongestOutage &&
                        state_of(*dark, session.host().wall()) != RunState::recording;
     session.waiting_for(waits ? fmt::format("the constants of dark run {}", raw(dark->id)) : "");

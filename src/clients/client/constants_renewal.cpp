@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "catalog/dark_runs.h"
 #include "catalog/layout.h"
@@ -54,6 +55,12 @@ void note_origins(const Config& config, const ImportedFile& file,
   origins.insert(origins.begin(), given.begin(), given.end());
 }
 
+bool has_gains_per_kev(const std::vector<std::vector<ImportedFile>>& modules) {
+  return std::ranges::any_of(modules | std::views::join, [](const ImportedFile& it) {
+    return it.arrays.gain.cells != 0 && it.arrays.unit == GainUnit::per_kev;
+  });
+}
+
 // One module at a time, so that the session is served in between.
 class Renewal {
  public:
@@ -101,18 +108,26 @@ class Renewal {
 
   void renew_module(unsigned module, const Bytes& earlier, ModuleConstants record) {
     const double adu_per_photon = config_.processing.conversion.adu_per_photon;
-    StageConstants made = decode_constants(shape_, earlier, adu_per_photon);
+    StageConstants made = decode_constants(shape_, earlier, adu_per_photon, record.cells);
     std::vector<ConstantsPart> origins = inherited(std::move(record.parts), result_.renewed);
     for (ImportedFile& file : files_[module]) {
       note_origins(config_, file, origins);
-      if (file.arrays.pedestal.cells != 0) {
+      if (file.arrays.gives_offsets()) {
         record.dark_trains = kLeastDarkTrains;
-        record.cells.clear();  // Each row of the offsets is now the cell of that number.
+        record.offsets_in_high_gain = file.arrays.high_gain;
+        // Without gain stages, a run finds each cell's row by itself.
+        if (shape_.stages() == 1) record.cells = made.cells = {};
       }
       renew(shape_, std::move(file.arrays), made);
     }
     if (made.modes[0].gain.cells == 0) {
       set_nominal_gains(shape_, adu_per_photon, relative_gains(module), made);
+    }
+    if (fixes_nominal_gains_ && made.modes[0].unit == GainUnit::nominal) {
+      made.modes[0].unit = GainUnit::per_photon;
+      origins.insert(origins.begin(), {.kind = ConstantsPart::Kind::gains,
+                                       .file = "processing.adu_per_photon",
+                                       .unit = GainUnit::per_photon});
     }
     if (shape_.planes() == 2 && made.threshold.cells == 0 && made.modes[0].pedestal.cells != 0) {
       throw ClientError(Kind::bad_request, "an AGIPD's pedestals need the dataset /threshold");
@@ -142,6 +157,9 @@ class Renewal {
   RenewedModules& result_;
   std::optional<StubbornRead<Piece>> read_;
   std::vector<float> relative_;
+  // Gains in ADU a keV make all nominal gains follow the wavelength, which a configured one must
+  // not.
+  bool fixes_nominal_gains_ = !config_.processing.follows_wavelength && has_gains_per_kev(files_);
   bool has_begun_ = false;
   bool has_good_pixel_ = false;
 };

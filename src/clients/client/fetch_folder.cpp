@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/constants_coverage.h"
 #include "client/run_facts.h"
 #include "files/label_file.h"
 #include "files/names.h"
@@ -79,6 +80,12 @@ Manifest manifest_for(const Session& session, RunId id, const FetchOptions& opti
       refuse("run {} has none of those trains; its train IDs go from {}{}", raw(id), raw(run.first),
              run.last ? fmt::format(" to {}", raw(*run.last)) : " on");
     }
+  }
+  if (options.as_photons && settings.needs_constants() &&
+      settings.processing != Processing::photons) {
+    const std::string misfit =
+        why_gains_misfit(*session.catalog().find(settings.dark_run), settings);
+    if (!misfit.empty()) refuse("the photons of run {} cannot be counted: {}", raw(id), misfit);
   }
   if (options.as_photons && !settings.needs_constants()) {
     refuse("run {} was recorded without constants, so its photons cannot be counted", raw(id));

@@ -26,6 +26,7 @@ struct ConstantsReport {
 struct RunSummary {
   Run run;
   std::optional<ConstantsReport> constants;
+  std::string why_gains_misfit;
 };
 
 struct FetchOptions {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "catalog/dark_runs.h"
 #include "client/deadline.h"
 #include "protocol/retrier.h"
 
@@ -92,7 +93,17 @@ void require_deletable(const Run& run) {
 Session::Step delete_step(Session& session, RunId run) {
   return [&session, run, proposer = Proposer(session.host(), session.mirror()),
           deadline = Deadline(session, "the run may or may not have been deleted")]() mutable {
-    if (!proposer.has_begun()) require_deletable(session.run(run));
+    if (!proposer.has_begun()) {
+      require_deletable(session.run(run));
+      if (const Run* heir = heir_in_use(session.catalog(), session.run(run))) {
+        throw ClientError(
+            Kind::refused,
+            fmt::format(
+                "parts of run {}'s constants would stay in use, since run {} has taken them over "
+                "(see `trainline constants show`). First replace those parts, or delete run {}",
+                raw(run), raw(heir->id), raw(heir->id)));
+      }
+    }
     const Run* found = session.catalog().find(run);
     if (found == nullptr || found->deleted) return true;
     deadline.enforce();

@@ -54,8 +54,10 @@ std::vector<std::uint32_t> indices_where(std::span<const T> values, Test test) {
 
 ClippedFrames clipped_frames_of(const Verdict& verdict, bool has_constants) {
   const std::optional<TrainResult>& result = verdict.result;
-  if (result ? result->clipped == 0 : !has_constants) return {};
-  if (result && !result->clipped_frames.modules.empty()) return result->clipped_frames;
+  // Builders do not count the pixels that their constants mask, but these files may lack that mask.
+  const bool is_counted = result && (has_constants || result->dark_run == RunId{});
+  if (is_counted && result->clipped == 0) return {};
+  if (is_counted && !result->clipped_frames.modules.empty()) return result->clipped_frames;
   return {.modules = verdict.present()};
 }
 

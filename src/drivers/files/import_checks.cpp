@@ -42,7 +42,6 @@ class Checks {
 
   void run() const {
     for (unsigned cell = 0; cell < arrays_.gain.cells; ++cell) check_gains(cell);
-    if (shape_.stages() == 1) return;
     for (unsigned cell = 0; cell < arrays_.pedestal.cells; ++cell) check_pedestals(cell);
     for (unsigned cell = 0; cell < arrays_.threshold.cells; ++cell) check_thresholds(cell);
   }
@@ -126,13 +125,15 @@ class Checks {
       const std::optional<float> value = typical(pedestal, cell, stage);
       if (!value || !has_values(pedestal.at(cell, stage))) continue;
       const bool falls = nominal_[stage] < 0;  // With light, so the pedestal is near the top.
-      if (*value >= (falls ? kLeastLaterPedestal : kLeastPedestal) && *value < jungfrau::kAdcBits) {
-        continue;
-      }
+      const bool has_stages = shape_.stages() > 1;
+      const float least = !has_stages ? 0 : falls ? kLeastLaterPedestal : kLeastPedestal;
+      const float beyond = has_stages ? jungfrau::kAdcBits : UINT16_MAX;
+      if (*value != 0 && *value >= least && *value < beyond) continue;
       refuse("pedestals", pedestal, cell, stage,
              *value == 0 ? " or NaN, as if they were never written; to keep the pedestals in use, "
                            "leave these out of the file"
-                         : ", which cannot be the 14-bit ADC value of a dark pixel");
+                         : fmt::format(", which cannot be the {}-bit ADC value of a dark pixel",
+                                       has_stages ? 14 : 16));
     }
   }
 

@@ -110,6 +110,7 @@ class Reader {
     if (!mask) refuse_misnamed(*file, "mask", "/mask or /pixel_mask");
     if (!gain && !psi) refuse_misnamed(*file, "gain", "/gain or /gains");
     if (!pedestal) refuse_misnamed(*file, "pedestal", "/pedestal");
+    if (!threshold && shape_.planes() == 2) refuse_misnamed(*file, "threshold", "/threshold");
     const bool has_thresholds = threshold && shape_.planes() == 2;
     if (!pedestal && !gain && !psi && !mask && !has_thresholds) {
       throw std::runtime_error("it has none of /pedestal, /gain, /gains, /mask and /pixel_mask");
@@ -147,12 +148,15 @@ class Reader {
 
   void add_psi(unsigned module, const FloatPlanes& planes, FloatPlanes ImportedArrays::*member,
                const FloatPlanes& mask) {
+    std::vector<ImportedFile>& added = modules_[request_.module.value_or(module)];
+    const auto before = std::ssize(added);
     for (const bool takes_high_planes : {false, true}) {
       ImportedArrays arrays{.mask = mask};
       arrays.*member = stages_of(planes, takes_high_planes);
       arrays.high_gain = takes_high_planes || (planes.planes == 3 && request_.high_gain);
       if ((arrays.*member).cells != 0) add(module, std::move(arrays), GainUnit::per_kev);
     }
+    std::reverse(added.begin() + before, added.end());  // The last one gives the offsets.
   }
 
   void add(unsigned index, ImportedArrays arrays, std::optional<GainUnit> usual_unit) {

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
+#include <cstdio>
 #include <cstdlib>
 
 #include "config/spelling.h"
@@ -19,6 +21,32 @@ const CLI::App* chosen(const CLI::App* app) {
 std::string full_name(const CLI::App* app) {
   if (app->get_parent() == nullptr) return app->get_name();
   return full_name(app->get_parent()) + " " + app->get_name();
+}
+
+bool changes_the_hall(const CLI::App* command) {
+  constexpr std::array kChanging{"run start",
+                                 "run stop",
+                                 "run edit",
+                                 "run delete",
+                                 "constants import",
+                                 "constants use",
+                                 "tune",
+                                 "set",
+                                 "call",
+                                 "lock",
+                                 "unlock",
+                                 "settings restore",
+                                 "disown",
+                                 "export",
+                                 "archive init",
+                                 "up",
+                                 "down",
+                                 "reload",
+                                 "drain",
+                                 "recover"};
+  return std::ranges::any_of(kChanging, [name = full_name(command)](const char* it) {
+    return name == std::string("trainline ") + it;
+  });
 }
 
 std::vector<std::string> commands_of(const CLI::App* group) {
@@ -121,8 +149,17 @@ void Commands::add_group(const std::string& name, const std::string& help) {
 }
 
 Exit Commands::run(int argc, char** argv) {
+  const Exit code = obey(argc, argv);
+  if ((std::fflush(stdout) == 0 && std::ferror(stdout) == 0) || code > Exit::failed) return code;
+  if (changes_the_hall(chosen(&root_))) {
+    return complain(Exit::unknown, "cannot write the output; the command may have taken effect");
+  }
+  return code == Exit::done ? complain(Exit::failed, "cannot write the output") : code;
+}
+
+Exit Commands::obey(int argc, char** argv) {
   try {
-    root_.parse(argc, argv);
+    parse_as_typed(root_, std::span(argv, argc).subspan(1));
     return handlers_.at(chosen(&root_))(invocation_);
   } catch (const CLI::ParseError& error) {
     // CLI11 reports --help and --version as errors with code 0.

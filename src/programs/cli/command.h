@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/words.h"
 #include "config/load.h"
 
 namespace trainline::cli {
@@ -46,6 +47,8 @@ class Commands {
   Exit run(int argc, char** argv);
 
  private:
+  Exit obey(int argc, char** argv);
+
   CLI::App root_;
   Invocation invocation_;
   std::map<const CLI::App*, Handler> handlers_;

@@ -46,7 +46,8 @@ const Registration kConstantsCommands([](Commands& commands) {
                   "HDF5 files with /pedestal, /gain or /mask; PSI's with /gains or /pixel_mask; or "
                   "PSI's binary gain files, one for each module")
       ->required();
-  import.add_option("--module", request->module, "The files are of this module alone");
+  import.add_option("--module", request->module, "The files are of this module alone")
+      ->transform(decimal());
   import.add_flag("--high-gain", request->high_gain,
                   "Files with three planes are for a JUNGFRAU's high-gain mode");
   import

@@ -128,6 +128,12 @@ devices::HistoryQuery plan(const Lookup& lookup, const Beat& beat) {
   return {lookup.device, lookup.property, lookup.from ? at(*lookup.from) : end - lookup.last, to};
 }
 
+// Text with a control character is quoted, so that it cannot pass for other lines.
+std::string on_one_line(const std::string& text) {
+  const bool is_plain = std::ranges::none_of(text, [](unsigned char it) { return it < ' '; });
+  return is_plain ? text : json_text(text);
+}
+
 Exit history(const Invocation& invocation, Client& client, const Lookup& lookup) {
   const Beat beat = current_beat(invocation.config());
   const devices::History found = client.whole_history(plan(lookup, beat));
@@ -148,7 +154,8 @@ Exit history(const Invocation& invocation, Client& client, const Lookup& lookup)
            {"command", command.what},
            {"outcome", outcome},
            {"cause", command.cause}},
-          fmt::format("{}  {}  {}  {}", command.who, command.what, outcome, command.cause));
+          fmt::format("{}  {}  {}  {}", on_one_line(command.who), on_one_line(command.what),
+                      outcome, on_one_line(command.cause)));
   }
   return Exit::done;
 }
@@ -175,6 +182,7 @@ const Registration kRecords([](Commands& commands) {
   auto* from = command.add_option("--from", lookup.from, "Unix seconds");
   auto* to = command.add_option("--to", lookup.to, "Unix seconds");
   command.add_option("--trains", lookup.trains, "One train ID, or the first and the last")
+      ->transform(decimal())
       ->expected(1, 2)
       ->excludes(from, to);
 });

@@ -63,9 +63,12 @@ const Registration kFrames([](Commands& commands) {
       [options](const Invocation& in) {
         return (in.json ? print_hits : write_pixels)(in.config().detector, *options);
       });
-  command.add_option("--module", options->module, "The module (default 0)");
-  command.add_option("--first-train", options->first_train, "The first train's ID")->required();
-  command.add_option("--trains", options->trains, "How many consecutive trains (default 1)");
+  command.add_option("--module", options->module, "The module (default 0)")->transform(decimal());
+  command.add_option("--first-train", options->first_train, "The first train's ID")
+      ->transform(decimal())
+      ->required();
+  command.add_option("--trains", options->trains, "How many consecutive trains (default 1)")
+      ->transform(decimal());
   command.add_flag("--dark", options->dark, "Close the shutter");
 });
 

@@ -122,7 +122,8 @@ const Registration kLive([](Commands& commands) {
   CLI::App& command =
       add_client_command(commands, "live", "Print each train's hits and intensity as it is built",
                          [options](const Invocation& in) { return live(in, *options); });
-  auto* trains = command.add_option("--trains", options->trains, "Stop after this many");
+  auto* trains =
+      command.add_option("--trains", options->trains, "Stop after this many")->transform(decimal());
   trains->type_name("N");
   command.add_flag("--runs-only", options->no_align, "Do not sample the detector between runs");
   command

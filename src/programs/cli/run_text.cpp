@@ -148,6 +148,10 @@ std::vector<std::string> warnings(const RunSummary& summary) {
         "The hits and intensities of {} are of fewer modules.{}", count_text(partial, "train"),
         run.settings.keep == Keep::hits ? " Every frame that might be a hit was kept." : ""));
   }
+  if (!summary.why_gains_misfit.empty()) {
+    lines.push_back(
+        fmt::format("Its results are not in photons, since {}.", summary.why_gains_misfit));
+  }
   if (summary.constants) {
     std::ranges::copy(constants_warnings(*summary.constants, run.settings.dark),
                       std::back_inserter(lines));

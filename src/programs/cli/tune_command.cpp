@@ -80,6 +80,7 @@ const Registration kTune([](Commands& commands) {
   command.add_option("--drop-region", request.dropped_regions, "Remove a region")
       ->type_name("NAME");
   command.add_option("--from", options->from, "The first train (default: in half a second)")
+      ->transform(decimal())
       ->type_name("TRAIN");
 });
 

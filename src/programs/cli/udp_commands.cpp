@@ -108,15 +108,19 @@ const Registration kEmulate([](Commands& commands) {
   CLI::App& command =
       commands.add("emulate", "Play the detector: send its frames to the front-ends as UDP packets",
                    [options](const Invocation& in) { return emulate(in, *options); });
-  command.add_option("--modules", options->modules, "Which to play (default: all)")->delimiter(',');
+  command.add_option("--modules", options->modules, "Which to play (default: all)")
+      ->transform(decimal())
+      ->delimiter(',');
   command.add_option("--to", it.host, "The host to send to (default: each front-end's)");
   command.add_flag("--replay", it.replay, "Send detector.replay_file, not synthetic frames");
   command.add_flag("--dark", it.dark, "Close the shutter");
-  command.add_option("--trains", it.trains, "How many to send (default: until interrupted)");
+  command.add_option("--trains", it.trains, "How many to send (default: until interrupted)")
+      ->transform(decimal());
   command.add_option("--gbit", it.gbit_per_s, "The rate within a burst, in Gbit/s (default 10)")
       ->check(CLI::Range(0.001, 1000.0));
   command.add_flag("!--no-offload", it.offload, "Hand the kernel one packet at a time");
   command.add_option("--first-cell", it.first_cell, "The first frame's storage cell (default 0)")
+      ->transform(decimal())
       ->check(CLI::Range(0, 15));
   add_pulse_list(command, "--frames",
                  "Send only the frames at these positions of a full train, such as 0,4-7",
@@ -132,7 +136,8 @@ const Registration kEmulate([](Commands& commands) {
           [&it, switchings](const std::string& name) { it.mode.switching = switchings.at(name); },
           "Force or fix a gain stage (default dynamic)")
       ->check(CLI::IsMember(switchings));
-  command.add_option("--first-train", options->first_train, "The first ID (default: by the clock)");
+  command.add_option("--first-train", options->first_train, "The first ID (default: by the clock)")
+      ->transform(decimal());
   command.add_option("--start-at", options->start_at, "The first trigger, in Unix seconds")
       ->check(CLI::Range(0.0, 9e9));
   command.add_option("--drift-ppm", it.drift_ppm, "How much longer a period is than configured")

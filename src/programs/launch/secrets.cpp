@@ -11,9 +11,7 @@ namespace trainline {
 namespace {
 
 bool lacks_secrets(const Config& config) {
-  const std::filesystem::path& folder = config.hall.secrets_dir;
-  return spans_hosts(config) &&
-         (!std::filesystem::exists(folder) || std::filesystem::is_empty(folder));
+  return spans_hosts(config) && !security::has_secrets(config);
 }
 
 }  // namespace

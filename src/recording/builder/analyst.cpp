@@ -36,15 +36,16 @@ std::unique_ptr<Assembly> Analyst::begin_sample(TrainId train, unsigned frames,
       .conversion =
           conversion_for(config_.processing.conversion, config_.processing.follows_wavelength,
                          config_.detector.shape, config_.geometry, dark),
-      .pulses = pulses_sent(config_.detector.shape, dark, sending)};
+      .pulses = pulses_sent(config_.detector.shape, dark, sending),
+      .measured_with = constants_.newest_loaded()};
   const Tuning& tuning = catalog_.tuning_at(train, tuning_horizon(config_.detector.beat, train));
   return begin({{{}, train}, settings, tuning, frames});
 }
 
-// Raw frames are stored without constants, but are measured with those that are in use.
+// Raw frames are stored without constants, but are measured with those that their run began with.
 std::unique_ptr<Assembly> Analyst::begin(Recipe recipe) const {
   const RunSettings& settings = recipe.settings;
-  const RunId dark = settings.needs_constants() ? settings.dark_run : constants_.newest_loaded();
+  const RunId dark = settings.needs_constants() ? settings.dark_run : settings.measured_with;
   if (const auto* found = constants_.find(dark); found != nullptr && !settings.dark) {
     recipe.constants = *found;
   }

@@ -22,9 +22,10 @@ void ConstantsLoader::on_tick(RunId also) {
   if (in_use != nullptr) wanted.insert(in_use_);
   for (const RunId run : catalog_.open_runs()) {
     const RunSettings& settings = catalog_.find(run)->settings;
-    if (settings.needs_constants() && settings.shape == shape_) {
-      wanted.insert(settings.dark_run);
-    }
+    if (settings.shape != shape_) continue;
+    if (settings.needs_constants()) wanted.insert(settings.dark_run);
+    const Run* measuring = catalog_.find(settings.measured_with);
+    if (measuring != nullptr && why_unusable(*measuring).empty()) wanted.insert(measuring->id);
   }
   std::erase_if(sets_, [&](const auto& entry) { return !wanted.contains(entry.first); });
   for (const RunId dark : wanted) sets_[dark].modules.resize(shape_.modules);

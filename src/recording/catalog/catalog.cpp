@@ -252,6 +252,11 @@ bool Catalog::execute(const StartRun& command) {
       return false;
     }
   }
+  if (settings.dark && command.checks_renewal &&
+      (settings.dark_run != dark_to_renew(*this, settings.shape) ||
+       dark_to_await(*this, settings.shape, true, settings.processing, settings.keep) != nullptr)) {
+    return false;
+  }
   forget_tunings_beyond(command.horizon);
   open_runs_.insert(add_run(command.request, settings, command.first, command.last).id);
   return true;
@@ -341,6 +346,7 @@ bool Catalog::execute(const DeleteRun& command) {
   std::set<RunId> needed;
   for (const Run& other : state_.runs | std::views::values) {
     if (!other.deleted) needed.insert({other.id, other.settings.dark_run});
+    if (!other.all_decided()) needed.insert(other.settings.measured_with);
   }
   std::erase_if(state_.runs, [&](const auto& entry) { return !needed.contains(entry.first); });
   return true;
@@ -423,6 +429,7 @@ bool Catalog::execute(const Place& command) {
   placement->holding = {};
   placement->homes = command.homes;
   placement->takers = command.takers;
+  placement->machines = command.machines;
   return true;
 }
 

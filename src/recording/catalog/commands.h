@@ -25,6 +25,8 @@ struct StartRun {
   TrainId first{};
   std::optional<TrainId> last;
   TrainId horizon = kNoHorizon;  // See tuning_horizon.
+  // A dark run is refused if it would not renew the newest constants. False up to release 0.3.1.
+  bool checks_renewal = false;
 };
 
 // Lowers the run's last train, but never below one that has a verdict.
@@ -52,6 +54,7 @@ struct Place {
   StorageSet nodes;
   Homes homes;
   StorageSet takers;
+  std::optional<std::vector<StorageSet>> machines;
 };
 
 // A storage node has fsynced and sealed all that this version of the placement gives it.
@@ -188,6 +191,7 @@ struct BeginExport {
   ExportId id{};
   std::string folder;
   ArchiveId archive{};
+  bool reads_all = false;  // An order for an archive's folder is an export of its own.
 };
 
 // What an exporter has found of a range's files. It takes effect only while the range has the

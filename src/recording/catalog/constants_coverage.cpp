@@ -3,12 +3,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "base/nominal_gains.h"
 
 namespace trainline {
 namespace {
+
+constexpr double kSameWavelength = 0.02;  // Relative.
 
 // Such as "cells 0, 12-15".
 std::string cells_text(const std::vector<unsigned>& cells) {
@@ -30,6 +33,23 @@ const ConstantsPart* gains_in_unit(const Run& dark, GainUnit unit) {
     }
   }
   return nullptr;
+}
+
+std::string why_gains_misfit(const Run& dark, const RunSettings& run) {
+  if (!run.geometry) return {};
+  const double wavelength = run.geometry->wavelength_angstrom;
+  for (unsigned module = 0; module < dark.constants.size(); ++module) {
+    for (const ConstantsPart& part : dark.constants[module].parts) {
+      if (part.unit != GainUnit::per_photon || part.wavelength_angstrom == 0 ||
+          std::abs(part.wavelength_angstrom / wavelength - 1) <= kSameWavelength) {
+        continue;
+      }
+      return fmt::format(
+          "module {}'s gains{} are in ADU a photon of {:g} angstrom, but the wavelength is {:g}",
+          module, part.high_gain ? " for high gain" : "", part.wavelength_angstrom, wavelength);
+    }
+  }
+  return {};
 }
 
 Conversion conversion_for(Conversion configured, bool follows_wavelength, const Shape& shape,

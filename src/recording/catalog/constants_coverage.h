@@ -12,6 +12,9 @@ namespace trainline {
 // A gain of the dark run that is in this unit, or null.
 const ConstantsPart* gains_in_unit(const Run& dark, GainUnit unit);
 
+// Why some of the dark run's gains do not count photons of the run's wavelength. Empty if all do.
+std::string why_gains_misfit(const Run& dark, const RunSettings& run);
+
 // The configured conversion, with the ADU that a photon of the geometry's wavelength gives at
 // nominal gain. That applies if the configuration `follows_wavelength`, or gains are in ADU a keV.
 Conversion conversion_for(Conversion configured, bool follows_wavelength, const Shape& shape,

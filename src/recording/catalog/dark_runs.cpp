@@ -52,6 +52,10 @@ std::string lacks_modules(const Run& dark) {
   return fmt::format("it has no frames of {}", listed(modules_without_frames(dark)));
 }
 
+double most_noise_after(double before) {
+  return kMostNoiseRatio * std::max(before, kLeastNoiseAdu);
+}
+
 // Each module is compared with the same one of `in_use`, if that has a known noise in the same
 // gain mode.
 ModuleSet noisy_modules(const Run& dark, const Run* in_use) {
@@ -61,7 +65,7 @@ ModuleSet noisy_modules(const Run& dark, const Run* in_use) {
                                                         dark.constants[module].noise_in_high_gain;
     const std::optional<float> before =
         is_comparable ? in_use->constants[module].noise : std::nullopt;
-    const double most = before ? kMostNoiseRatio * std::max<double>(*before, kLeastNoiseAdu)
+    const double most = before ? most_noise_after(*before)
                                : kSuspectNoise * dark.settings.conversion.adu_per_photon;
     if (dark.constants[module].noise.value_or(0) > most) noisy.insert(module);
   }
@@ -75,6 +79,22 @@ std::string too_noisy(const Run& dark, ModuleSet noisy) {
   }
   return fmt::format("the noise of {} is as high as {:.1f} ADU, as if light fell on the detector",
                      listed(noisy), highest);
+}
+
+// Empty unless a later gain stage has far more noise than it has in `in_use`.
+std::string noisy_later_stage(const Run& dark, const Run& in_use) {
+  for (unsigned module = 0; module < dark.constants.size(); ++module) {
+    const LaterNoise& before = in_use.constants[module].later_noise;
+    for (const auto& [key, noise] : dark.constants[module].later_noise) {
+      if (before.contains(key) && noise > most_noise_after(before.at(key))) {
+        return fmt::format(
+            "the noise of module {} in gain stage {} is as high as {:.1f} ADU, as if light fell on "
+            "the detector",
+            module, key % 3, noise);
+      }
+    }
+  }
+  return {};
 }
 
 bool is_dark_of(const Run& run, const Shape& shape) {
@@ -154,6 +174,9 @@ std::vector<std::string> why_worse(const Run& dark, const Run& in_use) {
   if (const ModuleSet noisy = noisy_modules(dark, &in_use); !noisy.empty()) {
     clauses.push_back(too_noisy(dark, noisy));
   }
+  if (std::string noisy = noisy_later_stage(dark, in_use); !noisy.empty()) {
+    clauses.push_back(std::move(noisy));
+  }
   return clauses;
 }
 
@@ -173,6 +196,34 @@ const Run* pending_dark(const Catalog& catalog, const Shape& shape) {
   for (const Run& run : catalog.runs() | std::views::reverse | std::views::values) {
     if (run.id <= settled) break;
     if (is_dark_of(run, shape) && !run.has_constants() && !run.finished()) return &run;
+  }
+  return nullptr;
+}
+
+const Run* dark_to_await(const Catalog& catalog, const Shape& shape, bool dark,
+                         std::optional<Processing> processing, Keep keep) {
+  const Run* pending = pending_dark(catalog, shape);
+  if (pending == nullptr) return nullptr;
+  const bool matters =
+      dark ? is_renewed_by_next_dark(*pending) : processing != Processing::raw || keep != Keep::all;
+  return matters ? pending : nullptr;
+}
+
+RunId dark_to_renew(const Catalog& catalog, const Shape& shape) {
+  const Run* in_use = dark_in_use(catalog, shape);
+  return in_use != nullptr && is_renewed_by_next_dark(*in_use) ? in_use->id : RunId{};
+}
+
+const Run* heir_in_use(const Catalog& catalog, const Run& dark) {
+  const Run* in_use = dark_in_use(catalog, dark.settings.shape);
+  if (in_use == nullptr || in_use->id == dark.id) return nullptr;
+  for (const ModuleConstants& module : in_use->constants) {
+    for (const ConstantsPart& part : module.parts) {
+      // Nominal gains come from the configuration.
+      const bool is_nominal =
+          part.kind == ConstantsPart::Kind::gains && part.unit == GainUnit::nominal;
+      if (part.run == dark.id && !is_nominal) return in_use;
+    }
   }
   return nullptr;
 }

@@ -33,11 +33,9 @@ const Run* dark_in_use(const Catalog& catalog, const Shape& shape);
 // A dark run that may yet take over, once its constants have been computed.
 const Run* pending_dark(const Catalog& catalog, const Shape& shape);
 
-// Whether a run that is asked for in this way applies constants, if there are any.
-inline bool may_use_constants(const Shape& shape, bool dark, std::optional<Processing> processing,
-                              Keep keep) {
-  return dark ? shape.stages() > 1 : processing != Processing::raw || keep != Keep::all;
-}
+// The pending dark run, if a run that is asked for in this way would apply or renew its constants.
+const Run* dark_to_await(const Catalog& catalog, const Shape& shape, bool dark,
+                         std::optional<Processing> processing, Keep keep);
 
 // Whether the next dark run renews this one's constants, and keeps what it cannot measure itself:
 // imported gains, and the pedestals of gain stages of which it has no frames.
@@ -45,6 +43,12 @@ inline bool is_renewed_by_next_dark(const Run& dark) {
   const RunSettings& settings = dark.settings;
   return settings.shape.stages() > 1 || settings.imported || settings.dark_run != RunId{};
 }
+
+// Whose constants a dark run would renew now, or 0.
+RunId dark_to_renew(const Catalog& catalog, const Shape& shape);
+
+// The dark run in use, if it has taken over parts of this other one's constants.
+const Run* heir_in_use(const Catalog& catalog, const Run& dark);
 
 // Whether these constants are in use, or none if `dark` is 0, and no others are about to be.
 bool can_be_renewed(const Catalog& catalog, const Shape& shape, RunId dark);

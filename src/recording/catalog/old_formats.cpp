@@ -102,6 +102,15 @@ void upgrade(RunSettings& settings, unsigned format) {
   if (format < 4 && settings.geometry)
     upgrade_geometry(*settings.geometry, settings.shape, settings.detector_name);
 }
+// The offsets were those of the last pedestals of stage 0 to be renewed, and high gain came last.
+void upgrade(ModuleConstants& module, unsigned /*format*/) {
+  std::pair<RunId, bool> last;
+  for (const ConstantsPart& part : module.parts) {
+    if (part.kind != ConstantsPart::Kind::pedestals || part.stage != 0) continue;
+    last = std::max(last, {part.run == RunId{} ? RunId{UINT32_MAX} : part.run, part.high_gain});
+  }
+  module.offsets_in_high_gain = last.second;
+}
 void upgrade(Run& run, unsigned format) {
   if (format == 2) run.uid = run_uid(run.id, run.request, run.first);
 }

@@ -35,7 +35,10 @@ bool goes_by_rows(const RunSettings& run, const Run* dark) {
 std::optional<unsigned> cell_of_row(const RunSettings& run, const Run* dark, unsigned module,
                                     unsigned row) {
   if (!goes_by_rows(run, dark) || module >= dark->constants.size()) return std::nullopt;
-  const ModuleConstants& constants = dark->constants[module];
+  return cell_in_row(dark->constants[module], row);
+}
+
+std::optional<unsigned> cell_in_row(const ModuleConstants& constants, unsigned row) {
   if (row < constants.cells.size()) return constants.cells[row];
   // An import puts each cell's offsets in the row of that number.
   return has_pedestals_by_cell(constants) ? std::optional(row) : std::nullopt;

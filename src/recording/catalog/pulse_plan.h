@@ -8,9 +8,12 @@ namespace trainline {
 std::span<const std::uint8_t> cells_by_row(const Run* dark);
 
 // Whether each frame of the run needs its own cell's row of the offsets. Imported constants go by
-// the cell, but an `offset` run still stores its frames less their rows. With gain stages those
-// are read only once the row has been added back, so any row will do. `dark` may be null.
+// the cell, but an `offset` run still stores its frames less their rows. With gain stages that
+// is checked only as the run starts, since no frame is given up for it. `dark` may be null.
 bool goes_by_rows(const RunSettings& run, const Run* dark);
+
+// The cell whose pedestals are in this row of the offsets. Nothing if they stand for any cell.
+std::optional<unsigned> cell_in_row(const ModuleConstants& constants, unsigned row);
 
 // The cell that a frame must be from, to get this row of a module's offsets. Nothing if any will
 // do, or if the dark run's detector named none. `dark` may be null.

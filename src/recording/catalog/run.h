@@ -41,6 +41,7 @@ struct RunSettings {
   RunLabels labels;             // Only these can be changed later.
   Pulses pulses;
   std::vector<StorageSet> machines;  // Groups of storage nodes, whose loss together it survives.
+  RunId measured_with{};  // Whose constants give the results of a run that does not need any.
 
   [[nodiscard]] unsigned frames() const { return frames_of(shape, pulses); }
   [[nodiscard]] std::size_t fragment_bytes() const { return frames() * shape.frame_bytes(); }
@@ -48,7 +49,7 @@ struct RunSettings {
     return processing == Processing::photons && conversion.common_mode;
   }
   [[nodiscard]] bool needs_constants() const {
-    return processing != Processing::raw || keep == Keep::hits;
+    return processing != Processing::raw || keep == Keep::hits || (!dark && dark_run != RunId{});
   }
 };
 
@@ -62,6 +63,7 @@ struct Placement {
   Homes homes;           // Empty for constants, and if a release up to 0.2.0 placed the range.
   StorageSet takers;     // Those that are given the parity that cannot stay where it landed.
   ExportId freed_for{};  // Set once the frames are only in that export. The nodes keep the ledger.
+  std::optional<std::vector<StorageSet>> machines;  // That it is laid out for. If none, the run's.
 
   [[nodiscard]] bool is_freed() const { return freed_for != ExportId{}; }
   [[nodiscard]] bool settled() const { return version != 0 && holding == nodes; }
@@ -96,6 +98,8 @@ struct ModuleConstants {
   bool noise_in_high_gain = false;
   bool only_fixed_gain = false;  // All the dark run's frames were in a mode that has no constants.
   std::vector<std::uint8_t> cells;  // Of each row of offsets. Empty unless the detector named them.
+  bool offsets_in_high_gain = false;
+  LaterNoise later_noise;
 };
 
 // An operator has put a dark run in use.

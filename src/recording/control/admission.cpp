@@ -64,9 +64,12 @@ RunSettings settings_for(const Config& config, const Catalog& catalog,
                        .dark_stage = request.dark_stage,
                        .labels = request.labels,
                        .machines = machines_to_survive(config)};
-  if (dark != nullptr &&
-      (request.dark ? is_renewed_by_next_dark(*dark) : settings.needs_constants())) {
-    settings.dark_run = dark->id;
+  if (request.dark) {
+    settings.dark_run = dark_to_renew(catalog, settings.shape);
+  } else if (dark != nullptr) {
+    (settings.needs_constants() ? settings.dark_run : settings.measured_with) = dark->id;
+  } else if (const Run* first = pending_dark(catalog, settings.shape)) {
+    settings.measured_with = first->id;
   }
   return settings;
 }

@@ -2,17 +2,16 @@
 
 #include <fmt/core.h>
 
-#include <cmath>
 #include <set>
 
 #include "base/nominal_gains.h"
 #include "catalog/constants_coverage.h"
 #include "catalog/dark_runs.h"
+#include "catalog/pulse_plan.h"
 
 namespace trainline {
 namespace {
 
-constexpr double kSameWavelength = 0.02;  // Relative.
 constexpr double kMostAduPerPhoton = 32767;
 
 // Those that the module's newest train named, or else the run's.
@@ -65,23 +64,15 @@ std::string why_energy_is_unknown(const Config& config, const Run& dark,
   if (!settings.geometry && gains_in_unit(dark, GainUnit::per_kev) != nullptr) {
     return "the gains are in ADU a keV; give geometry.wavelength_angstrom";
   }
-  if (settings.processing != Processing::photons) return {};
-  if (!settings.geometry) {
-    if (!config.processing.follows_wavelength || !gains_in_unit(dark, GainUnit::nominal)) return {};
+  const bool counts = settings.processing == Processing::photons;
+  if (counts && !settings.geometry && config.processing.follows_wavelength &&
+      gains_in_unit(dark, GainUnit::nominal) != nullptr) {
     return "the gains are nominal, and the energy of a photon is not known; give "
            "geometry.wavelength_angstrom or processing.adu_per_photon";
   }
-  const ConstantsPart* gains = gains_in_unit(dark, GainUnit::per_photon);
-  const double now = settings.geometry->wavelength_angstrom;
-  if (gains == nullptr || gains->wavelength_angstrom == 0 ||
-      std::abs(gains->wavelength_angstrom / now - 1) <= kSameWavelength) {
-    return {};
-  }
-  return fmt::format(
-      "the gains are in ADU a photon of {:g} angstrom, but the wavelength is now {:g}; import "
-      "gains "
-      "for this one, or in ADU a keV",
-      gains->wavelength_angstrom, now);
+  const std::string misfit = why_gains_misfit(dark, settings);
+  if (misfit.empty() || (!counts && settings.keep == Keep::all)) return {};
+  return misfit + "; import gains for this one, or in ADU a keV";
 }
 
 std::string why_photons_are_lost(const Config& config, const HallView& view,
@@ -105,6 +96,32 @@ std::string why_photons_are_lost(const Config& config, const HallView& view,
 
 }  // namespace
 
+std::string why_offsets_misfit(const Catalog& catalog, const HallView& view,
+                               const RunSettings& settings) {
+  const Run* dark = catalog.find(settings.dark_run);
+  if (dark == nullptr || settings.processing != Processing::offset ||
+      settings.shape.stages() == 1) {
+    return {};
+  }
+  for (const NodeId frontend : view.up(Role::frontend)) {
+    const ModuleConstants& constants = dark->constants.at(frontend.index);
+    const std::optional<Timing>& seen = view.peer(frontend).report.timing;
+    if (!seen || seen->pattern.frames == 0 || constants.dark_trains == 0) continue;
+    if (seen->mode.high_gain != constants.offsets_in_high_gain) {
+      return fmt::format("module {} is in {} gain, and its offsets are not", frontend.index,
+                         seen->mode.high_gain ? "high" : "normal");
+    }
+    for (unsigned at = 0; at < seen->pattern.cells.size(); ++at) {
+      const unsigned cell = seen->pattern.cells[at];
+      if (cell_in_row(constants, pulse_at(settings.pulses, at).row).value_or(cell) != cell) {
+        return fmt::format("frame {} of module {} is in cell {}, and its offsets are not", at,
+                           frontend.index, cell);
+      }
+    }
+  }
+  return {};
+}
+
 std::optional<Objection> lack_of_constants(const Config& config, const Catalog& catalog,
                                            const HallView& view, const RunSettings& settings,
                                            const StartRequest& request) {
@@ -115,9 +132,8 @@ std::optional<Objection> lack_of_constants(const Config& config, const Catalog& 
                                  "ADU, and the limits are 1 and {}",
                                  adu, kMostAduPerPhoton)};
   }
-  if (!may_use_constants(settings.shape, request.dark, request.processing, request.keep))
-    return std::nullopt;
-  if (const Run* dark = pending_dark(catalog, settings.shape)) {
+  if (const Run* dark =
+          dark_to_await(catalog, settings.shape, request.dark, request.processing, request.keep)) {
     return Objection{passing,
                      fmt::format("the constants of dark run {0} are not ready; see `trainline run "
                                  "wait {0}`. To go on without them, choose an earlier dark run "
@@ -132,8 +148,11 @@ std::optional<Objection> lack_of_constants(const Config& config, const Catalog& 
   }
   if (settings.processing == Processing::photons) {
     if (const std::string why = why_photons_are_lost(config, view, settings, *dark); !why.empty()) {
-      return Objection{for_now, why + ", or use --processing offset"};
+      return Objection{for_now, why + ", or leave --processing out"};
     }
+  }
+  if (const std::string why = why_offsets_misfit(catalog, view, settings); !why.empty()) {
+    return Objection{for_now, why + "; take a dark run, or leave --processing out"};
   }
   std::string why = why_energy_is_unknown(config, *dark, settings);
   return why.empty() ? std::nullopt : std::optional(Objection{for_now, std::move(why)});

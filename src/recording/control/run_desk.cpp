@@ -4,6 +4,7 @@
 
 #include "catalog/dark_runs.h"
 #include "control/admission.h"
+#include "control/constants_admission.h"
 #include "control/pulse_admission.h"
 #include "control/readings_size.h"
 
@@ -89,6 +90,9 @@ std::optional<Reply> RunDesk::pursue_start(std::uint64_t id, Request& request) {
   const bool waited = host_.now() - request.received > kWaitFor;
   RunSettings settings = settings_for(config_, catalog, start);
   settings.pulses = pulses_for(catalog, view_, settings, start.pulses);
+  if (!start.processing && !why_offsets_misfit(catalog, view_, settings).empty()) {
+    settings.processing = Processing::raw;  // It keeps its constants, so photons can be counted.
+  }
   make_room_for(settings.frames() * FrameResults::kMostBytesPerFrame, settings);
   if (devices_ != nullptr) {
     devices_->advance(host_.wall());
@@ -109,7 +113,7 @@ std::optional<Reply> RunDesk::pursue_start(std::uint64_t id, Request& request) {
   const TrainId first = settings.beat.train_at(view_.hall_time() + kLead) + settings.beat.step;
   std::optional<TrainId> last;
   if (start.trains) last = first + (*start.trains - 1) * settings.beat.step;
-  propose(request, StartRun{id, settings, first, last, tuning_horizon(settings.beat, first)});
+  propose(request, StartRun{id, settings, first, last, tuning_horizon(settings.beat, first), true});
   return std::nullopt;
 }
 

@@ -270,10 +270,12 @@ bool has_dark_frames(const Shape& shape, const Bytes& constants) {
 
 float noise_level_in(const Shape& shape, const Bytes& constants) {
   const std::span<const float> noise = pixel_maps_in(shape, constants).noise;
-  if (std::isnan(noise.front())) return noise.front();
-  std::vector<float> sorted(noise.begin(), noise.end());
-  const auto level = sorted.begin() + (std::ssize(sorted) - 1) * 9 / 10;
-  std::ranges::nth_element(sorted, level);
+  return std::isnan(noise.front()) ? noise.front() : noise_level_of({noise.begin(), noise.end()});
+}
+
+float noise_level_of(std::vector<float> noise) {
+  const auto level = noise.begin() + (std::ssize(noise) - 1) * 9 / 10;
+  std::ranges::nth_element(noise, level);
   return *level;
 }
 

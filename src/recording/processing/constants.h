@@ -80,5 +80,6 @@ std::vector<std::uint32_t> frame_mask_in(const Shape& shape, const Bytes& consta
 bool has_dark_frames(const Shape& shape, const Bytes& constants);
 // The noise that nine in ten of the module's pixels stay within, in ADU. NaN if it was imported.
 float noise_level_in(const Shape& shape, const Bytes& constants);
+float noise_level_of(std::vector<float> noise);
 
 }  // namespace trainline

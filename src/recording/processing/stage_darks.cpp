@@ -32,6 +32,13 @@ struct Sums {
   [[nodiscard]] double mean(const std::vector<std::uint64_t>& sums, std::size_t i) const {
     return samples[i] == 0 ? kUnknown : static_cast<double>(sums[i]) / samples[i];
   }
+  // The variance of the ADC values, times the square of their number.
+  [[nodiscard]] std::uint64_t spread(std::size_t i) const {
+    return squares[i] * samples[i] - adc[i] * adc[i];
+  }
+  [[nodiscard]] float noise(std::size_t i) const {
+    return static_cast<float>(std::sqrt(static_cast<double>(spread(i))) / std::max(samples[i], 1U));
+  }
 };
 
 // The frames of a dark run that are in one gain mode.
@@ -44,7 +51,7 @@ struct Series {
 class Renewal {
  public:
   Renewal(const Shape& shape, const StageDark& dark, unsigned mode, StageConstants& made,
-          std::vector<ConstantsPart>& measured)
+          std::vector<ConstantsPart>& measured, RenewedConstants& renewed)
       : shape_(shape),
         dark_(dark),
         pixels_(shape.frame_pixels()),
@@ -52,6 +59,7 @@ class Renewal {
         made_(made),
         pedestal_(made.modes.at(mode).pedestal),
         measured_(measured),
+        renewed_(renewed),
         levels_(pixels_),
         squares_(pixels_),
         samples_(pixels_) {}
@@ -120,7 +128,7 @@ class Renewal {
     for (std::size_t i = 0; i < pixels_; ++i) {
       pedestal[i] = static_cast<float>(sums.mean(sums.adc, i));
     }
-    if (stage == 0) take_noise(cell, sums);
+    stage == 0 ? take_noise(cell, sums) : take_later_noise(stage, sums);
     if (shape_.planes() == 1) return;
     for (std::size_t i = 0; i < pixels_; ++i) {
       const auto level = static_cast<int>(std::lrint(sums.mean(sums.gain_signal, i)));
@@ -135,11 +143,19 @@ class Renewal {
       if (sums.samples[i] == 0) continue;
       levels_[i] += sums.adc[i];
       samples_[i] += sums.samples[i];
-      const std::uint64_t spread = sums.squares[i] * sums.samples[i] - sums.adc[i] * sums.adc[i];
-      squares_[i] += spread / sums.samples[i];
-      noise[i] = static_cast<float>(std::sqrt(static_cast<double>(spread)) / sums.samples[i]);
+      squares_[i] += sums.spread(i) / sums.samples[i];
+      noise[i] = sums.noise(i);
     }
     bad_by_cell_[cell] = find_bad_cells(noise, sums.frames);
+  }
+
+  // That of the noisiest cell.
+  void take_later_noise(unsigned stage, const Sums& sums) {
+    if (sums.frames < 2) return;
+    std::vector<float> noise(pixels_);
+    for (std::size_t i = 0; i < pixels_; ++i) noise[i] = sums.noise(i);
+    float& level = renewed_.later_noise[stage + (high_gain_ ? 3 : 0)];
+    level = std::max(level, noise_level_of(std::move(noise)));
   }
 
   void set_threshold(unsigned cell, unsigned below, std::size_t i) {
@@ -191,6 +207,7 @@ class Renewal {
   StageConstants& made_;
   FloatPlanes& pedestal_;
   std::vector<ConstantsPart>& measured_;
+  RenewedConstants& renewed_;
   // Of the first stage, by pixel and over all cells. The squares are about each cell's mean.
   std::vector<std::uint64_t> levels_, squares_;
   std::vector<std::uint32_t> samples_;
@@ -217,7 +234,7 @@ RenewedConstants compute_stage_constants(const Shape& shape, const StageDark& da
   StageConstants made = decode_constants(shape, dark.earlier, dark.adu_per_photon);
   std::vector<ConstantsPart> origins;
   for (const auto& [mode, series] : by_mode) {
-    if (Renewal(shape, dark, mode, made, origins).apply(series)) {
+    if (Renewal(shape, dark, mode, made, origins, renewed).apply(series)) {
       renewed.noise_in_high_gain = mode == 1;
     }
   }

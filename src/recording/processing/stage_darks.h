@@ -29,6 +29,7 @@ struct RenewedConstants {
   std::vector<ConstantsPart> parts;
   std::optional<bool> noise_in_high_gain;  // Nothing if the noise is the earlier one.
   bool only_fixed_gain = false;
+  LaterNoise later_noise;  // Of the stages that it has frames of.
 };
 
 // One module's constants with stage maps (stage_maps.h). A stage's pedestal is the mean of the

@@ -172,11 +172,15 @@ void make_one_stage(const Shape& shape, const Bytes& constants, double adu_per_p
                     StageConstants& made) {
   if (!has_dark_frames(shape, constants)) return;
   auto& mode = made.modes[0];
-  mode.pedestal.cells = shape.frames;
-  mode.pedestal.values.assign(made.offsets.begin(), made.offsets.end());
-  for (unsigned position = 0; position < shape.frames; ++position) {
-    for (const std::uint32_t at : bad_cells_in(shape, constants, position)) {
-      mode.pedestal.values[at] = kUnknown;
+  // The pedestals of one named cell must not stand for all.
+  const unsigned named = made.cells.empty() ? 0 : std::max(std::ranges::max(made.cells) + 1, 2);
+  widen(mode.pedestal, std::max(shape.frames, named), kUnknown);
+  const std::size_t pixels = shape.frame_pixels();
+  for (unsigned row = 0; row < shape.frames; ++row) {
+    const std::span pedestal = mode.pedestal.at(made.cell_in(row), 0);
+    std::copy_n(made.offsets.data() + row * pixels, pixels, pedestal.begin());
+    for (const std::uint32_t at : bad_cells_in(shape, constants, row)) {
+      pedestal[at % pixels] = kUnknown;
     }
   }
   mode.nominal_adu_per_photon = static_cast<float>(adu_per_photon);
@@ -210,6 +214,7 @@ const ModeArrays<ViewOf>* StageMaps::for_frame(const Shape& shape, unsigned cell
                                                GainMode mode) const {
   const std::optional<unsigned> index = mode_index(shape, mode);
   if (!index || (shape.planes() == 2 && !threshold.covers(cell))) return nullptr;
+  if (file_mask.cells != 0 && !file_mask.covers(cell)) return nullptr;
   const ModeArrays<ViewOf>& arrays = modes[*index];
   return arrays.gain.covers(cell) && arrays.has_pedestals(cell, 0) ? &arrays : nullptr;
 }
@@ -258,9 +263,11 @@ Bytes encode_constants(const Shape& shape, const StageConstants& constants, doub
   return join_constants(shape, constants.offsets, {relative_gain, constants.noise, mask}, parts);
 }
 
-StageConstants decode_constants(const Shape& shape, const Bytes& constants, double adu_per_photon) {
+StageConstants decode_constants(const Shape& shape, const Bytes& constants, double adu_per_photon,
+                                std::vector<std::uint8_t> cells) {
   const std::size_t pixels = shape.frame_pixels();
   StageConstants made;
+  made.cells = std::move(cells);
   for (auto& mode : made.modes) mode.pedestal = mode.gain = {0, shape.stages(), pixels};
   made.threshold = {0, 2, pixels};
   made.level = {0, shape.stages(), pixels};

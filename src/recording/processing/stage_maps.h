@@ -98,6 +98,12 @@ struct StageMaps : StageArrays<ViewOf> {
 struct StageConstants : StageArrays<VectorOf> {
   std::vector<std::uint16_t> offsets;  // By frame position, for every word of a frame.
   std::vector<float> noise;            // By pixel, in the first stage.
+  // The cell of each row of the offsets, which the catalog keeps. Empty if it is the row's number.
+  std::vector<std::uint8_t> cells;
+
+  [[nodiscard]] unsigned cell_in(unsigned row) const {
+    return row < cells.size() ? cells[row] : row;
+  }
 };
 
 // Which of the two sets of constants frames of this mode need. Nothing in fixed gain.
@@ -109,6 +115,7 @@ std::optional<StageMaps> stage_maps_in(const Shape& shape, const Bytes& constant
 Bytes encode_constants(const Shape& shape, const StageConstants& constants, double adu_per_photon);
 // The reverse, for constants of any kind and release. From no bytes it gives constants that have
 // nothing yet.
-StageConstants decode_constants(const Shape& shape, const Bytes& constants, double adu_per_photon);
+StageConstants decode_constants(const Shape& shape, const Bytes& constants, double adu_per_photon,
+                                std::vector<std::uint8_t> cells = {});
 
 }  // namespace trainline

@@ -52,14 +52,15 @@ void renew_thresholds(const FloatPlanes& given, StageConstants& made) {
   }
 }
 
-// A file does not say which cell comes at which position of a train.
 void set_offsets(const Shape& shape, const FloatPlanes& pedestal, StageConstants& made) {
   for (unsigned position = 0; position < shape.frames; ++position) {
     std::uint16_t* offsets = made.offsets.data() + position * shape.frame_words();
-    std::ranges::transform(pedestal.at(position, 0), offsets,
+    const unsigned cell = made.cell_in(position);
+    if (!pedestal.covers(cell)) continue;
+    std::ranges::transform(pedestal.at(cell, 0), offsets,
                            [](float value) { return as_word(std::rint(value)); });
-    if (shape.planes() == 1 || !made.threshold.covers(position)) continue;
-    std::ranges::copy(made.threshold.at(position, 0), offsets + shape.frame_pixels());
+    if (shape.planes() == 1 || !made.threshold.covers(cell)) continue;
+    std::ranges::copy(made.threshold.at(cell, 0), offsets + shape.frame_pixels());
   }
 }
 
@@ -110,6 +111,13 @@ template void widen_to_cell(const Shape&, FloatPlanes&, unsigned, float);
 template void widen_to_cell(const Shape&, CellPlanes<std::vector<std::uint16_t>>&, unsigned,
                             std::uint16_t);
 
+bool ImportedArrays::gives_offsets() const {
+  for (unsigned cell = 0; cell < pedestal.cells; ++cell) {
+    if (has_values(pedestal.at(cell, 0))) return true;
+  }
+  return false;
+}
+
 void renew(const Shape& shape, ImportedArrays arrays, StageConstants& constants) {
   auto& mode = constants.modes[arrays.high_gain ? 1 : 0];
   if (arrays.gain.cells != 0) {
@@ -127,8 +135,9 @@ void renew(const Shape& shape, ImportedArrays arrays, StageConstants& constants)
                            [](float value) { return value == 0 ? 0 : 1; });
   }
   if (arrays.pedestal.cells != 0) {
+    const bool gives_offsets = arrays.gives_offsets();
     renew_pedestals(shape, std::move(arrays.pedestal), mode.pedestal);
-    set_offsets(shape, mode.pedestal, constants);
+    if (gives_offsets) set_offsets(shape, mode.pedestal, constants);
   }
 }
 

@@ -14,6 +14,9 @@ struct ImportedArrays {
   FloatPlanes pedestal, gain, threshold, mask;
   GainUnit unit = GainUnit::per_photon;
   bool high_gain = false;
+
+  // Whether there are pedestals of the first stage, which become the offsets.
+  [[nodiscard]] bool gives_offsets() const;
 };
 void renew(const Shape& shape, ImportedArrays arrays, StageConstants& constants);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <memory>
 
 #include "base/crc.h"
@@ -32,8 +33,12 @@ struct Job : std::enable_shared_from_this<Job> {
   std::size_t most_pieces = kMostDarkTrains;
   std::uint64_t step = 1;  // Of the trains that have the module, one in so many is taken.
   std::uint64_t seen = 0;
+  // A JUNGFRAU may be forced into a stage for a few frames anywhere, so all its trains are read.
+  bool reads_all = false;
+  std::map<std::pair<unsigned, GainMode>, unsigned> frames_taken;  // By cell and mode.
   Bytes earlier;  // The constants that this dark run renews.
   ModuleConstants earlier_record;
+  bool has_new_offsets = true;
   Calibration result;
 
   void advance() {
@@ -71,7 +76,7 @@ struct Job : std::enable_shared_from_this<Job> {
         [self = shared_from_this(), range](const std::optional<LedgerBlock>& ledger) {
           if (!ledger) return self->done(std::nullopt);
           std::ranges::copy_if(*ledger, std::back_inserter(self->due), [&](const Verdict& it) {
-            return it.present().contains(self->module) && self->seen++ % self->step == 0;
+            return it.present().contains(self->module) && (self->reads_all || self->is_next_due());
           });
           std::ranges::reverse(self->due);
           self->reader.survey(
@@ -84,13 +89,27 @@ struct Job : std::enable_shared_from_this<Job> {
         });
   }
 
+  bool is_next_due() { return seen++ % step == 0; }
+
+  void take(const Bytes& piece) {
+    const auto index = read_piece_index(piece.span(), piece.size());
+    if (reads_all && index) {
+      const auto is_rare = [&](const Chunk& it) {
+        return frames_taken[{it.cell(), it.mode}] < kMostDarkTrains;
+      };
+      if (!is_next_due() && std::ranges::none_of(index->chunks, is_rare)) return;
+      for (const Chunk& chunk : index->chunks) ++frames_taken[{chunk.cell(), chunk.mode}];
+    }
+    pieces.push_back(piece);
+  }
+
   void gather_next() {
     const Verdict verdict = std::move(due.back());
     due.pop_back();
     reader.gather(survey, verdict, {module_part(module)},
                   [self = shared_from_this()](const std::optional<RangeReader::Pieces>& got) {
                     if (!got) return self->done(std::nullopt);
-                    self->pieces.push_back(got->begin()->second.bytes);
+                    self->take(got->begin()->second.bytes);
                     self->advance();
                   });
   }
@@ -117,12 +136,18 @@ struct Job : std::enable_shared_from_this<Job> {
     record.parts = std::move(renewed.parts);
     record.noise_in_high_gain =
         renewed.noise_in_high_gain.value_or(earlier_record.noise_in_high_gain);
+    record.offsets_in_high_gain =
+        renewed.noise_in_high_gain.value_or(earlier_record.offsets_in_high_gain);
+    record.later_noise = std::move(renewed.later_noise);
+    record.later_noise.merge(earlier_record.later_noise);
+    has_new_offsets = renewed.noise_in_high_gain.has_value();
     record.only_fixed_gain = renewed.only_fixed_gain;
     return renewed.constants;
   }
 
   [[nodiscard]] std::vector<std::uint8_t> cells_by_row(const Shape& shape) const {
     std::vector<std::uint8_t> cells = earlier_record.cells;
+    if (!has_new_offsets && earlier_record.dark_trains != 0) return cells;
     for (const DarkFrame& frame : dark_frames_in(shape, pieces)) {
       if (!frame.chunk.named_cell) return {};
       cells.resize(shape.frames, ModuleConstants::kNoCell);
@@ -184,9 +209,10 @@ void calibrate(Host& host, const Config& config, const Catalog& catalog, RangeRe
     job->read_gain = config.processing.read_gain;
   }
   if (run != nullptr && run->settings.shape.stages() > 1) {
-    job->most_pieces = most_stage_dark_trains(run->settings.shape);
-    job->step =
-        std::max<std::uint64_t>(1, (run->tally.total() + job->most_pieces - 1) / job->most_pieces);
+    const unsigned most = most_stage_dark_trains(run->settings.shape);
+    job->most_pieces = run->tally.total();
+    job->step = std::max<std::uint64_t>(1, (run->tally.total() + most - 1) / most);
+    job->reads_all = run->settings.shape.gain_stages == GainStages::jungfrau;
   }
   job->done = std::move(done);
   job->advance();

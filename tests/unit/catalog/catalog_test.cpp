@@ -89,6 +89,23 @@ TEST_F(CatalogTest, RefusesSettingsOutsideTheirLimits) {
   EXPECT_FALSE(start(kFirst, kFirst, with));
 }
 
+TEST_F(CatalogTest, ADarkRunDoesNotPassOverAnImport) {
+  RunSettings dark = settings();
+  dark.dark = true;
+  RunSettings imported = dark;
+  imported.imported = true;
+  const auto start_dark = [&] {
+    return apply(StartRun{99, dark, kFirst + 9, kFirst + 9, kNoHorizon, true});
+  };
+  ASSERT_TRUE(apply(BeginImport{98, imported, kFirst, {{8, 8}, {8, 8}}}));
+  ASSERT_TRUE(apply(FinishImport{kOne, RunId{}}));
+  EXPECT_FALSE(start_dark());
+  settle({kOne, RangeKey::kConstants});
+  EXPECT_FALSE(start_dark());
+  dark.dark_run = kOne;
+  EXPECT_TRUE(start_dark());
+}
+
 TEST_F(CatalogTest, TheFirstVerdictWins) {
   start(kFirst, kFirst + 5);
   EXPECT_TRUE(apply(Decide{kOne, saved(kFirst + 1, 1)}));
