@@ -57,13 +57,30 @@ void Disk::cover_with(Image image) {
 }
 
 // As with a backup that brings a file back under a second name, neither's pieces are lost.
+namespace {
+
+// A ledger keeps its key when a verdict is revised, which only ever adds saved modules.
+bool is_revision(const Piece& piece, const Piece& of) {
+  const auto saved_modules = [](const Piece& ledger) {
+    std::size_t count = 0;
+    for (const Verdict& verdict : decode_ledger(ledger.bytes).value_or(LedgerBlock{})) {
+      count += verdict.present().size();
+    }
+    return count;
+  };
+  return piece.info.key.part.kind == Part::Kind::ledger && saved_modules(piece) > saved_modules(of);
+}
+
+}  // namespace
+
 void Disk::uncover() {
   const Image cover = exchange(std::exchange(aside, std::nullopt).value());
   if (cover.is_strangers) return;
   image_.run_labels.insert(cover.run_labels.begin(), cover.run_labels.end());
   for (const auto& [name, file] : cover.files) {
     for (const auto& [key, record] : file.records) {
-      if (record.damaged || intact(key) != nullptr) continue;
+      const Piece* own = intact(key);
+      if (record.damaged || (own != nullptr && !is_revision(record.piece, *own))) continue;
       change(name).records[key] = record;
       change(name).state = State::open;
     }
