@@ -10,6 +10,8 @@ namespace {
 
 constexpr std::size_t kMostWaiting = 4096;
 constexpr std::size_t kMostInMemory = 48;
+// Beyond those, for askers that have none: one for each node, and for so many clients.
+constexpr std::size_t kMostNewcomers = 48;
 constexpr std::size_t kReadAheadBytes = 64 << 20;  // For each asker.
 constexpr std::size_t kMostReading = 8;
 constexpr std::size_t kMostListingsAtOnce = 2;  // Of each kind, so that audits hold up no other.
@@ -88,10 +90,14 @@ void PieceServer::on_tick() {
       host_.send(listing.from, HoldingsReply{.token = listing.request.token, .pending = true});
     }
   }
-  // An asker that waits only for a gap in the beam must not give this node up as silent.
-  if (!spare_.beam_is_on() || now - read_at_ > kLongestBetweenReads) return;
+  // An asker that waits only for its turn, for memory or for a gap in the beam must not give this
+  // node up as silent.
+  const bool disk_is_idle = reading_ == 0 && spare_.may_use_disk();
+  if (!disk_is_idle && now - read_at_ > kLongestBetweenReads) return;
   for (const auto& [node, asker] : askers_) {
-    if (!asker.background.empty()) host_.send(node, Ping{.reply = true});
+    const bool waits = asker.in_hand.empty() ? !asker.urgent.empty() || !asker.background.empty()
+                                             : spare_.beam_is_on() && !asker.background.empty();
+    if (waits) host_.send(node, Ping{.reply = true});
   }
 }
 
@@ -138,9 +144,8 @@ void PieceServer::take(NodeId from, const PieceRequest& request) {
 }
 
 // An asker on a slow link must not fill the memory that the others need.
-bool PieceServer::Asker::is_due(bool is_urgent) const {
-  const std::size_t most =
-      std::clamp<std::size_t>(kReadAheadBytes / last_size, 2, kMostInMemory / 2);
+bool PieceServer::Asker::is_due(bool is_urgent, std::size_t share) const {
+  const std::size_t most = std::max<std::size_t>(2, std::min(kReadAheadBytes / last_size, share));
   return is_urgent ? !urgent.empty() && in_hand.size() <= most
                    : !background.empty() && in_hand.size() < most;
 }
@@ -148,10 +153,17 @@ bool PieceServer::Asker::is_due(bool is_urgent) const {
 // Askers take turns, or one with a long queue would make the others give this node up as silent.
 bool PieceServer::start_read(bool urgent) {
   const std::size_t in_memory = reading_ + sender_.transfers() + yielding_.unoffered_pieces();
-  if (reading_ >= kMostReading || in_memory >= kMostInMemory + (urgent ? kMostReading : 0)) {
-    return false;
-  }
-  const auto is_due = [urgent](const auto& entry) { return entry.second.is_due(urgent); };
+  if (reading_ >= kMostReading) return false;
+  const std::size_t busy = std::ranges::count_if(
+      askers_, [](const auto& entry) { return !entry.second.in_hand.empty(); });
+  const std::size_t share = kMostInMemory / (busy + 1);  // One is left for the next to come.
+  const bool has_room = in_memory < kMostInMemory + (urgent ? kMostReading : 0);
+  const auto is_due = [&](const auto& entry) {
+    const bool is_let_in =
+        entry.second.in_hand.empty() &&
+        (entry.first.role != Role::client || in_memory < kMostInMemory + kMostNewcomers);
+    return (has_room || is_let_in) && entry.second.is_due(urgent, share);
+  };
   auto next = std::find_if(askers_.upper_bound(served_last_), askers_.end(), is_due);
   if (next == askers_.end()) next = std::ranges::find_if(askers_, is_due);
   if (next == askers_.end()) return false;

@@ -43,7 +43,8 @@ class PieceServer {
     std::set<PieceKey> in_hand;  // Being read, or offered.
     std::size_t last_size = SIZE_MAX;
 
-    [[nodiscard]] bool is_due(bool is_urgent) const;
+    // `share` is how many pieces it may have in hand.
+    [[nodiscard]] bool is_due(bool is_urgent, std::size_t share) const;
   };
   struct Listing {
     NodeId from;
