@@ -20,9 +20,7 @@ void count_silence(Readings& readings, const std::string& device, std::uint64_t 
 }  // namespace
 
 void make_room_for(std::size_t bytes_per_train, RunSettings& settings) {
-  constexpr std::size_t kPlanned = kMostLargeBytesInRange / 3 * 2;  // The values may yet grow.
-  const std::size_t fewest = 5s / settings.beat.period + 1;
-  const std::size_t fit = std::max(fewest, kPlanned / std::max<std::size_t>(bytes_per_train, 1));
+  const std::size_t fit = most_trains_in_range(bytes_per_train, settings.beat.period);
   if (fit < settings.trains_per_file) settings.trains_per_file = static_cast<std::uint32_t>(fit);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "catalog/range_size.h"
 #include "catalog/run.h"
 
 namespace trainline {
@@ -7,11 +8,8 @@ namespace trainline {
 // These keep the recorded values small enough for the catalog. `readings` are the next for `run`.
 
 inline constexpr std::size_t kShortValueBytes = 256;  // Any longer array or text is large.
-// Every node encodes a range's values at once when it is placed, so more would hold up recording.
-inline constexpr std::size_t kMostLargeBytesInRange = 48'000'000;
 
-// Lowers `trains_per_file`, so that a range has room if values of this size change with every
-// train. Each range repeats all values once, so it is not cut below five seconds.
+// Lowers `trains_per_file` to most_trains_in_range().
 void make_room_for(std::size_t bytes_per_train, RunSettings& settings);
 
 // Of its arrays and long texts.

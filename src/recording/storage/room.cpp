@@ -1,8 +1,10 @@
 #include "storage/room.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "catalog/places.h"
+#include "catalog/range_size.h"
 #include "config/addresses.h"
 #include "processing/piece.h"
 
@@ -21,6 +23,10 @@ constexpr Duration kLastStays = 1s;
 constexpr std::int64_t kFewestToMove = 8;
 // So that a node does not change its mind with each piece.
 constexpr std::uint64_t kPiecesToReopen = 4;
+// A run with no end, or one for which the archive makes room, would otherwise stop repair for good.
+constexpr Duration kKeptForEndlessRun = 60s;
+constexpr Duration kKeptBeyondTheEnd = 5s;  // A run is cut short some time before its room ends.
+constexpr double kTrainsMayGrow = 1.1;
 
 std::uint64_t less(std::uint64_t bytes, std::uint64_t taken) {
   return bytes - std::min(bytes, taken);
@@ -34,10 +40,16 @@ std::uint64_t most_modules(const Config& config) {
 
 std::uint64_t bytes_for_indexes(const Config& config) {
   const std::uint64_t files = most_modules(config) + 2;  // With parity and the ledger.
-  const std::uint64_t frames = most_modules(config) * config.detector.shape.frames;
-  const std::uint64_t per_train = files * kBytesPerTrain + frames * kBytesPerFrame +
-                                  config.detector.shape.frames * kResultBytesPerFrame;
-  return kRangesToSeal * (files * kBytesPerFile + config.hall.trains_per_file * per_train);
+  const std::uint64_t trains = config.hall.trains_per_file;
+  const std::uint64_t frames = config.detector.shape.frames;
+  // A run with fewer pulses may have all those trains in a range, but no more frames.
+  const std::uint64_t whole_trains = std::min(
+      trains,
+      most_trains_in_range(frames * FrameResults::kMostBytesPerFrame, config.detector.beat.period) +
+          1);
+  const std::uint64_t per_frame = most_modules(config) * kBytesPerFrame + kResultBytesPerFrame;
+  return kRangesToSeal *
+         (files * (kBytesPerFile + trains * kBytesPerTrain) + whole_trains * frames * per_frame);
 }
 
 // A module's constants are up to twice the size of its fragment, and are stored on two nodes.
@@ -54,6 +66,29 @@ std::uint64_t bytes_for_moves(const Config& config) {
 }
 
 }  // namespace
+
+double bytes_to_come(const Config& config, const Run& run, unsigned node, unsigned nodes) {
+  const RunSettings& settings = run.settings;
+  std::uint64_t trains = kKeptForEndlessRun / settings.beat.period;
+  if (run.last) {
+    const std::uint64_t left = less(run.trains_before(*run.last + 1), run.tally.total());
+    trains = config.archive.exists() ? std::min(trains, left) : left;
+  }
+  trains += kKeptBeyondTheEnd / settings.beat.period + 1;
+
+  const unsigned modules = settings.shape.modules;
+  double pieces = std::ceil(1.0 * modules / (std::max(nodes, 2U) - 1));
+  if (!run.tables.empty() && node < run.tables.back().parity_turns.size()) {
+    const StorageTable& table = run.tables.back();
+    pieces = std::max(pieces, static_cast<double>(std::ranges::count(table.modules, node)) +
+                                  1.0 * table.parity_turns[node] / StorageTable::kTurns);
+  }
+  const std::uint64_t saved = run.tally.complete + run.tally.partial;
+  const std::uint64_t piece_bytes =
+      saved == 0 ? settings.fragment_bytes() : run.stored_bytes / saved / modules;
+  return kTrainsMayGrow * pieces *
+         static_cast<double>(trains * (piece_bytes + Room::kPaddingBytes));
+}
 
 Room::Room(const Config& config, NodeId self)
     : not_for_pieces_(config.hall.keep_free_bytes.value_or(0) + bytes_for_indexes(config)),
@@ -90,6 +125,13 @@ std::uint64_t Room::likely_for_trains() const {
 }
 
 std::uint64_t Room::for_closing() const { return for_pieces(writers_); }
+
+std::uint64_t Room::for_repair(double to_come) const {
+  const auto room = static_cast<double>(for_trains());
+  return writers_ * to_come >= room
+             ? 0
+             : less(for_trains(), static_cast<std::uint64_t>(writers_ * to_come));
+}
 
 std::uint64_t Room::for_pieces(double writers) const {
   const double since = writers * static_cast<double>(spent_ - spent_at_measurement_);

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "catalog/run.h"
 #include "config/config.h"
 
 namespace trainline {
@@ -10,9 +11,10 @@ namespace trainline {
 //
 //   |  for trains  |  for closing a run  |  for indexes  |  hall.keep_free_bytes  |  no space
 //
-// New trains and the repair of finished runs use the first part. Closing a run may take the second
-// too, for a dark run's constants and for pieces that were stored on other nodes. The third is for
-// ledgers and for the indexes that seal the files. The last is left to other nodes on this disk.
+// New trains use the first part, and the repair of sealed ranges what they will leave of it.
+// Closing a run may take the second too, for a dark run's constants and for pieces that were stored
+// on other nodes. The third is for ledgers and for the indexes that seal the files. The last is
+// left to other nodes on this disk.
 class Room {
  public:
   static constexpr std::uint64_t kPaddingBytes = 4096;  // Each piece is written as whole pages.
@@ -28,6 +30,8 @@ class Room {
   // The same for a forecast. It counts the neighbours' writes only once they have been seen.
   [[nodiscard]] std::uint64_t likely_for_trains() const;
   [[nodiscard]] std::uint64_t for_closing() const;
+  // What is left once `to_come` more bytes of trains are stored here.
+  [[nodiscard]] std::uint64_t for_repair(double to_come) const;
   // False until the first measurement.
   [[nodiscard]] bool is_full() const { return full_; }
 
@@ -46,5 +50,8 @@ class Room {
   std::uint64_t spent_at_measurement_ = 0;
   bool full_ = false;
 };
+
+// What one node must keep free for the trains that `run` has yet to record on `nodes` nodes.
+double bytes_to_come(const Config& config, const Run& run, unsigned node, unsigned nodes);
 
 }  // namespace trainline
