@@ -242,11 +242,13 @@ void DiskArray::store(std::span<const Piece> pieces) {
   for (const Piece& piece : pieces) bytes += piece.bytes.size();
   std::set<VolumePtr> refused;
   std::string failure = "none of its disks can be written to";
+  std::exception_ptr protection;
   while (true) {
     View view = disks_.view(file.range);
     if (!head_of(file)) locate(file, view);
     std::erase_if(view.members, [&](const auto& it) { return refused.contains(it.volume); });
     const VolumePtr volume = choose_head(file, bytes, view);
+    if (!volume && protection) std::rethrow_exception(protection);
     if (!volume) throw std::runtime_error(failure);
     try {
       return write(file, volume, pieces, bytes);
@@ -254,6 +256,9 @@ void DiskArray::store(std::span<const Piece> pieces) {
       failure = error.what();
     } catch (const DiskFull& error) {
       failure = error.what();
+    } catch (const std::system_error& error) {
+      if (!is_refusal(error.code())) throw;
+      protection = std::current_exception();
     }
     refused.insert(volume);
   }

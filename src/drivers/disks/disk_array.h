@@ -27,6 +27,7 @@ class DiskArray final : public LabelledShelf {
             const std::optional<FileContents>& contents) override;
   void set_visible(FileKey file, bool visible) override;
   void remove(FileKey file) override;
+  void probe() override { home_.probe(); }
   std::uint64_t free_bytes() override { return disks_.room_bytes(); }
   std::uint64_t device() override { return disks_.device(); }
   DisksReport disks() override { return disks_.report(); }

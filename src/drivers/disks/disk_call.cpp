@@ -22,7 +22,7 @@ bool is_of_the_disk(const std::error_code& error) {
   using enum std::errc;
   return error != no_such_file_or_directory && error != too_many_files_open &&
          error != too_many_files_open_in_system && error != not_enough_memory &&
-         error != file_too_large;
+         error != file_too_large && !is_refusal(error);
 }
 
 }  // namespace

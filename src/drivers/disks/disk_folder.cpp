@@ -99,6 +99,7 @@ void probe(const fs::path& folder) {
     const Bytes page = zeroed_pages(kPage);
     file.write(0, {&page, 1});
     file.sync();
+    std::ignore = file.read(0, kPage);
   } catch (const std::system_error& error) {
     if (!means_full(error.code())) throw;
   }

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <climits>
+#include <csignal>
 #include <system_error>
 #include <utility>
 #include <vector>
@@ -38,21 +39,59 @@ bool is_damage(int error) {
          error == EUCLEAN;
 }
 
+ssize_t read_some(int descriptor, std::uint64_t offset, std::span<std::byte> pages) {
+  return TEMP_FAILURE_RETRY(
+      ::pread(descriptor, pages.data(), pages.size(), static_cast<off_t>(offset)));
+}
+
+// Its ends are no holes, which would be read without the disk.
+bool can_read_an_end_of(const std::filesystem::path& path) {
+  try {
+    const std::uint64_t size = stamp_of(path).value_or(FileStamp{}).size;
+    if (size == 0) return false;
+    const Descriptor file = open_path(path, O_RDONLY);
+    ::fcntl(file.get(), F_SETFL, O_DIRECT);
+    const Bytes page = zeroed_pages(kPage);
+    return read_some(file.get(), 0, page.span()) > 0 ||
+           read_some(file.get(), page_floor(size - 1), page.span()) > 0;
+  } catch (const std::system_error&) {
+    return false;
+  }
+}
+
+bool disk_answers_near(const std::filesystem::path& path) {
+  constexpr int kMostNeighbours = 8;
+  if (can_read_an_end_of(path)) return true;
+  std::error_code error;
+  std::filesystem::directory_iterator next(absolute(path).parent_path(), error);
+  for (int count = 0; !error && next != end(next) && count < kMostNeighbours; ++count) {
+    if (can_read_an_end_of(*next)) return true;
+    next.increment(error);
+  }
+  return false;
+}
+
 // One bad page fails a whole read, so a failed read is halved until only that page is given up.
-void read_pages(int descriptor, const std::filesystem::path& path, std::uint64_t offset,
+// False if one was.
+bool read_pages(int descriptor, const std::filesystem::path& path, std::uint64_t offset,
                 std::span<std::byte> pages) {
+  bool is_sound = true;
   while (!pages.empty() && offset % kPage == 0) {
-    const ssize_t count =
-        ::pread(descriptor, pages.data(), pages.size(), static_cast<off_t>(offset));
-    if (count < 0 && errno == EINTR) continue;
+    ssize_t count = read_some(descriptor, offset, pages);
+    if (count < 0 && is_damage(errno) && pages.size() == kPage) {
+      if (const int error = errno; !disk_answers_near(path)) fail("read", path, error);
+      count = read_some(descriptor, offset, pages);
+      is_sound = is_sound && count >= 0;
+    }
     if (count < 0 && !is_damage(errno)) fail("read", path);
     if (count == 0 || (count < 0 && pages.size() == kPage)) break;
     const std::size_t done = count > 0 ? count : page_floor(pages.size() / 2);
-    if (count < 0) read_pages(descriptor, path, offset, pages.first(done));
+    if (count < 0 && !read_pages(descriptor, path, offset, pages.first(done))) is_sound = false;
     offset += done;
     pages = pages.subspan(done);
   }
   std::ranges::fill(pages, std::byte{0xff});
+  return is_sound;
 }
 
 }  // namespace
@@ -82,10 +121,21 @@ FileStamp DiskFile::stamp() const {
 }
 
 Bytes DiskFile::read(std::uint64_t offset, std::size_t size) const {
+  return read(offset, size, /*strictly=*/false);
+}
+
+Bytes DiskFile::read_strictly(std::uint64_t offset, std::size_t size) const {
+  return read(offset, size, /*strictly=*/true);
+}
+
+Bytes DiskFile::read(std::uint64_t offset, std::size_t size, bool strictly) const {
   if (size == 0) return {};
   const std::uint64_t begin = page_floor(offset);
   const Bytes pages = Bytes::allocate(page_ceil(offset + size) - begin, Bytes::Use::direct_io);
-  read_pages(descriptor_.get(), path_, begin, pages.span());
+  if (!read_pages(descriptor_.get(), path_, begin, pages.span())) {
+    if (strictly) fail("read", path_, EIO);
+    *has_bad_sector_ = true;
+  }
   return pages.slice(offset - begin, size);
 }
 
@@ -134,6 +184,15 @@ bool DiskFile::try_lock() {
   };
   return ::fcntl(descriptor_.get(), F_OFD_SETLK, &whole) == 0 ||
          (errno != EAGAIN && errno != EACCES);
+}
+
+// A write lease is granted only then. Whoever opens the file while it is held has a signal sent to
+// this process, and SIGURG is one that does nothing.
+bool DiskFile::may_be_open_elsewhere() {
+  const int file = descriptor_.get();
+  if (::fcntl(file, F_SETSIG, SIGURG) != 0 || ::fcntl(file, F_SETLEASE, F_WRLCK) != 0) return true;
+  ::fcntl(file, F_SETLEASE, F_UNLCK);
+  return false;
 }
 
 Bytes zeroed_pages(std::size_t size) {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <span>
 
@@ -36,9 +38,14 @@ class DiskFile {
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] FileStamp stamp() const;
 
-  // Bytes that the disk cannot read, or that lie past the end, come back as 0xff. They then fail
-  // their checksums, so a bad sector is repaired like any other damage.
+  // Bad sectors, and bytes past the end, come back as 0xff. They then fail their checksums, so a
+  // bad sector is repaired like any other damage. A sector is bad only if it fails again after the
+  // disk has read something else. Any other failure says nothing about the bytes, and throws.
   [[nodiscard]] Bytes read(std::uint64_t offset, std::size_t size) const;
+  // As `read`, but a bad sector throws too.
+  [[nodiscard]] Bytes read_strictly(std::uint64_t offset, std::size_t size) const;
+  // Whether `read` has met one.
+  [[nodiscard]] bool has_bad_sector() const { return *has_bad_sector_; }
   // Writes the parts back to back. The offset, and each part's address and size, are whole pages.
   void write(std::uint64_t offset, std::span<const Bytes> parts);
   void truncate(std::uint64_t size);
@@ -47,10 +54,15 @@ class DiskFile {
   void sync();
   // False if another DiskFile holds the lock, which lasts until this one closes.
   bool try_lock();
+  // False only if the kernel knows that no other descriptor is open on the file.
+  bool may_be_open_elsewhere();
 
  private:
+  [[nodiscard]] Bytes read(std::uint64_t offset, std::size_t size, bool strictly) const;
+
   std::filesystem::path path_;
   Descriptor descriptor_;
+  std::unique_ptr<std::atomic<bool>> has_bad_sector_ = std::make_unique<std::atomic<bool>>();
 };
 
 // Page-aligned zeros, `size` rounded up to whole pages.

@@ -168,7 +168,9 @@ bool DiskShelf::has(FileKey file) {
     return std::ranges::any_of(
         names, [&](const auto& name) { return stamp_of(folder / name).has_value(); });
   };
-  return exists() || (files_->remembers(file) && exists());  // A rename can slip between look-ups.
+  if (stamp_of(folder / open_name(file))) return true;  // This must not wait for a write to it.
+  // A rename can slip between the look-ups.
+  return (exists() || (files_->remembers(file) && exists())) && files_->get(file)->exists();
 }
 
 ShelfListing DiskShelf::list_file(FileKey file) {
@@ -194,6 +196,11 @@ void DiskShelf::seal(FileKey file, std::span<const PieceKey> keep,
 void DiskShelf::set_visible(FileKey file, bool visible) { files_->get(file)->set_visible(visible); }
 
 void DiskShelf::remove(FileKey file) { files_->get(file)->remove(); }
+
+void DiskShelf::probe() {
+  const fs::path label = node_dir_ / kLabelName;
+  if (stamp_of(label)) std::ignore = DiskFile(label, DiskFile::Mode::read_only).read(0, 1);
+}
 
 std::uint64_t DiskShelf::free_bytes() {
   fs::create_directories(node_dir_);
@@ -241,7 +248,7 @@ void DiskShelf::remove_run_folder(RunId run) { files_->folders.remove(run); }
 CatalogMark DiskShelf::mark() {
   const fs::path path = node_dir_ / kMarkName;
   if (!stamp_of(path)) return {};
-  const DiskFile file(path, DiskFile::Mode::existing);
+  const DiskFile file(path, DiskFile::Mode::read_only);
   const std::size_t size = to_checked_archive(CatalogMark{}).size();
   const auto mark = from_checked_archive<CatalogMark>(file.read(0, size).text());
   if (!mark) spdlog::warn("{} is damaged, and counts as empty", path.string());

@@ -26,6 +26,7 @@ class DiskShelf final : public LabelledShelf {
             const std::optional<FileContents>& contents) override;
   void set_visible(FileKey file, bool visible) override;
   void remove(FileKey file) override;
+  void probe() override;
   std::uint64_t free_bytes() override;
   std::uint64_t device() override;
   CatalogMark mark() override;

@@ -27,6 +27,10 @@ struct Owner {
   RunUid run{};
 };
 
+std::string mark_of(const RunLabel& owner) {
+  return to_checked_archive(Owner{.hall = owner.hall, .run = owner.run});
+}
+
 bool is_of_another(std::string_view mark, const RunLabel& owner) {
   const auto named = from_checked_archive<Owner>(mark);
   return named && named->magic == kOwnerMagic &&
@@ -73,7 +77,7 @@ std::uint32_t checksum_of(const Json& fields) {
 
 template <class Label>
 std::optional<Label> read_label(const std::filesystem::path& path, std::uint64_t size) {
-  const Bytes text = DiskFile(path, DiskFile::Mode::existing).read(0, std::min(size, kPage));
+  const Bytes text = DiskFile(path, DiskFile::Mode::read_only).read(0, std::min(size, kPage));
   Json json = Json::parse(text.text(), nullptr, false);
   if (!json.is_object()) json = Json::object();
   const Json checksum = json["crc32c"];
@@ -119,9 +123,13 @@ template class LabelFile<DiskLabel>;
 template class LabelFile<RunLabel>;
 
 void mark_first_page(const Bytes& page, const RunLabel& owner) {
-  const std::string mark = to_checked_archive(Owner{.hall = owner.hall, .run = owner.run});
+  const std::string mark = mark_of(owner);
   check(mark.size() == kOwnerBytes && page.size() == kPage, "the owner's name ends the first page");
   std::ranges::copy(std::as_bytes(std::span(mark)), page.data() + kOwnerOffset);
+}
+
+bool names_run(const DiskFile& file, const RunLabel& owner) {
+  return file.read(kOwnerOffset, kOwnerBytes).text() == mark_of(owner);
 }
 
 bool names_another_run(const DiskFile& file, const RunLabel& owner) {

@@ -38,6 +38,8 @@ class LabelFile {
 // A file of pieces names its hall and run at the end of its first page. Earlier releases left
 // zeros there. This writes the name into a page in memory.
 void mark_first_page(const Bytes& page, const RunLabel& owner);
+// Whether the file's first page is intact there, and names this run.
+bool names_run(const DiskFile& file, const RunLabel& owner);
 // Whether the file's first page is intact there, and names another hall or run.
 bool names_another_run(const DiskFile& file, const RunLabel& owner);
 // The same, for a file that may be read-only.

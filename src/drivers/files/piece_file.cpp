@@ -25,6 +25,8 @@ Unrecognised of_another_run(const fs::path& path) {
   return Unrecognised{path.string() + " is a file of another run or hall. Move it away"};
 }
 
+std::string copy_name(FileKey key) { return open_name(key) + ".part"; }
+
 }  // namespace
 
 PieceFile::PieceFile(RunFolders& folders, FileKey key)
@@ -32,8 +34,7 @@ PieceFile::PieceFile(RunFolders& folders, FileKey key)
 
 void PieceFile::store(std::span<const Piece> pieces) {
   const Lock lock(mutex_);
-  DiskFile file = open_or_create();
-  append(file, pieces);
+  append(open_or_create(), pieces);
 }
 
 std::optional<Piece> PieceFile::read(const PieceKey& key) {
@@ -55,6 +56,7 @@ std::optional<Piece> PieceFile::read(const PieceKey& key) {
       report(fmt::format("the piece at byte {} fails its checksum", record.offset));
       reopen();
       log_.drop(key);
+      has_unread_ = has_unread_ || file->has_bad_sector();
       ++generation_;
       sync_name();
       return std::nullopt;
@@ -91,12 +93,18 @@ std::vector<Piece> PieceFile::read_at_once(std::span<const PieceKey> keys) {
 void PieceFile::list(bool audit, ShelfListing& listing, bool may_have_twins) {
   Lock lock(mutex_);
   seek_twins_ = seek_twins_ || may_have_twins;
-  if (open_for(audit ? Need::audit : Need::records, lock)) {
+  if (open_for(audit || has_unread_ ? Need::audit : Need::records, lock)) {
     listing.files[key_] = state();
     for (const auto& [key, record] : log_.records) listing.pieces.push_back(record.info);
   }
   listing.problems.insert(listing.problems.end(), problems_.begin(), problems_.end());
   if (!open_) problems_.clear();  // Otherwise they stand until the file is sealed again.
+  if (state() == State::visible) return;
+  for (const auto& [name, seen] : strangers_) {
+    if (seen.second == FileOwner::another_run && stamp_of(folder_ / name) == seen.first) {
+      listing.problems.emplace_back(of_another_run(folder_ / name).what());
+    }
+  }
 }
 
 bool PieceFile::is_intact_around_pieces() {
@@ -127,10 +135,10 @@ void PieceFile::seal(std::span<const PieceKey> keep, const std::optional<FileCon
   }
   const std::uint64_t generation = generation_;
   const bool existed = !name_.empty();
-  DiskFile file = open_or_create();
+  DiskFile opened = open_or_create();
   if (existed && generation != generation_) throw keeps_changing(path());
   const bool visible = state() == State::visible;
-  reopen();
+  DiskFile file = reopen_to_write(std::move(opened));
   sync_name();  // No name may say that the file is sealed while it changes.
 
   ++generation_;
@@ -147,6 +155,7 @@ void PieceFile::seal(std::span<const PieceKey> keep, const std::optional<FileCon
     throw;
   }
   log_.junk = {seal->log_end};
+  has_unread_ = false;
   rename(visible && contents ? seal->visible_name() : sealed_name(key_));
   seal_ = std::move(seal);
   problems_.clear();
@@ -165,14 +174,17 @@ void PieceFile::set_visible(bool visible) {
 
 void PieceFile::remove() {
   const Lock lock(mutex_);
+  const std::vector<std::string> names = find_names();
   forget();
   problems_.clear();
-  for (const std::string& name : possible_names(key_)) {
-    if (!stamp_of(folder_ / name)) continue;
-    require_own(DiskFile(folder_ / name, DiskFile::Mode::existing));
-    fs::remove(folder_ / name);
-  }
+  for (const std::string& name : names) fs::remove(folder_ / name);
+  if (stamp_of(folder_ / copy_name(key_))) fs::remove(folder_ / copy_name(key_));
   folders_.sync_removal(key_.range.run);
+}
+
+bool PieceFile::exists() {
+  const Lock lock(mutex_);
+  return !find_names().empty();
 }
 
 PieceFile::State PieceFile::state() const {
@@ -180,27 +192,65 @@ PieceFile::State PieceFile::state() const {
   return name_ == sealed_name(key_) ? State::sealed : State::visible;
 }
 
+// Those under which this run's file is there.
+std::vector<std::string> PieceFile::find_names() {
+  std::vector<std::string> names = possible_names(key_);
+  std::erase_if(names, [this](const std::string& name) {
+    const std::optional<FileStamp> stamp = stamp_of(folder_ / name);
+    return !stamp || owner_under(name, *stamp) != FileOwner::this_run;
+  });
+  return names;
+}
+
+FileOwner PieceFile::owner_under(const std::string& name, const FileStamp& stamp) {
+  if (name == name_ && stamp == stamp_) return FileOwner::this_run;
+  if (const auto seen = strangers_.find(name);
+      seen != strangers_.end() && seen->second.first == stamp) {
+    return seen->second.second;
+  }
+  const FileOwner owner = owner_of(folder_ / name, key_, folders_.label(key_.range.run));
+  // It has been damaged beyond recognition.
+  if (name == name_ && owner != FileOwner::another_run) return FileOwner::this_run;
+  if (owner == FileOwner::another_run || owner == FileOwner::nobody) {
+    strangers_[name] = {stamp, owner};
+  }
+  return owner;
+}
+
+// Call before the file takes this name. What has it now may be the file's own wreck.
+void PieceFile::make_way(const std::string& name) {
+  const fs::path taken = folder_ / name;
+  const std::optional<FileStamp> stamp = stamp_of(taken);
+  const FileOwner owner = stamp ? owner_under(name, *stamp) : FileOwner::this_run;
+  if (owner == FileOwner::this_run) return;
+  if (owner == FileOwner::another_run) throw of_another_run(taken);
+  const std::string aside = fmt::format("{}.aside-{}", taken.string(), stamp->inode);
+  spdlog::warn("{} cannot be read as this run's file, and is kept as {}", taken.string(), aside);
+  fs::rename(taken, aside);
+}
+
 // Brings what is remembered into line with the disk. Nothing if there is no file.
-std::optional<DiskFile> PieceFile::open() {
-  const auto is_absent = [this](const std::string& name) { return !stamp_of(folder_ / name); };
-  // The file has many possible names. While it is where it was, only a listing tries the others.
-  const bool is_known = !std::exchange(seek_twins_, false) && !name_.empty() && !is_absent(name_);
-  std::vector<std::string> names = is_known ? std::vector{name_} : possible_names(key_);
-  if (!is_known) std::erase_if(names, is_absent);
+std::optional<DiskFile> PieceFile::open(DiskFile::Mode mode) {
+  // The file has many possible names. While it is as it was, only a listing tries the others.
+  const bool is_known =
+      !std::exchange(seek_twins_, false) && !name_.empty() && stamp_of(path()) == stamp_;
+  const std::vector<std::string> names = is_known ? std::vector{name_} : find_names();
   if (names.empty()) {
     if (!name_.empty()) report("it was removed");
     forget();
     return std::nullopt;
   }
-  DiskFile file(folder_ / names.front(), DiskFile::Mode::existing);
+  DiskFile file(folder_ / names.front(), mode);
   if (name_ != names.front() || stamp_ != file.stamp()) load(file, names.front());
   require_own(log_, path());
-  for (const std::string& twin : std::span(names).subspan(1)) absorb(file, folder_ / twin);
+  for (const std::string& twin : std::span(names).subspan(1)) absorb(twin);
+  if (names.size() > 1) return DiskFile(path(), mode);
   return file;
 }
 
 DiskFile PieceFile::open_or_create() {
-  if (auto file = open()) return *std::move(file);
+  if (auto file = open(DiskFile::Mode::existing)) return *std::move(file);
+  make_way(open_name(key_));
   DiskFile file = folders_.create(key_.range.run, open_name(key_));
   load(file, open_name(key_));
   checked_ = stamp_.size == 0;
@@ -221,23 +271,12 @@ std::optional<DiskFile> PieceFile::open_for(Need need, Lock& lock) {
   throw keeps_changing(path());
 }
 
-void PieceFile::require_own(const DiskFile& file) {
-  const std::optional<RunLabel> owner = folders_.label(key_.range.run);
-  if (owner && names_another_run(file, *owner)) throw of_another_run(file.path());
-}
-
-// A file from before labels names no run, but its train IDs give it away.
 void PieceFile::require_own(const Log& log, const fs::path& file) {
   if (log.records.empty()) return;
-  const std::optional<RunLabel> owner = folders_.label(key_.range.run);
-  if (owner &&
-      !(owner->fits(log.records.begin()->first) && owner->fits(log.records.rbegin()->first))) {
-    throw of_another_run(file);
-  }
+  if (has_trains_of_another(log, folders_.label(key_.range.run))) throw of_another_run(file);
 }
 
 void PieceFile::load(const DiskFile& file, const std::string& name) {
-  require_own(file);
   const FileStamp stamp = file.stamp();
   const bool says_sealed = name != open_name(key_);
   const auto seal = says_sealed ? read_seal(file, key_) : std::nullopt;
@@ -267,27 +306,39 @@ void PieceFile::load(const DiskFile& file, const std::string& name) {
 }
 
 // Restoring a backup can leave one file under two names. Neither's pieces may be lost.
-void PieceFile::absorb(DiskFile& file, const fs::path& twin) {
-  if (twin == path()) return;
-  const DiskFile other(twin, DiskFile::Mode::existing);
-  require_own(other);
+void PieceFile::absorb(const std::string& twin) {
+  if (twin == name_) return;
+  const DiskFile other(folder_ / twin, DiskFile::Mode::read_only);
   const Log others = scan_log(other, key_, other.stamp().size);
-  require_own(others, twin);
-  spdlog::warn("{} is a second copy of {}; merging them", twin.string(), path().string());
-  reopen();
-  if (!checked_) {
-    file.sync();
-    take_scan(scan_log(file, key_, stamp_.size), stamp_.size);
+  require_own(others, other.path());
+  DiskFile own(path(), DiskFile::Mode::read_only);
+  own.sync();
+  if (!checked_ && !seal_) {
+    take_scan(own, scan_log(own, key_, stamp_.size), stamp_.size);
     require_own(log_, path());
   }
+  const auto differs = [this](const auto& entry) {
+    const auto held = log_.records.find(entry.first);
+    return held != log_.records.end() && held->second.info != entry.second.info;
+  };
+  // Such as a fetched file whose frames were converted.
+  if (is_exdf_name(twin) && std::ranges::any_of(others.records, differs)) {
+    strangers_[twin] = {other.stamp(), FileOwner::nobody};
+    return;
+  }
+  spdlog::warn("{} is a second copy of {}; merging them", other.path().string(), path().string());
+  const auto read_from = [](const DiskFile& file, const Record& record) {
+    return read_record(file, record.piece_offset(), record.info);
+  };
   for (const auto& [key, record] : others.records) {
-    if (log_.records.contains(key)) continue;
-    if (const auto piece = read_record(other, record.piece_offset(), record.info)) {
-      append(file, {&*piece, 1});
-    }
+    const auto held = log_.records.find(key);
+    if (held != log_.records.end() && read_from(own, held->second)) continue;
+    const std::optional<Piece> piece = read_from(other, record);
+    if (!piece) throw keeps_changing(other.path());
+    append(DiskFile(path(), DiskFile::Mode::existing), {&*piece, 1});
   }
   sync_name();
-  fs::remove(twin);
+  fs::remove(other.path());
 }
 
 // False if the file changed meanwhile. Appends go on beyond the part that is being scanned.
@@ -318,13 +369,14 @@ bool PieceFile::scan(DiskFile& file, Lock& lock) {
     report(*damage);
     reopen();
   }
-  take_scan(std::move(scanned), end);
+  take_scan(file, std::move(scanned), end);
   require_own(log_, path());
   if (!seal_) sync_name();
   return true;
 }
 
-void PieceFile::take_scan(Log scanned, std::uint64_t end) {
+void PieceFile::take_scan(const DiskFile& file, Log scanned, std::uint64_t end) {
+  has_unread_ = file.has_bad_sector();
   for (auto& [key, record] : log_.records) {
     if (record.offset >= end) {
       scanned.add(std::move(record));
@@ -347,11 +399,12 @@ void PieceFile::forget() {
   log_ = {};
   expected_.clear();
   checked_ = false;
+  has_unread_ = false;
   open_ = false;
 }
 
-void PieceFile::append(DiskFile& file, std::span<const Piece> pieces) {
-  reopen();
+void PieceFile::append(DiskFile opened, std::span<const Piece> pieces) {
+  DiskFile file = reopen_to_write(std::move(opened));
   const std::uint64_t size = stamp_.size;
   const std::optional<RunLabel> owner = size == 0 ? folders_.label(key_.range.run) : std::nullopt;
   try {
@@ -396,12 +449,38 @@ void PieceFile::roll_back(DiskFile& file, std::uint64_t size) {
 void PieceFile::reopen() {
   if (!seal_) return;
   rename(open_name(key_));
+  was_hdf5_ = seal_->processing.has_value();
   seal_.reset();
   ++generation_;
 }
 
+// Whoever opened the file while it was HDF5 keeps it as it is, and a copy takes its place. But
+// repair must go on even if no copy can be made.
+DiskFile PieceFile::reopen_to_write(DiskFile file) {
+  reopen();
+  if (!std::exchange(was_hdf5_, false) || !file.may_be_open_elsewhere()) return file;
+  const fs::path copy = folder_ / copy_name(key_);
+  try {
+    if (fs::space(folder_).available < 2 * stamp_.size) throw std::runtime_error("it has no room");
+    fs::copy_file(path(), copy, fs::copy_options::overwrite_existing);
+    DiskFile(copy, DiskFile::Mode::existing).sync();
+  } catch (const std::runtime_error& error) {
+    fs::remove(copy);
+    spdlog::warn("{} may change under a reader, as it cannot be copied: {}", path().string(),
+                 error.what());
+    return file;
+  }
+  fs::rename(copy, path());
+  name_synced_ = false;
+  ++generation_;
+  DiskFile fresh(path(), DiskFile::Mode::existing);
+  stamp_ = fresh.stamp();
+  return fresh;
+}
+
 void PieceFile::rename(const std::string& name) {
   if (name == name_) return;
+  make_way(name);
   fs::rename(path(), folder_ / name);
   name_ = name;
   name_synced_ = false;

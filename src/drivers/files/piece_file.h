@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "files/file_owner.h"
 #include "files/run_folders.h"
 #include "files/seal.h"
 
@@ -18,8 +19,8 @@ namespace trainline {
 // remembers only if the file's stamp is the one that this object left. So forgetting the whole
 // object is always safe, and a call that fails half-way needs no undoing.
 //
-// A file that is not of the run which its folder's label names is left as it is: every call on it
-// throws Unrecognised.
+// A file that is not of the run which its folder's label names is left as it is. A call that needs
+// its name throws Unrecognised.
 class PieceFile {
  public:
   PieceFile(RunFolders& folders, FileKey key);
@@ -34,6 +35,7 @@ class PieceFile {
   void seal(std::span<const PieceKey> keep, const std::optional<FileContents>& contents);
   void set_visible(bool visible);
   void remove();
+  bool exists();
 
   // As of the last call. What is known of an open file takes a scan to learn again.
   [[nodiscard]] bool is_open() const { return open_; }
@@ -48,21 +50,24 @@ class PieceFile {
   [[nodiscard]] std::filesystem::path path() const { return folder_ / name_; }
   [[nodiscard]] State state() const;
 
-  std::optional<DiskFile> open();
+  std::vector<std::string> find_names();
+  FileOwner owner_under(const std::string& name, const FileStamp& stamp);
+  void make_way(const std::string& name);
+  std::optional<DiskFile> open(DiskFile::Mode mode = DiskFile::Mode::read_only);
   DiskFile open_or_create();
   std::optional<DiskFile> open_for(Need need, Lock& lock);
   void load(const DiskFile& file, const std::string& name);
-  void absorb(DiskFile& file, const std::filesystem::path& twin);
+  void absorb(const std::string& twin);
   bool scan(DiskFile& file, Lock& lock);
-  void take_scan(Log scanned, std::uint64_t end);
+  void take_scan(const DiskFile& file, Log scanned, std::uint64_t end);
   void forget();
-  void require_own(const DiskFile& file);
   void require_own(const Log& log, const std::filesystem::path& file);
 
-  void append(DiskFile& file, std::span<const Piece> pieces);
+  void append(DiskFile opened, std::span<const Piece> pieces);
   void roll_back(DiskFile& file, std::uint64_t size);
   void commit(DiskFile& file, std::uint64_t size);
   void reopen();
+  DiskFile reopen_to_write(DiskFile file);
   void rename(const std::string& name);
   void sync_name();
   void report(const std::string& what);
@@ -80,12 +85,15 @@ class PieceFile {
   std::string name_;  // Empty if there is no file.
   bool name_synced_ = false;
   bool seek_twins_ = false;
+  bool was_hdf5_ = false;  // And has not been written to since.
   FileStamp stamp_;
   std::optional<Seal> seal_;
   Log log_;
   bool checked_ = false;         // This process wrote or scanned the whole log.
+  bool has_unread_ = false;      // A bad sector may hide pieces, so each listing looks again.
   std::set<PieceKey> expected_;  // What it held before it changed behind our back.
   std::vector<std::string> problems_;
+  std::map<std::string, std::pair<FileStamp, FileOwner>> strangers_;  // Under its other names.
 };
 
 }  // namespace trainline

@@ -67,10 +67,13 @@ Duration PieceStore::on_tick() {
   return Duration::max();
 }
 
-void PieceStore::note_failure(const std::exception_ptr& error) {
+void PieceStore::note_failure(const std::exception_ptr& error, bool of_new_trains) {
   try {
     std::rethrow_exception(error);
   } catch (const Unrecognised& cause) {
+    last_failure_ = cause.what();
+  } catch (const std::system_error& cause) {
+    if (of_new_trains || !is_refusal(cause.code())) failed_at_ = host_.now();
     last_failure_ = cause.what();
   } catch (const std::exception& cause) {
     failed_at_ = host_.now();
@@ -104,7 +107,7 @@ void PieceStore::write_next(FileKey key) {
       Host::Pool::write, [batch, shelf = &shelf_] { shelf->store(batch->pieces); },
       [this, batch, key](const std::exception_ptr& error) {
         if (error) {
-          note_failure(error);
+          note_failure(error, !is_sealed_(key.range));
         } else {
           written_at_ = host_.now();
           for (const Piece& piece : batch->pieces) written_bytes_ += piece.bytes.size();

@@ -19,9 +19,10 @@ class PieceStore {
 
   // Takes the piece's bytes from the disk's room. False if there is none for it.
   using Ration = std::function<bool(const PieceInfo& piece)>;
+  using IsSealed = std::function<bool(RangeKey range)>;
 
-  PieceStore(Host& host, Shelf& shelf, Ration ration)
-      : host_(host), shelf_(shelf), ration_(std::move(ration)) {}
+  PieceStore(Host& host, Shelf& shelf, Ration ration, IsSealed is_sealed)
+      : host_(host), shelf_(shelf), ration_(std::move(ration)), is_sealed_(std::move(is_sealed)) {}
 
   // The piece may wait for as long as `linger`, so that more of them share its write.
   void store(Piece piece, Done done, Duration linger = {});
@@ -31,8 +32,9 @@ class PieceStore {
   void withdraw_trial();
   // Writes the pieces that have lingered. Returns the time until it must be called again.
   Duration on_tick();
-  // Takes note of an error from any use of the disk.
-  void note_failure(const std::exception_ptr& error);
+  // Takes note of an error from any use of the disk. A protected file counts against the node
+  // only if it keeps new trains from being stored.
+  void note_failure(const std::exception_ptr& error, bool of_new_trains = false);
 
   [[nodiscard]] bool is_writing(RangeKey range) const;
   // How long the oldest unfinished write has taken.
@@ -58,6 +60,7 @@ class PieceStore {
   Host& host_;
   Shelf& shelf_;
   Ration ration_;
+  IsSealed is_sealed_;
   std::map<FileKey, File> busy_;
   std::optional<Instant> linger_until_;  // One for all files, so that their acks share packets.
   Instant failed_at_{};

@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <system_error>
 #include <vector>
 
 #include "catalog/catalog_file.h"
@@ -56,6 +57,11 @@ struct DisksReport {
   bool has_none = false;      // No disk can be written to.
 };
 
+// A file or folder is protected against this process. That says nothing about its disk.
+inline bool is_refusal(const std::error_code& error) {
+  return error == std::errc::permission_denied || error == std::errc::operation_not_permitted;
+}
+
 // A storage node's disk, as its logic sees it: files of pieces, which can be added to, read and
 // sealed. Real disks and the simulator each implement it.
 //
@@ -104,6 +110,9 @@ class Shelf : public CatalogFile {
 
   // Brings any spare copies of the catalog's file up to date, on the disks that have room.
   virtual void back_up_catalog() {}
+
+  // Throws if the disk cannot be read at all, which its free bytes do not show.
+  virtual void probe() {}
 
   virtual std::uint64_t free_bytes() = 0;
   // Equal for shelves on one host that share their free bytes. 0 if there are none.

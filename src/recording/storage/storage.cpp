@@ -15,6 +15,7 @@ constexpr Duration kMendedAfter = 1s;  // With no failure, if writes succeed aga
 constexpr Duration kRefuseAfterFailure = 250ms;
 constexpr Duration kWarnAfterFailure = 30s;
 constexpr Duration kMeasureEvery = 500ms;
+constexpr Duration kProbeEvery = 5s;
 // At high train rates an fsync costs more than the piece that it is for. So pieces linger, if that
 // lets at least this many trains share one.
 constexpr Duration kLinger = 30ms;
@@ -22,6 +23,15 @@ constexpr int kFewestToLingerFor = 4;
 
 std::size_t least_slice(const NetworkConfig& network) {
   return network.port_queue_bytes == 0 ? 128 << 10 : network.port_queue_bytes / 2;
+}
+
+// Other people's files can have the names of a range. It is enough that the last ones are sure.
+std::vector<RangeKey> ranges_with_files(Shelf& shelf) {
+  std::vector<RangeKey> ranges = shelf.ranges();
+  while (!ranges.empty() && shelf.list(ranges.back(), /*audit=*/false).files.empty()) {
+    ranges.pop_back();
+  }
+  return ranges;
 }
 
 }  // namespace
@@ -56,10 +66,11 @@ Storage::Storage(Host& host, const Config& config, LabelledShelf& disk)
                      report.room_bytes = room_.likely_for_trains();
                      report.pace = meter_.pace();
                      report.full = room_.is_full();
-                     report.device = device_;
+                     report.device = disks_.has_none || is_unreadable_ ? 0 : device_;
                      report.stalled = stalled();
                      report.failing = is_failing();
-                     report.wrong_folder = ownership_.is_wrong_folder() || disks_.has_none;
+                     report.wrong_folder =
+                         ownership_.is_wrong_folder() || disks_.has_none || is_unreadable_;
                      report.blocked = reconciler_.blocked();
                      report.duty = duty();
                      report.position = guard_.position();
@@ -79,7 +90,11 @@ Storage::Storage(Host& host, const Config& config, LabelledShelf& disk)
       receiver_(host, config.network, config.hall.storage_memory_bytes),
       reader_(host, receiver_, config.hall.storage),
       room_(config, host.self()),
-      store_(host, shelf_, std::bind_front(&Storage::ration, this)),
+      store_(host, shelf_, std::bind_front(&Storage::ration, this),
+             [this](RangeKey range) {
+               const Placement* placement = catalog().placement(range);
+               return placement != nullptr && placement->sealed;
+             }),
       spare_(host, least_slice(config.network), [this] { return store_.unwritten_bytes() != 0; }),
       rebuilder_(host, reader_, config.hall.storage_memory_bytes / 2),
       reconciler_(host, config, mirror_, guard_, shelf_, store_, reader_, rebuilder_, spare_),
@@ -146,6 +161,7 @@ Duration Storage::on_tick() {
 Duration Storage::tick() {
   const Duration until_write = store_.on_tick();
   measure_room();
+  probe_disk();
   tell_builders_of_room();
   mirror_.on_tick();
   guard_.on_tick(ownership_.standing() == Standing::own);
@@ -322,13 +338,22 @@ FolderState Storage::folder_state() const {
 bool Storage::may_act() const { return guard_.trusted() && ownership_.standing() == Standing::own; }
 
 bool Storage::ration(const PieceInfo& piece) {
-  const Placement* placement = mirror_.catalog().placement(piece.key.range);
-  const bool is_closing = placement != nullptr && !placement->sealed;
-  const bool fits = piece.key.part.kind == Part::Kind::ledger ||
-                    piece.digest.size <= (is_closing ? room_.for_closing() : room_.for_trains());
-  if (!fits) return false;
+  if (piece.digest.size > room_for(piece.key)) return false;
   room_.spend(piece.digest.size);
   return true;
+}
+
+std::uint64_t Storage::room_for(const PieceKey& key) {
+  if (key.part.kind == Part::Kind::ledger) return UINT64_MAX;
+  const Placement* placement = catalog().placement(key.range);
+  if (placement != nullptr && !placement->sealed) return room_.for_closing();
+  if (placement == nullptr || !is_of_train(key.part)) return room_.for_trains();
+  double to_come = 0;
+  for (const RunId run : catalog().open_runs()) {
+    to_come += bytes_to_come(config_, *catalog().find(run), host_.self().index,
+                             reader_.responsive().size());
+  }
+  return room_.for_repair(to_come);
 }
 
 void Storage::tell_builders_of_room() {
@@ -352,6 +377,21 @@ void Storage::follow_disks() {
   host_.tick_within({});
 }
 
+// An idle node would not otherwise learn that its disk has died, or that it works again.
+void Storage::probe_disk() {
+  const bool in_doubt = is_unreadable_ || store_.since_failure() < kStalledAfter;
+  if (!probed_ || host_.now() - *probed_ < (in_doubt ? kMeasureEvery : kProbeEvery)) return;
+  probed_.reset();
+  host_.offload(
+      Host::Pool::read, [disk = &disk_] { disk->probe(); },
+      [this](const std::exception_ptr& error) {
+        probed_ = host_.now();
+        if (error) store_.note_failure(error);
+        if (is_unreadable_ && !error) must_check_everything_ = true;
+        is_unreadable_ = error != nullptr;
+      });
+}
+
 void Storage::measure_room() {
   if (!measured_ || host_.now() - *measured_ < kMeasureEvery) return;
   follow_disks();
@@ -362,12 +402,15 @@ void Storage::measure_room() {
       Host::Pool::source,
       [room, ranges, shelf = &shelf_, draining = draining_] {
         *room = {shelf->free_bytes(), shelf->device()};
-        if (draining) *ranges = shelf->ranges();
+        if (draining) *ranges = ranges_with_files(*shelf);
       },
-      [this, room, ranges,
+      [this, room, ranges, had_none = disks_.has_none,
        spent = room_.spent() - store_.unwritten_bytes()](const std::exception_ptr& error) {
         measured_ = host_.now();
-        error ? store_.note_failure(error) : room_.measured(room->first, spent);
+        // Disks that are out of use are not full, and must not end a run.
+        const bool is_void = had_none || disk_.disks().has_none;
+        if (error) store_.note_failure(error);
+        if (!error && !is_void) room_.measured(room->first, spent);
         std::tie(free_bytes_, device_) = *room;
         ranges_on_shelf_.reset();
         if (!*ranges) return;
@@ -417,8 +460,8 @@ bool Storage::has_failed_within(Duration span) const {
 }
 
 bool Storage::is_failing() const {
-  return guard_.alarmed() || ownership_.is_somebody_elses() || disks_.has_none || disk_hangs() ||
-         has_failed_within(kMendedAfter);
+  return guard_.alarmed() || ownership_.is_somebody_elses() || disks_.has_none || is_unreadable_ ||
+         disk_hangs() || has_failed_within(kMendedAfter);
 }
 
 bool Storage::stalled() const {

@@ -41,8 +41,10 @@ class Storage : public Node {
   // The catalog is trusted, and the folder is this node's own.
   [[nodiscard]] bool may_act() const;
   [[nodiscard]] bool ration(const PieceInfo& piece);
+  [[nodiscard]] std::uint64_t room_for(const PieceKey& key);
   void tell_builders_of_room();
   void measure_room();
+  void probe_disk();
   void follow_disks();
   [[nodiscard]] std::optional<std::size_t> ranges_to_hand_over() const;
   [[nodiscard]] Duty duty() const;
@@ -72,6 +74,8 @@ class Storage : public Node {
   Reconciler reconciler_;
   PieceServer server_;
   Salvage salvage_;
+  bool is_unreadable_ = false;                 // Its disk failed the last probe.
+  std::optional<Instant> probed_ = Instant{};  // None while it is being probed.
   bool draining_ = false;
   Instant full_at_{};
   bool told_full_ = false;

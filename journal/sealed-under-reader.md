@@ -1,0 +1,16 @@
+# A sealed file changed under its reader
+
+**Found by** a model that tested 0.3.1 on real processes.
+
+**How it showed.** A module had a file on each node, and one node was drained. An h5py reader of the neighbouring file then got train IDs of 0, with no error.
+
+**Cause.** A node has one file for each module and range, so that file had to grow. It was appended to and sealed again in place, which punched out the HDF5 metadata that the reader was using.
+
+**Fix.** Before the first write to a file that was HDF5, and after it has lost its `.h5` name, the node asks the kernel for a write lease. That is refused if anybody else has the file open. A copy then takes
+the file's place, and the reader keeps the old one.
+
+**Test.** `AFileThatGrowsStaysAsItWasForItsReaders` in `tests/unit/files/shelf_test.cpp`.
+
+**Rejected.** To keep the old metadata in the file would need a new file format. To copy every file that grows would double what a repair writes.
+
+**Cost.** The copy counts as one write, so a large file can make its node look stalled meanwhile. If the disk lacks room for twice the file, it is still changed in place, with a line in the log.
