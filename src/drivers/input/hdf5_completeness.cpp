@@ -3,6 +3,7 @@
 
 #include <array>
 #include <boost/algorithm/string.hpp>
+#include <climits>
 #include <cstdlib>
 #include <stdexcept>
 
@@ -178,6 +179,32 @@ void check_mappings(hid_t dataset, hid_t properties, unsigned depth) {
   }
 }
 
+// The values lie in raw files, one after the other. libhdf5 reads zeros beyond the end of each.
+void check_external_files(hid_t dataset, hid_t properties, hid_t selection) {
+  const Place sizes = sizes_of(dataset);
+  const Place last = bounds_of(selection).second;
+  hsize_t index = 0;
+  for (std::size_t axis = 0; axis < sizes.size(); ++axis) index = index * sizes[axis] + last[axis];
+  hsize_t wanted = (index + 1) * H5Tget_size(*own(H5Dget_type(dataset)));
+  std::array<char, PATH_MAX + 1> folder{};
+  H5Pget_efile_prefix(*own(H5Dget_access_plist(dataset)), folder.data(), PATH_MAX);
+  for (int i = 0; i < H5Pget_external_count(properties) && wanted > 0; ++i) {
+    std::array<char, PATH_MAX + 1> name{};
+    off_t offset = 0;
+    hsize_t size = 0;
+    H5Pget_external(properties, i, PATH_MAX, name.data(), &offset, &size);
+    size = std::min(size, wanted);
+    wanted -= size;
+    const fs::path path = fs::path(folder.data()) / name.data();
+    std::error_code error;
+    const std::uintmax_t found = fs::file_size(path, error);
+    if (!error && found >= offset + size) continue;
+    throw std::runtime_error(fmt::format(
+        "its values lie in {}: {}", path.string(),
+        error ? error.message() : fmt::format("that has {} bytes of {}", found, offset + size)));
+  }
+}
+
 void check_selected(hid_t dataset, hid_t selection, unsigned depth) {
   if (H5Sget_select_npoints(selection) == 0) return;
   const Handle properties = own(H5Dget_create_plist(dataset));
@@ -185,7 +212,10 @@ void check_selected(hid_t dataset, hid_t selection, unsigned depth) {
   const H5D_layout_t layout = H5Pget_layout(*properties);
   if (layout == H5D_VIRTUAL) return check_mappings(dataset, *properties, depth);
   if (layout == H5D_CHUNKED) return check_chunks(dataset, *properties, selection);
-  if (H5Pget_external_count(*properties) == 0 && H5Dget_storage_size(dataset) == 0) {
+  if (H5Pget_external_count(*properties) > 0) {
+    return check_external_files(dataset, *properties, selection);
+  }
+  if (H5Dget_storage_size(dataset) == 0) {
     throw std::runtime_error("its values were never written");
   }
 }
