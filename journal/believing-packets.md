@@ -69,5 +69,4 @@ built from the tag 9.2.0 with `-DSLS_USE_SIMULATOR=ON -DSLS_USE_RECEIVER=OFF`.
 
 ## Left
 
-- A module that is off by a few IDs for good is still stored under the IDs that it gives ([train-ids.md](train-ids.md)).
 - A rate that changes in mid-run by over a half is named, but not followed.

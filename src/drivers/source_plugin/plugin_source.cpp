@@ -20,7 +20,7 @@ using Factory = sources::Source* (*)(const sources::Setup&);
 
 constexpr Duration kRestAfterFailure = 1s;
 constexpr Duration kWarnFor = 60s;
-constexpr std::size_t kTrainsRemembered = 4;  // As many as may be mixed.
+constexpr std::size_t kTrainsRemembered = 16;  // Well over as many as may be mixed.
 
 Factory load(const DetectorConfig& detector) {
   try {
@@ -44,7 +44,8 @@ class PluginSource final : public Source, private sources::Sink {
   PluginSource(const DetectorConfig& detector, unsigned module)
       : factory_(load(detector)),
         setup_(setup_of(detector, module)),
-        frame_bytes_(detector.shape.frame_bytes()) {}
+        frame_bytes_(detector.shape.frame_bytes()),
+        longest_train_(detector.buffer + detector.beat.period) {}
 
   void start(Intake& intake, const Demand& /*demand*/) override {
     intake_ = &intake;
@@ -58,6 +59,11 @@ class PluginSource final : public Source, private sources::Sink {
   }
 
  private:
+  struct Begun {
+    TrainId train{};
+    Instant at;
+  };
+
   void keep_running(const std::stop_token& stop) {
     while (!stop.stop_requested()) {
       std::string failure = "its source plugin has stopped";
@@ -65,7 +71,10 @@ class PluginSource final : public Source, private sources::Sink {
         std::unique_ptr<sources::Source>(factory_(setup_))->run(*this, stop);
       } catch (const std::exception& error) {
         failure = fmt::format("its source plugin failed: {}", error.what());
+      } catch (...) {
+        failure = "its source plugin failed: it threw something that is no std::exception";
       }
+      while (!begun_.empty()) forget_oldest();
       if (stop.stop_requested()) return;
       std::unique_lock lock(mutex_);
       if (std::exchange(failure_, failure) != failure) spdlog::error("{}", failure);
@@ -100,19 +109,28 @@ class PluginSource final : public Source, private sources::Sink {
     intake_->expect_frames(TrainId{train}, frames);
   }
 
+  void forget_oldest() {
+    intake_->forget_train(begun_.front().train);
+    begun_.pop_front();
+  }
+
+  // Frames of a train that was left unfinished must not wait for a later acquisition's.
   void note_arrival(TrainId train) {
-    if (std::ranges::count(begun_, train) != 0) return;
-    begun_.push_back(train);
-    if (begun_.size() > kTrainsRemembered) begun_.pop_front();
+    const Instant now = std::chrono::steady_clock::now();
+    while (!begun_.empty() && now - begun_.front().at > longest_train_) forget_oldest();
+    if (std::ranges::count(begun_, train, &Begun::train) != 0) return;
+    begun_.push_back({train, now});
+    if (begun_.size() > kTrainsRemembered) forget_oldest();
     intake_->time_train(train, std::chrono::system_clock::now());
   }
 
   const Factory factory_;
   const sources::Setup setup_;
   const std::size_t frame_bytes_;
+  const Duration longest_train_;
   Intake* intake_ = nullptr;
   std::optional<Slot> slot_;
-  std::deque<TrainId> begun_;
+  std::deque<Begun> begun_;
 
   std::mutex mutex_;  // Guards these two.
   std::string failure_;

@@ -218,6 +218,7 @@ class UdpSource final : public Source {
     intake_->begin_train(train.id);
     intake_->time_train(train.id, std::chrono::system_clock::now() - (now() - train.began));
     if (train.lost_before) intake_->count_lost_before(train.id, *train.lost_before);
+    if (train.count) intake_->count_train(train.id, *train.count);
     has_delivered_ = true;
     if (train.fault) return intake_->fail_train(train.id, *train.fault);
     frames_ = train.frames.size();

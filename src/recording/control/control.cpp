@@ -209,8 +209,8 @@ void Control::send_report() {
 
 void Control::answer(NodeId node, const Report& report) {
   const std::uint64_t due = keeper_.feed().on_report(node, report);
-  host_.send(
-      node, ControlBeat{keeper_.catalog().identity(), due, keeper_.writable(), check_.hindrance()});
+  host_.send(node, ControlBeat{keeper_.catalog().identity(), due, keeper_.writable(),
+                               check_.hindrance(), rule_on_ids(config_, view_, node)});
 }
 
 bool Control::is_coordinator() const {

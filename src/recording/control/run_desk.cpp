@@ -7,6 +7,7 @@
 #include "control/constants_admission.h"
 #include "control/pulse_admission.h"
 #include "control/readings_size.h"
+#include "control/timekeeper.h"
 
 namespace trainline {
 namespace {
@@ -121,11 +122,17 @@ std::optional<Reply> RunDesk::pursue_stop(std::uint64_t id, Request& request) {
   if (request.stopped) return Reply{id, Result::done, request.stopping, {}};
   if (!keeper_.writable()) return std::nullopt;
   const WallTime now = view_.hall_time();
-  const Run* run = request.stopping == RunId{} ? keeper_.catalog().triggering_at(now)
-                                               : keeper_.catalog().find(request.stopping);
+  const Timekeeper timekeeper(config_, view_, keeper_.catalog());
+  const Run* run = request.stopping == RunId{}
+                       ? keeper_.catalog().triggering_at(std::min(now, timekeeper.heard_until()))
+                       : keeper_.catalog().find(request.stopping);
   if (run == nullptr) return Reply{id, Result::done, {}, "no run has triggers to come"};
   request.stopping = run->id;
-  propose(request, StopRun{run->id, run->settings.beat.train_at(now), EndCause::stopped});
+  // The map of IDs runs on for a moment after the detector has stopped.
+  const Duration waited = host_.now() - request.received;
+  std::optional<TrainId> last = timekeeper.last_train_at(run->settings.beat, now - waited, now);
+  if (!last && waited > kWaitFor) last = run->settings.beat.train_at(now);
+  if (last) propose(request, StopRun{run->id, *last, EndCause::stopped});
   return std::nullopt;
 }
 

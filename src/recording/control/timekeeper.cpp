@@ -4,13 +4,21 @@
 
 #include <algorithm>
 
+#include "protocol/id_ruling.h"
+
 namespace trainline {
 namespace {
 
 using enum FollowTiming::Event;
 
-constexpr Duration kSilentAfter = 500ms;  // On top of two periods.
+constexpr Duration kSilentAfter = 500ms;  // On top of two periods, or less at low rates.
 constexpr Duration kClockNoise = 250ms;   // As in HallView.
+constexpr Duration kWitnessFor = 5s;      // What a front-end said still counts while it restarts.
+
+std::string other_ids(NodeId frontend, TrainId own, TrainId theirs) {
+  return fmt::format("{} gets train ID {} when the other modules get {}", node_name(frontend),
+                     raw(own), raw(theirs));
+}
 
 }  // namespace
 
@@ -27,11 +35,22 @@ Timekeeper::Timekeeper(const Config& config, const HallView& view, const Catalog
     if (!peer.report.complaint.empty()) {
       complaints_.push_back(fmt::format("at {}, {}", node_name(node), peer.report.complaint));
     }
-    if (!peer.report.timing) continue;
+    const std::optional<IdStretch>& ids = peer.report.ids;
+    if (ids && ids->standing == IdStretch::Standing::refuted) {
+      const TrainId own = ids->newest.train;
+      refuted_.push_back(other_ids(node, own, own - static_cast<std::uint64_t>(ids->off_by)) +
+                         ", so trains lack its module");
+      continue;
+    }
+    if (!peer.report.timing || !ids) continue;
     Timing timing = *peer.report.timing;
+    Anchor lately = ids->newest;
     const Duration skew = peer.report.now + view.silence(node) - now_;
-    if (abs(skew) > kClockNoise) timing.anchor.time -= skew;
-    voices_.push_back({node, timing, {period_, {timing.anchor}, step_}});
+    if (abs(skew) > kClockNoise) {
+      timing.anchor.time -= skew;
+      lately.time -= skew;
+    }
+    voices_.push_back({node, timing, {period_, {timing.anchor}, step_}, lately});
   }
   const auto silent = [this](const Voice& voice) { return is_silent(voice); };
   if (!std::ranges::all_of(voices_, silent)) std::erase_if(voices_, silent);
@@ -48,14 +67,22 @@ Timekeeper::Timekeeper(const Config& config, const HallView& view, const Catalog
     if (agree(*majority_, voice) && voice.timing.newest > majority_->timing.newest) {
       majority_->timing.newest = voice.timing.newest;
       majority_->timing.silence = voice.timing.silence;
+      majority_->lately = voice.lately;
     }
   }
 }
 
 std::optional<FollowTiming> Timekeeper::correction() const {
   if (!majority_) return std::nullopt;
-  if (is_silent(*majority_)) return on_silence(*majority_);
-  const Timing& seen = majority_->timing;
+  // A few trains between two pauses get their time before the second is announced.
+  const HallTiming& known = catalog_.timing();
+  const bool had_resumed =
+      known.paused && majority_->timing.anchor.train >= known.beat.anchors.back().train;
+  return is_silent(*majority_) && !had_resumed ? on_silence(*majority_) : on_trains(*majority_);
+}
+
+std::optional<FollowTiming> Timekeeper::on_trains(const Voice& voice) const {
+  const Timing& seen = voice.timing;
   const HallTiming& known = catalog_.timing();
   if (known.beat.anchors.empty() || known.beat.period != period_ || known.beat.step != step_)
     return change(jumped, seen.anchor);
@@ -64,10 +91,10 @@ std::optional<FollowTiming> Timekeeper::correction() const {
   const TrainId awaited = before.anchors.back().train;
   if (known.paused && before.anchors.size() > 1) before.anchors.pop_back();
   const Anchor& last = before.anchors.back();
-  const Duration off = abs(lag(*majority_, before));
+  const Duration off = abs(lag(voice, before));
   const bool is_news = seen.anchor.time > last.time - kClockNoise;
   const bool went_back = is_news && seen.anchor.train <= seen.jumped_from && off > period_ / 2;
-  if (went_back || off > kLongestJump || !is_in_step(*majority_, before)) {
+  if (went_back || off > kLongestJump || !is_in_step(voice, before)) {
     const TrainId end = seen.jumped_from != TrainId{} ? seen.jumped_from
                                                       : known.beat.train_at(seen.anchor.time - 1ns);
     return change(jumped, seen.anchor, end);
@@ -75,7 +102,7 @@ std::optional<FollowTiming> Timekeeper::correction() const {
   if (!known.paused && off <= anchor_tolerance(period_)) return std::nullopt;
   Anchor anchor = is_news && seen.anchor.train > last.train
                       ? seen.anchor
-                      : Anchor{seen.newest, majority_->beat.trigger_of(seen.newest)};
+                      : Anchor{seen.newest, voice.beat.trigger_of(seen.newest)};
   if (!known.paused) return change(moved, anchor);
 
   // After a pause the front-ends need some trains in steady time to find the new one, and report
@@ -84,7 +111,7 @@ std::optional<FollowTiming> Timekeeper::correction() const {
   if (seen.anchor.train < awaited && seen.newest < awaited + held * step_) return std::nullopt;
   // The new time holds from the first train after the pause, even if that came too unsteadily to
   // be an anchor. Unless the IDs have jumped ahead, it would otherwise seem late by the pause.
-  const Anchor resumed{awaited, majority_->beat.trigger_of(awaited)};
+  const Anchor resumed{awaited, voice.beat.trigger_of(awaited)};
   if (resumed.train < anchor.train && resumed.time > before.trigger_of(awaited)) anchor = resumed;
   return change(moved, anchor);
 }
@@ -106,11 +133,16 @@ std::optional<FollowTiming> Timekeeper::on_silence(const Voice& voice) const {
   return change(paused, {seen.newest + step_, heard + kLongestJump + 2 * period_ + kSilentAfter});
 }
 
-WallTime Timekeeper::sure_until() const {
+WallTime Timekeeper::heard_until() const {
   if (!majority_ || catalog_.timing().paused) return WallTime::max();
   if (is_silent(*majority_) && !correction()) return WallTime::max();
+  return now_ - majority_->timing.silence;
+}
+
+WallTime Timekeeper::sure_until() const {
+  const WallTime heard = heard_until();
   // A front-end needs three trains to notice a change, and reports it a moment later.
-  return now_ - majority_->timing.silence - 3 * period_ - kClockNoise;
+  return heard == WallTime::max() ? heard : heard - 3 * period_ - kClockNoise;
 }
 
 std::string Timekeeper::hindrance() const {
@@ -124,13 +156,25 @@ std::string Timekeeper::hindrance() const {
            "`trainline status`";
   }
   const HallTiming& known = catalog_.timing();
-  const bool is_known = !known.paused && !known.beat.anchors.empty() &&
-                        known.beat.period == period_ && is_in_step(*majority_, known.beat) &&
-                        abs(lag(*majority_, known.beat)) <= std::max(period_ / 2, kClockNoise / 5);
+  const bool is_known =
+      !known.paused && !known.beat.anchors.empty() && known.beat.period == period_ &&
+      is_in_step(*majority_, known.beat) &&
+      abs(lag(*majority_, known.beat)) <= std::max(period_ / 2, kClockNoise / 5) &&
+      majority_->lately.time - known.beat.trigger_of(majority_->lately.train) <=
+          std::max(period_ / 2, kClockNoise);
   return is_known ? "" : "the detector's train IDs have just changed their timing";
 }
 
+std::optional<TrainId> Timekeeper::last_train_at(const Beat& beat, WallTime asked,
+                                                 WallTime now) const {
+  if (!majority_) return beat.train_at(now);
+  const TrainId newest = majority_->timing.newest;
+  if (newest < beat.train_at(asked) && !is_silent(*majority_)) return std::nullopt;
+  return std::min(newest, beat.train_at(now));
+}
+
 void Timekeeper::add_warnings(std::vector<std::string>& warnings) const {
+  warnings.insert(warnings.end(), refuted_.begin(), refuted_.end());
   if (!majority_) return;
   if (catalog_.timing().paused && !catalog_.open_runs().empty()) {
     warnings.push_back(fmt::format("no train has come since {}, and the run waits for the next",
@@ -140,13 +184,13 @@ void Timekeeper::add_warnings(std::vector<std::string>& warnings) const {
     if (agree(*majority_, voice)) continue;
     const TrainId own = voice.timing.newest;
     const TrainId theirs = majority_->beat.train_at(voice.beat.trigger_of(own) + period_ / 2);
-    warnings.push_back(fmt::format("{} gets train ID {} when the other modules get {}",
-                                   node_name(voice.frontend), raw(own), raw(theirs)));
+    warnings.push_back(other_ids(voice.frontend, own, theirs));
   }
 }
 
+// A pause must be announced before the train that is due counts as lost.
 bool Timekeeper::is_silent(const Voice& voice) const {
-  return voice.timing.silence > 2 * period_ + kSilentAfter;
+  return voice.timing.silence > period_ + std::min(period_, kSilentAfter) + kSilentAfter;
 }
 
 // How much later the voice has its newest train than `behind` has.
@@ -169,6 +213,21 @@ bool Timekeeper::agree(const Voice& one, const Voice& other) const {
 
 FollowTiming Timekeeper::change(FollowTiming::Event event, Anchor anchor, TrainId last) const {
   return {catalog_.timing().revision + 1, event, period_, anchor, last, step_};
+}
+
+std::optional<IdRuling> rule_on_ids(const Config& config, const HallView& view, NodeId node) {
+  // Reports that have waited for this node look as if their clocks were wrong.
+  if (node.role != Role::frontend || !config.detector.gives_train_ids() || !view.knows_the_time()) {
+    return std::nullopt;
+  }
+  std::vector<IdWitness> witnesses;
+  std::optional<std::size_t> own;
+  for (const auto& [other, peer] : view.peers()) {
+    if (other.role != Role::frontend || view.silence(other) > kWitnessFor) continue;
+    if (other == node) own = witnesses.size();
+    witnesses.push_back({peer.report.ids, peer.clock_ahead});
+  }
+  return own ? rule_on_ids(config.detector, witnesses, *own) : std::nullopt;
 }
 
 }  // namespace trainline

@@ -17,23 +17,32 @@ class Timekeeper {
 
   // Nothing if the catalog is right.
   [[nodiscard]] std::optional<FollowTiming> correction() const;
+  // When the newest train came, if the catalog's map may have run on without the detector since.
+  [[nodiscard]] WallTime heard_until() const;
   // The catalog's map is known to hold up to this time.
   [[nodiscard]] WallTime sure_until() const;
   // Why no run can start now. Empty if one can.
   [[nodiscard]] std::string hindrance() const;
+  // The last train that is known to have been triggered by `now`. Nothing until those have come
+  // that `beat` expects by `asked`, or the IDs have stopped. With no IDs to go by, `beat` is
+  // believed.
+  [[nodiscard]] std::optional<TrainId> last_train_at(const Beat& beat, WallTime asked,
+                                                     WallTime now) const;
   void add_warnings(std::vector<std::string>& warnings) const;
 
  private:
   struct Voice {
     NodeId frontend;
     Timing timing;
-    Beat beat;  // Of its anchor alone, on the hall's clock.
+    Beat beat;      // Of its anchor alone, on the hall's clock.
+    Anchor lately;  // As IdStretch::newest. It shows a new time before the anchor does.
   };
 
   [[nodiscard]] bool is_silent(const Voice& voice) const;
   [[nodiscard]] Duration lag(const Voice& voice, const Beat& behind) const;
   [[nodiscard]] bool is_in_step(const Voice& voice, const Beat& beat) const;
   [[nodiscard]] bool agree(const Voice& one, const Voice& other) const;
+  [[nodiscard]] std::optional<FollowTiming> on_trains(const Voice& voice) const;
   [[nodiscard]] std::optional<FollowTiming> on_silence(const Voice& voice) const;
   [[nodiscard]] FollowTiming change(FollowTiming::Event event, Anchor anchor,
                                     TrainId last = {}) const;
@@ -46,7 +55,11 @@ class Timekeeper {
   std::vector<Voice> voices_;  // Of the modules that send, or of all if none does.
   std::optional<Voice> majority_;
   std::vector<std::string> complaints_;  // Of the front-ends.
+  std::vector<std::string> refuted_;     // A warning for each module that is left out.
   std::size_t frontends_ = 0;            // That are up.
 };
+
+// The answer to what a node has just reported of its train IDs.
+std::optional<IdRuling> rule_on_ids(const Config& config, const HallView& view, NodeId node);
 
 }  // namespace trainline

@@ -47,9 +47,10 @@ Digitizer::Digitizer(Host& host, const DetectorConfig& detector, Feed feed, cons
       finished_(std::move(finished)),
       samples_(host, detector.shape),
       demand_{.lacks = [this](TrainKey train) { return lacks(train); }},
-      follower_(detector.beat),
-      absences_(detector.beat.step),
-      rhythm_(detector.beat),
+      ids_(detector,
+           [this](TrainId train) {
+             note_fault(train, "gave an ID that is repeated or out of step");
+           }),
       listening_since_(host.wall()),
       intake_(detector, host.self().index,
               [this, post = std::move(feed.post)] { post([this] { collect(); }); }),
@@ -85,6 +86,11 @@ void Digitizer::on_peek(NodeId builder, const Peek& peek) {
   host_.tick_within({});
 }
 
+void Digitizer::on_ruling(const std::optional<IdRuling>& ruling) {
+  ids_.hear(ruling, host_.now());
+  if (ruling) host_.tick_within({});
+}
+
 bool Digitizer::has_passed(TrainKey train) const {
   if (!known_runs_.contains(train.run)) return false;
   const bool is_ours = std::ranges::count(demand_.windows, train.run, &Demand::Window::run) != 0;
@@ -101,7 +107,8 @@ bool Digitizer::has_passed(TrainKey train) const {
 ReadoutFault Digitizer::why_absent(TrainKey train) const {
   if (shedding()) return {Reason::overload};
   const Run* run = catalog_.find(train.run);
-  if (std::optional<ReadoutFault> fault = absences_.find(train.train)) return *fault;
+  if (auto fault = ids_.standing().objection(train.train)) return *fault;
+  if (auto fault = ids_.absences().find(train.train)) return *fault;
   for (const TrainSpan& span : unannounced()) {
     if (span.first <= train.train && train.train <= span.last) return {span.dropped};
   }
@@ -110,10 +117,10 @@ ReadoutFault Digitizer::why_absent(TrainKey train) const {
   if (state_.has_backlog || beat.trigger_of(train.train) < listening_since_) {
     return {Reason::not_read_out};
   }
-  if (std::string cause = rhythm_.complaint(host_.wall()); !cause.empty()) {
+  if (std::string cause = ids_.rhythm().complaint(host_.wall()); !cause.empty()) {
     return {Reason::wrong_readout, std::move(cause)};
   }
-  const std::optional<TrainId> newest = absences_.newest();
+  const std::optional<TrainId> newest = ids_.absences().newest();
   if (newest && last_arrival_ &&
       host_.now() - last_arrival_->awake < detector_.buffer / 2 + beat.period &&
       (abs(last_arrival_->collected - beat.trigger_of(*newest)) > detector_.buffer ||
@@ -174,12 +181,12 @@ std::string Digitizer::detail_of(const ReadoutFault& fault) const {
 
 std::string Digitizer::complaint() {
   std::string cause = source_->figures().complaint;
-  if (cause.empty()) cause = rhythm_.complaint(host_.wall());
+  if (cause.empty()) cause = ids_.rhythm().complaint(host_.wall());
   return cause.empty() ? cause : "the detector " + cause;
 }
 
 std::optional<Timing> Digitizer::timing() const {
-  std::optional<Timing> timing = follower_.timing(host_.now());
+  std::optional<Timing> timing = ids_.follower().timing(host_.now());
   if (timing) std::tie(timing->mode, timing->pattern) = std::tie(mode_, pattern_);
   return timing;
 }
@@ -248,38 +255,20 @@ void Digitizer::take(PackedTrain delivery) {
 }
 
 void Digitizer::follow_id(PackedTrain delivery) {
-  using enum IdFollower::Belief;
   if (delivery.outcome == PackedTrain::Outcome::whole) {
     std::tie(mode_, pattern_) = std::tie(delivery.mode, delivery.pattern);
   }
-  const Absences::Heard heard = hear(delivery);
-  const Anchor arrival{delivery.train, delivery.arrived.value_or(host_.wall())};
-  rhythm_.hear(arrival, heard.interrupted || heard.lost_before > 0);
-  const auto belief = follower_.hear(arrival, host_.now());
-  if (auto earlier = std::exchange(doubted_, std::nullopt)) {
-    if (belief == jumped) {
-      absences_.believe(earlier->first, state_.if_absent.lost_packets);
-      waiting_.emplace_back(host_.now(), std::move(earlier->second));
-    } else {
-      absences_.discard(earlier->first);
-      note_fault(earlier->first.train, "gave an ID that is repeated or out of step");
-    }
-  }
-  if (belief == doubted) {
-    doubted_.emplace(heard, std::move(delivery));
-    return;
-  }
-  absences_.believe(heard, state_.if_absent.lost_packets);
   if (delivery.outcome == PackedTrain::Outcome::failed && !delivery.fault.cause.empty()) {
     warn(delivery.train, delivery.fault.cause);
   }
-  if (!delivery.run) answer_peeks(delivery);
-  waiting_.emplace_back(host_.now(), std::move(delivery));
+  const bool interrupted = is_after_interruption(delivery);
+  if (!delivery.arrived) delivery.arrived = host_.wall();
+  ids_.add(std::move(delivery), interrupted, state_.if_absent.lost_packets, host_.now());
   sort_waiting();
 }
 
 // A source that does not count its trains may have missed some while this process was paused.
-Absences::Heard Digitizer::hear(const PackedTrain& delivery) {
+bool Digitizer::is_after_interruption(const PackedTrain& delivery) {
   const Arrival now{delivery.train, host_.wall(), host_.now()};
   const std::optional<Arrival> last = std::exchange(last_arrival_, now);
   const bool was_paused =
@@ -287,11 +276,15 @@ Absences::Heard Digitizer::hear(const PackedTrain& delivery) {
   const bool interrupted =
       !last || delivery.previous != last->train || (was_paused && !delivery.lost_before);
   if (last && interrupted) listening_since_ = delivery.arrived.value_or(now.collected);
-  return {delivery.train, interrupted, delivery.lost_before};
+  return interrupted;
 }
 
 // Waiting trains use only the room that fragments leave.
 void Digitizer::sort_waiting() {
+  for (PackedTrain& delivery : ids_.release(host_.now(), buffer_.free_slots())) {
+    if (!delivery.run) answer_peeks(delivery);
+    waiting_.emplace_back(host_.now(), std::move(delivery));
+  }
   for (auto it = waiting_.begin(); it != waiting_.end();) {
     const bool is_over = try_to_place(it->second) || host_.now() - it->first > detector_.buffer;
     it = is_over ? waiting_.erase(it) : std::next(it);

@@ -7,13 +7,11 @@
 #include <string>
 
 #include "catalog/catalog.h"
-#include "frontend/absences.h"
 #include "frontend/fragment_buffer.h"
-#include "frontend/id_follower.h"
+#include "frontend/id_check.h"
 #include "frontend/live_samples.h"
 #include "frontend/packing_intake.h"
 #include "frontend/reference_loader.h"
-#include "frontend/rhythm_check.h"
 
 namespace trainline {
 
@@ -38,6 +36,8 @@ class Digitizer {
   // Returns the time until it is next needed.
   Duration advance();
   void on_peek(NodeId builder, const Peek& peek);
+  // A control node has answered a report.
+  void on_ruling(const std::optional<IdRuling>& ruling);
 
   // Whether the train's moment has passed, so that it is either in the buffer or never will be.
   [[nodiscard]] bool has_passed(TrainKey train) const;
@@ -54,6 +54,7 @@ class Digitizer {
 
   // Nothing unless the detector gives its own train IDs.
   [[nodiscard]] std::optional<Timing> timing() const;
+  [[nodiscard]] const IdStanding& standing() const { return ids_.standing(); }
   // Why its trains cannot be recorded. Empty if it knows of nothing.
   [[nodiscard]] std::string complaint();
   [[nodiscard]] SourceFigures source_figures() { return source_->figures(); }
@@ -79,7 +80,7 @@ class Digitizer {
   void collect();
   void take(PackedTrain delivery);
   void follow_id(PackedTrain delivery);
-  Absences::Heard hear(const PackedTrain& delivery);
+  bool is_after_interruption(const PackedTrain& delivery);
   void sort_waiting();
   bool try_to_place(PackedTrain& delivery);
   void take_into_run(TrainKey train, PackedTrain delivery);
@@ -105,10 +106,7 @@ class Digitizer {
   // For a detector that gives its own IDs, which takes the place of the strays: trains wait here,
   // oldest first, until the catalog knows both their run and that their time has come.
   std::deque<std::pair<Instant, PackedTrain>> waiting_;
-  IdFollower follower_;
-  std::optional<std::pair<Absences::Heard, PackedTrain>> doubted_;
-  Absences absences_;
-  RhythmCheck rhythm_;
+  IdCheck ids_;
   struct Arrival {
     TrainId train{};
     WallTime collected{};

@@ -28,6 +28,10 @@ Frontend::Frontend(Host& host, const Config& config, Feed feed)
       dispatcher_(host, config, buffer_, log_) {}
 
 void Frontend::on_message(NodeId from, const Message& message, const Bytes& payload) {
+  if (const auto* beat = std::get_if<ControlBeat>(&message);
+      beat != nullptr && from.role == Role::control) {
+    digitizer_.on_ruling(beat->ids);
+  }
   if (mirror_.on_message(from, message, payload) || log_.on_message(from, message)) return;
   if (from.role == Role::storage) references_.on_message(from, message, payload);
   if (from.role != Role::builder || from.index >= config_.hall.builders) return;
@@ -64,6 +68,12 @@ void Frontend::on_link(NodeId peer, bool up) {
 Duration Frontend::on_tick() {
   const Duration until_trigger = digitizer_.advance();
   mirror_.on_tick();
+  const bool needs_ruling =
+      digitizer_.standing().awaits_ruling() && !mirror_.catalog().open_runs().empty();
+  if (needs_ruling && host_.now() - asked_for_ruling_ >= kTick) {
+    asked_for_ruling_ = host_.now();
+    mirror_.send_report();
+  }
   // Tending visits every fragment, so it is done less often when there are hundreds.
   const Duration tending_gap = std::max(
       kTick / 2,
@@ -73,7 +83,8 @@ Duration Frontend::on_tick() {
     let_go_of_stored();
     dispatcher_.on_tick(digitizer_.behind() || digitizer_.shedding(), mirror_.in_contact());
   }
-  return std::min({mirror_.rest(), until_tending(), until_trigger, references_.on_tick()});
+  return std::min({needs_ruling ? kTick : mirror_.rest(), until_tending(), until_trigger,
+                   references_.on_tick()});
 }
 
 Duration Frontend::until_tending() const { return std::max(dispatcher_.rest(), kTick); }
@@ -100,6 +111,8 @@ void Frontend::describe(nlohmann::json& status) {
   for (const auto& [name, number] : digitizer_.source_figures().numbers) status[name] = number;
   if (const std::optional<Timing> timing = digitizer_.timing()) {
     status["newest_train_id"] = raw(timing->newest);
+    status["cells"] = timing->pattern.cells;
+    status["high_gain"] = timing->mode.high_gain;
   }
 }
 
@@ -236,6 +249,7 @@ void Frontend::fill(Report& report) {
                 [&](const auto& it) { return std::exchange(detail, it.second) == it.second; });
   report.complaint = digitizer_.complaint();
   report.timing = digitizer_.timing();
+  report.ids = digitizer_.standing().report();
   report.read_through = digitizer_.read_through();
   report.overloaded = overloaded();
   report.stalled = digitizer_.stalled();

@@ -46,6 +46,7 @@ class Frontend : public Node {
   Digitizer digitizer_;
   Dispatcher dispatcher_;
   Instant tended_{};
+  Instant asked_for_ruling_{};
   unsigned relayed_ = 0;
   std::uint64_t sent_bytes_ = 0;
 };

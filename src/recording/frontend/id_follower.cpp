@@ -7,40 +7,90 @@ namespace trainline {
 namespace {
 
 constexpr std::size_t kTrainsToAnchor = 3;  // Fewer may just have been held up on their way.
+constexpr Duration kLongestHoldUp = 500ms;
 
 }  // namespace
 
-IdFollower::Belief IdFollower::hear(const Anchor& train, Instant now) {
-  const std::optional<Anchor> doubted = std::exchange(doubted_, std::nullopt);
-  const auto follows = [&](const Anchor& earlier) {
-    if (train.train <= earlier.train || (train.train - earlier.train) % step_ != 0) return false;
-    const auto periods =
-        std::max<std::int64_t>((train.time - earlier.time + period_ / 2) / period_, 1);
-    return (train.train - earlier.train) / step_ <= static_cast<std::uint64_t>(periods);
-  };
-  // One wrong ID takes the place of the right one.
-  const bool is_next = newest_ && doubted && train.train == newest_->train + step_ + step_;
-  if (!newest_ || follows(*newest_) || is_next) {
-    newest_ = train;
-    heard_at_ = now;
-    keep_time(train);
-    return Belief::in_step;
+IdFollower::Belief IdFollower::hear(const Train& train, Instant now) {
+  const std::optional<Train> doubted = std::exchange(doubted_, std::nullopt);
+  const std::uint64_t triggers = train.lost_before.value_or(0) + 1;
+  triggers_ += triggers;
+  Belief belief;
+  if (doubted && !is_due(train)) {
+    const bool is_jump = !can_follow(*newest_, *doubted);
+    const std::uint64_t trains = trains_between(*doubted, train);
+    // A source that does not count its trains may have lost some on both sides of the doubted one.
+    belief.in_doubted = trains == triggers || can_follow(*doubted, train) ||
+                        (trains != 0 && !is_jump && !train.lost_before);
+    if (belief.in_doubted) {
+      if (is_jump) {
+        jumped_from_ = newest_->arrival.train;
+        anchor_ = doubted->arrival;
+      }
+      believe(*doubted, now);
+      triggers_ = triggers;
+    }
   }
-  if (!doubted || !follows(*doubted)) {
+  belief.in_this = is_due(train);
+  if (belief.in_this) {
+    believe(train, now);
+  } else {
     doubted_ = train;
-    return Belief::doubted;
   }
-  jumped_from_ = newest_->train;
-  anchor_ = doubted;
-  newest_ = train;
-  heard_at_ = now;
-  off_beat_.clear();
-  return Belief::jumped;
+  return belief;
+}
+
+bool IdFollower::believe_doubted(Instant heard) {
+  if (!doubted_ || !can_follow(*newest_, *doubted_)) return false;
+  believe(*std::exchange(doubted_, std::nullopt), heard);
+  return true;
+}
+
+void IdFollower::advance(Instant now) {
+  if (anchor_ && !off_beat_.empty() && now - heard_at_ > kLongestHoldUp &&
+      lateness(off_beat_.back(), *anchor_) > kLongestHoldUp) {
+    anchor_off_beat();
+  }
 }
 
 std::optional<Timing> IdFollower::timing(Instant now) const {
   if (!anchor_ || !newest_) return std::nullopt;
-  return Timing{*anchor_, jumped_from_, newest_->train, now - heard_at_};
+  return Timing{*anchor_, jumped_from_, newest_->arrival.train, now - heard_at_};
+}
+
+// By their IDs. 0 if those do not rise by whole steps.
+std::uint64_t IdFollower::trains_between(const Train& earlier, const Train& later) const {
+  if (later.arrival.train <= earlier.arrival.train) return 0;
+  const std::uint64_t ids = later.arrival.train - earlier.arrival.train;
+  return ids % step_ == 0 ? ids / step_ : 0;
+}
+
+std::optional<std::uint64_t> IdFollower::periods_by_stamps(const Train& earlier,
+                                                           const Train& later) const {
+  if (!earlier.stamp || later.stamp <= earlier.stamp) return std::nullopt;
+  return (*later.stamp - *earlier.stamp + period_ / 2) / period_;
+}
+
+// A wrong ID takes the place of the right one, so it counts as a trigger too.
+bool IdFollower::is_due(const Train& train) const {
+  if (!newest_) return true;
+  const std::uint64_t trains = trains_between(*newest_, train);
+  return trains == triggers_ || (trains == 1 && train.lost_before.value_or(0) == 0);
+}
+
+bool IdFollower::can_follow(const Train& earlier, const Train& later) const {
+  const std::uint64_t by_arrival = std::max<std::int64_t>(
+      (later.arrival.time - earlier.arrival.time + period_ / 2) / period_, 1);
+  const std::uint64_t trains = trains_between(earlier, later);
+  return trains != 0 &&
+         trains <= std::max(by_arrival, periods_by_stamps(earlier, later).value_or(0));
+}
+
+void IdFollower::believe(const Train& train, Instant now) {
+  newest_ = train;
+  triggers_ = 0;
+  heard_at_ = now;
+  keep_time(train.arrival);
 }
 
 void IdFollower::keep_time(const Anchor& train) {
@@ -50,8 +100,11 @@ void IdFollower::keep_time(const Anchor& train) {
   const Duration jitter = std::max(period_ / 2, anchor_tolerance(period_));
   if (!off_beat_.empty() && abs(lateness(train, off_beat_.back())) > jitter) off_beat_.clear();
   off_beat_.push_back(train);
-  if (off_beat_.size() < kTrainsToAnchor) return;
-  // Data can be late but never early, so the earliest of them tells the time best.
+  if (off_beat_.size() >= kTrainsToAnchor) anchor_off_beat();
+}
+
+// Data can be late but never early, so the earliest of them tells the time best.
+void IdFollower::anchor_off_beat() {
   Anchor anchor = off_beat_.front();
   for (const Anchor& other : off_beat_) anchor.time += std::min(0ns, lateness(other, anchor));
   anchor_ = anchor;

@@ -11,29 +11,45 @@ namespace trainline {
 // when the trains no longer come at the times that its anchor predicts.
 class IdFollower {
  public:
-  enum class Belief : std::uint8_t {
-    in_step,
-    doubted,  // It goes back, or further ahead than the time explains.
-    jumped,   // It follows the doubted one, so both are right.
+  struct Train {
+    Anchor arrival;                            // When its first data came.
+    std::optional<std::uint64_t> lost_before;  // As in Intake::count_lost_before.
+    std::optional<Duration> stamp;             // As in FrameCount.
+  };
+  // An ID that is not the one that was due is doubted, until the next train shows what it was.
+  struct Belief {
+    bool in_doubted = false;
+    bool in_this = false;
   };
 
   explicit IdFollower(const Beat& beat) : period_(beat.period), step_(beat.step) {}
 
-  // `train.time` is when its first data came.
-  Belief hear(const Anchor& train, Instant now);
+  Belief hear(const Train& train, Instant now);
+  // No train has followed the doubted one. False if not even the time since the last explains it.
+  bool believe_doubted(Instant heard);
+  // After a pause, it makes do with the trains that have come if no more follow soon.
+  void advance(Instant now);
   // Nothing until a few trains have kept time. `now` stands still while this process does, so that
   // its own pause does not look like the detector's.
   [[nodiscard]] std::optional<Timing> timing(Instant now) const;
 
  private:
+  [[nodiscard]] std::uint64_t trains_between(const Train& earlier, const Train& later) const;
+  [[nodiscard]] std::optional<std::uint64_t> periods_by_stamps(const Train& earlier,
+                                                               const Train& later) const;
+  [[nodiscard]] bool is_due(const Train& train) const;
+  [[nodiscard]] bool can_follow(const Train& earlier, const Train& later) const;
+  void believe(const Train& train, Instant now);
   void keep_time(const Anchor& train);
+  void anchor_off_beat();
   [[nodiscard]] Duration lateness(const Anchor& train, const Anchor& since) const;
 
   Duration period_;
   std::uint32_t step_;
-  std::optional<Anchor> newest_;
+  std::optional<Train> newest_;
+  std::uint64_t triggers_ = 0;  // Since then, by the count of trains that came or were lost.
   Instant heard_at_{};
-  std::optional<Anchor> doubted_;
+  std::optional<Train> doubted_;
   std::optional<Anchor> anchor_;
   TrainId jumped_from_{};
   std::vector<Anchor>

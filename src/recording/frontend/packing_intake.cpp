@@ -90,6 +90,16 @@ void PackingIntake::fail_train(TrainId train, const ReadoutFault& fault) {
 
 void PackingIntake::skip_train(TrainId train) { deliver(train, PackedTrain::Outcome::skipped); }
 
+void PackingIntake::forget_train(TrainId train) {
+  const auto entry = open_.extract(train);
+  if (!entry) return;
+  const OpenTrain& state = entry.mapped();
+  for (const auto& [first, frames] : state.early) {
+    move_slot(frames.slot, SlotPhase::committed, SlotPhase::free);
+  }
+  if (state.previous) move_slot(*state.previous, SlotPhase::committed, SlotPhase::free);
+}
+
 PackingIntake::OpenTrain& PackingIntake::open(TrainId train) {
   if (const auto found = open_.find(train); found != open_.end()) return found->second;
   if (open_.size() == kMostOpenTrains) give_up_on_oldest();
@@ -136,10 +146,6 @@ void PackingIntake::give_up_on_oldest() {
 void PackingIntake::deliver(TrainId train, PackedTrain::Outcome outcome,
                             const ReadoutFault& fault) {
   OpenTrain& state = open(train);
-  for (const auto& [first, frames] : state.early) {
-    move_slot(frames.slot, SlotPhase::committed, SlotPhase::free);
-  }
-  if (state.previous) move_slot(*state.previous, SlotPhase::committed, SlotPhase::free);
   if (state.pattern.cells.size() != state.pattern.frames) state.pattern.cells.clear();
   PackedTrain delivery{.outcome = outcome,
                        .train = train,
@@ -150,9 +156,10 @@ void PackingIntake::deliver(TrainId train, PackedTrain::Outcome outcome,
                        .mode = state.mode,
                        .pattern = std::move(state.pattern),
                        .previous = std::exchange(previous_, train),
-                       .lost_before = state.lost_before};
+                       .lost_before = state.lost_before,
+                       .count = state.count};
   const bool can_wait = state.run && !group_.ends_with(train);
-  open_.erase(train);
+  forget_train(train);
   {
     const std::scoped_lock lock(mutex_);
     // If the front-end's thread hangs, the newest trains wait for it.

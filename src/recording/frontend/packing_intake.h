@@ -35,6 +35,7 @@ class PackingIntake final : public Intake {
     FramePattern pattern;
     std::optional<TrainId> previous;  // Delivered before it, with no interruption between them.
     std::optional<std::uint64_t> lost_before;
+    std::optional<FrameCount> count;
   };
 
   // `on_delivery` is called on the source's thread. Within a run it is called only for the last
@@ -56,6 +57,8 @@ class PackingIntake final : public Intake {
   void count_lost_before(TrainId train, std::uint64_t lost) override {
     open(train).lost_before = lost;
   }
+  void count_train(TrainId train, const FrameCount& count) override { open(train).count = count; }
+  void forget_train(TrainId train) override;
   void note_interruption() override { previous_.reset(); }
   void skip_train(TrainId train) override;
 
@@ -78,6 +81,7 @@ class PackingIntake final : public Intake {
     std::map<unsigned, Frames> early;  // By first frame. They wait for those before them.
     std::optional<unsigned> previous;  // The slot of the frame that was packed last.
     std::optional<std::uint64_t> lost_before;
+    std::optional<FrameCount> count;
     std::optional<WallTime> arrived;
     GainMode mode;
     FramePattern pattern;  // Its cells are those of the frames that have been packed.

@@ -25,7 +25,8 @@ bool follows(const Burst* later, const Burst* earlier) {
 bool has_fewer_rows(const DetectorConfig& detector, const Burst& burst, const Burst* before) {
   const unsigned expected = jungfrau::packets_per_frame(detector.shape);
   if (!is_even(burst) || band_of(burst) >= expected) return false;
-  const bool is_centred = 2 * burst.packets[0].first + band_of(burst) == expected;
+  const bool is_centred =
+      2 * (burst.packets[0].first - burst.first_packet) + band_of(burst) == expected;
   const bool is_again = before != nullptr && is_even(*before) && before->packets == burst.packets;
   if (burst.frames.size() > 1) return is_centred || is_again;
   return is_again && (is_centred || 2 * band_of(burst) <= expected);
@@ -48,9 +49,24 @@ ReadoutFault other_rows(const DetectorConfig& detector, const Burst& burst) {
 
 }  // namespace
 
-bool Burst::is_over(Instant now, Duration period) const {
-  const auto count = static_cast<Duration::rep>(std::max<std::uint64_t>(frames.size(), 1));
-  return now - began > period * 3 / 4 && now - heard > 2 * (heard - began) / count;
+// Packets can be held up on their way, so their arrival counts only if they say nothing themselves.
+bool Burst::is_over(const jungfrau::Header& header, Instant now, Duration period) const {
+  const Duration spacing = duration() / static_cast<Duration::rep>(std::clamp<std::uint64_t>(
+                                            frames.size(), 1, UINT32_MAX));
+  const auto follows_rest = [&](Duration since_first) {
+    return since_first > period * 3 / 4 && since_first - duration() > 2 * spacing;
+  };
+  if (header.time != 0 || stamps.last != 0) {
+    const Duration since_first = jungfrau::time_of(stamps.with(header.time).size() - 1);
+    return follows_rest(since_first) || since_first + spacing / 2 >= period;
+  }
+  const bool starts_cells_again =
+      has_several_cells && header.cell() == first_cell && header.frame == frames.first + length;
+  return starts_cells_again || follows_rest(now - began);
+}
+
+Duration Burst::duration() const {
+  return stamps.last != 0 ? jungfrau::time_of(stamps.size() - 1) : heard - began;
 }
 
 unsigned first_packet_of_middle_rows(const Shape& shape) {
@@ -86,18 +102,19 @@ std::optional<ReadoutFault> find_fault(const DetectorConfig& detector, const Bur
   if (burst.has_more_rows() || has_fewer_rows(detector, burst, before)) {
     return other_rows(detector, burst);
   }
+  if (burst.misfit != 0) return other_frame_count(shape, burst.misfit, burst.length);
+  // It has lost its first frames, and made up for them from a burst that repeated its ID.
+  const std::uint64_t skipped =
+      before == nullptr ? 0 : burst.frames.first - before->frames.last - 1;
+  if (skipped != 0 && skipped < burst.length && before->stored && frames >= burst.length &&
+      burst.duration() > detector.beat.period * 3 / 4) {
+    const auto lost = static_cast<std::uint32_t>(skipped * jungfrau::packets_per_frame(shape));
+    return ReadoutFault{Reason::packets_missing, {}, lost};
+  }
   if (has_other_length(burst, before, after)) return other_frame_count(shape, frames, burst.length);
   const std::uint32_t expected = jungfrau::packets_per_frame(shape) * burst.length;
   if (burst.received < expected) {
     return ReadoutFault{Reason::packets_missing, {}, expected - burst.received};
-  }
-  // It has lost its first frames, and made up for them from a burst that repeated its ID.
-  const std::uint64_t skipped =
-      before == nullptr ? 0 : burst.frames.first - before->frames.last - 1;
-  if (skipped != 0 && skipped < burst.length && before->stored &&
-      burst.heard - burst.began > detector.beat.period * 3 / 4) {
-    const auto lost = static_cast<std::uint32_t>(skipped * jungfrau::packets_per_frame(shape));
-    return ReadoutFault{Reason::packets_missing, {}, lost};
   }
   return std::nullopt;
 }

@@ -9,6 +9,9 @@
 
 namespace trainline {
 
+// How long a packet that others have overtaken is waited for.
+inline constexpr Duration kMostReordering = 100ms;
+
 // The lowest and the highest of some numbers.
 struct BurstExtent {
   std::uint64_t first = UINT64_MAX;
@@ -32,15 +35,26 @@ struct Burst {
   std::array<BurstExtent, 2> packets;  // Their numbers, by port.
   std::uint32_t received = 0;          // Packets that have a place in the train, each counted once.
   std::uint32_t placeless = 0;         // The others.
+  std::uint32_t outside = 0;           // Those of them that lay outside the frame.
   bool overhangs = false;              // A packet lay just outside the frame.
   bool contradictory = false;
   bool saw_drops = false;
   bool stored = false;
+  BurstExtent stamps;           // The times in its headers.
+  unsigned first_packet = 0;    // Of a frame, on the first port.
+  std::uint8_t first_cell = 0;  // Of its first frame.
+  bool has_several_cells = false;
+  std::uint64_t misfit = 0;  // As in BurstCutter::Cut.
+  // If it began with a frame that the burst before still lacked: the last such frame.
+  std::uint64_t owed_through = 0;
 
-  [[nodiscard]] bool has_more_rows() const { return overhangs && placeless > frames.size(); }
+  // A single stray packet makes no row.
+  [[nodiscard]] bool has_more_rows() const { return outside + (overhangs ? 1 : 0) > frames.size(); }
   [[nodiscard]] bool exceeds() const { return has_more_rows() || frames.size() > length; }
-  // Whether what comes at `now` is from the next trigger, going by the time alone.
-  [[nodiscard]] bool is_over(Instant now, Duration period) const;
+  // Whether a packet is from the next trigger, whatever its ID.
+  [[nodiscard]] bool is_over(const jungfrau::Header& header, Instant now, Duration period) const;
+  // From its first frame to its last.
+  [[nodiscard]] Duration duration() const;
 };
 
 // A JUNGFRAU that reads out fewer rows sends the middle ones, under their usual packet numbers.

@@ -49,6 +49,11 @@ static_assert(sizeof(Header) == 48 && std::endian::native == std::endian::little
 inline constexpr std::size_t kPixelBytes = 8192;
 inline constexpr std::size_t kPacketBytes = sizeof(Header) + kPixelBytes;
 
+// A header's time, or the difference of two. It is capped at some years, so that sums are safe.
+inline Duration time_of(std::uint64_t stamp) {
+  return static_cast<Duration::rep>(std::min<std::uint64_t>(stamp, 1ULL << 50U)) * 100ns;
+}
+
 // The last packet of a frame is padded.
 inline unsigned packets_per_frame(const Shape& shape) {
   return (shape.frame_bytes() + kPixelBytes - 1) / kPixelBytes;

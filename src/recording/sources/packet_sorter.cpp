@@ -12,7 +12,6 @@ namespace {
 
 using jungfrau::Header;
 
-constexpr Duration kMostReordering = 100ms;
 constexpr Duration kSenderGoneAfter = 5s;
 constexpr std::size_t kMostClosed = 64;
 constexpr std::size_t kSpareOpenTrains = 8;
@@ -25,6 +24,7 @@ PacketSorter::PacketSorter(const DetectorConfig& detector, unsigned module, Sink
       sink_(std::move(sink)),
       cabling_(detector, module),
       numbering_(detector),
+      cutter_(detector, std::bind_front(&PacketSorter::sort, this)),
       length_(detector.shape.frames) {}
 
 void PacketSorter::add(std::span<const std::byte> datagram, unsigned port, Instant arrived) {
@@ -43,7 +43,12 @@ void PacketSorter::add(std::span<const std::byte> datagram, unsigned port, Insta
     cabling_.forget_sender();
   }
   if (!cabling_.accepts(header, port)) return add_stranger(header, port, arrived);
-  numbering_.hear(header, arrived);
+  numbering_.hear(header);
+  if (numbering_.counts_frames()) {
+    heard_ = arrived;
+    return cutter_.add(header, {datagram, port, arrived});
+  }
+  cutter_.forget_packets();
   const std::optional<TrainId> id = numbering_.train_of(header);
   if (!id) {
     ++counts_.without_id;
@@ -51,10 +56,23 @@ void PacketSorter::add(std::span<const std::byte> datagram, unsigned port, Insta
     return;
   }
   heard_ = arrived;
-  if (add_to_closed(*id, header, port, arrived)) return;
+  sort({datagram, port, arrived}, {id});
+}
 
-  Open& train = open(*id, header, port, arrived);
+void PacketSorter::sort(const BurstCutter::Packet& packet, const BurstCutter::Cut& cut) {
+  const auto [datagram, port, arrived] = packet;
+  if (!cut.id) {
+    ++counts_.surplus;
+    return;
+  }
+  Header header;
+  std::memcpy(static_cast<void*>(&header), datagram.data(), sizeof header);
+  if (add_to_closed(*cut.id, header, port, arrived)) return;
+
+  Open& train = open(*cut.id, header, port, arrived);
   Burst& burst = train.burst;
+  burst.misfit = std::max(burst.misfit, cut.misfit);
+  if (port == 0) follow_numbering(train, header.packet);
   const std::optional<unsigned> place = note(burst, header, port, arrived);
   if (!place) {
     ++(burst.exceeds() ? counts_.surplus : counts_.foreign);
@@ -75,15 +93,20 @@ void PacketSorter::add(std::span<const std::byte> datagram, unsigned port, Insta
     return;
   }
   known = pixels;
-  if (++burst.received == packets_of(burst)) advance(arrived);
+  if (++burst.received == packets_of(burst)) close_ready(arrived);
 }
 
-void PacketSorter::advance(Instant now) {
+void PacketSorter::close_ready(Instant now) {
   while (!open_.empty() && is_ready(open_.front().burst, now)) {
     Open train = std::move(open_.front());
     open_.pop_front();
     close(std::move(train));
   }
+}
+
+void PacketSorter::advance(Instant now) {
+  cutter_.advance(now);
+  close_ready(now);
   if (strangers_burst_ &&
       now - strangers_burst_->began > std::min(detector_.beat.period, detector_.buffer / 2)) {
     end_strangers_burst();
@@ -92,13 +115,20 @@ void PacketSorter::advance(Instant now) {
 
 void PacketSorter::note_drops() {
   drops_since_last_train_ = true;
-  for (Open& train : open_) train.burst.saw_drops = true;
+  for (Open& train : open_) train.burst.saw_drops |= train.burst.received < packets_of(train.burst);
 }
 
 void PacketSorter::forget_packets() {
   note_drops();
   open_.clear();
+  cutter_.forget_packets();
   strangers_burst_.reset();
+}
+
+std::optional<Instant> PacketSorter::open_since() const {
+  Instant since = cutter_.held_since();
+  for (const Open& train : open_) since = std::min(since, train.burst.began);
+  return since == Instant::max() ? std::nullopt : std::optional(since);
 }
 
 std::optional<ReadoutFault> PacketSorter::unusable(Instant now) const {
@@ -125,7 +155,9 @@ std::optional<ReadoutFault> PacketSorter::unusable(Instant now) const {
 void PacketSorter::add_stranger(const Header& header, unsigned port, Instant now) {
   ++counts_.foreign;
   strangers_.at(port) = {header.sender(), now};
-  const std::optional<TrainId> id = numbering_.train_of(header);
+  const std::optional<TrainId> id = numbering_.goes_by_frame(header)
+                                        ? cutter_.guess_train(header.frame)
+                                        : numbering_.train_of(header);
   if (!id) {
     reject_ = {jungfrau::kPacketBytes, header, now};
     return;
@@ -150,21 +182,26 @@ void PacketSorter::end_strangers_burst() {
 }
 
 // Frames that come with the same ID a trigger later are another burst: the timing system has
-// repeated itself. Sooner, they make the burst longer than a train.
-bool PacketSorter::belongs(const Burst& burst, TrainId id, std::uint64_t frame, Instant now) const {
+// repeated itself, or had given this ID to the last frames of the burst before. Sooner, they make
+// the burst longer than a train.
+bool PacketSorter::belongs(const Burst& burst, TrainId id, const Header& header,
+                           Instant now) const {
   if (burst.id != id || burst.frames.size() == 0) return false;
+  const bool has_only_owed = burst.frames.last == burst.owed_through;
   const std::uint64_t most = std::max<std::uint64_t>(burst.length, burst.frames.size());
-  const std::uint64_t span = burst.frames.with(frame).size();
-  return span <= most || (span <= 2 * most && !burst.is_over(now, detector_.beat.period));
+  const std::uint64_t span = burst.frames.with(header.frame).size();
+  if (span <= most && !(has_only_owed && header.frame > burst.owed_through)) return true;
+  return span <= 2 * most && !burst.is_over(header, now, detector_.beat.period);
 }
 
 bool PacketSorter::add_to_closed(TrainId id, const Header& header, unsigned port, Instant now) {
   // Nearly every packet is of the newest open train.
-  if (!open_.empty() && open_.back().burst.id == id && open_.back().frames.contains(header.frame)) {
+  if (!open_.empty() && open_.back().burst.id == id &&
+      header.frame >= open_.back().burst.frames.first) {
     return false;
   }
   const auto burst = std::ranges::find_if(closed_, [&](const Burst& it) {
-    return belongs(it, id, header.frame, now) && it.sender.can_have_sent(header, port) &&
+    return belongs(it, id, header, now) && it.sender.can_have_sent(header, port) &&
            now - it.heard < 2 * detector_.buffer;
   });
   if (burst == closed_.end()) return false;
@@ -180,7 +217,7 @@ PacketSorter::Open& PacketSorter::open(TrainId id, const Header& header, unsigne
                                        Instant now) {
   for (Open& train : open_ | std::views::reverse) {
     const Burst& burst = train.burst;
-    if (belongs(burst, id, header.frame, now) && burst.sender.can_have_sent(header, port)) {
+    if (belongs(burst, id, header, now) && burst.sender.can_have_sent(header, port)) {
       return train;
     }
   }
@@ -190,17 +227,34 @@ PacketSorter::Open& PacketSorter::open(TrainId id, const Header& header, unsigne
     counts_.foreign += smallest->burst.received;
     open_.erase(smallest);
   }
-  return open_.emplace_back(Open{{.id = id,
-                                  .length = length_in_run(id).value_or(length_),
-                                  .began = now,
-                                  .saw_drops = std::exchange(drops_since_last_train_, false)}});
+  const std::uint64_t most_overtaken =
+      (kMostReordering / detector_.beat.period + 1) * detector_.beat.step;
+  const auto earlier = std::find_if(open_.rbegin(), open_.rend(), [&](const Open& it) {
+    return it.burst.id <= id || it.burst.id - id > most_overtaken ||
+           it.burst.frames.first <= header.frame;
+  });
+  Burst burst{.id = id,
+              .length = length_in_run(id).value_or(length_),
+              .began = now,
+              .saw_drops = std::exchange(drops_since_last_train_, false),
+              .first_packet = first_packet_};
+  if (earlier != open_.rend()) {
+    const Burst& before = earlier->burst;
+    const std::uint64_t last = before.frames.first + before.length - 1;
+    if (before.frames.last < header.frame && header.frame <= last) burst.owed_through = last;
+  }
+  return *open_.insert(earlier.base(), Open{burst});
 }
 
 // Returns the packet's place in its frame, if the train has one for it.
 std::optional<unsigned> PacketSorter::note(Burst& burst, const Header& header, unsigned port,
                                            Instant now) const {
-  const std::int64_t index = std::int64_t{header.packet} - (port == 0 ? first_packet_ : 0);
-  burst.heard = now;
+  const std::int64_t index = std::int64_t{header.packet} - (port == 0 ? burst.first_packet : 0);
+  burst.began = std::min(burst.began, now);
+  burst.heard = std::max(burst.heard, now);
+  burst.stamps = burst.stamps.with(header.time);
+  burst.has_several_cells |= burst.frames.size() != 0 && header.cell() != burst.first_cell;
+  if (header.frame < burst.frames.first) burst.first_cell = header.cell();
   burst.sender.ports.at(port) = header.sender();
   const bool is_in_frame = index >= 0 && index < packets_per_port_;
   if (is_in_frame || burst.frames.size() == 0) burst.frames = burst.frames.with(header.frame);
@@ -210,15 +264,31 @@ std::optional<unsigned> PacketSorter::note(Burst& burst, const Header& header, u
     return port * packets_per_port_ + index;
   }
   ++burst.placeless;
+  if (!is_in_frame) ++burst.outside;
   return std::nullopt;
 }
 
-// A whole train goes at once, unless the one before gives reason to think that more will come. One
-// that no other has followed may only be slow, so it gets longer.
+// The oldest open burst has all its frames, but no header says that a frame is the last. Another
+// burst must have the next one, or nothing more must come.
+bool PacketSorter::has_ended(const Burst& burst, Instant now) const {
+  // The cutter has seen to that, and a first frame would have shown any further rows.
+  if (numbering_.counts_frames() && burst.length > 1) return true;
+  if (open_.size() > 1 && std::next(open_.begin())->burst.frames.first == burst.frames.last + 1) {
+    return true;
+  }
+  const bool is_wary = closed_.empty() || closed_.back().exceeds();
+  return now - burst.heard > std::max(kMostReordering, 3 * burst.duration() / burst.length) &&
+         (!is_wary || now - burst.began > detector_.beat.period * 3 / 4);
+}
+
+// A burst that lacks packets and that no other has followed may only be slow, so it gets longer.
 bool PacketSorter::is_ready(const Burst& burst, Instant now) const {
-  if (burst.received == packets_of(burst) && !burst.exceeds()) {
-    const bool is_wary = closed_.empty() || closed_.back().exceeds();
-    if (!is_wary || open_.size() > 1 || burst.is_over(now, detector_.beat.period)) return true;
+  const bool may_have_overtaken = !closed_.empty() &&
+                                  burst.id > closed_.back().id + detector_.beat.step &&
+                                  burst.frames.first > closed_.back().frames.last + 1;
+  if (burst.received == packets_of(burst) && !burst.exceeds() && has_ended(burst, now) &&
+      (!may_have_overtaken || now - burst.heard > kMostReordering)) {
+    return true;
   }
   const Duration patience =
       open_.size() > 1 ? std::min(kMostReordering, detector_.buffer / 2) : detector_.buffer / 2;
@@ -227,6 +297,10 @@ bool PacketSorter::is_ready(const Burst& burst, Instant now) const {
 
 // A few stray packets with some other ID are not a train that has lost the rest.
 bool PacketSorter::is_plausible(const Burst& burst) const {
+  if (burst.frames.last == burst.owed_through && !open_.empty() &&
+      open_.front().burst.id == burst.id) {
+    return false;
+  }
   const std::uint32_t packets = burst.received + burst.placeless;
   if (packets * 2 > packets_of(burst) || burst.frames.size() == 0) return true;
   if (closed_.empty()) return open_.empty() || packets * 2 > open_.front().burst.received;
@@ -309,9 +383,11 @@ void PacketSorter::close(Open train) {
   }
   if (result.fault) {
     lost += result.fault->lost_packets;
-    follow_numbering(burst);
   } else {
     burst.stored = true;
+    first_packet_ = burst.first_packet;
+    result.count = {burst.frames.first};
+    if (burst.stamps.last != 0) result.count->stamp = jungfrau::time_of(burst.stamps.first);
     if (length_in_run(burst.id)) length_ = burst.length;
     cabling_.settle_on(burst.sender);
     for (Frame& frame : train.frames | std::views::values) {
@@ -323,15 +399,23 @@ void PacketSorter::close(Open train) {
   sink_(result);
 }
 
-// Frames of fewer rows than a module's may be numbered from 0, or as its middle rows.
-void PacketSorter::follow_numbering(const Burst& burst) {
-  for (const unsigned first : {0U, first_packet_of_middle_rows(detector_.shape)}) {
-    if (first != first_packet_ &&
-        burst.packets[0] == BurstExtent{first, first + packets_per_port_ - 1}) {
-      first_packet_ = first;
-      open_.clear();
-    }
+// Frames of fewer rows than a module's may be numbered from 0, or as its middle rows. While no
+// train is being stored, a burst takes the numbering that all its packets fit.
+void PacketSorter::follow_numbering(Open& train, std::uint32_t packet) const {
+  if (!closed_.empty() && closed_.back().stored) return;
+  Burst& burst = train.burst;
+  const BurstExtent band = burst.packets[0].with(packet);
+  const auto fits = [&](unsigned first) {
+    return first <= band.first && band.last < first + packets_per_port_;
+  };
+  const unsigned other = burst.first_packet == 0 ? first_packet_of_middle_rows(detector_.shape) : 0;
+  if (fits(burst.first_packet) || !fits(other)) return;
+  for (Frame& frame : train.frames | std::views::values) {
+    const std::span places = std::span(frame.packets).first(packets_per_port_);
+    const std::size_t shift = (other + burst.first_packet) % packets_per_port_;
+    std::ranges::rotate(places, other == 0 ? places.end() - shift : places.begin() + shift);
   }
+  burst.first_packet = other;
 }
 
 }  // namespace trainline

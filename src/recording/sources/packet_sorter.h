@@ -10,6 +10,8 @@
 #include <vector>
 
 #include "sources/burst.h"
+#include "sources/burst_cutter.h"
+#include "sources/source.h"
 #include "sources/train_numbering.h"
 
 namespace trainline {
@@ -40,16 +42,19 @@ class PacketSorter {
     std::optional<ReadoutFault> fault;
     // Trains since the last one of which nothing came, if the module's frame counter tells.
     std::optional<std::uint64_t> lost_before;
+    std::optional<FrameCount> count;  // Nothing if it has a fault.
   };
   struct Run {
     TrainId first{};
     TrainId last{};
     unsigned frames = 0;
   };
-  // Gets the trains in the order in which they began.
+  // Gets the trains in the order in which they were sent.
   using Sink = std::function<void(const Train&)>;
 
   PacketSorter(const DetectorConfig& detector, unsigned module, Sink sink);
+  PacketSorter(const PacketSorter&) = delete;
+  PacketSorter& operator=(const PacketSorter&) = delete;
 
   // `port` is 0 or 1. The datagram must stay where it is until its train has gone to the sink.
   void add(std::span<const std::byte> datagram, unsigned port, Instant arrived);
@@ -69,9 +74,7 @@ class PacketSorter {
   // What has lately come in place of packets that belong to a train. Nothing if nothing has.
   [[nodiscard]] std::optional<ReadoutFault> unusable(Instant now) const;
   // When the oldest datagram came that it still refers to.
-  [[nodiscard]] std::optional<Instant> open_since() const {
-    return open_.empty() ? std::nullopt : std::optional(open_.front().burst.began);
-  }
+  [[nodiscard]] std::optional<Instant> open_since() const;
 
  private:
   struct Open {
@@ -90,14 +93,17 @@ class PacketSorter {
     Instant heard;
   };
 
+  void sort(const BurstCutter::Packet& packet, const BurstCutter::Cut& cut);
+  void close_ready(Instant now);
   void add_stranger(const jungfrau::Header& header, unsigned port, Instant now);
   void end_strangers_burst();
-  [[nodiscard]] bool belongs(const Burst& burst, TrainId id, std::uint64_t frame,
+  [[nodiscard]] bool belongs(const Burst& burst, TrainId id, const jungfrau::Header& header,
                              Instant now) const;
   bool add_to_closed(TrainId id, const jungfrau::Header& header, unsigned port, Instant now);
   Open& open(TrainId id, const jungfrau::Header& header, unsigned port, Instant now);
   std::optional<unsigned> note(Burst& burst, const jungfrau::Header& header, unsigned port,
                                Instant now) const;
+  [[nodiscard]] bool has_ended(const Burst& burst, Instant now) const;
   [[nodiscard]] bool is_ready(const Burst& burst, Instant now) const;
   [[nodiscard]] bool is_plausible(const Burst& burst) const;
   [[nodiscard]] std::optional<ReadoutFault> fault_of(const Burst& burst) const;
@@ -105,14 +111,15 @@ class PacketSorter {
   [[nodiscard]] std::optional<unsigned> length_in_run(TrainId id) const;
   bool follow_length(Burst& burst);
   void close(Open train);
-  void follow_numbering(const Burst& burst);
+  void follow_numbering(Open& train, std::uint32_t packet) const;
 
   const DetectorConfig detector_;
   const unsigned packets_per_port_;
   const Sink sink_;
   Cabling cabling_;
   TrainNumbering numbering_;
-  unsigned first_packet_ = 0;  // Of a frame, on the first port.
+  BurstCutter cutter_;
+  unsigned first_packet_ = 0;  // As in the last burst that was stored.
   std::list<Open> open_;       // Oldest first.
   std::deque<Burst> closed_;   // The last few, oldest first.
   Instant heard_{};            // The module's last packet that had an ID.

@@ -29,6 +29,12 @@ struct Slot {
   GainMode mode;
 };
 
+// A train's first frame, as the module itself counts and times it.
+struct FrameCount {
+  std::uint64_t number = 0;
+  std::optional<Duration> stamp;  // Since the acquisition began.
+};
+
 // The front-end's side. Any thread may call it, but only one at a time.
 class Intake {
  public:
@@ -56,6 +62,10 @@ class Intake {
   virtual void time_train(TrainId train, WallTime arrived) = 0;
   // By the detector's own count, so many trains were lost between the last one and this.
   virtual void count_lost_before(TrainId train, std::uint64_t lost) = 0;
+  // Modules whose train IDs disagree are found by this.
+  virtual void count_train(TrainId train, const FrameCount& count) = 0;
+  // Lets go of the frames of a train that was never finished, as its ID may come again.
+  virtual void forget_train(TrainId train) = 0;
   // The source was not listening for a while, and may have missed trains since the last one.
   virtual void note_interruption() = 0;
   // The source had no time for this train.

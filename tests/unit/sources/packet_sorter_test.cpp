@@ -71,6 +71,7 @@ TEST_F(PacketSorterTest, AStrayPacketIsNoTrain) {
   send(900, {3});
   send(2);
   send(3);
+  sorter_.advance(now_ + 1ms);
   EXPECT_THAT(missing_, ElementsAre(Pair(1, 0), Pair(2, 0), Pair(3, 0)));
   EXPECT_EQ(sorter_.counts().foreign, 1);
 }
@@ -122,7 +123,8 @@ TEST_F(PacketSorterTest, OneLongerBurstCostsNoOtherTrain) {
     }
     now_ += 100ms;
   }
-  EXPECT_THAT(missing_, ElementsAre(Pair(1, 0), Pair(2, 0), Pair(3, 0), Pair(4, 0)));
+  sorter_.advance(now_ + 1ms);
+  EXPECT_THAT(missing_, ElementsAre(Pair(1, 0), Pair(2, 1), Pair(3, 0), Pair(4, 0)));
 }
 
 TEST_F(PacketSorterTest, FollowsTheLengthOfBurstsOnlyBetweenRuns) {

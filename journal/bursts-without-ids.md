@@ -1,0 +1,26 @@
+# Trains that were cut at the wrong frames with no timing feed
+
+A model that had not written the code found this by testing release 0.3.1.
+
+## How it showed
+
+Evenly spaced frames were cut differently in each module, with no fault at all. Bursts of 15 frames were stored as trains of 16. After a short burst or a restart, "complete" trains held two triggers.
+
+## Cause
+
+A packet got its train as it came, from a phase that three regular gaps in the arrivals could move. Nothing checked that a train had no rest in it.
+
+## Fix
+
+`BurstCutter` holds packets until it knows where their burst ends, by the headers' timestamps. With none, a rest that is out of place counts only if more follow, since a hold-up looks the same.
+Even frames are counted from frame 1, so that all modules agree.
+
+A score for evenness that every uneven gap lowered was lost under frequent hold-ups. It now holds once it is sure.
+
+## Tests
+
+`tests/unit/frontend/right_frames_test.cpp`, and `test_with_no_timing_feed_a_short_burst_shifts_no_later_train`.
+
+## Cost
+
+A train waits for the next one's first frame, or for a rest of at least 0.1 s. With no timestamps, bursts of exactly twice the length are cut into two trains, and only their rate gives them away.

@@ -1,0 +1,100 @@
+#include "frontend/id_standing.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+namespace trainline {
+namespace {
+
+constexpr Duration kPromptestOf = 1s;
+// Reports that are made while packets catch up can agree by chance, but not for this long.
+constexpr Duration kRightFor = 300ms;
+
+}  // namespace
+
+std::uint64_t IdStanding::add(const Anchor& train, bool is_break,
+                              const std::optional<FrameCount>& count, unsigned frames) {
+  const std::uint64_t trains = (train.train - stretch_.newest.train) / step_;
+  const bool has_moved = count && !counts_on(stretch_, train.train, *count, frames);
+  if (is_break || has_moved || (count && !keeps_time(trains, *count))) {
+    if (of(stretch_.serial) == IdStretch::Standing::believed) {
+      believed_ = stretch_;
+    } else if (has_moved && counts_on(believed_, train.train, *count, frames)) {
+      void_before_ = stretch_.serial + 1;  // The IDs are back where they were.
+    }
+    stretch_ = {.serial = stretch_.serial + 1,
+                .began = train.time,
+                .frames = count ? frames : 0,
+                .first_frame = count ? count->number : 0};
+    first_train_ = train.train;
+    prompt_.clear();
+  }
+  if (count) {
+    stretch_.newest_frame = count->number;
+    stretch_.stamp = count->stamp;
+  } else {
+    stretch_.newest_frame += trains * stretch_.frames;
+    if (stretch_.stamp) *stretch_.stamp += due(train.train, stretch_.newest) - stretch_.newest.time;
+  }
+  while (!prompt_.empty() && train.time <= due(train.train, prompt_.back())) prompt_.pop_back();
+  prompt_.push_back(train);
+  while (train.time - prompt_.front().time > kPromptestOf) prompt_.pop_front();
+  stretch_.newest = {train.train, due(train.train, prompt_.front())};
+  stretch_.began = std::min(stretch_.began, train.time);
+  return stretch_.serial;
+}
+
+void IdStanding::hear(const IdRuling& ruling, Instant now) {
+  if (ruling.serial < checked_ || ruling.serial > stretch_.serial) return;
+  if (ruling.off_by != 0) {
+    if (!is_refuted_) cost_from_ = first_train_ - static_cast<std::uint64_t>(ruling.off_by);
+    is_refuted_ = true;
+    off_by_ = ruling.off_by;
+    right_since_.reset();
+  } else if (is_refuted_) {
+    if (!right_since_) right_since_ = now;
+    if (ruling.serial > checked_) void_before_ = ruling.serial;
+    is_refuted_ = ruling.serial == checked_ && now - *right_since_ < kRightFor;
+    cost_before_ = ruling.serial > checked_ ? first_train_ : stretch_.newest.train;
+  }
+  checked_ = ruling.serial;
+}
+
+std::optional<IdStretch> IdStanding::report() const {
+  if (stretch_.serial == 0) return std::nullopt;
+  IdStretch stretch = stretch_;
+  stretch.standing = of(stretch.serial);
+  stretch.off_by = is_refuted_ ? off_by_ : 0;
+  return stretch;
+}
+
+IdStretch::Standing IdStanding::of(std::uint64_t serial) const {
+  using enum IdStretch::Standing;
+  if (is_refuted_) return refuted;
+  return serial > checked_ ? unchecked : believed;
+}
+
+std::optional<ReadoutFault> IdStanding::objection(TrainId train) const {
+  if (train < cost_from_ || (!is_refuted_ && train >= cost_before_)) return std::nullopt;
+  return ReadoutFault{
+      Reason::bad_readout,
+      fmt::format("gives other train IDs than the other modules get, off by {:+}", off_by_)};
+}
+
+bool IdStanding::counts_on(const IdStretch& stretch, TrainId train, const FrameCount& count,
+                           unsigned frames) const {
+  const std::uint64_t trains = (train - stretch.newest.train) / step_;
+  return frames == stretch.frames && count.number == stretch.newest_frame + trains * frames;
+}
+
+bool IdStanding::keeps_time(std::uint64_t trains, const FrameCount& count) const {
+  return !count.stamp || !stretch_.stamp ||
+         std::cmp_equal((*count.stamp - *stretch_.stamp + period_ / 2) / period_, trains);
+}
+
+WallTime IdStanding::due(TrainId train, const Anchor& since) const {
+  return Beat{period_, {since}, step_}.trigger_of(train);
+}
+
+}  // namespace trainline

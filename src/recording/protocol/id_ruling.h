@@ -1,0 +1,26 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "config/config.h"
+#include "protocol/id_stretch.h"
+
+namespace trainline {
+
+// What a front-end has last said of its module's train IDs.
+struct IdWitness {
+  std::optional<IdStretch> ids;
+  Duration clock_ahead{};
+};
+
+// Whether `witnesses[own]` gives each trigger the ID that most modules give it. Nothing if too few
+// can be compared with it yet.
+//
+// Packets are held up and clocks differ, so arrival times alone refute a module only if they are
+// off by more than the buffer. Below that, the modules' own counters or clocks must show the same
+// difference as the arrivals do.
+std::optional<IdRuling> rule_on_ids(const DetectorConfig& detector,
+                                    std::span<const IdWitness> witnesses, std::size_t own);
+
+}  // namespace trainline

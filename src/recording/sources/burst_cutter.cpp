@@ -1,0 +1,194 @@
+#include "sources/burst_cutter.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "sources/burst.h"
+
+namespace trainline {
+namespace {
+
+constexpr std::size_t kMostPast = 64;
+constexpr Duration kLookEvery = 1ms;
+constexpr std::uint64_t kFrameNumbers = 1ULL << 62U;  // So that their differences fit.
+
+// These are for packets with no timestamps, where a hold-up on the way looks like a rest.
+constexpr unsigned kRestsToBelieve = 3;
+constexpr std::int64_t kEvenGapWeight = 4;  // Any other gap takes 1 off.
+constexpr std::int64_t kEvenFrom = 20;
+constexpr std::int64_t kSurelyEven = 64;  // It then holds for as long as any gaps are even.
+
+}  // namespace
+
+BurstCutter::BurstCutter(const DetectorConfig& detector, Sink sink)
+    : length_(detector.shape.frames),
+      step_(detector.beat.step),
+      period_(detector.beat.period),
+      patience_(detector.buffer / 2),
+      sink_(std::move(sink)) {}
+
+std::optional<TrainId> BurstCutter::train_from(std::int64_t frame) const {
+  if (frame < 1) return std::nullopt;
+  return TrainId{static_cast<std::uint64_t>((frame - 1) / length_ + 1) * step_};
+}
+
+std::optional<TrainId> BurstCutter::guess_train(std::uint64_t frame) const {
+  return train_from(start_of(static_cast<std::int64_t>(frame % kFrameNumbers)));
+}
+
+void BurstCutter::add(const jungfrau::Header& header, const Packet& packet) {
+  const Moment moment{static_cast<std::int64_t>(header.frame % kFrameNumbers), packet.arrived,
+                      header.time};
+  const Instant now = packet.arrived;
+  for (const Past& past : past_) {
+    if (now - past.at > 2 * patience_) break;
+    if (past.first <= moment.frame && moment.frame < past.end) return sink_(packet, past.cut);
+  }
+  // The counter has been set back, so nothing will follow the frames that are held.
+  while (!held_.empty() && moment.frame < start_of(held_.begin()->first) &&
+         now - heard_ > kMostReordering) {
+    cut_before(start_of(held_.begin()->first) + length_, now);
+  }
+  heard_ = now;
+  if (held_.empty()) held_since_ = now;
+  const auto [frame, is_new] = held_.try_emplace(moment.frame, Frame{moment});
+  frame->second.packets.push_back(packet);
+  if (!is_new) return;
+  learn_from(moment);
+  looked_ = {};
+  advance(now);
+}
+
+void BurstCutter::advance(Instant now) {
+  if (now - looked_ < kLookEvery) return;
+  looked_ = now;
+  if (is_even()) phase_ = 1;
+  while (!held_.empty()) {
+    const std::optional<std::int64_t> end = is_even() ? end_by_count(now) : end_by_rests(now);
+    if (!end) return;
+    cut_before(*end, now);
+  }
+}
+
+void BurstCutter::learn_from(const Moment& moment) {
+  const std::optional<Moment> last = std::exchange(last_, moment);
+  if (!last) return;
+  has_stamps_ = moment.stamp != last->stamp || (has_stamps_ && moment.stamp != 0);
+  if (moment.frame != last->frame + 1) return;
+  const Duration gap = between(*last, moment);
+  const bool is_spread = abs(gap - period_ / length_) <= period_ / length_ * 15 / 100;
+  if (has_stamps_) {
+    evenness_ = is_spread ? evenness_ + 1 : 0;
+  } else if (is_spread) {
+    evenness_ = std::min(evenness_ + kEvenGapWeight, kSurelyEven);
+    spread_at_ = moment.arrived;
+  } else if (moment.arrived - spread_at_ > patience_ + period_) {
+    evenness_ = 0;  // The detector may have been set up anew.
+  } else if (evenness_ > 0 && evenness_ < kSurelyEven) {
+    --evenness_;
+  }
+}
+
+// A module's clock starts again with each acquisition, which makes this very long.
+Duration BurstCutter::between(const Moment& earlier, const Moment& later) const {
+  if (!has_stamps_) return later.arrived - earlier.arrived;
+  return jungfrau::time_of(later.stamp - earlier.stamp);
+}
+
+bool BurstCutter::is_rest(const Moment& earlier, const Moment& later) const {
+  const std::int64_t lost = std::min(later.frame - earlier.frame - 1, length_);
+  return between(earlier, later) > shortest_rest() + period_ / length_ * lost;
+}
+
+Duration BurstCutter::shortest_rest() const {
+  const Duration even = period_ / length_;
+  return has_stamps_ ? even * 115 / 100 : std::max(period_ / 4, even * 3 / 2);
+}
+
+bool BurstCutter::is_even() const {
+  return length_ == 1 || evenness_ >= (has_stamps_ ? length_ : kEvenFrom);
+}
+
+std::int64_t BurstCutter::start_of(std::int64_t frame) const {
+  return frame - ((frame - phase_) % length_ + length_) % length_;
+}
+
+// These two give the frame after the oldest burst that is held, once that is known.
+std::optional<std::int64_t> BurstCutter::end_by_count(Instant now) const {
+  const std::int64_t end = start_of(held_.begin()->first) + length_;
+  const bool is_over = held_.rbegin()->first + 1 >= end || now - heard_ > patience_ + period_;
+  return is_over ? std::optional(end) : std::nullopt;
+}
+
+// Without timestamps, a rest where none should be is believed only if more follow. If instead the
+// next ones are in their places and in time, the packets were only held up.
+std::optional<std::int64_t> BurstCutter::end_by_rests(Instant now) const {
+  const Moment& first = held_.begin()->second.moment;
+  const std::int64_t start = start_of(first.frame);
+  const std::int64_t usual = start + length_;
+  const Moment* odd = nullptr;  // The frame after the first rest that is out of place.
+  unsigned odd_rests = 0;
+  unsigned usual_rests = 0;  // Since the last odd one.
+  const Moment* last = &first;
+  for (auto it = std::next(held_.begin()); it != held_.end(); ++it) {
+    const Moment& next = it->second.moment;
+    const Moment& before = *std::exchange(last, &next);
+    const bool is_hole = next.frame > before.frame + 1;
+    if (is_hole && now - next.arrived <= kMostReordering) return std::nullopt;
+    const bool is_in_place = start_of(next.frame) > before.frame;
+    if (!is_rest(before, next) && !(is_hole && is_in_place)) continue;
+    if (has_stamps_) return is_in_place ? start_of(before.frame) + length_ : next.frame;
+    const bool is_in_time =
+        (between(first, next) + period_ / 2) / period_ <= (next.frame - start) / length_;
+    if (is_in_place && (odd == nullptr || is_in_time)) {
+      if (++usual_rests > (odd != nullptr || is_wary_ ? 1 : 0)) return usual;
+    } else {
+      if (odd == nullptr) odd = &next;
+      if (++odd_rests == kRestsToBelieve) return odd->frame;
+      usual_rests = 0;
+    }
+  }
+  if (odd != nullptr) {
+    if (now - odd->arrived <= patience_) return std::nullopt;
+    return usual_rests == 0 || odd_rests > 1 || is_wary_ ? odd->frame : usual;
+  }
+
+  // A burst that is short so far waits for the next frame, which tells whether it has ended.
+  const std::int64_t end = last->frame + 1;
+  const bool is_overdue = now - first.arrived > patience_;
+  const bool is_quiet =
+      now - heard_ > std::min(std::max(kMostReordering, shortest_rest()), patience_);
+  if (end < usual) return std::nullopt;
+  if (has_stamps_) {
+    const bool is_endless = between(first, *last) > 2 * period_;
+    if ((is_quiet && (end == usual || end - first.frame >= length_)) || is_endless) return end;
+    return is_overdue && end - start > 2 * length_ ? std::optional(end) : std::nullopt;
+  }
+  if (is_quiet && is_overdue && (is_wary_ || end - first.frame == length_)) return end;
+  const bool is_over = is_overdue || (is_quiet && !is_wary_ && start_of(end) == end);
+  return is_over ? std::optional(usual) : std::nullopt;
+}
+
+void BurstCutter::cut_before(std::int64_t end, Instant now) {
+  const std::int64_t first = held_.begin()->first;
+  const std::int64_t start = start_of(first);
+  const bool lost_none = !past_.empty() && past_.front().end == first;
+  Cut cut{train_from(std::max(start, end - length_))};
+  if (cut.id == train_from(end)) cut.id.reset();
+  if (end - first > length_ || (lost_none && end - first < length_)) cut.misfit = end - first;
+  is_wary_ = end != start + length_;
+  phase_ = end;
+  past_.push_front({start, end, now, cut});
+  if (past_.size() > kMostPast) past_.pop_back();
+  while (!held_.empty() && held_.begin()->first < end) {
+    for (const Packet& packet : held_.begin()->second.packets) sink_(packet, cut);
+    held_.erase(held_.begin());
+  }
+  held_since_ = Instant::max();
+  for (const Frame& frame : held_ | std::views::values) {
+    held_since_ = std::min(held_since_, frame.moment.arrived);
+  }
+}
+
+}  // namespace trainline

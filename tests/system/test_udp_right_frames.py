@@ -1,0 +1,85 @@
+"""A run holds the frames of its own triggers, each under the right train ID."""
+
+import time
+
+import expect
+import pytest
+from tagged_detector import FIRST, FRAMES, TaggedDetector, misplaced, whole
+
+from trainline_check.rig import faults
+from trainline_check.rig.waiting import wait_for
+
+NO_FEED = {"udp_train_id": "frame_number"}
+
+
+@pytest.mark.parametrize(("rate_hz", "off_by"), [(10, 3), (10, -23), (100, 1)])
+def test_a_module_whose_ids_are_steadily_off_is_never_joined_to_the_others(rig, rate_hz, off_by):
+    def id_of(trigger, module):
+        return FIRST + trigger + (off_by if module == 0 else 0)
+
+    detector = TaggedDetector(rig, 3, rate_hz, buffer_s=4, id_of=id_of)
+    expect.warning(detector.hall, "frontend-0 gets train ID", "trains lack", timeout_s=30)
+    run = detector.start_run("--trains", 30)
+    faults.pause(detector.hall, 1.5, "frontend-0")
+    assert not misplaced(detector.stored(run))
+    assert any(f"off by {off_by:+}" in row["reason"] for row in detector.ledger(run))
+
+
+def test_a_wrong_id_just_after_a_pause_is_not_believed(rig):
+    detector = TaggedDetector(rig, 2)
+    run = detector.start_run()
+    odd = len(detector.sent_at) + 20
+    detector.pauses[odd] = 2
+    detector.id_of = lambda trigger, module: FIRST + trigger + 5 * ((trigger, module) == (odd, 0))
+    wait_for("later trains", lambda: len(detector.sent_at) > odd + 20)
+    detector.hall.cli("run", "stop").ok()
+    assert not misplaced(detector.stored(run))
+
+
+def test_with_no_timing_feed_a_short_burst_shifts_no_later_train(rig):
+    detector = TaggedDetector(rig, keys=NO_FEED, counters=[3])
+    run = detector.start_run()
+    short = len(detector.sent_at) + 20
+    detector.frames = lambda trigger: 3 if trigger == short else FRAMES
+    wait_for("later trains", lambda: len(detector.sent_at) > short + 30)
+    detector.hall.cli("run", "stop").ok()
+    stored = detector.stored(run).values()
+    assert not [tags for tags in stored if tags != whole(tags[0][0])]
+    assert max(tags[0][0] for tags in stored) > short
+
+
+def test_trains_between_two_pauses_are_stored(rig):
+    detector = TaggedDetector(rig, buffer_s=5)
+    run = detector.start_run()
+    shot = len(detector.sent_at) + 20
+    detector.pauses |= {shot: 6, shot + 2: 1000}
+
+    def verdict():
+        return [row for row in detector.ledger(run) if row["train_id"] == FIRST + shot + 1]
+
+    wait_for("a verdict", verdict)
+    detector.hall.cli("run", "stop").ok()
+    stored = detector.stored(run)
+    assert not misplaced(stored)
+    assert (FIRST + shot, 0) in stored
+
+
+def test_a_run_that_is_started_with_the_detector_begins_at_once(rig):
+    detector = TaggedDetector(rig, keys=NO_FEED)
+    detector.hall.cli("run", "wait", detector.start_run("--trains", 1)["run"]).ok()
+    detector.is_on = False
+    time.sleep(8)
+    detector.is_on = True
+    run = detector.start_run("--trains", 1)
+    assert run["first_train"] < len(detector.sent_at) + 40
+
+
+def test_a_run_that_is_stopped_with_the_detector_waits_for_no_further_train(rig):
+    detector = TaggedDetector(rig, keys=NO_FEED)
+    run = detector.start_run()
+    wait_for("some trains", lambda: len(detector.sent_at) > run["first_train"] + 10)
+    detector.is_on = False
+    time.sleep(0.3)
+    detector.hall.cli("run", "stop").ok()
+    assert detector.hall.cli("run", "list").one()["last_train"] <= len(detector.sent_at)
+    assert detector.stored(run)

@@ -1,0 +1,312 @@
+// No train holds another trigger's frame, and no train is lost that came whole and rightly
+// labelled.
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include <array>
+#include <random>
+#include <set>
+
+#include "packet_hall.h"
+
+namespace trainline {
+namespace {
+
+struct Setting {
+  unsigned modules = 3;
+  unsigned frames = 4;
+  Duration period = 100ms;
+  bool has_feed = true;
+  bool has_stamps = false;
+  Duration spacing = 20us;  // Of a burst's frames.
+};
+
+// A detector whose faults are scripted, and which knows what each may cost.
+class Script {
+ public:
+  // How one module differs from the others, for as long as the script leaves it so.
+  struct Quirks {
+    std::int64_t id_offset = 0;
+    std::int64_t counter_offset = 0;
+    Duration delay{};
+    bool last_frame_has_next_id = false;
+    std::optional<unsigned> lost_frame;
+    bool may_lack = false;
+    bool is_deaf = false;
+  };
+
+  explicit Script(const Setting& setting)
+      : hall(setting.modules, setting.frames, setting.period),
+        quirks(setting.modules),
+        setting_(setting) {}
+
+  void trigger(unsigned frames) {
+    const auto trigger = static_cast<unsigned>(triggers_.size());
+    triggers_.push_back({id, frames});
+    for (std::uint16_t module = 0; module != setting_.modules; ++module) {
+      const Quirks& own = quirks[module];
+      if (frames == setting_.frames && own.id_offset == 0 && !own.last_frame_has_next_id &&
+          !own.lost_frame && !own.may_lack) {
+        due_.emplace(trigger, module);
+      }
+      for (unsigned at = 0; at < frames; ++at) {
+        if (at == own.lost_frame || own.is_deaf) continue;
+        const Duration taken = time + setting_.spacing * at;
+        const bool is_next = own.last_frame_has_next_id && at + 1 == frames;
+        hall.send((taken < held_from ? taken : std::max(taken, held_until)) + own.delay,
+                  {.frame = counter + own.counter_offset + at,
+                   .bunch_id = setting_.has_feed ? id + own.id_offset + (is_next ? 1 : 0) : 0,
+                   .time = setting_.has_stamps ? static_cast<std::uint64_t>(taken / 100ns) : 0,
+                   .module = module,
+                   .flags = jungfrau::flags_of(at % 16, {})},
+                  {trigger, at});
+      }
+    }
+    counter += frames;
+    ++id;
+    time += setting_.period;
+  }
+
+  void trains(std::int64_t count) {
+    while (count-- > 0) trigger(setting_.frames);
+  }
+
+  void check() {
+    std::map<TrainId, unsigned> trigger_of;
+    for (const auto& [module, train, frames] : hall.run()) {
+      const unsigned trigger = frames.front().trigger;
+      const std::string which = fmt::format("trigger {} of module {}", trigger, module);
+      std::vector<PacketHall::Tag> sent;
+      for (unsigned at = 0; at < triggers_[trigger].frames; ++at) sent.push_back({trigger, at});
+      ASSERT_TRUE(frames == sent) << which << " is cut or mixed";
+      ASSERT_TRUE(!setting_.has_feed || raw(train) == triggers_[trigger].id) << which;
+      ASSERT_EQ(trigger_of.try_emplace(train, trigger).first->second, trigger) << which;
+      due_.erase({trigger, module});
+    }
+    EXPECT_TRUE(due_.empty()) << "lost (trigger, module): " << testing::PrintToString(due_);
+  }
+
+  PacketHall hall;
+  std::vector<Quirks> quirks;
+  Duration time = 1s;
+  std::uint64_t id = 21'000'000'000;
+  std::uint64_t counter = 1;
+  Duration held_from{};  // All packets of this time come at its end.
+  Duration held_until{};
+
+ private:
+  struct Trigger {
+    std::uint64_t id = 0;
+    unsigned frames = 0;
+  };
+
+  Setting setting_;
+  std::vector<Trigger> triggers_;
+  std::set<std::pair<unsigned, unsigned>> due_;
+};
+
+enum class Fault : std::uint8_t {
+  pause,
+  hold_up,
+  overtaking,
+  lost_frame,
+  short_burst,
+  long_burst,
+  restart,
+  jump,  // From here on they need a timing feed.
+  wrong_id,
+  wrong_id_after_pause,
+  early_id,
+  steady_offset,
+};
+
+void befall(Script& script, const Setting& setting, Fault fault, std::mt19937& random) {
+  const auto below = [&](unsigned limit) { return static_cast<int>(random() % limit); };
+  const unsigned module = below(setting.modules);
+  Script::Quirks& own = script.quirks[module];
+  const int offset = std::array{-30, -2, -1, 1, 2, 5, 1000}.at(below(7));
+  const Duration pause = 1ms * (700 + below(4000));
+  const Duration in_burst = script.time + setting.spacing * below(setting.frames);
+  switch (fault) {
+    case Fault::pause:
+      script.time += pause;
+      script.id += below(2) * (pause / setting.period);
+      break;
+    case Fault::hold_up:
+      script.held_from = in_burst;
+      script.held_until = in_burst + 1ms * below(500);
+      script.trains(500ms / setting.period + 1);
+      break;
+    case Fault::overtaking:
+      own.delay = 15ms;
+      script.trains(1);
+      break;
+    case Fault::lost_frame:
+      own.lost_frame = below(setting.frames);
+      script.trains(1);
+      break;
+    case Fault::short_burst:
+      script.trigger(below(setting.frames));
+      script.time += pause;
+      break;
+    case Fault::long_burst:
+      if (setting.has_feed) script.trigger(setting.frames + 1 + below(setting.frames));
+      if (!setting.has_feed && setting.frames > 1) script.trigger(setting.frames + 1);
+      break;
+    case Fault::restart:
+      own.may_lack = true;
+      script.trains(2);
+      script.hall.restart(in_burst + 2 * setting.period, module);
+      script.trains(1);
+      break;
+    case Fault::jump:
+      script.id += 1 + below(100);
+      break;
+    case Fault::wrong_id_after_pause:
+      script.time += pause;
+      [[fallthrough]];
+    case Fault::wrong_id:
+      own.id_offset = offset;
+      script.trains(1);
+      break;
+    case Fault::early_id:
+      own.last_frame_has_next_id = true;
+      script.trains(1);
+      break;
+    case Fault::steady_offset:
+      own.id_offset = setting.modules > 1 ? offset : 0;
+      script.trains(2 + below(40));
+      own = {.may_lack = offset == 1};  // Its first right ID repeats the last wrong one.
+      script.trains(1);
+      break;
+  }
+  own = {};
+}
+
+TEST(RightFrames, WhateverGoesWrongAtRandom) {
+  for (unsigned seed = 0; seed < 2000 && !HasFailure(); ++seed) {
+    std::mt19937 random(seed);
+    const Setting setting{.modules = std::array{1U, 2U, 3U}.at(random() % 3),
+                          .frames = std::array{1U, 2U, 4U, 7U}.at(random() % 4),
+                          .period = std::array{1000ms, 200ms, 100ms, 40ms, 10ms}.at(random() % 5),
+                          .has_feed = random() % 2 == 0,
+                          .has_stamps = random() % 2 == 0};
+    std::string story = fmt::format("seed {}: {} modules, {} frames, {} ms, feed {}, stamps {};",
+                                    seed, setting.modules, setting.frames, setting.period / 1ms,
+                                    setting.has_feed, setting.has_stamps);
+    Script script(setting);
+    script.counter += random() % 100;
+    script.trains(8);
+    for (unsigned faults = random() % 5; faults > 0; --faults) {
+      const unsigned kinds = setting.has_feed ? raw(Fault::steady_offset) + 1 : raw(Fault::jump);
+      const auto fault = static_cast<Fault>(random() % kinds);
+      story += fmt::format(" fault {} at {} ms", raw(fault), script.time / 1ms);
+      befall(script, setting, fault, random);
+      script.trains(6 + 300ms / setting.period);
+    }
+    SCOPED_TRACE(story);
+    script.check();
+  }
+}
+
+TEST(RightFrames, AModuleWhoseIdsAreOffFromTheStartIsLeftOutEvenAfterRestarts) {
+  for (const Duration period : {1000ms, 100ms, 10ms, 1ms}) {
+    for (const int offset : {-23, -1, 1, 3}) {
+      Script script({.period = period});
+      script.quirks[0].id_offset = offset;
+      script.trains(100);
+      script.hall.restart(script.time, 0);
+      script.trains(100);
+      script.check();
+    }
+  }
+}
+
+TEST(RightFrames, AModuleThatIsHeldUpAndCatchesUpSlowlyLosesNothing) {
+  for (const Duration period : {100'000us, 1000us, 500us}) {
+    for (const bool has_feed : {true, false}) {
+      Script script({.frames = 1, .period = period, .has_feed = has_feed});
+      script.trains(20);
+      for (Duration& delay = script.quirks[1].delay = 400ms; delay > 0s; delay -= period / 4) {
+        script.trains(1);
+      }
+      script.trains(20);
+      script.check();
+    }
+  }
+}
+
+TEST(RightFrames, NeitherAWrongClockNorAnotherCounterAloneRefutesAModule) {
+  for (const Duration ahead : {0ms, 100ms, -200ms, 5000ms}) {
+    for (const int counter_offset : {0, 4000, 4001}) {
+      Script script({});
+      script.hall.set_clock(2, ahead);
+      script.quirks[2].counter_offset = counter_offset;
+      script.trains(50);
+      script.check();
+    }
+  }
+}
+
+TEST(RightFrames, PausesAndJumpsCostNothingWhileTheControlNodesAreDown) {
+  Script script({});
+  script.hall.stop_control();
+  script.trains(20);
+  script.id += 5;
+  script.trains(20);
+  script.time += 1s;
+  script.trains(20);
+  script.check();
+}
+
+TEST(RightFrames, SingleShotsAreKeptWhileTheIdsCountOn) {
+  Script script({});
+  for (int shot = 0; shot < 5; ++shot) {
+    script.trains(1);
+    script.time += 3s;
+    script.id += 30;
+  }
+  script.check();
+}
+
+TEST(RightFrames, WithNoFeedAModuleThatMissedATriggerIsLeftOut) {
+  Script script({.has_feed = false, .has_stamps = true});
+  script.trains(20);
+  script.quirks[1] = {.may_lack = true, .is_deaf = true};
+  script.trains(1);
+  script.quirks[1] = {.counter_offset = -4, .may_lack = true};
+  script.trains(30);
+  script.check();
+}
+
+TEST(RightFrames, WithNoFeedBurstsOfAnotherLengthAreNeverStored) {
+  for (const bool has_stamps : {false, true}) {
+    for (const unsigned frames : {1, 4, 8, 15, 17, 24}) {
+      SCOPED_TRACE(fmt::format("{} frames, stamps {}", frames, has_stamps));
+      Script script({.modules = 1, .frames = 16, .has_feed = false, .has_stamps = has_stamps});
+      for (int trigger = 0; trigger < 40; ++trigger) script.trigger(frames);
+      script.check();
+    }
+  }
+}
+
+TEST(RightFrames, WithNoFeedEvenFramesAreCountedFromTheFirstHoweverTheyAreHeldUp) {
+  for (const bool has_stamps : {false, true}) {
+    for (const unsigned frames : {2, 4, 8}) {
+      SCOPED_TRACE(fmt::format("{} frames, stamps {}", frames, has_stamps));
+      std::mt19937 random(frames);
+      Script script({2, frames, 5ms * frames, false, has_stamps, 5ms});
+      script.trains(10);
+      for (int hold_up = 0; hold_up < 100; ++hold_up) {
+        script.held_from = script.time + 5ms * (random() % frames);
+        script.held_until = script.held_from + 1ms * (random() % 20);
+        while (script.time <= script.held_until) script.trains(1);
+      }
+      script.check();
+    }
+  }
+}
+
+}  // namespace
+}  // namespace trainline
