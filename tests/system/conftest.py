@@ -68,9 +68,18 @@ def pytest_runtest_call(item):
         assert not rig.untrue_reasons()
 
 
+def _is_unlisted_skip(report):
+    if not report.skipped or hasattr(report, "wasxfail"):
+        return False
+    allowed = Path(__file__).with_name("allowed_skips.txt").read_text().splitlines()
+    return not any(reason in report.longrepr[-1] for reason in allowed)
+
+
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_makereport(item):
     report = yield
+    if "TRAINLINE_ONLY_LISTED_SKIPS" in os.environ and _is_unlisted_skip(report):
+        report.outcome, report.longrepr = "failed", f"not in allowed_skips.txt: {report.longrepr}"
     if report.failed:
         item.stash[_FAILED] = True
         if "rig" in getattr(item, "funcargs", {}):

@@ -41,10 +41,6 @@ def test_no_run_subtracts_the_pedestals_of_another_cell(rig):
     pedestal = np.repeat(planes(*PEDESTALS)[:, :, None], 16, axis=2)
     pedestal[0, 0] += 100 * np.arange(16)[:, None, None]
     detector.take(pedestal=pedestal)
-    assert "cell 15" in detector.refusal("--processing", "offset")
-    detector.dark(level(4400))
-    detector.take(pedestal=pedestal)
-    detector.show(level(4500))
     assert detector.medians(detector.record("--processing", "offset")) == {0}
 
 

@@ -7,6 +7,7 @@
 
 #include "catalog/dark_runs.h"
 #include "catalog/layout.h"
+#include "client/status.h"
 #include "client/stubborn_read.h"
 #include "files/gain_file.h"
 #include "processing/constants.h"
@@ -64,11 +65,13 @@ bool has_gains_per_kev(const std::vector<std::vector<ImportedFile>>& modules) {
 // One module at a time, so that the session is served in between.
 class Renewal {
  public:
-  Renewal(Session& session, std::vector<std::vector<ImportedFile>> files, RenewedModules& result)
+  Renewal(Session& session, std::vector<std::vector<ImportedFile>> files,
+          std::vector<NodeStatus> frontends, RenewedModules& result)
       : session_(session),
         config_(session.config()),
         shape_(config_.detector.shape),
         files_(std::move(files)),
+        frontends_(std::move(frontends)),
         result_(result) {}
 
   bool operator()() {
@@ -110,6 +113,8 @@ class Renewal {
     const double adu_per_photon = config_.processing.conversion.adu_per_photon;
     StageConstants made = decode_constants(shape_, earlier, adu_per_photon, record.cells);
     std::vector<ConstantsPart> origins = inherited(std::move(record.parts), result_.renewed);
+    const bool renews_offsets =
+        std::ranges::any_of(files_[module], &ImportedArrays::gives_offsets, &ImportedFile::arrays);
     for (ImportedFile& file : files_[module]) {
       note_origins(config_, file, origins);
       if (file.arrays.gives_offsets()) {
@@ -120,6 +125,7 @@ class Renewal {
       }
       renew(shape_, std::move(file.arrays), made);
     }
+    if (renews_offsets && !frontends_.empty()) fit_offsets(frontends_[module], made, record);
     if (made.modes[0].gain.cells == 0) {
       set_nominal_gains(shape_, adu_per_photon, relative_gains(module), made);
     }
@@ -144,6 +150,20 @@ class Renewal {
     result_.records.push_back(std::move(record));
   }
 
+  void fit_offsets(const NodeStatus& frontend, StageConstants& made,
+                   ModuleConstants& record) const {
+    const bool high_gain = frontend.says("high_gain");
+    if (made.modes[high_gain ? 1 : 0].pedestal.cells != 0) record.offsets_in_high_gain = high_gain;
+    const auto cells = frontend.fields.value("cells", std::vector<std::uint8_t>{});
+    if (!cells.empty()) {
+      made.cells = cells;
+      made.cells.resize(shape_.frames, ModuleConstants::kNoCell);
+    }
+    choose_offsets(shape_, record.offsets_in_high_gain, made);
+    const bool is_by_cell = made.modes[record.offsets_in_high_gain ? 1 : 0].pedestal.cells > 1;
+    record.cells = is_by_cell ? made.cells : std::vector<std::uint8_t>{};
+  }
+
   std::span<const float> relative_gains(unsigned module) {
     if (relative_.empty()) relative_ = read_for_user([&] { return read_gain_file(config_); });
     if (relative_.empty()) return {};
@@ -154,6 +174,7 @@ class Renewal {
   const Config& config_;
   const Shape& shape_;
   std::vector<std::vector<ImportedFile>> files_;
+  std::vector<NodeStatus> frontends_;
   RenewedModules& result_;
   std::optional<StubbornRead<Piece>> read_;
   std::vector<float> relative_;
@@ -173,7 +194,14 @@ std::vector<std::vector<ImportedFile>> read_files_to_import(const Config& config
 
 Session::Step renewal_step(Session& session, std::vector<std::vector<ImportedFile>> files,
                            RenewedModules& result) {
-  return Session::make_step<Renewal>(session, std::move(files), result);
+  const DetectorConfig& detector = session.config().detector;
+  std::vector<NodeStatus> frontends;
+  if (detector.gives_train_ids() && detector.shape.stages() > 1) {
+    StatusOptions options{.nodes = session.config().nodes()};
+    std::erase_if(options.nodes, [](NodeId it) { return it.role != Role::frontend; });
+    frontends = query_status(session.config(), options);
+  }
+  return Session::make_step<Renewal>(session, std::move(files), std::move(frontends), result);
 }
 
 void require_still_in_use(const Session& session, RunId renewed) {

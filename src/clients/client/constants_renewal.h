@@ -19,7 +19,8 @@ struct RenewedModules {
 std::vector<std::vector<ImportedFile>> read_files_to_import(const Config& config,
                                                             const ImportRequest& request);
 
-// Reads the constants in use, and replaces in them what the files give.
+// Reads the constants in use, and replaces in them what the files give. With gain stages, new
+// offsets are for the mode and cells that the front-ends are getting, so it first asks those.
 Session::Step renewal_step(Session& session, std::vector<std::vector<ImportedFile>> files,
                            RenewedModules& result);
 

@@ -148,15 +148,12 @@ class Reader {
 
   void add_psi(unsigned module, const FloatPlanes& planes, FloatPlanes ImportedArrays::*member,
                const FloatPlanes& mask) {
-    std::vector<ImportedFile>& added = modules_[request_.module.value_or(module)];
-    const auto before = std::ssize(added);
     for (const bool takes_high_planes : {false, true}) {
       ImportedArrays arrays{.mask = mask};
       arrays.*member = stages_of(planes, takes_high_planes);
       arrays.high_gain = takes_high_planes || (planes.planes == 3 && request_.high_gain);
       if ((arrays.*member).cells != 0) add(module, std::move(arrays), GainUnit::per_kev);
     }
-    std::reverse(added.begin() + before, added.end());  // The last one gives the offsets.
   }
 
   void add(unsigned index, ImportedArrays arrays, std::optional<GainUnit> usual_unit) {

@@ -141,6 +141,10 @@ void renew(const Shape& shape, ImportedArrays arrays, StageConstants& constants)
   }
 }
 
+void choose_offsets(const Shape& shape, bool high_gain, StageConstants& constants) {
+  set_offsets(shape, constants.modes[high_gain ? 1 : 0].pedestal, constants);
+}
+
 void set_nominal_gains(const Shape& shape, double adu_per_photon, std::span<const float> relative,
                        StageConstants& constants) {
   auto& mode = constants.modes[0];

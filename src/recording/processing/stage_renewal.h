@@ -19,6 +19,8 @@ struct ImportedArrays {
   [[nodiscard]] bool gives_offsets() const;
 };
 void renew(const Shape& shape, ImportedArrays arrays, StageConstants& constants);
+// Makes the offsets from the pedestals of that mode.
+void choose_offsets(const Shape& shape, bool high_gain, StageConstants& constants);
 
 // Makes room for the values of single cells, up to this one.
 template <class T>

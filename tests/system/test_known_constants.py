@@ -1,0 +1,65 @@
+"""Known issues of constants. The README lists them."""
+
+import numpy as np
+import pytest
+import science
+from device_halls import trainline
+from exposures import Exposures
+from gain_stages import UNKNOWN, write
+from udp_scenes import HIGH_GAIN, SIDE, Scenes, beam, level, planes
+
+PEDESTAL, GAIN = planes(3000, 14000, 15000), planes(508, -17.8, -1.42)
+
+
+@pytest.mark.xfail(reason="the mode is checked only as a photons run starts")
+def test_no_complete_train_has_only_unknown_counts_after_a_change_of_mode(rig):
+    detector = Scenes(rig, level(3000))
+    detector.take(pedestal=PEDESTAL, gain=GAIN)
+    run = detector.hall.cli("run", "start", "--processing", "photons").one()
+    detector.show(level(3000))
+    detector.show(level(3800, flags=HIGH_GAIN))
+    detector.hall.cli("run", "stop")
+    detector.hall.cli("run", "wait", run["run"])
+    assert UNKNOWN not in detector.medians(run)
+
+
+@pytest.mark.xfail(reason="the default gain stands in for a photon's unknown energy", strict=True)
+def test_fetch_counts_no_photons_of_an_unknown_energy(rig, tmp_path):
+    detector = Scenes(rig, level(4000))
+    detector.take(pedestal=PEDESTAL)
+    run = detector.record()
+    assert detector.hall.cli("fetch", run["run"], tmp_path / "out", "--as", "photons").code == 2
+
+
+@pytest.mark.xfail(reason="a run's files do not state the gains' wavelength")
+def test_open_run_counts_no_photons_with_gains_of_another_wavelength(rig, tmp_path):
+    detector = Scenes(rig, level(3000 + 10 * 254), toml=beam(1.0))
+    detector.take(pedestal=PEDESTAL, gain=GAIN)
+    config = detector.hall.cli.config
+    config.write_text(config.read_text().replace("angstrom = 1.0", "angstrom = 2.0"))
+    run = detector.record()
+    detector.hall.cli("fetch", run["run"], tmp_path / "out").ok()
+    photons = trainline.open_run(tmp_path / "out").frames(run["last_train"], calibrated=True)
+    assert not abs(np.median(photons) - 10) > 0.1
+
+
+@pytest.mark.xfail(reason="a deletion looks only at the constants in use")
+def test_a_deleted_import_does_not_come_back_with_a_later_dark_run(rig, tmp_path):
+    hall = science.start(rig, dark=True, modules=1, frames=1, rows=SIDE, cols=SIDE)
+    hall.cli("constants", "import", write(tmp_path / "mask.h5", mask=np.eye(SIDE)[None])).ok()
+    hall.take_dark()
+    hall.cli("constants", "use", 1).ok()
+    deleted = [hall.cli("run", "delete", run, "--yes").code == 0 for run in (2, 1)]
+    parts = hall.cli("constants", "show").one()["parts"]
+    assert not (deleted[0] and any(part["kind"] == "mask" for part in parts))
+
+
+@pytest.mark.xfail(reason="a large shift of a bright chip is taken for light")
+def test_mean_counts_are_right_under_a_large_common_mode(rig, tmp_path):
+    exposures = Exposures(rig, 1, 8, SIDE, SIDE, common_mode=40, gain_spread=0)
+    photons = exposures.random.poisson(7, (1, 8, SIDE, SIDE))
+    hall = exposures.calibrate_and_play(photons)
+    data = science.fetch(hall, science.record(hall, 1, "--processing", "photons"), tmp_path / "out")
+    good = science.constants_in(tmp_path / "out", "mask")[0] == 0
+    counts = science.stored(data, 0, "data")[0]
+    assert counts[:, good].mean(1) == pytest.approx(photons[0][:, good].mean(1), rel=0.01)
