@@ -1,15 +1,18 @@
 """Trainline's devices and detector for bluesky's RunEngine. It needs only bluesky's protocols."""
 
+import asyncio
 import re
 import threading
 import time
 import warnings
 from collections.abc import Callable
 from concurrent.futures import Future
+from contextlib import suppress
+from dataclasses import dataclass
 from typing import Any, Self
 
 from . import _core
-from .device import Device
+from .device import Action, Device
 from .errors import Failed, Interrupted, TrainlineError
 from .hall import Hall
 from .records import LedgerRow
@@ -78,22 +81,47 @@ class Signal:
         return Status(self.device.set(self.property, value).wait)
 
 
+def _present_plan() -> object:
+    """The RunEngine runs each plan as a task."""
+    try:
+        return asyncio.current_task()
+    except RuntimeError:
+        return None
+
+
+async def _finish(action: Action) -> None:
+    while not action.done:
+        await asyncio.sleep(0.02)
+    action.wait()
+
+
+@dataclass
+class _Move:
+    target: Any
+    action: Action
+    plan: object
+    stop: Action | None = None
+    pardoned: bool = False
+
+
 class Motor(Signal):
     """A step succeeds only if the motor arrived."""
 
     def __init__(self, device: Device, name: str | None = None) -> None:
         super().__init__(device, "actualPosition", name or re.sub(r"\W+", "_", device.name))
-        self._paused = threading.Event()  # Each move has its own.
+        self._move: _Move | None = None  # Given since the last `stop`.
+        self._stopped: _Move | None = None  # Cut short by the last `stop`.
+        self._owed: _Move | None = None  # Cut short by a pause.
 
     def set(self, value: Any) -> Status:
-        self._paused = paused = threading.Event()
-        move = self.device.set("targetPosition", value)
+        self._move = move = _Move(value, self.device.set("targetPosition", value), _present_plan())
+        self._stopped = self._owed = None
 
         def wait() -> None:
             try:
-                move.wait()
+                move.action.wait()
             except Interrupted:
-                if not paused.is_set():
+                if not move.pardoned:
                     raise
 
         return Status(wait)
@@ -102,13 +130,33 @@ class Motor(Signal):
         return {"setpoint": self.device.targetPosition, "readback": self.device.actualPosition}
 
     def stop(self, success: bool = True) -> None:
-        """With `success`, as when a scan is paused, the move's status does not fail.
+        """With `success`, as when a scan is paused, the move's status does not fail."""
+        move, self._move = self._move, None
+        self._stopped = move = move if move and success and not move.action.done else None
+        if move:
+            move.pardoned = True
+        stop = self.device.call("stop")
+        if move:
+            move.stop = stop
 
-        The RunEngine gives the move again when it resumes.
+    def pause(self) -> None:
+        """The RunEngine calls this just after the `stop` of a pause or a suspension."""
+        move = self._stopped or self._owed
+        self._owed = move if move and move.plan is _present_plan() else None
+
+    async def resume(self) -> None:
+        """Completes the move that the pause cut short, and raises if the motor does not arrive.
+
+        The RunEngine itself repeats only the moves since its last checkpoint.
         """
-        if success:
-            self._paused.set()
-        self.device.call("stop")
+        if not (move := self._owed):
+            return
+        if move.stop:
+            with suppress(TrainlineError):
+                await _finish(move.stop)
+        self._move = _Move(move.target, self.device.set("targetPosition", move.target), move.plan)
+        await _finish(self._move.action)
+        self._owed = None
 
 
 class Live(Signal):

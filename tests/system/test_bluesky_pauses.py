@@ -1,0 +1,79 @@
+"""A move that a pause cut short does not count as arrived."""
+
+import asyncio
+
+import device_halls
+import pytest
+from bluesky import RunEngine
+from bluesky import plan_stubs as stubs
+from bluesky.utils import RunEngineInterrupted
+from device_halls import MOTOR
+
+
+@pytest.fixture
+def motor(rig):
+    from trainline.bluesky import Motor
+
+    _, devices = device_halls.start(rig)
+    devices[MOTOR].set("speed", 0.001)
+    return Motor(devices[MOTOR], "x")
+
+
+def pause_and_resume(engine, motor, plan):
+    with pytest.raises(RunEngineInterrupted):
+        engine(plan)
+    motor.device.set("speed", 10)
+    engine.resume()
+
+
+@pytest.mark.parametrize("checkpoint", [True, False])
+def test_a_paused_move_arrives_before_the_plan_goes_on(motor, checkpoint):
+    positions = []
+
+    def plan():
+        yield from stubs.abs_set(motor, 4, group="move")
+        if checkpoint:
+            yield from stubs.checkpoint()
+        yield from stubs.pause()
+        yield from stubs.wait("move")
+        positions.append(motor.device.actualPosition)
+
+    pause_and_resume(RunEngine(), motor, plan())
+    assert positions == [4]
+
+
+def test_a_suspended_move_arrives_before_the_plan_goes_on(motor):
+    engine, released, positions = RunEngine(), asyncio.Event(), []
+
+    async def hasten():
+        motor.device.set("speed", 10)
+        released.set()
+
+    def plan():
+        yield from stubs.abs_set(motor, 4, group="move")
+        yield from stubs.checkpoint()
+        engine.request_suspend(hasten)
+        while not released.is_set():
+            yield from stubs.sleep(0.05)
+        yield from stubs.wait("move")
+        positions.append(motor.device.actualPosition)
+
+    engine(plan())
+    assert positions == [4]
+
+
+@pytest.mark.parametrize("by_an_earlier_plan", [True, False])
+def test_resuming_revives_no_move_that_was_stopped_before_the_pause(motor, by_an_earlier_plan):
+    def plan():
+        if not by_an_earlier_plan:
+            yield from stubs.abs_set(motor, 4)
+            yield from stubs.stop(motor)
+        yield from stubs.read(motor)
+        yield from stubs.checkpoint()
+        yield from stubs.pause()
+
+    engine = RunEngine()
+    if by_an_earlier_plan:
+        engine(stubs.abs_set(motor, 4))
+    pause_and_resume(engine, motor, plan())
+    assert motor.device.actualPosition < 1
