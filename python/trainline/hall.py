@@ -1,4 +1,5 @@
 import time
+import warnings
 from collections.abc import Iterable, Mapping
 from os import PathLike
 from typing import Any, Literal
@@ -69,8 +70,14 @@ class Hall:
         return Subscription(self._core.watch(patterns, _names(properties)), patterns)
 
     def save(self, *patterns: str) -> dict[str, dict[str, Value]]:
-        """Settings and positions. As JSON, this is what `trainline settings save` writes."""
-        return self._core.save(patterns or ["*"])
+        """Settings and positions. As JSON, this is what `trainline settings save` writes.
+
+        A warning names the values that it leaves out, as they are unknown or cannot be restored.
+        """
+        saved, left_out = self._core.save(patterns or ["*"])
+        if left_out:
+            warnings.warn(left_out, stacklevel=2)
+        return saved
 
     def compare(self, saved: Settings) -> list[Difference]:
         return [Difference(*row) for row in self._core.compare(_plain_settings(saved))]
@@ -178,4 +185,9 @@ def _names(properties: Iterable[str]) -> list[str]:
 
 
 def _plain_settings(saved: Settings) -> Settings:
-    return {device: {k: _plain(v) for k, v in values.items()} for device, values in saved.items()}
+    def plain(value: Any) -> Any:
+        if isinstance(value, list):  # JSON has null for NaN.
+            value = [float("nan") if it is None else it for it in value]
+        return _plain(value)
+
+    return {device: {k: plain(v) for k, v in values.items()} for device, values in saved.items()}

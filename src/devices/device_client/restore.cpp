@@ -13,6 +13,11 @@ namespace {
 constexpr std::size_t kUnansweredPerServer = 1024;
 constexpr Duration kPoll = 50ms;
 
+// The device's next write would interrupt it.
+bool is_moving(const Outcome& outcome) {
+  return outcome.underway() && outcome.completion != Completion::storing;
+}
+
 // Outcomes on their way from the client's threads to the restoring one.
 class Answers {
  public:
@@ -51,9 +56,9 @@ class Restoration {
           server_of(write).ready.push_back(write);
         }
       }
-      for (begin_writes(); unanswered_ != 0; begin_writes()) take_answers();
+      for (begin_writes(); is_busy(); begin_writes()) take_answers();
     }
-    // Settings reach their disks in a moment. Moves may take long, so they are not waited for.
+    // After an interruption only the settings are waited for, which reach their disks in a moment.
     const auto is_storing = [](const auto& open) {
       return open.second.completion == Completion::storing;
     };
@@ -71,6 +76,10 @@ class Restoration {
     std::deque<std::size_t> ready;
     std::size_t unanswered = 0;
   };
+
+  [[nodiscard]] bool is_busy() const {
+    return unanswered_ != 0 || (moving_ != 0 && !options_.interrupted());
+  }
 
   [[nodiscard]] bool follows_another(std::size_t write) const {
     return write > 0 && write < writes_.size() &&
@@ -112,11 +121,18 @@ class Restoration {
 
   void take_answers() {
     for (auto& [write, outcome] : answers_->take()) {
-      if (underway_.erase(write) == 0) {
-        Server& server = server_of(write);
+      const auto before = underway_.extract(write);
+      const bool was_moving = before && is_moving(before.mapped());
+      Server& server = server_of(write);
+      if (!before) {
         --server.unanswered;
         --unanswered_;
-        if (follows_another(write + 1)) server.ready.push_front(write + 1);
+      }
+      if (was_moving) --moving_;
+      if (is_moving(outcome)) {
+        ++moving_;
+      } else if ((!before || was_moving) && follows_another(write + 1)) {
+        server.ready.push_front(write + 1);
       }
       if (outcome.underway()) {
         underway_.emplace(write, std::move(outcome));
@@ -134,6 +150,7 @@ class Restoration {
   std::map<std::size_t, Outcome> underway_;
   std::size_t begun_ = 0;
   std::size_t unanswered_ = 0;
+  std::size_t moving_ = 0;
   std::shared_ptr<Answers> answers_ = std::make_shared<Answers>();
 };
 

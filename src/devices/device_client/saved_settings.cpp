@@ -61,19 +61,36 @@ void compare(Difference& difference, const DeviceReadings& readings, Schemas& sc
 
 }  // namespace
 
-SavedSettings save_settings(Client& client, const std::vector<std::string>& patterns) {
+std::string Snapshot::left_out_text() const {
+  constexpr std::size_t kNamed = 5;
+  std::string text;
+  for (const auto& [device, property] : left_out | std::views::take(kNamed)) {
+    text +=
+        fmt::format("{} {} {}", text.empty() ? "no value that could be restored is known for" : ",",
+                    device, property);
+  }
+  if (left_out.size() > kNamed) text += fmt::format(" and {} more", left_out.size() - kNamed);
+  return text;
+}
+
+Snapshot save_settings(Client& client, const std::vector<std::string>& patterns) {
   Schemas schemas(client);
-  SavedSettings saved;
+  Snapshot snapshot;
   const auto devices = client.read(patterns);
   for (const std::string& device : std::views::keys(devices)) {
     const DeviceReadings& readings = readings_of(devices, device);
     for (const Property& property : schemas.properties(device)) {
       if (property.access == Access::read_only) continue;
       const Value& value = current(readings, property);
-      if (type_of(value) != Type::unknown) saved[device][property.name] = value;
+      try {
+        Value admitted = admit_value(property, value, false);
+        snapshot.saved[device][property.name] = std::move(admitted);
+      } catch (const std::invalid_argument&) {
+        snapshot.left_out.emplace_back(device, property.name);
+      }
     }
   }
-  return saved;
+  return snapshot;
 }
 
 std::vector<Difference> compare_settings(

@@ -20,8 +20,17 @@ struct Difference {
   bool moves = false;  // Restoring it would move something.
 };
 
+struct Snapshot {
+  SavedSettings saved;
+  // Devices and properties whose values are unknown, or could not be written back.
+  std::vector<std::pair<std::string, std::string>> left_out;
+
+  // Names a few of those, for the user.
+  [[nodiscard]] std::string left_out_text() const;
+};
+
 // Throws Error unless every matching device can be read.
-SavedSettings save_settings(Client& client, const std::vector<std::string>& patterns);
+Snapshot save_settings(Client& client, const std::vector<std::string>& patterns);
 
 // A saved value cannot be compared if its device or property does not exist, if the property does
 // not admit it, or if the server is out of reach. It goes to `on_error`; without one, this throws.

@@ -143,10 +143,13 @@ std::optional<Value> value_from_json(const json& json) {
   if (json.is_number_integer()) return json.get<std::int64_t>();
   if (json.is_number()) return json.get<double>();
   if (json.is_string()) return json.get<std::string>();
-  if (json.is_array() && std::ranges::all_of(json, &json::is_number)) {
-    return json.get<std::vector<double>>();
+  if (!json.is_array()) return std::nullopt;
+  std::vector<double> numbers;
+  for (const auto& each : json) {
+    if (!each.is_number() && !each.is_null()) return std::nullopt;
+    numbers.push_back(each.is_null() ? std::nan("") : each.get<double>());
   }
-  return std::nullopt;
+  return numbers;
 }
 
 Value option_from_json(const json& json) {
@@ -163,6 +166,16 @@ std::optional<double> as_number(const Value& value) {
   if (const auto* number = std::get_if<double>(&value)) return *number;
   if (const auto* whole = std::get_if<std::int64_t>(&value)) return static_cast<double>(*whole);
   return std::nullopt;
+}
+
+std::vector<double> numbers_in(const Value& value) {
+  if (const auto* list = std::get_if<std::vector<double>>(&value)) return *list;
+  if (const auto number = as_number(value)) return {*number};
+  return {};
+}
+
+bool is_finite(const Value& value) {
+  return std::ranges::all_of(numbers_in(value), [](double it) { return std::isfinite(it); });
 }
 
 bool is_utf8(const std::string& text) {

@@ -18,7 +18,7 @@ std::string_view completion_name(Completion completion);
 // An unknown value is null, and so is a number that JSON cannot write.
 nlohmann::json as_json(const Value& value);
 nlohmann::json as_json(const Schema& schema);
-// Nothing for JSON that no value corresponds to.
+// Nothing for JSON that no value corresponds to. In an array, null is NaN.
 std::optional<Value> value_from_json(const nlohmann::json& json);
 // A key of a table, as a class gets it in its Options.
 Value option_from_json(const nlohmann::json& json);
@@ -26,6 +26,10 @@ Value option_from_json(const nlohmann::json& json);
 std::string to_text(const Value& value);
 
 std::optional<double> as_number(const Value& value);
+// An array's elements, a number by itself, or nothing.
+std::vector<double> numbers_in(const Value& value);
+// False if it is, or holds, a NaN or an infinity.
+bool is_finite(const Value& value);
 bool is_utf8(const std::string& text);
 
 // Turns what a client sent into a value of the property's type and within its limits.

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <filesystem>
 #include <fstream>
 #include <sstream>
 
@@ -52,15 +53,33 @@ json row(const Difference& difference) {
           {"moves", difference.moves}};
 }
 
+// So that an outage does not cost the file the values that it is kept for.
+devices::SavedSettings with_earlier_values(const devices::Snapshot& snapshot,
+                                           const std::string& path) {
+  devices::SavedSettings saved = snapshot.saved;
+  if (snapshot.left_out.empty() || !std::filesystem::is_regular_file(path) ||
+      std::filesystem::is_empty(path)) {
+    return saved;
+  }
+  devices::SavedSettings earlier = read_settings(path);
+  for (const auto& [device, property] : snapshot.left_out) {
+    const devices::Value& value = earlier[device][property];
+    if (value != devices::Value{} && devices::is_finite(value)) saved[device][property] = value;
+  }
+  return saved;
+}
+
 Exit save(const Invocation& invocation, Client& client, const Settings& settings) {
-  const devices::SavedSettings saved = save_settings(client, settings.patterns);
+  const devices::Snapshot snapshot = save_settings(client, settings.patterns);
+  const devices::SavedSettings saved = with_earlier_values(snapshot, settings.file);
   replace_file(settings.file, devices::format_settings(saved));
   if (invocation.json) {
-    print_json({{"devices", saved.size()}});
+    print_json({{"devices", saved.size()}, {"unknown", snapshot.left_out}});
   } else {
     fmt::print("Saved the settings of {}.\n", count_text(saved.size(), "device"));
   }
-  return Exit::done;
+  if (snapshot.left_out.empty()) return Exit::done;
+  return complain(Exit::done, snapshot.left_out_text() + "; the file keeps any that it had");
 }
 
 Exit compare(const Invocation& invocation, Client& client, const Settings& settings) {

@@ -194,7 +194,11 @@ void bind_commands(py::module_& module, py::class_<Client>& client) {
            [](Client& self, Text device, const CommandOptions& options) {
              return to_python(unlocked([&] { return self.unlock(device, options); }));
            })
-      .def("save", &save_settings, Unlocked())
+      .def("save",
+           [](Client& self, const std::vector<std::string>& patterns) {
+             const Snapshot snapshot = unlocked([&] { return save_settings(self, patterns); });
+             return std::pair(snapshot.saved, snapshot.left_out_text());
+           })
       .def("compare",
            [](Client& self, const SavedSettings& saved) {
              py::list rows;
