@@ -8,9 +8,13 @@ from functools import partial
 from typing import Any
 
 from . import _core
-from .driver import Driver
+from .driver import Driver, Refusal
 
 _Motion = Generator[float, None, None]
+
+
+class Unconfirmed(Exception):
+    """A command was not carried out, but has had an effect. Its outcome is unknown."""
 
 
 def members_of(cls: type[Driver]) -> dict[str, Any]:
@@ -58,6 +62,7 @@ class Runner:
 
     def write(self, name: str, value: Any) -> bool:
         handler = getattr(self._driver, f"set_{name}", None)
+        self._link.require_wanted()  # The wait for the interpreter's lock has no limit.
         return handler is not None and self._begin(_steps_left(handler(value)))
 
     def call(self, name: str, arguments: list[Any]) -> bool:
@@ -66,6 +71,7 @@ class Runner:
         keywords = [it.name for it in parameters if it.kind is it.KEYWORD_ONLY]
         split = len(arguments) - len(keywords)
         named = dict(zip(keywords, arguments[split:], strict=True))
+        self._link.require_wanted()
         motion = _steps_left(method(*arguments[:split], **named))
         if name == "stop":
             self._cut_short("it was stopped")
@@ -103,10 +109,15 @@ class Runner:
         """Whether the command is now underway."""
         if motion is None:
             return False
+        replaces = self._motion is not None
         # First, so that the old one's `finally` cannot undo what the new one starts.
         self._cut_short("a later command replaced it")
         try:
             underway = self._advance(motion)
+        except Refusal as refusal:
+            if replaces:
+                raise Unconfirmed(f"{refusal}, but it has ended the command before it") from None
+            raise
         finally:
             if not self._motion:
                 self._rest()

@@ -127,7 +127,7 @@ class Driver:
 
     @property
     def state(self) -> str:
-        return str(self._link.value("state"))
+        return self._link.state()
 
     @state.setter
     def state(self, state: str) -> None:

@@ -1,5 +1,6 @@
 from collections import deque
 from collections.abc import Iterator
+from itertools import chain, repeat, takewhile
 from typing import Self
 
 from . import _core
@@ -23,16 +24,21 @@ class Subscription:
     def poll(self, timeout: float = 0) -> list[Event]:
         """The events so far, after waiting up to `timeout` seconds for the first."""
         if not self._unread:
-            return self._stream.next(timeout)
+            self._receive(timeout)
         events = list(self._unread)
         self._unread.clear()
         return events
 
     def __iter__(self) -> Iterator[Event]:
         while not self._closed:
-            self._unread.extend(self.poll(POLL_S))
-            while self._unread:
-                yield self._unread.popleft()
+            if not self._unread:
+                self._receive(POLL_S)
+            yield from map(deque.popleft, takewhile(bool, repeat(self._unread)))
+
+    def _receive(self, timeout: float) -> None:
+        # Python raises KeyboardInterrupt as a call returns, and drops its result. So here and
+        # above, events pass from hand to hand only within built-in iterators.
+        self._unread.extend(chain.from_iterable(map(self._stream.next, [timeout])))
 
     def close(self) -> None:
         """Ends the iteration. Any thread may call it."""

@@ -70,9 +70,11 @@ def spec(rig, tables=TABLES, **changes):
     return rig.spec(extra_toml=tables, hall_keys={"device_servers": len(SERVERS)}, **changes)
 
 
-def start(rig, tables=TABLES, **changes):
+def start(rig, tables=TABLES, wrappers=None, **changes):
     """The running hall, and a Python connection to it."""
-    hall = rig.start(spec(rig, tables, **changes), dark=False)
+    hall = rig.start(spec(rig, tables, **changes), dark=False, wrappers=wrappers or {})
+    if wrappers:
+        hall.launch(*SERVERS)
     hall.await_up(SERVERS)
     return hall, trainline.connect(hall.cli.config)
 

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
+#include <memory>
 #include <span>
 #include <stdexcept>
 #include <string>
@@ -30,6 +32,9 @@ enum class Progress : std::uint8_t {
   finished,
   underway,  // Until the driver ends it. It interrupts the one that was underway before.
 };
+
+// When something that reports only changes, such as a remote controller, was last heard from.
+using LastHeard = std::atomic<WallTime>;
 
 // A driver's link to its server.
 class Context {
@@ -61,6 +66,12 @@ class Context {
   virtual void set_alarm(Alarm alarm) = 0;
   // The server then no longer publishes the values that write() has taken.
   virtual void publish_writes_myself() = 0;
+  // Throws Refusal if the present command's deadline has passed, or a stop has cancelled it. A
+  // call that has had to wait calls this just before it acts.
+  virtual void require_wanted() = 0;
+
+  // From any thread. Runs then store the property as known only up to that time.
+  virtual void rely_on(std::string_view property, std::shared_ptr<const LastHeard> source) = 0;
 
   [[nodiscard]] double number(std::string_view property) const {
     return std::get<double>(value(property));

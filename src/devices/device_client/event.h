@@ -15,7 +15,7 @@ struct Event {
     gap,      // Changes of this device were skipped.
     stale,    // Its server is out of reach. Current values follow when it is back.
     horizon,  // Only on request. `device` names a server, all of whose changes up to the time are
-              // in.
+              // in. Just before it come its exceptions, each with a `device` and a `property`.
   };
   Kind kind{};
   std::string_view device;
@@ -23,6 +23,7 @@ struct Event {
   Reading reading;
   bool late =
       false;  // Of a change: its server was paused, so it may have happened before its time.
+  std::string_view unit;  // Of a current value.
 };
 
 }  // namespace trainline::devices

@@ -28,7 +28,7 @@ Peer Feed::peer(Instant now) const {
 void Feed::open(Instant now, Outbox& out) {
   out[peer(now)].emplace_back(Open{stream_, ++round_, plan_.selection, incarnation_, position_,
                                    static_cast<std::uint32_t>(known_.size()),
-                                   plan_.introduction_bytes});
+                                   plan_.introduction_bytes, plan_.horizons});
   opened_ = now;
 }
 
@@ -62,8 +62,8 @@ void Feed::introduce(DeviceSnapshot device, std::vector<Event>& events) {
     if (!added && slot.number == property.latest.number) continue;
     if (std::exchange(owes_gap, false)) events.push_back({Event::Kind::gap, name});
     slot = {name, *property_names_.insert(std::move(property.name)).first, property.latest.number,
-            std::move(property.latest.reading)};
-    events.push_back({Event::Kind::current, name, slot.property, slot.reading});
+            std::move(property.latest.reading), *units_.insert(std::move(property.unit)).first};
+    events.push_back(slot.current());
   }
 }
 
@@ -94,20 +94,27 @@ void Feed::on_batch(Batch batch, Instant now, const Sink& sink) {
   position_ = batch.through;
   heard_ = now;
   stale_ = false;
-  if (batch.as_of) caught_up(*batch.as_of, sink.events);
+  if (batch.as_of) caught_up(*batch.as_of, batch.doubts, sink.events);
   acknowledge(now, sink);
 }
 
-void Feed::caught_up(WallTime as_of, std::vector<Event>& events) {
+void Feed::caught_up(WallTime as_of, const std::vector<Doubt>& doubts, std::vector<Event>& events) {
   settled_ = true;
   if (std::exchange(introducing_, false)) devices_ = known_;
   if (std::exchange(refreshing_, false)) {
     for (auto& [id, slot] : slots_) {
       if (!std::exchange(slot.stale, false)) continue;
-      events.push_back({Event::Kind::current, slot.device, slot.property, slot.reading});
+      events.push_back(slot.current());
     }
   }
-  if (plan_.horizons) events.push_back({Event::Kind::horizon, plan_.server, {}, {as_of}});
+  if (!plan_.horizons) return;
+  for (const Doubt& doubt : doubts) {
+    const auto slot = slots_.find(doubt.slot);
+    if (slot == slots_.end()) continue;
+    events.push_back(
+        {Event::Kind::horizon, slot->second.device, slot->second.property, {doubt.since}});
+  }
+  events.push_back({Event::Kind::horizon, plan_.server, {}, {as_of}});
 }
 
 void Feed::mark_stale(std::vector<Event>& events) {

@@ -51,19 +51,25 @@ class Feed {
     std::string_view property;
     std::uint64_t number = 0;  // Of its last change.
     Reading reading;
+    std::string_view unit;
     bool stale = false;
+
+    [[nodiscard]] Event current() const {
+      return {Event::Kind::current, device, property, reading, false, unit};
+    }
   };
 
   void open(Instant now, Outbox& out);
   void introduce(DeviceSnapshot device, std::vector<Event>& events);
   void mark_stale(std::vector<Event>& events);
-  void caught_up(WallTime as_of, std::vector<Event>& events);
+  void caught_up(WallTime as_of, const std::vector<Doubt>& doubts, std::vector<Event>& events);
   [[nodiscard]] Peer peer(Instant now) const;
 
   std::uint64_t stream_;
   Plan plan_;
   std::unordered_set<std::string> device_names_;  // Of all that have ever been introduced.
   std::unordered_set<std::string> property_names_;
+  std::unordered_set<std::string> units_;
   std::vector<std::string_view> known_;    // Those introduced since the stream last began.
   std::vector<std::string_view> devices_;  // Those to call stale: `known_`, when it was last whole.
   std::unordered_map<std::uint32_t, Slot> slots_;

@@ -44,6 +44,7 @@ struct Open {
   std::uint64_t position = 0;
   std::uint32_t known = 0;
   std::uint32_t introduction_bytes = 0;  // The weight of current values that it wants in a batch.
+  bool wants_doubts = false;
 };
 
 // Makes room in the stream's window, and renews its lease.
@@ -61,6 +62,7 @@ struct Close {
 struct PropertySnapshot {
   std::string name;
   Change latest;
+  std::string unit;
 };
 
 struct DeviceSnapshot {
@@ -74,6 +76,12 @@ struct Begin {
   std::uint64_t round = 0;
   Incarnation incarnation{};
   std::uint64_t position = 0;
+};
+
+// A value whose source has not been heard from for a while.
+struct Doubt {
+  std::uint32_t slot = 0;
+  WallTime since{};
 };
 
 // A stream introduces its devices a few at a time, in the server's order, and carries the changes
@@ -90,6 +98,7 @@ struct Batch {
   std::optional<WallTime> as_of;
   std::vector<Change> changes;             // Of the known devices, in (after, through].
   std::vector<DeviceSnapshot> introduced;  // The next devices, as they were at `through`.
+  std::vector<Doubt> doubts;               // The exceptions to `as_of`, if the stream wants them.
 };
 
 // What a change counts for in a stream's window.

@@ -104,32 +104,11 @@ void Recorder::add_table(const std::vector<Directory::Entry>& entries,
                      std::move(subscription), std::move(timeline)});
 }
 
-// Asks its devices in turn, until one answers.
-void Recorder::describe(Table& table) {
-  if (!table.schema.valid()) {
-    const auto answer = std::make_shared<std::promise<Body>>();
-    table.schema = answer->get_future();
-    client_->submit(Describe{table.devices[table.asked++ % table.devices.size()]}, 1s,
-                    [answer](const Outcome&, Body body) { answer->set_value(std::move(body)); });
-  }
-  if (table.schema.wait_for(0s) != std::future_status::ready) return;
-  const Body body = table.schema.get();
-  const auto* schema = std::get_if<Schema>(&body);
-  if (schema == nullptr) return;
-  table.described = true;
-  for (const Property& property : schema->properties) {
-    if (!table.properties.empty() && std::ranges::count(table.properties, property.name) == 0)
-      continue;
-    for (const auto& device : table.devices)
-      table.timeline.set_unit(device, property.name, property.unit);
-  }
-}
-
 WallTime Recorder::advance(WallTime now) {
   now_ = now;
   WallTime horizon = now;
   for (Table& table : tables_) {
-    if (!table.described) describe(table);
+    table.timeline.on_clock(now);
     for (const Event& event : table.subscription.next(0s)) table.timeline.on_event(event);
     table.timeline.forget_before(now - kMemory);
     horizon = std::min(horizon, table.timeline.horizon());

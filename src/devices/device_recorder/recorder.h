@@ -1,6 +1,5 @@
 #pragma once
 
-#include <future>
 #include <list>
 #include <memory>
 
@@ -31,13 +30,9 @@ class Recorder final : public ReadingSource {
     std::vector<std::string> properties;  // Empty: all.
     Subscription subscription;
     Timeline timeline;  // Of its own, as a horizon speaks only for one subscription.
-    std::future<Body> schema;
-    bool described = false;
-    std::size_t asked = 0;
   };
 
   void add_table(const std::vector<Directory::Entry>& entries, std::vector<std::string> properties);
-  void describe(Table& table);
   [[nodiscard]] Readings sample_all(const Beat& beat, TrainId first, TrainId last) const;
 
   std::unique_ptr<Client> client_;  // Null until a device is recorded.

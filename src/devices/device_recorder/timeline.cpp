@@ -10,12 +10,18 @@ namespace trainline::devices {
 namespace {
 
 const Reading kUnknown;
+constexpr Duration kMostClockLead = 1s;
 
 }  // namespace
 
 const Reading& Timeline::Track::at(WallTime time) const {
+  if (doubted_since && time > *doubted_since) return kUnknown;
   const auto after = std::ranges::upper_bound(readings, time, {}, &Reading::time);
   return after == readings.begin() ? kUnknown : *std::prev(after);
+}
+
+void Timeline::Track::drop_after(WallTime time) {
+  while (!readings.empty() && readings.back().time > time) readings.pop_back();
 }
 
 void Timeline::add_device(const std::string& name, const std::string& server) {
@@ -23,14 +29,17 @@ void Timeline::add_device(const std::string& name, const std::string& server) {
   horizons_.try_emplace(server);
 }
 
-void Timeline::set_unit(const std::string& device, const std::string& property, std::string unit) {
-  devices_.at(device).tracks[property].unit = std::move(unit);
+void Timeline::on_clock(WallTime now) {
+  latest_credible_ = now + kMostClockLead;
+  for (WallTime& horizon : std::views::values(horizons_)) {
+    if (horizon > latest_credible_) horizon = now;
+  }
 }
 
 void Timeline::append(Track& track, Reading reading) const {
   if (!track.readings.empty()) {
     const WallTime before = track.readings.back().time;
-    reading.time = std::max(reading.time, before);  // A restarted server's clock may be behind.
+    reading.time = std::max(reading.time, before);
     if (beat_.train_at(before - 1ns) == beat_.train_at(reading.time - 1ns))
       track.readings.pop_back();
   }
@@ -38,20 +47,70 @@ void Timeline::append(Track& track, Reading reading) const {
 }
 
 void Timeline::on_event(const Event& event) {
-  if (event.kind == Event::Kind::horizon) {
-    WallTime& horizon = horizons_[std::string(event.device)];
-    horizon = std::max(horizon, event.reading.time);
+  const bool is_horizon = event.kind == Event::Kind::horizon;
+  if (is_horizon && event.property.empty()) return on_horizon(event.device, event.reading.time);
+  const auto found = devices_.find(event.device);
+  if (found == devices_.end()) return;
+  auto& [name, device] = *found;
+  if (event.kind == Event::Kind::stale) {
+    for (Track& track : std::views::values(device.tracks)) track.confirmed = false;
+    unsettled_.insert(name);
   }
-  const auto device = devices_.find(event.device);
-  if (event.property.empty() || device == devices_.end()) return;
-  Track& track = device->second.tracks[std::string(event.property)];
-  if (event.kind == Event::Kind::current || event.late) {
-    if (event.reading.time == track.newest) return;
-    // It may have had other values since its server last vouched for it.
-    const WallTime vouched = std::max(horizons_.at(device->second.server), track.newest);
-    if (!track.readings.empty() && vouched < event.reading.time) append(track, {vouched + 1ns});
+  if (event.property.empty()) return;
+  Track& track = device.tracks[std::string(event.property)];
+  if (!is_horizon) return on_reading(track, event, horizons_.at(device.server));
+  track.next_doubt = event.reading.time;
+  unsettled_.insert(name);
+}
+
+void Timeline::on_horizon(std::string_view server, WallTime time) {
+  WallTime& horizon = horizons_[std::string(server)];
+  std::erase_if(unsettled_, [&](const std::string& name) {
+    Device& device = devices_.at(name);
+    if (device.server != server) return false;
+    bool settled = true;
+    for (Track& track : std::views::values(device.tracks)) {
+      review(track, horizon);
+      settled = settled && !track.doubted_since;
+    }
+    return settled;
+  });
+  if (time <= latest_credible_) horizon = std::max(horizon, time);
+}
+
+// A horizon comes only after all the values that the server has.
+void Timeline::review(Track& track, WallTime horizon) const {
+  if (!track.confirmed && !track.ended) {
+    const WallTime end = std::min(horizon, track.doubted_since.value_or(horizon));
+    track.drop_after(end);
+    append(track, {end + 1ns});
+    track.newest = {};
+    track.ended = true;
   }
-  track.newest = event.reading.time;
+  track.doubted_since = std::exchange(track.next_doubt, std::nullopt);
+}
+
+void Timeline::on_reading(Track& track, const Event& event, WallTime horizon) const {
+  const bool current = event.kind == Event::Kind::current;
+  const WallTime time = event.reading.time;
+  track.confirmed = true;
+  track.ended = false;
+  if (current && track.unit != event.unit) {
+    track.unit = event.unit;
+    track.readings.clear();
+  } else if (current && time == track.newest) {
+    return;
+  }
+  const bool stepped_back = time < track.newest;
+  if (current || event.late || stepped_back || track.doubted_since) {
+    // It may have had other values since it was last vouched for.
+    WallTime vouched = std::min(horizon, track.doubted_since.value_or(horizon));
+    vouched = stepped_back ? std::min(vouched, time) : std::max(vouched, track.newest);
+    track.drop_after(vouched);
+    if (!track.readings.empty() && vouched < time) append(track, {vouched + 1ns});
+  }
+  track.doubted_since.reset();
+  track.newest = time;
   append(track, event.reading);
 }
 
@@ -61,6 +120,10 @@ void Timeline::forget_before(WallTime time) {
       while (track.readings.size() > 1 && track.readings[1].time <= time)
         track.readings.pop_front();
     }
+    std::erase_if(device.tracks, [&](const auto& entry) {
+      const auto& [property, track] = entry;
+      return track.ended && track.readings.back().time <= time && property != "state";
+    });
   }
 }
 

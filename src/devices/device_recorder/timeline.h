@@ -2,6 +2,8 @@
 
 #include <deque>
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -15,7 +17,7 @@ namespace trainline::devices {
 // The recent past of some devices, from a subscription with horizons. A value counts as known at
 // a time only if its server has vouched for all changes up to then, none of them was skipped, and
 // the device's driver was working. One that changed as its server woke from a pause is unknown
-// during the pause. Free of sockets and clocks.
+// during the pause, and so is one whose own source was silent. Free of sockets and clocks.
 class Timeline {
  public:
   // Only the last change before each of the beat's triggers is kept.
@@ -23,7 +25,8 @@ class Timeline {
 
   // The subscription must include the property `state` of each device.
   void add_device(const std::string& name, const std::string& server);
-  void set_unit(const std::string& device, const std::string& property, std::string unit);
+  // A server whose clock is well ahead of this one vouches for nothing.
+  void on_clock(WallTime now);
   void on_event(const Event& event);
   void forget_before(WallTime time);
 
@@ -37,16 +40,24 @@ class Timeline {
  private:
   struct Track {
     std::string unit;
-    std::deque<Reading> readings;  // Times rise.
-    WallTime newest{};             // The last reading's own time.
-    // Unknown if there is none so early.
+    std::deque<Reading> readings;           // Times rise.
+    WallTime newest{};                      // The last reading's own time.
+    bool confirmed = false;                 // Its server has given it since it was last stale.
+    bool ended = false;                     // Its server came back without it.
+    std::optional<WallTime> doubted_since;  // As of its server's last horizon,
+    std::optional<WallTime> next_doubt;     // and of the coming one.
+    // Unknown if there is none so early, or if it is in doubt.
     [[nodiscard]] const Reading& at(WallTime time) const;
+    void drop_after(WallTime time);
   };
   struct Device {
     std::string server;
     std::map<std::string, Track, std::less<>> tracks;
   };
 
+  void on_horizon(std::string_view server, WallTime time);
+  void on_reading(Track& track, const Event& event, WallTime horizon) const;
+  void review(Track& track, WallTime horizon) const;
   void append(Track& track, Reading reading) const;
   [[nodiscard]] bool in_view(const Device& device, WallTime time) const;
   [[nodiscard]] bool working(const Device& device, WallTime time) const;
@@ -54,6 +65,8 @@ class Timeline {
   Beat beat_;
   std::map<std::string, Device, std::less<>> devices_;
   std::map<std::string, WallTime, std::less<>> horizons_;
+  std::set<std::string> unsettled_;  // Devices that are stale, or have a value in doubt.
+  WallTime latest_credible_ = WallTime::max();
 };
 
 }  // namespace trainline::devices

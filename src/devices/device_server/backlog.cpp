@@ -49,6 +49,7 @@ Backlog::Entries Backlog::Half::read() const {
 void Backlog::Half::drain(const Take& take) {
   if (!entries.empty()) take(entries);
   entries.clear();
+  bytes_in_memory = 0;
   if (std::exchange(bytes, 0) != 0) truncate();
 }
 
@@ -72,9 +73,12 @@ Backlog::Backlog(const std::filesystem::path& stem, std::int64_t taken, const Ta
 void Backlog::add(std::string entry) {
   const std::lock_guard lock(mutex_);
   Half& half = halves_[filling_];
-  if (half.bytes > kMaxBytes) throw std::runtime_error(half.path + ": the disk is too far behind");
+  if (half.bytes_in_memory > kMaxBytes)
+    throw std::runtime_error(half.path + ": the disk is too far behind");
   const std::int64_t number = last_ + 1;
   const std::string record = to_archive(Record{number, entry, checksum_of(number, entry)});
+  half.entries.emplace(last_ = number, std::move(entry));
+  half.bytes_in_memory += record.size();
   for (std::size_t done = 0; done < record.size();) {
     const ssize_t written = pwrite(half.file.get(), record.data() + done, record.size() - done,
                                    static_cast<off_t>(half.bytes + done));
@@ -82,7 +86,6 @@ void Backlog::add(std::string entry) {
     done += static_cast<std::size_t>(written);
   }
   half.bytes += record.size();
-  half.entries.emplace(last_ = number, std::move(entry));
 }
 
 void Backlog::drain(const Take& take) {

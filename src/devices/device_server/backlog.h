@@ -24,7 +24,8 @@ class Backlog {
   // Of what an earlier process left in STEM-0 and STEM-1, `take` gets the numbers above `taken`.
   Backlog(const std::filesystem::path& stem, std::int64_t taken, const Take& take);
 
-  // Any thread may call this at any time. It throws if too much waits already.
+  // Any thread may call this at any time. It throws if too much waits already. It also throws if
+  // the file does not take the entry, which then waits only in memory.
   void add(std::string entry);
   // For one thread at a time. If `take` throws, the next call offers the same entries again.
   void drain(const Take& take);
@@ -38,7 +39,8 @@ class Backlog {
 
     std::string path;
     Descriptor file;
-    std::size_t bytes = 0;
+    std::size_t bytes = 0;  // In the file.
+    std::size_t bytes_in_memory = 0;
     Entries entries;
   };
 

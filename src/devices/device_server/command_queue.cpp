@@ -18,6 +18,7 @@ std::vector<CommandQueue::Refused> CommandQueue::push(Entry entry, Duration upti
     }
     newest_.given_at = std::max(newest_.given_at, entry.command.given_at);
     newest_.arrived = uptime;
+    stopped_since_pop_ = true;
     for (auto waiting = waiting_.begin(); waiting != waiting_.end();) {
       const bool moves = waiting->kind == Kind::move;
       if (moves) refused.push_back({std::move(*waiting), cancelled()});
@@ -58,7 +59,15 @@ std::optional<CommandQueue::Entry> CommandQueue::pop() {
   if (waiting_.empty()) return std::nullopt;
   Entry first = std::move(waiting_.front());
   waiting_.pop_front();
+  popped_kind_ = first.kind;
+  popped_deadline_ = first.command.deadline;
+  stopped_since_pop_ = false;
   return first;
+}
+
+std::string CommandQueue::lapse(Duration uptime) const {
+  if (popped_kind_ == Kind::move && stopped_since_pop_) return cancelled().cause;
+  return uptime < popped_deadline_ ? "" : "its deadline passed before the device could take it";
 }
 
 }  // namespace trainline::devices

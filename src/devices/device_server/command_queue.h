@@ -33,6 +33,8 @@ class CommandQueue {
   // Returns the commands that will now never run. `entry` may be among them.
   [[nodiscard]] std::vector<Refused> push(Entry entry, Duration uptime);
   std::optional<Entry> pop();
+  // Why the command that was popped last may no longer begin, or "".
+  [[nodiscard]] std::string lapse(Duration uptime) const;
 
  private:
   struct Stop {
@@ -44,6 +46,9 @@ class CommandQueue {
   [[nodiscard]] std::optional<Outcome> objection_to_move(const Entry& move) const;
 
   std::list<Entry> waiting_;
+  Kind popped_kind_ = Kind::other;
+  Duration popped_deadline_{};
+  bool stopped_since_pop_ = false;
   Stop newest_;
   Duration others_;  // When the last stop from any other client than that of `newest_` arrived.
 };

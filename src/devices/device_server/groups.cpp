@@ -81,14 +81,15 @@ void check_recorded(const json& record, const Group* group) {
 Group load(const Config& config, const DeviceGroup& table, Classes classes) {
   classes.merge(built_in_classes());
   classes.emplace("detector", detector_class(config));
+  Group group{.definition = definition_of(table)};
   for (const char* name : {"epics", "epics_motor"}) {
-    classes.emplace(name, [name](Options& options) {
+    classes.emplace(name, [name, &group](Options& options) {
+      group.starts_with_stored_values = false;
       Classes gateway;
       load_plugin("libtrainline_epics.so", gateway);
       return gateway.at(name)(options);
     });
   }
-  Group group{.definition = definition_of(table)};
   std::map<std::string, Value> values;
   const json keys = json::parse(table.options_json);
   for (const auto& [key, option] : keys.items()) {

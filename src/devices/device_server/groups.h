@@ -19,6 +19,7 @@ inline constexpr std::string_view kResetCommand = "reset";
 struct Group {
   Blueprint blueprint;  // Its schema has the common properties too.
   bool applied_log = false;
+  bool starts_with_stored_values = true;  // Not if its hardware keeps them, as an IOC does.
   std::string definition;
 
   // Nothing if there is no such property.

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <array>
-#include <ranges>
+#include <utility>
 
 #include "base/archive.h"
 #include "base/crc.h"
@@ -11,11 +11,12 @@ namespace trainline::devices {
 namespace {
 
 constexpr std::int64_t kBuckets = 16;
-constexpr std::size_t kAnswerBytes = 4 << 20;
+constexpr std::size_t kAnswerBytes = 512 << 10;  // Updates and commands wait behind an answer.
 
 // Blocks are encoded field by field, so raise this with any change to Series, Reading or Value.
 constexpr int kFormat = 1;
-// No change in a block is later than through_ns, and no new one is earlier than the last block's.
+// No change in a block is later than through_ns, and no new one is earlier than the last block's,
+// unless the clock has stepped back.
 constexpr const char* kSchema = R"(
   CREATE TABLE IF NOT EXISTS blocks (bucket INTEGER, through_ns INTEGER, series BLOB);
   CREATE INDEX IF NOT EXISTS blocks_by_time ON blocks (bucket, through_ns);
@@ -54,14 +55,30 @@ void HistoryStore::add_slots(const std::vector<Name>& slots) {
   slots_.insert(slots_.end(), slots.begin(), slots.end());
 }
 
-void HistoryStore::append(std::vector<std::vector<Change>> batches) {
+void HistoryStore::append(const std::vector<std::vector<Change>>& batches) {
   if (batches.empty()) return;
-  std::vector<std::vector<Reading>> by_slot(slots_.size());
-  for (Change& change : std::views::join(batches)) {
-    if (change.slot >= by_slot.size()) continue;
-    through_ = std::max(through_, change.reading.time);
-    by_slot[change.slot].push_back(std::move(change.reading));
-  }
+  WallTime through = through_;
+  std::uint64_t newest_number = newest_number_;
+  database_.transaction([&] {
+    prune();
+    BySlot by_slot(slots_.size());
+    for (const auto& batch : batches) {
+      for (const Change& change : batch) {
+        if (change.slot >= by_slot.size()) continue;
+        const bool stepped_back = change.number > newest_number && change.reading.time < through;
+        if (stepped_back) insert(std::exchange(by_slot, BySlot(slots_.size())), through);
+        through = stepped_back ? change.reading.time : std::max(through, change.reading.time);
+        newest_number = std::max(newest_number, change.number);
+        by_slot[change.slot].push_back(change.reading);
+      }
+    }
+    insert(by_slot, through);
+  });
+  through_ = through;
+  newest_number_ = newest_number;
+}
+
+void HistoryStore::insert(const BySlot& by_slot, WallTime through) {
   std::array<Block, kBuckets> blocks;
   for (std::size_t slot = 0; slot < slots_.size(); ++slot) {
     if (by_slot[slot].empty()) continue;
@@ -69,16 +86,12 @@ void HistoryStore::append(std::vector<std::vector<Change>> batches) {
     blocks[bucket_of(device)].push_back(
         {std::string(device), std::string(property), to_archive(by_slot[slot])});
   }
-  database_.transaction([&] {
-    prune();
-    for (std::int64_t bucket = 0; bucket < kBuckets; ++bucket) {
-      if (blocks[bucket].empty()) continue;
-      const std::string bytes = to_archive(blocks[bucket]);
-      database_.run("INSERT INTO blocks VALUES (?, ?, ?)",
-                    {bucket, through_.time_since_epoch().count(), std::as_bytes(std::span(bytes))});
-    }
-  });
-  database_.sync();
+  for (std::int64_t bucket = 0; bucket < kBuckets; ++bucket) {
+    if (blocks[bucket].empty()) continue;
+    const std::string bytes = to_archive(blocks[bucket]);
+    database_.run("INSERT INTO blocks VALUES (?, ?, ?)",
+                  {bucket, through.time_since_epoch().count(), std::as_bytes(std::span(bytes))});
+  }
 }
 
 void HistoryStore::prune() {

@@ -23,18 +23,24 @@ class HistoryStore {
   HistoryStore(const std::filesystem::path& file, std::vector<Name> slots, std::uint64_t max_bytes);
   void add_slots(const std::vector<Name>& slots);  // Until then, their changes are ignored.
 
-  // Survives a power cut once it has returned. Changes may be repeated: appending all current
-  // values now and then bounds the search for the one in force at a given time.
-  void append(std::vector<std::vector<Change>> batches);
+  // All or none. They survive a power cut after sync(). Changes may be repeated: appending all
+  // current values now and then bounds the search for the one in force at a given time.
+  void append(const std::vector<std::vector<Change>>& batches);
+  void sync() { database_.sync(); }
+  [[nodiscard]] WallTime through() const { return through_; }  // Of what this object has appended.
   History read(const HistoryQuery& query);
 
  private:
+  using BySlot = std::vector<std::vector<Reading>>;
+
+  void insert(const BySlot& by_slot, WallTime through);
   void prune();
 
   Database database_;
   std::vector<Name> slots_;
   std::uint64_t max_bytes_;
   WallTime through_{};
+  std::uint64_t newest_number_ = 0;
 };
 
 }  // namespace trainline::devices

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 namespace trainline::devices {
 namespace {
 
@@ -34,7 +36,16 @@ void HistoryWriter::add_slots(const std::vector<HistoryStore::Name>& slots) {
 void HistoryWriter::record(std::vector<Change> changes) {
   const std::lock_guard lock(mutex_);
   if (unwritten_bytes_ > kMaxUnwrittenBytes) {
-    dropped_ += changes.size();
+    for (Change& change : changes) {
+      std::vector<Change>& kept = overflow_[change.slot];
+      if (!kept.empty() && kept.back().number == change.number) continue;
+      if (kept.size() == 3) {
+        kept.pop_back();
+        kept.back().reading.value = {};
+        ++dropped_;
+      }
+      kept.push_back(std::move(change));
+    }
     return;
   }
   for (const Change& change : changes) unwritten_bytes_ += weight(change);
@@ -58,34 +69,48 @@ void HistoryWriter::run() {
   for (bool last = false; !last;) {
     wake_.wait_for(lock, kWriteEvery, [this] { return stopping_ || !queries_.empty(); });
     last = stopping_;
-    history_.add_slots(std::exchange(new_slots_, {}));
-    auto batches = std::exchange(unwritten_, {});
-    unwritten_bytes_ = 0;
     const auto queries = queries_;
     lock.unlock();
-    write(std::move(batches));
+    write();
     for (const auto& [key, query] : queries) answer(query.first, key.second, query.second);
     lock.lock();
     for (const auto& [key, query] : queries) queries_.erase(key);
   }
 }
 
-void HistoryWriter::write(std::vector<std::vector<Change>> batches) {
-  std::size_t count = 0;
-  for (const auto& batch : batches) count += batch.size();
+std::vector<std::vector<Change>> HistoryWriter::take_unwritten() {
+  const std::lock_guard lock(mutex_);
+  history_.add_slots(std::exchange(new_slots_, {}));
+  std::vector<Change> thinned;
+  for (auto& [slot, kept] : std::exchange(overflow_, {})) {
+    std::ranges::move(kept, std::back_inserter(thinned));
+  }
+  std::ranges::sort(thinned, {}, &Change::number);
+  if (!thinned.empty()) unwritten_.push_back(std::move(thinned));
+  unwritten_bytes_ = 0;
+  return std::exchange(unwritten_, {});
+}
+
+void HistoryWriter::write() {
   std::string failure;
   try {
-    history_.append(std::move(batches));
+    const bool retries = !writing_.empty();
+    history_.append(writing_);
+    writing_ = take_unwritten();
+    history_.append(writing_);
+    if (!std::exchange(writing_, {}).empty() || retries) history_.sync();
   } catch (const std::runtime_error& error) {
     failure = error.what();
   }
   const std::lock_guard lock(mutex_);
-  if (!failure.empty()) dropped_ += count;
   failure_ = std::move(failure);
 }
 
 void HistoryWriter::answer(const Peer& to, std::uint64_t id, const HistoryQuery& query) {
   try {
+    if (!query.property.empty() && !writing_.empty() && query.to > history_.through()) {
+      throw std::runtime_error("the latest history waits for its disk: " + problem());
+    }
     reply_(to, id, {}, query.property.empty() ? settings_.commands(query) : history_.read(query));
   } catch (const std::runtime_error& error) {
     reply_(to, id, {Status::failed, error.what()}, {});

@@ -21,7 +21,8 @@ class HistoryWriter {
   ~HistoryWriter();  // Writes what is left.
 
   void add_slots(const std::vector<HistoryStore::Name>& slots);
-  // If the disk falls far behind, changes are dropped, and problem() says so.
+  // Changes wait for the disk. If it falls far behind, stretches of them become unknown, and
+  // problem() says so.
   void record(std::vector<Change> changes);
   // Copies of a query that is waiting or being answered are ignored.
   void ask(const Peer& from, std::uint64_t id, const HistoryQuery& query);
@@ -30,7 +31,8 @@ class HistoryWriter {
 
  private:
   void run();
-  void write(std::vector<std::vector<Change>> batches);
+  std::vector<std::vector<Change>> take_unwritten();
+  void write();
   void answer(const Peer& to, std::uint64_t id, const HistoryQuery& query);
 
   HistoryStore history_;
@@ -42,6 +44,9 @@ class HistoryWriter {
   std::vector<HistoryStore::Name> new_slots_;
   std::vector<std::vector<Change>> unwritten_;
   std::size_t unwritten_bytes_ = 0;
+  // By slot, of what came beyond the limit: the first change, then a hole, then the last.
+  std::map<std::uint32_t, std::vector<Change>> overflow_;
+  std::vector<std::vector<Change>> writing_;  // Only for the thread. Kept until the disk takes it.
   std::uint64_t dropped_ = 0;
   std::string failure_;
   std::map<std::pair<std::string, std::uint64_t>, std::pair<Peer, HistoryQuery>> queries_;

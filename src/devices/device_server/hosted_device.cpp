@@ -18,6 +18,12 @@ using Verb = Command::Verb;
 constexpr const char* kStoredLock = "lock name";
 constexpr const char* kStoredLockEnd = "lock end";
 
+// The refusal is the server's, though it passes through the driver.
+class Lapsed : public Refusal {
+ public:
+  using Refusal::Refusal;
+};
+
 WallTime wall_clock() { return std::chrono::system_clock::now(); }
 
 std::string current_exception_text() {
@@ -37,8 +43,14 @@ bool has_alarm_limits(const Property& property) {
 Value first_value(const std::string& device, const Property& property,
                   const SettingsStore::Values& stored) {
   const auto found = stored.find(property.name);
+  if (found == stored.end()) return property.initial;
+  const Value& value = found->second;
+  // A driver may remember what no client could write.
+  const bool unwritable = property.access == Access::read_only || !is_finite(value);
+  if (type_of(value) == Type::unknown || (unwritable && type_of(value) == property.type))
+    return value;
   try {
-    if (found != stored.end()) return admit_value(property, found->second, false);
+    return admit_value(property, value, false);
   } catch (const std::invalid_argument& error) {
     spdlog::warn("{} starts without a stored value: {}", device, error.what());
   }
@@ -52,7 +64,8 @@ HostedDevice::HostedDevice(const Services& services, const Group& group,
     : services_(services), group_(group), name_(entry.name), index_(entry.index) {
   std::vector<Value> values;
   for (const Property& property : group.properties()) {
-    values.push_back(first_value(name_, property, stored));
+    values.push_back(group.starts_with_stored_values ? first_value(name_, property, stored)
+                                                     : property.initial);
   }
   if (stored.contains(kStoredLock)) {
     const double left = as_number(stored.at(kStoredLockEnd)).value_or(0) - to_seconds(wall_clock());
@@ -115,19 +128,26 @@ void HostedDevice::submit(const CommandGate::Ticket& ticket, Command command) {
   const bool stops = kind == CommandQueue::Kind::stop;
   std::unique_lock lock(mutex_);
   const auto refused = queue_.push({ticket, std::move(command), kind}, services_.uptime());
-  if (stops) services_.stop_mark.note_stop();
+  const bool queued = refused.empty() || refused.back().entry.ticket != ticket;
+  if (stops && queued) {
+    writes_.on_stop_arrived();
+    writes_.post([this] { services_.stop_mark.note_stop(); });
+  }
   lock.unlock();
-  if (refused.empty() || refused.back().entry.ticket != ticket) {
+  if (queued) {
     const Executor::Job job = [this] { run_next(); };
     stops&& started_ ? services_.executor.post_first(strand_, job)
                      : services_.executor.post(strand_, job);
   }
-  for (const auto& [entry, outcome] : refused) {
-    if (!outcome.too_close_to_tell) {
-      store({}, CommandRecord{wall_clock(), entry.command.who, summarise(entry.command),
-                              outcome.status, outcome.cause});
-    }
-    services_.settle(entry.ticket, outcome);
+  for (const CommandQueue::Refused& each : refused) {
+    writes_.post([this, each, time = wall_clock()] {
+      const auto& [entry, outcome] = each;
+      if (!outcome.too_close_to_tell) {
+        store({}, CommandRecord{time, entry.command.who, summarise(entry.command), outcome.status,
+                                outcome.cause});
+      }
+      services_.settle(entry.ticket, outcome);
+    });
   }
 }
 
@@ -136,7 +156,27 @@ void HostedDevice::run_next() {
   std::unique_lock lock(mutex_);
   const std::optional<CommandQueue::Entry> next = queue_.pop();
   lock.unlock();
-  if (next) run(next->ticket, next->command);
+  if (!next) return;
+  const bool stops = next->kind == CommandQueue::Kind::stop;
+  if (stops) writes_.await();  // For its mark.
+  run(next->ticket, next->command);
+  stops ? writes_.on_stop_done() : writes_.await();
+}
+
+std::string HostedDevice::lapse() const {
+  const std::lock_guard lock(mutex_);
+  return queue_.lapse(services_.uptime());
+}
+
+void HostedDevice::require_wanted() {
+  if (const std::string cause = lapse(); !cause.empty()) throw Lapsed(cause);
+}
+
+void HostedDevice::log(std::string_view event, const CommandGate::Ticket& ticket,
+                       const Command& command, WallTime time) {
+  if (!group_.applied_log) return;
+  writes_.post([=, this] { services_.applied_log.write(event, ticket, command, time); });
+  writes_.await();
 }
 
 void HostedDevice::run(const CommandGate::Ticket& ticket, const Command& command) {
@@ -146,29 +186,33 @@ void HostedDevice::run(const CommandGate::Ticket& ticket, const Command& command
   Outcome outcome;
   if (std::string cause = obstacle(group_, command, state_, lock_); !cause.empty()) {
     outcome = {Status::refused, std::move(cause)};
-  } else if (services_.uptime() >= command.deadline) {
-    outcome = {Status::refused, "its deadline passed before " + name_ + " could take it"};
+  } else if (cause = lapse(); !cause.empty()) {
+    outcome = {Status::refused, std::move(cause)};
   } else if (command.verb == Verb::lock || command.verb == Verb::unlock) {
     const double life = command.verb == Verb::lock ? std::get<double>(command.arguments[0]) : 0;
     hold_lock(command.lock, from_seconds(life));
     to_store = {{kStoredLock, lock_}, {kStoredLockEnd, to_seconds(time) + life}};
   } else {
-    if (group_.applied_log) services_.applied_log.write("accepted", ticket, command, time);
+    log("accepted", ticket, command, time);
     outcome = drive(ticket, command, to_store);
   }
   CommandRecord record{time, command.who, summarise(command), outcome.status, outcome.cause};
   if (outcome.underway()) record.cause = SettingsStore::kUnderway;
-  const std::string failure = store(to_store, record);
   if (outcome.underway()) {
     interrupt("a later command replaced it");
     underway_ = ticket;
-    underway_record_ = std::move(record);
-    underway_stored_ = to_store.empty() ? std::nullopt : std::optional(failure);
-  } else if (!to_store.empty()) {
-    if (failure.empty()) services_.settle(ticket, {.completion = Completion::storing});
-    return finish_when_stored(ticket, failure);
   }
-  services_.settle(ticket, std::move(outcome));
+  writes_.post([this, ticket, outcome, to_store = std::move(to_store), record = std::move(record)] {
+    const std::string failure = store(to_store, record);
+    if (outcome.underway()) {
+      underway_record_ = record;
+      underway_stored_ = to_store.empty() ? std::nullopt : std::optional(failure);
+    } else if (!to_store.empty()) {
+      if (failure.empty()) services_.settle(ticket, {.completion = Completion::storing});
+      return finish_when_stored(ticket, failure);
+    }
+    services_.settle(ticket, outcome);
+  });
 }
 
 // The hardware has acted whatever the disk does, so the command stays applied.
@@ -183,9 +227,7 @@ void HostedDevice::finish_when_stored(const CommandGate::Ticket& ticket,
 
 Outcome HostedDevice::drive(const CommandGate::Ticket& ticket, const Command& command,
                             SettingsStore::Values& to_store) {
-  const auto log = [&](std::string_view event) {
-    if (group_.applied_log) services_.applied_log.write(event, ticket, command, wall_clock());
-  };
+  const auto log = [&](std::string_view event) { this->log(event, ticket, command, wall_clock()); };
   if (command.verb == Verb::call && command.name == kResetCommand) {
     driver_.reset();
     ++generation_;
@@ -200,6 +242,7 @@ Outcome HostedDevice::drive(const CommandGate::Ticket& ticket, const Command& co
     return {Status::refused, name_ + " is ERROR; its status says why, and reset may help"};
   }
   try {
+    require_wanted();
     const bool set = command.verb == Verb::set;
     const Progress progress = set ? driver_->write(command.name, command.arguments[0])
                                   : driver_->call(command.name, command.arguments);
@@ -210,6 +253,9 @@ Outcome HostedDevice::drive(const CommandGate::Ticket& ticket, const Command& co
     }
     return {.completion =
                 progress == Progress::underway ? Completion::underway : Completion::finished};
+  } catch (const Lapsed& lapsed) {
+    log("refused");
+    return {Status::refused, lapsed.what()};
   } catch (const Refusal& refusal) {
     log("refused");
     return {Status::failed, refusal.what()};
@@ -290,6 +336,11 @@ void HostedDevice::publish(std::string_view property, Value value) {
   if (has_alarm_limits(declared)) update_alarm();
 }
 
+void HostedDevice::rely_on(std::string_view property, std::shared_ptr<const LastHeard> source) {
+  const std::uint32_t slot = first_slot_ + require(property);
+  services_.publisher_thread.with([&](Publisher& publisher) { publisher.rely_on(slot, source); });
+}
+
 void HostedDevice::update_alarm() {
   const std::lock_guard lock(mutex_);
   Alarm level = driver_alarm_;
@@ -351,15 +402,12 @@ void HostedDevice::set_state(State state) {
 }
 
 void HostedDevice::remember(std::string_view property) {
-  store({{std::string(property), value(property)}}, std::nullopt);
+  const SettingsStore::Values values{{std::string(property), value(property)}};
+  writes_.post([this, values] { store(values, std::nullopt); });
+  writes_.await();
 }
 
-void HostedDevice::finish() {
-  const auto ticket = std::exchange(underway_, std::nullopt);
-  if (!ticket) return;
-  store_end({});
-  underway_stored_ ? finish_when_stored(*ticket, *underway_stored_) : services_.settle(*ticket, {});
-}
+void HostedDevice::finish() { end_underway({}); }
 
 void HostedDevice::interrupt(std::string cause) {
   cut_short(Completion::interrupted, std::move(cause));
@@ -368,11 +416,19 @@ void HostedDevice::interrupt(std::string cause) {
 void HostedDevice::abandon(std::string cause) { cut_short(Completion::unknown, std::move(cause)); }
 
 void HostedDevice::cut_short(Completion completion, std::string cause) {
-  if (const auto ticket = std::exchange(underway_, std::nullopt)) {
-    const Outcome end{Status::done, std::move(cause), completion};
+  end_underway({Status::done, std::move(cause), completion});
+}
+
+void HostedDevice::end_underway(const Outcome& end) {
+  if (!underway_) return;
+  writes_.post([this, end, ticket = *underway_] {
     store_end(end);
-    services_.settle(*ticket, end);
-  }
+    if (end.completion == Completion::finished && underway_stored_) {
+      return finish_when_stored(ticket, *underway_stored_);
+    }
+    services_.settle(ticket, end);
+  });
+  underway_.reset();
 }
 
 }  // namespace trainline::devices

@@ -14,6 +14,7 @@
 #include "device_server/settings_store.h"
 #include "device_server/stop_mark.h"
 #include "device_server/syncer.h"
+#include "device_server/write_queue.h"
 
 namespace trainline::devices {
 
@@ -25,6 +26,7 @@ struct Services {
   Syncer& syncer;  // Of the settings.
   StopMark& stop_mark;
   AppliedLog& applied_log;
+  WriteThread& write_thread;
   std::function<Duration()> uptime;
   std::function<void(const CommandGate::Ticket&, Outcome)> settle;
   std::function<void(const std::string&)> on_disk_failure;
@@ -36,12 +38,15 @@ class HostedDevice final : public Context {
  public:
   HostedDevice(const Services& services, const Group& group, const Directory::Entry& entry,
                const SettingsStore::Values& stored);
-  ~HostedDevice() override { driver_.reset(); }
+  ~HostedDevice() override { close(); }
 
   // Makes the driver, on the executor, and then calls `started`.
   void start(std::function<void()> started);
   // Settles the ticket, now or later.
   void submit(const CommandGate::Ticket& ticket, Command command);
+
+  // Ends the driver, none of whose calls may be running or run later.
+  void close() { driver_.reset(); }
 
   // Shows the state UNKNOWN until the driver's present call has returned.
   void mark_blocked();
@@ -65,6 +70,8 @@ class HostedDevice final : public Context {
   void set_status(std::string_view status) override;
   void set_alarm(Alarm alarm) override;
   void publish_writes_myself() override { publishes_writes_ = false; }
+  void require_wanted() override;
+  void rely_on(std::string_view property, std::shared_ptr<const LastHeard> source) override;
 
  private:
   void make_driver();
@@ -75,12 +82,18 @@ class HostedDevice final : public Context {
   void hold_lock(const std::string& name, Duration life);
   void watch_lock();
   void break_down(const std::string& cause);
-  // Returns why it failed, if it did.
+  void cut_short(Completion completion, std::string cause);
+  void end_underway(const Outcome& end);
+  [[nodiscard]] std::string lapse() const;
+  void log(std::string_view event, const CommandGate::Ticket& ticket, const Command& command,
+           WallTime time);
+
+  // These three only in a job of `writes_`. The first returns why it failed, if it did.
   std::string store(const SettingsStore::Values& values,
                     const std::optional<CommandRecord>& command);
-  void cut_short(Completion completion, std::string cause);
   void store_end(const Outcome& end);
   void finish_when_stored(const CommandGate::Ticket& ticket, const std::string& failure);
+
   void show(Common property, std::string_view text);
   void update_alarm();
   [[nodiscard]] std::uint32_t require(std::string_view property) const;
@@ -105,12 +118,14 @@ class HostedDevice final : public Context {
   State state_ = State::init;
   bool publishes_writes_ = true;
   std::optional<CommandGate::Ticket> underway_;
-  CommandRecord underway_record_;
-  std::optional<std::string>
-      underway_stored_;  // If that command wrote a setting: what store() said.
   std::string lock_;
   Duration lock_until_{};  // Uptime.
   bool watching_lock_ = false;
+
+  // Only in jobs of `writes_`. They also send the answers, each after what it relies on is written.
+  CommandRecord underway_record_;
+  std::optional<std::string> underway_stored_;  // If it wrote a setting: what store() said.
+  WriteQueue writes_{services_.write_thread};
 };
 
 }  // namespace trainline::devices

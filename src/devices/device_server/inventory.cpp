@@ -1,5 +1,6 @@
 #include "device_server/inventory.h"
 
+#include <algorithm>
 #include <mutex>
 #include <unordered_set>
 
@@ -50,6 +51,12 @@ HostedDevice* Inventory::find(const std::string& name) const {
   const std::shared_lock lock(mutex_);
   const auto found = devices_.find(name);
   return found == devices_.end() ? nullptr : found->second.get();
+}
+
+void Inventory::close_all_but(const std::vector<std::string>& sorted_names) {
+  for (const auto& [name, device] : devices_) {
+    if (!std::ranges::binary_search(sorted_names, name)) device->close();
+  }
 }
 
 std::size_t Inventory::size() const {

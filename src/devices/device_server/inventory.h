@@ -38,6 +38,7 @@ class Inventory {
 
   [[nodiscard]] HostedDevice* find(const std::string& name) const;  // Null if there is none.
   [[nodiscard]] std::size_t size() const;
+  void close_all_but(const std::vector<std::string>& sorted_names);
   void clear() { devices_.clear(); }  // Once no other thread uses it.
 
  private:

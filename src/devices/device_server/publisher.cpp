@@ -8,6 +8,10 @@ namespace trainline::devices {
 namespace {
 
 constexpr std::size_t kIntroductionsAhead = 2;  // Batches with current values that await an Ack.
+constexpr Duration kLongestHiddenStep = 100ms;
+// For this long a silent source holds back the time that is vouched for. With a heartbeat on top,
+// that must be less than a run waits for its values.
+constexpr Duration kDoubtAfter = 350ms;
 
 std::size_t footprint(const Change& change) {
   return sizeof change + payload_bytes(change.reading.value);
@@ -18,6 +22,7 @@ std::size_t footprint(const Change& change) {
 std::uint32_t Publisher::add_device(std::string name, const std::vector<Property>& properties,
                                     std::vector<Value> values, WallTime wall) {
   const auto first_slot = static_cast<std::uint32_t>(latest_.size());
+  follow_clock(wall);
   time_ = std::max(time_, wall);
   for (Value& value : values) {
     latest_.push_back(
@@ -28,9 +33,29 @@ std::uint32_t Publisher::add_device(std::string name, const std::vector<Property
   return first_slot;
 }
 
+void Publisher::rely_on(std::uint32_t slot, const std::shared_ptr<const LastHeard>& source) {
+  for (auto& [other, slots] : slots_by_source_) slots.erase(slot);
+  std::erase_if(slots_by_source_, [](const auto& entry) { return entry.second.empty(); });
+  if (source) slots_by_source_[source].insert(slot);
+}
+
+void Publisher::follow_clock(WallTime wall) {
+  if (time_ - wall <= kLongestHiddenStep) return;
+  time_ = wall;
+  vouched_ = std::min(vouched_, wall);
+  for (const Change& change : latest_) {
+    if (change.reading.time > wall) append(change.slot, change.reading.value, wall);
+  }
+}
+
 void Publisher::publish(std::uint32_t slot, Value value, WallTime wall) {
-  time_ = std::max(time_ + 1ns, wall);
+  follow_clock(wall);
   pauses_.observe(wall);
+  append(slot, std::move(value), wall);
+}
+
+void Publisher::append(std::uint32_t slot, Value value, WallTime wall) {
+  time_ = std::max(time_ + 1ns, wall);
   latest_[slot] = {++head_, slot, pauses_.in_doubt(), {time_, std::move(value)}};
   log_.push_back(latest_[slot]);
   log_bytes_ += footprint(log_.back());
@@ -93,6 +118,7 @@ void Publisher::on_open(const Peer& from, const Open& open, Instant now) {
   Stream& stream = found->second;
   stream.peer = from;
   stream.round = open.round;
+  stream.wants_doubts = open.wants_doubts;
   stream.begins = open.incarnation != incarnation_ || open.position < tail() ||
                   open.position > head_ || open.known > stream.devices.size();
   stream.sent = stream.scanned = open.position;
@@ -144,7 +170,7 @@ void Publisher::introduce(Stream& stream, Batch& batch) const {
     bytes += device.name.size();
     for (std::uint32_t slot = device.first_slot; const Property& property : *device.properties) {
       if (stream.selected[slot]) {
-        snapshot.properties.push_back({property.name, latest_[slot]});
+        snapshot.properties.push_back({property.name, latest_[slot], property.unit});
         bytes += weight(latest_[slot]);
       }
       ++slot;
@@ -172,15 +198,36 @@ void Publisher::send_batches(Stream& stream, Instant now, Outbox& out) {
     if (batch.changes.empty() && batch.introduced.empty() && now < stream.beat_due) return;
     batch.through = stream.sent = stream.scanned;
     if (up_to_date && stream.known == stream.devices.size()) batch.as_of = vouched_;
+    if (batch.as_of && stream.wants_doubts) {
+      std::ranges::copy_if(doubts_, std::back_inserter(batch.doubts), [&](const Doubt& doubt) {
+        return doubt.slot < stream.selected.size() && stream.selected[doubt.slot];
+      });
+    }
     stream.beat_due = now + limits_.heartbeat;
     out[stream.peer].emplace_back(std::move(batch));
   }
 }
 
+void Publisher::vouch() {
+  vouched_ = time_;
+  doubts_.clear();
+  for (const auto& [source, slots] : slots_by_source_) {
+    const WallTime heard = *source;
+    if (time_ - heard < kDoubtAfter) {
+      vouched_ = std::min(vouched_, heard);
+      continue;
+    }
+    for (const std::uint32_t slot : slots) {
+      if (type_of(latest_[slot].reading.value) != Type::unknown) doubts_.push_back({slot, heard});
+    }
+  }
+}
+
 Outbox Publisher::flush(Instant now, WallTime wall) {
+  follow_clock(wall);
   time_ = std::max(time_, wall);
   pauses_.observe(wall);
-  if (!pauses_.in_doubt()) vouched_ = time_;
+  if (!pauses_.in_doubt()) vouch();
   Outbox out;
   for (auto entry = streams_.begin(); entry != streams_.end();) {
     Stream& stream = entry->second;

@@ -2,11 +2,13 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <string>
 #include <unordered_map>
 #include <vector>
 
 #include "device_protocol/outbox.h"
+#include "device_sdk/device.h"
 #include "device_server/pause_watch.h"
 
 namespace trainline::devices {
@@ -34,7 +36,11 @@ class Publisher {
   std::uint32_t add_device(std::string name, const std::vector<Property>& properties,
                            std::vector<Value> values, WallTime wall);
 
-  // Times rise strictly, also if `wall` steps back.
+  // The slot's value is vouched for only up to when `source` was last heard from.
+  void rely_on(std::uint32_t slot, const std::shared_ptr<const LastHeard>& source);
+
+  // Times rise strictly, unless `wall` steps back by over 0.1 s. The values that are then from the
+  // future are published again.
   void publish(std::uint32_t slot, Value value, WallTime wall);
   [[nodiscard]] const std::vector<Change>& latest() const { return latest_; }  // By slot.
   [[nodiscard]] std::uint64_t head() const { return head_; }
@@ -68,6 +74,7 @@ class Publisher {
     std::vector<std::uint32_t> devices;
     std::vector<bool> selected;  // By slot.
     bool begins = false;
+    bool wants_doubts = false;
     std::size_t introduction_bytes = 0;
     std::uint32_t known = 0;                   // How many of `devices` have been introduced.
     std::vector<std::uint32_t> introductions;  // `known` after each that is unacknowledged.
@@ -79,6 +86,9 @@ class Publisher {
     Instant beat_due{};
   };
 
+  void follow_clock(WallTime wall);
+  void append(std::uint32_t slot, Value value, WallTime wall);
+  void vouch();
   void select(Stream& stream) const;
   void add_changes(Stream& stream, Batch& batch) const;
   void introduce(Stream& stream, Batch& batch) const;
@@ -97,7 +107,9 @@ class Publisher {
   std::uint64_t head_ = 0;
   WallTime time_{};
   PauseWatch pauses_;
-  WallTime vouched_{};  // `time_` at the last flush at which no value was in doubt.
+  WallTime vouched_{};  // All values held up to then, but for `doubts_`.
+  std::vector<Doubt> doubts_;
+  std::map<std::shared_ptr<const LastHeard>, std::set<std::uint32_t>> slots_by_source_;
   std::map<std::pair<std::string, std::uint64_t>, Stream> streams_;
 };
 

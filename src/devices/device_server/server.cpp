@@ -1,6 +1,7 @@
 #include "device_server/server.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <nlohmann/json.hpp>
 
 #include <condition_variable>
@@ -95,6 +96,7 @@ class Server::Parts {
   StopMark stop_mark_{settings_, stored_[StopMark::kOwner], holder_.boot, born_};
   Syncer syncer_{[this] { settings_.sync(); }};
   AppliedLog applied_log_;
+  WriteThread write_thread_;
   PublisherThread publisher_thread_{incarnation_};
   Executor executor_;
 
@@ -115,6 +117,7 @@ class Server::Parts {
                            syncer_,
                            stop_mark_,
                            applied_log_,
+                           write_thread_,
                            [this] { return uptime(); },
                            std::bind_front(&Parts::settle, this),
                            [this](const std::string& cause) {
@@ -188,7 +191,13 @@ bool Server::Parts::stop() {
   ticker_ = {};
   serving_ = false;
   bus_->stop_listening();
-  const bool idle = executor_.stop(1s);
+  executor_.stop(1s);
+  inventory_.close_all_but(executor_.blocked_for(0s));
+  const bool idle = executor_.stop(kBlocked - 1s);
+  const std::vector<std::string> blocked = executor_.blocked_for(0s);
+  inventory_.close_all_but(blocked);
+  for (const std::string& name : blocked) spdlog::warn("{} is blocked, so it is not closed", name);
+  write_thread_.drain();
   syncer_.stop();
   publisher_thread_.stop();
   history_writer_.reset();

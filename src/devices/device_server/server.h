@@ -20,7 +20,7 @@ class Server {
   // configuration, and std::runtime_error if it cannot start.
   Server(const Config& config, const std::string& name, const std::filesystem::path& folder,
          const Classes& classes = {});
-  // If a driver is blocked, this waits a second and then leaves it, and its memory, behind.
+  // Closes the drivers. One that stays blocked for 3 s is left behind, with the server's memory.
   ~Server();
 
   // Goes on to add the devices that `config` has for it and that it lacks. Those that it drives

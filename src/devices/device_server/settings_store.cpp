@@ -1,6 +1,10 @@
 #include "device_server/settings_store.h"
 
+#include <fmt/format.h>
 #include <nlohmann/json.hpp>
+
+#include <charconv>
+#include <cmath>
 
 #include "base/archive.h"
 #include "device_protocol/values.h"
@@ -27,6 +31,34 @@ struct Entry {
   std::map<std::string, std::string> texts;  // By property.
   std::optional<CommandRecord> command;
 };
+
+// JSON has no NaN or infinity, so a value with one is {"number": TEXT} or {"numbers": [TEXT]}.
+std::string encode_value(const Value& value) {
+  if (is_finite(value)) return to_text(value);
+  nlohmann::json spelt;
+  if (const auto* list = std::get_if<std::vector<double>>(&value)) {
+    for (const double number : *list) spelt["numbers"].push_back(fmt::to_string(number));
+  } else {
+    spelt["number"] = fmt::to_string(std::get<double>(value));
+  }
+  return spelt.dump();
+}
+
+// What cannot be read is unknown.
+Value decode_value(std::string_view text) {
+  const auto json = nlohmann::json::parse(text, nullptr, false);
+  const auto number_in = [](const nlohmann::json& spelt) {
+    const std::string digits = spelt.is_string() ? spelt.get<std::string>() : "";
+    double number = std::nan("");
+    std::from_chars(digits.data(), digits.data() + digits.size(), number);
+    return number;
+  };
+  if (json.contains("number")) return number_in(json["number"]);
+  if (!json.contains("numbers")) return value_from_json(json).value_or(Value{});
+  std::vector<double> numbers;
+  for (const auto& spelt : json["numbers"]) numbers.push_back(number_in(spelt));
+  return numbers;
+}
 
 // An applied command has a cause only if it took time, and the cause then says how far it has come.
 bool is_end(const CommandRecord& command) {
@@ -73,9 +105,7 @@ std::map<std::string, SettingsStore::Values> SettingsStore::load() {
   const auto lock = up_to_date();
   std::map<std::string, Values> devices;
   database_.run("SELECT device, property, json FROM settings", {}, [&](const Database::Row& row) {
-    if (auto value = value_from_json(nlohmann::json::parse(row.bytes(2), nullptr, false))) {
-      devices[std::string(row.bytes(0))].emplace(row.bytes(1), std::move(*value));
-    }
+    devices[std::string(row.bytes(0))].emplace(row.bytes(1), decode_value(row.bytes(2)));
     return true;
   });
   return devices;
@@ -84,7 +114,7 @@ std::map<std::string, SettingsStore::Values> SettingsStore::load() {
 void SettingsStore::store(const std::string& device, const Values& values,
                           const std::optional<CommandRecord>& command) {
   Entry entry{device, {}, command};
-  for (const auto& [property, value] : values) entry.texts.emplace(property, to_text(value));
+  for (const auto& [property, value] : values) entry.texts.emplace(property, encode_value(value));
   backlog_.add(to_archive(entry));
 }
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 namespace trainline::devices::epics {
@@ -18,8 +19,16 @@ constexpr Duration kLongestSearch = 16s;
 Receipt receipt_of(int status, Value sent) {
   if (status == ca::kNormal) return {Kind::processed, {}, std::move(sent)};
   if (status == ca::kNoWriteAccess) return {Kind::rejected, "grants no write access"};
-  if (status == ca::kPutFailed) return {Kind::rejected, "rejected the write; is its DISP set?"};
+  if (status == ca::kPutFailed)
+    return {Kind::failed, "reported an error, but may have taken the value"};
   return {Kind::lost, fmt::format("did not confirm the write: {}", ca::ca_message(status))};
+}
+
+std::shared_ptr<LastHeard> last_heard_of(const std::string& ioc) {
+  static thread_local std::map<std::string, std::shared_ptr<LastHeard>> by_ioc;
+  std::shared_ptr<LastHeard>& found = by_ioc[ioc];
+  if (!found) found = std::make_shared<LastHeard>();
+  return found;
 }
 
 }  // namespace
@@ -48,14 +57,27 @@ void Channel::close() {
   for (const Request& request : std::exchange(requests_, {})) {
     request.done({.status = ca::kDisconnected});
   }
+  put_orphaned_ = must_reopen_ = false;
+}
+
+void Channel::note_heard() const { *last_heard_ = std::chrono::system_clock::now(); }
+
+Sample Channel::sample_of(const ca::Event& event) const {
+  if (event.status == ca::kNormal) note_heard();
+  Sample sample = decode(type_, event);
+  sample.source = last_heard_;
+  return sample;
 }
 
 void Channel::on_connection(ca::ConnectionEvent event) {
   Channel& self = *static_cast<Channel*>(ca::ca_puser(event.channel));
   self.ioc_.clear();
   self.silent_ = false;
-  if (event.operation == ca::kConnectionUp) {
+  const bool up = event.operation == ca::kConnectionUp;
+  self.must_reopen_ = up && self.put_orphaned_;
+  if (up && !self.must_reopen_) {
     self.ioc_ = ca::ca_host_name(event.channel);
+    self.last_heard_ = last_heard_of(self.ioc_);
     self.field_ = {ca::Form{ca::ca_field_type(event.channel)}, ca::ca_element_count(event.channel)};
     self.searched_for_ = {};
     self.search_anew_after_ = kFirstSearch;
@@ -67,6 +89,10 @@ void Channel::on_tick(Duration tick, bool ioc_is_silent) {
   if (!ioc_.empty()) {
     if (std::exchange(silent_, ioc_is_silent) != silent_) follow();
     return;
+  }
+  if (must_reopen_) {
+    close();
+    return open();
   }
   // A connection that is only unresponsive must stay. It may hold a write, which a write on a new
   // connection could overtake.
@@ -92,7 +118,7 @@ void Channel::follow() {
 
 void Channel::on_change(ca::Event event) {
   const Channel& self = *static_cast<Channel*>(event.user);
-  self.listener_(decode(self.type_, event));
+  self.listener_(self.sample_of(event));
 }
 
 std::string Channel::obstacle() const {
@@ -129,7 +155,7 @@ void Channel::ask(ca::Form form, unsigned long count, std::function<void(const c
 void Channel::get(Listener done) {
   if (!obstacle().empty()) return done(hindered());
   ask(form_to_read(type_, field_), 0,
-      [this, done = std::move(done)](const ca::Event& event) { done(decode(type_, event)); });
+      [this, done = std::move(done)](const ca::Event& event) { done(sample_of(event)); });
 }
 
 void Channel::get_limits(std::function<void(std::optional<Range>)> done) {
@@ -144,7 +170,8 @@ void Channel::get_limits(std::function<void(std::optional<Range>)> done) {
 }
 
 void Channel::probe(std::function<void(bool)> done) {
-  ask(field_.form, 1, [done = std::move(done)](const ca::Event& event) {
+  ask(field_.form, 1, [this, done = std::move(done)](const ca::Event& event) {
+    if (event.status != ca::kDisconnected) note_heard();
     done(event.status != ca::kDisconnected);
   });
 }
@@ -187,6 +214,7 @@ void Channel::put_and_await(const Value& value, std::function<void(Receipt)> don
       },
       [this, done = std::move(done), sent = it->value](const ca::Event& event) {
         awaiting_put_ = false;
+        put_orphaned_ = event.status == ca::kDisconnected;
         done(receipt_of(event.status, sent));
       });
 }

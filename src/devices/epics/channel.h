@@ -33,6 +33,8 @@ class Channel {
   // Its IOC's address, or empty if it is not connected.
   [[nodiscard]] const std::string& ioc() const { return ioc_; }
   [[nodiscard]] bool can_probe() const { return !ioc_.empty() && ca::ca_read_access(handle_) != 0; }
+  // Starts the monitor afresh, with the present value and alarm.
+  void follow();
   void on_tick(Duration tick, bool ioc_is_silent);
 
   static void on_exception(ca::Exception exception);
@@ -45,7 +47,8 @@ class Channel {
 
   void open();
   void close();
-  void follow();
+  void note_heard() const;
+  [[nodiscard]] Sample sample_of(const ca::Event& event) const;
   // Why nothing can be asked now. Empty if it can.
   [[nodiscard]] std::string obstacle() const;
   [[nodiscard]] Sample hindered() const;
@@ -64,9 +67,13 @@ class Channel {
   ca::SubscriptionHandle* subscription_ = nullptr;
   std::list<Request> requests_;
   std::string ioc_;
+  std::shared_ptr<LastHeard> last_heard_;  // Of its IOC, or its last one.
   Field field_;
   bool silent_ = false;
   bool awaiting_put_ = false;
+  // libca has given up on a write that the IOC may still hold. Only closing the channel ends that.
+  bool put_orphaned_ = false;
+  bool must_reopen_ = false;
   int put_status_ = ca::kNormal;
   Duration searched_for_{};
   Duration search_anew_after_;

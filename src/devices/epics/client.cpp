@@ -7,9 +7,8 @@ namespace trainline::devices::epics {
 namespace {
 
 constexpr double kPendSeconds = 0.001;  // The longest that a job waits.
-constexpr Duration kTick = 100ms;
+constexpr Duration kTick = 100ms;       // Each IOC is probed that often.
 // By itself, libca notices a frozen IOC or a cut cable after 35 s.
-constexpr Duration kProbeAfter = 200ms;
 constexpr Duration kSilentAfter = 1500ms;
 
 }  // namespace
@@ -53,7 +52,7 @@ void Client::tick() {
     std::shared_ptr<Ioc>& ioc = iocs_[channel.ioc()] = before[channel.ioc()];
     if (!ioc) ioc = std::make_shared<Ioc>();
     ioc->unheard_for += kTick;
-    if (ioc->unheard_for < kProbeAfter || std::exchange(ioc->probing, true)) continue;
+    if (std::exchange(ioc->probing, true)) continue;
     channel.probe([ioc](bool answered) {
       ioc->probing = false;
       if (answered) ioc->unheard_for = {};

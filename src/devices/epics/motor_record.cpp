@@ -33,26 +33,31 @@ class MotorRecord final : public PvDriver {
         position_(add(record + ".RBV", Type::number, "actualPosition")),
         speed_(add(record + ".VELO", Type::number, "speed")),
         done_(add(record + ".DMOV", Type::number)),
-        stop_(add(record + ".STOP", Type::number)),
+        moving_(add(record + ".MOVN", Type::number)),
+        puts_disabled_(add(record + ".DISP", Type::number)),
+        stop_(device, record_of(done_.name()) + ".STOP", Type::number, {}),
         mode_(add(record + ".SPMG", Type::number)),
         calibrating_(add(record + ".SET", Type::number)),
         beyond_limit_(add(record + ".LVIO", Type::number)),
         high_switch_(add(record + ".HLS", Type::number)),
         low_switch_(add(record + ".LLS", Type::number)),
         deadband_(add(record + ".RDBD", Type::number)) {
+    add(record + ".RCNT", Type::number);  // So that a retry causes a refresh.
     connect();
   }
 
   Progress write(std::string_view property, const Value& value) override {
     if (property == "targetPosition") return move(std::get<double>(value));
     speed_.check(value);
-    confirm(speed_, speed_.require(speed_.put(value)));
+    device().require_wanted();
+    confirm(speed_, put(speed_, value));
     return Progress::finished;
   }
 
   Progress call(std::string_view /*stop*/, std::span<const Value> /*arguments*/) override {
+    stop_.await_connection(done_.reached_at() + kPatience);
     supersede("a stop", [&] {
-      stop_.require(stop_.put(1.0));
+      put(stop_, 1.0);
       require_processed();
     });
     device().interrupt("it was stopped");
@@ -64,6 +69,17 @@ class MotorRecord final : public PvDriver {
     std::optional<double> position;  // None for a stop.
   };
 
+  // Returns what was sent. The record also reports an error after it has acted, as when one of its
+  // links is broken.
+  Value put(Pv& pv, const Value& value) {
+    try {
+      return pv.require(pv.put(value));
+    } catch (const PutFailed&) {
+      if (number_of<Unconfirmed>(puts_disabled_) == 0) throw;
+      throw Refusal(pv.name() + " rejected the write, as its DISP is set");
+    }
+  }
+
   Progress move(double position) {
     target_.check(position);
     if (number_of<Refusal>(mode_) < kFirstEnabledMode) {
@@ -73,8 +89,9 @@ class MotorRecord final : public PvDriver {
       throw Refusal(calibrating_.name() + " is Set, so a target would redefine the position");
     }
     const bool was_at_rest = number_of<Refusal>(done_) != 0;
+    device().require_wanted();
     supersede("a later move", [&] {
-      target_.require(target_.put(position));
+      put(target_, position);
       const double held = require_processed();
       if (held == position || number_of<Unconfirmed>(beyond_limit_) == 0) return;
       const std::string cause = target_.name() + " would pass a soft limit";
@@ -127,13 +144,21 @@ class MotorRecord final : public PvDriver {
     const bool resting = done.value != Value{0.0};
     const bool reached = done.reached && target_.latest().reached && position_.latest().reached;
     device().set_state(!reached ? State::error : resting ? State::on : State::moving);
-    if (!goal_ || (reached && !resting)) return;
-    const std::optional<double> position = std::exchange(goal_, std::nullopt)->position;
+    if (!goal_) return;
+    const std::optional<double> position = goal_->position;
     try {
       if (!reached) throw Unconfirmed("its IOC went out of reach");
+      if (!position && (!resting || number_of<Unconfirmed>(moving_) != 0)) {
+        // While the record is itself stopping to turn round, it forgets a stop, and then retries.
+        put(stop_, 1.0);
+        return;
+      }
+      if (!resting) return;
+      goal_.reset();
       const std::string cause = position ? shortfall(*position) : "";
       cause.empty() ? device().finish() : device().interrupt(cause);
-    } catch (const Unconfirmed& error) {
+    } catch (const std::runtime_error& error) {
+      goal_.reset();
       device().abandon(error.what());
     }
   }
@@ -155,7 +180,9 @@ class MotorRecord final : public PvDriver {
   Pv& position_;
   Pv& speed_;
   Pv& done_;
-  Pv& stop_;
+  Pv& moving_;
+  Pv& puts_disabled_;
+  Pv stop_;  // Its changes cause no refresh, which may write to it.
   Pv& mode_;
   Pv& calibrating_;
   Pv& beyond_limit_;

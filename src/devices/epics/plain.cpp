@@ -1,8 +1,10 @@
 #include <map>
 #include <optional>
 
+#include "device_protocol/values.h"
 #include "epics/declaration.h"
 #include "epics/pv_driver.h"
+#include "epics/record.h"
 
 namespace trainline::devices::epics {
 namespace {
@@ -16,7 +18,9 @@ class Plain final : public PvDriver {
  public:
   Plain(Context& device, const std::vector<Declaration>& declarations) : PvDriver(device) {
     for (const Declaration& it : declarations) {
-      links_.emplace(it.property.name, Link{it, add(it.pv, it.property.type, it.property.name)});
+      Pv& pv = add(it.pv, it.property.type, it.property.name);
+      if (it.property.access == Access::read_only) continue;
+      links_.emplace(it.property.name, Link{it, pv, records_.emplace_back(device, pv)});
     }
     connect();
   }
@@ -24,6 +28,33 @@ class Plain final : public PvDriver {
   Progress write(std::string_view property, const Value& value) override {
     const Link& link = links_.find(property)->second;
     link.pv.check(value);
+    link.record.check_fits(value);
+    const Sample before = link.pv.read();
+    if (!before.reached) throw Refusal(link.pv.name() + ' ' + before.fault);
+    device().require_wanted();
+    try {
+      return put(link, value);
+    } catch (const PutFailed&) {
+      // Unlike a plain write, this kind does not fail for an error in the record's processing.
+      const Sample after = link.pv.read();
+      if (type_of(after.value) == Type::unknown || to_text(after.value) != to_text(before.value))
+        throw;
+      throw Refusal(link.pv.name() + " rejected the write; is its DISP set?");
+    }
+  }
+
+ private:
+  struct Link {
+    const Declaration& declared;
+    Pv& pv;
+    Record& record;
+  };
+  struct Move {
+    const Link* link;
+    std::future<Receipt> receipt;
+  };
+
+  Progress put(const Link& link, const Value& value) {
     std::future<Receipt> receipt = link.pv.put_and_await(value);
     if (link.declared.property.access == Access::target &&
         receipt.wait_for(kPrompt) != std::future_status::ready && holds(link, value)) {
@@ -35,18 +66,9 @@ class Plain final : public PvDriver {
     }
     confirm(link.pv, link.pv.require(std::move(receipt), link.declared.timeout),
             link.declared.tolerance);
+    link.record.confirm_enabled();
     return Progress::finished;
   }
-
- private:
-  struct Link {
-    const Declaration& declared;
-    Pv& pv;
-  };
-  struct Move {
-    const Link* link;
-    std::future<Receipt> receipt;
-  };
 
   static bool holds(const Link& link, const Value& value) {
     try {
@@ -82,7 +104,8 @@ class Plain final : public PvDriver {
     });
   }
 
-  std::map<std::string, Link, std::less<>> links_;
+  std::list<Record> records_;
+  std::map<std::string, Link, std::less<>> links_;  // Of the writable properties.
   std::optional<Move> move_;
   std::uint64_t moves_ = 0;
 };

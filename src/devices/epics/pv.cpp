@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "device_protocol/values.h"
 #include "epics/client.h"
 
@@ -18,6 +20,14 @@ bool arrives(const std::future<Answer>& answer, Duration patience) {
 
 }  // namespace
 
+std::string record_of(const std::string& pv) { return pv.substr(0, pv.find('.')); }
+
+std::string field_of(const std::string& pv) {
+  const std::string rest = pv.substr(std::min(record_of(pv).size() + 1, pv.size()));
+  const std::string field = rest.substr(0, rest.find_first_of("$[{"));
+  return field.empty() ? "VAL" : field;
+}
+
 template <class Answer, class Ask>
 std::future<Answer> Pv::ask(Ask ask) {
   const auto answer = std::make_shared<std::promise<Answer>>();
@@ -29,22 +39,25 @@ std::future<Answer> Pv::ask(Ask ask) {
 
 Pv::Pv(Context& device, std::string name, Type type, Use use)
     : device_(device), name_(std::move(name)), use_(std::move(use)) {
-  // A stored setting says nothing of what the IOC holds now.
-  if (!use_.property.empty() && device_.value(use_.property) != Value{}) {
-    device_.publish(use_.property, {});
-  }
   Client::instance().post([this, type] {
     auto& channels = Client::instance().channels();
     channel_ = channels.emplace(channels.end(), name_, type, [this](const Sample& sample) {
       const std::lock_guard lock(mutex_);
       take(sample);
     });
+    if (field_of(name_) == "VAL") return;
+    // A record tells the monitors of most other fields nothing of its alarm.
+    alarm_channel_ = channels.emplace(channels.end(), record_of(name_) + ".STAT", Type::number,
+                                      [this](const Sample& sample) {
+                                        if (sample.reached) channel_->follow();
+                                      });
   });
 }
 
 Pv::~Pv() {
   const auto closed = std::make_shared<std::promise<void>>();
   Client::instance().post([this, closed] {
+    if (alarm_channel_) Client::instance().channels().erase(*alarm_channel_);
     Client::instance().channels().erase(channel_);
     closed->set_value();
   });
@@ -54,6 +67,10 @@ Pv::~Pv() {
 void Pv::take(const Sample& sample) {
   const Sample before = std::exchange(latest_, sample);
   const bool moved = sample.trusted() != before.trusted();
+  if (sample.reached && !before.reached) reached_at_ = std::chrono::steady_clock::now();
+  if (sample.source && sample.source != before.source && !use_.property.empty()) {
+    device_.rely_on(use_.property, sample.source);
+  }
   if (moved && !use_.property.empty()) device_.publish(use_.property, sample.trusted());
   if (sample.fault != before.fault || sample.alarm != before.alarm ||
       (moved && use_.property.empty())) {
@@ -66,6 +83,11 @@ void Pv::take(const Sample& sample) {
 Sample Pv::latest() {
   const std::lock_guard lock(mutex_);
   return latest_;
+}
+
+Instant Pv::reached_at() {
+  const std::lock_guard lock(mutex_);
+  return reached_at_;
 }
 
 void Pv::await_connection(Instant deadline) {
@@ -94,7 +116,7 @@ void Pv::check(const Value& value) {
       ask<std::optional<Range>>([](Channel& channel, auto done) { channel.get_limits(done); });
   const std::optional<Range> limits = arrives(answer, kPatience) ? answer.get() : std::nullopt;
   if (!limits) throw Refusal(name_ + " is disconnected, or its IOC does not answer");
-  if (const auto number = as_number(value); number && limits->excludes(*number)) {
+  if (std::ranges::any_of(numbers_in(value), [&](double it) { return limits->excludes(it); })) {
     throw Refusal(
         fmt::format("{} is limited to between {} and {}", name_, limits->low, limits->high));
   }
@@ -115,6 +137,7 @@ Value Pv::require(std::future<Receipt> receipt, Duration patience) const {
   }
   Receipt it = receipt.get();
   if (it.kind == Receipt::Kind::rejected) throw Refusal(name_ + ' ' + it.cause);
+  if (it.kind == Receipt::Kind::failed) throw PutFailed(name_ + ' ' + it.cause);
   if (it.kind == Receipt::Kind::lost) throw Unconfirmed(name_ + ' ' + it.cause);
   return std::move(it.sent);
 }

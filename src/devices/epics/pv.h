@@ -13,13 +13,23 @@ namespace trainline::devices::epics {
 // How long a driver waits for an IOC to answer what takes it no time.
 inline constexpr Duration kPatience = 1500ms;
 
+// The IOC has answered a write with an error, which does not tell whether it took the value.
+class PutFailed : public Unconfirmed {
+ public:
+  using Unconfirmed::Unconfirmed;
+};
+
+// The parts of a PV's name. The field is VAL if it names none.
+std::string record_of(const std::string& pv);
+std::string field_of(const std::string& pv);
+
 // One PV as a driver uses it, from its own calls and jobs. It follows the PV with a monitor.
 class Pv {
  public:
   struct Use {
     std::string property;  // If not empty, it shows the PV's value.
     // Called from another thread when the fault or alarm changes, or a value that is not shown.
-    std::function<void()> on_change;
+    std::function<void()> on_change = [] {};
   };
 
   Pv(Context& device, std::string name, Type type, Use use);
@@ -30,6 +40,8 @@ class Pv {
   [[nodiscard]] const std::string& name() const { return name_; }
   [[nodiscard]] Sample latest();  // From the monitor.
   void await_connection(Instant deadline);
+  // When it last came within reach, or else when it was made.
+  [[nodiscard]] Instant reached_at();
 
   // Asks the IOC, after all earlier writes. The property shows the answer when this returns.
   Sample read();
@@ -49,11 +61,13 @@ class Pv {
   Context& device_;
   std::string name_;
   Use use_;
-  std::list<Channel>::iterator channel_;  // Only for the client's thread.
+  std::list<Channel>::iterator channel_;                       // Only for the client's thread.
+  std::optional<std::list<Channel>::iterator> alarm_channel_;  // Likewise.
 
   std::mutex mutex_;
   std::condition_variable changed_;
   Sample latest_ = out_of_reach("is disconnected");
+  Instant reached_at_ = std::chrono::steady_clock::now();
   std::uint64_t changes_ = 0;
 };
 

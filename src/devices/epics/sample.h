@@ -1,8 +1,9 @@
 #pragma once
 
+#include <memory>
 #include <string>
 
-#include "device_sdk/schema.h"
+#include "device_sdk/device.h"
 
 namespace trainline::devices::epics {
 
@@ -12,6 +13,7 @@ struct Sample {
   Value value;
   std::string fault;  // If not empty: why `value` cannot be trusted, to follow the PV's name.
   Alarm alarm = Alarm::alarm;
+  std::shared_ptr<const LastHeard> source;  // Its IOC, if it is from one.
 
   [[nodiscard]] Value trusted() const { return fault.empty() ? value : Value{}; }
 };
@@ -20,7 +22,8 @@ inline Sample out_of_reach(std::string fault) { return {.fault = std::move(fault
 
 // What came of a write, as far as Channel Access tells.
 struct Receipt {
-  enum class Kind : std::uint8_t { processed, rejected, lost };
+  // An IOC says `failed` both of a write that it turned down, and of one that caused an error.
+  enum class Kind : std::uint8_t { processed, rejected, failed, lost };
   Kind kind = Kind::processed;
   std::string cause;  // To follow the PV's name.
   Value sent;         // As the PV's own type holds it.

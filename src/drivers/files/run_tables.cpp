@@ -80,6 +80,31 @@ Column spread(const Run& run, const std::vector<Stretch>& stretches) {
   return column;
 }
 
+// A property's values in one unit.
+struct Measure {
+  std::string unit;
+  Column column;
+};
+
+// The last unit comes first. Older releases gave no unit until they had asked for it, so a stretch
+// with none counts as in the one that follows.
+std::vector<Measure> split_by_unit(const Run& run, const std::vector<Stretch>& stretches) {
+  const Column whole = spread(run, stretches);
+  std::vector<Measure> measures;
+  std::string unit;
+  for (auto stretch = stretches.rbegin(); stretch != stretches.rend(); ++stretch) {
+    if (!stretch->series->unit.empty()) unit = stretch->series->unit;
+    auto measure = std::ranges::find(measures, unit, &Measure::unit);
+    if (measure == measures.end()) measure = measures.insert(measure, {unit, Column(whole.size())});
+    const TrainId last = std::min(stretch->last, *run.last);
+    for (TrainId train = std::max(stretch->first, run.first); train <= last;
+         train = train + run.step()) {
+      measure->column[run.trains_before(train)] = whole[run.trains_before(train)];
+    }
+  }
+  return measures;
+}
+
 // What the whole run's values of a property need.
 struct Form {
   bool is_text = false;
@@ -152,6 +177,18 @@ void write_property(hid_t group, std::span<const Reading* const> column, const F
                : write_numbers(group, column, form.width);
 }
 
+void write_measure(hid_t file, const std::string& path, const Run& run, const Measure& measure) {
+  const Column& column = measure.column;
+  const Form form = form_of(column, run.settings.beat.trigger_of(run.first));
+  for (const auto& [root, rows] : {std::pair("CONTROL", column.size()), {"RUN", 1}}) {
+    const Handle group = create_group(file, fmt::format("{}/{}", root, path));
+    write_property(group, {column.data(), rows}, form);
+    if (measure.unit.empty()) continue;
+    hdf5::set_attribute(group, "unitSymbol", measure.unit.c_str());
+    hdf5::set_attribute(group, "metricPrefixSymbol", "");
+  }
+}
+
 }  // namespace
 
 std::string readings_file_name(RangeKey sequence, Processing processing) {
@@ -175,15 +212,10 @@ fs::path export_readings(const fs::path& folder, const Run& run,
   return write_table(path, run, sequence, sources, [&](hid_t file) {
     for (const auto& [device, properties] : devices) {
       for (const auto& [property, stretches] : properties) {
-        const Column column = spread(run, stretches);
-        const Form form = form_of(column, run.settings.beat.trigger_of(run.first));
-        for (const auto& [root, rows] : {std::pair("CONTROL", column.size()), {"RUN", 1}}) {
-          const Handle group = create_group(file, fmt::format("{}/{}/{}", root, device, property));
-          write_property(group, {column.data(), rows}, form);
-          if (const std::string& unit = stretches.back().series->unit; !unit.empty()) {
-            hdf5::set_attribute(group, "unitSymbol", unit.c_str());
-            hdf5::set_attribute(group, "metricPrefixSymbol", "");
-          }
+        for (unsigned earlier = 0; const Measure& measure : split_by_unit(run, stretches)) {
+          const std::string suffix = earlier == 0 ? "" : fmt::format("-{}", earlier);
+          write_measure(file, fmt::format("{}/{}{}", device, property, suffix), run, measure);
+          ++earlier;
         }
       }
     }

@@ -35,6 +35,8 @@ Held hold(py::object object) {
   const std::string message = py::str(error.value());
   if (error.matches(py::module_::import("trainline.driver").attr("Refusal")))
     throw Refusal(message);
+  if (error.matches(py::module_::import("trainline._runner").attr("Unconfirmed")))
+    throw Unconfirmed(message);
   py::module_::import("traceback")
       .attr("print_exception")(error.type(), error.value(),
                                error.trace() ? error.trace() : py::none());
@@ -58,6 +60,7 @@ class Link : public std::enable_shared_from_this<Link> {
       return underway;
     } catch (const py::error_already_set& error) {
       turn_ = {};
+      if (lapse_) std::rethrow_exception(std::exchange(lapse_, nullptr));
       rethrow_for_server(error);
     }
   }
@@ -77,6 +80,28 @@ class Link : public std::enable_shared_from_this<Link> {
     throw std::runtime_error("only the driver's own calls may do this; from a thread, use after()");
   }
 
+  void require_wanted() {
+    try {
+      context_in_turn().require_wanted();
+    } catch (const Refusal&) {
+      lapse_ = std::current_exception();
+      throw;
+    }
+  }
+
+  // Other drivers carry on while this one waits for the disk.
+  void remember(const std::string& property) const {
+    Context& context = context_in_turn();
+    const py::gil_scoped_release release;
+    context.remember(property);
+  }
+
+  // While a call takes long the server publishes UNKNOWN, which is not for that call to see.
+  [[nodiscard]] std::string state() const {
+    if (turn_ == std::this_thread::get_id()) return std::string(state_name(context().state()));
+    return std::get<std::string>(context().value("state"));
+  }
+
   void after(double delay, py::object job) {
     context().after(span(delay), [self = shared_from_this(), job = hold(std::move(job))] {
       self->in_turn([&] { return (*job)(); });
@@ -86,6 +111,7 @@ class Link : public std::enable_shared_from_this<Link> {
  private:
   Context* context_;
   std::thread::id turn_;
+  std::exception_ptr lapse_;  // On its way through Python, which would lose its type.
 };
 
 class PythonDriver final : public Driver {
@@ -254,7 +280,9 @@ void bind_link(py::module_& module) {
       .def("after", &Link::after)
       .def("set_state",
            [](const Link& self, Text name) { self.context_in_turn().set_state(state_named(name)); })
-      .def("remember", [](const Link& self, Text name) { self.context_in_turn().remember(name); })
+      .def("remember", &Link::remember)
+      .def("require_wanted", &Link::require_wanted)
+      .def("state", &Link::state)
       .def("finish", [](const Link& self) { self.context_in_turn().finish(); })
       .def("interrupt",
            [](const Link& self, Text cause) { self.context_in_turn().interrupt(cause); });

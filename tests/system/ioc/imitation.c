@@ -25,13 +25,19 @@ static const double kSwitch = 8;
 static void halt(motorRecord* motor) {
   motor->lval = motor->rbv;
   SHOW(val, motor->rbv)
+  SHOW(movn, 0)
   SHOW(dmov, 1)
 }
 
 static void step(epicsCallback* timer) {
   motorRecord* motor = timer->user;
   dbScanLock((dbCommon*)motor);
-  if (!motor->dmov && motor->spmg >= motorModeMove) {
+  if (motor->wait > 0) {
+    motor->wait -= kStepSeconds;
+    SHOW(movn, 0)
+    SHOW(rcnt, motor->wait <= 0)
+  } else if (!motor->dmov && motor->spmg >= motorModeMove) {
+    SHOW(movn, 1)
     const double reach = motor->velo * kStepSeconds;
     const double next = fmin(fmax(motor->lval, motor->rbv - reach), motor->rbv + reach);
     const double position = fmin(fmax(next, -kSwitch), kSwitch);
@@ -59,20 +65,22 @@ static long process(dbCommon* record) {
   motorRecord* motor = (motorRecord*)record;
   if (motor->stop) {
     motor->stop = 0;
-    halt(motor);
+    if (motor->wait <= 0) halt(motor);  // The real one forgets a stop while it turns round.
   } else if (motor->val != motor->lval) {
     SHOW(dmov, 0)
     const double approach = motor->val - motor->bdst;
     SHOW(lvio, fmax(motor->val, approach) > motor->dhlm || fmin(motor->val, approach) < motor->dllm)
     if (motor->lvio) motor->val = motor->lval;
     if (!motor->lvio) fprintf(stderr, "took %s %g\n", motor->name, motor->val);
+    SHOW(rcnt, 0)
+    if ((motor->val - motor->rbv) * (motor->lval - motor->rbv) < 0) motor->wait = motor->dly;
     motor->lval = motor->val;
   }
   recGblGetTimeStamp(motor);
   const unsigned short alarm = recGblResetAlarms(motor);
   db_post_events(motor, &motor->val, DBE_VALUE | alarm);
   if (alarm) db_post_events(motor, &motor->rbv, alarm);
-  return 0;
+  return dbPutLink(&motor->rlnk, DBR_DOUBLE, &motor->rbv, 1);
 }
 
 static long get_control_double(DBADDR* address, struct dbr_ctrlDouble* limits) {

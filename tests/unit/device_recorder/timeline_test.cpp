@@ -22,6 +22,10 @@ class OneDevice : public testing::Test {
     timeline_.on_event({Kind::horizon, "server", {}, {WallTime(time)}});
   }
 
+  void doubt(Duration since) { timeline_.on_event({Kind::horizon, "d", "x", {WallTime(since)}}); }
+  void stale() { timeline_.on_event({Kind::stale, "d"}); }
+  void clock(Duration now) { timeline_.on_clock(WallTime(now)); }
+
   // A letter for each of the trains 0 to 7, which are 100 ms apart.
   std::string x() {
     Readings readings{TrainId{0}, TrainId{7}};
@@ -65,6 +69,42 @@ TEST_F(OneDevice, ABrokenDriverVouchesForNothing) {
   tell(Kind::change, 450ms, "state", "ON");
   horizon(700ms);
   EXPECT_EQ(x(), "?aa??aaa");
+}
+
+TEST_F(OneDevice, AValueIsUnknownBackToItsSourcesLastAnswer) {
+  horizon(250ms);
+  doubt(250ms);
+  horizon(450ms);
+  EXPECT_EQ(x(), "?aa?????");
+  tell(Kind::change, 550ms, "x", "b");
+  horizon(700ms);
+  EXPECT_EQ(x(), "?aa???bb");
+}
+
+TEST_F(OneDevice, AValueThatOutlastedADoubtIsKnownThroughout) {
+  doubt(250ms);
+  horizon(450ms);
+  horizon(700ms);
+  EXPECT_EQ(x(), "?aaaaaaa");
+}
+
+TEST_F(OneDevice, APropertyEndsIfItsServerComesBackWithoutIt) {
+  horizon(250ms);
+  stale();
+  tell(Kind::current, 450ms, "state", "ON");
+  horizon(700ms);
+  EXPECT_EQ(x(), "?aa?????");
+}
+
+TEST_F(OneDevice, AServerVouchesForNothingWhileItsClockIsAhead) {
+  horizon(250ms);
+  clock(700ms);
+  tell(Kind::change, 1h, "x", "b");
+  horizon(1h);
+  EXPECT_EQ(x(), "?aa?????");
+  tell(Kind::change, 550ms, "x", "b");
+  horizon(700ms);
+  EXPECT_EQ(x(), "?aa???bb");
 }
 
 }  // namespace

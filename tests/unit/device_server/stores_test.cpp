@@ -64,9 +64,23 @@ TEST_F(HistoryOnDisk, GivesUpTheOldestAtItsLimit) {
   HistoryStore store = open(500'000);
   for (int block = 0; block < 60; ++block)
     store.append({changes(0, block * 1000 + 1, block * 1000 + 1000)});
-  const auto values = read(store, 0, 60'000);
+  auto values = read(store, 0, 60'000);
+  while (values.back() < 60'000) {
+    const auto next = read(store, values.back(), 60'000);
+    ASSERT_GT(next.size(), 1);
+    values.insert(values.end(), next.begin() + 1, next.end());
+  }
   EXPECT_GT(values.front(), 30'000);
   EXPECT_EQ(values.size(), 60'000 - values.front() + 1);
+}
+
+TEST_F(HistoryOnDisk, AnAnswerTakesASlowLinkOnlyAMoment) {
+  HistoryStore store = open();
+  store.append({changes(0, 1, 200'000)});
+  const History answer = store.read({"a", "x", {}, WallTime::max()});
+  EXPECT_TRUE(answer.truncated);
+  constexpr std::size_t kBytesIn50msAt100Mbit = 625'000;
+  EXPECT_LT(encode_envelope({.messages = {Answer{.body = answer}}}).size(), kBytesIn50msAt100Mbit);
 }
 
 }  // namespace

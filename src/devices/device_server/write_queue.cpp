@@ -1,0 +1,72 @@
+#include "device_server/write_queue.h"
+
+#include <future>
+#include <utility>
+
+namespace trainline::devices {
+namespace {
+
+constexpr Duration kPatienceOfAStop = 100ms;
+
+}  // namespace
+
+WriteThread::WriteThread() : thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+void WriteThread::post(std::function<void()> job) {
+  const std::lock_guard lock(mutex_);
+  jobs_.push_back(std::move(job));
+  posted_.notify_one();
+}
+
+void WriteThread::drain() {
+  const auto reached = std::make_shared<std::promise<void>>();
+  const std::future<void> drained = reached->get_future();
+  post([reached] { reached->set_value(); });
+  drained.wait();
+}
+
+void WriteThread::run(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  while (posted_.wait(lock, stop, [this] { return !jobs_.empty(); })) {
+    const auto jobs = std::exchange(jobs_, {});
+    lock.unlock();
+    for (const auto& job : jobs) job();
+    lock.lock();
+  }
+}
+
+WriteQueue::~WriteQueue() {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [this] { return done_ == posted_; });
+}
+
+void WriteQueue::post(std::function<void()> job) {
+  const std::lock_guard lock(mutex_);
+  ++posted_;
+  thread_.post([this, job = std::move(job)] {
+    job();
+    const std::lock_guard relock(mutex_);
+    ++done_;
+    changed_.notify_all();
+  });
+}
+
+void WriteQueue::await() {
+  std::unique_lock lock(mutex_);
+  const auto written = [this, wanted = posted_] { return done_ >= wanted; };
+  changed_.wait(lock, [&] { return written() || stops_ != 0; });
+  changed_.wait_until(lock, patience_ends_, written);
+}
+
+void WriteQueue::on_stop_arrived() {
+  const std::lock_guard lock(mutex_);
+  if (stops_++ == 0) patience_ends_ = std::chrono::steady_clock::now() + kPatienceOfAStop;
+  changed_.notify_all();
+}
+
+void WriteQueue::on_stop_done() {
+  const std::lock_guard lock(mutex_);
+  --stops_;
+}
+
+}  // namespace trainline::devices

@@ -1,0 +1,96 @@
+#include "epics/record.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <cstdlib>
+
+#include "device_protocol/values.h"
+
+namespace trainline::devices::epics {
+namespace {
+
+struct IntegerType {
+  std::string_view name;  // As the field FTVL gives it.
+  double lowest;
+  double too_high;
+};
+
+constexpr std::array<IntegerType, 6> kDisguisedTypes{{{"CHAR", -0x1p7, 0x1p7},
+                                                      {"UCHAR", 0, 0x1p8},
+                                                      {"USHORT", 0, 0x1p16},
+                                                      {"ULONG", 0, 0x1p32},
+                                                      {"INT64", -0x1p63, 0x1p63},
+                                                      {"UINT64", 0, 0x1p64}}};
+constexpr std::array<std::string_view, 4> kArrayRecords{"aai", "aao", "subArray", "waveform"};
+
+// Empty if the link is absent, a constant or in JSON.
+std::string pv_in(const std::string& link) {
+  const std::string word = link.substr(0, link.find(' '));
+  char* after_number = nullptr;
+  std::ignore = std::strtod(word.c_str(), &after_number);
+  return *after_number == '\0' || word.starts_with('{') || word.starts_with('[') ? "" : word;
+}
+
+}  // namespace
+
+Record::Record(Context& device, Pv& pv) : device_(device), pv_(pv), name_(record_of(pv.name())) {
+  open(name_ + ".RTYP", Type::text);
+  open(name_ + ".SCAN", Type::number);
+}
+
+Pv& Record::open(const std::string& name, Type type) {
+  return others_.try_emplace(name, device_, name, type, Pv::Use{}).first->second;
+}
+
+// One that does not exist is waited for only once after each of the IOC's returns.
+Pv& Record::connected(const std::string& name, Type type) {
+  Pv& other = open(name, type);
+  other.await_connection(std::max(other.reached_at(), pv_.reached_at()) + kPatience);
+  return other;
+}
+
+template <class Error>
+Value Record::require(const std::string& name, Type type) {
+  Sample sample = connected(name, type).read();
+  if (type_of(sample.value) == type) return std::move(sample.value);
+  throw Error(fmt::format("a write to {} depends on {}, which {}", pv_.name(), name, sample.fault));
+}
+
+void Record::check_fits(const Value& value) {
+  const std::vector<double> numbers = numbers_in(value);
+  if (numbers.empty() || field_of(pv_.name()) != "VAL") return;
+  const Value known_kind = connected(name_ + ".RTYP", Type::text).latest().value;
+  const auto* kind = std::get_if<std::string>(&known_kind);
+  if (kind == nullptr) return;
+  std::string held = kind->starts_with("int64") ? "INT64" : "";
+  if (std::ranges::count(kArrayRecords, *kind) != 0) {
+    held = std::get<std::string>(require<Refusal>(name_ + ".FTVL", Type::text));
+  }
+  const auto* type = std::ranges::find(kDisguisedTypes, held, &IntegerType::name);
+  if (type == kDisguisedTypes.end()) return;
+  for (const double number : numbers) {
+    if (std::trunc(number) != number || number < type->lowest || number >= type->too_high) {
+      throw Refusal(fmt::format("{} is of a type that cannot hold {}", pv_.name(), number));
+    }
+  }
+}
+
+void Record::confirm_enabled() {
+  const bool passive =
+      as_number(connected(name_ + ".SCAN", Type::number).latest().value).value_or(0) == 0;
+  if (passive || field_of(pv_.name()) != "VAL") return;
+  // The record copies this link's value to DISA only when it is next scanned.
+  const std::string source =
+      pv_in(std::get<std::string>(require<Unconfirmed>(name_ + ".SDIS$", Type::text)));
+  const auto number = [this](const std::string& name) {
+    return std::trunc(std::get<double>(require<Unconfirmed>(name, Type::number)));
+  };
+  if (number(source.empty() ? name_ + ".DISA" : source) == number(name_ + ".DISV")) {
+    throw Unconfirmed(pv_.name() + " was sent the value, but is disabled");
+  }
+}
+
+}  // namespace trainline::devices::epics

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "epics/pv.h"
+
+namespace trainline::devices::epics {
+
+// What the other fields of a writable PV's record say of a write, and Channel Access does not.
+// A PV that lacks the field RTYP or SCAN is not from an IOC's database, and passes that check.
+class Record {
+ public:
+  Record(Context& device, Pv& pv);
+
+  // Throws Refusal if the field would wrap or cut a number. Channel Access shows unsigned and
+  // 64-bit integers as wider types, and both kinds of byte as one.
+  void check_fits(const Value& value);
+  // After a write. Throws Unconfirmed if the record is scanned and disabled: the write has not
+  // processed it, so its alarm does not show that yet.
+  void confirm_enabled();
+
+ private:
+  Pv& open(const std::string& name, Type type);
+  Pv& connected(const std::string& name, Type type);
+  template <class Error>
+  Value require(const std::string& name, Type type);
+
+  Context& device_;
+  Pv& pv_;
+  std::string name_;
+  std::map<std::string, Pv> others_;
+};
+
+}  // namespace trainline::devices::epics
