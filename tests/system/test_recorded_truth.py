@@ -52,7 +52,8 @@ def test_a_server_vouches_for_no_device_that_has_left_it(rig, tmp_path):
     before = hall.cli.config.read_text()
     faults.kill(hall, *SERVERS[:2])
     hall.cli.config.write_text(before.replace(motor(SERVERS[0]), motor(SERVERS[1])))
-    hall.revive(*SERVERS[:2])
+    hall.launch(*SERVERS[:2])  # With no reload.
+    hall.await_up(SERVERS)
     trainline.connect(hall.cli.config)["X"].move(1)
     data = open_run(devices.start_run(30).wait(), tmp_path)
     assert known_values(data, "X", "actualPosition") <= {1}
@@ -87,5 +88,4 @@ def test_a_frozen_iocs_values_are_unknown_from_its_last_answer(rig, monkeypatch,
         wait_for("the gateway to notice", lambda: devices["G"].level is None)
         data = end(run, devices, tmp_path)
     assert known_values(data, "G", "level") == {5}
-    # An answer that was on its way may reach a gateway that is short of CPU a little later.
-    assert not known_values(data, "G", "level", froze + 10)
+    assert not known_values(data, "G", "level", froze)

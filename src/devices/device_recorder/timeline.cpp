@@ -128,7 +128,14 @@ void Timeline::forget_before(WallTime time) {
 }
 
 WallTime Timeline::horizon() const {
-  return horizons_.empty() ? WallTime::max() : std::ranges::min(std::views::values(horizons_));
+  WallTime least = WallTime::max();
+  for (const WallTime time : std::views::values(horizons_)) least = std::min(least, time);
+  for (const std::string& name : unsettled_) {
+    for (const Track& track : std::views::values(devices_.at(name).tracks)) {
+      least = std::min(least, track.doubted_since.value_or(least));
+    }
+  }
+  return least;
 }
 
 bool Timeline::in_view(const Device& device, WallTime time) const {

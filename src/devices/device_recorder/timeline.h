@@ -30,7 +30,7 @@ class Timeline {
   void on_event(const Event& event);
   void forget_before(WallTime time);
 
-  // The least of the servers' horizons.
+  // The least of the servers' horizons, and of the times since which a value is in doubt.
   [[nodiscard]] WallTime horizon() const;
   // Adds these devices to `readings`, for its trains.
   void sample(const Beat& beat, Readings& readings) const;

@@ -60,10 +60,14 @@ void Channel::close() {
   put_orphaned_ = must_reopen_ = false;
 }
 
-void Channel::note_heard() const { *last_heard_ = std::chrono::system_clock::now(); }
+void Channel::note_heard(WallTime time) const {
+  // The clock may have stepped back.
+  *last_heard_ =
+      std::min<WallTime>(std::max(last_heard_->load(), time), std::chrono::system_clock::now());
+}
 
 Sample Channel::sample_of(const ca::Event& event) const {
-  if (event.status == ca::kNormal) note_heard();
+  if (event.status == ca::kNormal) note_heard(std::chrono::system_clock::now());
   Sample sample = decode(type_, event);
   sample.source = last_heard_;
   return sample;
@@ -170,8 +174,9 @@ void Channel::get_limits(std::function<void(std::optional<Range>)> done) {
 }
 
 void Channel::probe(std::function<void(bool)> done) {
-  ask(field_.form, 1, [this, done = std::move(done)](const ca::Event& event) {
-    if (event.status != ca::kDisconnected) note_heard();
+  const WallTime asked = std::chrono::system_clock::now();
+  ask(field_.form, 1, [this, asked, done = std::move(done)](const ca::Event& event) {
+    if (event.status != ca::kDisconnected) note_heard(asked);
     done(event.status != ca::kDisconnected);
   });
 }

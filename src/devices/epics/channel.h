@@ -47,7 +47,7 @@ class Channel {
 
   void open();
   void close();
-  void note_heard() const;
+  void note_heard(WallTime time) const;
   [[nodiscard]] Sample sample_of(const ca::Event& event) const;
   // Why nothing can be asked now. Empty if it can.
   [[nodiscard]] std::string obstacle() const;
