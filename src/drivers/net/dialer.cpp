@@ -46,6 +46,7 @@ Dialer::Dialer(asio::io_context& context, const Config& config, NodeId self, Nod
 bool Dialer::redirect(const Address& address) {
   if (address.host == address_.host) return false;
   if (state_ != State::idle) fail("it has moved");
+  late_call_.reset();
   address_ = address;
   endpoint_.reset();
   next_lookup_.reset();
@@ -60,11 +61,41 @@ bool Dialer::redirect(const Address& address) {
 void Dialer::poll(Instant now) {
   now_ = now;
   if (next_lookup_ && now >= *next_lookup_) look_up();
-  if (state_ == State::connecting && now - began_ >= kConnectWithin) {
-    fail(std::string(SocketHost::kNoAnswer));
+  tend_late_call();
+  if (state_ == State::connecting &&
+      now - began_ >= (is_slow_path_ ? kAnswerWithin : kConnectWithin)) {
+    give_up_waiting();
   }
   if (state_ == State::greeting && now - began_ >= kAnswerWithin) fail("it does not say hello");
   if (state_ == State::idle && endpoint_ && now - began_ >= kRedialEvery) connect();
+}
+
+// Behind a full port, every call takes longer than a new one waits. So one of them is kept.
+void Dialer::give_up_waiting() {
+  if (!late_call_) {
+    ErrorCode ignored;
+    socket_.cancel(ignored);
+    late_call_ = std::move(socket_);
+    late_since_ = began_;
+  }
+  fail(std::string(SocketHost::kNoAnswer));
+}
+
+void Dialer::tend_late_call() {
+  if (!late_call_) return;
+  ErrorCode unanswered;
+  late_call_->remote_endpoint(unanswered);
+  if (state_ == State::greeting || (unanswered && now_ - late_since_ >= kAnswerWithin)) {
+    reset(*late_call_);
+    late_call_.reset();
+  } else if (!unanswered) {
+    ++attempt_;
+    reset(socket_);
+    socket_ = *std::exchange(late_call_, std::nullopt);
+    began_ = now_;
+    is_slow_path_ = true;
+    greet();
+  }
 }
 
 // Meanwhile, and if the lookup fails, the last known address is dialled.
@@ -164,6 +195,8 @@ void Dialer::succeed() {
     return connect();
   }
   state_ = State::idle;
+  late_call_.reset();
+  is_slow_path_ = false;
   logged_cause_.clear();
   split_.clear();
   std::optional<Socket> first = std::exchange(for_messages_, std::nullopt);
@@ -181,6 +214,7 @@ void Dialer::fail(const std::string& cause) {
   split_.clear();
   ++attempt_;
   state_ = State::idle;
+  is_slow_path_ = false;
   reset(socket_);
   if (for_messages_) reset(*for_messages_);
   for_messages_.reset();

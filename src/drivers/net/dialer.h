@@ -35,6 +35,8 @@ class Dialer {
 
   void look_up();
   void connect();
+  void give_up_waiting();
+  void tend_late_call();
   void greet();
   void on_hello();
   void on_fingerprint();
@@ -59,6 +61,9 @@ class Dialer {
 
   Socket socket_;
   std::optional<Socket> for_messages_;  // While the bulk connection is being made.
+  std::optional<Socket> late_call_;     // Unanswered in time, but it may only be in a long queue.
+  Instant late_since_{};
+  bool is_slow_path_ = false;  // This attempt began with a late call.
   State state_ = State::idle;
   unsigned attempt_ = 0;
   Instant now_{};

@@ -57,6 +57,14 @@ Bytes Link::landing(const Message& message, std::size_t size) {
   return owner_.landing(peer_, message, size);
 }
 
+bool Link::hears_machine_of(const Link& other) {
+  constexpr Duration kJustNow = 500ms;
+  ErrorCode closed;
+  const auto address = other.socket_.remote_endpoint(closed).address();
+  return !closed && socket_.remote_endpoint(closed).address() == address &&
+         sending_of(socket_.native_handle()).silence < kJustNow;
+}
+
 void Link::deliver(const Message& message, const Bytes& payload) {
   ++messages_received_;
   owner_.deliver(peer_, message, payload);

@@ -30,9 +30,12 @@ class Link final : public std::enable_shared_from_this<Link>, private Inbox::Sin
   // All that is sent in one turn of the loop goes out together.
   void send(Outbox::Frame frame);
   // As LinkWatch::find_fault.
-  [[nodiscard]] std::optional<std::string_view> find_fault(Instant now, std::uint64_t messages) {
-    return watch_.find_fault(socket_.native_handle(), now, messages);
+  [[nodiscard]] std::optional<std::string_view> find_fault(
+      Instant now, std::uint64_t messages, const std::function<bool()>& is_machine_heard) {
+    return watch_.find_fault(socket_.native_handle(), now, messages, is_machine_heard);
   }
+  // Whether something has just come on this link from the machine at the far end of `other`.
+  [[nodiscard]] bool hears_machine_of(const Link& other);
   [[nodiscard]] std::uint64_t messages_received() const { return messages_received_; }
   [[nodiscard]] Host::Path path() { return path_of(socket_.native_handle()); }
   void limit_window(std::size_t bytes) { clamp_window(socket_.native_handle(), bytes); }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string_view>
 
@@ -16,8 +17,10 @@ class LinkWatch {
   void on_payload() { owes_payload_ = true; }
 
   // Call it often: it asks the kernel only when the answer can have changed. `messages` is how many
-  // the peer has sent so far.
-  std::optional<std::string_view> find_fault(int socket, Instant now, std::uint64_t messages);
+  // the peer has sent so far. `is_machine_heard` says whether its machine answers on any
+  // connection.
+  std::optional<std::string_view> find_fault(int socket, Instant now, std::uint64_t messages,
+                                             const std::function<bool()>& is_machine_heard);
 
  private:
   bool is_stuck(const Sending& sending, Instant now, std::uint64_t messages);

@@ -194,13 +194,22 @@ class SocketHost::Loop final : public net::Link::Owner {
     }
   }
 
+  bool hears_machine_of(const net::Link& link) {
+    return std::ranges::any_of(peers_, [&](const auto& peer) {
+      return std::ranges::any_of(peer.second.links,
+                                 [&](const auto& other) { return other->hears_machine_of(link); });
+    });
+  }
+
   void break_faulty_links() {
     std::map<NodeId, std::string_view> faults;
     const Instant real = std::chrono::steady_clock::now();
     for (const auto& [id, peer] : peers_) {
       const std::uint64_t messages = peer.links.front()->messages_received();
       for (const auto& link : peer.links) {
-        if (const auto fault = link->find_fault(real, messages)) faults.emplace(id, *fault);
+        const auto is_heard = [&] { return hears_machine_of(*link); };
+        if (const auto fault = link->find_fault(real, messages, is_heard))
+          faults.emplace(id, *fault);
       }
     }
     for (const auto& [peer, cause] : faults) on_broken(peer, cause);

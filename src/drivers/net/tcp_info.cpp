@@ -42,11 +42,12 @@ tcp_info info_of(int socket) {
 // TCP_USER_TIMEOUT would also break a link whose window stays shut, as a paused peer's does.
 Sending sending_of(int socket) {
   const tcp_info info = info_of(socket);
+  const Duration silence = std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv) * 1ms;
   Sending sending{.has_bytes_waiting = info.tcpi_notsent_bytes > 0 || info.tcpi_unacked > 0,
                   .bytes_acknowledged = info.tcpi_bytes_acked,
-                  .round_trip = info.tcpi_rtt * 1us};
+                  .round_trip = info.tcpi_rtt * 1us,
+                  .silence = silence};
   const bool unanswered = info.tcpi_retransmits > 0 || info.tcpi_probes > 1;
-  const Duration silence = std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv) * 1ms;
   if (!unanswered || silence <= kLongestSilence) {
     sending.time_to_answer = kLongestSilence - std::min(silence, kLongestSilence);
   }
