@@ -24,8 +24,9 @@ void Exporter::on_tick() {
   std::erase_if(begun_, [&](const auto& job) { return now - job.second > kBeginAgainAfter; });
   // The other nodes' modules are written as if those were dead.
   for (unsigned node = 0; node < std::min(config_.hall.storage, 2U); ++node) {
-    const ExportPoll poll =
-        archive_.is_there ? ExportPoll{node, Archive::kId} : ExportPoll{node, {}, "it is gone"};
+    const ExportPoll poll = archive_.is_there
+                                ? ExportPoll{node, Archive::kId, {}, {}, config_.archive.dir}
+                                : ExportPoll{node, {}, "it is gone"};
     for (unsigned index = 0; index < config_.hall.control; ++index) {
       host_.send(control_node(index), poll);
     }

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from ..history import Json
 from .hall import Hall
-from .preloads import SlowDisks, _build
+from .preloads import SlowDisks, _build, _replace
 
 
 def archive_toml(folder: Path) -> str:
@@ -47,3 +47,30 @@ def behind_link(disks: SlowDisks, node: str, folder: Path, bytes_per_s: float) -
     library = _build("slow_link", folder.parent)
     link = f"SLOW_LINK={folder.stat().st_dev} {round(bytes_per_s)}"
     return [env, preload.replace("=", f"={library}:", 1), *others, link]
+
+
+class FileFaults:
+    """Start processes under `wrapper`, and one of their operations on a folder can go wrong."""
+
+    def __init__(self, folder: Path) -> None:
+        self._order, self._count = folder / "file-fault", folder / "file-fault-count"
+        self.wrapper = [
+            "env",
+            f"LD_PRELOAD={_build('file_fault', folder)}",
+            f"FILE_FAULT={self._order}",
+            f"FILE_FAULT_COUNT={self._count}",
+        ]
+
+    @contextmanager
+    def at(self, fault: str, number: int, path: Path) -> Iterator[None]:
+        """See file_fault.c for the faults. Operations count from 1."""
+        self._count.write_text("")
+        _replace(self._order, f"{fault} {number} {path}")
+        try:
+            yield
+        finally:
+            self._order.unlink()
+
+    def operations(self) -> int:
+        """How many there were under the last order."""
+        return self._count.stat().st_size

@@ -21,7 +21,7 @@ void FetchContext::note(const Manifest::Batch& batch) {
 }
 
 fs::path BatchFetch::folder() const {
-  return batch_.replaces.empty() ? context_.folder : drafts_folder(context_.folder);
+  return context_.writer ? drafts_folder(context_.folder) : context_.folder;
 }
 
 bool BatchFetch::advance() {
@@ -35,32 +35,24 @@ bool BatchFetch::advance() {
       batch_.given_up = given_up_in(run, batch_);
     }
   }
-  if (!batch_.files) {
-    if (!fetch()) return false;
-    // Files that could not be written again stay listed, and `verify` then names them.
-    if (!batch_.files) return true;
-    if (batch_.replaces.empty()) context_.note(batch_);
-  }
-  return batch_.replaces.empty() || replace();
+  if (!batch_.files && !fetch()) return false;
+  if (!written_ || !context_.writer) return true;
+  if (batch_.replaces.empty()) return publish();
+  return !batch_.files || replace();
 }
 
 bool BatchFetch::check() {
   if (!batch_.files) return true;
-  if (checked_.idle()) {
-    checked_.start(context_.session.host(), [folder = context_.folder, files = *batch_.files] {
-      std::pair<bool, Notes> found{true, {}};
-      for (const FileSum& sum : files) {
-        if (!find_change(folder, sum)) continue;
-        found.first = false;
-        if (stamp_of(folder / sum.name)) found.second.push_back(set_aside(folder, sum.name));
-      }
-      return found;
+  if (intact_.idle()) {
+    listed_ = *batch_.files;
+    intact_.start(context_.session.host(), [folder = context_.folder, files = listed_]() mutable {
+      std::erase_if(files,
+                    [&](const FileSum& sum) { return find_change(folder, sum).has_value(); });
+      return files;
     });
   }
-  if (checked_.result() == nullptr) return false;
-  const auto& [is_intact, notes] = *checked_.result();
-  report_.notes = notes;
-  if (!is_intact || (batch_.lacks_masks && !context_.constants.empty())) {
+  if (intact_.result() == nullptr) return false;
+  if (*intact_.result() != listed_ || (batch_.lacks_masks && !context_.constants.empty())) {
     batch_.files.reset();
     return true;
   }
@@ -75,7 +67,7 @@ bool BatchFetch::fetch() {
     written_ = write();
     if (!written_) return false;
     for (const fs::path& file : written_->files) report_file(file.lexically_relative(folder()));
-    if (!written_->whole || !context_.writer) return true;  // Whoever lists drafts sums them.
+    if (!context_.writer) return true;  // Whoever lists drafts sums them.
     sums_.start(context_.session.host(), [folder = folder(), written = *written_] {
       std::vector<FileSum> sums = written.sums;
       for (const fs::path& file : std::span(written.files).subspan(sums.size())) {
@@ -85,6 +77,7 @@ bool BatchFetch::fetch() {
     });
   }
   if (sums_.result() == nullptr) return false;
+  if (!written_->whole) return true;
   batch_.files = *sums_.result();
   batch_.saved_trains = report_.trains;
   batch_.stored_bytes = report_.bytes;
@@ -92,10 +85,30 @@ bool BatchFetch::fetch() {
   return true;
 }
 
+bool BatchFetch::publish() {
+  if (published_.idle()) {
+    // If some files could not be written again, the old ones stay listed, and `verify` names those.
+    std::vector<FileSum> drafts = *sums_.result();
+    if (!batch_.files && !intact_.idle()) {
+      std::erase_if(drafts, [this](const FileSum& draft) {
+        return std::ranges::count(*intact_.result(), draft.name, &FileSum::name) != 0;
+      });
+    }
+    published_.start(context_.session.host(),
+                     [folder = context_.folder, drafts, listed = listed_, lock = context_.writer] {
+                       return publish_drafts(folder, drafts, listed);
+                     });
+  }
+  if (published_.result() == nullptr) return false;
+  report_.notes = *published_.result();
+  if (batch_.files) context_.note(batch_);
+  return true;
+}
+
 bool BatchFetch::replace() {
   using Kind = Manifest::Batch::Kind;
   Manifest& manifest = context_.manifest;
-  if (replaced_.idle()) {
+  if (published_.idle()) {
     std::vector<FileSum> old;
     for (const std::uint32_t sequence : batch_.replaces) {
       if (const auto& files = manifest.batches.at({batch_.kind, sequence}).files) {
@@ -116,13 +129,16 @@ bool BatchFetch::replace() {
                              return batch_.kind == Kind::frames && sum.name.ends_with(".nxs");
                            });
     }
-    replaced_.start(context_.session.host(),
-                    [folder = context_.folder, old, batch = batch_, writer = context_.writer] {
-                      return replace_files(folder, old, batch, *writer);
-                    });
+    const auto same = manifest.batches.find(batch_.id());
+    const bool is_listed = same != manifest.batches.end() && same->second.first == batch_.first &&
+                           same->second.last == batch_.last;
+    published_.start(context_.session.host(), [folder = context_.folder, old, batch = batch_,
+                                               is_listed, writer = context_.writer] {
+      return replace_files(folder, old, batch, is_listed, *writer);
+    });
   }
-  if (replaced_.result() == nullptr) return false;
-  report_.notes = *replaced_.result();
+  if (published_.result() == nullptr) return false;
+  report_.notes = *published_.result();
   manifest.add(batch_);
   return true;
 }

@@ -54,7 +54,8 @@ class DiskWork {
   Pending<std::exception_ptr> ended_;
 };
 
-// Brings one batch of the manifest into the folder, unless its files are there and intact. One that
+// Brings one batch of the manifest into the folder, unless its files are there and intact. They are
+// written as drafts, so nothing leaves the folder before its successor is ready. A batch that
 // replaces others is not listed until it is whole, and otherwise leaves the folder as it was.
 class BatchFetch {
  public:
@@ -89,17 +90,19 @@ class BatchFetch {
   // Each is called until it returns true.
   bool check();
   bool fetch();
+  bool publish();
   bool replace();
   void report_file(const std::string& name);
 
   FetchContext& context_;
   Manifest::Batch batch_;
   FetchReport report_;
-  DiskWork<std::pair<bool, Notes>> checked_;  // Whether the files are intact.
+  std::vector<FileSum> listed_;            // Before it began.
+  DiskWork<std::vector<FileSum>> intact_;  // Of those.
   bool is_checked_ = false;
   std::optional<Written> written_;
   DiskWork<std::vector<FileSum>> sums_;
-  DiskWork<Notes> replaced_;
+  DiskWork<Notes> published_;
 };
 
 // DIR/calibration/. It links to the files of another folder on that disk, if one has them.

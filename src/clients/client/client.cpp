@@ -113,11 +113,18 @@ void require_free_folder(const Config& config, RunId run, const std::filesystem:
 }
 
 // Anything else there would keep the exporters from a run's folder. This machine may have the
-// archive at another path than the storage nodes, so it is known by its label.
-void require_whole_run_if_in_archive(const std::filesystem::path& folder) {
+// archive at another path than the storage nodes, so it is also known by its label.
+void require_whole_run_if_in_archive(const Config& config, const std::filesystem::path& folder) {
   const std::filesystem::path real = resolved(std::filesystem::absolute(folder) / ".") / "";
-  if (!is_an_archive(real) && !is_an_archive(real.parent_path().parent_path())) return;
-  if (const auto manifest = read_manifest(real); !manifest || !manifest->complete) {
+  const auto is_in_archive = [&](const std::filesystem::path& name) {
+    const std::filesystem::path parent = name.parent_path().parent_path();
+    return parent == config.archive.dir || is_an_archive(parent);
+  };
+  if (!is_an_archive(real) && !is_in_archive(real) &&
+      !is_in_archive((std::filesystem::absolute(folder) / "").lexically_normal())) {
+    return;
+  }
+  if (const auto manifest = read_manifest(real); !manifest || !manifest->has_been_complete) {
     refuse_folder(folder, "belongs to an archive, where a fetch may only renew an archived run");
   }
 }
@@ -281,12 +288,18 @@ LedgerBlock Client::ledger_before(RunId run, TrainId end, std::uint64_t most) co
 FetchReport Client::fetch(RunId run, const std::filesystem::path& folder,
                           const FetchOptions& options) const {
   require_free_folder(config_, run, folder);
-  require_whole_run_if_in_archive(folder);
+  require_whole_run_if_in_archive(config_, folder);
   FetchReport report;
   Call call(config_, watcher_, Call::Reach::storage_too);
   Session& session = call.session;
-  call.perform({session.sync(kReadPatience), session.link_storage(kReadLinkPatience),
-                fetch_step(session, run, folder, options, report)});
+  try {
+    call.perform({session.sync(kReadPatience), session.link_storage(kReadLinkPatience),
+                  fetch_step(session, run, folder, options, report)});
+  } catch (const ClientError&) {
+    throw;
+  } catch (const std::runtime_error& error) {  // Of the folder.
+    throw ClientError(ClientError::Kind::failed, error.what());
+  }
   return report;
 }
 

@@ -20,11 +20,7 @@ class ConstantsFetch final : public BatchFetch {
  private:
   std::optional<Written> write() override {
     Session& session = context().session;
-    if (linked_.idle()) {
-      linked_.start(session.host(), [folder = context().folder, wanted = context().manifest] {
-        return link_constants(folder, wanted);
-      });
-    }
+    if (linked_.idle()) start_linking();
     if (linked_.result() == nullptr) return std::nullopt;
     if (!linked_.result()->empty()) {
       Written linked{.sums = *linked_.result()};
@@ -38,6 +34,19 @@ class ConstantsFetch final : public BatchFetch {
     }
     if (written_.result() == nullptr) return std::nullopt;
     return Written{*written_.result()};
+  }
+
+  void start_linking() {
+    std::set<fs::path> exports;
+    for (const auto& [id, run] : context().session.catalog().runs()) {
+      for (const Export& copy : run.exports) exports.insert(copy.folder);
+    }
+    linked_.start(context().session.host(), [folder = context().folder, wanted = context().manifest,
+                                             is_export = context().is_export, exports] {
+      return link_constants(
+          folder, wanted,
+          is_export ? archived_folders(folder) : fetched_folders(folder, wanted, exports));
+    });
   }
 
   bool read(const RunSettings& settings) {
@@ -75,7 +84,7 @@ class ConstantsFetch final : public BatchFetch {
     for (const unsigned module : context().manifest.selection.modules.members()) {
       context().constants[module] = constants[module];
     }
-    written_.start(context().session.host(), [folder = context().folder, settings, constants] {
+    written_.start(context().session.host(), [folder = folder(), settings, constants] {
       return Paths{export_offsets(folder, settings.shape, settings.dark_run,
                                   [&](unsigned module) { return constants[module]; }),
                    export_pixel_maps(folder, settings, constants)};

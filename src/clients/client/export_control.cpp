@@ -20,10 +20,10 @@ class ExportOrder {
  public:
   ExportOrder(Session& session, RunId run, std::string folder)
       : session_(session),
-        order_{run, ExportId{session.host().random() | 1U}, std::move(folder)},
+        order_{
+            run, ExportId{session.host().random() | 1U}, std::move(folder), {}, /*reads_all=*/true},
         request_(session.host().random()),
-        proposer_(session.host(), session.mirror()),
-        deadline_(session, "the export may or may not have begun") {}
+        proposer_(session.host(), session.mirror()) {}
 
   bool operator()() {
     const Run& run = session_.run(order_.run);
@@ -31,6 +31,14 @@ class ExportOrder {
     if (failure_) return withdraw(copy);
     if (!retrier_ && !begin(run, copy)) return false;
     if (copy == nullptr) throw ClientError(Kind::failed, "the export has been withdrawn");
+    if (copy->archive != ArchiveId{} &&
+        (copy->id != order_.id || copy->state != Export::State::writing)) {
+      // The archive's own export is only waited for: it may have read most files long ago.
+      order_.id = ExportId{session_.host().random() | 1U};
+      deadline_.reset();
+      retrier_.reset();
+      return false;
+    }
     if (copy->state == Export::State::complete) return true;
     if (copy->state == Export::State::partial) {
       throw ClientError(Kind::failed, fmt::format("{} lacks trains of run {} that the hall has "
@@ -51,7 +59,8 @@ class ExportOrder {
                                     raw(run.id)));
     }
     if (copy == nullptr || (copy->id != order_.id && copy->state != Export::State::writing)) {
-      deadline_.enforce();
+      if (!deadline_) deadline_.emplace(session_, "the export may or may not have begun");
+      deadline_->enforce();
       proposer_.pursue({order_});
       return false;
     }
@@ -103,7 +112,7 @@ class ExportOrder {
   BeginExport order_;
   std::uint64_t request_;
   Proposer proposer_;
-  Deadline deadline_;
+  std::optional<Deadline> deadline_;
   std::optional<Retrier> retrier_;  // Once the export has begun.
   Instant served_at_{};
   Instant report_at_{};

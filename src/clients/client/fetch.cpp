@@ -88,13 +88,15 @@ class Fetch {
     return open_.size() < most_open_batches(context_.manifest.selection.modules);
   }
   [[nodiscard]] FetchPlan plan() const {
-    return {context_.manifest, context_.session.run(context_.run)};
+    return {context_.manifest, context_.session.run(context_.run), had_doubles_};
   }
 
   void open() {
     const Run& run = context_.session.run(context_.run);
     Manifest& manifest = context_.manifest = manifest_for(context_.session, run.id, options_);
     take_folder(context_);
+    had_doubles_ = manifest.has_doubles();
+    count_unnoted_given_up(manifest, run);
     frames_end_ = tables_end_ = joined_end_ = plan().begin();
     if (run.settings.needs_constants() && !manifest.batches.contains({Batch::Kind::constants, 0})) {
       context_.note({Batch::Kind::constants});
@@ -103,8 +105,9 @@ class Fetch {
     for (const auto& [kind, end] :
          {std::pair(Batch::Kind::frames, &frames_end_), {Batch::Kind::tables, &tables_end_}}) {
       for (const Batch* batch : manifest.all(kind)) {
+        if (kind == Batch::Kind::frames) fill_gap_before(batch->first, run);
         resumed_.push_back(*batch);
-        *end = batch->last + run.step();
+        *end = std::max(*end, batch->last + run.step());
       }
     }
     const WallTime soon = context_.session.host().wall() + kAboutToEnd;
@@ -112,6 +115,16 @@ class Fetch {
                                       manifest.selection.last > run.settings.beat.train_at(soon);
     if (!options_.follow && has_triggers_to_come) so_far_ = readable_end(run);
     phase_ = Phase::constants;
+  }
+
+  // An export lists its ranges in any order, so one that has failed may have left gaps.
+  void fill_gap_before(TrainId next, const Run& run) {
+    while (frames_end_ < std::min(next, plan().end())) {
+      const TrainId cut = std::min(next, plan().end_of_range(frames_end_));
+      resumed_.push_back(plan().batch(Batch::Kind::frames, frames_end_, cut - run.step()));
+      context_.note(resumed_.back());
+      frames_end_ = cut;
+    }
   }
 
   // For the frames' masks, and to count photons. True once they are ready, or there are none.
@@ -296,7 +309,7 @@ class Fetch {
           raw(std::max(end, plan().begin())),
           raw(std::min(run.newest_decided, context_.manifest.selection.last)), raw(run.undecided)));
     }
-    fs::remove_all(drafts_folder(context_.folder));
+    clear_drafts(context_.folder, context_.manifest);
     context_.writer->end(report_.losses.empty() && !report_.more_to_come);
   }
 
@@ -316,6 +329,7 @@ class Fetch {
   std::unique_ptr<BatchFetch> join_;
   TrainId joined_end_{};
   std::optional<std::pair<TrainId, TrainId>> tables_to_join_;  // Those of the last frames.
+  bool had_doubles_ = false;
   bool is_last_pass_ = false;
   bool is_joined_ = false;
   TrainId frames_end_{};  // The trains before it are in some batch.

@@ -7,6 +7,7 @@
 
 #include "catalog/constants_coverage.h"
 #include "client/run_facts.h"
+#include "files/constants_links.h"
 #include "files/label_file.h"
 #include "files/names.h"
 #include "files/run_tables.h"
@@ -50,6 +51,10 @@ bool adopt_manifest(FetchContext& context) {
   std::optional<Manifest> found = read_manifest(context.folder);
   if (!found) return false;
   require_same_fetch(context.folder, *found, context.manifest);
+  const Tally& tally = context.session.run(context.run).tally;
+  if (found->saved_trains() > tally.complete + tally.partial && !found->has_doubles()) {
+    throw FolderIsFuller(context.folder);
+  }
   context.manifest = std::move(*found);
   return true;
 }
@@ -132,7 +137,8 @@ void take_folder(FetchContext& context) {
   }
   context.writer = std::make_shared<ManifestWriter>(folder);
   if (!adopt_manifest(context)) context.writer->begin(context.manifest);
-  fs::remove_all(drafts_folder(folder));
+  clear_drafts(folder, context.manifest);
+  protect_shared_constants(folder, context.manifest);
 }
 
 }  // namespace trainline

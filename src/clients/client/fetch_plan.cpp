@@ -4,23 +4,44 @@
 
 namespace trainline {
 
+std::uint64_t given_up_in(const Run& run, const Verdict& verdict) {
+  if (verdict.reason != Reason::given_up) return 0;
+  return run.settings.shape.modules - verdict.present().size();
+}
+
 std::uint64_t given_up_in(const Run& run, const Manifest::Batch& batch) {
   std::uint64_t fragments = 0;
   for (auto it = run.verdicts.lower_bound(batch.first);
        it != run.verdicts.end() && it->first <= batch.last; ++it) {
-    if (it->second.reason != Reason::given_up) continue;
-    fragments += run.settings.shape.modules - it->second.present().size();
+    fragments += given_up_in(run, it->second);
   }
   return fragments;
 }
 
-FetchPlan::FetchPlan(const Manifest& manifest, const Run& run)
+void count_unnoted_given_up(Manifest& manifest, const Run& run) {
+  const auto frames = manifest.all(Manifest::Batch::Kind::frames);
+  const auto lacking = [&run](const Manifest::Batch* batch) {
+    return (raw(batch->last) - raw(batch->first)) / run.step() + 1 - batch->saved_trains;
+  };
+  std::uint64_t trains = 0;
+  for (const Manifest::Batch* batch : frames) {
+    if (batch->files && batch->given_up == 0) trains += lacking(batch);
+  }
+  if (trains <= run.tally.lost) return;
+  for (const Manifest::Batch* batch : frames) {
+    if (!batch->files || batch->given_up != 0) continue;
+    manifest.batches.at(batch->id()).given_up = lacking(batch) * run.settings.shape.modules;
+  }
+}
+
+FetchPlan::FetchPlan(const Manifest& manifest, const Run& run, bool may_have_doubles)
     : manifest_(manifest),
       run_(run),
       begin_(run.train_from(manifest.selection.first)),
       end_(run.train_from(
           std::min(manifest.selection.last, run.last.value_or(TrainId{UINT64_MAX - run.step()})) +
-          1)) {}
+          1)),
+      may_have_doubles_(may_have_doubles) {}
 
 TrainId FetchPlan::end_of_range(TrainId train) const {
   return std::min(end_, run_.range_last(run_.range_of(train).index) + run_.step());
@@ -39,22 +60,22 @@ std::optional<FetchPlan::Batch> FetchPlan::join(Batch::Kind kind, TrainId first,
     return !batch.files || (batch.label_edits == run_.settings.labels.edits &&
                             batch.given_up == given_up_in(run_, batch));
   };
+  bool is_there = false;
   if (const auto sequence = final_sequence(joined)) {
     const auto found = manifest_.batches.find({kind, *sequence});
-    if (found != manifest_.batches.end() && found->second.first == first &&
-        found->second.last == joined.last && is_current(found->second)) {
-      return std::nullopt;
-    }
+    is_there = found != manifest_.batches.end() && found->second.first == first &&
+               found->second.last == joined.last && is_current(found->second);
   }
+  if (is_there && !may_have_doubles_) return std::nullopt;
   for (const Batch* old : manifest_.all(kind)) {
     // A run that was closed without some storage nodes may turn out to have ended sooner.
     const TrainId last = std::min(old->last, end_ - run_.step());
     if (last < first || last >= end) continue;
     if (joined.replaces.empty()) joined.first = old->first;
-    joined.last = last;
+    joined.last = joined.replaces.empty() ? last : std::max(joined.last, last);
     joined.replaces.push_back(old->sequence);
   }
-  if (joined.replaces.empty()) return std::nullopt;
+  if (joined.replaces.empty() || (is_there && joined.replaces.size() == 1)) return std::nullopt;
   number(joined);
   if (joined.replaces.size() == 1 && joined.sequence >= Batch::kFirstShort &&
       is_current(manifest_.batches.at({kind, joined.replaces.front()})))

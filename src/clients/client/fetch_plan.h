@@ -9,13 +9,17 @@ namespace trainline {
 
 // How many fragments the batch's trains lack because they were given up. It falls as they return.
 std::uint64_t given_up_in(const Run& run, const Manifest::Batch& batch);
+std::uint64_t given_up_in(const Run& run, const Verdict& verdict);
+// Exports by 0.3.1 and earlier noted no such count. If the folder lacks saved trains and no batch
+// says why, this takes all the trains that its batches lack for given up, so that they are renewed.
+void count_unnoted_given_up(Manifest& manifest, const Run& run);
 
 // Which files a fetched folder has. In the end there is one batch of frames for each range, and one
 // of tables, however the fetch went. Until then trains may be in short batches, which are joined.
 class FetchPlan {
  public:
   using Batch = Manifest::Batch;
-  FetchPlan(const Manifest& manifest, const Run& run);
+  FetchPlan(const Manifest& manifest, const Run& run, bool may_have_doubles);
 
   // The first train that was asked for, and the one after the last, as far as is known.
   [[nodiscard]] TrainId begin() const { return begin_; }
@@ -38,6 +42,7 @@ class FetchPlan {
   const Run& run_;
   TrainId begin_;
   TrainId end_;
+  bool may_have_doubles_;
 };
 
 }  // namespace trainline

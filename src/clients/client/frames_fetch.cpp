@@ -19,10 +19,38 @@ namespace {
 // Bounds the requests that storage nodes must queue. Tiny trains share theirs, so more may go.
 constexpr std::size_t kMostTrainsInFlight = 32;
 
-// A train's pieces from a fetched folder. Throws the cause, unless they are those of the verdict.
+// Why a train cannot be read from a folder.
+struct Flaw {
+  ModuleSet modules;
+  std::string cause;
+};
+
+// Throws the cause, unless it is the piece of the verdict.
+Piece read_copy(const std::filesystem::path& folder, const std::string& name, FileKey key,
+                const Verdict& verdict) {
+  if (!stamp_of(folder / name)) throw std::runtime_error(name + " is missing there");
+  const DiskFile file(folder / name, DiskFile::Mode::read_only);
+  const std::optional<Seal> seal = read_seal(file, key);
+  if (!seal) throw std::runtime_error(name + " is damaged: its index fails its checksum");
+  const Log log = seal->log();
+  const auto found = log.records.find(verdict.key(key.range, key.part));
+  if (found == log.records.end()) {
+    throw std::runtime_error(name + " has other trains than the ledger");
+  }
+  const auto piece = read_record(file, found->second.piece_offset(), found->second.info);
+  if (!piece || piece->info.digest != verdict.pieces[key.part.index]) {
+    throw std::runtime_error(
+        fmt::format("{} is damaged: train {} fails its checksum", name, raw(verdict.train)));
+  }
+  return *piece;
+}
+
+// A train's pieces from a fetched folder. If it throws, `suspects` are the modules that it is
+// about.
 RangeReader::Pieces read_copies(const std::filesystem::path& folder,
                                 const std::vector<FileSum>& files, const Verdict& verdict,
-                                ModuleSet modules) {
+                                ModuleSet modules, ModuleSet& suspects) {
+  suspects = ModuleSet::first(ModuleSet::kCapacity);
   if (!std::filesystem::is_directory(folder)) {
     throw std::runtime_error(
         "this machine finds no such folder; it is not mounted here, or has been moved or removed");
@@ -31,22 +59,10 @@ RangeReader::Pieces read_copies(const std::filesystem::path& folder,
   for (const FileSum& sum : files) {
     const std::optional<FileKey> key = module_file_key(sum.name);
     if (!key || !modules.contains(key->part.index)) continue;
-    if (!stamp_of(folder / sum.name)) throw std::runtime_error(sum.name + " is missing there");
-    const DiskFile file(folder / sum.name, DiskFile::Mode::read_only);
-    const std::optional<Seal> seal = read_seal(file, *key);
-    if (!seal) throw std::runtime_error(sum.name + " is damaged: its index fails its checksum");
-    const Log log = seal->log();
-    const auto found = log.records.find(verdict.key(key->range, key->part));
-    if (found == log.records.end()) {
-      throw std::runtime_error(sum.name + " has other trains than the ledger");
-    }
-    const auto piece = read_record(file, found->second.piece_offset(), found->second.info);
-    if (!piece || piece->info.digest != verdict.pieces[key->part.index]) {
-      throw std::runtime_error(
-          fmt::format("{} is damaged: train {} fails its checksum", sum.name, raw(verdict.train)));
-    }
-    pieces.emplace(key->part, *piece);
+    (suspects = {}).insert(key->part.index);
+    pieces.emplace(key->part, read_copy(folder, sum.name, *key, verdict));
   }
+  suspects = modules;
   if (pieces.size() != modules.size()) throw std::runtime_error("a module has no file there");
   return pieces;
 }
@@ -81,6 +97,7 @@ class FramesFetch final : public BatchFetch {
   void collect();
   void accept(const Verdict& verdict, const RangeReader::Pieces& pieces);
   void start_over();
+  bool try_next_archive();
   void give_up_on(const Verdict& verdict);
   void give_up_on_archive();
   [[nodiscard]] ModuleSet wanted_of(const Verdict& verdict) const;
@@ -103,8 +120,11 @@ class FramesFetch final : public BatchFetch {
   std::deque<Gathering> gathering_;  // The trains after those.
   std::uint64_t gathering_bytes_ = 0;
   std::optional<std::string> archive_;  // Where the trains are read, once the hall has freed them.
-  // Why a train could not be read from a folder, the last time that happened.
-  std::shared_ptr<std::string> flaw_ = std::make_shared<std::string>();
+  // Where they are read although the catalog does not call them freed, and how many such archives
+  // have been tried for the next train.
+  std::optional<std::string> last_resort_;
+  std::size_t archives_tried_ = 0;
+  std::shared_ptr<Flaw> flaw_ = std::make_shared<Flaw>();  // The latest.
   bool has_failed_ = false;
   unsigned failures_ = 0;  // Of the next train to collect.
 };
@@ -125,7 +145,7 @@ std::optional<FramesFetch::Written> FramesFetch::write() {
       copy != nullptr && gathering_.empty()) {
     archive_ = copy->folder;
   }
-  if (collected_ < saved_.size() && (archive_ || have_survey())) {
+  if (collected_ < saved_.size() && (archive_ || last_resort_ || have_survey())) {
     session_.reader().bundle([this] { ask(context().room); });
   }
 
@@ -199,6 +219,8 @@ void FramesFetch::ask(std::int64_t& room) {
       ask_folder(context().folder, *copies, verdict, train);
     } else if (archive_) {
       ask_folder(*archive_, archived_files(), verdict, train);
+    } else if (last_resort_) {
+      ask_folder(*last_resort_, archived_files(), verdict, train);
     } else {
       session_.reader().gather(survey_.peek(), verdict, std::move(wanted), train.pieces.expect());
     }
@@ -208,15 +230,19 @@ void FramesFetch::ask(std::int64_t& room) {
 void FramesFetch::ask_folder(std::filesystem::path folder, std::vector<FileSum> files,
                              const Verdict& verdict, Gathering& train) {
   const auto pieces = std::make_shared<std::optional<RangeReader::Pieces>>();
+  const auto suspects = std::make_shared<ModuleSet>();
   session_.host().offload(
       Host::Pool::read,
-      [pieces, folder = std::move(folder), files = std::move(files), verdict,
-       modules = wanted_of(verdict)] { *pieces = read_copies(folder, files, verdict, modules); },
-      [pieces, flaw = flaw_, done = train.pieces.expect()](const std::exception_ptr& failure) {
+      [pieces, suspects, folder = std::move(folder), files = std::move(files), verdict,
+       modules = wanted_of(verdict)] {
+        *pieces = read_copies(folder, files, verdict, modules, *suspects);
+      },
+      [pieces, suspects, flaw = flaw_,
+       done = train.pieces.expect()](const std::exception_ptr& failure) {
         try {
           if (failure) std::rethrow_exception(failure);
         } catch (const std::exception& error) {
-          *flaw = error.what();
+          *flaw = {*suspects, error.what()};
         }
         done(std::move(*pieces));
       });
@@ -259,7 +285,8 @@ void FramesFetch::collect() {
 }
 
 void FramesFetch::accept(const Verdict& verdict, const RangeReader::Pieces& pieces) {
-  if (std::exchange(failures_, 0) != 0) session_.recovered();
+  if (std::exchange(failures_, 0) != 0 && !last_resort_) session_.recovered();
+  archives_tried_ = 0;
   ++report_.trains;
   if (!archive_ && !without_copy(verdict).empty()) ++report_.rebuilt_trains;
   const ClippedFrames clipped = clipped_frames_of(verdict, !context().constants.empty());
@@ -274,15 +301,29 @@ void FramesFetch::start_over() {
   gathering_.clear();
   gathering_bytes_ = 0;
   const bool had_failed = std::exchange(has_failed_, true);
+  last_resort_.reset();
   if (archive_) {
     if (had_failed) give_up_on_archive();
   } else if (const auto retry_at = session_.retry_at(++failures_)) {
     survey_ = {};
     survey_at_ = *retry_at;
-  } else {
+  } else if (!try_next_archive()) {
     give_up_on(saved_[collected_]);
     failures_ = 0;
+    archives_tried_ = 0;
   }
+}
+
+// A catalog that has been put back does not know what has been freed since.
+bool FramesFetch::try_next_archive() {
+  std::size_t passed = 0;
+  for (const Export& copy : session_.run(range_.run).exports) {
+    if (copy.archive == ArchiveId{} || passed++ < archives_tried_) continue;
+    ++archives_tried_;
+    last_resort_ = copy.folder;
+    return true;
+  }
+  return false;
 }
 
 void FramesFetch::give_up_on(const Verdict& verdict) {
@@ -290,22 +331,27 @@ void FramesFetch::give_up_on(const Verdict& verdict) {
   if (lost.empty()) lost = wanted_of(verdict);
   const RunSettings settings = context().settings();
   written_.whole = false;
+  std::string archives;
+  for (const Export& copy : session_.run(range_.run).exports) {
+    if (copy.archive == ArchiveId{} || !copy.range(range_.index).listed) continue;
+    archives += "; nor can this machine read its archived copy in " + copy.folder;
+  }
   for (const unsigned module : lost.members()) {
     lanes_.erase(module);
     report_.losses.push_back(fmt::format(
-        "{}: module {} of train {} has no readable copy, and too little is left to rebuild it",
+        "{}: module {} of train {} has no readable copy, and too little is left to rebuild it{}",
         visible_name(file_for(module), settings.processing, settings.detector_name), module,
-        raw(verdict.train)));
+        raw(verdict.train), archives));
   }
 }
 
 void FramesFetch::give_up_on_archive() {
-  lanes_.clear();
-  collected_ = saved_.size();
+  for (const unsigned module : flaw_->modules.members()) lanes_.erase(module);
+  if (lanes_.empty()) collected_ = saved_.size();
   written_.whole = false;
-  report_.losses.push_back(
-      fmt::format("the hall has freed {}, which are in the archive at {}, but {}",
-                  trains_of(session_.run(range_.run), range_.index), archive_.value(), *flaw_));
+  report_.losses.push_back(fmt::format(
+      "the hall has freed {}, which are in the archive at {}, but {}",
+      trains_of(session_.run(range_.run), range_.index), archive_.value(), flaw_->cause));
 }
 
 ModuleSet FramesFetch::wanted_of(const Verdict& verdict) const {

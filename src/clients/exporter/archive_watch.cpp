@@ -42,6 +42,7 @@ bool ArchiveWatch::advance() {
 void ArchiveWatch::fill_in(ExportPoll& poll) const {
   poll.archive = archive_;
   poll.archive_trouble = trouble_;
+  poll.archive_dir = session_.config().archive.dir;
 }
 
 }  // namespace trainline::exporter

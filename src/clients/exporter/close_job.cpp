@@ -33,6 +33,7 @@ Indexes find_unlisted(const Destination& destination, Indexes ranges) {
 bool seal(const Destination& destination, const Manifest& manifest, ManifestWriter& writer,
           bool is_whole) {
   const fs::path& folder = destination.folder();
+  destination.require_whole_ranges(manifest);
   for (const Batch& batch : manifest.batches | std::views::values) {
     if (batch.kind == Batch::Kind::frames) continue;
     for (const FileSum& sum : batch.files.value_or(std::vector<FileSum>{})) {
@@ -41,7 +42,7 @@ bool seal(const Destination& destination, const Manifest& manifest, ManifestWrit
       }
     }
   }
-  fs::remove_all(drafts_folder(folder));
+  clear_drafts(folder, manifest);
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
     std::error_code still_in_use;
     if (entry.path().filename().string().starts_with(kDraftsPrefix)) {

@@ -4,25 +4,19 @@
 
 #include "client/fetch_folder.h"
 #include "files/archive_label.h"
+#include "files/label_file.h"
 
 namespace trainline::exporter {
 namespace {
 
+namespace fs = std::filesystem;
 using Batch = Manifest::Batch;
 
-[[noreturn]] void fail_as_gone(const std::filesystem::path& folder) {
+[[noreturn]] void fail_as_gone(const fs::path& folder) {
   throw std::runtime_error(
       fmt::format("{} lacks what has been written to it; all storage nodes must have the same "
                   "folder mounted there",
                   folder.string()));
-}
-
-void require_whole_ranges(const std::filesystem::path& folder, const Manifest& manifest) {
-  for (const auto& [id, batch] : manifest.batches) {
-    if (batch.sequence < Batch::kFirstShort) continue;
-    throw std::runtime_error(folder.string() +
-                             " holds a fetch that has not ended; choose another folder");
-  }
 }
 
 }  // namespace
@@ -30,14 +24,48 @@ void require_whole_ranges(const std::filesystem::path& folder, const Manifest& m
 Destination::Destination(const Session& session, RunId run, const Export& copy)
     : folder_(copy.folder),
       archive_(copy.archive),
+      archive_dirs_{session.config().archive.dir},
+      first_(session.run(run).range_first(0)),
+      range_span_(raw(session.run(run).range_first(1)) - raw(first_)),
       heading_(manifest_for(session, run, {})),
-      has_begun_(!copy.ranges.empty()) {}
+      has_begun_(!copy.ranges.empty()) {
+  for (const Export& other : session.run(run).exports) {
+    if (other.archive != ArchiveId{}) archive_dirs_.insert(fs::path(other.folder).parent_path());
+  }
+}
+
+// Release 0.2.0 gave short batches the numbers that ranges have.
+void Destination::require_whole_ranges(const Manifest& manifest) const {
+  for (const auto& [id, batch] : manifest.batches) {
+    const bool is_whole = batch.kind == Batch::Kind::frames
+                              ? batch.first == first_ + batch.sequence * range_span_
+                              : batch.sequence == 0;
+    if (is_whole) continue;
+    throw std::runtime_error(folder_.string() +
+                             " holds short files, of a fetch while the run was recording; fetch it "
+                             "again to join them, or choose another folder");
+  }
+}
+
+void Destination::require_right_place() const {
+  const fs::path parent = folder_.parent_path();
+  std::error_code unreadable;  // Then it cannot be written either.
+  const fs::path real_parent = fs::weakly_canonical(folder_, unreadable).parent_path();
+  if (archive_dirs_.contains(parent) || (!unreadable && archive_dirs_.contains(real_parent))) {
+    const ArchiveId found =
+        identify_archive(archive_dirs_.contains(parent) ? parent : real_parent, heading_.hall);
+    if (is_archive() && found != archive_) {
+      throw std::runtime_error("another archive has taken the place of " + parent.string());
+    }
+  }
+  if (real_parent.filename() == "runs" && stamp_of(real_parent.parent_path() / kLabelName)) {
+    throw std::runtime_error(folder_.string() +
+                             " leads into a storage node's own store, whose files are no copies");
+  }
+}
 
 bool Destination::is_open() const {
-  if (is_archive() && identify_archive(folder_.parent_path(), heading_.hall) != archive_) {
-    throw std::runtime_error("another archive has taken the place of " +
-                             folder_.parent_path().string());
-  }
+  require_right_place();
   const std::optional<Manifest> found =
       read_manifest(folder_, has_begun_ ? ManifestLines::heading : ManifestLines::all);
   if (!found) {
@@ -45,7 +73,7 @@ bool Destination::is_open() const {
     return false;
   }
   require_same_fetch(folder_, *found, heading_);
-  require_whole_ranges(folder_, *found);
+  require_whole_ranges(*found);
   return true;
 }
 

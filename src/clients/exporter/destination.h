@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 
 #include "client/batch_fetch.h"
 
@@ -20,10 +21,17 @@ class Destination {
   [[nodiscard]] bool is_open() const;
   // Call after reading or writing, which meant nothing if another folder has taken the path.
   void require_open() const;
+  // Throws if it lists short files, whose trains an export would write a second time.
+  void require_whole_ranges(const Manifest& manifest) const;
 
  private:
+  void require_right_place() const;
+
   std::filesystem::path folder_;
   ArchiveId archive_;
+  std::set<std::filesystem::path> archive_dirs_;  // Today's, and the run's earlier ones.
+  TrainId first_;
+  std::uint64_t range_span_;  // In train IDs.
   Manifest heading_;
   bool has_begun_;
 };

@@ -99,16 +99,17 @@ class InspectJob final : public Job {
     const fs::path& folder = destination.folder();
     if (!destination.is_open()) return {ranges.size(), destination.heading().selection.modules};
     sync_folder(folder);  // A client of a network file system then sees the others' files too.
-    const std::optional<Manifest> manifest = frees ? read_manifest(folder) : std::nullopt;
+    const std::optional<Manifest> manifest = read_manifest(folder);
     Findings findings;
     std::vector<Manifest::Batch> to_list;
     for (const Range& range : ranges) {
       Manifest::Batch batch = range.batch;
       ModuleSet missing = sum_files(destination, range.files, batch.files.emplace());
       if (frees) missing = missing | find_unproved(folder, range.files, *sound);
-      const bool is_well = missing.empty() && (!frees || (manifest && lists(*manifest, batch)));
+      const bool is_listed = manifest && lists(*manifest, batch);
+      const bool is_well = missing.empty() && (!frees || is_listed);
       findings.push_back(is_well ? std::nullopt : std::optional(missing));
-      if (is_well && !frees) to_list.push_back(std::move(batch));
+      if (is_well && !is_listed) to_list.push_back(std::move(batch));
     }
     if (!to_list.empty()) {
       destination.require_open();
@@ -126,6 +127,10 @@ class InspectJob final : public Job {
                              std::vector<FileSum>& sums) {
     const auto look = [&](unsigned module) {
       auto flaw = files.find_flaw(destination.folder(), module, RangeFiles::Depth::index);
+      if (const fs::path path = destination.folder() / files.name_of(module);
+          fs::is_symlink(path)) {
+        flaw = path.string() + " is only a link";
+      }
       return std::pair(flaw,
                        flaw ? FileSum{} : sum_file(destination.folder(), files.name_of(module)));
     };
@@ -152,7 +157,8 @@ class InspectJob final : public Job {
 
   static bool lists(const Manifest& manifest, const Manifest::Batch& batch) {
     const auto found = manifest.batches.find(batch.id());
-    return found != manifest.batches.end() && found->second.files == batch.files;
+    return found != manifest.batches.end() && found->second.files == batch.files &&
+           found->second.last == batch.last;
   }
 
   std::map<std::string, DiskWork<std::optional<FileStamp>>> reads_;  // By name.

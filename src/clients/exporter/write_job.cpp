@@ -13,6 +13,11 @@ using Depth = RangeFiles::Depth;
 
 constexpr std::size_t kMostConstantsKept = 8;
 
+// A link, of either kind, may lead to the very file that the hall is going to free.
+bool is_link(const fs::path& file) {
+  return fs::is_symlink(file) || (stamp_of(file) && fs::hard_link_count(file) > 1);
+}
+
 // A file is written as a draft, fsynced, and read back. Only then does it get its name, so two
 // exporters may write the same one. A file that is there already is read, and kept if it is right.
 class WriteJob final : public Job {
@@ -88,7 +93,7 @@ class WriteJob final : public Job {
       }
     }
     return [destination = destination(), shape = settings.shape, known, to_read, ranges = ranges(),
-            modules = wanted(), must_work = has_opened_]() mutable -> std::optional<Sight> {
+            ordered = order().modules, must_work = has_opened_]() mutable -> std::optional<Sight> {
       if (must_work) destination.require_open();
       if (!must_work && !destination.is_open()) return std::nullopt;
       try {
@@ -99,10 +104,17 @@ class WriteJob final : public Job {
         if (must_work) throw;
         return std::nullopt;
       }
-      for (const unsigned module : modules.members()) {
-        if (stamp_of(destination.folder() / ranges->front().files.name_of(module)))
+      const RangeFiles& files = ranges->front().files;
+      for (const unsigned module : ordered.members()) {
+        const std::string name = files.name_of(module);
+        if (!stamp_of(destination.folder() / name)) {
+          if (!must_work && has_draft(destination.folder(), name)) return std::nullopt;
+        } else if (!is_link(destination.folder() / name)) {
           known.there.insert(module);
+        }
+        files.require_nothing_more(destination.folder(), module);
       }
+      known.there = known.there & files.modules();
       return known;
     };
   }
@@ -173,8 +185,12 @@ class WriteJob final : public Job {
       destination.require_open();
       for (const unsigned module : modules.members()) {
         const std::string name = files.name_of(module);
-        if (!files.find_flaw(folder, module, Depth::every_byte)) continue;  // Another was quicker.
-        if (stamp_of(folder / name)) set_aside(folder, name);
+        if (files.find_flaw(folder, module, Depth::every_byte)) {
+          files.require_nothing_more(folder, module);
+          if (stamp_of(folder / name)) set_aside(folder, name);
+        } else if (!is_link(folder / name)) {
+          continue;  // Another was quicker.
+        }
         fs::rename(drafts / name, folder / name);
       }
       fs::remove_all(drafts);

@@ -6,10 +6,25 @@
 #include <cstdlib>
 #include <fstream>
 
+#include "files/archive_label.h"
+#include "files/replacement.h"
+
 namespace trainline {
 namespace {
 
 namespace fs = std::filesystem;
+
+void make_read_only(const fs::path& file) {
+  constexpr auto kWrite = fs::perms::owner_write | fs::perms::group_write | fs::perms::others_write;
+  if ((fs::status(file).permissions() & kWrite) == fs::perms::none) return;
+  fs::permissions(file, kWrite, fs::perm_options::remove);
+}
+
+std::vector<fs::path> folders_in(const fs::path& parent) try {
+  return {fs::directory_iterator(parent), fs::directory_iterator()};
+} catch (const fs::filesystem_error&) {
+  return {};
+}
 
 std::vector<FileSum> link_from(const fs::path& from, const fs::path& folder,
                                const Manifest& wanted) try {
@@ -21,16 +36,13 @@ std::vector<FileSum> link_from(const fs::path& from, const fs::path& folder,
   const auto batch = found->batches.find({Manifest::Batch::Kind::constants, 0});
   if (batch == found->batches.end() || !batch->second.files) return {};
   for (const FileSum& sum : *batch->second.files) {
-    if (find_change(from, sum)) return {};
-    const fs::path link = folder / sum.name;
-    const fs::path part = fs::path(link) += ".link";
+    if (fs::is_symlink(from / sum.name) || find_change(from, sum)) return {};
+    const fs::path link = drafts_folder(folder) / sum.name;
     fs::create_directories(link.parent_path());
-    fs::remove(part);
-    fs::create_hard_link(from / sum.name, part);
-    fs::rename(part, link);
-    fs::remove(part);  // It stays if the two were one file already.
+    fs::remove(link);
+    fs::create_hard_link(from / sum.name, link);
+    make_read_only(link);
   }
-  sync_folder(folder / "calibration");
   return *batch->second.files;
 } catch (const std::runtime_error&) {
   return {};
@@ -56,13 +68,37 @@ std::vector<fs::path> remember(const fs::path& folder, const Manifest& wanted) {
 
 }  // namespace
 
-std::vector<FileSum> link_constants(const fs::path& folder, const Manifest& wanted) {
+std::vector<fs::path> fetched_folders(const fs::path& folder, const Manifest& wanted,
+                                      const std::set<fs::path>& exports) {
+  const auto is_the_halls = [&](const fs::path& it) {
+    return exports.contains(it) || is_an_archive(it.parent_path());
+  };
   std::error_code unreadable;
   const fs::path real = fs::canonical(folder, unreadable);
+  if (is_the_halls(real)) return {};
   std::vector<fs::path> others = remember(real, wanted);
-  for (const fs::directory_entry& entry : fs::directory_iterator(real.parent_path(), unreadable)) {
-    others.push_back(entry.path());
+  std::ranges::copy(folders_in(real.parent_path()), std::back_inserter(others));
+  std::erase_if(others, is_the_halls);
+  return others;
+}
+
+std::vector<fs::path> archived_folders(const fs::path& folder) {
+  if (!is_an_archive(folder.parent_path())) return {};
+  return folders_in(folder.parent_path());
+}
+
+void protect_shared_constants(const fs::path& folder, const Manifest& manifest) try {
+  for (const Manifest::Batch* batch : manifest.all(Manifest::Batch::Kind::constants)) {
+    for (const FileSum& sum : batch->files.value_or(std::vector<FileSum>{})) {
+      if (fs::hard_link_count(folder / sum.name) > 1) make_read_only(folder / sum.name);
+    }
   }
+} catch (const fs::filesystem_error&) {
+  return;  // They are another user's, or are about to be fetched again.
+}
+
+std::vector<FileSum> link_constants(const fs::path& folder, const Manifest& wanted,
+                                    const std::vector<fs::path>& others) {
   for (const fs::path& other : others) {
     if (auto linked = link_from(other, folder, wanted); !linked.empty()) return linked;
   }

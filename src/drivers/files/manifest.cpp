@@ -4,6 +4,8 @@
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
+#include <array>
+#include <cctype>
 #include <charconv>
 #include <fstream>
 #include <ranges>
@@ -78,6 +80,36 @@ Manifest::Batch read_batch(const Json& line) {
   return batch;
 }
 
+// False at the end. A last line with no end was cut short by a crash, or is still being written.
+bool read_line(std::istream& in, const fs::path& path, std::string& text) {
+  if (std::getline(in, text)) return !in.eof();
+  if (in.bad() || !in.eof()) {
+    throw std::system_error(errno, std::generic_category(), "cannot read " + path.string());
+  }
+  return false;
+}
+
+// Releases up to 0.3.1 could call a folder complete that lacked whole ranges.
+bool lacks_a_range(const Manifest& manifest) {
+  using Batch = Manifest::Batch;
+  const std::vector<const Batch*> frames = manifest.all(Batch::Kind::frames);
+  const std::vector<const Batch*> tables = manifest.all(Batch::Kind::tables);
+  if (frames.empty() || tables.empty()) return false;
+  const auto are_apart = [](const Batch* one, const Batch* next) {
+    return next->sequence < Batch::kFirstShort && next->sequence > one->sequence + 1 &&
+           raw(next->first) - raw(one->last) > raw(one->last) - raw(one->first) + 1;
+  };
+  return tables.front()->first < frames.front()->first ||
+         std::ranges::adjacent_find(frames, are_apart) != frames.end();
+}
+
+// As EXtra-data chooses the files of a run's folder.
+bool is_taken_in_by_readers(std::string name) {
+  if (!name.ends_with(".h5")) return false;
+  std::ranges::transform(name, name.begin(), [](unsigned char it) { return std::tolower(it); });
+  return name != "overview.h5";
+}
+
 }  // namespace
 
 std::optional<FileKey> module_file_key(const std::string& name) {
@@ -140,15 +172,35 @@ std::vector<const Manifest::Batch*> Manifest::all(Batch::Kind kind) const {
   return found;
 }
 
+bool Manifest::has_doubles() const {
+  return std::ranges::any_of(std::array{Batch::Kind::frames, Batch::Kind::tables}, [&](auto kind) {
+    const std::vector<const Batch*> found = all(kind);
+    const auto overlap = [](const Batch* one, const Batch* next) {
+      return next->first <= one->last;
+    };
+    return std::ranges::adjacent_find(found, overlap) != found.end();
+  });
+}
+
+std::uint64_t Manifest::saved_trains() const {
+  std::uint64_t trains = 0;
+  for (const Batch& batch : batches | std::views::values) trains += batch.saved_trains;
+  return trains;
+}
+
+FolderIsFuller::FolderIsFuller(const fs::path& path)
+    : std::runtime_error(path.string() +
+                         " has saved trains that the hall does not know of, as when a hall is "
+                         "restored from an older copy. It may be their only copy, so it is left as "
+                         "it is; move the folder elsewhere to have it written anew") {}
+
 std::optional<Manifest> read_manifest(const fs::path& folder, ManifestLines lines) {
   const fs::path path = folder / kManifestName;
   if (!stamp_of(path)) return std::nullopt;
   std::ifstream in(path);
-  if (!in) throw std::runtime_error("cannot read " + path.string());
   std::optional<Manifest> manifest;
   std::string text;
-  // A last line with no end was cut short by a crash, or is still being written.
-  for (std::size_t number = 1; std::getline(in, text) && !in.eof(); ++number) {
+  for (std::size_t number = 1; read_line(in, path, text); ++number) {
     try {
       const Json line = Json::parse(text);
       if (!manifest) {
@@ -156,6 +208,7 @@ std::optional<Manifest> read_manifest(const fs::path& folder, ManifestLines line
         if (lines == ManifestLines::heading) break;
       } else if (line.contains("complete")) {
         manifest->complete = line.at("complete");
+        manifest->has_been_complete = manifest->has_been_complete || manifest->complete;
         manifest->ended = true;
       } else {
         manifest->add(read_batch(line));
@@ -171,8 +224,10 @@ std::optional<Manifest> read_manifest(const fs::path& folder, ManifestLines line
 ManifestWriter::ManifestWriter(const fs::path& folder)
     : file_(folder / kManifestName, DiskFile::Mode::create) {
   if (!file_.try_lock()) throw FolderIsBusy("another process is writing " + folder.string());
-  const Bytes text = file_.read(0, file_.stamp().size);
-  file_.truncate(text.text().rfind('\n') + 1);
+  std::ifstream in(file_.path());
+  std::uint64_t whole = 0;
+  for (std::string text; read_line(in, file_.path(), text);) whole += text.size() + 1;
+  file_.truncate(whole);
 }
 
 void ManifestWriter::begin(const Manifest& manifest) {
@@ -236,12 +291,11 @@ FolderReport verify_folder(const fs::path& folder) {
     throw std::runtime_error(fmt::format("{} has no {}; `trainline fetch` into it writes one",
                                          folder.string(), kManifestName));
   }
-  FolderReport report{.run = manifest->run};
-  bool complete = manifest->complete;
+  FolderReport report{.run = manifest->run, .trains = manifest->saved_trains()};
+  bool complete = manifest->complete && !lacks_a_range(*manifest);
   std::set<std::string> listed;
   for (const Manifest::Batch& batch : manifest->batches | std::views::values) {
     complete = complete && batch.files;
-    report.trains += batch.saved_trains;
     for (const FileSum& sum : batch.files.value_or(std::vector<FileSum>{})) {
       listed.insert(sum.name);
       ++report.files;
@@ -255,13 +309,16 @@ FolderReport verify_folder(const fs::path& folder) {
     }
     complete = complete && !batch.lacks_masks;
   }
+  if (manifest->has_doubles()) {
+    report.problems.emplace_back("it holds some trains twice; fetch it again");
+  }
   if (!complete) {
     report.problems.emplace_back("it holds only part of what was asked for; fetch it again");
     return report;
   }
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
     if (const std::string name = entry.path().filename();
-        is_exdf_name(name) && !listed.contains(name)) {
+        is_taken_in_by_readers(name) && !listed.contains(name)) {
       report.problems.push_back(name + " is not part of the run, but readers would take it in");
     }
   }

@@ -73,6 +73,9 @@ struct Manifest {
   void add(const Batch& batch);
   // Those of one kind, in the order of their trains.
   [[nodiscard]] std::vector<const Batch*> all(Batch::Kind kind) const;
+  // Whether two batches of one kind have a train in common.
+  [[nodiscard]] bool has_doubles() const;
+  [[nodiscard]] std::uint64_t saved_trains() const;
 
   HallId hall{};
   RunId run{};
@@ -84,15 +87,21 @@ struct Manifest {
   std::map<Batch::Kind, std::uint32_t> short_batches;  // How many there have ever been.
   bool ended = false;     // The last fetch was not cut short, and is not still at work.
   bool complete = false;  // All that was asked for has been written.
+  bool has_been_complete = false;
 };
 
 enum class ManifestLines : std::uint8_t { all, heading };
-// Nothing if the folder has none. Throws std::runtime_error if it cannot be understood.
+// Nothing if the folder has none. Throws std::runtime_error if it cannot be read or understood.
 std::optional<Manifest> read_manifest(const std::filesystem::path& folder,
                                       ManifestLines lines = ManifestLines::all);
 
 struct FolderIsBusy : std::runtime_error {
   using std::runtime_error::runtime_error;
+};
+
+// A file or folder has saved trains that the catalog lacks, so it may be their only copy.
+struct FolderIsFuller : std::runtime_error {
+  explicit FolderIsFuller(const std::filesystem::path& path);
 };
 
 // Adds lines to a folder's manifest, and keeps other writers out of the folder.

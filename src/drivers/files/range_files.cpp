@@ -1,5 +1,8 @@
 #include "files/range_files.h"
 
+#include <set>
+
+#include "files/manifest.h"
 #include "files/names.h"
 #include "files/seal.h"
 
@@ -41,6 +44,21 @@ std::optional<std::string> RangeFiles::find_flaw(const std::filesystem::path& fo
   if (depth == Depth::index) return std::nullopt;
   const auto damage = find_damage(file, *seal, scan_log(file, key, seal->log_end));
   return damage ? std::optional(path.string() + ": " + *damage) : std::nullopt;
+}
+
+void RangeFiles::require_nothing_more(const std::filesystem::path& folder, unsigned module) const {
+  const std::filesystem::path path = folder / name_of(module);
+  if (!stamp_of(path)) return;
+  const std::optional<Seal> seal =
+      read_seal(DiskFile(path, DiskFile::Mode::read_only), {range_, module_part(module)});
+  if (!seal) return;
+  std::set<TrainId> known;
+  for (const Verdict& verdict : saved_) {
+    if (verdict.present().contains(module)) known.insert(verdict.train);
+  }
+  for (const Seal::Entry& entry : seal->entries) {
+    if (!known.contains(entry.info.key.train)) throw FolderIsFuller(path);
+  }
 }
 
 }  // namespace trainline

@@ -25,6 +25,8 @@ class RangeFiles {
   // past the cache, and throws std::runtime_error if it cannot read.
   [[nodiscard]] std::optional<std::string> find_flaw(const std::filesystem::path& folder,
                                                      unsigned module, Depth depth) const;
+  // Throws FolderIsFuller if the module has a file there with a train that the ledger lacks.
+  void require_nothing_more(const std::filesystem::path& folder, unsigned module) const;
 
  private:
   RangeKey range_;

@@ -3,8 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
+#include <set>
 
 #include "files/hdf5.h"
+#include "files/seal.h"
 
 namespace trainline {
 namespace {
@@ -23,6 +26,100 @@ bool is_wrecked(const fs::path& file) try {
   return true;
 }
 
+bool is_intact(const fs::path& folder, const FileSum& sum) { return !find_change(folder, sum); }
+
+// Modules and trains.
+using Fragments = std::set<std::pair<unsigned, TrainId>>;
+
+// None unless it is a module's file whose index can be read.
+Fragments fragments_in(const fs::path& folder, const std::string& name) {
+  const std::optional<FileKey> key = module_file_key(name);
+  if (!key) return {};
+  const auto seal = read_seal(DiskFile(folder / name, DiskFile::Mode::read_only), *key);
+  if (!seal) return {};
+  Fragments fragments;
+  for (const Seal::Entry& entry : seal->entries) {
+    fragments.emplace(key->part.index, entry.info.key.train);
+  }
+  return fragments;
+}
+
+void move_file(const fs::path& from, const fs::path& to) {
+  fs::create_directories(to.parent_path());
+  fs::rename(from, to);
+}
+
+// Does all its reading when it is made, so that the files then change places in a moment.
+class Replacement {
+ public:
+  // The `old` files are to go, and so are any others that have the drafts' names.
+  Replacement(fs::path folder, std::vector<FileSum> drafts, std::vector<FileSum> old)
+      : folder_(std::move(folder)), drafts_(std::move(drafts)) {
+    for (const FileSum& draft : drafts_) {
+      if (std::ranges::count(old, draft.name, &FileSum::name) == 0) old.push_back({draft.name});
+    }
+    std::erase_if(old, [this](const FileSum& sum) { return !stamp_of(folder_ / sum.name); });
+    if (old.empty()) return;
+    const Fragments successors = read_back();
+    for (const FileSum& sum : old) {
+      if (!std::ranges::includes(successors, fragments_in(folder_, sum.name))) {
+        throw FolderIsFuller(folder_ / sum.name);
+      }
+      has_changed_[sum.name] = !is_as_written(sum);
+    }
+  }
+
+  // Those whose names no draft has.
+  void take_out_old() {
+    for (const auto& [name, has_changed] : has_changed_) {
+      if (std::ranges::count(drafts_, name, &FileSum::name) != 0) continue;
+      if (has_changed) {
+        notes_.push_back(set_aside(folder_, name));
+      } else {
+        fs::rename(folder_ / name, leaving_folder(folder_) / name);
+      }
+    }
+    sync_folder(folder_);
+  }
+
+  void move_in_drafts() {
+    std::set<fs::path> parents{folder_};
+    for (const FileSum& draft : drafts_) {
+      if (has_changed_[draft.name]) notes_.push_back(set_aside(folder_, draft.name));
+      move_file(drafts_folder(folder_) / draft.name, folder_ / draft.name);
+      parents.insert((folder_ / draft.name).parent_path());
+    }
+    std::ranges::for_each(parents, sync_folder);
+  }
+
+  [[nodiscard]] const Notes& notes() const { return notes_; }
+
+ private:
+  [[nodiscard]] Fragments read_back() const {
+    Fragments fragments;
+    for (const FileSum& draft : drafts_) {
+      if (const auto change = find_change(drafts_folder(folder_), draft)) {
+        throw std::runtime_error("what was written reads back wrong: " + *change);
+      }
+      fragments.merge(fragments_in(drafts_folder(folder_), draft.name));
+    }
+    return fragments;
+  }
+
+  [[nodiscard]] bool is_as_written(const FileSum& listed) const {
+    const FileSum found = sum_file(folder_, listed.name);
+    // A module's file that was never listed still has checksums of its own.
+    const bool is_known = found == listed || std::ranges::count(drafts_, found) != 0 ||
+                          (listed.bytes == 0 && module_file_key(listed.name));
+    return is_known && is_intact(folder_, found);
+  }
+
+  fs::path folder_;
+  std::vector<FileSum> drafts_;
+  std::map<std::string, bool> has_changed_;  // Of the files that are to go.
+  Notes notes_;
+};
+
 }  // namespace
 
 fs::path drafts_folder(const fs::path& folder) { return folder / ".drafts"; }
@@ -32,46 +129,64 @@ std::string set_aside(const fs::path& folder, const std::string& name) {
   for (unsigned copy = 2; fs::exists(folder / place); ++copy) {
     place = fs::path("changed") / std::to_string(copy) / name;
   }
-  fs::create_directories((folder / place).parent_path());
-  fs::rename(folder / name, folder / place);
+  move_file(folder / name, folder / place);
+  sync_folder((folder / place).parent_path());
   return fmt::format("{} was edited, damaged or written by an earlier release. It is now {}.", name,
                      place.string());
 }
 
+Notes publish_drafts(const fs::path& folder, const std::vector<FileSum>& drafts,
+                     const std::vector<FileSum>& listed) {
+  std::vector<FileSum> old;
+  std::ranges::copy_if(listed, std::back_inserter(old), [&](const FileSum& sum) {
+    return std::ranges::count(drafts, sum.name, &FileSum::name) != 0;
+  });
+  Replacement replacement(folder, drafts, std::move(old));
+  replacement.move_in_drafts();
+  return replacement.notes();
+}
+
 Notes replace_files(const fs::path& folder, const std::vector<FileSum>& old,
-                    const Manifest::Batch& batch, ManifestWriter& writer) {
-  // Reading files and freeing their space are slow, so both lie outside the gap.
-  std::vector<std::pair<std::string, bool>> leaving;
-  for (const FileSum& sum : old) {
-    if (!stamp_of(folder / sum.name)) continue;
-    // A module's file that was never listed still has checksums of its own.
-    const FileSum known = sum.bytes == 0 ? sum_file(folder, sum.name) : sum;
-    leaving.emplace_back(sum.name, find_change(folder, known).has_value());
-  }
-  Notes notes;
+                    const Manifest::Batch& batch, bool is_listed, ManifestWriter& writer) {
+  Replacement replacement(folder, batch.files.value_or(std::vector<FileSum>{}), old);
   fs::create_directories(leaving_folder(folder));
-  for (const auto& [name, has_changed] : leaving) {
-    if (has_changed) {
-      notes.push_back(set_aside(folder, name));
-    } else {
-      fs::rename(folder / name, leaving_folder(folder) / name);
-    }
-  }
-  sync_folder(folder);
+  replacement.take_out_old();
+  // A fetch refuses a folder with files that its manifest does not know.
+  if (is_listed) replacement.move_in_drafts();
   writer.note(batch);
   writer.sync();
-  for (const FileSum& sum : batch.files.value_or(std::vector<FileSum>{})) {
-    fs::rename(drafts_folder(folder) / sum.name, folder / sum.name);
-  }
+  if (!is_listed) replacement.move_in_drafts();
+  // Freeing their space is slow, and readers wait until this folder is gone.
   const fs::path gone = drafts_folder(folder) / "gone";
   fs::rename(leaving_folder(folder), gone);
   fs::remove_all(gone);
-  return notes;
+  return replacement.notes();
 }
 
 bool is_replacing_files(const fs::path& folder) {
   std::error_code unreadable;
   return fs::exists(leaving_folder(folder), unreadable);
+}
+
+bool has_draft(const fs::path& folder, const std::string& name) {
+  return stamp_of(drafts_folder(folder) / name) || stamp_of(leaving_folder(folder) / name);
+}
+
+void clear_drafts(const fs::path& folder, const Manifest& manifest) {
+  const fs::path drafts = drafts_folder(folder);
+  const fs::path leaving = leaving_folder(folder);
+  if (!fs::exists(drafts)) return;
+  for (const Manifest::Batch& batch : manifest.batches | std::views::values) {
+    // A master file may name files that are gone, and each fetch writes it anew.
+    if (!batch.files || batch.kind == Manifest::Batch::Kind::crystallography) continue;
+    for (const FileSum& sum : *batch.files) {
+      if (stamp_of(folder / sum.name) || !has_draft(folder, sum.name)) continue;
+      const bool goes_back = stamp_of(leaving / sum.name) && !is_intact(drafts, sum);
+      move_file((goes_back ? leaving : drafts) / sum.name, folder / sum.name);
+      sync_folder((folder / sum.name).parent_path());
+    }
+  }
+  fs::remove_all(drafts);
 }
 
 std::vector<FileSum> renew_descriptions(const fs::path& folder, const std::vector<fs::path>& drafts,

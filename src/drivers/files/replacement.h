@@ -6,8 +6,9 @@
 
 #include "files/manifest.h"
 
-// Replaces files in a fetched folder. Only what the manifest proves to be as it was written is ever
-// deleted: anything else may be a user's work. Failures throw std::runtime_error.
+// Replaces files in a fetched folder. Only what is proved to be as it was written is ever deleted:
+// anything else may be a user's work. The folder may have the only copy of its trains, so that
+// takes a successor that has been read back, and has them all. Failures throw std::runtime_error.
 namespace trainline {
 
 // Sentences for the user.
@@ -19,12 +20,23 @@ std::filesystem::path drafts_folder(const std::filesystem::path& folder);
 // Moves a file into the folder's `changed/`, under a name that is free, and says so.
 std::string set_aside(const std::filesystem::path& folder, const std::string& name);
 
-// Takes `old` files out of the folder, lists `batch`, and moves its files in from the drafts. So no
-// train is ever there twice, and a crash leaves only listed files, or gaps that a fetch fills.
+// Gives these drafts their names in the folder. `listed` is what the manifest has for their batch.
+Notes publish_drafts(const std::filesystem::path& folder, const std::vector<FileSum>& drafts,
+                     const std::vector<FileSum>& listed);
+
+// Takes `old` files out of the folder, lists `batch`, and publishes its files. No train is ever
+// there twice, and a file that keeps its name is never missing. `is_listed` says that the manifest
+// has a batch of this number and these trains already.
 Notes replace_files(const std::filesystem::path& folder, const std::vector<FileSum>& old,
-                    const Manifest::Batch& batch, ManifestWriter& writer);
-// True in the moment in which that leaves a gap, and after a crash in that moment.
+                    const Manifest::Batch& batch, bool is_listed, ManifestWriter& writer);
+// True while that makes the folder differ from its manifest, and after a crash in that moment.
 bool is_replacing_files(const std::filesystem::path& folder);
+
+// Whether `clear_drafts` has a file of that name to put back.
+bool has_draft(const std::filesystem::path& folder, const std::string& name);
+// Puts back the listed files that a failed replacement has left among the drafts, and only then
+// removes the rest. The caller holds the ManifestWriter.
+void clear_drafts(const std::filesystem::path& folder, const Manifest& manifest);
 
 // Moves the drafts that describe the frames to crystallography programs into the folder, and
 // returns their sums. `listed` are the sums of those that were written before. A file that the user

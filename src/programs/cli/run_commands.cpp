@@ -3,25 +3,21 @@
 
 #include <nlohmann/json.hpp>
 
-#include <future>
 #include <iostream>
 #include <memory>
-#include <thread>
 
-#include "catalog/exports.h"
 #include "cli/client_command.h"
 #include "cli/run_text.h"
 #include "cli/terminal.h"
 #include "client/client.h"
+#include "client/other_copy.h"
 #include "client/run_control.h"
 #include "client/run_facts.h"
-#include "files/manifest.h"
 
 namespace trainline::cli {
 namespace {
 
 constexpr std::uint64_t kMostTrains = 1'000'000'000;
-constexpr Duration kLongestLook = 5s;
 
 struct StartOptions {
   RunRequest request;
@@ -99,50 +95,6 @@ Exit edit(const Invocation& invocation, RunId id, const SomeLabels& labels) {
   return Exit::done;
 }
 
-// What this machine misses of a complete export. It reads no frames.
-std::optional<std::string> find_lack(const std::filesystem::path& folder, RunUid uid) try {
-  const std::optional<Manifest> manifest = read_manifest(folder);
-  if (!manifest || manifest->uid != uid) return "this machine does not find it there";
-  for (const auto& [id, batch] : manifest->batches) {
-    for (const FileSum& sum : batch.files.value_or(std::vector<FileSum>{})) {
-      const std::optional<FileStamp> stamp = stamp_of(folder / sum.name);
-      if (!stamp) return sum.name + " is missing there";
-      if (stamp->size != sum.bytes) return sum.name + " has changed there";
-    }
-  }
-  return manifest->complete ? std::nullopt : std::optional("its manifest is not complete");
-} catch (const std::runtime_error& error) {
-  return fmt::format("this machine cannot look there ({})", error.what());
-}
-
-// Nothing unless the catalog has a complete export that is not found. Runs must be deleted when the
-// archive hangs, so the look is given up in time.
-std::optional<std::string> doubt_about_export(const Run& run) {
-  const Export* copy = complete_export(run);
-  if (copy == nullptr) return std::nullopt;
-  std::packaged_task look(find_lack);
-  auto lack = look.get_future();
-  std::thread(std::move(look), copy->folder, run.uid).detach();
-  if (lack.wait_for(kLongestLook) == std::future_status::ready) return lack.get();
-  return "that folder does not answer in time";
-}
-
-std::string archive_text(const Run& run, const std::optional<std::string>& doubt) {
-  if (doubt) {
-    return fmt::format("It was exported to {}, but {}, so there may be no other whole copy.",
-                       complete_export(run)->folder, *doubt);
-  }
-  const Export* copy = foremost_export(run);
-  if (copy == nullptr || (complete_export(run) == nullptr && listed_trains(run, *copy) == 0)) {
-    return "It is not archived.";
-  }
-  if (copy->state == Export::State::complete) {
-    return fmt::format("It is archived in {}, which stays.", copy->folder);
-  }
-  return fmt::format("It is not archived: {} has only {} of {}.", copy->folder,
-                     listed_trains(run, *copy), count_text(run.tally.total(), "train"));
-}
-
 bool user_confirms(const RunSummary& summary, const std::string& archived) {
   fmt::print(stderr, "{}{} Delete run {} from every storage node, for good? [y/N] ",
              summary_text(summary), archived, raw(summary.run.id));
@@ -155,22 +107,27 @@ bool user_confirms(const RunSummary& summary, const std::string& archived) {
 Exit remove(const Invocation& invocation, RunId run, bool yes) {
   const Client client(invocation.config());
   const RunSummary summary = client.summary(run);
-  const std::optional<std::string> doubt = doubt_about_export(summary.run);
-  const std::string archived = archive_text(summary.run, doubt);
+  std::optional<OtherCopy> shown;
   if (!yes) {
     require_deletable(summary.run);
     if (isatty(STDIN_FILENO) == 0) {
       return complain(Exit::usage, "there is no terminal to ask on; add --yes to delete the run");
     }
-    if (!user_confirms(summary, archived)) return complain(Exit::failed, "nothing was deleted");
+    shown = find_other_copy(summary.run);
+    if (!user_confirms(summary, shown->text)) return complain(Exit::failed, "nothing was deleted");
+  }
+  // The question may have waited for hours.
+  const OtherCopy copy = shown && !shown->is_proved
+                             ? *shown
+                             : find_other_copy(shown ? client.summary(run).run : summary.run);
+  if (shown && shown->is_proved && !copy.is_proved) {
+    return complain(Exit::failed, "nothing was deleted. " + copy.text);
   }
   client.delete_run(run);
   if (invocation.json) {
-    print_json_line({{"run", raw(run)},
-                     {"deleted", true},
-                     {"archived", complete_export(summary.run) != nullptr && !doubt}});
+    print_json_line({{"run", raw(run)}, {"deleted", true}, {"archived", copy.is_proved}});
   } else {
-    print_now(fmt::format("Run {} is deleted. {}\n", raw(run), archived));
+    print_now(fmt::format("Run {} is deleted. {}\n", raw(run), copy.text));
   }
   return Exit::done;
 }

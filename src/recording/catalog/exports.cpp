@@ -125,21 +125,27 @@ bool Catalog::execute(const BeginExport& command) {
       command.folder.size() > kLongestFolder) {
     return false;
   }
-  if (const Export* moved = export_to(*run, command.archive)) {
-    return std::exchange(export_of(run, moved->id)->folder, command.folder) != command.folder;
-  }
   const auto is_ordered = [](const Export& it) { return it.archive == ArchiveId{}; };
+  const auto forget_orders_for = [&](const std::string& folder) {
+    std::erase_if(run->exports,
+                  [&](const Export& it) { return is_ordered(it) && it.folder == folder; });
+  };
+  if (const Export* moved = export_to(*run, command.archive)) {
+    const std::string before = std::exchange(export_of(run, moved->id)->folder, command.folder);
+    if (before == command.folder) return false;
+    if (command.reads_all) forget_orders_for(before);
+    return true;
+  }
   const Export* there = export_in(*run, command.folder);
   if (command.archive == ArchiveId{} && there != nullptr) {
     if (there->state == Export::State::writing) return false;
-    // The archive's own is closed again, which finds what has gone missing.
-    if (!is_ordered(*there)) {
+    // As logs of 0.3.1 and earlier have it.
+    if (!is_ordered(*there) && !command.reads_all) {
       export_of(run, there->id)->state = Export::State::writing;
       return true;
     }
   }
-  std::erase_if(run->exports,
-                [&](const Export& it) { return is_ordered(it) && it.folder == command.folder; });
+  forget_orders_for(command.folder);
   if (run->exports.size() >= kMostExports) {
     const auto ended = std::ranges::find_if(run->exports, [&](const Export& it) {
       return is_ordered(it) && it.state != Export::State::writing;

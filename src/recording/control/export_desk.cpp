@@ -16,6 +16,7 @@ constexpr Duration kLookEvery = 250ms;
 constexpr Duration kSilentAfter = 3s;
 // Until the files are gone, the disks have been measured, and the reports are in.
 constexpr Duration kFreeingShowsAfter = 1500ms;
+constexpr std::size_t kMostNamed = 16;  // Stuck exports in one status.
 
 }  // namespace
 
@@ -65,7 +66,7 @@ void ExportDesk::on_tick(bool coordinates) {
     keeps_room_ = false;
     return;
   }
-  auto begin = exports_to_begin(keeper_.catalog(), archive, config_.archive.dir, host_.random());
+  auto begin = exports_to_begin(keeper_.catalog(), archive, seen_dir(), host_.random());
   if (!begin.empty()) keeper_.propose(std::move(begin));
   if (now - freed_ >= kFreeingShowsAfter) weigh_room(archive);
 }
@@ -79,8 +80,8 @@ void ExportDesk::weigh_room(ArchiveId archive) {
   const double room_s = ahead->trains_left * to_seconds(ahead->period);
   const double wanted_s = wanted_room_s(room_s, held_bytes(catalog) / bytes_per_s);
   keeps_room_ = room_s >= wanted_s / 2;
-  to_free_ =
-      ranges_to_free(catalog, archive, config_.detector.shape, (wanted_s - room_s) * bytes_per_s);
+  to_free_ = ranges_to_free(catalog, archive, config_.detector.shape,
+                            (wanted_s - room_s) * bytes_per_s, for_archive_.stuck());
 }
 
 std::pair<ArchiveId, StorageSet> ExportDesk::seen_archive() const {
@@ -92,6 +93,23 @@ std::pair<ArchiveId, StorageSet> ExportDesk::seen_archive() const {
   return *std::ranges::max_element(by_archive, {}, [](const auto& it) { return it.second.size(); });
 }
 
+std::string ExportDesk::seen_dir() const {
+  std::set<std::string> dirs;
+  for (const unsigned node : seen_archive().second.members()) {
+    dirs.insert(for_archive_.exporters.at(node).poll.archive_dir);
+  }
+  const std::string own = config_.archive.dir;
+  return dirs.empty() || dirs.contains(own) ? own : *dirs.begin();
+}
+
+std::set<ExportId> ExportDesk::Crew::stuck() const {
+  std::set<ExportId> ids;
+  for (const auto& [node, exporter] : exporters) {
+    for (const auto& [id, trouble] : exporter.poll.troubles) ids.insert(id);
+  }
+  return ids;
+}
+
 const ExportDesk::Crew& ExportDesk::crew_of(const Export& copy) const {
   return copy.archive == ArchiveId{} ? for_orders_ : for_archive_;
 }
@@ -100,11 +118,11 @@ JobsByNode ExportDesk::plan_for(const Crew& crew) const {
   if (&crew == &for_archive_) {
     const auto [archive, able] = seen_archive();
     if (able.empty()) return {};
-    return plan_exports(keeper_.catalog(), archive, able, to_free_);
+    return plan_exports(keeper_.catalog(), archive, able, to_free_, crew.stuck());
   }
   StorageSet able;
   for (const unsigned node : crew.exporters | std::views::keys) able.insert(node);
-  return plan_exports(keeper_.catalog(), {}, able, {});
+  return plan_exports(keeper_.catalog(), {}, able, {}, crew.stuck());
 }
 
 std::string ExportDesk::archive_trouble() const {
@@ -125,6 +143,9 @@ std::string ExportDesk::archive_trouble() const {
 
 std::string ExportDesk::trouble_with(const Export& copy) const {
   if (copy.archive != ArchiveId{} && seen_archive().second.empty()) return archive_trouble();
+  if (copy.archive != ArchiveId{} && copy.archive != seen_archive().first) {
+    return "it is in a former archive, which the hall no longer writes to";
+  }
   for (const auto& [node, exporter] : crew_of(copy).exporters) {
     const auto found = exporter.poll.troubles.find(copy.id);
     if (found == exporter.poll.troubles.end()) continue;
@@ -139,6 +160,7 @@ void ExportDesk::describe(nlohmann::json& status) const {
   if (const std::string trouble = archive_trouble(); config_.archive.exists() && !trouble.empty()) {
     status["warnings"].push_back(trouble);
   }
+  std::size_t named = 0;
   for (const auto& [id, run] : keeper_.catalog().runs()) {
     for (const Export& copy : run.exports) {
       if (copy.archive != ArchiveId{} && copy.archive != archive) continue;
@@ -146,7 +168,7 @@ void ExportDesk::describe(nlohmann::json& status) const {
       if (trouble.empty()) continue;
       status["warnings"].push_back(
           fmt::format("run {} cannot be exported to {}: {}", raw(id), copy.folder, trouble));
-      return;
+      if (++named == kMostNamed) return;
     }
   }
 }

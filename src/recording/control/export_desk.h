@@ -37,10 +37,14 @@ class ExportDesk {
   struct Crew {
     std::map<unsigned, Exporter> exporters;  // By storage node, while they answer.
     std::optional<JobsByNode> plan;          // None once it is out of date.
+
+    [[nodiscard]] std::set<ExportId> stuck() const;
   };
 
   // The archive that most exporters see, and their nodes.
   [[nodiscard]] std::pair<ArchiveId, StorageSet> seen_archive() const;
+  // Where they see it. This node's configuration may be newer or older than theirs.
+  [[nodiscard]] std::string seen_dir() const;
   [[nodiscard]] const Crew& crew_of(const Export& copy) const;
   [[nodiscard]] JobsByNode plan_for(const Crew& crew) const;
   void weigh_room(ArchiveId archive);

@@ -92,6 +92,18 @@ class Planner {
     }
   }
 
+  // Each range is read back whole, so the nodes take turns, and each has one of a run at a time.
+  void plan_freeing(const Run& run, const Export& copy, const std::vector<std::uint32_t>& ranges,
+                    StorageSet able) {
+    StorageSet busy;
+    for (const std::uint32_t range : ranges) {
+      const unsigned node = one_of(able, std::uint64_t{raw(run.id)} + range);
+      if (busy.contains(node) || !may_be_freed(run, range, copy)) continue;
+      busy.insert(node);
+      add(node, {Kind::free, run.id, copy.id, {range}});
+    }
+  }
+
   JobsByNode take() { return std::move(jobs_); }
 
  private:
@@ -110,31 +122,45 @@ bool is_on_the_hall(const std::pair<const std::uint32_t, Placement>& entry) {
   return entry.first != RangeKey::kConstants && !entry.second.is_freed();
 }
 
+std::vector<RangeKey> oldest_ranges(const Catalog& catalog, ArchiveId archive, const Shape& shape,
+                                    double bytes, const std::set<ExportId>& left_out) {
+  // Should every copy of its constants be lost, they are computed from its frames again.
+  const Run* in_use = dark_in_use(catalog, shape);
+  std::vector<RangeKey> ranges;
+  for (const auto& [id, run] : catalog.runs()) {
+    const Export* copy = export_to(run, archive);
+    if (copy == nullptr || left_out.contains(copy->id)) continue;
+    for (const auto& [range, done] : copy->ranges) {
+      if (ranges.size() == kMostRangesInAJob) return ranges;
+      const bool is_wanted = done.is_overdue || (bytes > 0 && &run != in_use);
+      if (!is_wanted || !may_be_freed(run, range, *copy)) continue;
+      ranges.push_back({id, range});
+      bytes -= range_bytes(catalog, run);
+    }
+  }
+  return ranges;
+}
+
 }  // namespace
 
 JobsByNode plan_exports(const Catalog& catalog, ArchiveId archive, StorageSet able,
-                        const std::vector<RangeKey>& to_free) {
+                        const std::vector<RangeKey>& to_free, const std::set<ExportId>& stuck) {
   Planner planner;
   std::map<RunId, std::vector<std::uint32_t>> freeing;
   for (const RangeKey range : to_free) freeing[range.run].push_back(range.index);
-  for (const auto& [id, ranges] : freeing) {
-    const Run* run = catalog.find(id);
-    const Export* copy = run == nullptr ? nullptr : export_to(*run, archive);
-    if (copy == nullptr) continue;
-    // Each range is read back whole, so the nodes take turns, and each has one of a run at a time.
-    StorageSet busy;
-    for (const std::uint32_t range : ranges) {
-      const unsigned node = one_of(able, std::uint64_t{raw(id)} + range);
-      if (busy.contains(node) || !may_be_freed(*run, range, *copy)) continue;
-      busy.insert(node);
-      planner.add(node, {Kind::free, id, copy->id, {range}});
+  for (const bool are_stuck : {false, true}) {
+    for (const auto& [id, ranges] : freeing) {
+      const Run* run = catalog.find(id);
+      const Export* copy = run == nullptr ? nullptr : export_to(*run, archive);
+      if (copy == nullptr || stuck.contains(copy->id) != are_stuck) continue;
+      planner.plan_freeing(*run, *copy, ranges, able);
     }
-  }
-  for (const Run& run : catalog.runs() | std::views::values) {
-    for (const Export& copy : run.exports) {
-      const bool is_ours =
-          archive == ArchiveId{} ? copy.archive == archive : &copy == export_to(run, archive);
-      if (is_ours) planner.plan(run, copy, able);
+    for (const Run& run : catalog.runs() | std::views::values) {
+      for (const Export& copy : run.exports) {
+        const bool is_ours =
+            archive == ArchiveId{} ? copy.archive == archive : &copy == export_to(run, archive);
+        if (is_ours && stuck.contains(copy.id) == are_stuck) planner.plan(run, copy, able);
+      }
     }
   }
   return planner.take();
@@ -150,8 +176,8 @@ std::vector<Command> exports_to_begin(const Catalog& catalog, ArchiveId archive,
     const bool is_elsewhere = !run.exports.empty() && run.all_decided() &&
                               std::ranges::none_of(run.placements, is_on_the_hall);
     if (copy == nullptr ? !is_elsewhere : copy->folder != folder) {
-      commands.emplace_back(
-          BeginExport{id, ExportId{(random + 2 * raw(id)) | 1U}, folder, archive});
+      commands.emplace_back(BeginExport{id, ExportId{(random + 2 * raw(id)) | 1U}, folder, archive,
+                                        /*reads_all=*/true});
     }
   }
   return commands;
@@ -171,21 +197,11 @@ double held_bytes(const Catalog& catalog) {
 }
 
 std::vector<RangeKey> ranges_to_free(const Catalog& catalog, ArchiveId archive, const Shape& shape,
-                                     double bytes) {
-  // Should every copy of its constants be lost, they are computed from its frames again.
-  const Run* in_use = dark_in_use(catalog, shape);
+                                     double bytes, const std::set<ExportId>& stuck) {
   std::vector<RangeKey> ranges;
-  for (const auto& [id, run] : catalog.runs()) {
-    const Export* copy = export_to(run, archive);
-    if (copy == nullptr) continue;
-    for (const auto& [range, done] : copy->ranges) {
-      if (ranges.size() == kMostRangesInAJob) return ranges;
-      const bool is_wanted = done.is_overdue || (bytes > 0 && &run != in_use);
-      if (!is_wanted || !may_be_freed(run, range, *copy)) continue;
-      ranges.push_back({id, range});
-      bytes -= range_bytes(catalog, run);
-    }
-  }
+  std::ranges::set_union(oldest_ranges(catalog, archive, shape, bytes, {}),
+                         oldest_ranges(catalog, archive, shape, bytes, stuck),
+                         std::back_inserter(ranges));
   return ranges;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "catalog/catalog.h"
@@ -13,9 +14,9 @@ using JobsByNode = std::map<unsigned, std::vector<ExportJob>>;
 
 // A module's file is written by the node that has most of it, so its bytes cross no link twice.
 // `archive` is none for the exports that operators have ordered. The nodes that are `able`
-// have exporters that answer, and may take these jobs.
+// have exporters that answer, and may take these jobs. The exports that are `stuck` come last.
 JobsByNode plan_exports(const Catalog& catalog, ArchiveId archive, StorageSet able,
-                        const std::vector<RangeKey>& to_free);
+                        const std::vector<RangeKey>& to_free, const std::set<ExportId>& stuck);
 
 // The runs that have frames on the hall, or will have, and no export to this archive in `dir`.
 std::vector<Command> exports_to_begin(const Catalog& catalog, ArchiveId archive,
@@ -27,7 +28,8 @@ double wanted_room_s(double room_s, double held_s);
 // What the hall's frames take on its disks.
 double held_bytes(const Catalog& catalog);
 // The oldest ranges that are in the archive, as many as take these bytes, and any overdue.
+// Those of exports that are `stuck` are tried, but others are chosen as if they will fail.
 std::vector<RangeKey> ranges_to_free(const Catalog& catalog, ArchiveId archive, const Shape& shape,
-                                     double bytes);
+                                     double bytes, const std::set<ExportId>& stuck);
 
 }  // namespace trainline
