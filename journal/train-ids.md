@@ -49,7 +49,7 @@ carries its time back to the first train.
 
 ## Left
 
-- After a pause of under 0.7 s, which is too short to be announced, a few trains keep the times of the old map, and device values are taken at those.
+- After a pause of under 0.7 s, which is too short to be announced, a few trains of a source with no timestamps ([trigger-times.md](trigger-times.md)) keep the times of the old map, and device values are taken at those.
 - A run's anchors are never thinned. At 100 ppm of drift there is one every 100 s.
 - The hall's map starts anew at a jump that ends runs, so device history from before it is labelled with the new IDs. Runs keep their own maps.
 - The simulator has no facility timing yet. It is tested with real processes.

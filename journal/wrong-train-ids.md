@@ -14,7 +14,7 @@ Each front-end believed any ID that the clock could explain. Only the coordinato
 ## Fix
 
 `IdCheck` holds a train until its ID is the one that the module's counter makes due, or the next train confirms it. Control nodes rule on each unbroken stretch of IDs, in their answers to reports.
-A module is refuted only on two witnesses: the same frame numbers have other IDs, and they arrive at the same time.
+A module is refuted only on two witnesses: the same frame numbers have other IDs, and they arrive at the same time. Or its IDs alone have leapt, and its arrivals with them.
 
 | Witness alone | Would refute |
 |---|---|
@@ -31,4 +31,5 @@ The first version believed a stretch of two or three wrong IDs that ended before
 
 After a start, jump or pause, trains wait for a ruling, for a quarter of `buffer_s` at most. A train that lacks a refuted module waits three fifths of `buffer_s` for it.
 
-Still stored wrongly: a small offset in a plugin's module or one whose counter is off too, and an offset that begins while no control node answers.
+Where only arrival times show a small offset, as with a plugin, a start is refused. A front-end's clock that is off by as much has the same effect there.
+Still stored wrongly: an offset that begins while no control node answers.

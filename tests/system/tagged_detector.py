@@ -21,6 +21,7 @@ class TaggedDetector:
 
     `frames(trigger)` is the length of a burst, and `id_of(trigger, module)` its bunch ID.
     `pauses[trigger]` is the seconds before it. `counters` has each module's next frame number.
+    `has_stamps` is whether the headers tell the time.
     """
 
     def __init__(self, rig, modules=1, rate_hz=10, buffer_s=8, keys=None, **changes):
@@ -30,6 +31,7 @@ class TaggedDetector:
         self.frames = lambda trigger: FRAMES
         self.id_of = lambda trigger, module: FIRST + trigger
         self.counters, self.pauses, self.period_s = [1] * modules, {}, 1 / rate_hz
+        self.has_stamps = True
         vars(self).update(changes)
         self.sent_at = []  # By trigger.
         self.is_on = True
@@ -76,7 +78,8 @@ class TaggedDetector:
         pixels = np.zeros(PIXELS, "<u2")
         for position in range(self.frames(trigger)):
             pixels[:2] = trigger, position
-            fields = (self.counters[module], 10, 0, bunch_id, stamp + 100 * position, module)
+            taken = stamp + 100 * position if self.has_stamps else 0
+            fields = (self.counters[module], 10, 0, bunch_id, taken, module)
             header = HEADER.pack(*fields, 0, 0, 0, position << 8, 0, 3, 2)
             out.sendto(header + pixels.tobytes(), ("127.0.0.1", self._port + module))
             self.counters[module] += 1

@@ -25,6 +25,32 @@ def test_a_module_whose_ids_are_steadily_off_is_never_joined_to_the_others(rig, 
     assert any(f"off by {off_by:+}" in row["reason"] for row in detector.ledger(run))
 
 
+def test_no_run_starts_on_an_offset_that_only_the_arrivals_show(rig):
+    def id_of(trigger, module):
+        return FIRST + trigger + (9 if module == 0 else 0)
+
+    hall = TaggedDetector(rig, 3, id_of=id_of, counters=[4001, 1, 1]).hall
+
+    def is_named():
+        result = hall.cli("run", "start", "--trains", 1)
+        return result.code != 0 and "frontend-0 gets its train IDs" in result.text
+
+    wait_for("a refusal that names the module", is_named)
+
+
+def test_the_train_after_a_short_pause_has_its_own_time(rig):
+    detector = TaggedDetector(rig)
+    run = detector.start_run()
+    late = [len(detector.sent_at) + 20 * count for count in (1, 2, 3)]
+    detector.pauses |= dict.fromkeys(late, 0.3)
+    wait_for("later trains", lambda: len(detector.sent_at) > late[-1] + 10)
+    detector.hall.cli("run", "stop").ok()
+    assert not misplaced(detector.stored(run))
+    times = {row["train_id"] - FIRST: row["triggered_at"] for row in detector.ledger(run)}
+    # A stall of the sender moves the times too, so not each pause need be the only one.
+    assert max(times[it] - times[it - 1] for it in late) > 0.3
+
+
 def test_a_wrong_id_just_after_a_pause_is_not_believed(rig):
     detector = TaggedDetector(rig, 2)
     run = detector.start_run()

@@ -44,11 +44,11 @@ Timekeeper::Timekeeper(const Config& config, const HallView& view, const Catalog
     }
     if (!peer.report.timing || !ids) continue;
     Timing timing = *peer.report.timing;
-    Anchor lately = ids->newest;
+    IdStretch lately = *ids;
     const Duration skew = peer.report.now + view.silence(node) - now_;
     if (abs(skew) > kClockNoise) {
       timing.anchor.time -= skew;
-      lately.time -= skew;
+      lately.newest.time -= skew;
     }
     voices_.push_back({node, timing, {period_, {timing.anchor}, step_}, lately});
   }
@@ -67,7 +67,7 @@ Timekeeper::Timekeeper(const Config& config, const HallView& view, const Catalog
     if (agree(*majority_, voice) && voice.timing.newest > majority_->timing.newest) {
       majority_->timing.newest = voice.timing.newest;
       majority_->timing.silence = voice.timing.silence;
-      majority_->lately = voice.lately;
+      majority_->ids = voice.ids;
     }
   }
 }
@@ -160,9 +160,26 @@ std::string Timekeeper::hindrance() const {
       !known.paused && !known.beat.anchors.empty() && known.beat.period == period_ &&
       is_in_step(*majority_, known.beat) &&
       abs(lag(*majority_, known.beat)) <= std::max(period_ / 2, kClockNoise / 5) &&
-      majority_->lately.time - known.beat.trigger_of(majority_->lately.train) <=
+      majority_->ids.newest.time - known.beat.trigger_of(majority_->ids.newest.train) <=
           std::max(period_ / 2, kClockNoise);
-  return is_known ? "" : "the detector's train IDs have just changed their timing";
+  if (!is_known) return "the detector's train IDs have just changed their timing";
+  for (const Voice& voice : voices_) {
+    if (std::string cause = doubt(voice); !cause.empty()) return cause;
+  }
+  return {};
+}
+
+// Arrival times alone do not refute a module, but they are no ground to begin a run on either.
+std::string Timekeeper::doubt(const Voice& voice) const {
+  const Anchor& own = voice.ids.newest;
+  const Beat theirs{period_, {majority_->ids.newest}, step_};
+  const Duration off = own.time - theirs.trigger_of(own.train);
+  if (abs(off) <= same_trigger_within(period_) || headers_agree(theirs, voice.ids, majority_->ids))
+    return {};
+  return fmt::format(
+      "{} gets its train IDs {:.3g} s {} than the other modules, so trains might mix two triggers; "
+      "check its timing feed and its clock, and start all modules together",
+      node_name(voice.frontend), to_seconds(abs(off)), off > 0ns ? "later" : "earlier");
 }
 
 std::optional<TrainId> Timekeeper::last_train_at(const Beat& beat, WallTime asked,
@@ -207,8 +224,7 @@ bool Timekeeper::is_in_step(const Voice& voice, const Beat& beat) const {
 }
 
 bool Timekeeper::agree(const Voice& one, const Voice& other) const {
-  return is_in_step(one, other.beat) &&
-         abs(lag(one, other.beat)) <= std::max(period_ * 3 / 4, 2 * anchor_tolerance(period_));
+  return is_in_step(one, other.beat) && abs(lag(one, other.beat)) <= same_trigger_within(period_);
 }
 
 FollowTiming Timekeeper::change(FollowTiming::Event event, Anchor anchor, TrainId last) const {

@@ -35,9 +35,10 @@ class Timekeeper {
     NodeId frontend;
     Timing timing;
     Beat beat;      // Of its anchor alone, on the hall's clock.
-    Anchor lately;  // As IdStretch::newest. It shows a new time before the anchor does.
+    IdStretch ids;  // Its newest train shows a new time before the anchor does.
   };
 
+  [[nodiscard]] std::string doubt(const Voice& voice) const;
   [[nodiscard]] bool is_silent(const Voice& voice) const;
   [[nodiscard]] Duration lag(const Voice& voice, const Beat& behind) const;
   [[nodiscard]] bool is_in_step(const Voice& voice, const Beat& beat) const;

@@ -301,6 +301,11 @@ bool Digitizer::try_to_place(PackedTrain& delivery) {
     if (!window.contains(train) || delivery.run.value_or(window.run) != window.run) continue;
     const Run* run = catalog_.find(window.run);
     if (run == nullptr || !run->contains(train)) continue;
+    // Its verdict would fix the time that the run has for it so far.
+    if (ids_.follower().has_shifted(train, run->settings.beat,
+                                    host_.now() - detector_.buffer / 4)) {
+      return false;
+    }
     // A module whose IDs are far from the others' is not believed. But if a builder is waiting for
     // this very train, it is our clock that is off.
     const Fragment* asked = buffer_.find({window.run, train});

@@ -37,7 +37,7 @@ std::vector<IdCheck::PackedTrain> IdCheck::release(Instant now, std::size_t room
   const Duration for_next =
       std::min(detector_.beat.period + detector_.buffer / 4, detector_.buffer * 11 / 20);
   if (doubted_ && now - doubted_->since > for_next && follower_.believe_doubted(doubted_->since)) {
-    believe(*std::exchange(doubted_, std::nullopt), true, now);
+    believe(*std::exchange(doubted_, std::nullopt), now);
   }
   follower_.advance(now);
 
@@ -92,20 +92,21 @@ void IdCheck::follow(Held held, Instant now) {
       {arrival, train.lost_before, train.count ? train.count->stamp : std::nullopt}, now);
   if (std::optional<Held> earlier = std::exchange(doubted_, std::nullopt)) {
     if (belief.in_doubted) {
-      believe(std::move(*earlier), true, now);
+      believe(std::move(*earlier), now);
     } else {
+      unused_triggers_ += earlier->heard.lost_before.value_or(0) + 1;
       absences_.discard(earlier->heard);
       discarded_(earlier->heard.train);
     }
   }
   if (belief.in_this) {
-    believe(std::move(held), !absences_.newest(), now);
+    believe(std::move(held), now);
   } else {
     doubted_ = std::move(held);
   }
 }
 
-void IdCheck::believe(Held held, bool is_break, Instant now) {
+void IdCheck::believe(Held held, Instant now) {
   const PackedTrain& train = held.train;
   // The IDs have gone back before the ones that they had jumped to were ruled on.
   if (train.train <= absences_.newest()) {
@@ -113,9 +114,14 @@ void IdCheck::believe(Held held, bool is_break, Instant now) {
       return standing_.of(it.stretch) != IdStretch::Standing::believed;
     });
   }
+  const std::uint64_t triggers =
+      std::exchange(unused_triggers_, 0) + train.lost_before.value_or(0) + 1;
+  const std::optional<TrainId> last = absences_.newest();
+  const auto leap =
+      static_cast<std::int64_t>(last ? train.train - *last - triggers * detector_.beat.step : 0);
   absences_.believe(held.heard, packets_);
-  held.stretch = standing_.add({train.train, train.arrived.value()}, is_break, train.count,
-                               train.pattern.frames);
+  held.stretch =
+      standing_.add({train.train, train.arrived.value()}, leap, train.count, train.pattern.frames);
   held.since = now;
   unruled_.push_back(std::move(held));
 }

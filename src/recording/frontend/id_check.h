@@ -45,7 +45,7 @@ class IdCheck {
 
   void follow_in_order(Instant now);
   void follow(Held held, Instant now);
-  void believe(Held held, bool is_break, Instant now);
+  void believe(Held held, Instant now);
 
   const DetectorConfig& detector_;
   Discarded discarded_;
@@ -54,6 +54,7 @@ class IdCheck {
   Absences absences_;
   RhythmCheck rhythm_;
   std::uint32_t packets_ = 0;
+  std::uint64_t unused_triggers_ = 0;  // Since the last train that was believed.
   std::optional<Instant> answered_;
   // A train passes through these three in turn.
   std::deque<Held> early_;  // They may have overtaken another.

@@ -26,6 +26,7 @@ IdFollower::Belief IdFollower::hear(const Train& train, Instant now) {
       if (is_jump) {
         jumped_from_ = newest_->arrival.train;
         anchor_ = doubted->arrival;
+        shifted_at_ = now;
       }
       believe(*doubted, now);
       triggers_ = triggers;
@@ -58,6 +59,11 @@ std::optional<Timing> IdFollower::timing(Instant now) const {
   return Timing{*anchor_, jumped_from_, newest_->arrival.train, now - heard_at_};
 }
 
+bool IdFollower::has_shifted(TrainId train, const Beat& beat, Instant since) const {
+  return anchor_ && shifted_at_ > since && train >= anchor_->train &&
+         abs(lateness({train, beat.trigger_of(train)}, *anchor_)) > anchor_tolerance(period_);
+}
+
 // By their IDs. 0 if those do not rise by whole steps.
 std::uint64_t IdFollower::trains_between(const Train& earlier, const Train& later) const {
   if (later.arrival.train <= earlier.arrival.train) return 0;
@@ -87,10 +93,24 @@ bool IdFollower::can_follow(const Train& earlier, const Train& later) const {
 }
 
 void IdFollower::believe(const Train& train, Instant now) {
+  follow_stamps(train, now);
   newest_ = train;
   triggers_ = 0;
   heard_at_ = now;
   keep_time(train.arrival);
+}
+
+// A train that is late by the module's own clock too was not held up, so one is enough.
+void IdFollower::follow_stamps(const Train& train, Instant now) {
+  if (!anchor_ || !newest_ || !periods_by_stamps(*newest_, train)) return;
+  const WallTime by_stamps = newest_->arrival.time + (*train.stamp - *newest_->stamp);
+  const Duration pause = lateness({train.arrival.train, by_stamps}, newest_->arrival);
+  const Duration late = lateness(train.arrival, *anchor_);
+  if (std::min(pause, late) <= anchor_tolerance(period_)) return;
+  anchor_ = {train.arrival.train, train.arrival.time - std::max(late - pause, 0ns)};
+  jumped_from_ = {};
+  shifted_at_ = now;
+  off_beat_.clear();
 }
 
 void IdFollower::keep_time(const Anchor& train) {

@@ -32,6 +32,9 @@ class IdFollower {
   // Nothing until a few trains have kept time. `now` stands still while this process does, so that
   // its own pause does not look like the detector's.
   [[nodiscard]] std::optional<Timing> timing(Instant now) const;
+  // Whether a jump or a pause after `since` has given the train another time than `beat` has for
+  // it.
+  [[nodiscard]] bool has_shifted(TrainId train, const Beat& beat, Instant since) const;
 
  private:
   [[nodiscard]] std::uint64_t trains_between(const Train& earlier, const Train& later) const;
@@ -40,6 +43,7 @@ class IdFollower {
   [[nodiscard]] bool is_due(const Train& train) const;
   [[nodiscard]] bool can_follow(const Train& earlier, const Train& later) const;
   void believe(const Train& train, Instant now);
+  void follow_stamps(const Train& train, Instant now);
   void keep_time(const Anchor& train);
   void anchor_off_beat();
   [[nodiscard]] Duration lateness(const Anchor& train, const Anchor& since) const;
@@ -52,6 +56,7 @@ class IdFollower {
   std::optional<Train> doubted_;
   std::optional<Anchor> anchor_;
   TrainId jumped_from_{};
+  std::optional<Instant> shifted_at_;  // When the anchor last moved for a jump or a pause.
   std::vector<Anchor>
       off_beat_;  // The latest trains, if they agree with each other but not with it.
 };

@@ -13,11 +13,11 @@ constexpr Duration kRightFor = 300ms;
 
 }  // namespace
 
-std::uint64_t IdStanding::add(const Anchor& train, bool is_break,
+std::uint64_t IdStanding::add(const Anchor& train, std::int64_t leap,
                               const std::optional<FrameCount>& count, unsigned frames) {
   const std::uint64_t trains = (train.train - stretch_.newest.train) / step_;
   const bool has_moved = count && !counts_on(stretch_, train.train, *count, frames);
-  if (is_break || has_moved || (count && !keeps_time(trains, *count))) {
+  if (stretch_.serial == 0 || leap != 0 || has_moved || (count && !keeps_time(trains, *count))) {
     if (of(stretch_.serial) == IdStretch::Standing::believed) {
       believed_ = stretch_;
     } else if (has_moved && counts_on(believed_, train.train, *count, frames)) {
@@ -26,7 +26,8 @@ std::uint64_t IdStanding::add(const Anchor& train, bool is_break,
     stretch_ = {.serial = stretch_.serial + 1,
                 .began = train.time,
                 .frames = count ? frames : 0,
-                .first_frame = count ? count->number : 0};
+                .first_frame = count ? count->number : 0,
+                .off_by = leap};
     first_train_ = train.train;
     prompt_.clear();
   }
@@ -65,7 +66,7 @@ std::optional<IdStretch> IdStanding::report() const {
   if (stretch_.serial == 0) return std::nullopt;
   IdStretch stretch = stretch_;
   stretch.standing = of(stretch.serial);
-  stretch.off_by = is_refuted_ ? off_by_ : 0;
+  if (is_refuted_) stretch.off_by = off_by_;
   return stretch;
 }
 

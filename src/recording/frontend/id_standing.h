@@ -16,8 +16,8 @@ class IdStanding {
   explicit IdStanding(const DetectorConfig& detector)
       : period_(detector.beat.period), step_(detector.beat.step) {}
 
-  // Returns the serial of the train's stretch. `is_break`: its ID is not the one that was due.
-  std::uint64_t add(const Anchor& train, bool is_break, const std::optional<FrameCount>& count,
+  // Returns the serial of the train's stretch. `leap` is its ID, less the one that was due.
+  std::uint64_t add(const Anchor& train, std::int64_t leap, const std::optional<FrameCount>& count,
                     unsigned frames);
   void hear(const IdRuling& ruling, Instant now);
   // No ruling has come in time. That proves nothing, so the stretch is taken as it is.

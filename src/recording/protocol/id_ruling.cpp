@@ -20,6 +20,12 @@ bool has_ids_of_its_own(const IdStretch& ids, const Beat& beat) {
   return raw(ids.newest.train) / beat.step != (ids.newest_frame - 1) / ids.frames + 1;
 }
 
+bool counters_agree(const Beat& beat, const IdStretch& one, const IdStretch& other) {
+  const std::uint64_t ids = one.newest.train - other.newest.train;
+  return one.frames != 0 && one.frames == other.frames &&
+         (one.newest_frame - other.newest_frame) * beat.step == ids * one.frames;
+}
+
 // The ID that `own` gives a trigger, less the one that `other` gives it, if that can be told.
 // `skew` is how far the clock of `own` is ahead. Times are in seconds, as IDs may be far apart.
 std::optional<std::int64_t> offset_between(const DetectorConfig& detector, const IdStretch& own,
@@ -34,6 +40,9 @@ std::optional<std::int64_t> offset_between(const DetectorConfig& detector, const
   const auto offset_if = [&](double apart) {
     return difference(ids, static_cast<std::uint64_t>(std::llround(apart / period)) * beat.step);
   };
+  const auto lag_shows = [&](double expected) {
+    return std::abs(lag - expected) < std::min(std::abs(expected) / 2, to_seconds(kClockNoise));
+  };
   const bool are_concurrent = std::abs(by_arrival) < buffer / 2 + period &&
                               other.newest.time + skew > own.began - beat.period / 2 &&
                               own.newest.time - skew > other.began - beat.period / 2;
@@ -44,27 +53,30 @@ std::optional<std::int64_t> offset_between(const DetectorConfig& detector, const
                          ? static_cast<double>(difference(own.newest_frame, other.newest_frame)) /
                                own.frames * period
                          : 0;
-  const bool counters_agree = are_counted && offset_if(by_module) == 0;
   const auto zero_if = [](bool is_shown) {
     return is_shown ? std::optional<std::int64_t>(0) : std::nullopt;
   };
 
-  if (counters_agree && has_ids_of_its_own(own, beat)) return zero_if(share_frames);
+  if (headers_agree(beat, own, other)) return zero_if(share_frames);
   if (are_concurrent && std::abs(lag) > buffer) return offset_if(by_arrival);
+  // Only its own IDs have leapt, and they have come that much earlier or later since.
+  const bool is_suspect =
+      own.standing == Standing::refuted ||
+      (own.standing == Standing::unchecked && other.began + skew < own.began - beat.period);
+  if (is_suspect && are_concurrent &&
+      lag_shows(-static_cast<double>(own.off_by) / beat.step * period)) {
+    return own.off_by;
+  }
   if (!are_counted) {
     return zero_if(are_concurrent && own.frames == other.frames && std::abs(lag) < buffer / 2);
   }
-  if (counters_agree) {
-    if (own.stamp && other.stamp) by_module = to_seconds(*own.stamp - *other.stamp);
-    // Modules are not started at quite the same moment.
-    const Duration least = std::max(beat.period * 3 / 4, 2 * anchor_tolerance(beat.period));
-    if (std::abs(by_module - by_ids) < to_seconds(least)) return zero_if(share_frames);
+  if (offset_if(by_module) == 0) {
+    if (!own.stamp || !other.stamp || has_ids_of_its_own(own, beat)) return zero_if(share_frames);
+    by_module = to_seconds(*own.stamp - *other.stamp);
   }
   // The arrivals tell whether the IDs are off, or the modules were only started at other times.
+  if (share_frames && lag_shows(by_module - by_ids)) return offset_if(by_module);
   const double half = std::abs(by_module - by_ids) / 2;
-  if (share_frames && std::abs(by_arrival - by_module) < std::min(half, to_seconds(kClockNoise))) {
-    return offset_if(by_module);
-  }
   return zero_if(are_concurrent && std::abs(lag) < std::min(half, buffer / 2));
 }
 
@@ -77,6 +89,15 @@ struct Camp {
 };
 
 }  // namespace
+
+bool headers_agree(const Beat& beat, const IdStretch& one, const IdStretch& other) {
+  if (one.frames == 0 || has_ids_of_its_own(one, beat)) return counters_agree(beat, one, other);
+  if (!one.stamp || !other.stamp) return false;
+  // Modules are not started at quite the same moment.
+  const Beat by_other{beat.period, {{other.newest.train, WallTime{*other.stamp}}}, beat.step};
+  return abs(WallTime{*one.stamp} - by_other.trigger_of(one.newest.train)) <=
+         same_trigger_within(beat.period);
+}
 
 std::optional<IdRuling> rule_on_ids(const DetectorConfig& detector,
                                     std::span<const IdWitness> witnesses, std::size_t own) {

@@ -14,12 +14,20 @@ struct IdWitness {
   Duration clock_ahead{};
 };
 
+// How far two modules' times for one trigger may differ.
+inline Duration same_trigger_within(Duration period) {
+  return std::max(period * 3 / 4, 2 * anchor_tolerance(period));
+}
+
+// Whether the packets themselves show that two modules give each trigger the same ID.
+bool headers_agree(const Beat& beat, const IdStretch& one, const IdStretch& other);
+
 // Whether `witnesses[own]` gives each trigger the ID that most modules give it. Nothing if too few
 // can be compared with it yet.
 //
 // Packets are held up and clocks differ, so arrival times alone refute a module only if they are
-// off by more than the buffer. Below that, the modules' own counters or clocks must show the same
-// difference as the arrivals do.
+// off by more than the buffer. Below that, the modules' own counters or clocks, or a leap of its
+// IDs, must show the same difference as the arrivals do.
 std::optional<IdRuling> rule_on_ids(const DetectorConfig& detector,
                                     std::span<const IdWitness> witnesses, std::size_t own);
 

@@ -20,7 +20,8 @@ struct IdStretch {
   std::uint64_t newest_frame = 0;  // and the newest.
   std::optional<Duration> stamp;   // The newest train's time on the module's own clock.
   Standing standing = Standing::unchecked;
-  std::int64_t off_by = 0;  // If it is refuted: as in IdRuling.
+  // If it is refuted: as in IdRuling. Otherwise its first ID, less the one that was due.
+  std::int64_t off_by = 0;
 };
 
 // What a control node makes of a stretch, beside those of the other modules.

@@ -223,6 +223,21 @@ TEST(RightFrames, AModuleWhoseIdsAreOffFromTheStartIsLeftOutEvenAfterRestarts) {
   }
 }
 
+TEST(RightFrames, AModuleWhoseIdsLeapAloneIsLeftOutThoughItsCounterDiffers) {
+  for (const int offset : {-3, -1, 1, 3}) {
+    SCOPED_TRACE(offset);
+    Script script({});
+    script.quirks[0].counter_offset = 4000;
+    script.trains(20);
+    script.quirks[0].id_offset = offset;
+    script.trains(20);
+    script.time += 3s;
+    script.id += 30;
+    script.trains(20);
+    script.check();
+  }
+}
+
 TEST(RightFrames, AModuleThatIsHeldUpAndCatchesUpSlowlyLosesNothing) {
   for (const Duration period : {100'000us, 1000us, 500us}) {
     for (const bool has_feed : {true, false}) {
