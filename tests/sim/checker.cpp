@@ -96,8 +96,9 @@ void Checker::on_verdict(const Run& run, const Verdict& verdict) {
           holders(verdict.key(run.range_of(verdict.train), module_part(module)), Count::intact);
     }
   }
-  // An operator may have moved its pieces to other machines.
-  if (std::ranges::any_of(disks_, &Disk::harmed)) spread_over = {};
+  // An operator may have moved its pieces to other machines, and adoption sees no destroyed ones.
+  const bool is_adopted = verdict.layout.modules.empty();
+  if (std::ranges::any_of(disks_, is_adopted ? &Disk::harmed : &Disk::exchanged)) spread_over = {};
   const std::string why = exposure(run, entry->second, StorageSet::first(disks_.size()),
                                    Count::also_destroyed, spread_over);
   if (!why.empty()) return world_.fail("called saved, but not durable: {}", why);

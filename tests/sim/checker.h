@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "config/config.h"
 #include "sim/disk.h"
 #include "sim/saved_trains.h"
 #include "sim/world.h"
@@ -27,8 +28,8 @@ class Checker {
     std::vector<Bytes> pieces;  // By module, each checked against the detector's pixels.
   };
 
-  Checker(World& world, std::deque<Disk>& disks)
-      : saved(world, disks), world_(world), disks_(disks) {}
+  Checker(World& world, const Config& config, std::deque<Disk>& disks)
+      : saved(world, disks), world_(world), config_(config), disks_(disks) {}
 
   SavedTrains saved;
 
@@ -83,6 +84,8 @@ class Checker {
   void check_parity(const Run& run, const Train& train);
   void check_range(RangeKey range);
 
+  // The storage nodes by where they are now, if the run began with the promise of any machine.
+  [[nodiscard]] std::vector<StorageSet> machines_of(const Run& run) const;
   [[nodiscard]] StorageSet holders(const PieceKey& key, Count count) const;
   [[nodiscard]] const Piece* any_copy(const PieceKey& key, Digest digest) const;
   [[nodiscard]] std::string exposure(const Run& run, const Train& train, StorageSet up, Count count,
@@ -93,6 +96,7 @@ class Checker {
   [[nodiscard]] std::string leftover(unsigned node, StorageSet up) const;
 
   World& world_;
+  const Config& config_;
   std::deque<Disk>& disks_;
   Catalog catalog_;
   std::optional<Catalog> unconfirmed_;  // Of a log that has gone back.

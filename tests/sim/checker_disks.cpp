@@ -8,10 +8,15 @@
 #include <ranges>
 
 #include "catalog/layout.h"
+#include "config/survival.h"
 #include "sim/checker.h"
 #include "sim/show.h"
 
 namespace trainline::sim {
+
+std::vector<StorageSet> Checker::machines_of(const Run& run) const {
+  return run.settings.machines.empty() ? std::vector<StorageSet>{} : storage_machines(config_);
+}
 
 StorageSet Checker::holders(const PieceKey& key, Count count) const {
   StorageSet nodes;
@@ -60,7 +65,7 @@ std::string Checker::exposure(const Run& run, const Train& train, StorageSet up,
     }
   }
   // While only one machine is to be had, nodes are counted instead.
-  for (const StorageSet machine : run.settings.machines) {
+  for (const StorageSet machine : machines_of(run)) {
     if (!(spread_over - machine).empty() && !(spread_over & machine).empty() &&
         !enough(up - machine)) {
       return fmt::format("{} would not survive the machine of storage-{}", show(key),
@@ -74,7 +79,12 @@ std::string Checker::exposure(RangeKey range, StorageSet up, Count count) const 
   const Run* run = catalog_.find(range.run);
   if (run == nullptr) return {};
   const auto too_few = [&](const PieceKey& key) {
-    return (holders(key, count) & up).size() < (run->settings.redundancy ? 2 : 1);
+    const StorageSet copies = holders(key, count) & up;
+    const auto has_all = [&](StorageSet machine) {
+      return (copies - machine).empty() && !(up - machine).empty();
+    };
+    return copies.size() < (run->settings.redundancy ? 2 : 1) ||
+           (count == Count::intact && std::ranges::any_of(machines_of(*run), has_all));
   };
   if (range.is_constants()) {
     const bool needed =

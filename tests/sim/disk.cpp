@@ -43,7 +43,7 @@ void Disk::replace(Image image) {
 }
 
 Disk::Image Disk::exchange(Image image) {
-  harmed = true;
+  harmed = exchanged = true;
   ++place_;
   for (const Image* each : {&image_, &image}) {
     for (const auto& [name, file] : each->files) changed_.insert(name);

@@ -76,7 +76,8 @@ class Disk final : public LabelledShelf {
   // Pieces that a fault destroyed and that have not been stored again.
   std::map<PieceKey, Piece> destroyed;
   std::optional<Image> aside;
-  bool harmed = false;  // Since the hall was last at rest.
+  bool harmed = false;     // Since the hall was last at rest.
+  bool exchanged = false;  // Likewise.
   // The node has deleted pieces of this range, of which these were intact.
   std::function<void(RangeKey, const std::vector<PieceKey>&)> on_dropped;
   std::function<void(FileKey, const File&)> on_visible;

@@ -41,15 +41,40 @@ TEST_P(Draining, OnceItSaysSoItCanBeDestroyedTogetherWithAnotherNode) {
 }
 
 TEST_P(Draining, ItIsStillUsedIfTooFewOthersAreLeft) {
-  Hall& hall = open();
+  Plan plan = small_hall();
+  plan.config.hall.trains_per_file = 80;  // Its first file keeps it from being drained.
+  Hall& hall = open(plan);
   const auto& run = start(100);
+  until([&] { return run.tally.total() != 0; });
   hall.wait(world.random.between(0s, 3s));
   drain(hall, kLeaving);
   hall.wait(world.random.between(0s, 3s));
+  ASSERT_FALSE(hall.status(kLeaving).value("drained", false));
   hall.crash(storage_node(0));
   EXPECT_TRUE(reads_back(run));
   EXPECT_EQ(run.tally.complete, 100U);
   EXPECT_FALSE(hall.status(kLeaving).value("drained", false));
+}
+
+TEST_P(Draining, OnceDrainedItGetsNothingThoughTooFewOthersAreLeft) {
+  Hall& hall = open();
+  start(30);
+  rest();
+  const auto& run = start(300);
+  drain(hall, kLeaving);
+  until([&] { return hall.status(kLeaving).value("drained", false); });
+  const Fault fault = world.random.pick({crash, pause})(hall, storage_node(0));
+  for (int step = 0; step < 200; ++step) {
+    hall.wait(100ms);
+    ASSERT_TRUE(hall.disks[kLeaving.index].image().files.empty());
+    if (step != 30) continue;
+    hall.crash(kLeaving);
+    hall.start(kLeaving);
+    drain(hall, kLeaving);  // As its mark tells it.
+  }
+  EXPECT_TRUE(hall.status(kLeaving).value("drained", false));
+  fault.heal();
+  EXPECT_TRUE(reads_back(run));
 }
 
 INSTANTIATE_TEST_SUITE_P(Sim, Draining, kScriptSeeds);

@@ -49,7 +49,7 @@ Hall::Hall(World& world, Plan chosen)
       plan(std::move(chosen)),
       network(world, plan.network),
       log(world, network, plan.log),
-      checker(world, disks) {
+      checker(world, config, disks) {
   if (world.traces(Trace::events)) {
     spdlog::default_logger()->sinks() = {std::make_shared<TraceSink>(world)};
   }
@@ -173,6 +173,12 @@ void Hall::resume(NodeId node) {
   machine(node).process->resume();
 }
 
+void Hall::move_storage(unsigned node, const std::string& host) {
+  crash(storage_node(node));
+  plan.config.hosts[storage_node(node)] = host;
+  start(storage_node(node));
+}
+
 void Hall::wait(Duration time) {
   const Duration end = world.now() + time;
   do {
@@ -225,7 +231,7 @@ void Hall::await_rest(Duration limit) {
   if (!std::exchange(has_rested_, true)) causes_.begin();
   for (Disk& disk : disks) {
     disk.destroyed.clear();
-    disk.harmed = false;
+    disk.harmed = disk.exchanged = false;
   }
 }
 

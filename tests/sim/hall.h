@@ -41,7 +41,7 @@ class Hall {
   Hall& operator=(const Hall&) = delete;
 
   World& world;
-  const Plan plan;
+  Plan plan;
   const Config& config = plan.config;
   Network network;
   Log log;
@@ -63,6 +63,9 @@ class Hall {
   void power_off(NodeId node);
   void pause(NodeId node);
   void resume(NodeId node);
+
+  // Restarts a storage node on another host, with its disk.
+  void move_storage(unsigned node, const std::string& host);
 
   // For a fault that may be over before the next routine look at the machines.
   void note_fault() { causes_.look(); }

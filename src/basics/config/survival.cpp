@@ -3,29 +3,15 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
 
 #include "config/addresses.h"
 
 namespace trainline {
 namespace {
 
-std::vector<StorageSet> shared_machines(const Config& config) {
-  std::vector<StorageSet> machines;
-  for (unsigned node = 0; node < config.hall.storage; ++node) {
-    const StorageSet group = storage_beside(config, node);
-    if (group.size() > 1 && group.members().front() == node) machines.push_back(group);
-  }
-  return machines;
-}
-
-// Empty if each node has a machine of its own.
-StorageSet most_crowded(const Config& config) {
-  const std::vector<StorageSet> machines = shared_machines(config);
+StorageSet most_crowded(const std::vector<StorageSet>& machines) {
   return machines.empty() ? StorageSet{} : std::ranges::max(machines, {}, &StorageSet::size);
-}
-
-bool survives_machines(const Config& config) {
-  return config.hall.redundancy && 2 * most_crowded(config).size() <= config.hall.storage;
 }
 
 }  // namespace
@@ -38,19 +24,33 @@ StorageSet storage_beside(const Config& config, unsigned node) {
   return group;
 }
 
+std::vector<StorageSet> storage_machines(const Config& config) {
+  std::vector<StorageSet> machines;
+  std::map<std::string, std::size_t> by_host;
+  for (unsigned node = 0; node < config.hall.storage; ++node) {
+    const auto [host, is_new] =
+        by_host.try_emplace(address_of(config, storage_node(node)).host, machines.size());
+    if (is_new) machines.emplace_back();
+    machines[host->second].insert(node);
+  }
+  return machines;
+}
+
 std::vector<StorageSet> machines_to_survive(const Config& config) {
-  return survives_machines(config) ? shared_machines(config) : std::vector<StorageSet>{};
+  std::vector<StorageSet> machines = storage_machines(config);
+  if (!config.hall.redundancy || 2 * most_crowded(machines).size() > config.hall.storage) return {};
+  return machines;
 }
 
 Survival survival_of(const Config& config) {
   if (!config.hall.redundancy) {
     return {.text = "Runs have no redundancy, so the loss of any disk loses data."};
   }
-  if (survives_machines(config)) {
+  if (!machines_to_survive(config).empty()) {
     return {
         .node = true, .machine = true, .text = "Runs survive the loss of any one storage machine."};
   }
-  const StorageSet crowd = most_crowded(config);
+  const StorageSet crowd = most_crowded(storage_machines(config));
   const std::string machine =
       crowd.size() == config.hall.storage
           ? "their machine"

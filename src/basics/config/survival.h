@@ -11,8 +11,11 @@ namespace trainline {
 // The storage nodes on the host of this one.
 StorageSet storage_beside(const Config& config, unsigned node);
 
-// The groups of storage nodes that share a host, if runs are to survive the loss of each. They are
-// not if one host has most of the nodes, since the few others would need a whole copy of the beam.
+// The storage nodes of each host that has any.
+std::vector<StorageSet> storage_machines(const Config& config);
+
+// Those, if new runs are to survive the loss of each, and otherwise none. They are not if one host
+// has most of the nodes, since the few others would need a whole copy of the beam.
 std::vector<StorageSet> machines_to_survive(const Config& config);
 
 // What every run survives the loss of.

@@ -27,10 +27,10 @@ struct Affected {
   }
 };
 
-unsigned copies_of(const Survey& survey, const PieceKey& key, Digest digest) {
+StorageSet nodes_with(const Survey& survey, const PieceKey& key, Digest digest) {
   const auto found = survey.pieces.find(key);
   const bool listed = found != survey.pieces.end() && found->second.info.digest == digest;
-  return listed ? found->second.nodes.size() : 0;
+  return listed ? found->second.nodes : StorageSet{};
 }
 
 std::string path_of(const Run& run, unsigned node, FileKey file) {
@@ -73,18 +73,34 @@ class MissingFiles {
   std::map<std::pair<unsigned, FileKey>, Affected> files_;
 };
 
-void audit_ledger(const Run& run, const Survey& survey, AuditFindings& findings) {
+// Of a ledger or constants, which are kept as whole copies.
+void name_missing_copies(const Run& run, const Survey& survey, const PieceKey& key,
+                         StorageSet lacking, AuditFindings& findings) {
+  for (const unsigned node : ((lacking & survey.answered) - survey.failed).members()) {
+    findings.shortfalls.push_back(path_of(run, node, file_of(key)) + " is gone or damaged");
+  }
+}
+
+void audit_ledger(const Run& run, const Survey& survey, const AuditStandard& standard,
+                  AuditFindings& findings) {
   const std::uint32_t range = survey.range.index;
-  const unsigned copies = copies_of(survey, ledger_key(survey.range), run.placement(range)->ledger);
-  if (copies >= fewest_nodes(run.settings)) return;
-  findings.shortfalls.push_back(fmt::format("the ledger of {} has {} copy on storage",
-                                            trains_of(run, range),
-                                            copies == 0 ? "no" : "only one"));
+  const Placement& placement = *run.placement(range);
+  const PieceKey key = ledger_key(survey.range);
+  const StorageSet holders = nodes_with(survey, key, placement.ledger);
+  findings.depends_on_a_machine |= !spans_machines(standard.rule, holders);
+  if (holders.size() < fewest_nodes(standard.rule)) {
+    findings.shortfalls.push_back(fmt::format("the ledger of {} has {} copy on storage",
+                                              trains_of(run, range),
+                                              holders.empty() ? "no" : "only one"));
+  } else if (standard.is_at_rest) {
+    name_missing_copies(run, survey, key, placement.nodes - holders, findings);
+  }
 }
 
 }  // namespace
 
-AuditFindings audit_range(const Run& run, const LedgerBlock& verdicts, const Survey& survey) {
+AuditFindings audit_range(const Run& run, const LedgerBlock& verdicts, const Survey& survey,
+                          const AuditStandard& standard) {
   AuditFindings findings;
   Affected unreadable;
   Affected unprotected;
@@ -94,13 +110,15 @@ AuditFindings audit_range(const Run& run, const LedgerBlock& verdicts, const Sur
     ++findings.trains;
     findings.bytes += stored_bytes(verdict);
     const Copies copies = survey.copies_of(verdict);
-    findings.on_one_machine |= is_one_machine(run.settings, holders_of(copies));
+    const bool survives = survives_any_group(standard.rule, verdict.present(), copies);
+    findings.depends_on_a_machine |=
+        !survives || !spans_machines(standard.rule, holders_of(copies));
     if (!can_rebuild(verdict.present(), copies)) {
       unreadable.add(verdict.train);
-    } else if (run.settings.redundancy &&
-               !survives_any_group(run.settings, verdict.present(), copies)) {
+    } else if (run.settings.redundancy && !survives &&
+               (standard.must_survive_machine || !survives_any_node(verdict.present(), copies))) {
       unprotected.add(verdict.train);
-    } else {
+    } else if (!standard.is_at_rest) {
       continue;
     }
     missing.add(verdict, copies);
@@ -114,20 +132,29 @@ AuditFindings audit_range(const Run& run, const LedgerBlock& verdicts, const Sur
   }
   if (unprotected.count != 0) {
     findings.shortfalls.push_back(unprotected.text() +
-                                  " can be read, but would not survive the loss of another node");
+                                  " can be read, but would not survive the loss of another node" +
+                                  (standard.must_survive_machine ? " or machine" : ""));
   }
-  audit_ledger(run, survey, findings);
+  audit_ledger(run, survey, standard, findings);
   return findings;
 }
 
-AuditFindings audit_constants(const Run& dark, const Survey& survey) {
+AuditFindings audit_constants(const Run& dark, const Survey& survey,
+                              const AuditStandard& standard) {
+  AuditFindings findings;
+  const Placement& placement = *dark.placement(RangeKey::kConstants);
   std::map<unsigned, ModuleSet> by_copies;
   for (unsigned module = 0; module < dark.constants.size(); ++module) {
-    const unsigned copies =
-        copies_of(survey, constants_key(dark.id, module), dark.constants[module].digest);
-    if (copies < fewest_nodes(dark.settings)) by_copies[copies].insert(module);
+    const PieceKey key = constants_key(dark.id, module);
+    const StorageSet holders = nodes_with(survey, key, dark.constants[module].digest);
+    findings.depends_on_a_machine |= !spans_machines(standard.rule, holders);
+    if (holders.size() < fewest_nodes(standard.rule)) {
+      by_copies[holders.size()].insert(module);
+    } else if (standard.is_at_rest) {
+      const StorageSet due = constants_holders(rule_of(dark, placement), placement.nodes, module);
+      name_missing_copies(dark, survey, key, due - holders, findings);
+    }
   }
-  AuditFindings findings;
   for (const auto& [copies, modules] : by_copies) {
     findings.shortfalls.push_back(
         fmt::format("dark run {}'s constants for {} have {} copy on storage", raw(dark.id),

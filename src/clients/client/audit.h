@@ -14,12 +14,21 @@ struct AuditFindings {
   std::uint64_t trains = 0;  // Saved ones.
   std::uint64_t bytes = 0;
   std::uint64_t unreadable_trains = 0;
-  bool on_one_machine = false;  // Some train is, by the run's count of machines.
+  bool depends_on_a_machine = false;
   std::uint64_t unprotected_trains = 0;
   std::vector<std::string> shortfalls;
 };
 
-AuditFindings audit_range(const Run& run, const LedgerBlock& verdicts, const Survey& survey);
-AuditFindings audit_constants(const Run& dark, const Survey& survey);
+// What is asked of a range, for the sake of the run that is being verified.
+struct AuditStandard {
+  RunSettings rule;  // See protocol/present_rule.h.
+  // The run began with that promise. It is waived for what lies wholly on one machine.
+  bool must_survive_machine = false;
+  bool is_at_rest = false;  // Nothing was moving, so each node must have all of its share.
+};
+
+AuditFindings audit_range(const Run& run, const LedgerBlock& verdicts, const Survey& survey,
+                          const AuditStandard& standard);
+AuditFindings audit_constants(const Run& dark, const Survey& survey, const AuditStandard& standard);
 
 }  // namespace trainline

@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
 #include <set>
 #include <thread>
 
+#include "catalog/layout.h"
 #include "client/client.h"
 #include "client/error.h"
 #include "client/status.h"
@@ -68,10 +70,29 @@ void refuse_to_drop_working_nodes(const Config& config) {
                                 config.file.string(), fmt::join(dropped, ", ")));
 }
 
+double bytes_not_freed(const Run& run) {
+  const auto freed =
+      std::ranges::count_if(run.placements | std::views::values, &Placement::is_freed);
+  const double trains = std::max(1.0, static_cast<double>(run.tally.total()));
+  return static_cast<double>(run.stored_bytes) *
+         std::max(0.0, 1 - static_cast<double>(freed) * run.settings.trains_per_file / trains);
+}
+
+void refuse_if_a_run_needs_more(const std::vector<Run>& runs, std::size_t heirs) {
+  for (const Run& run : runs) {
+    if (heirs >= fewest_nodes(run.settings)) continue;
+    throw ClientError(Kind::refused,
+                      fmt::format("run {} was recorded with redundancy, and needs 2 storage nodes; "
+                                  "add one, or fetch and delete such runs first",
+                                  raw(run.id)));
+  }
+}
+
 // With parity, each of n nodes holds what one of n - 1 would hold without it.
-void refuse_if_short_of_room(const Config& config, const std::vector<NodeStatus>& heirs) {
+void refuse_if_short_of_room(const Config& config, const std::vector<Run>& runs,
+                             const std::vector<NodeStatus>& heirs) {
   double stored = 0;
-  for (const Run& run : Client(config).runs()) stored += static_cast<double>(run.stored_bytes);
+  for (const Run& run : runs) stored += bytes_not_freed(run);
   const auto sharers = static_cast<double>(heirs.size() - (config.hall.redundancy ? 1 : 0));
   const double more = stored / sharers - stored / (sharers + 1);
   for (const NodeStatus& heir : heirs) {
@@ -103,7 +124,10 @@ void refuse_if_indispensable(const Config& config, NodeId node) {
             "without {} the hall would have {} working {} nodes, and it needs {}; add one first",
             node_name(node), heirs.size(), role_name(node.role), needed));
   }
-  if (node.role == Role::storage) refuse_if_short_of_room(config, heirs);
+  if (node.role != Role::storage) return;
+  const std::vector<Run> runs = Client(config).runs();
+  refuse_if_a_run_needs_more(runs, heirs.size());
+  refuse_if_short_of_room(config, runs, heirs);
 }
 
 void set_draining(const Config& config, NodeId node, bool draining) {

@@ -10,6 +10,7 @@
 #include "client/freed_audit.h"
 #include "client/ledger_pages.h"
 #include "client/run_facts.h"
+#include "protocol/present_rule.h"
 
 namespace trainline {
 namespace {
@@ -49,7 +50,8 @@ class Verification {
 
   void begin(const Run& run) {
     report_.redundancy = run.settings.redundancy;
-    report_.survives_machine = !run.settings.machines.empty();
+    standard_ = {present_rule(session_.config(), run.settings), !run.settings.machines.empty()};
+    report_.survives_machine = !standard_.rule.machines.empty();
     pages_.emplace(session_, run_, 0, decided_ranges(run));
     if (run.has_constants()) start({run_, RangeKey::kConstants}, {});
     if (run.settings.needs_constants()) {
@@ -95,20 +97,21 @@ class Verification {
       }
     }
     const Run& owner = *session_.catalog().find(audit.range.run);
-    const AuditFindings findings = audit.range.is_constants()
-                                       ? audit_constants(owner, *found)
-                                       : audit_range(owner, audit.verdicts, *found);
     // Nodes answer at different moments, so a piece that repair is moving can be missed at both
     // ends.
     const bool moved =
         !audit.settled || audit.version != owner.placement(audit.range.index)->version;
+    standard_.is_at_rest = !moved;
+    const AuditFindings findings = audit.range.is_constants()
+                                       ? audit_constants(owner, *found, standard_)
+                                       : audit_range(owner, audit.verdicts, *found, standard_);
     if (!findings.shortfalls.empty() && moved && !std::exchange(audit.repeated, true)) {
       survey(audit);
       return false;
     }
     const StorageSet all = StorageSet::first(session_.config().hall.storage);
     report_.silent = report_.silent | (all - found->answered);
-    report_.survives_machine &= !findings.on_one_machine;
+    report_.survives_machine &= !findings.depends_on_a_machine;
     report_.trains += findings.trains;
     report_.bytes += findings.bytes;
     report_.unreadable_trains += findings.unreadable_trains;
@@ -125,6 +128,7 @@ class Verification {
   RunId run_;
   bool read_all_;
   VerifyReport& report_;
+  AuditStandard standard_;
   std::optional<LedgerPages> pages_;
   std::list<Audit> audits_;
 };

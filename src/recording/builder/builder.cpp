@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/overloaded.h"
+#include "protocol/present_rule.h"
 #include "protocol/train_spans.h"
 
 namespace trainline {
@@ -424,7 +425,8 @@ bool Builder::can_build(const Run& run, TrainId train) {
 // Enough for pixels that do not compress, and for the parity that one more loss would need.
 std::uint64_t Builder::memory_for(const Run& run) const {
   const unsigned modules = run.settings.shape.modules;
-  const unsigned groups = failure_groups(run.settings, storage_.linked()).size();
+  const unsigned groups =
+      failure_groups(present_rule(config_, run.settings), storage_.linked()).size();
   const unsigned rows = parity_rows(run.settings, std::max(3U, groups) - 1);
   const unsigned copies = run.settings.keep == Keep::hits ? modules : 0;
   return std::uint64_t{modules + copies + rows} * max_piece_bytes(run.settings.shape);

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "processing/piece.h"
+#include "protocol/present_rule.h"
 
 namespace trainline {
 namespace {
@@ -30,7 +31,7 @@ StorageSet nodes_of(const StorageTable& table) {
 
 Delivery::Delivery(const Context& context, const RunSettings& settings, PieceKey first)
     : context_(context),
-      settings_(settings),
+      settings_(present_rule(context.config, settings)),
       first_(first),
       max_piece_(max_piece_bytes(settings.shape)),
       number_(context.view.run(first.range.run)->trains_before(first.train)) {
@@ -172,8 +173,7 @@ bool Delivery::has_no_way_round() const {
   if (!present_ || layouts_.empty()) return layouts_.empty();
   const StorageView& view = context_.view;
   const StorageSet late = owing(layouts_.back());
-  const StorageSet others = view.with_room() - view.silent() - refusing() - behind_ - late;
-  return others.size() < fewest_nodes(settings_) ||
+  return !may_spare(behind_ | late, view.with_room() - view.silent() - refusing()) ||
          2 * late.size() > layouts_.back().nodes().size();
 }
 
@@ -209,13 +209,21 @@ const StorageTable* Delivery::table() const {
   return run == nullptr ? nullptr : run->table_at(first_.train);
 }
 
+// A machine that is only slow is not left out if the train would then depend on one other. Whether
+// it is slow or hangs, the coordinator knows: its table has one machine only if no other works.
+bool Delivery::may_spare(StorageSet slow, StorageSet nodes) const {
+  const StorageTable* advice = table();
+  const bool has_choice = advice == nullptr || spans_machines(settings_, nodes_of(*advice));
+  return can_stand_for(settings_, nodes - slow, has_choice ? nodes : StorageSet{});
+}
+
 // Parity that is on its way to a sound node stays there.
 Layout Delivery::wanted_layout(StorageSet nodes) const {
   const StorageTable* advice = table();
   if (advice == nullptr) return lay_out(settings_, nodes, first_.train);
   Layout layout = advice->layout_of(number_);
-  const StorageSet active = nodes - (advice->relieved - layout.nodes());
-  if (active.size() >= fewest_nodes(settings_)) nodes = active;
+  const StorageSet resting = advice->relieved - layout.nodes();
+  if (may_spare(resting, nodes)) nodes = nodes - resting;
   const StorageSet sound = nodes - advice->relieved;
   const NodeList& sent = layouts_.empty() ? layout.parity : layouts_.back().parity;
   for (std::size_t row = 0; row < std::min(sent.size(), layout.parity.size()); ++row) {
@@ -242,9 +250,9 @@ void Delivery::choose_layout() {
   const StorageTable* advice = table();
   // Where one node refuses, others that the table leaves out may do so too.
   const bool is_wary = advice != nullptr && !refusing().empty();
-  for (const StorageSet avoided :
-       {refusing(), behind_, is_wary ? nodes - nodes_of(*advice) : StorageSet{}}) {
-    if ((nodes - avoided).size() >= fewest_nodes(settings_)) nodes = nodes - avoided;
+  if ((nodes - refusing()).size() >= fewest_nodes(settings_)) nodes = nodes - refusing();
+  for (const StorageSet avoided : {behind_, is_wary ? nodes - nodes_of(*advice) : StorageSet{}}) {
+    if (may_spare(avoided, nodes)) nodes = nodes - avoided;
   }
   if (nodes.size() < fewest_nodes(settings_)) return;
   if (advice != nullptr) revision_ = advice->revision;

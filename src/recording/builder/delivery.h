@@ -14,7 +14,7 @@
 namespace trainline {
 
 // Gets one attempt's pieces and parity fsynced on storage, so that the train would survive the loss
-// of any one node. It sends them while they are still growing.
+// of any one node or machine. It sends them while they are still growing.
 //
 // The run's table says which node gets each piece. A node may be dead, silent or far behind before
 // the table has taken it out. Its pieces are then "parked": sent to the other nodes instead.
@@ -77,6 +77,7 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
   [[nodiscard]] PieceKey key(Part part) const;
   [[nodiscard]] StorageSet owing(const Layout& layout) const;
   [[nodiscard]] const StorageTable* table() const;
+  [[nodiscard]] bool may_spare(StorageSet slow, StorageSet nodes) const;
   [[nodiscard]] Layout wanted_layout(StorageSet nodes) const;
   [[nodiscard]] StorageSet refusing() const;
   void choose_layout();

@@ -79,6 +79,30 @@ bool is_one_machine(const RunSettings& run, StorageSet nodes) {
   return !nodes.empty() && (nodes - machine_of(run, std::countr_zero(nodes.bits))).empty();
 }
 
+bool spans_machines(const RunSettings& run, StorageSet nodes) {
+  return !run.machines.empty() && !nodes.empty() && !is_one_machine(run, nodes);
+}
+
+bool can_stand_for(const RunSettings& run, StorageSet fewer, StorageSet all) {
+  return fewer.size() >= fewest_nodes(run) &&
+         (spans_machines(run, fewer) || !spans_machines(run, all));
+}
+
+RunSettings rule_of(const Run& run, const Placement& placement) {
+  return {.shape = run.settings.shape,
+          .storage = run.settings.storage,
+          .redundancy = run.settings.redundancy,
+          .machines = placement.machines.value_or(run.settings.machines)};
+}
+
+bool is_laid_out_for(const RunSettings& rule, const Run& run, const Placement& placement) {
+  if (rule.machines.empty() || placement.machines == rule.machines) return true;
+  const std::vector<StorageSet> allowed = failure_groups(rule_of(run, placement), placement.nodes);
+  return std::ranges::all_of(failure_groups(rule, placement.nodes), [&](StorageSet group) {
+    return std::ranges::any_of(allowed, [group](StorageSet it) { return (group - it).empty(); });
+  });
+}
+
 unsigned parity_rows(const RunSettings& run, unsigned groups) {
   return run.redundancy && groups >= 2 ? (run.shape.modules + groups - 2) / (groups - 1) : 0;
 }
@@ -167,7 +191,8 @@ Layout landed_layout(const RunSettings& run, const Verdict& verdict) {
 }
 
 Layout layout_in(const Run& run, const Placement& placement, const Verdict& verdict) {
-  if (placement.homes.empty()) return lay_out(run.settings, placement.nodes, verdict.train);
+  const RunSettings rule = rule_of(run, placement);
+  if (placement.homes.empty()) return lay_out(rule, placement.nodes, verdict.train);
   Layout layout = landed_layout(run.settings, verdict);
   const std::uint64_t row = run.trains_before(verdict.train) % run.settings.trains_per_file;
   for (unsigned module = 0; module < placement.homes.size(); ++module) {
@@ -175,7 +200,7 @@ Layout layout_in(const Run& run, const Placement& placement, const Verdict& verd
     layout.modules[module] =
         std::prev(std::ranges::upper_bound(segments, row, {}, &Segment::first))->node;
   }
-  return fit_to(run.settings, std::move(layout), placement.nodes, placement.takers, verdict.train);
+  return fit_to(rule, std::move(layout), placement.nodes, placement.takers, verdict.train);
 }
 
 StorageSet constants_holders(const RunSettings& run, StorageSet nodes, unsigned module) {

@@ -6,6 +6,7 @@
 #include "catalog/places.h"
 #include "catalog/run.h"
 
+// Machines are as the given settings list them. See protocol/present_rule.h for which to give.
 namespace trainline {
 
 // These nodes in groups, any one of which may be lost: by machine if the run counts machines and
@@ -13,6 +14,15 @@ namespace trainline {
 std::vector<StorageSet> failure_groups(const RunSettings& run, StorageSet nodes);
 // Whether the run counts them all as one machine.
 bool is_one_machine(const RunSettings& run, StorageSet nodes);
+// Whether the run counts machines, and these nodes are on several.
+bool spans_machines(const RunSettings& run, StorageSet nodes);
+// Whether `fewer` can keep a train through the same kind of loss as `all` can.
+bool can_stand_for(const RunSettings& run, StorageSet fewer, StorageSet all);
+
+// The settings by which this placement lays the run's pieces out. They are the same on every node.
+RunSettings rule_of(const Run& run, const Placement& placement);
+// Whether that layout allows for each of the failure groups that `rule` makes of its nodes.
+bool is_laid_out_for(const RunSettings& rule, const Run& run, const Placement& placement);
 
 // How many rows of parity a train needs at least on this many failure groups, or on these nodes.
 unsigned parity_rows(const RunSettings& run, unsigned groups);

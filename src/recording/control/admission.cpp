@@ -38,6 +38,21 @@ std::optional<Objection> lack_of_room(const Config& config, const Catalog& catal
                   count * room->bytes_per_train / 1e9)};
 }
 
+// Those of a dark run without redundancy may have yet to get their second copy.
+std::optional<Objection> lack_of_copies(const Catalog& catalog, const RunSettings& settings) {
+  const Run* dark = catalog.find(settings.dark_run);
+  if (!settings.redundancy || settings.dark || dark == nullptr || dark->settings.redundancy) {
+    return std::nullopt;
+  }
+  const Placement& kept = dark->placements.at(RangeKey::kConstants);
+  if (kept.settled() && kept.nodes.size() >= fewest_nodes(settings)) return std::nullopt;
+  return Objection{
+      Objection::Kind::passing,
+      fmt::format("the constants of dark run {} have no second copy yet; try again, or "
+                  "take a new dark run",
+                  raw(dark->id))};
+}
+
 }  // namespace
 
 RunSettings settings_for(const Config& config, const Catalog& catalog,
@@ -115,6 +130,7 @@ std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
   }
   if (auto objection = lack_of_constants(config, catalog, view, settings, request))
     return objection;
+  if (auto objection = lack_of_copies(catalog, settings)) return objection;
   const std::vector<NodeId> frontends = view.up(Role::frontend);
   const std::size_t builders = view.up(Role::builder).size();
   if (frontends.empty()) return Objection{passing, "no front-end is up"};

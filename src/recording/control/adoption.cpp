@@ -81,12 +81,13 @@ std::vector<Verdict> readable_attempts(const Run& run, const Survey& survey, Tra
 }
 
 // Machines count only while the nodes that can still take pieces are on several.
-bool is_redundant(const Run& run, const Survey& survey, const Verdict& verdict,
+bool is_redundant(const RunSettings& rule, const Survey& survey, const Verdict& verdict,
                   StorageSet working) {
   const Copies copies = survey.copies_of(verdict);
-  const bool may_be_spread = !working.empty() && !is_one_machine(run.settings, working);
+  const bool is_spread = spans_machines(rule, holders_of(copies)) &&
+                         survives_any_group(rule, verdict.present(), copies);
   return survives_any_node(verdict.present(), copies) &&
-         (!may_be_spread || survives_any_group(run.settings, verdict.present(), copies));
+         (is_spread || !spans_machines(rule, working));
 }
 
 unsigned modules_in(const std::optional<Verdict>& verdict) {
@@ -99,12 +100,12 @@ AttemptId original_of(const Verdict& copy) {
   return attempt_beside(copy.attempt, -step_to_copy(copy.present()));
 }
 
-Adoption adopt(const Run& run, const Survey& survey, TrainId train, StorageSet working,
-               bool may_have_been_saved) {
+Adoption adopt(const Run& run, const RunSettings& rule, const Survey& survey, TrainId train,
+               StorageSet working, bool may_have_been_saved) {
   Adoption found;
   for (const Verdict& verdict : readable_attempts(run, survey, train, may_have_been_saved)) {
     const bool is_safe = unknown_modules(survey, verdict).empty() &&
-                         (!run.settings.redundancy || is_redundant(run, survey, verdict, working));
+                         (!run.settings.redundancy || is_redundant(rule, survey, verdict, working));
     std::optional<Verdict>& best = is_safe ? found.safe : found.readable;
     // Of equals the last wins, which has the newest tuning.
     if (verdict.present().size() >= modules_in(best)) best = verdict;
@@ -121,9 +122,9 @@ std::optional<TrainId> readable_past_the_end(const Run& run, const Survey& surve
   return std::nullopt;
 }
 
-std::map<unsigned, SalvageRequest> plan_salvage(const Run& run, const Survey& survey,
+std::map<unsigned, SalvageRequest> plan_salvage(const RunSettings& rule, const Survey& survey,
                                                 const Verdict& verdict, StorageSet nodes) {
-  if (nodes.size() < fewest_nodes(run.settings)) return {};
+  if (nodes.size() < fewest_nodes(rule)) return {};
   const Copies copies = survey.copies_of(verdict);
   SalvageRequest request{.range = survey.range, .verdict = verdict};
   request.unknown = unknown_modules(survey, verdict);
@@ -133,7 +134,7 @@ std::map<unsigned, SalvageRequest> plan_salvage(const Run& run, const Survey& su
     request.sources.push_back(survey.pieces.at(source.key(survey.range, part)));
   }
   std::map<unsigned, SalvageRequest> requests;
-  const Layout layout = lay_out(run.settings, nodes, verdict.train);
+  const Layout layout = lay_out(rule, nodes, verdict.train);
   for (const auto& [part, node] : layout.parts(verdict.present())) {
     if (copies.contains(part) && copies.at(part).contains(node)) continue;
     const bool is_unknown = part.kind == Part::Kind::module && request.unknown.contains(part.index);

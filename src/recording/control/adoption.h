@@ -17,8 +17,8 @@ struct Adoption {
 // Only parity shows that a partial attempt was finished. One that shows none counts, with the
 // modules that it has, if it `may_have_been_saved` and the survey would then have enough to read
 // it. With redundancy, it is adopted as a copy, under another ID.
-Adoption adopt(const Run& run, const Survey& survey, TrainId train, StorageSet working,
-               bool may_have_been_saved);
+Adoption adopt(const Run& run, const RunSettings& rule, const Survey& survey, TrainId train,
+               StorageSet working, bool may_have_been_saved);
 // The attempt that this one was copied from, if it is such a copy.
 AttemptId original_of(const Verdict& copy);
 
@@ -26,7 +26,7 @@ AttemptId original_of(const Verdict& copy);
 std::optional<TrainId> readable_past_the_end(const Run& run, const Survey& survey);
 
 // What each of these storage nodes must add, for a readable attempt to be laid out over them.
-std::map<unsigned, SalvageRequest> plan_salvage(const Run& run, const Survey& survey,
+std::map<unsigned, SalvageRequest> plan_salvage(const RunSettings& rule, const Survey& survey,
                                                 const Verdict& verdict, StorageSet nodes);
 
 }  // namespace trainline

@@ -72,12 +72,16 @@ class Dealer {
 
 }  // namespace
 
-std::vector<StorageSet> groups_in(const RunSettings& run, const Allowances& nodes) {
+StorageSet takers_in(const Allowances& nodes) {
   StorageSet takers;
   for (const auto& [node, allowance] : nodes) {
     if (allowance.most > 0) takers.insert(node);
   }
-  return failure_groups(run, takers);
+  return takers;
+}
+
+std::vector<StorageSet> groups_in(const RunSettings& run, const Allowances& nodes) {
+  return failure_groups(run, takers_in(nodes));
 }
 
 std::optional<unsigned> rows_to_fit(const RunSettings& run, const Allowances& nodes,

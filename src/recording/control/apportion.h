@@ -16,7 +16,8 @@ struct Allowance {
 };
 using Allowances = std::map<unsigned, Allowance>;  // By node.
 
-// The failure groups of the nodes that can take something.
+// The nodes that can take something, and their failure groups.
+StorageSet takers_in(const Allowances& nodes);
 std::vector<StorageSet> groups_in(const RunSettings& run, const Allowances& nodes);
 
 // The fewest rows of parity, from `least` on, with which a train fits. Nothing if it never does.

@@ -50,7 +50,8 @@ std::vector<NodeId> HallView::up(Role role) const {
 StorageSet HallView::working_storage() const {
   StorageSet nodes;
   for (const NodeId node : up(Role::storage)) {
-    if (!peer(node).report.stalled) nodes.insert(node.index);
+    const Report& report = peer(node).report;
+    if (!report.stalled && report.duty != Duty::drained) nodes.insert(node.index);
   }
   const StorageSet staying = nodes - draining_storage();
   return staying.size() >= (config_.hall.redundancy ? 2 : 1) ? staying : nodes;

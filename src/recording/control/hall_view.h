@@ -35,7 +35,8 @@ class HallView {
   [[nodiscard]] Duration silence(NodeId node) const { return host_.now() - peer(node).heard; }
   [[nodiscard]] bool is_up(NodeId node) const;
   [[nodiscard]] std::vector<NodeId> up(Role role) const;
-  // Storage nodes that are up and not stalled. Draining ones count only if too few others do.
+  // Storage nodes that are up and not stalled. Draining ones count only if too few others do, and
+  // drained ones never.
   [[nodiscard]] StorageSet working_storage() const;
   [[nodiscard]] StorageSet draining_storage() const;
   // Those that are up, and have no room for new trains.

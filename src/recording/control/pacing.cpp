@@ -44,7 +44,9 @@ Allowances paced(const RunSettings& run, const Allowances& rooms, const StorageS
       }
       allowance.most = std::min(allowance.most, most);
     }
-    if (rows_to_fit(run, nodes, 0)) return nodes;
+    if (can_stand_for(run, takers_in(nodes), takers_in(rooms)) && rows_to_fit(run, nodes, 0)) {
+      return nodes;
+    }
   }
   return rooms;
 }

@@ -4,10 +4,12 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "catalog/layout.h"
 #include "catalog/limping.h"
 #include "control/room_forecast.h"
+#include "protocol/present_rule.h"
 
 namespace trainline {
 namespace {
@@ -22,6 +24,20 @@ constexpr std::uint32_t kEarlyVersions = 16;
 constexpr Duration kTryFor = 2s;  // Before a placement that a full disk holds up is changed.
 constexpr std::uint64_t kBytesToSeal = 64 << 10;
 constexpr Duration kWarnAfter = 5s;
+
+// `staying` are the nodes that the hall is to go on with, whether they are up or not.
+bool depends_on_a_machine(const RunSettings& rule, const Run& run, const Placement& placement,
+                          StorageSet staying) {
+  return placement.version != 0 && spans_machines(rule, staying) &&
+         !(spans_machines(rule, placement.nodes) && is_laid_out_for(rule, run, placement));
+}
+
+bool has_open_train_on_one_machine(const RunSettings& rule, const Run& run) {
+  return std::ranges::any_of(run.verdicts | std::views::values, [&](const Verdict& verdict) {
+    return is_one_machine(rule, verdict.layout.nodes()) &&
+           !run.is_placed(run.range_of(verdict.train).index);
+  });
+}
 
 }  // namespace
 
@@ -63,14 +79,26 @@ void Placer::on_tick() {
 
   const Storages storages = classify();
   std::vector<Command> commands;
+  const StorageSet staying = StorageSet::first(config_.hall.storage) - view_.draining_storage();
+  const std::set<RunId> were_exposed = std::exchange(exposed_, {});
   for (const auto& [id, run] : keeper_.catalog().runs()) {
+    RunSettings rule = present_rule(config_, run.settings);
+    if (spans_machines(rule, staying) && has_open_train_on_one_machine(rule, run)) {
+      exposed_.insert(id);
+    }
     for (const auto& [index, placement] : run.placements) {
       const RangeKey range{id, index};
+      if (range.is_constants())
+        rule = present_rule(config_, keeper_.catalog(), range);  // The last.
+      if (depends_on_a_machine(rule, run, placement, staying) ||
+          (!placement.settled() && were_exposed.contains(id))) {
+        exposed_.insert(id);
+      }
       if (placement.version == 0 && readings_.holds_back(run, index)) continue;
       if (proposed_at_.contains(range) ||
           (placement.sealed && placement.settled() && moving >= kMostMoving))
         continue;
-      std::optional<Place> place = next_place(range, run, placement, storages);
+      std::optional<Place> place = next_place(range, run, rule, placement, storages);
       if (!place) continue;
       if (placement.sealed && placement.settled()) {
         ++moving;
@@ -112,12 +140,12 @@ Placer::Storages Placer::classify() {
   return storages;
 }
 
-std::optional<Place> Placer::next_place(RangeKey range, const Run& run, const Placement& placement,
-                                        Storages storages) {
+std::optional<Place> Placer::next_place(RangeKey range, const Run& run, const RunSettings& rule,
+                                        const Placement& placement, Storages storages) {
   if (std::optional<Place> place = return_to_former(range, placement, storages)) return place;
   // Slow nodes must stand in for one that cannot write, if there are too few others.
   if (!storages.choked.empty() &&
-      (storages.working - storages.slow - storages.choked).size() < fewest_nodes(run.settings)) {
+      (storages.working - storages.slow - storages.choked).size() < fewest_nodes(rule)) {
     storages.slow = {};
   }
   // A node that is slow or full joins a placement only for pieces that it has, or if it is needed.
@@ -126,15 +154,22 @@ std::optional<Place> Placer::next_place(RangeKey range, const Run& run, const Pl
     const StorageSet given_up = placement.version == 0 ? StorageSet{} : storages.choked;
     shunned = shunned - (landed_on(run, range.index) - given_up);
   }
-  if ((storages.working - shunned).size() >= fewest_nodes(run.settings)) {
+  if ((storages.working - shunned).size() >= fewest_nodes(rule)) {
+    if (!can_stand_for(rule, storages.working - shunned, storages.working)) {
+      shunned = shunned & storages.full;
+    }
     for (StorageSet* nodes : {&storages.working, &storages.expected, &storages.sound}) {
       *nodes = *nodes - shunned;
     }
   }
   if (std::optional<Place> place = relieve_choked(range, run, placement, storages)) return place;
-  const StorageSet nodes = choose(range, run, placement, storages);
-  if (nodes.empty() || nodes == placement.nodes) return std::nullopt;
-  return place_on(range, run, nodes, storages);
+  const StorageSet nodes = choose(range, rule, placement, storages);
+  if (!nodes.empty() && nodes != placement.nodes) return place_on(range, run, nodes, storages);
+  if (placement.settled() && (placement.nodes - storages.working).empty() &&
+      !is_laid_out_for(rule, run, placement)) {
+    return place_on(range, run, storages.working, storages);
+  }
+  return std::nullopt;
 }
 
 // No node deletes anything until a placement has settled, so all that the former one named is still
@@ -150,6 +185,7 @@ std::optional<Place> Placer::return_to_former(RangeKey range, const Placement& p
   Place place{range, placement.version + 1, former.nodes};
   place.homes = former.homes;
   place.takers = former.takers;
+  place.machines = former.machines;
   return place;
 }
 
@@ -166,6 +202,7 @@ Offers Placer::offers_of(const Run& run, StorageSet nodes, const Storages& stora
 Place Placer::place_on(RangeKey range, const Run& run, StorageSet nodes,
                        const Storages& storages) const {
   Place place{range, run.placement(range.index)->version + 1, nodes};
+  place.machines = present_rule(config_, keeper_.catalog(), range).machines;
   if (range.is_constants()) return place;
   Offers offers = offers_of(run, nodes, storages);
   place.takers = offers.takers();
@@ -202,6 +239,13 @@ std::optional<Place> Placer::relieve_choked(RangeKey range, const Run& run,
 }
 
 void Placer::add_warnings(std::vector<std::string>& warnings) const {
+  if (!exposed_.empty()) {
+    warnings.push_back(fmt::format(
+        "the loss of one storage machine could destroy part of run {}{}. That is mended "
+        "as soon as the other machines work and have room",
+        raw(*exposed_.rbegin()),
+        exposed_.size() == 1 ? "" : fmt::format(" and {} more", exposed_.size() - 1)));
+  }
   for (const auto& [range, since] : placed_at_) {
     const Placement* placement = keeper_.catalog().placement(range);
     if (placement == nullptr || placement->sealed || host_.now() - since < kWarnAfter) continue;
@@ -225,11 +269,11 @@ std::string Placer::why_not_holding(unsigned node) const {
 }
 
 // The nodes that the range should be on, or none to leave it.
-StorageSet Placer::choose(RangeKey range, const Run& run, const Placement& placement,
+StorageSet Placer::choose(RangeKey range, const RunSettings& rule, const Placement& placement,
                           const Storages& storages) {
   const StorageSet working = storages.working;
   const StorageSet expected = storages.expected;
-  const unsigned fewest = fewest_nodes(run.settings);
+  const unsigned fewest = fewest_nodes(rule);
   if (placement.version == 0) return working.empty() ? StorageSet{} : expected;
   if (placement.nodes.size() < fewest && working.size() >= fewest) return working;
 
@@ -251,14 +295,12 @@ StorageSet Placer::choose(RangeKey range, const Run& run, const Placement& place
   } else {
     // With two machines gone, too little is left to rebuild from, so they are waited for.
     const StorageSet gone = (placement.nodes & storages.dead) | (owing - expected);
-    const bool can_spread =
-        is_one_machine(run.settings, placement.nodes) && !is_one_machine(run.settings, working);
-    const bool is_misplaced = !(placement.nodes & storages.leaving).empty() ||
-                              (can_spread && !run.settings.machines.empty());
+    const bool can_spread = !spans_machines(rule, placement.nodes) && spans_machines(rule, working);
+    const bool is_misplaced = !(placement.nodes & storages.leaving).empty() || can_spread;
     const bool must_move =
         gone.empty() ? is_misplaced && placement.settled()
-                     : gone.size() == 1 || (is_one_machine(run.settings, gone) &&
-                                            !is_one_machine(run.settings, placement.nodes));
+                     : gone.size() == 1 ||
+                           (is_one_machine(rule, gone) && !is_one_machine(rule, placement.nodes));
     if (must_move && working.size() >= fewest && working == expected) return working;
   }
   // Nodes that have come back may hold just what the others are missing. But one may still be slow,

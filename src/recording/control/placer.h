@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -16,7 +17,8 @@ namespace trainline {
 // The coordinator's choice of storage nodes for each decided range. Pieces stay where they
 // landed if they can (catalog/homes.h). A sealed range stays where it is until one of its nodes is
 // gone. If that node is back before the others have rebuilt its share, the range returns to it. So
-// a node that comes back, early or late, moves no data.
+// a node that comes back, early or late, moves no data. A range is also placed anew if it falls
+// short of its rule on the machines as they are now (protocol/present_rule.h).
 class Placer {
  public:
   Placer(Host& host, const Config& config, const HallView& view, const StorageHealth& health,
@@ -31,7 +33,8 @@ class Placer {
   void on_command(const Command& command);
   // Call only on the coordinator.
   void on_tick();
-  // Says what a run is waiting for, if its files take long to be sealed.
+  // Says what a run is waiting for, if its files take long to be sealed, and which runs would not
+  // survive a machine although they should.
   void add_warnings(std::vector<std::string>& warnings) const;
   [[nodiscard]] bool has_news() const { return changed_; }
 
@@ -49,7 +52,8 @@ class Placer {
   };
   [[nodiscard]] Storages classify();
   [[nodiscard]] std::optional<Place> next_place(RangeKey range, const Run& run,
-                                                const Placement& placement, Storages storages);
+                                                const RunSettings& rule, const Placement& placement,
+                                                Storages storages);
   [[nodiscard]] std::optional<Place> return_to_former(RangeKey range, const Placement& placement,
                                                       const Storages& storages) const;
   [[nodiscard]] Offers offers_of(const Run& run, StorageSet nodes, const Storages& storages) const;
@@ -59,8 +63,8 @@ class Placer {
                                                     const Placement& placement,
                                                     const Storages& storages) const;
   [[nodiscard]] std::string why_not_holding(unsigned node) const;
-  [[nodiscard]] StorageSet choose(RangeKey range, const Run& run, const Placement& placement,
-                                  const Storages& storages);
+  [[nodiscard]] StorageSet choose(RangeKey range, const RunSettings& rule,
+                                  const Placement& placement, const Storages& storages);
 
   Host& host_;
   const Config& config_;
@@ -73,6 +77,7 @@ class Placer {
   // Where ranges had settled before they lost a node. Another coordinator does without this.
   std::map<RangeKey, Placement> former_;
   std::map<unsigned, Instant> doubted_until_;  // By storage node.
+  std::set<RunId> exposed_;  // They are to survive a machine, and part of them would not.
   bool changed_ = false;
   Instant scanned_{};
 };

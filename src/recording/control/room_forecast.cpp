@@ -8,6 +8,7 @@
 
 #include "catalog/layout.h"
 #include "config/addresses.h"
+#include "protocol/present_rule.h"
 
 namespace trainline {
 namespace {
@@ -180,7 +181,8 @@ std::optional<RoomForecast> forecast_room(const Config& config, const Catalog& c
   if (!nodes || nodes->size() < fewest_nodes(settings)) return std::nullopt;
   const double piece_bytes = expected_piece_footprint(catalog, settings, run);
   const std::vector<GroupRoom> by_room =
-      rooms_by_group(failure_groups(settings, *nodes), rooms_of(config, view, *nodes), piece_bytes);
+      rooms_by_group(failure_groups(present_rule(config, settings), *nodes),
+                     rooms_of(config, view, *nodes), piece_bytes);
   const auto sizes = by_room | std::views::transform(&GroupRoom::pieces);
   const std::vector<double> rooms(sizes.begin(), sizes.end());
   const double astray = run == nullptr ? 0 : pieces_astray(*run, *nodes);

@@ -8,12 +8,15 @@
 #include "control/adoption.h"
 #include "control/room_forecast.h"
 #include "control/storage_word.h"
+#include "protocol/present_rule.h"
 
 namespace trainline {
 namespace {
 
 // Reports are up to 200 ms old, so a train may be on its way between two nodes in one sweep.
 constexpr Duration kSweepEvery = 500ms;
+// Salvage adds modules first and parity then, so it does not end just as it has got somewhere.
+constexpr Duration kTimeForNextPieces = 3s;
 constexpr Duration kSearchForGivenUpEvery = 3s;
 constexpr Duration kLongestReadout = 15s;  // A front-end with a slow clock is not waited for more.
 constexpr std::size_t kMostOrphans = 10'000;  // In one sweep of one run.
@@ -52,6 +55,11 @@ void heed_reports(const std::vector<const Report*>& reports, std::map<TrainId, R
       if (count >= votes[{train, orphan->second}] + handicap) orphan->second = reason;
     }
   }
+}
+
+std::size_t count_pieces(const Survey& survey, TrainId train) {
+  return std::distance(survey.pieces.lower_bound({survey.range, train, {}, {}}),
+                       survey.pieces.lower_bound({survey.range, train + 1, {}, {}}));
 }
 
 }  // namespace
@@ -267,12 +275,18 @@ std::optional<Command> Sweeper::decide(const Run& run, const Survey& survey, Sto
   if (!was_given_up && !seen_.contains({run.id, orphan.train})) return {};  // Someone has it now.
   const bool may_have_been_saved =
       (was_given_up || is_in_doubt(run, orphan)) && heard.size() >= nodes_for_proof(config_);
+  const std::size_t pieces = count_pieces(survey, orphan.train);
+  if (const auto so_far = salvaging_.find({run.id, orphan.train});
+      so_far != salvaging_.end() && pieces > so_far->second.pieces) {
+    so_far->second = {std::max(so_far->second.until, host_.now() + kTimeForNextPieces), pieces};
+  }
   // A train that cannot be spread over machines in time is still saved, and spread when it is
   // sealed.
   const StorageSet takers = is_salvage_overdue({run.id, orphan.train})
                                 ? StorageSet{}
                                 : view_.working_storage() & survey.answered;
-  Adoption adoption = adopt(run, survey, orphan.train, takers, may_have_been_saved);
+  Adoption adoption = adopt(run, present_rule(config_, run.settings), survey, orphan.train, takers,
+                            may_have_been_saved);
   // A train that can be read without one node may have been saved with it.
   const unsigned needed = adoption.readable ? config_.hall.storage : nodes_for_proof(config_);
   const bool is_unproven = (was_given_up || is_in_doubt(run, orphan)) && heard.size() < needed;
@@ -306,17 +320,19 @@ std::optional<Command> Sweeper::decide(const Run& run, const Survey& survey, Sto
 
 // Has storage add the pieces that the train lacks. False once that has taken too long.
 bool Sweeper::salvage(const Run& run, const Survey& survey, const Verdict& verdict) {
-  salvaging_.try_emplace({run.id, verdict.train}, host_.now());
+  salvaging_.try_emplace({run.id, verdict.train}, Salvaging{host_.now() + config_.recovery.patience,
+                                                            count_pieces(survey, verdict.train)});
   const StorageSet nodes = view_.working_storage() & survey.answered;
-  for (const auto& [node, request] : plan_salvage(run, survey, verdict, nodes)) {
+  const RunSettings rule = present_rule(config_, run.settings);
+  for (const auto& [node, request] : plan_salvage(rule, survey, verdict, nodes)) {
     host_.send(storage_node(node), request);
   }
   return !is_salvage_overdue({run.id, verdict.train});
 }
 
 bool Sweeper::is_salvage_overdue(TrainKey train) const {
-  const auto since = salvaging_.find(train);
-  return since != salvaging_.end() && host_.now() - since->second > config_.recovery.patience;
+  const auto found = salvaging_.find(train);
+  return found != salvaging_.end() && host_.now() > found->second.until;
 }
 
 }  // namespace trainline

@@ -37,6 +37,11 @@ class Sweeper {
     Reason reason{};
   };
 
+  struct Salvaging {
+    Instant until;
+    std::size_t pieces = 0;
+  };
+
   void watch_storage();
   [[nodiscard]] Reason why_partial(const Run& run, const Verdict& verdict) const;
   [[nodiscard]] bool has_heard_enough() const;
@@ -58,7 +63,7 @@ class Sweeper {
   Surveyor surveyor_;
   std::set<TrainKey> seen_;  // The orphans of the last sweep.
   std::set<RangeKey> surveying_;
-  std::map<TrainKey, Instant> salvaging_;  // Since when.
+  std::map<TrainKey, Salvaging> salvaging_;
   Instant swept_{};
   bool is_storage_out_ = false;  // Too few nodes work to save a train.
   WallTime storage_out_at_{};    // When that was last so at two sweeps in a row.

@@ -6,6 +6,7 @@
 
 #include "catalog/layout.h"
 #include "control/room_forecast.h"
+#include "protocol/present_rule.h"
 
 namespace trainline {
 namespace {
@@ -126,8 +127,9 @@ bool TablePlanner::helps_to_relieve(const StorageHealth::Patients& late, double 
     const StorageSpeeds speeds = speeds_in(run, patients, &SpeedEstimate::cautious);
     StorageSpeeds unrelieved = speeds;
     for (const unsigned node : late | std::views::keys) unrelieved.slow.erase(node);
-    const auto before = paced_table(run.settings, rooms, unrelieved, incumbents, false);
-    const auto after = paced_table(run.settings, rooms, speeds, incumbents, false);
+    const RunSettings rule = present_rule(config_, run.settings);
+    const auto before = paced_table(rule, rooms, unrelieved, incumbents, false);
+    const auto after = paced_table(rule, rooms, speeds, incumbents, false);
     return before && after && std::ranges::all_of(late | std::views::keys, [&](unsigned node) {
              return speeds.strain(*before, node) > gain * speeds.greatest_strain(*after);
            });
@@ -163,7 +165,7 @@ Allowances TablePlanner::rooms_in(const Run& run) const {
 
 std::optional<StorageTable> TablePlanner::plan(const Run& run, const StorageTable& before,
                                                bool may_rotate) const {
-  const RunSettings& settings = run.settings;
+  const RunSettings settings = present_rule(config_, run.settings);
   const Allowances rooms = rooms_in(run);
   const StorageHealth::Patients patients = health_.patients();
   const bool slow_ones_help = std::ranges::any_of(

@@ -36,6 +36,20 @@ Answer read_answer(Shelf& shelf, const PieceRequest& request) {
   return {bundle(request.key, pieces), pieces.size() == request.bundled.size()};
 }
 
+// The shelf tells of a removed file only while it remembers it.
+bool lacks_a_file(const Catalog& catalog, RangeKey range, unsigned node, const ShelfListing& held) {
+  const Placement* placement = catalog.placement(range);
+  if (placement == nullptr || range.is_constants() || !placement->holding.contains(node))
+    return false;
+  for (unsigned module = 0; module < placement->homes.size() && !placement->is_freed(); ++module) {
+    if (std::ranges::count(placement->homes[module], node, &Segment::node) != 0 &&
+        !held.files.contains({range, module_part(module)})) {
+      return true;
+    }
+  }
+  return !held.files.contains(file_of(ledger_key(range)));
+}
+
 }  // namespace
 
 PieceServer::PieceServer(Host& host, const Catalog& catalog, Shelf& shelf, Rebuilder& rebuilder,
@@ -260,7 +274,11 @@ void PieceServer::step(std::list<Listing>::iterator listing) {
         listing->on_disk = false;
         if (listing->audit) spare_.end_step(began);
         if (std::optional<ShelfListing>& held = *found) {
-          if (!held->problems.empty()) suspect_(listing->request.range);
+          const RangeKey range = listing->request.range;
+          if (!held->problems.empty() ||
+              (listing->audit && lacks_a_file(catalog_, range, host_.self().index, *held))) {
+            suspect_(range);
+          }
           send_page(listing->from, {.token = listing->request.token,
                                     .pieces = std::move(held->pieces),
                                     .problems = std::move(held->problems),

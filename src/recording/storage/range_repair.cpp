@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>
 
+#include "protocol/present_rule.h"
 #include "storage/calibration.h"
 
 namespace trainline {
@@ -36,12 +37,13 @@ void RangeRepair::on_listed() {
   if (is_past_the_end(context_.catalog, range_)) sort_pieces();
   if (placement_.version == 0 || context_.catalog.placement(range_) == nullptr) return end();
   run_ = run()->uid;
-  is_settled_ = placement_.settled() && placement_.nodes.size() >= fewest_nodes(run()->settings);
+  is_settled_ = placement_.settled() && can_do_without_this_node();
 
   const unsigned self = context_.host.self().index;
   // Even a node without a share needs the ledger, to tell which of its pieces it may give up.
   const bool has_share = placement_.nodes.contains(self);
   if (!has_share && (!is_settled_ || listing_.files.empty())) return withdraw();
+  if (context_.departure == Departure::closed && listing_.files.empty()) return end();
   if (!range_.is_constants()) return get_ledger();
   sort_pieces();
   if (!has_share) {
@@ -56,6 +58,14 @@ void RangeRepair::on_listed() {
   }
   filling_ = true;
   resume();
+}
+
+// Only an operator's order makes a node leave a range to a single other machine.
+bool RangeRepair::can_do_without_this_node() const {
+  const RunSettings rule = present_rule(context_.config, context_.catalog, range_);
+  StorageSet all = placement_.nodes;
+  if (context_.departure == Departure::none) all.insert(context_.host.self().index);
+  return can_stand_for(rule, placement_.nodes, all) && is_laid_out_for(rule, *run(), placement_);
 }
 
 void RangeRepair::get_ledger() {

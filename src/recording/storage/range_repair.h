@@ -17,6 +17,13 @@
 
 namespace trainline {
 
+// How far a storage node has got with leaving the hall.
+enum class Departure : std::uint8_t {
+  none,
+  standing_in,  // It drains, but takes pieces if too few other nodes do.
+  closed,       // It may have been called drained, so it takes nothing new.
+};
+
 // One pass over one range, after which this node holds exactly its share. It lists what the node
 // has, fetches or rebuilds what is missing, and seals the files.
 //
@@ -36,6 +43,7 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
     Rebuilder& rebuilder;
     SpareTime& spare;
     std::function<unsigned(RangeKey)> trains_at_once;  // How hard to work now; 0 to wait.
+    Departure departure = Departure::none;
   };
   struct Result {
     std::string obstacle;             // Empty if the pass got through.
@@ -68,6 +76,7 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   };
 
   void on_listed();
+  [[nodiscard]] bool can_do_without_this_node() const;
   void get_ledger();
   void sort_pieces();
   void plan_trains(const Piece& ledger);
@@ -99,7 +108,7 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   Handover::Brief brief_;
   Placement placement_;
   RunUid run_{};
-  bool is_settled_ = false;  // On enough nodes.
+  bool is_settled_ = false;  // And this node's other pieces add nothing to what it survives.
   bool extras_can_go_ = false;
   bool has_freed_ = false;
   ShelfListing listing_;

@@ -33,6 +33,8 @@ class Reconciler {
   // Goes over every range in the catalog or on the shelf.
   void check_everything();
   void suspect(RangeKey range);
+  void set_departure(Departure departure) { context_.departure = departure; }
+  [[nodiscard]] Departure departure() const { return context_.departure; }
 
   // Call once the mirror is synced, and then often unless it can rest.
   void advance();

@@ -60,8 +60,9 @@ Share share_of_trains(const Catalog& catalog, RangeKey range, const Placement& p
 
 Share share_of_constants(const Run& dark, const Placement& placement, unsigned node) {
   Share share;
+  const RunSettings rule = rule_of(dark, placement);
   for (unsigned module = 0; module < dark.constants.size(); ++module) {
-    if (!constants_holders(dark.settings, placement.nodes, module).contains(node)) continue;
+    if (!constants_holders(rule, placement.nodes, module).contains(node)) continue;
     const PieceKey key = constants_key(dark.id, module);
     share[file_of(key)].pieces.push_back({key, dark.constants[module].digest});
   }

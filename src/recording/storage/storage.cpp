@@ -136,13 +136,16 @@ void Storage::on_link(NodeId peer, bool up) {
   rebuilder_.on_link(peer, up);
   reconciler_.on_link(peer, up);
   server_.on_link(peer, up);
-  if (up && draining_ && peer.role == Role::builder) host_.send(peer, Drain{});
+  if (up && is_draining() && peer.role == Role::builder) host_.send(peer, Drain{});
   if (up && told_full_ && peer.role == Role::builder) host_.send(peer, StorageFull{});
 }
 
-// It still takes what it is sent: builders fall back on it if too few others are left.
+// A node that is told so as it starts may have been called drained in its last life.
 void Storage::set_draining(bool draining) {
-  draining_ = draining;
+  using enum Departure;
+  const Departure first_step = may_act() ? standing_in : closed;
+  reconciler_.set_departure(draining ? first_step : none);
+  must_check_everything_ = true;
   ranges_on_shelf_.reset();
   for (unsigned builder = 0; builder < config_.hall.builders; ++builder) {
     host_.send(builder_node(builder), Drain{draining});
@@ -257,8 +260,8 @@ void Storage::describe(nlohmann::json& status) {
 // A node that starts while the control nodes are down cannot check the catalog, but goes on taking
 // the pieces of a run that it was recording.
 bool Storage::wants(const PieceKey& key) {
-  return is_of_train(key.part) && ownership_.has_place_for(key) && !room_.is_full() &&
-         !guard_.alarmed() && (guard_.trusted() || !mirror_.in_contact()) &&
+  return is_of_train(key.part) && !is_closed() && ownership_.has_place_for(key) &&
+         !room_.is_full() && !guard_.alarmed() && (guard_.trusted() || !mirror_.in_contact()) &&
          store_.since_failure() > kRefuseAfterFailure &&
          (key.attempt == kTrialAttempt ? is_on_trial(key.range.run) : is_open_for(key));
 }
@@ -298,7 +301,7 @@ bool Storage::wants_import(const PieceKey& key) const {
   const Run* run = mirror_.catalog().find(key.range.run);
   return run != nullptr && run->settings.imported && !run->deleted &&
          key.part.index < run->constants.size() && key == constants_key(run->id, key.part.index) &&
-         may_act() && ownership_.has_place_for(key) && !room_.is_full();
+         may_act() && !is_closed() && ownership_.has_place_for(key) && !room_.is_full();
 }
 
 void Storage::take_import(NodeId client, Piece piece) {
@@ -400,7 +403,7 @@ void Storage::measure_room() {
   const auto ranges = std::make_shared<std::optional<std::vector<RangeKey>>>();
   host_.offload(
       Host::Pool::source,
-      [room, ranges, shelf = &shelf_, draining = draining_] {
+      [room, ranges, shelf = &shelf_, draining = is_draining()] {
         *room = {shelf->free_bytes(), shelf->device()};
         if (draining) *ranges = ranges_with_files(*shelf);
       },
@@ -413,27 +416,43 @@ void Storage::measure_room() {
         if (!error && !is_void) room_.measured(room->first, spent);
         std::tie(free_bytes_, device_) = *room;
         ranges_on_shelf_.reset();
-        if (!*ranges) return;
-        ranges_on_shelf_ = std::ranges::count_if(
-            **ranges, [this](RangeKey range) { return !reconciler_.unlisted().is_all_of(range); });
+        if (*ranges && is_draining()) follow_drain(**ranges);
       });
+}
+
+// An empty shelf counts only if the node had closed before it looked, so that it stays empty.
+void Storage::follow_drain(const std::vector<RangeKey>& on_shelf) {
+  const std::size_t left = std::ranges::count_if(
+      on_shelf, [this](RangeKey range) { return !reconciler_.unlisted().is_all_of(range); });
+  if (left != 0 || is_closed()) {
+    ranges_on_shelf_ = left;
+    if (left != 0 && may_act() && ranges_held() != 0) {
+      reconciler_.set_departure(Departure::standing_in);
+    }
+  } else if (store_.unwritten_bytes() == 0 && !reconciler_.is_working()) {
+    reconciler_.set_departure(Departure::closed);
+    measured_ = Instant{};
+  }
+}
+
+std::size_t Storage::ranges_held() const {
+  std::size_t held = 0;
+  for (const auto& [id, run] : mirror_.catalog().runs()) {
+    held += std::ranges::count_if(run.placements, [&](const auto& entry) {
+      return entry.second.holding.contains(host_.self().index);
+    });
+  }
+  return held;
 }
 
 // A range leaves the shelf only once others have promised to keep all of it.
 std::optional<std::size_t> Storage::ranges_to_hand_over() const {
-  if (!draining_ || !ranges_on_shelf_ || !may_act()) return std::nullopt;
-  if (*ranges_on_shelf_ != 0) return ranges_on_shelf_;
-  std::size_t owed = receiver_.reserved_bytes() == 0 ? 0 : 1;
-  for (const auto& [id, run] : mirror_.catalog().runs()) {
-    owed += std::ranges::count_if(run.placements, [&](const auto& entry) {
-      return entry.second.nodes.contains(host_.self().index);
-    });
-  }
-  return owed;
+  if (!is_draining() || !ranges_on_shelf_ || !may_act()) return std::nullopt;
+  return *ranges_on_shelf_ != 0 ? *ranges_on_shelf_ : ranges_held();
 }
 
 Duty Storage::duty() const {
-  if (!draining_) return Duty::serving;
+  if (!is_draining()) return Duty::serving;
   return ranges_to_hand_over() == 0 ? Duty::drained : Duty::draining;
 }
 

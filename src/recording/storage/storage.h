@@ -23,6 +23,7 @@ class Storage : public Node {
     return receiver_.landing(from, message, size);
   }
   void set_draining(bool draining) override;
+  void on_roster() override { must_check_everything_ = true; }
   void describe(nlohmann::json& status) override;
   [[nodiscard]] const Catalog& catalog() const { return mirror_.catalog(); }
 
@@ -46,6 +47,11 @@ class Storage : public Node {
   void measure_room();
   void probe_disk();
   void follow_disks();
+  void follow_drain(const std::vector<RangeKey>& on_shelf);
+  [[nodiscard]] bool is_draining() const { return reconciler_.departure() != Departure::none; }
+  [[nodiscard]] bool is_closed() const { return reconciler_.departure() == Departure::closed; }
+  // The ranges of which the catalog says that this node holds its share.
+  [[nodiscard]] std::size_t ranges_held() const;
   [[nodiscard]] std::optional<std::size_t> ranges_to_hand_over() const;
   [[nodiscard]] Duty duty() const;
   [[nodiscard]] bool is_on_trial(RunId id) const;
@@ -76,7 +82,6 @@ class Storage : public Node {
   Salvage salvage_;
   bool is_unreadable_ = false;                 // Its disk failed the last probe.
   std::optional<Instant> probed_ = Instant{};  // None while it is being probed.
-  bool draining_ = false;
   Instant full_at_{};
   bool told_full_ = false;
   std::optional<std::size_t> ranges_on_shelf_;  // Counted only while it drains.

@@ -1,0 +1,118 @@
+// Storage nodes that share machines, one of which is slow, returns, or gains a node.
+
+#include "config/survival.h"
+#include "sim/limps.h"
+#include "sim/script.h"
+
+namespace trainline::sim {
+namespace {
+
+using testing::HasSubstr;
+
+std::string host_name(unsigned machine) { return fmt::format("127.0.1.{}", machine); }
+
+class Machines : public Script {
+ protected:
+  void open_on(const std::vector<unsigned>& machines, unsigned trains_per_file = 4) {
+    Plan plan = small_hall();
+    plan.config.detector.shape.modules = 6;
+    plan.config.hall.storage = machines.size();
+    plan.config.hall.trains_per_file = trains_per_file;
+    plan.config.hall.storage_memory_bytes = 12 * plan.config.detector.shape.train_bytes();
+    for (unsigned node = 0; node < machines.size(); ++node) {
+      plan.config.hosts[storage_node(node)] = host_name(machines[node]);
+    }
+    hall = &open(plan);
+  }
+
+  // How many of the run's saved trains the loss of this node's machine would destroy right now.
+  unsigned at_stake(const trainline::Run& run, unsigned node) {
+    const StorageSet others =
+        StorageSet::first(hall->disks.size()) - storage_beside(hall->config, node);
+    return std::ranges::count_if(hall->checker.trains(), [&](const auto& entry) {
+      const Verdict& verdict = entry.second.verdict;
+      if (entry.first.run != run.id) return false;
+      unsigned left = 0;
+      for (unsigned index = 0; index < run.settings.shape.modules; ++index) {
+        for (const Part part : {module_part(index), parity_part(index)}) {
+          const PieceKey key = verdict.key(run.range_of(verdict.train), part);
+          const auto has_it = [&](unsigned it) { return hall->disks[it].intact(key) != nullptr; };
+          left += std::ranges::any_of(others.members(), has_it) ? 1 : 0;
+        }
+      }
+      return left < verdict.present().size();
+    });
+  }
+
+  Hall* hall = nullptr;
+};
+
+TEST_P(Machines, RunsAreLaidOutAnewWhenANodeMovesBesideAnother) {
+  open_on({0, 1, 2, 3, 4, 5});
+  const auto& run = start(20);
+  rest();
+  for (const unsigned node : {1, 2}) {
+    hall->move_storage(node, host_name(0));
+    EXPECT_NE(at_stake(run, 0), 0U);
+    rest();
+    EXPECT_EQ(at_stake(run, 0), 0U);
+  }
+}
+
+TEST_P(Machines, ARunKeepsItsRuleWhenOneMachineComesToHaveMostNodes) {
+  open_on({0, 1, 2});
+  const auto& run = start(20);
+  rest();
+  hall->move_storage(1, host_name(0));
+  rest();
+  EXPECT_EQ(at_stake(run, 0), 0U);
+}
+
+TEST_P(Machines, OneThatReturnsKeepsItsCopiesUntilItHasAShareAgain) {
+  open_on({0, 0, 1, 1}, 2);
+  const auto& run = start(60);
+  rest();
+  for (const unsigned node : {2, 3}) hall->power_off(storage_node(node));
+  rest();
+  hall->wait(1s);
+  EXPECT_THAT(warnings(Role::control), HasSubstr("storage machine could destroy part of run 1"));
+  for (const unsigned node : {2, 3}) hall->start(storage_node(node));
+  for (int step = 0; step < 500; ++step) {
+    hall->wait(10ms);
+    ASSERT_EQ(at_stake(run, 0), 0U);
+  }
+  rest();
+  hall->wait(1s);
+  EXPECT_EQ(warnings(Role::control), "");
+}
+
+TEST_P(Machines, OneThatIsOnlySlowGetsItsShareOfEverySavedTrain) {
+  open_on({0, 0, 1, 1}, 32);
+  const auto& sample = start(2);
+  rest();
+  // Each node has half a train's bytes to write, and now takes a third too long over them.
+  const Duration byte_time = hall->config.detector.beat.period * 16 / 3 / sample.stored_bytes;
+  const auto& run = start(150);
+  until_trigger(run.first + 20);
+  const std::array faults{narrow_disk(*hall, 2, byte_time), narrow_disk(*hall, 3, byte_time)};
+  until([&] { return run.all_decided() || at_stake(run, 0) != 0; });
+  EXPECT_EQ(at_stake(run, 0), 0U);
+  EXPECT_GT(run.tally.complete, 75U);
+  for (const Fault& fault : faults) fault.heal();
+  rest();
+}
+
+TEST_P(Machines, OneWhoseDisksHangCostsNoTrain) {
+  open_on({0, 0, 1, 1}, 32);
+  const auto& run = start(150);
+  until_trigger(run.first + 20);
+  const std::array faults{slow_disk(*hall, 2, 60s), slow_disk(*hall, 3, 60s)};
+  until([&] { return run.all_decided(); });
+  EXPECT_EQ(run.tally.complete, 150U);
+  for (const Fault& fault : faults) fault.heal();
+}
+
+INSTANTIATE_TEST_SUITE_P(Sim, Machines, kScriptSeeds);
+
+}  // namespace
+}  // namespace trainline::sim
