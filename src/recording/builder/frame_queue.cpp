@@ -16,6 +16,12 @@ void FrameQueue::Batch::assemble() {
   }
 }
 
+Duration FrameQueue::lag() const {
+  constexpr Duration kTellsFor = 10s;
+  if (!running_ && host_.now() - (began_ + took_) > kTellsFor) return {};
+  return std::min(took_, std::max(took_before_, busy_for()));
+}
+
 void FrameQueue::push(Entry entry) {
   waiting_.bytes += entry.bytes.size();
   waiting_.urgent = waiting_.urgent || entry.offset + entry.bytes.size() == entry.stream_size;

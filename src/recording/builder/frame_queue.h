@@ -43,8 +43,9 @@ class FrameQueue {
   // No more should be asked for.
   [[nodiscard]] bool full() const;
   // How long the compute thread has needed for each of two batches in a row. A single one may have
-  // queued behind the parity of all the trains that were waiting for storage.
-  [[nodiscard]] Duration lag() const { return std::min(took_, std::max(took_before_, busy_for())); }
+  // queued behind the parity of all the trains that were waiting for storage. 0 if they are long
+  // past.
+  [[nodiscard]] Duration lag() const;
   [[nodiscard]] Duration busy_for() const { return running_ ? host_.now() - began_ : 0ns; }
 
  private:
