@@ -336,12 +336,19 @@ void FramesFetch::give_up_on(const Verdict& verdict) {
     if (copy.archive == ArchiveId{} || !copy.range(range_.index).listed) continue;
     archives += "; nor can this machine read its archived copy in " + copy.folder;
   }
+  const Survey& survey = *survey_.peek();
+  const StorageSet unheard = (StorageSet::first(session_.config().hall.storage) - survey.answered) |
+                             survey.failed | survey.withholding;
+  const std::string why =
+      unheard.empty()
+          ? "has no readable copy, and too little is left to rebuild it"
+          : fmt::format("is out of reach while {} cannot be read", storage_names(unheard));
   for (const unsigned module : lost.members()) {
     lanes_.erase(module);
-    report_.losses.push_back(fmt::format(
-        "{}: module {} of train {} has no readable copy, and too little is left to rebuild it{}",
-        visible_name(file_for(module), settings.processing, settings.detector_name), module,
-        raw(verdict.train), archives));
+    report_.losses.push_back(
+        fmt::format("{}: module {} of train {} {}{}",
+                    visible_name(file_for(module), settings.processing, settings.detector_name),
+                    module, raw(verdict.train), why, archives));
   }
 }
 

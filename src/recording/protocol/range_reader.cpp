@@ -108,6 +108,7 @@ class RangeReader::Gathering : public std::enable_shared_from_this<Gathering> {
             self->pieces_[key.part] = std::move(*piece);
           } else {
             listed.nodes.erase(node);
+            self->survey_->withholding.insert(node);
           }
           self->fetching_.erase(key.part);
           self->advance();

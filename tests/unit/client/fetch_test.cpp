@@ -110,6 +110,14 @@ TEST_F(Fetch, LeavesOutAndNamesOnlyTheFileThatCannotBeWhole) {
   EXPECT_TRUE(fetch(hall, "run") == expected);
   EXPECT_THAT(report.losses, SizeIs(1));
   EXPECT_THAT(report.losses, Each(HasSubstr("AGIPD02-S00001.h5: module 2 of train 1006")));
+  EXPECT_THAT(report.losses, Each(HasSubstr("no readable copy")));
+}
+
+TEST_F(Fetch, CallsNothingLostWhileNodesThatMayHaveItAreSilent) {
+  hall.paused = StorageSet::first(2);
+  fetch(hall, "run");
+  ASSERT_THAT(report.losses, testing::Not(IsEmpty()));
+  EXPECT_THAT(report.losses, Each(HasSubstr("out of reach while storage-0, storage-1 cannot")));
 }
 
 // The fake run's triggers are long past, so each range is joined as soon as it is whole.
