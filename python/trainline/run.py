@@ -144,6 +144,8 @@ class Run:
     def export(self, folder: str | PathLike[str]) -> Path:
         """Has the storage nodes write the run to a folder that they all have at this path.
         Returns when the run has ended, and every file has been read back and checked."""
+        if not os.fspath(folder):
+            raise Invalid("the folder must have a name")
         whole = Path(os.path.abspath(folder))
         self._update(_core.export(self._config, self.number, whole))
         return whole

@@ -1,5 +1,6 @@
 """What the tests of the archive share: a small hall whose disks can be made to run short."""
 
+import json
 import subprocess
 from dataclasses import replace
 
@@ -95,3 +96,11 @@ def damage_last_train(path):
     with path.open("r+b") as file:
         file.seek(place + 20)
         file.write(b"rotrotrot")
+
+
+def manifest_of(folder):
+    return [json.loads(line) for line in (folder / "manifest.jsonl").read_text().splitlines()]
+
+
+def write_manifest(folder, lines):
+    (folder / "manifest.jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines))

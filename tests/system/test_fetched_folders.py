@@ -9,8 +9,10 @@ import sys
 import archives
 import expect
 import h5py
+import pytest
 import test_stale_catalog as stale
-from archives import FRAMES, fetched, record
+from archives import FRAMES, fetched, manifest_of, record, write_manifest
+from device_halls import trainline
 from halls import need_privileges
 
 from trainline_check.rig.archive import FileFaults, listed
@@ -22,14 +24,6 @@ def annotate(path):
     with h5py.File(path, "a") as file:
         file["my_results"] = [1, 2, 3]
     return path.read_bytes()
-
-
-def manifest_of(folder):
-    return [json.loads(line) for line in (folder / "manifest.jsonl").read_text().splitlines()]
-
-
-def write_manifest(folder, lines):
-    (folder / "manifest.jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines))
 
 
 def test_edits_of_files_that_a_failed_fetch_never_listed_are_kept(rig):
@@ -164,3 +158,11 @@ def test_a_disk_that_fills_at_any_point_is_a_failure_and_no_crash(rig):
         assert (done.returncode, "No space left" in done.stderr) == (1, True), done.stderr
         assert "Traceback" not in done.stderr
     assert pages > 12
+
+
+def test_python_does_not_take_an_empty_name_for_the_current_folder(rig, monkeypatch):
+    hall = rig.start(archives.spec_of(rig), dark=False)
+    run = trainline.connect(hall.cli.config).run(record(hall))
+    monkeypatch.chdir(rig.folder)
+    with pytest.raises(trainline.TrainlineError, match="must have a name"):
+        run.export("")

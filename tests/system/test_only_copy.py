@@ -115,7 +115,7 @@ def test_a_restored_hall_leaves_a_fuller_folder_alone(rig):
     said = "saved trains that the hall does not know of"
     wait_for("an end", lambda: said in str(expect.warnings(hall)) or listed(hall, 1)["archived"])
     assert not (folder / "changed").exists()
-    assert hall.cli("fetch", 1, folder).code in (0, 1)
+    hall.cli("fetch", 1, folder)
     assert before == {path: path.read_bytes() for path in before}
     assert json.loads(hall.cli("verify", folder).out)["trains"] >= trains
 

@@ -1,12 +1,14 @@
 // An LD_PRELOAD shim that spoils one of the calls that change the files below a folder.
-// The file named by FILE_FAULT holds "fail N FOLDER" or "die N FOLDER", and is absent while all is
-// well. All processes count their calls together, as bytes of the file named by FILE_FAULT_COUNT.
+// The file named by FILE_FAULT holds "fail N FOLDER", "die N FOLDER" or "stop N FOLDER", and is
+// absent while all is well.
+// All processes count their calls together, as bytes of the file named by FILE_FAULT_COUNT.
 // "unreadable N FILE" lets N reads of that file pass, and fails the others.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
+#include <signal.h>
 #include <stdbool.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -31,7 +33,8 @@ static bool is_ordered(const char* path, bool reads) {
   const off_t count = lseek(counter, 0, SEEK_CUR);
   close(counter);
   if (order[0] == 'd' && count == number) _exit(9);
-  return reads ? count > number : count == number;
+  if (order[0] == 's' && count == number) raise(SIGSTOP);
+  return reads ? count > number : order[0] == 'f' && count == number;
 }
 
 static bool fails(const char* path, bool reads) {

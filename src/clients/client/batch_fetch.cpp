@@ -1,13 +1,29 @@
 #include "client/batch_fetch.h"
 
 #include <algorithm>
-#include "client/fetch_plan.h"
+#include <regex>
 
+#include "client/fetch_plan.h"
 #include "files/names.h"
 
 namespace trainline {
 
 namespace fs = std::filesystem;
+
+namespace {
+
+// A fetch that was killed may have left some that it had not listed yet.
+void add_unlisted_masters(const fs::path& folder, RunId run, std::vector<FileSum>& files) {
+  const std::regex master(run_folder_name(run) + R"((-\d{3})?\.nxs)");
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
+    const std::string name = entry.path().filename();
+    if (std::regex_match(name, master) && std::ranges::count(files, name, &FileSum::name) == 0) {
+      files.push_back({name});
+    }
+  }
+}
+
+}  // namespace
 
 RunSettings FetchContext::settings() const {
   RunSettings settings = session.run(run).settings;
@@ -132,10 +148,13 @@ bool BatchFetch::replace() {
     const auto same = manifest.batches.find(batch_.id());
     const bool is_listed = same != manifest.batches.end() && same->second.first == batch_.first &&
                            same->second.last == batch_.last;
-    published_.start(context_.session.host(), [folder = context_.folder, old, batch = batch_,
-                                               is_listed, writer = context_.writer] {
-      return replace_files(folder, old, batch, is_listed, *writer);
-    });
+    published_.start(context_.session.host(),
+                     [folder = context_.folder, old, batch = batch_, is_listed,
+                      writer = context_.writer, run = context_.run]() mutable {
+                       if (!is_listed && batch.kind == Kind::frames)
+                         add_unlisted_masters(folder, run, old);
+                       return replace_files(folder, old, batch, is_listed, *writer);
+                     });
   }
   if (published_.result() == nullptr) return false;
   report_.notes = *published_.result();

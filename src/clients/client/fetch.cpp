@@ -31,6 +31,8 @@ constexpr Duration kFollowEvery = 1500ms;
 constexpr Duration kKeepShortFiles = 3min;
 // A run this near its last trigger is waited for: a stop takes effect a moment ahead.
 constexpr Duration kAboutToEnd = 1s;
+// Devices' values reach the catalog up to about 0.7 s after their trains' verdicts.
+constexpr Duration kValuesPatience = 3s;
 
 void add_to(FetchReport& total, const FetchReport& part) {
   std::ranges::copy(part.files, std::back_inserter(total.files));
@@ -113,7 +115,8 @@ class Fetch {
     const WallTime soon = context_.session.host().wall() + kAboutToEnd;
     const bool has_triggers_to_come = state_of(run, soon) == RunState::recording &&
                                       manifest.selection.last > run.settings.beat.train_at(soon);
-    if (!options_.follow && has_triggers_to_come) so_far_ = readable_end(run);
+    if (!options_.follow && has_triggers_to_come) so_far_ = run.undecided;
+    values_due_ = context_.session.host().now() + kValuesPatience;
     phase_ = Phase::constants;
   }
 
@@ -154,7 +157,14 @@ class Fetch {
   [[nodiscard]] TrainId readable_end(const Run& run) const {
     const bool records_devices =
         run.unread != run.first || recording_fingerprint(context_.session.config().devices) != 0;
-    if (!records_devices || is_sealed_or_stuck_) return run.undecided;
+    const bool are_due = context_.session.host().now() >= values_due_;
+    // This client's file may lack the devices, and a choice of trains is not renewed at the run's
+    // end.
+    const bool may_record_devices =
+        !are_due && context_.manifest.selection.last != Manifest::Selection{}.last;
+    if (!(records_devices || may_record_devices) || is_sealed_or_stuck_ || (so_far_ && are_due)) {
+      return run.undecided;
+    }
     TrainId end = std::max(run.unread, frames_end_);
     while (end < run.undecided && run.is_placed(run.range_of(end).index)) {
       end = run.range_last(run.range_of(end).index) + run.step();
@@ -336,6 +346,7 @@ class Fetch {
   TrainId tables_end_{};
   std::optional<TrainId> so_far_;  // Where it stops, if it does not wait for the run to end.
   Instant cut_at_{};
+  Instant values_due_{};
   bool is_sealed_or_stuck_ = false;
 };
 

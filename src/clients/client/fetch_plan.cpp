@@ -57,6 +57,11 @@ std::optional<FetchPlan::Batch> FetchPlan::join(Batch::Kind kind, TrainId first,
                                                 TrainId end) const {
   Batch joined{.kind = kind, .first = first, .last = std::min(end, end_) - run_.step()};
   const auto is_current = [this](const Batch& batch) {
+    // They were written before the run's first device values had come.
+    if (batch.id() == Batch::Id{Batch::Kind::tables, 0} && batch.files &&
+        batch.files->size() == 1 && run_.unread != run_.first) {
+      return false;
+    }
     return !batch.files || (batch.label_edits == run_.settings.labels.edits &&
                             batch.given_up == given_up_in(run_, batch));
   };

@@ -173,7 +173,7 @@ class Exporter {
       if (!task.busy_since) task.busy_since = now();
       if (now() - *task.busy_since > kBusyIsTroubleAfter) task.trouble = error.what();
       task.rest_until = now() + kRestIfBusy;
-    } catch (const std::runtime_error& error) {
+    } catch (const std::exception& error) {
       if (std::exchange(task.trouble, error.what()) != task.trouble) {
         spdlog::warn("run {}: {}", raw(task.order.run), task.trouble);
       }
