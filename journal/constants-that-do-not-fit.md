@@ -9,7 +9,7 @@ The tests are in `tests/system/test_fitting_constants.py`.
 | After a mask was imported, the cells 3, 2, 1, 0 got each other's offsets | A plain dark run's offsets go by row. The import took rows for cells | It is given the cell of each row |
 | An `offset` run stored dark frames as −800 ADU, or as 1,500 | There is one set of offsets. It was that of the last mode in the file, and row *n* was cell *n* | An import asks the front-ends what is being sent. The catalog notes the mode, and a start compares mode and cells |
 | `--keep hits` dropped every frame of a cell beyond the imported mask | All its pixels counted as masked, so it was measured as dark | Such a cell has no constants, and is kept |
-| 10 photons were 5 in one module, and with `fetch --as photons` | Only the first gain's wavelength was checked, and only for `photons` runs | `why_gains_misfit` checks all, for `photons`, hits, `fetch` and the run's warnings |
+| 10 photons were 5 in one module, and with `fetch --as photons` | Only the first gain's wavelength was checked, and only for `photons` runs | `why_gains_misfit` checks all, for `photons`, hits, `fetch` and the run's warnings. The run and its files note a misfit, for streams and `open_run` |
 | Gains in ADU a keV for one module changed another's counts | One number, the run's ADU a photon, stands for both the energy and the nominal gain | The import fixes a configured gain in the other modules |
 
 ## What was tried
@@ -28,4 +28,4 @@ The tests are in `tests/system/test_fitting_constants.py`.
 
 ## Left
 
-A mode or cell that changes in mid-run is not checked again. `open_run` and streams do not know the gains' wavelength.
+A mode or cell that changes in mid-run is not checked again.

@@ -1,6 +1,8 @@
 """Frames get the constants of their own module, mode, stage, cell and wavelength."""
 
 import numpy as np
+import pytest
+from device_halls import trainline
 from udp_scenes import FORCED, HIGH_GAIN, SIDE, Scenes, beam, level, planes
 
 PEDESTALS = (3000, 14000, 15000)
@@ -47,7 +49,8 @@ def test_no_run_subtracts_the_pedestals_of_another_cell(rig):
 def test_hits_are_kept_in_a_cell_that_the_mask_lacks(rig):
     detector = Scenes(rig, level(5500), (15, 0, 1, 2), gain_stages="jungfrau")
     mask = np.zeros((1, 4, SIDE, SIDE))
-    detector.take(pedestal=planes(*PEDESTALS), gain=planes(500, -17.5, -1.4), mask=mask)
+    gain = np.repeat(planes(500, -17.5, -1.4)[:, :, None], 16, axis=2)
+    detector.take(pedestal=planes(*PEDESTALS), gain=gain, mask=mask)
     cells = detector.frames(detector.record("--keep", "hits"), key="cellId")
     assert set(cells.ravel()) == {15, 0, 1, 2}
 
@@ -63,6 +66,9 @@ def test_no_modules_gains_of_another_wavelength_count_photons(rig, tmp_path):
     run = detector.record()
     assert "angstrom" in " ".join(run["warnings"])
     assert detector.hall.cli("fetch", run["run"], tmp_path / "out", "--as", "photons").code == 2
+    detector.hall.cli("fetch", run["run"], tmp_path / "plain").ok()
+    with pytest.raises(Exception, match="another wavelength"):
+        trainline.open_run(tmp_path / "plain").frames(run["last_train"], calibrated=True)
 
     detector.take("--module", 1, gain=planes(254, -8.9, -0.71))
     assert detector.counts(module=1) == {10}

@@ -3,10 +3,9 @@
 import numpy as np
 import pytest
 import science
-from device_halls import trainline
 from exposures import Exposures
 from gain_stages import UNKNOWN, write
-from udp_scenes import HIGH_GAIN, SIDE, Scenes, beam, level, planes
+from udp_scenes import HIGH_GAIN, SIDE, Scenes, level, planes
 
 PEDESTAL, GAIN = planes(3000, 14000, 15000), planes(508, -17.8, -1.42)
 
@@ -29,18 +28,6 @@ def test_fetch_counts_no_photons_of_an_unknown_energy(rig, tmp_path):
     detector.take(pedestal=PEDESTAL)
     run = detector.record()
     assert detector.hall.cli("fetch", run["run"], tmp_path / "out", "--as", "photons").code == 2
-
-
-@pytest.mark.xfail(reason="a run's files do not state the gains' wavelength")
-def test_open_run_counts_no_photons_with_gains_of_another_wavelength(rig, tmp_path):
-    detector = Scenes(rig, level(3000 + 10 * 254), toml=beam(1.0))
-    detector.take(pedestal=PEDESTAL, gain=GAIN)
-    config = detector.hall.cli.config
-    config.write_text(config.read_text().replace("angstrom = 1.0", "angstrom = 2.0"))
-    run = detector.record()
-    detector.hall.cli("fetch", run["run"], tmp_path / "out").ok()
-    photons = trainline.open_run(tmp_path / "out").frames(run["last_train"], calibrated=True)
-    assert not abs(np.median(photons) - 10) > 0.1
 
 
 @pytest.mark.xfail(reason="a deletion looks only at the constants in use")

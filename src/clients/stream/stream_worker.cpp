@@ -148,6 +148,9 @@ void StreamWorker::begin(const Run& run, const Verdict& verdict) {
   if (job_->dark == RunId{}) {
     return refuse("has no constants, so it cannot be calibrated; take a dark run first");
   }
+  if (settings.gains_misfit) {
+    return refuse("has gains for another wavelength, so it cannot be calibrated");
+  }
 
   std::vector<NodeId> builders;
   const auto [first, last] = sightings_.equal_range(job_->train.key);

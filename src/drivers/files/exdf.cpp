@@ -80,6 +80,7 @@ void write_attributes(hid_t root, const FileContents& contents) {
     hdf5::set_attribute(root, "gain_stages", run.shape.planes() == 2 ? "agipd" : "jungfrau");
   }
   hdf5::set_attribute(root, "adu_per_photon", run.conversion.adu_per_photon);
+  if (run.gains_misfit) hdf5::set_attribute(root, "gains_misfit", 1U);
 }
 
 void write_images(OverlayFile& file, const std::string& source, const RunSettings& run,

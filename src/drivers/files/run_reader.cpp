@@ -59,6 +59,7 @@ void RunReader::learn_settings(unsigned module, const FileSum& sum) {
   rows_ = extent[extent.size() - 2];
   cols_ = extent.back();
   has_constants_ = hdf5::number_attribute(file, "dark_run") != 0;
+  gains_misfit_ = H5Aexists(file, "gains_misfit") != 0;
   conversion_.adu_per_photon = hdf5::number_attribute(file, "adu_per_photon");
 }
 
@@ -195,6 +196,11 @@ void RunReader::read_photons(const Train& train, std::span<float> out, unsigned 
   if (!has_constants_) {
     throw std::invalid_argument(fmt::format(
         "run {} was recorded without constants, so it cannot be calibrated", raw(index_.run)));
+  }
+  if (gains_misfit_) {
+    throw std::invalid_argument(
+        fmt::format("the gains of run {} are for another wavelength, so it cannot be calibrated",
+                    raw(index_.run)));
   }
   const std::vector<const Calibrator*> calibrators = calibrators_of(train);
   read(train, out, threads,

@@ -55,6 +55,7 @@ class RunReader {
   Processing processing_{};
   Conversion conversion_;
   bool has_constants_ = false;
+  bool gains_misfit_ = false;
   std::size_t planes_ = 1;
   std::size_t rows_ = 0;
   std::size_t cols_ = 0;

@@ -41,7 +41,8 @@ struct RunSettings {
   RunLabels labels;             // Only these can be changed later.
   Pulses pulses;
   std::vector<StorageSet> machines;  // Groups of storage nodes, whose loss together it survives.
-  RunId measured_with{};  // Whose constants give the results of a run that does not need any.
+  RunId measured_with{};      // Whose constants give the results of a run that does not need any.
+  bool gains_misfit = false;  // Its constants' gains are of another wavelength, as its files say.
 
   [[nodiscard]] unsigned frames() const { return frames_of(shape, pulses); }
   [[nodiscard]] std::size_t fragment_bytes() const { return frames() * shape.frame_bytes(); }
