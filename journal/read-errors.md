@@ -6,7 +6,7 @@ A model found these three by testing 0.3.1 on real processes.
 |---|---|---|
 | After one second of read errors, a run never finished, and `fetch` found "no readable copy" until the nodes were restarted | Every failed read became 0xff bytes, so pieces counted as damaged and were forgotten for good. Labels were lost likewise | A sector is bad only if it fails again after the disk has read something else. Otherwise the call fails, and changes nothing. A file with bad sectors is read again at each listing until it is sealed |
 | `chmod a-w` made a run unreadable, failed every disk, and ended the next run as `storage_full` | Files were opened for writing in order to read them, a refusal counted as the disk's failure, and a node with no disk in use reported that it was full | Reads open read-only. A refusal counts against no disk, and against the node only if new trains meet it. Disks that are out of use are not measured |
-| A node whose only disk had died kept its share for good, so a second loss destroyed the run | Only silence or a wrong folder counted as being away | Each node reads its label from the disk every 5 s, and is away while that fails |
+| A node whose only disk had died kept its share for good, so a second loss destroyed the run | Only silence or a wrong folder counted as being away | Each node reads its label from the disk every 5 s, and is away while that fails. Once it has no share, `verify` counts it as silent |
 
 **Tests.** `tests/unit/files/read_errors_test.cpp` and `tests/system/test_unreadable_disks.py`.
 

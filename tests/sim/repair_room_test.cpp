@@ -11,9 +11,10 @@ class RepairRoom : public Script {
   static constexpr NodeId kAbsent = storage_node(0);
 
   // Finished runs take this part of each disk's room for trains.
-  Hall& open_filled(double part) {
+  Hall& open_filled(double part, unsigned nodes = 3) {
     Plan plan = small_hall();
     plan.config.detector.shape.modules = 4;
+    plan.config.hall.storage = nodes;
     plan.config.hall.trains_per_file = 16;
     Hall& hall = open(plan);
     old = &start(640);
@@ -29,6 +30,21 @@ class RepairRoom : public Script {
     return hall;
   }
 
+  // The others fill up before they have rebuilt the node's share.
+  void expect_room_back_after_absence(Hall& hall, bool is_emptied, bool control_restarts) {
+    const Fault fault = is_emptied ? swap_disk(hall, kAbsent.index, {}) : crash(hall, kAbsent);
+    hall.wait(20s);
+    ASSERT_THAT(warnings(Role::storage), testing::HasSubstr("its disk is full"));
+    if (control_restarts) suffer(on_all(hall, Role::control, crash), 100ms);
+    suffer(fault, 2s);
+    hall.wait(30s);
+    rest();
+    const auto& run = start(100);
+    until([&] { return run.finished(); });
+    EXPECT_EQ(run.tally.complete, 100U);
+    EXPECT_TRUE(reads_back(*old));
+  }
+
   const trainline::Run* old = nullptr;
 };
 
@@ -42,6 +58,22 @@ TEST_P(RepairRoom, RepairLeavesTheRecordingRunItsRoom) {
   for (Disk& disk : hall.disks) disk.capacity.reset();
   suffer(fault, 0s);
   rest();
+}
+
+TEST_P(RepairRoom, AnEmptyDiskIsRefilled) {
+  expect_room_back_after_absence(open_filled(0.6), true, false);
+}
+
+TEST_P(RepairRoom, AnEmptyDiskIsRefilledUnderANewCoordinator) {
+  expect_room_back_after_absence(open_filled(0.6), true, true);
+}
+
+TEST_P(RepairRoom, AnIntactDiskGivesTheRoomBack) {
+  expect_room_back_after_absence(open_filled(0.6), false, world.random.percent(50));
+}
+
+TEST_P(RepairRoom, TheFourthOfFourDisksIsRefilled) {
+  expect_room_back_after_absence(open_filled(0.78, 4), true, world.random.percent(50));
 }
 
 INSTANTIATE_TEST_SUITE_P(Sim, RepairRoom, kScriptSeeds);

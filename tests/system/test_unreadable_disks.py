@@ -1,6 +1,5 @@
 """A protected file is no dead disk, and a dead disk is no working node."""
 
-import json
 from contextlib import closing
 
 import expect
@@ -40,11 +39,6 @@ def test_the_share_of_a_node_whose_only_disk_has_died_is_rebuilt(rig):
     expect.repaired(hall, run)
 
     disk.cut_power()  # Every use of it fails from now on, while the node's process lives.
-
-    def is_protected():
-        found = json.loads(hall.cli("verify", run.run).text.splitlines()[0])
-        return all(problem.startswith("storage-1: ") for problem in found["problems"])
-
-    wait_for("its share to be rebuilt", is_protected, 90, every_s=1)
+    wait_for("its share to be rebuilt", run.verified, 90, every_s=1)
     faults.kill(hall, "storage-1", "storage-2")
     expect.reads_back(hall, run)

@@ -91,11 +91,6 @@ class Verification {
   bool conclude(Audit& audit) {
     if (!audit.survey.ready() || !has_read_archive(audit)) return false;
     const std::shared_ptr<Survey> found = audit.survey.take();
-    for (const auto& [node, problems] : found->problems) {
-      for (const std::string& problem : problems) {
-        note(fmt::format("{}: {}", node_name(storage_node(node)), problem));
-      }
-    }
     const Run& owner = *session_.catalog().find(audit.range.run);
     // Nodes answer at different moments, so a piece that repair is moving can be missed at both
     // ends.
@@ -105,12 +100,22 @@ class Verification {
     const AuditFindings findings = audit.range.is_constants()
                                        ? audit_constants(owner, *found, standard_)
                                        : audit_range(owner, audit.verdicts, *found, standard_);
+    for (const auto& [node, problems] : found->problems) {
+      // A node that cannot look is like one that is silent: it matters only if it has a share.
+      if (found->failed.contains(node) && findings.shortfalls.empty() &&
+          !owner.placement(audit.range.index)->nodes.contains(node)) {
+        continue;
+      }
+      for (const std::string& problem : problems) {
+        note(fmt::format("{}: {}", node_name(storage_node(node)), problem));
+      }
+    }
     if (!findings.shortfalls.empty() && moved && !std::exchange(audit.repeated, true)) {
       survey(audit);
       return false;
     }
     const StorageSet all = StorageSet::first(session_.config().hall.storage);
-    report_.silent = report_.silent | (all - found->answered);
+    report_.silent = report_.silent | (all - found->answered) | found->failed;
     report_.survives_machine &= !findings.depends_on_a_machine;
     report_.trains += findings.trains;
     report_.bytes += findings.bytes;

@@ -10,6 +10,7 @@ namespace trainline {
 namespace {
 
 constexpr std::uint8_t kNowhere = 0xff;  // The train was lost, or has no home yet.
+constexpr std::uint8_t kMissing = 0xfe;  // The piece has to be rebuilt.
 constexpr std::int64_t kReluctance = 8;  // What a move costs if a node without room takes part.
 constexpr std::int64_t kWorthAFile = 8;  // Fewer pieces than this are moved instead.
 
@@ -153,6 +154,29 @@ std::vector<NodeList> where_pieces_are(const Run& run, std::uint32_t range) {
   return landed;
 }
 
+// Likewise. Of two copies, the one on a node with room counts.
+std::vector<NodeList> where_found(const Run& run, std::uint32_t range,
+                                  const std::map<PieceKey, Holding>& found, StorageSet takers) {
+  const TrainId first = run.range_first(range);
+  const TrainId last = run.range_last(range);
+  std::vector<NodeList> places(run.settings.shape.modules,
+                               NodeList((last - first) / run.step() + 1, kNowhere));
+  for (const auto& [key, holding] : found) {
+    if (key.train < first || key.train > last) continue;
+    const std::size_t row = (key.train - first) / run.step();
+    if (key.part.kind == Part::Kind::parity) {
+      for (const unsigned module :
+           (holding.info.modules & ModuleSet::first(places.size())).members()) {
+        places[module][row] = std::min(places[module][row], kMissing);
+      }
+    } else if (key.part.kind == Part::Kind::module && key.part.index < places.size()) {
+      const StorageSet roomy = holding.nodes & takers;
+      places[key.part.index][row] = (roomy.empty() ? holding.nodes : roomy).members().front();
+    }
+  }
+  return places;
+}
+
 std::vector<Segment> segments_of(const NodeList& homes) {
   std::vector<Segment> segments;
   for (std::uint32_t row = 0; row < homes.size(); ++row) {
@@ -171,13 +195,15 @@ StorageSet Offers::takers() const {
   return takers;
 }
 
-Homes choose_homes(const Run& run, std::uint32_t range, Offers& offers) {
+Homes choose_homes(const Run& run, std::uint32_t range, Offers& offers,
+                   const std::map<PieceKey, Holding>* found) {
   // A file that has been sealed is not to change: however short, it stays, and it does not grow.
   const bool is_archived = run.archived(range);
   // Room is not spent on tidiness if the pieces that have to move may need it.
   const std::uint64_t most_room = std::ranges::max(offers.room);
   std::vector<Cutter> cutters;
-  for (NodeList& landed : where_pieces_are(run, range)) {
+  for (NodeList& landed : found == nullptr ? where_pieces_are(run, range)
+                                           : where_found(run, range, *found, offers.takers())) {
     const bool is_tight = most_room < landed.size();
     cutters.emplace_back(std::move(landed), offers, 2 * (raw(run.id) + range))
         .keep_what_has_landed(is_archived || is_tight ? 1 : kWorthAFile);

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "catalog/run.h"
@@ -21,7 +22,9 @@ struct Offers {
 // Cuts each module's trains of a decided range into files, so that few pieces have to move, and
 // hardly any to or from a node without room. Until the range is archived this goes by where the
 // pieces landed, and from then on by its present homes. What it gives out is taken from `offers`.
-Homes choose_homes(const Run& run, std::uint32_t range, Offers& offers);
+// Given what storage was `found` to hold, it goes by that instead.
+Homes choose_homes(const Run& run, std::uint32_t range, Offers& offers,
+                   const std::map<PieceKey, Holding>* found = nullptr);
 
 // The nodes that were given pieces of the range while it was recorded. None once it is archived.
 StorageSet landed_on(const Run& run, std::uint32_t range);

@@ -71,6 +71,7 @@ void Control::on_message(NodeId from, const Message& message, const Bytes& paylo
   } else if (!check_.on_message(from, message, payload) && !desk_.on_message(from, message) &&
              !exports_.on_message(from, message)) {
     sweeper_.on_message(from, message);
+    placer_.on_message(from, message);
   }
   hurry_if_busy();
 }
@@ -79,6 +80,7 @@ void Control::on_link(NodeId peer, bool up) {
   if (!up) keeper_.feed().unsubscribe(peer);
   if (!up) streams_.on_unlinked(peer);
   sweeper_.on_link(peer, up);
+  placer_.on_link(peer, up);
 }
 
 Duration Control::on_tick() {

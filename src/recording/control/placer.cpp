@@ -39,6 +39,12 @@ bool has_open_train_on_one_machine(const RunSettings& rule, const Run& run) {
   });
 }
 
+std::uint64_t trains_in(const Run& run, RangeKey range) {
+  if (range.is_constants()) return 1;
+  return run.trains_before(run.range_last(range.index) + 1) -
+         run.trains_before(run.range_first(range.index));
+}
+
 }  // namespace
 
 void Placer::on_command(const Command& command) {
@@ -72,6 +78,8 @@ void Placer::on_tick() {
     return placement == nullptr || placement->settled();
   });
   std::erase_if(former_, [&](const auto& it) { return !keeper_.catalog().placement(it.first); });
+  std::erase_if(relieved_by_, [&](const auto& it) { return !placed_at_.contains(it.first); });
+  finder_.on_tick();
   std::size_t moving =
       proposed_at_.size() + std::ranges::count_if(placed_at_, [&](const auto& it) {
         return keeper_.catalog().placement(it.first)->sealed && now - it.second < kMoveCountsFor;
@@ -121,7 +129,8 @@ Placer::Storages Placer::classify() {
   const Duration wait = std::min(HallView::kGrace, config_.recovery.repair_after);
   for (unsigned index = 0; index < config_.hall.storage; ++index) {
     const NodeId node = storage_node(index);
-    // A node without its own folder answers, but its share is as much out of reach.
+    // A node without its own folder, or whose disk is dead, answers, but its share is as much out
+    // of reach.
     const Duration away = view_.peer(node).report.wrong_folder
                               ? host_.now() - view_.peer(node).working
                               : view_.silence(node);
@@ -136,6 +145,11 @@ Placer::Storages Placer::classify() {
     if (report.blocked) storages.blocked.insert(index);
     if (report.blocked || report.stalled) doubted_until_[index] = host_.now() + kWidenAfter;
     if (host_.now() >= doubted_until_[index]) storages.sound.insert(index);
+  }
+  if (storages.sound - storages.slow ==
+      StorageSet::first(config_.hall.storage) - storages.leaving) {
+    storages.imbalance =
+        Imbalance::among(rooms_of(config_, view_, storages.sound - view_.draining_storage()));
   }
   return storages;
 }
@@ -163,23 +177,37 @@ std::optional<Place> Placer::next_place(RangeKey range, const Run& run, const Ru
     }
   }
   if (std::optional<Place> place = relieve_choked(range, run, placement, storages)) return place;
+  if (std::optional<Place> place = relieve_full(range, run, placement, storages)) return place;
   const StorageSet nodes = choose(range, rule, placement, storages);
   if (!nodes.empty() && nodes != placement.nodes) return place_on(range, run, nodes, storages);
   if (placement.settled() && (placement.nodes - storages.working).empty() &&
       !is_laid_out_for(rule, run, placement)) {
     return place_on(range, run, storages.working, storages);
   }
-  return std::nullopt;
+  return placement.settled() ? hand_back(range, run, rule, storages.imbalance) : std::nullopt;
+}
+
+std::optional<Place> Placer::hand_back(RangeKey range, const Run& run, const RunSettings& rule,
+                                       const Imbalance& imbalance) const {
+  std::optional<Place> place = even_out(range, rule, *run.placement(range.index), imbalance);
+  if (!place) return place;
+  const double share_bytes = expected_piece_footprint(keeper_.catalog(), rule, &run) *
+                             static_cast<double>(trains_in(run, range)) *
+                             parity_rows(rule, place->nodes);
+  return rule.redundancy && share_bytes * kMostMoving <= imbalance.spare_bytes ? place
+                                                                               : std::nullopt;
 }
 
 // No node deletes anything until a placement has settled, so all that the former one named is still
-// there. If a node has come back with an empty disk, it refills that.
+// there. If a node has come back with an empty disk, it refills that. Those that have filled up
+// meanwhile need no room for it.
 std::optional<Place> Placer::return_to_former(RangeKey range, const Placement& placement,
                                               const Storages& storages) const {
   const auto found = former_.find(range);
   if (found == former_.end() || placement.settled()) return std::nullopt;
   const Placement& former = found->second;
-  const StorageSet fit = (storages.working & storages.sound) - storages.full;
+  const StorageSet fit =
+      (storages.working & storages.sound) - storages.choked - (storages.full - placement.nodes);
   if ((former.nodes - placement.nodes).empty() || !(former.nodes - fit).empty())
     return std::nullopt;
   Place place{range, placement.version + 1, former.nodes};
@@ -225,10 +253,7 @@ std::optional<Place> Placer::relieve_choked(RangeKey range, const Run& run,
 
   const StorageSet others = storages.working - stuck;
   const Offers offers = offers_of(run, others, storages);
-  const std::uint64_t trains = range.is_constants()
-                                   ? 1
-                                   : run.trains_before(run.range_last(range.index) + 1) -
-                                         run.trains_before(run.range_first(range.index));
+  const std::uint64_t trains = trains_in(run, range);
   const unsigned share = run.settings.shape.modules / placement.nodes.size() + 1;
   if (offers.takers().size() < fewest_nodes(run.settings) ||
       std::accumulate(offers.room.begin(), offers.room.end(), 0ULL) <
@@ -236,6 +261,30 @@ std::optional<Place> Placer::relieve_choked(RangeKey range, const Run& run,
     return std::nullopt;
   }
   return place_on(range, run, others, storages);
+}
+
+// Nodes that have filled up during a repair keep what they have, and those with room get the rest.
+std::optional<Place> Placer::relieve_full(RangeKey range, const Run& run,
+                                          const Placement& placement, const Storages& storages) {
+  if (!placement.sealed || placement.is_freed() || range.is_constants() ||
+      ((placement.nodes - placement.holding) & storages.full).empty()) {
+    return std::nullopt;
+  }
+  const StorageSet roomy = (storages.working & storages.sound) - storages.full - storages.slow;
+  const StorageSet nodes = placement.nodes | roomy;
+  const Instant since = placed_at_.try_emplace(range, host_.now()).first->second;
+  if (host_.now() - since < kTryFor || (roomy - relieved_by_[range]).empty() ||
+      nodes.size() <= fewest_nodes(run.settings) || !(nodes - storages.working).empty()) {
+    return std::nullopt;
+  }
+  const std::shared_ptr<Survey> found = finder_.find(range, nodes);
+  if (!found) return std::nullopt;
+  relieved_by_[range] = relieved_by_[range] | roomy;
+  Place place = place_on(range, run, nodes, storages);
+  Offers offers = offers_of(run, nodes, storages);
+  offers.refusing = storages.full;
+  place.homes = choose_homes(run, range.index, offers, &found->pieces);
+  return place;
 }
 
 void Placer::add_warnings(std::vector<std::string>& warnings) const {

@@ -8,7 +8,9 @@
 
 #include "catalog/homes.h"
 #include "control/catalog_keeper.h"
+#include "control/evening_out.h"
 #include "control/hall_view.h"
+#include "control/piece_finder.h"
 #include "control/readings_writer.h"
 #include "control/storage_health.h"
 
@@ -17,8 +19,9 @@ namespace trainline {
 // The coordinator's choice of storage nodes for each decided range. Pieces stay where they
 // landed if they can (catalog/homes.h). A sealed range stays where it is until one of its nodes is
 // gone. If that node is back before the others have rebuilt its share, the range returns to it. So
-// a node that comes back, early or late, moves no data. A range is also placed anew if it falls
-// short of its rule on the machines as they are now (protocol/present_rule.h).
+// a node that comes back, early or late, moves no data, unless the others are short of room for it
+// (evening_out.h). A range is also placed anew if it falls short of its rule on the machines as
+// they are now (protocol/present_rule.h).
 class Placer {
  public:
   Placer(Host& host, const Config& config, const HallView& view, const StorageHealth& health,
@@ -31,6 +34,8 @@ class Placer {
         readings_(readings) {}
 
   void on_command(const Command& command);
+  void on_message(NodeId from, const Message& message) { finder_.on_message(from, message); }
+  void on_link(NodeId peer, bool up) { finder_.on_link(peer, up); }
   // Call only on the coordinator.
   void on_tick();
   // Says what a run is waiting for, if its files take long to be sealed, and which runs would not
@@ -48,7 +53,8 @@ class Placer {
     StorageSet full;
     StorageSet choked;  // Full, and so unable to get pieces or to seal.
     StorageSet slow;
-    StorageSet sound;  // Working, and neither stalled nor blocked of late.
+    StorageSet sound;     // Working, and neither stalled nor blocked of late.
+    Imbalance imbalance;  // None while any node is unwell, since repair comes first.
   };
   [[nodiscard]] Storages classify();
   [[nodiscard]] std::optional<Place> next_place(RangeKey range, const Run& run,
@@ -62,6 +68,12 @@ class Placer {
   [[nodiscard]] std::optional<Place> relieve_choked(RangeKey range, const Run& run,
                                                     const Placement& placement,
                                                     const Storages& storages) const;
+  [[nodiscard]] std::optional<Place> relieve_full(RangeKey range, const Run& run,
+                                                  const Placement& placement,
+                                                  const Storages& storages);
+  [[nodiscard]] std::optional<Place> hand_back(RangeKey range, const Run& run,
+                                               const RunSettings& rule,
+                                               const Imbalance& imbalance) const;
   [[nodiscard]] std::string why_not_holding(unsigned node) const;
   [[nodiscard]] StorageSet choose(RangeKey range, const RunSettings& rule,
                                   const Placement& placement, const Storages& storages);
@@ -78,6 +90,8 @@ class Placer {
   std::map<RangeKey, Placement> former_;
   std::map<unsigned, Instant> doubted_until_;  // By storage node.
   std::set<RunId> exposed_;  // They are to survive a machine, and part of them would not.
+  PieceFinder finder_{host_};
+  std::map<RangeKey, StorageSet> relieved_by_;  // The nodes that had room, until the range settles.
   bool changed_ = false;
   Instant scanned_{};
 };
