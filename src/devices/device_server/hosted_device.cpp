@@ -62,20 +62,44 @@ Value first_value(const std::string& device, const Property& property,
 HostedDevice::HostedDevice(const Services& services, const Group& group,
                            const Directory::Entry& entry, const SettingsStore::Values& stored)
     : services_(services), group_(group), name_(entry.name), index_(entry.index) {
-  std::vector<Value> values;
-  for (const Property& property : group.properties()) {
-    values.push_back(group.starts_with_stored_values ? first_value(name_, property, stored)
-                                                     : property.initial);
-  }
-  if (stored.contains(kStoredLock)) {
-    const double left = as_number(stored.at(kStoredLockEnd)).value_or(0) - to_seconds(wall_clock());
-    if (left > 0) lock_ = std::get<std::string>(stored.at(kStoredLock));
-    lock_until_ = services_.uptime() + from_seconds(left);
-    values[group.find(Common::locked_by)] = lock_;
-  }
   first_slot_ = services_.publisher_thread.with([&](Publisher& publisher) {
-    return publisher.add_device(name_, group.properties(), std::move(values), wall_clock());
+    return publisher.add_device(name_, group.properties(), take_over(stored), wall_clock());
   });
+}
+
+void HostedDevice::restore(const SettingsStore::Values& stored) {
+  services_.publisher_thread.with([&](Publisher& publisher) {
+    publisher.replace_first_values(first_slot_, take_over(stored));
+  });
+  have_copied(stored);
+}
+
+// Not what a driver remembers, which may change with every step of a move.
+void HostedDevice::have_copied(const SettingsStore::Values& values) const {
+  for (const auto& [name, value] : values) {
+    const auto index = group_.find(name);
+    const bool is_setting = index && group_.properties()[*index].access == Access::setting;
+    if (name == kStoredLock || name == kStoredLockEnd ||
+        (is_setting && group_.starts_with_stored_values)) {
+      services_.settings_copy.note(name_, name, value);
+    }
+  }
+}
+
+std::vector<Value> HostedDevice::take_over(const SettingsStore::Values& stored) {
+  std::vector<Value> values;
+  for (const Property& property : group_.properties()) {
+    values.push_back(group_.starts_with_stored_values ? first_value(name_, property, stored)
+                                                      : property.initial);
+  }
+  if (stored.contains(kStoredLock) && stored.contains(kStoredLockEnd)) {
+    const double left = as_number(stored.at(kStoredLockEnd)).value_or(0) - to_seconds(wall_clock());
+    const auto* holder = std::get_if<std::string>(&stored.at(kStoredLock));
+    lock_ = left > 0 && holder != nullptr ? *holder : "";
+    lock_until_ = services_.uptime() + from_seconds(left);
+    values[group_.find(Common::locked_by)] = lock_;
+  }
+  return values;
 }
 
 void HostedDevice::start(std::function<void()> started) {
@@ -294,6 +318,7 @@ void HostedDevice::watch_lock() {
 
 std::string HostedDevice::store(const SettingsStore::Values& values,
                                 const std::optional<CommandRecord>& command) {
+  have_copied(values);
   try {
     services_.settings.store(name_, values, command);
   } catch (const std::runtime_error& error) {

@@ -11,7 +11,7 @@
 #include "device_server/executor.h"
 #include "device_server/groups.h"
 #include "device_server/publisher_thread.h"
-#include "device_server/settings_store.h"
+#include "device_server/settings_copy.h"
 #include "device_server/stop_mark.h"
 #include "device_server/syncer.h"
 #include "device_server/write_queue.h"
@@ -23,6 +23,7 @@ struct Services {
   PublisherThread& publisher_thread;
   Executor& executor;
   SettingsStore& settings;
+  SettingsCopy& settings_copy;
   Syncer& syncer;  // Of the settings.
   StopMark& stop_mark;
   AppliedLog& applied_log;
@@ -40,6 +41,8 @@ class HostedDevice final : public Context {
                const SettingsStore::Values& stored);
   ~HostedDevice() override { close(); }
 
+  // Replaces the stored values that it was made with, before the server has published any.
+  void restore(const SettingsStore::Values& stored);
   // Makes the driver, on the executor, and then calls `started`.
   void start(std::function<void()> started);
   // Settles the ticket, now or later.
@@ -74,6 +77,9 @@ class HostedDevice final : public Context {
   void rely_on(std::string_view property, std::shared_ptr<const LastHeard> source) override;
 
  private:
+  // Returns its first values.
+  std::vector<Value> take_over(const SettingsStore::Values& stored);
+  void have_copied(const SettingsStore::Values& values) const;
   void make_driver();
   void run_next();
   void run(const CommandGate::Ticket& ticket, const Command& command);

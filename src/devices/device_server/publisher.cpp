@@ -33,6 +33,11 @@ std::uint32_t Publisher::add_device(std::string name, const std::vector<Property
   return first_slot;
 }
 
+void Publisher::replace_first_values(std::uint32_t first_slot, std::vector<Value> values) {
+  for (std::uint32_t slot = first_slot; Value & value : values)
+    latest_[slot++].reading.value = std::move(value);
+}
+
 void Publisher::rely_on(std::uint32_t slot, const std::shared_ptr<const LastHeard>& source) {
   for (auto& [other, slots] : slots_by_source_) slots.erase(slot);
   std::erase_if(slots_by_source_, [](const auto& entry) { return entry.second.empty(); });

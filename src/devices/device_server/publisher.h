@@ -36,6 +36,8 @@ class Publisher {
   std::uint32_t add_device(std::string name, const std::vector<Property>& properties,
                            std::vector<Value> values, WallTime wall);
 
+  // Only before anything has been sent or recorded.
+  void replace_first_values(std::uint32_t first_slot, std::vector<Value> values);
   // The slot's value is vouched for only up to when `source` was last heard from.
   void rely_on(std::uint32_t slot, const std::shared_ptr<const LastHeard>& source);
 

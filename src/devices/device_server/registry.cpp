@@ -15,6 +15,8 @@ using etcd::Json;
 const std::string kRoot = "deeds/";
 constexpr Duration kTimeout = 1s;
 
+std::string copies_root(const std::string& server) { return "device-settings/" + server + '/'; }
+
 Json keys_under(const std::string& prefix) {
   return {{"key", etcd::to_base64(kRoot + prefix)},
           {"range_end", etcd::to_base64(kRoot + prefix + '\x7f')}};
@@ -87,6 +89,29 @@ std::string Registry::folder_token(const std::string& server, const std::string&
                                             {"failure", Json::array({read})}});
   if (etcd::field(reply, "succeeded") == true) return offered;
   return etcd::bytes(reply.at("responses").at(0).at("response_range").at("kvs").at(0), "value");
+}
+
+void Registry::put_copies(const std::string& server, const Copies& copies) {
+  Json puts = Json::array();
+  for (const auto& [name, bytes] : copies) {
+    const Json put{{"key", etcd::to_base64(copies_root(server) + name)},
+                   {"value", etcd::to_base64(bytes)}};
+    puts.push_back({{"request_put", put}});
+  }
+  members_->post("txn", {{"success", std::move(puts)}});
+}
+
+Registry::Copies Registry::copies_after(const std::string& server, const std::string& name,
+                                        std::size_t most) {
+  const std::string root = copies_root(server);
+  const Json found = members_->post("range", {{"key", etcd::to_base64(root + name + '\0')},
+                                              {"range_end", etcd::to_base64(root + '\xff')},
+                                              {"limit", std::to_string(most)}});
+  Copies copies;
+  for (const Json& pair : etcd::field(found, "kvs")) {
+    copies.emplace(etcd::bytes(pair, "key").substr(root.size()), etcd::bytes(pair, "value"));
+  }
+  return copies;
 }
 
 std::size_t Registry::remove(const std::string& prefix) {

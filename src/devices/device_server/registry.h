@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -9,9 +10,9 @@
 
 namespace trainline::devices {
 
-// The claims of all servers, in etcd. Every call is linearizable, and gives a control node a
-// second. A call that throws std::runtime_error may still take effect. The next asks another
-// control node.
+// The claims of all servers, and the copies of their settings, in etcd. Every call is linearizable,
+// and gives a control node a second. A call that throws std::runtime_error may still take effect.
+// The next asks another control node.
 class Registry {
  public:
   struct Entry {
@@ -31,6 +32,12 @@ class Registry {
   std::size_t remove(const std::string& prefix);
   // The token of that server's folder (folder_owner.h). If there is none yet, it becomes `offered`.
   std::string folder_token(const std::string& server, const std::string& offered);
+
+  // A server's copies, by name. One call takes up to 100, and 180 kB.
+  using Copies = std::map<std::string, std::string>;
+  void put_copies(const std::string& server, const Copies& copies);
+  // The first few whose names come after that one.
+  Copies copies_after(const std::string& server, const std::string& name, std::size_t most);
 
  private:
   class Members;

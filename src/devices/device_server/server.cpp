@@ -32,10 +32,11 @@ class Server::Parts {
       : folder_lock_(folder),
         folder_owner_(folder, name),
         settings_(folder / "settings.sqlite"),
+        settings_copy_(config, name, settings_),
         applied_log_(folder / "applied.jsonl"),
         devices_fingerprint_(devices_fingerprint(config)),
         inventory_(services_, name, classes) {
-    Inventory::Added added = inventory_.add(inventory_.plan(config), std::exchange(stored_, {}));
+    Inventory::Added added = inventory_.add(inventory_.plan(config), {});
     HistoryStore history(folder / "history.sqlite", std::move(added.slots),
                          config.hall.device_history_bytes);
     if (const auto node = parse_node_name(name); node && node->role == Role::device_server) {
@@ -69,6 +70,7 @@ class Server::Parts {
  private:
   void keep_house(const std::stop_token& stop, const std::vector<HostedDevice*>& first);
   void start(const std::vector<HostedDevice*>& devices);
+  bool restore_settings();
   void follow_reloads(const std::stop_token& stop);
   struct Shortfall {
     std::string cause;  // Empty if the server now drives just what the configuration says.
@@ -94,7 +96,8 @@ class Server::Parts {
   // What earlier lives stored, until the devices have taken it.
   std::map<std::string, SettingsStore::Values> stored_ = settings_.load();
   StopMark stop_mark_{settings_, stored_[StopMark::kOwner], holder_.boot, born_};
-  Syncer syncer_{[this] { settings_.sync(); }};
+  SettingsCopy settings_copy_;
+  Syncer syncer_{[this] { settings_copy_.sync(); }};
   AppliedLog applied_log_;
   WriteThread write_thread_;
   PublisherThread publisher_thread_{incarnation_};
@@ -103,6 +106,7 @@ class Server::Parts {
   std::mutex mutex_;
   CommandGate gate_{incarnation_, std::hash<std::string>{}(folder_lock_.identity())};
   std::string disk_failure_;
+  std::string copy_failure_;
   std::condition_variable_any reload_wanted_;
   std::shared_ptr<const Config> wanted_;  // Until all of its devices are hosted.
   std::string devices_fingerprint_;       // Of the last configuration that was tried.
@@ -114,6 +118,7 @@ class Server::Parts {
   const Services services_{publisher_thread_,
                            executor_,
                            settings_,
+                           settings_copy_,
                            syncer_,
                            stop_mark_,
                            applied_log_,
@@ -185,6 +190,23 @@ void Server::Parts::start(const std::vector<HostedDevice*>& devices) {
   for (HostedDevice* device : devices) device->start([this] { ++started_; });
 }
 
+// False if the control nodes are out of reach.
+bool Server::Parts::restore_settings() {
+  // An operator has removed the owner of a folder that has some devices' values.
+  const bool taken_over = folder_owner_.token().empty() && stored_.size() > 1;
+  try {
+    settings_copy_.reconcile(stored_, taken_over);
+  } catch (const std::runtime_error& error) {
+    const std::lock_guard lock(mutex_);
+    copy_failure_ = error.what();
+    return false;
+  }
+  for (const auto& [name, values] : std::exchange(stored_, {})) {
+    if (HostedDevice* device = inventory_.find(name)) device->restore(values);
+  }
+  return true;
+}
+
 // Whether all drivers have returned.
 bool Server::Parts::stop() {
   reloader_ = {};
@@ -199,6 +221,7 @@ bool Server::Parts::stop() {
   for (const std::string& name : blocked) spdlog::warn("{} is blocked, so it is not closed", name);
   write_thread_.drain();
   syncer_.stop();
+  settings_copy_.stop();
   publisher_thread_.stop();
   history_writer_.reset();
   images_.reset();
@@ -224,6 +247,7 @@ void Server::Parts::keep_house(const std::stop_token& stop,
     const ClaimKeeper::Status::Kind status = claim_keeper_->status().kind;
     if (status == ClaimKeeper::Status::Kind::denied) serving_ = false;
     if (serving_ || status != ClaimKeeper::Status::Kind::held || bus_->brokers_up() == 0) continue;
+    if (!restore_settings()) continue;
     // Only now is the folder known to be this server's, so that its history may be trimmed.
     publisher_thread_.start(
         {[this](Outbox out) { bus_->send(std::move(out)); },
@@ -340,6 +364,9 @@ void Server::Parts::describe(nlohmann::json& status) {
   const std::lock_guard lock(mutex_);
   status["device_tables"] = devices_fingerprint_;
   if (!shortfall_.empty()) warnings.push_back(status["device_shortfall"] = shortfall_);
+  if (!serving_ && !copy_failure_.empty()) {
+    warnings.push_back("it waits for the control nodes' copy of its settings: " + copy_failure_);
+  }
   if (!disk_failure_.empty()) warnings.push_back("a setting was not stored: " + disk_failure_);
 }
 
