@@ -1,5 +1,6 @@
 """Writes and values of which Channel Access by itself gives a wrong idea."""
 
+import subprocess
 from contextlib import suppress
 
 import pytest
@@ -135,3 +136,27 @@ def test_a_write_that_outlasts_a_freeze_does_not_block_its_ioc(rig, monkeypatch)
         device.set("to", 2, timeout=30)
     device.set("volts", 6)
     assert ioc.get("V") == "6"
+
+
+@pytest.mark.parametrize("status", ["does not answer", "is disconnected"])
+def test_pvs_come_back_though_their_old_connection_stays_silent(rig, monkeypatch, status):
+    """The second status comes once libca itself has given up waiting."""
+    if status == "is disconnected":
+        monkeypatch.setenv("EPICS_CA_CONN_TMO", "1")
+    database, table = record("ao", "V", VAL=5, PINI="YES"), plain_table(volts=writable("V"))
+    ioc, _, devices = start_beamline(rig, monkeypatch, database, table)
+    await_value(devices["D"], "volts", 5)
+    sockets = subprocess.check_output(
+        ["ss", "-Htn", "state", "established", "dport", "5064"], text=True
+    )
+    ports = [line.split()[2].rpartition(":")[2] for line in sockets.splitlines()]
+    rule = f"tcp dport {{ {', '.join(ports)} }} tcp sport 5064 drop;"
+    chain = f"chain cut {{ type filter hook input priority 0; {rule} }};"
+    with frozen(ioc.process):
+        subprocess.run(["nft", f"table inet epics {{ {chain} }}"], check=True)
+        rig.stack.callback(subprocess.run, ["nft", "delete table inet epics"], check=True)
+        wait_for(status, lambda: status in devices["D"].status)
+    ioc.put("V", 6)
+    await_value(devices["D"], "volts", 6)
+    await_value(devices["D"], "state", "ON")
+    devices["D"].set("volts", 7)

@@ -15,6 +15,7 @@ using Kind = Receipt::Kind;
 // unless a caRepeater relays the IOC's beacons. A new channel searches at once.
 constexpr Duration kFirstSearch = 1s;
 constexpr Duration kLongestSearch = 16s;
+constexpr unsigned kPriorities = 10;  // The lowest of libca's 100.
 
 Receipt receipt_of(int status, Value sent) {
   if (status == ca::kNormal) return {Kind::processed, {}, std::move(sent)};
@@ -24,14 +25,15 @@ Receipt receipt_of(int status, Value sent) {
   return {Kind::lost, fmt::format("did not confirm the write: {}", ca::ca_message(status))};
 }
 
-std::shared_ptr<LastHeard> last_heard_of(const std::string& ioc) {
-  static thread_local std::map<std::string, std::shared_ptr<LastHeard>> by_ioc;
-  std::shared_ptr<LastHeard>& found = by_ioc[ioc];
-  if (!found) found = std::make_shared<LastHeard>();
+}  // namespace
+
+std::shared_ptr<Channel::Link> Channel::link_to(const std::string& ioc) {
+  // Never destroyed, like the client.
+  static auto* const kByIoc = new std::map<std::string, std::shared_ptr<Link>>;
+  std::shared_ptr<Link>& found = (*kByIoc)[ioc];
+  if (!found) found = std::make_shared<Link>();
   return found;
 }
-
-}  // namespace
 
 Channel::Channel(std::string name, Type type, Listener listener)
     : name_(std::move(name)),
@@ -41,11 +43,21 @@ Channel::Channel(std::string name, Type type, Listener listener)
   open();
 }
 
+Channel::Channel(const Channel& other, Listener listener)
+    : name_(other.name_),
+      type_(other.type_),
+      listener_(std::move(listener)),
+      attempt_(other.attempt_ + 1),
+      search_anew_after_(kFirstSearch) {
+  open();
+}
+
 Channel::~Channel() { close(); }
 
 void Channel::open() {
   searched_for_ = {};
-  const int status = ca::ca_create_channel(name_.c_str(), on_connection, this, 0, &handle_);
+  const int status =
+      ca::ca_create_channel(name_.c_str(), on_connection, this, attempt_ % kPriorities, &handle_);
   if (status == ca::kNormal) return;
   handle_ = nullptr;
   listener_(out_of_reach(fmt::format("cannot be searched for: {}", ca::ca_message(status))));
@@ -62,14 +74,14 @@ void Channel::close() {
 
 void Channel::note_heard(WallTime time) const {
   // The clock may have stepped back.
-  *last_heard_ =
-      std::min<WallTime>(std::max(last_heard_->load(), time), std::chrono::system_clock::now());
+  link_->last_heard = std::min<WallTime>(std::max(link_->last_heard.load(), time),
+                                         std::chrono::system_clock::now());
 }
 
 Sample Channel::sample_of(const ca::Event& event) const {
   if (event.status == ca::kNormal) note_heard(std::chrono::system_clock::now());
   Sample sample = decode(type_, event);
-  sample.source = last_heard_;
+  sample.source = {link_, &link_->last_heard};
   return sample;
 }
 
@@ -78,10 +90,10 @@ void Channel::on_connection(ca::ConnectionEvent event) {
   self.ioc_.clear();
   self.silent_ = false;
   const bool up = event.operation == ca::kConnectionUp;
-  self.must_reopen_ = up && self.put_orphaned_;
+  if (up) self.link_ = link_to(ca::ca_host_name(event.channel));
+  self.must_reopen_ = up && (self.put_orphaned_ || self.is_astray());
   if (up && !self.must_reopen_) {
     self.ioc_ = ca::ca_host_name(event.channel);
-    self.last_heard_ = last_heard_of(self.ioc_);
     self.field_ = {ca::Form{ca::ca_field_type(event.channel)}, ca::ca_element_count(event.channel)};
     self.searched_for_ = {};
     self.search_anew_after_ = kFirstSearch;
@@ -89,18 +101,29 @@ void Channel::on_connection(ca::ConnectionEvent event) {
   self.follow();
 }
 
+std::string Channel::ioc() const {
+  if (!ioc_.empty() || handle_ == nullptr) return ioc_;
+  const std::string address = ca::ca_host_name(handle_);
+  return address == "<disconnected>" ? "" : address;
+}
+
 void Channel::on_tick(Duration tick, bool ioc_is_silent) {
-  if (!ioc_.empty()) {
-    if (std::exchange(silent_, ioc_is_silent) != silent_) follow();
-    return;
-  }
-  if (must_reopen_) {
+  if (must_reopen_ || is_astray()) {
     close();
+    ioc_.clear();
+    attempt_ = std::max(attempt_, link_->attempt);
     return open();
+  }
+  if (!ioc_.empty()) {
+    // libca gives a host's number until it has looked up its name.
+    const bool renamed = ioc_ != ca::ca_host_name(handle_);
+    if (renamed) link_ = link_to(ioc_ = ca::ca_host_name(handle_));
+    if (std::exchange(silent_, ioc_is_silent) != silent_ || renamed) follow();
+    return;
   }
   // A connection that is only unresponsive must stay. It may hold a write, which a write on a new
   // connection could overtake.
-  if (handle_ != nullptr && ca::ca_host_name(handle_) != std::string_view("<disconnected>")) return;
+  if (is_unresponsive()) return;
   searched_for_ += tick;
   if (searched_for_ < search_anew_after_) return;
   search_anew_after_ = std::min(2 * search_anew_after_, kLongestSearch);
@@ -202,7 +225,10 @@ void Channel::put(const Value& value, std::function<void(Receipt)> done) {
   if (!it) return;
   const int status = ca::ca_array_put(it->form, it->count, handle_, it->bytes.data());
   if (status != ca::kNormal) return done(receipt_of(status, {}));
+  ++plain_puts_;
   probe([this, done = std::move(done), sent = it->value](bool answered) {
+    --plain_puts_;
+    put_orphaned_ = !answered;
     const int outcome = std::exchange(put_status_, ca::kNormal);
     done(receipt_of(answered ? outcome : ca::kDisconnected, sent));
   });

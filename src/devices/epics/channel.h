@@ -16,6 +16,8 @@ class Channel {
   using Listener = std::function<void(const Sample&)>;
 
   Channel(std::string name, Type type, Listener listener);
+  // A scout for the same PV, which tries a new connection to its IOC.
+  Channel(const Channel& other, Listener listener);
   ~Channel();
   Channel(const Channel&) = delete;
   Channel& operator=(const Channel&) = delete;
@@ -30,11 +32,18 @@ class Channel {
   void put(const Value& value, std::function<void(Receipt)> done);
   void put_and_await(const Value& value, std::function<void(Receipt)> done);
 
-  // Its IOC's address, or empty if it is not connected.
-  [[nodiscard]] const std::string& ioc() const { return ioc_; }
+  // Its IOC's address, or empty if it has no connection, not even an unresponsive one.
+  [[nodiscard]] std::string ioc() const;
+  [[nodiscard]] bool is_unresponsive() const { return ioc_.empty() && !ioc().empty(); }
   [[nodiscard]] bool can_probe() const { return !ioc_.empty() && ca::ca_read_access(handle_) != 0; }
   // Starts the monitor afresh, with the present value and alarm.
   void follow();
+  // It may yet reach the IOC, after one that is sent on a new connection.
+  [[nodiscard]] bool has_write_pending() const {
+    return awaiting_put_ || put_orphaned_ || plain_puts_ != 0;
+  }
+  // Of a scout that is connected. All the IOC's channels then move to its connection.
+  void lead() const { link_->attempt = attempt_; }
   void on_tick(Duration tick, bool ioc_is_silent);
 
   static void on_exception(ca::Exception exception);
@@ -45,6 +54,15 @@ class Channel {
     std::function<void(const ca::Event&)> done;
   };
 
+  // What all the channels of one IOC share. Each attempt at a connection has another priority, for
+  // which libca then makes a new one.
+  struct Link {
+    LastHeard last_heard;
+    unsigned attempt = 0;
+  };
+
+  static std::shared_ptr<Link> link_to(const std::string& ioc);
+  [[nodiscard]] bool is_astray() const { return link_ && attempt_ < link_->attempt; }
   void open();
   void close();
   void note_heard(WallTime time) const;
@@ -67,13 +85,15 @@ class Channel {
   ca::SubscriptionHandle* subscription_ = nullptr;
   std::list<Request> requests_;
   std::string ioc_;
-  std::shared_ptr<LastHeard> last_heard_;  // Of its IOC, or its last one.
+  unsigned attempt_ = 0;
+  std::shared_ptr<Link> link_;  // To its IOC, or its last one.
   Field field_;
   bool silent_ = false;
   bool awaiting_put_ = false;
   // libca has given up on a write that the IOC may still hold. Only closing the channel ends that.
   bool put_orphaned_ = false;
   bool must_reopen_ = false;
+  unsigned plain_puts_ = 0;
   int put_status_ = ca::kNormal;
   Duration searched_for_{};
   Duration search_anew_after_;

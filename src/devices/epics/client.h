@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "epics/channel.h"
@@ -29,11 +30,15 @@ class Client {
   struct Ioc {
     Duration unheard_for{};  // In ticks, so that a pause of this process does not count.
     bool probing = false;
+    std::optional<Channel> scout;  // While it is silent.
+    Duration scouted_for{};
+    bool scout_heard = false;
   };
 
   Client();
   [[noreturn]] void run();
   void tick();
+  void scout(Ioc& ioc, const Channel& silent);
 
   std::mutex mutex_;
   std::condition_variable posted_;

@@ -1,0 +1,19 @@
+# PVs came back 25 s late
+
+A model that had not written the code found this, on real processes of 0.3.1. It followed a reset of the IOC's machine, or a cut of 28 s, though `caget` worked at once.
+
+## Cause
+
+The gateway never left a silent connection, so it waited for libca's echo or for TCP's next retransmission.
+
+## Fix
+
+While an IOC is silent, a scout channel searches for it every 1.5 s at another priority, which gives it a connection of its own. If the scout is answered and the old connection is not, all the IOC's channels move over. They stay if a write is unanswered, since it could arrive after a later one.
+
+## Tests
+
+`test_pvs_come_back_though_their_old_connection_stays_silent`.
+
+## Cost, and what was tried
+
+Further probes on the old connection would only queue behind the first. Reconnecting with no scout would burden an IOC that is merely busy. The first version kept each IOC's state in a `thread_local`, and did nothing: libca runs callbacks one at a time, but on each connection's own thread.
