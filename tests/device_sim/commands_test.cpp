@@ -164,5 +164,42 @@ TEST_P(Commands, ADisownedServerThatWakesMakesNoCommandRunTwice) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Commands, testing::Range(0, 20));
 
+TEST(Requester, AsksLittleAfterThousandsOfSettingsThatWaitForADisk) {
+  constexpr std::size_t kSettings = 5000;
+  Requester requester;
+  Requester::Effects effects;
+  Instant now{1h};
+  std::size_t ended = 0;
+  for (std::size_t n = 0; n < kSettings; ++n) {
+    requester.submit(
+        "server", Command{.device = std::to_string(n)}, 5s,
+        [&](const Outcome& outcome, const Body&) { ended += outcome.underway() ? 0 : 1; }, now,
+        effects);
+  }
+  const auto count_requests = [&](Duration span, bool answering) {
+    std::size_t requests = 0;
+    for (const Instant end = now + span; now < end; now += 20ms) {
+      const Requester::Effects due = std::exchange(effects, {});
+      for (const auto& call : due.calls) call();
+      for (const auto& [peer, messages] : due.out) {
+        requests += messages.size();
+        for (const Message& message : messages) {
+          const Answer answer{std::get<Request>(message).id,
+                              {Incarnation{1}, now.time_since_epoch()},
+                              {.completion = Completion::storing}};
+          if (answering) requester.on_answer(answer, now, effects);
+        }
+      }
+      requester.on_tick(now, effects);
+    }
+    return requests;
+  };
+  count_requests(1s, true);
+  EXPECT_LT(count_requests(30s, true), 2 * kSettings);
+  EXPECT_EQ(ended, 0);
+  count_requests(Requester::kFollowPatience + 100ms, false);
+  EXPECT_EQ(ended, kSettings);
+}
+
 }  // namespace
 }  // namespace trainline::devices

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kRepeatEvery = 200ms;
 constexpr Duration kFollowEvery = 1s;
+constexpr Duration kGapPerCommand = 5ms;
 constexpr Duration kSightingLife = 2s;
 // An answer that took longer may have lain in a queue, and would make deadlines needlessly early.
 constexpr Duration kPromptAnswer = 250ms;
@@ -152,26 +153,39 @@ void Requester::take_answer(Answer answer, Instant now, Effects& effects) {
   if (underway) {
     pending.phase = Pending::Phase::following;
     pending.deadline = now + kFollowPatience;
+    following_[answer.stamp.incarnation].answered = now;
     pending_.insert(std::move(entry));
   }
 }
 
+// The server tells of a command's end unasked, so one that is long under way is asked after less
+// often. While its disk stalls there may be thousands, and an answer for one then keeps all alive.
+bool Requester::should_ask_after(Pending& pending, Instant now) {
+  const auto* command = std::get_if<Command>(&pending.query);
+  Following& all = following_[command != nullptr ? command->incarnation : Incarnation{}];
+  pending.deadline = std::max(pending.deadline, all.answered + kFollowPatience);
+  Duration gap = std::clamp((now - pending.first_sent) / 2, kRepeatEvery, kFollowEvery);
+  if (now - all.asked < kRepeatEvery)
+    gap = std::max<Duration>(gap, std::ssize(pending_) * kGapPerCommand);
+  if (now - pending.last_sent < gap) return false;
+  all.asked = now;
+  return true;
+}
+
 void Requester::on_tick(Instant now, Effects& effects) {
+  if (pending_.empty()) following_.clear();
   for (auto entry = pending_.begin(); entry != pending_.end();) {
     auto& [id, pending] = *entry;
+    const bool due = pending.phase == Pending::Phase::following
+                         ? should_ask_after(pending, now)
+                         : now - pending.last_sent >= kRepeatEvery;
     if (now >= pending.deadline) {
       give_up(pending, pending.server + " did not answer in time", effects);
       sightings_.erase(pending.server);
       entry = pending_.erase(entry);
       continue;
     }
-    // The server tells of a command's end unasked, so one that is long under way is asked after
-    // less often. While its disk stalls there may be thousands.
-    const Duration gap =
-        pending.phase == Pending::Phase::following
-            ? std::clamp((now - pending.first_sent) / 2, kRepeatEvery, kFollowEvery)
-            : kRepeatEvery;
-    if (now - pending.last_sent >= gap) send(id, pending, now, effects);
+    if (due) send(id, pending, now, effects);
     ++entry;
   }
   for (auto& [device, line] : lines_) {

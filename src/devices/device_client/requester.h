@@ -30,7 +30,8 @@ class Requester {
   };
 
   static constexpr Duration kLongestTimeout = 30min;
-  // If a server says nothing of a command that is underway for this long, its end is unknown.
+  // If a server says nothing of its commands that are underway for this long, their ends are
+  // unknown.
   static constexpr Duration kFollowPatience = 10s;
 
   // A command's `given_at` is `now`, unless it is set to an earlier moment.
@@ -59,6 +60,12 @@ class Requester {
     Instant arrived;
   };
 
+  // Of the commands that are underway at one incarnation.
+  struct Following {
+    Instant asked{};
+    Instant answered{};
+  };
+
   // One device's commands that have had no answer yet.
   struct Line {
     std::size_t begun = 0;
@@ -69,6 +76,7 @@ class Requester {
                                                         Instant now) const;
   void begin(Pending pending, const std::optional<Sighting>& sighting, Instant now,
              Effects& effects);
+  bool should_ask_after(Pending& pending, Instant now);
   void advance_lines(Instant now, Effects& effects);
   void leave_line(const Pending& pending);
   static void narrow_given(Pending& pending, const Sighting& sighting);
@@ -81,6 +89,7 @@ class Requester {
   Instant last_given_{};
   std::map<std::uint64_t, Pending> pending_;
   std::map<std::string, Sighting> sightings_;
+  std::map<Incarnation, Following> following_;
   std::map<std::string, Line> lines_;  // By device.
   std::vector<std::string> freed_;     // The devices whose next command may now begin.
 };
