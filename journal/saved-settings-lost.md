@@ -8,7 +8,7 @@ A model that had not written the code found this, on real processes of 0.3.1. `s
 
 ## Fix
 
-`save` leaves out just what `restore` would refuse, names it, and keeps the old file's value for it. A null in an array spoils only that value. `restore` waits for each write's end.
+`save` leaves out just what `restore` would refuse, names it, and keeps the old file's value for it. A null in an array spoils only that value. `restore` waits for each write's end. A property still shows the value of a write that was cut short, so the server gives `compare` and `restore` an unknown for it.
 
 ## Tests
 

@@ -12,10 +12,13 @@ from test_python_devices import table
 class Slit(trainline.Driver):
     bias, gap, offset = trainline.Setting(0.0), trainline.Target(0.0), trainline.Target(0.0)
     curve = trainline.Setting([1.0, 2.0])
+    jammed = False
     reached = trainline.Property("")
 
     def ramp(self, name):
         yield 0.5
+        while self.jammed:
+            yield 0.1
         self.reached += f"{name} "
 
     def set_bias(self, _):
@@ -26,6 +29,14 @@ class Slit(trainline.Driver):
 
     def set_offset(self, _):
         return self.ramp("offset")
+
+    @trainline.command
+    def stop(self):
+        self.jammed = False
+
+    @trainline.command
+    def jam(self):
+        self.jammed = True
 
     @trainline.command
     def unplug(self):
@@ -63,3 +74,14 @@ def test_restore_lets_each_write_to_a_device_end_before_the_next(lab):
     _, devices = lab
     devices.restore({"S": {"bias": 1, "gap": 2, "offset": 3}}, move=True)
     assert devices["S"].reached == "bias gap offset "
+
+
+def test_a_value_whose_write_was_cut_short_is_restored(lab):
+    _, devices = lab
+    saved, slit = {"S": {"gap": 2}}, devices["S"]
+    slit.jam()
+    slit.set("gap", 2)
+    slit.stop()
+    assert len(devices.compare(saved)) == 1
+    devices.restore(saved, move=True)
+    assert (slit.reached, devices.compare(saved)) == ("gap ", [])

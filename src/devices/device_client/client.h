@@ -43,6 +43,7 @@ struct WatchOptions {
   bool horizons = false;
   // For event loops: called when next() has something again. It must only post a task.
   std::function<void()> on_events;
+  bool only_reached = false;  // As in Selection.
 };
 
 // By property. None if the device's server is out of reach.
@@ -74,7 +75,8 @@ class Client {
   [[nodiscard]] Image image(const std::string& device, Duration timeout = kDefaultTimeout) const;
   // The current values of all matching devices, by name.
   std::map<std::string, DeviceReadings> read(const std::vector<std::string>& patterns,
-                                             std::vector<std::string> properties = {});
+                                             std::vector<std::string> properties = {},
+                                             bool only_reached = false);
 
   Receipt set(std::string device, std::string property, Value value, CommandOptions options = {});
   Receipt call(std::string device, std::string name, std::vector<Value> arguments = {},

@@ -101,7 +101,7 @@ std::vector<Difference> compare_settings(
   for (const std::string& device : std::views::keys(saved)) {
     if (client.directory().locate(device)) names.push_back(device);
   }
-  const auto devices = client.read(names);
+  const auto devices = client.read(names, {}, /*only_reached=*/true);
   std::vector<Difference> differences;
   for (const auto& [device, values] : saved) {
     for (const auto& [property, value] : values) {

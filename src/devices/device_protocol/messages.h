@@ -32,6 +32,7 @@ struct Change {
 struct Selection {
   std::vector<std::string> patterns;    // Of device names. `*` matches anything.
   std::vector<std::string> properties;  // Empty: all.
+  bool only_reached = false;  // A current value is unknown if the write that gave it was cut short.
 };
 
 // Starts a stream, or takes it back to `position` and `known`. If the server cannot, it sends

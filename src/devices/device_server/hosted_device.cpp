@@ -225,6 +225,10 @@ void HostedDevice::run(const CommandGate::Ticket& ticket, const Command& command
   if (outcome.underway()) {
     interrupt("a later command replaced it");
     underway_ = ticket;
+    if (command.verb == Verb::set) {
+      const std::uint32_t property = require(command.name);
+      underway_value_ = {first_slot_ + property, read(property).time};
+    }
   }
   writes_.post([this, ticket, outcome, to_store = std::move(to_store), record = std::move(record)] {
     const std::string failure = store(to_store, record);
@@ -446,6 +450,11 @@ void HostedDevice::cut_short(Completion completion, std::string cause) {
 
 void HostedDevice::end_underway(const Outcome& end) {
   if (!underway_) return;
+  const auto written = std::exchange(underway_value_, std::nullopt);
+  if (written && end.completion != Completion::finished) {
+    services_.publisher_thread.with(
+        [&](Publisher& publisher) { publisher.mark_unreached(written->first, written->second); });
+  }
   writes_.post([this, end, ticket = *underway_] {
     store_end(end);
     if (end.completion == Completion::finished && underway_stored_) {

@@ -124,6 +124,8 @@ class HostedDevice final : public Context {
   State state_ = State::init;
   bool publishes_writes_ = true;
   std::optional<CommandGate::Ticket> underway_;
+  std::optional<std::pair<std::uint32_t, WallTime>>
+      underway_value_;  // If it is a write: its slot, and its value's time.
   std::string lock_;
   Duration lock_until_{};  // Uptime.
   bool watching_lock_ = false;

@@ -167,6 +167,13 @@ void Publisher::add_changes(Stream& stream, Batch& batch) const {
   stream.window_used += bytes;
 }
 
+Change Publisher::current(std::uint32_t slot, const Selection& selection) const {
+  Change change = latest_[slot];
+  const auto mark = selection.only_reached ? unreached_.find(slot) : unreached_.end();
+  if (mark != unreached_.end() && mark->second == change.reading.time) change.reading.value = {};
+  return change;
+}
+
 void Publisher::introduce(Stream& stream, Batch& batch) const {
   std::size_t bytes = 0;
   while (stream.known < stream.devices.size() && bytes <= stream.introduction_bytes) {
@@ -175,7 +182,8 @@ void Publisher::introduce(Stream& stream, Batch& batch) const {
     bytes += device.name.size();
     for (std::uint32_t slot = device.first_slot; const Property& property : *device.properties) {
       if (stream.selected[slot]) {
-        snapshot.properties.push_back({property.name, latest_[slot], property.unit});
+        snapshot.properties.push_back(
+            {property.name, current(slot, stream.selection), property.unit});
         bytes += weight(latest_[slot]);
       }
       ++slot;

@@ -38,6 +38,8 @@ class Publisher {
 
   // Only before anything has been sent or recorded.
   void replace_first_values(std::uint32_t first_slot, std::vector<Value> values);
+  // The write that gave the slot its value of that time was cut short.
+  void mark_unreached(std::uint32_t slot, WallTime time) { unreached_[slot] = time; }
   // The slot's value is vouched for only up to when `source` was last heard from.
   void rely_on(std::uint32_t slot, const std::shared_ptr<const LastHeard>& source);
 
@@ -91,6 +93,7 @@ class Publisher {
   void follow_clock(WallTime wall);
   void append(std::uint32_t slot, Value value, WallTime wall);
   void vouch();
+  [[nodiscard]] Change current(std::uint32_t slot, const Selection& selection) const;
   void select(Stream& stream) const;
   void add_changes(Stream& stream, Batch& batch) const;
   void introduce(Stream& stream, Batch& batch) const;
@@ -111,6 +114,7 @@ class Publisher {
   PauseWatch pauses_;
   WallTime vouched_{};  // All values held up to then, but for `doubts_`.
   std::vector<Doubt> doubts_;
+  std::map<std::uint32_t, WallTime> unreached_;
   std::map<std::shared_ptr<const LastHeard>, std::set<std::uint32_t>> slots_by_source_;
   std::map<std::pair<std::string, std::uint64_t>, Stream> streams_;
 };
