@@ -22,9 +22,15 @@ def writable(pv, kind="number", access="setting"):
     return f'{{ pv = "{pv}", type = "{kind}", access = "{access}" }}'
 
 
+def start(rig, monkeypatch, database, table):
+    ioc, hall, devices = start_beamline(rig, monkeypatch, database, table)
+    await_value(devices["D"], "state", "ON")
+    return ioc, hall, devices
+
+
 def start_motor(rig, monkeypatch, **fields):
     database = record("motor", "M", **MOTOR_FIELDS | fields)
-    ioc, _, devices = start_beamline(rig, monkeypatch, database, MOTOR_TABLE)
+    ioc, _, devices = start(rig, monkeypatch, database, MOTOR_TABLE)
     motor = devices["D"]
     wait_for("the motor", lambda: motor.state == "ON" and "disconnected" not in motor.status)
     return ioc, motor
@@ -50,7 +56,7 @@ def test_a_move_whose_record_reports_an_error_has_not_failed(rig, monkeypatch):
 def test_a_write_has_failed_only_if_the_field_is_as_it_was(rig, monkeypatch):
     database = record("calc", "GAP", CALC="A+1", PINI="YES")
     table = plain_table(formula=writable("GAP.CALC", "text"))
-    ioc, _, devices = start_beamline(rig, monkeypatch, database, table)
+    ioc, _, devices = start(rig, monkeypatch, database, table)
     await_value(devices["D"], "formula", "A+1")
     with pytest.raises(trainline.Unknown):
         devices["D"].set("formula", "A*(2")
@@ -64,7 +70,7 @@ def test_a_write_to_a_scanned_record_is_applied_only_if_that_is_enabled(rig, mon
     database = record("bo", interlock, VAL=0) + record("ao", "LINKED", SDIS=interlock, **scanned)
     database += record("ao", "DIRECT", **scanned)
     table = plain_table(linked=writable("LINKED"), direct=writable("DIRECT"))
-    ioc, _, devices = start_beamline(rig, monkeypatch, database, table)
+    ioc, _, devices = start(rig, monkeypatch, database, table)
     for name, switch in [("linked", interlock), ("direct", "DIRECT.DISA")]:
         await_value(devices["D"], name, 1)
         devices["D"].set(name, 2)
@@ -80,7 +86,7 @@ def test_a_value_that_would_wrap_round_or_pass_a_limit_is_not_sent(rig, monkeypa
     for kind in arrays:
         database += record("aao", kind, FTVL=kind, NELM=4, PINI="YES", HOPR=10 * (kind == "DOUBLE"))
     table = plain_table(STEPS=writable("STEPS"), **{it: writable(it, "numbers") for it in arrays})
-    _, _, devices = start_beamline(rig, monkeypatch, database, table)
+    _, _, devices = start(rig, monkeypatch, database, table)
     cases = [(name, [1, good], [1, bad]) for name, (good, bad) in arrays.items()]
     for name, good, bad in [*cases, ("STEPS", 2**40, 2.5), ("STEPS", -3, 1e30)]:
         wait_for(name, lambda it=name: devices["D"].get(it) is not None)
@@ -93,7 +99,7 @@ def test_a_value_that_would_wrap_round_or_pass_a_limit_is_not_sent(rig, monkeypa
 def test_any_field_follows_the_alarm_of_its_record(rig, monkeypatch):
     database = record("ao", "ADC", VAL=5, PINI="YES", HIHI=1)
     database += record("ai", "GAUGE", DTYP="Raw Soft Channel", INP="ADC CP MS")
-    ioc, _, devices = start_beamline(rig, monkeypatch, database, plain_table(raw='"GAUGE.RVAL"'))
+    ioc, _, devices = start(rig, monkeypatch, database, plain_table(raw='"GAUGE.RVAL"'))
     await_value(devices["D"], "raw", 5)
     for severity, raw, alarm in [
         ("INVALID", None, "alarm"),
@@ -107,7 +113,7 @@ def test_any_field_follows_the_alarm_of_its_record(rig, monkeypatch):
 
 def test_a_restart_shows_no_setting_that_the_ioc_no_longer_holds(rig, monkeypatch):
     database, table = record("ao", "V", VAL=0, PINI="YES"), plain_table(volts=writable("V"))
-    ioc, hall, devices = start_beamline(rig, monkeypatch, database, table)
+    ioc, hall, devices = start(rig, monkeypatch, database, table)
     await_value(devices["D"], "volts", 0)
     devices["D"].set("volts", 120).wait()
     ioc.put("V", 5)
@@ -124,7 +130,7 @@ def test_a_write_that_outlasts_a_freeze_does_not_block_its_ioc(rig, monkeypatch)
     database = record("ao", "V", VAL=5, PINI="YES") + record("ao", "RAMP", VAL=0, FLNK="WAIT")
     database += record("calcout", "WAIT", CALC="A", ODLY=1000)
     table = plain_table(volts=writable("V"), to=writable("RAMP", access="target"))
-    ioc, _, devices = start_beamline(rig, monkeypatch, database, table)
+    ioc, _, devices = start(rig, monkeypatch, database, table)
     device = devices["D"]
     await_value(device, "to", 0)
     device.set("to", 1)
@@ -132,6 +138,7 @@ def test_a_write_that_outlasts_a_freeze_does_not_block_its_ioc(rig, monkeypatch)
         wait_for("libca to give up", lambda: "is disconnected" in device.status)
     await_value(device, "to", 1)
     await_value(device, "volts", 5)
+    await_value(device, "state", "ON")
     with suppress(trainline.Unknown, trainline.Failed):
         device.set("to", 2, timeout=30)
     device.set("volts", 6)
@@ -144,7 +151,7 @@ def test_pvs_come_back_though_their_old_connection_stays_silent(rig, monkeypatch
     if status == "is disconnected":
         monkeypatch.setenv("EPICS_CA_CONN_TMO", "1")
     database, table = record("ao", "V", VAL=5, PINI="YES"), plain_table(volts=writable("V"))
-    ioc, _, devices = start_beamline(rig, monkeypatch, database, table)
+    ioc, _, devices = start(rig, monkeypatch, database, table)
     await_value(devices["D"], "volts", 5)
     sockets = subprocess.check_output(
         ["ss", "-Htn", "state", "established", "dport", "5064"], text=True
