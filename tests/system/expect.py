@@ -23,6 +23,15 @@ def reads_back(hall, run):
     assert 2 * judgement.pixels_checked == fragments * hall.spec.shape.fragment_bytes
 
 
+def at_rest(hall):
+    """In the end no storage node has work left, such as moving a file to another of its disks."""
+
+    def is_idle():
+        return not any(node.get("ranges_to_check") for node in hall.cli.status().values())
+
+    wait_for("storage to rest", is_idle, 90)
+
+
 def stored_well(hall, run, without=()):
     """`verify` passes, and the storage folders hold each saved fragment once and in order."""
     hall.cli("verify", run.run).ok()
@@ -43,6 +52,8 @@ def repaired(hall, run, without=()):
 def stored_pixels_right(hall, run, without=()):
     """Plain h5py reads the right pixels from the storage folders themselves."""
     fetched = run.fetch(hall.folder / "for-offsets")
+    if hall.spec.hall_keys.get("disks"):
+        at_rest(hall)
     judgement = judge_run(run.history, hall.truth, fetched, hall.stored_files(run.run, without))
     shutil.rmtree(fetched)
     assert not judgement.violations, str(judgement)

@@ -117,10 +117,9 @@ def test_a_disk_dies_and_only_its_share_is_rebuilt_and_it_is_replaced_during_the
 def test_the_nodes_of_one_machine_survive_the_loss_of_a_disk_that_they_share(rig):
     disk = ext4_at(rig, "b")
     hall = rig.start(with_disks(rig))
-    assert hall.cli("status").one()["survives"] == {"node": True, "machine": False}
-    # This hall does, since no file has yet had to go to another node's disk.
+    assert hall.cli("status").one()["survives"] == {"node": True, "disk": True, "machine": False}
     for command in ("status", "doctor"):
-        assert "not always of a disk" in hall.cli(command, as_json=False).text
+        assert "any one storage node or disk" in hall.cli(command, as_json=False).text
     earlier = hall.record(seconds=3)
     earlier.wait()
     run = recording_on(hall, "b")

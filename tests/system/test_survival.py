@@ -114,4 +114,5 @@ def test_a_drain_needs_no_room_for_frames_that_are_freed(rig):
     await_freed(hall, run, sum(row.saved for row in run.history.ledger))
     wait_for("the frames to go", lambda: not list(hall.folder.glob("data/*/runs/*/[Rmp]*")))
     resize_disks(hall, 15 * MB)
+    wait_for("less room", lambda: 0 < hall.cli.status()["storage-0"].get("free_bytes", 0) < 16 * MB)
     hall.cli("drain", "storage-3").ok()

@@ -47,8 +47,10 @@ Survival survival_of(const Config& config) {
     return {.text = "Runs have no redundancy, so the loss of any disk loses data."};
   }
   if (!machines_to_survive(config).empty()) {
-    return {
-        .node = true, .machine = true, .text = "Runs survive the loss of any one storage machine."};
+    return {.node = true,
+            .machine = true,
+            .disk = true,
+            .text = "Runs survive the loss of any one storage machine."};
   }
   const StorageSet crowd = most_crowded(storage_machines(config));
   const std::string machine =
@@ -57,17 +59,15 @@ Survival survival_of(const Config& config) {
           : fmt::format("{}, which has {} of the {}",
                         address_of(config, storage_node(crowd.members().front())).host,
                         crowd.size(), config.hall.storage);
-  // With a disk for each, a host's nodes take turns at them (disks/disk_choice.h). But a file that
-  // had to go to another's disk stays there.
-  const bool has_disks = !config.hall.disks.empty();
-  const bool too_few_disks = has_disks && config.hall.disks.size() < crowd.size();
-  const std::string disk = has_disks ? fmt::format(", {} of a disk that several nodes share",
-                                                   too_few_disks ? "nor" : "and not always")
-                                     : "";
+  // With a disk for each, a host's nodes keep their files apart (disks/neighbours.h).
+  const bool disk = config.hall.disks.size() >= crowd.size();
+  const bool too_few_disks = !disk && !config.hall.disks.empty();
   return {.node = true,
+          .disk = disk,
           .too_few_disks = too_few_disks,
-          .text = fmt::format("Runs survive the loss of any one storage node, but not of {}{}.",
-                              machine, disk)};
+          .text = fmt::format("Runs survive the loss of any one storage node{}, but not of {}{}.",
+                              disk ? " or disk" : "", machine,
+                              too_few_disks ? ", nor of a disk that several nodes share" : "")};
 }
 
 }  // namespace trainline

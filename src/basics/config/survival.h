@@ -21,7 +21,8 @@ std::vector<StorageSet> machines_to_survive(const Config& config);
 // What every run survives the loss of.
 struct Survival {
   bool node = false;
-  bool machine = false;        // And so any disk, with all the nodes' folders on it.
+  bool machine = false;
+  bool disk = false;           // One of hall.disks on one host, with all the nodes' folders on it.
   bool too_few_disks = false;  // For a host's nodes to take turns at them, which matters.
   std::string text;            // A sentence.
 };

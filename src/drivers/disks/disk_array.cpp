@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "disks/disk_call.h"
 
@@ -35,6 +36,20 @@ void DiskArray::back_up_catalog() {
       continue;
     }
   }
+}
+
+// Only the files of the newest range go on growing.
+std::uint64_t DiskArray::free_bytes() {
+  Volumes growing;
+  std::unique_lock lock(mutex_);
+  RangeKey newest;
+  for (const auto& [file, head] : heads_) {
+    if (!is_of_train(file.part)) continue;
+    if (std::exchange(newest, file.range) != file.range) growing.clear();
+    growing.push_back(head.volume);
+  }
+  lock.unlock();
+  return disks_.room_bytes(growing);
 }
 
 // ---- Labels
@@ -150,13 +165,16 @@ ShelfListing DiskArray::list_all(RangeKey range, const std::function<ShelfListin
     const Lock lock(mutex_);
     return joins_[range];
   };
-  ShelfListing all;
+  ShelfListing all{.is_astray = neighbours_.has_found(range)};
   std::map<PieceKey, PieceInfo> pieces;
   for (int tries = 0; tries < kMostListings; ++tries) {
     const std::uint64_t before = joins();
     all.files.clear();
     pieces.clear();
-    for (auto& [volume, listing] : call_all(disks_, disks_.view(), work)) {
+    const View view = disks_.view();
+    for (auto& [volume, listing] : call_all(disks_, view, work)) {
+      const auto member = std::ranges::find(view.members, volume, &DiskSet::Member::volume);
+      all.is_astray |= member->duty == DiskSet::Duty::leaving && !listing.files.empty();
       std::set<FileKey> heads;
       for (const auto& [file, state] : listing.files) {
         if (head_of(file) == volume) heads.insert(file);
@@ -344,9 +362,11 @@ void DiskArray::seal(FileKey file, std::span<const PieceKey> keep,
   const View view = view_to_change(file.range);
   const Volumes volumes = locate_to_change(file, view);
   const auto stays = [&](const DiskSet::Member& member) {
-    return member.volume == volumes.front() && member.duty != DiskSet::Duty::leaving;
+    return member.volume == volumes.front() && member.duty != DiskSet::Duty::leaving &&
+           (member.offer.in_turn || !head_of(file));
   };
-  if (volumes.size() != 1 || std::ranges::none_of(view.members, stays)) {
+  if (volumes.size() != 1 || std::ranges::none_of(view.members, stays) ||
+      neighbours_.has_found(file.range)) {
     return join(file, keep, contents, {});
   }
   try {
@@ -374,7 +394,15 @@ void DiskArray::join(FileKey file, std::span<const PieceKey> keep,
                              }).get()});
     is_visible |= parts.back().listing.files[file] == State::visible;
   }
-  VolumePtr target = place_to_join(view, parts, keep, refused);
+  const Tenure tenure = neighbours_.tenure_of(file.range);
+  std::set<VolumePtr> unwanted = tenure.shunned();
+  unwanted.insert(refused.begin(), refused.end());
+  VolumePtr target = place_to_join(view, parts, keep, unwanted);
+  if (!target) target = place_to_join(view, parts, keep, refused);
+  if (is_of_train(file.part) && parts.size() == 1 && refused.empty() &&
+      tenure.must_wait(parts.front().volume, target)) {
+    target = nullptr;
+  }
   if (!target && parts.size() == 1 && refused.empty()) target = parts.front().volume;
   if (!target) throw std::runtime_error("none of its disks has room to seal a file");
   try {

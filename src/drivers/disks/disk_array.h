@@ -6,6 +6,7 @@
 
 #include "disks/disk_set.h"
 #include "disks/joining.h"
+#include "disks/neighbours.h"
 
 namespace trainline {
 
@@ -28,9 +29,10 @@ class DiskArray final : public LabelledShelf {
   void set_visible(FileKey file, bool visible) override;
   void remove(FileKey file) override;
   void probe() override { home_.probe(); }
-  std::uint64_t free_bytes() override { return disks_.room_bytes(); }
+  std::uint64_t free_bytes() override;
   std::uint64_t device() override { return disks_.device(); }
   DisksReport disks() override { return disks_.report(); }
+  DiskSharing sharing() override { return neighbours_.survey(); }
 
   CatalogMark mark() override { return home_.mark(); }
   std::vector<std::string> read_catalog() override { return home_.read_catalog(); }
@@ -79,6 +81,7 @@ class DiskArray final : public LabelledShelf {
 
   DiskShelf home_;
   DiskSet disks_;
+  Neighbours neighbours_{disks_};
 
   std::mutex mutex_;  // Guards the rest.
   std::map<FileKey, Head> heads_;

@@ -12,7 +12,7 @@ namespace trainline {
 // A host's storage nodes have the same disks. For each range they share them out, so that one disk
 // has only one node's pieces of a train, and parity can replace them.
 struct Turns {
-  unsigned place = 0;  // Of this node among those of its host.
+  unsigned place = 0;  // Of a node among those of its host.
   unsigned nodes = 1;
 
   [[nodiscard]] bool is_own(RangeKey range, unsigned disk, unsigned disks) const;
@@ -26,6 +26,7 @@ struct DiskOffer {
   bool in_turn = true;
   unsigned files = 0;           // The range's other files that are being written to it.
   std::uint64_t chosen_at = 0;  // Rises with each choice.
+  unsigned turn = 0;            // A node that it is in turn for.
 };
 
 // The disk that would write these bytes soonest. Of equals, the one with the most room, so that

@@ -54,6 +54,7 @@ DiskSet::DiskSet(DiskOptions options)
   for (const fs::path& folder : options_.folders) add(folder, Duty::listed);
   add(options_.home, Duty::keeping);
   for (const DiskRoll::Entry& entry : roll_.entries) add(entry.folder, Duty::leaving);
+  update_neighbours();
   watcher_ = std::jthread([this](const std::stop_token& stop) { watch(stop); });
   await_looks();
 }
@@ -92,6 +93,7 @@ void DiskSet::watch(const std::stop_token& stop) {
       if (disk.duty != Duty::keeping) tend_probe(disk, now());
       if (keeps_backup(disk)) tend_backup(disk, now());
     }
+    update_neighbours();
     update_roll();
     if (roll_ != written && owner_ && owner_->node == options_.node && now() >= write_at) {
       DiskRoll roll = roll_;
@@ -278,6 +280,11 @@ void DiskSet::update_roll() {
   roll_.note_missing_except(present, std::chrono::system_clock::now());
 }
 
+void DiskSet::update_neighbours() {
+  neighbours_ = options_.neighbours();
+  neighbours_.insert(options_.node);
+}
+
 // ---- What users of the disks report
 
 std::uint64_t DiskSet::note_waiting(const Volume& volume) {
@@ -315,6 +322,11 @@ void DiskSet::end_write(const Volume& volume, std::uint64_t bytes, bool of_train
 
 // ---- Telling
 
+// A file that went on on another disk is joined up when it is sealed, which takes room.
+std::uint64_t DiskSet::kept_for_joining(const Disk& disk) const {
+  return std::min(options_.file_bytes, disk.space.capacity_bytes / kMostKeptOneIn);
+}
+
 DiskOffer DiskSet::offer_of(const Disk& disk) const {
   const Instant now = trainline::now();
   DiskOffer offer{.s_per_byte = disk.meter.s_per_byte(now)};
@@ -323,10 +335,8 @@ DiskOffer DiskSet::offer_of(const Disk& disk) const {
     offer.free_bytes = less(disk.space.free_bytes,
                             has_home ? options_.keep_free_home_bytes : options_.keep_free_bytes);
   }
-  // A file that went on on another disk is joined up when it is sealed, which takes room.
-  const std::uint64_t kept =
-      std::min(options_.file_bytes, disk.space.capacity_bytes / kMostKeptOneIn);
-  offer.room_bytes = less(offer.free_bytes, options_.folders.size() > 1 ? kept : 0);
+  offer.room_bytes =
+      less(offer.free_bytes, options_.folders.size() > 1 ? kept_for_joining(disk) : 0);
   offer.is_slow = disk.meter.was_late(now) && std::ranges::any_of(disks_, [&](const Disk& other) {
                     const double time = other.in_use() ? other.meter.s_per_byte(now) : 0;
                     return time != 0 && kMuchFaster * time < offer.s_per_byte;
@@ -345,27 +355,50 @@ std::map<VolumePtr, std::shared_ptr<HomeBackup>> DiskSet::backups() {
 
 DiskSet::View DiskSet::view(RangeKey range) {
   const Lock lock(mutex_);
-  View view{changes_};
+  View view{.changes = changes_, .self = options_.node, .neighbours = neighbours_};
+  const std::vector<unsigned> nodes = neighbours_.members();
   for (const Disk& disk : disks_) {
     if (!disk.in_use()) continue;
     view.members.push_back({disk.volume, disk.duty, offer_of(disk)});
-    view.members.back().offer.in_turn =
-        options_.turns.is_own(range, index_of(disk), options_.folders.size());
+    DiskOffer& offer = view.members.back().offer;
+    for (Turns turns{0, neighbours_.size()}; turns.place < turns.nodes; ++turns.place) {
+      const bool is_its = turns.is_own(range, index_of(disk), options_.folders.size());
+      if (is_its) offer.turn = nodes[turns.place];
+      if (nodes[turns.place] == options_.node) offer.in_turn = is_its;
+    }
   }
   return view;
 }
 
-std::uint64_t DiskSet::room_bytes() {
+// A small disk keeps less than a file's size for joining. The rest of that size is its tail, which
+// only a file that is there already can count on: one that went on there might never be sealed.
+std::uint64_t DiskSet::room_bytes(const std::vector<VolumePtr>& heads) {
+  struct Room {
+    std::uint64_t bytes = 0;
+    std::uint64_t tail = 0;
+    unsigned heads = 0;
+  };
   const Lock lock(mutex_);
-  std::map<std::uint64_t, std::uint64_t> by_device;
+  std::map<std::uint64_t, Room> by_device;
   for (const Disk& disk : disks_) {
     if (disk.duty != Duty::listed || !(disk.in_use() || disk.state == "waiting")) continue;
-    by_device[disk.space.device] =
-        std::max(by_device[disk.space.device], offer_of(disk).room_bytes);
+    Room& room = by_device[disk.space.device];
+    room.bytes = std::max(room.bytes, offer_of(disk).room_bytes);
+    room.tail = std::min(room.bytes, options_.file_bytes - kept_for_joining(disk));
+    room.heads += std::ranges::count(heads, disk.volume);
   }
   std::uint64_t bytes = 0;
-  for (const auto& [device, room] : by_device) bytes += room;
-  return bytes;
+  std::uint64_t longest_tail = 0;
+  std::uint64_t for_each_head = UINT64_MAX;
+  unsigned growing = 0;
+  for (const auto& [device, room] : by_device) {
+    bytes += room.bytes - room.tail;
+    longest_tail = std::max(longest_tail, room.tail);
+    if (room.heads == 0 || room.tail == 0) continue;
+    growing += room.heads;
+    for_each_head = std::min(for_each_head, room.tail / room.heads);
+  }
+  return bytes + (growing == 0 ? longest_tail : growing * for_each_head);
 }
 
 // That of the first disk, so that nodes which share their disks agree on it also if one has lost

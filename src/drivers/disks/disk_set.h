@@ -20,7 +20,8 @@ struct DiskOptions {
   std::vector<std::filesystem::path>
       folders;  // DISK/NODE for each of hall.disks. It may be `home`.
   unsigned node = 0;
-  Turns turns;
+  // The storage nodes of its host, as they are now. It is called by one thread at a time.
+  std::function<StorageSet()> neighbours = [] { return StorageSet{}; };
   std::uint64_t keep_free_bytes = 0;       // On each disk.
   std::uint64_t keep_free_home_bytes = 0;  // On one that `home` is on too.
   std::uint64_t file_bytes = 0;            // The most that a file grows to.
@@ -48,6 +49,8 @@ class DiskSet {
   struct View {
     std::uint64_t changes = 0;
     std::vector<Member> members;  // The disks in use, always in the same order.
+    unsigned self = 0;
+    StorageSet neighbours;  // With this node.
   };
 
   explicit DiskSet(DiskOptions options);
@@ -62,8 +65,9 @@ class DiskSet {
   // Of the disks in use that keep one.
   std::map<VolumePtr, std::shared_ptr<HomeBackup>> backups();
   DisksReport report();
-  // For new trains. Disks that are one file system count once.
-  std::uint64_t room_bytes();
+  // For new trains. Disks that are one file system count once. `heads` has the disk of each file
+  // that is growing.
+  std::uint64_t room_bytes(const std::vector<VolumePtr>& heads);
   std::uint64_t device();
 
   SpareThreads& threads() { return threads_; }
@@ -118,11 +122,13 @@ class DiskSet {
   void admit(Disk& disk, const Sighting& seen);
   void put_out(Disk& disk, std::string_view state, const std::string& cause);
   void update_roll();
+  void update_neighbours();
   [[nodiscard]] bool is_home(const Disk& disk) const { return disk.folder == options_.home; }
   [[nodiscard]] bool keeps_backup(const Disk& disk) const {
     return disk.duty == Duty::listed && !is_home(disk);
   }
   [[nodiscard]] std::size_t index_of(const Disk& disk) const { return &disk - disks_.data(); }
+  [[nodiscard]] std::uint64_t kept_for_joining(const Disk& disk) const;
   [[nodiscard]] DiskOffer offer_of(const Disk& disk) const;
   [[nodiscard]] DisksReport::Disk describe(const Disk& disk) const;
 
@@ -135,6 +141,7 @@ class DiskSet {
   std::vector<Disk> disks_;  // The listed ones are first, in the order of the options.
   std::optional<DiskLabel> owner_;
   DiskRoll roll_;
+  StorageSet neighbours_;
   std::uint64_t changes_ = 0;
   Instant look_wanted_{};
   Instant waited_at_{};

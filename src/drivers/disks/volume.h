@@ -19,6 +19,11 @@ struct Volume {
   // False once the disk has been unmounted, emptied or replaced. Blocks.
   [[nodiscard]] bool is_in_place() const { return !label_stamp || stamp_of(label) == label_stamp; }
 
+  // Where the host's other nodes have their folders too.
+  [[nodiscard]] std::filesystem::path mount_folder() const {
+    return label.parent_path().parent_path();
+  }
+
   const std::size_t disk;  // Its place in the DiskSet.
   DiskShelf shelf;
   const std::filesystem::path label;

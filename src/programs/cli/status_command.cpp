@@ -119,9 +119,11 @@ Exit status(const Invocation& invocation, bool each_node) {
     nlohmann::json nodes = nlohmann::json::array();
     for (const NodeStatus& status : statuses) nodes.push_back(status.fields);
     const Survival survival = survival_of(config);
-    print_json_line({{"nodes", nodes},
-                     {"survives", {{"node", survival.node}, {"machine", survival.machine}}},
-                     {"recording_left_s", left_s ? nlohmann::json(*left_s) : nlohmann::json()}});
+    print_json_line(
+        {{"nodes", nodes},
+         {"survives",
+          {{"node", survival.node}, {"disk", survival.disk}, {"machine", survival.machine}}},
+         {"recording_left_s", left_s ? nlohmann::json(*left_s) : nlohmann::json()}});
   } else {
     print_now((each_node ? node_table(statuses) + disk_table(statuses) : "") +
               role_lines(statuses) + room_line(left_s) + survival_line(config) +

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "config/roster.h"
 #include "config/survival.h"
 #include "disks/disk_array.h"
 #include "launch/boot.h"
@@ -27,12 +28,15 @@ std::unique_ptr<LabelledShelf> open_shelf(Config& config, NodeId storage) {
     config.hall.keep_free_bytes = keep_free;
     return std::make_unique<DiskShelf>(home);
   }
-  const StorageSet neighbours = storage_beside(config, storage.index);
+  auto neighbours = [own = config, storage]() mutable {
+    adopt_roster(own);
+    return storage_beside(own, storage.index);
+  };
   return std::make_unique<DiskArray>(DiskOptions{
       .home = home,
       .folders = run_homes(config, storage),
       .node = storage.index,
-      .turns = {(neighbours & StorageSet::first(storage.index)).size(), neighbours.size()},
+      .neighbours = std::move(neighbours),
       .keep_free_bytes = std::exchange(config.hall.keep_free_bytes, 0).value_or(0),
       .keep_free_home_bytes = keep_free,
       .file_bytes = config.hall.trains_per_file * (max_piece_bytes(config.detector.shape) + kPage),

@@ -16,6 +16,14 @@ namespace {
 constexpr Duration kSurveyAgainAfter = 5s;
 constexpr std::uint64_t kStepBytes = 8 << 20;
 
+void seal_as_it_is(Shelf& shelf, FileKey file, const ShelfListing& listing) {
+  std::vector<PieceKey> keys;
+  for (const PieceInfo& piece : listing.pieces) {
+    if (file_of(piece.key) == file) keys.push_back(piece.key);
+  }
+  shelf.seal(file, keys, std::nullopt);
+}
+
 }  // namespace
 
 void RangeRepair::start() {
@@ -34,7 +42,10 @@ void RangeRepair::on_listed() {
     // The deletion goes to disk first, or a catalog restored from here would list lost files.
     return context_.copy.await_present([self = shared_from_this()] { self->withdraw(); });
   }
-  if (is_past_the_end(context_.catalog, range_)) sort_pieces();
+  if (is_past_the_end(context_.catalog, range_)) {
+    sort_pieces();
+    if (listing_.is_astray) return withdraw();
+  }
   if (placement_.version == 0 || context_.catalog.placement(range_) == nullptr) return end();
   run_ = run()->uid;
   is_settled_ = placement_.settled() && can_do_without_this_node();
@@ -406,7 +417,8 @@ void RangeRepair::withdraw() {
   // On a slow disk, even a job with nothing to do waits its turn, and the Hold waits with it.
   const auto has_work = [this](const auto& file) {
     return is_extra(file.first) ||
-           (!share_.contains(file.first) && file.second == ShelfListing::State::visible);
+           (!share_.contains(file.first) &&
+            (listing_.is_astray || file.second == ShelfListing::State::visible));
   };
   if (std::ranges::none_of(listing_.files, has_work)) return end();
   on_disk(
@@ -418,6 +430,8 @@ void RangeRepair::withdraw() {
           } else if (state == ShelfListing::State::visible &&
                      (!placement_.sealed || placement_.settled())) {
             shelf.set_visible(file, false);
+          } else if (state != ShelfListing::State::visible && listing_.is_astray) {
+            seal_as_it_is(shelf, file, listing_);
           }
         }
         if (extras_can_go_) result_.unlisted.is_all = share_.empty();

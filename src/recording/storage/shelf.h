@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -32,6 +33,7 @@ struct ShelfListing {
   std::map<FileKey, State> files;
   std::vector<PieceInfo> pieces;      // Fsynced, and each key once.
   std::vector<std::string> problems;  // Damage that was found, each naming its file.
+  bool is_astray = false;  // Some file should go to another disk, which sealing it sees to.
 };
 
 // The newest catalog that release 0.1.0 acted on with this disk, by its last entry. It is only
@@ -61,6 +63,12 @@ struct DisksReport {
 inline bool is_refusal(const std::error_code& error) {
   return error == std::errc::permission_denied || error == std::errc::operation_not_permitted;
 }
+
+// How a node's files lie on the disks that it has in common with the other nodes of its host.
+struct DiskSharing {
+  std::size_t shared_ranges = 0;  // Of which one disk has files of this node and of another.
+  std::set<RangeKey> to_move;     // Sealing their files again would move some.
+};
 
 // A storage node's disk, as its logic sees it: files of pieces, which can be added to, read and
 // sealed. Real disks and the simulator each implement it.
@@ -127,6 +135,8 @@ class LabelledShelf : public Shelf {
  public:
   // Does not block.
   virtual DisksReport disks() { return {}; }
+  // Goes by the names of all files, and blocks.
+  virtual DiskSharing sharing() { return {}; }
 
   // Cheap enough for every call. A damaged label counts as none.
   virtual Mount mount() = 0;

@@ -179,6 +179,7 @@ Duration Storage::tick() {
     return std::min(until_write, kTick);
   }
   if (std::exchange(must_check_everything_, false)) reconciler_.check_everything();
+  sharing_.on_tick(disks_);
   reconciler_.advance();
   if (reconciler_.is_working()) return kBusyTick;
   if (!receiver_.is_idle() || !rebuilder_.is_idle() || !server_.is_idle())
@@ -203,6 +204,7 @@ void Storage::describe(nlohmann::json& status) {
   } else if (room_.is_full()) {
     warnings.emplace_back("its disk is full, so it takes no new trains");
   }
+  sharing_.add_warnings(warnings);
   status["disks"] = nlohmann::json::array();
   for (const DisksReport::Disk& disk : disks_.disks) {
     if (!disk.warning.empty()) warnings.push_back(disk.warning);
@@ -241,7 +243,9 @@ void Storage::describe(nlohmann::json& status) {
                  {"written_bytes", store_.written_bytes()},
                  {"repaired_bytes", reconciler_.repaired_bytes()},
                  {"scrubbed_bytes", reconciler_.scrubbed_bytes()},
-                 {"ranges_to_check", reconciler_.ranges_to_check()}});
+                 {"ranges_on_shared_disks", sharing_.shared_ranges()},
+                 {"ranges_to_check", reconciler_.ranges_to_check() +
+                                         (may_act() ? sharing_.ranges_to_move(disks_) : 0)}});
   if (const std::optional<DiskLabel>& label = ownership_.label()) {
     status["folder"] = {{"hall", in_hex(label->hall)},
                         {"node", node_name(storage_node(label->node))},

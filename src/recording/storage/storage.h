@@ -8,6 +8,7 @@
 #include "storage/reconciler.h"
 #include "storage/room.h"
 #include "storage/salvage.h"
+#include "storage/sharing_watch.h"
 
 namespace trainline {
 
@@ -80,6 +81,8 @@ class Storage : public Node {
   Reconciler reconciler_;
   PieceServer server_;
   Salvage salvage_;
+  SharingWatch sharing_{host_, config_, disk_,
+                        [this](RangeKey range) { reconciler_.suspect(range); }};
   bool is_unreadable_ = false;                 // Its disk failed the last probe.
   std::optional<Instant> probed_ = Instant{};  // None while it is being probed.
   Instant full_at_{};

@@ -1,0 +1,125 @@
+#include "disks/neighbours.h"
+
+#include <algorithm>
+
+#include "disks/disk_call.h"
+#include "disks/disk_tenure.h"
+
+namespace trainline {
+namespace {
+
+using Lock = std::scoped_lock<std::mutex>;
+
+bool can_take_files(const DiskOffer& offer) { return offer.room_bytes != 0 && !offer.is_slow; }
+
+}  // namespace
+
+Tenure::Tenure(const DiskSet::View& view, std::map<VolumePtr, StorageSet> tenants)
+    : self_(view.self), tenants_(std::move(tenants)) {
+  StorageSet nodes;
+  std::vector<DiskTenants> listed;  // They are the first of the members.
+  std::vector<VolumePtr> sources;
+  for (const DiskSet::Member& member : view.members) {
+    if (member.duty == DiskSet::Duty::keeping) continue;
+    const StorageSet here = tenants_of(member.volume);
+    nodes = nodes | here;
+    is_shared_ |= here.contains(self_) && here.size() > 1;
+    if (member.duty == DiskSet::Duty::listed) {
+      listed.push_back({here, member.offer.turn});
+    } else if (here.contains(self_)) {
+      sources.push_back(member.volume);
+    }
+  }
+  if (!is_shared_ && sources.empty()) return;
+
+  const std::vector<std::optional<unsigned>> owners = owners_of(listed, nodes);
+  std::vector<VolumePtr> targets;
+  for (const std::optional<unsigned> owner : {std::optional(self_), std::optional<unsigned>()}) {
+    for (std::size_t disk = 0; disk < owners.size(); ++disk) {
+      const DiskSet::Member& member = view.members[disk];
+      if (owners[disk] == owner && can_take_files(member.offer)) targets.push_back(member.volume);
+    }
+    if (!targets.empty()) break;
+  }
+  if (targets.empty()) return;
+  for (std::size_t disk = 0; disk < owners.size(); ++disk) {
+    const VolumePtr& volume = view.members[disk].volume;
+    if (owners[disk] == self_ || std::ranges::count(targets, volume) != 0) continue;
+    shunned_.insert(volume);
+    if (tenants_of(volume).contains(self_)) sources.push_back(volume);
+  }
+  // A ledger does not wait. It tells the disk's present tenant to make way.
+  has_move_ = std::ranges::any_of(sources, [&](const VolumePtr& source) {
+    return !must_wait(source, targets.front()) || !tenants_of(targets.front()).contains(self_);
+  });
+}
+
+StorageSet Tenure::tenants_of(const VolumePtr& volume) const {
+  const auto found = tenants_.find(volume);
+  return found == tenants_.end() ? StorageSet{} : found->second;
+}
+
+bool Tenure::has_others(const VolumePtr& volume) const {
+  StorageSet nodes = tenants_of(volume);
+  nodes.erase(self_);
+  return !nodes.empty();
+}
+
+Tenure Neighbours::tenure_of(RangeKey range) {
+  Tenants tenants = find_tenants([range](RunFolders& folders) {
+    const bool has = std::ranges::binary_search(folders.ranges_of(range.run), range);
+    return std::vector(has ? 1 : 0, range);
+  });
+  return {disks_.view(range), std::move(tenants[range])};
+}
+
+DiskSharing Neighbours::survey() {
+  DiskSharing found;
+  for (auto& [range, tenants] : find_tenants(&RunFolders::ranges)) {
+    const Tenure tenure(disks_.view(range), std::move(tenants));
+    if (tenure.is_shared()) ++found.shared_ranges;
+    if (tenure.has_move()) found.to_move.insert(range);
+  }
+  const Lock lock(mutex_);
+  to_move_ = found.to_move;
+  return found;
+}
+
+bool Neighbours::has_found(RangeKey range) {
+  const Lock lock(mutex_);
+  return to_move_.contains(range);
+}
+
+// A folder that cannot be read is its own node's to judge, which then rebuilds its files elsewhere.
+Neighbours::Tenants Neighbours::find_tenants(
+    const std::function<std::vector<RangeKey>(RunFolders&)>& list) {
+  const DiskSet::View view = disks_.view();
+  Tenants tenants;
+  for (const DiskSet::Member& member : view.members) {
+    if (member.duty == DiskSet::Duty::keeping) continue;
+    for (const unsigned node : view.neighbours.members()) {
+      const auto path = member.volume->mount_folder() / node_name(storage_node(node));
+      std::unique_lock lock(mutex_);
+      std::shared_ptr<RunFolders>& known = folders_[path];
+      if (!known) known = std::make_shared<RunFolders>(path);
+      const auto work = [folders = known, list](Shelf& /*own*/) {
+        try {
+          return list(*folders);
+        } catch (const std::filesystem::filesystem_error&) {
+          return std::vector<RangeKey>{};
+        }
+      };
+      lock.unlock();
+      try {
+        for (const RangeKey range : DiskCall(disks_, member.volume, work).get()) {
+          tenants[range][member.volume].insert(node);
+        }
+      } catch (const DiskOut&) {
+        break;
+      }
+    }
+  }
+  return tenants;
+}
+
+}  // namespace trainline
