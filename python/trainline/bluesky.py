@@ -213,13 +213,14 @@ class Detector:
         self._step: dict[str, int] = {}
         self._step_time = 0.0
         self._clock_ahead = 0.0  # The hall's, of this machine's.
-        self._newest = range(0)  # The trains of the last trigger.
+        self._next = 0  # No step may take an earlier train.
+        self._triggers = 0
 
     def stage(self) -> list[Self]:
         self.run = self._hall.start_run(**self._run_options)
         self._staged = True
         self._clock_ahead = _core.clock_ahead(self._hall._config)
-        self._verdicts, self._ended = {}, None
+        self._verdicts, self._ended, self._next = {}, None, self.run.first_train
         self._follower = threading.Thread(target=self._follow, args=(self.run,), daemon=True)
         self._follower.start()
         return [self]
@@ -267,31 +268,39 @@ class Detector:
     def trigger(self) -> Status:
         if not (self._staged and self.run):
             raise RuntimeError(f"{self.name} is not staged")
-        triggered = self._hall.train_id(time.time() + self._clock_ahead)
-        step = self.run.train_id_step
-        first, number = max(triggered + step, self.run.first_train), self.run.number
+        run, after = self.run, time.time() + self._clock_ahead
         with self._changed:
-            self._newest = trains = range(first, first + self._trains * step, step)
+            self._triggers = trigger = self._triggers + 1
             self._changed.notify_all()
-        return Status(lambda: self._collect(number, trains))
+        return Status(lambda: self._collect(run, after, trigger))
 
-    def _collect(self, run: int, trains: range) -> None:
-        def decided() -> bool:
-            return all(train in self._verdicts for train in reversed(trains))
+    def _rows_after(self, after: float, step: int) -> list[LedgerRow]:
+        """All of a step's, or none. Only its verdict says for sure when a train was triggered."""
+        early = (t + step for t, row in self._verdicts.items() if row.triggered_at <= after)
+        self._next = max([self._next, *early])
+        self._verdicts = {t: row for t, row in self._verdicts.items() if t >= self._next}
+        trains = range(self._next, self._next + self._trains * step, step)
+        decided = all(train in self._verdicts for train in reversed(trains))
+        return [self._verdicts[train] for train in trains] if decided else []
 
+    def _collect(self, run: Run, after: float, trigger: int) -> None:
         with self._changed:
-            self._changed.wait_for(lambda: decided() or self._ended or trains is not self._newest)
-            if trains is not self._newest:  # The scan was paused, and takes this step again.
-                return
-            if self._ended and not decided():
-                raise self._ended
-            rows = [self._verdicts[train] for train in trains]
-            self._verdicts = {t: row for t, row in self._verdicts.items() if t >= trains[0]}
+            while True:
+                if trigger != self._triggers:  # The scan was paused, and takes this step again.
+                    return
+                enough = len(self._verdicts) >= self._trains
+                if enough and (rows := self._rows_after(after, run.train_id_step)):
+                    break
+                if self._ended:
+                    raise self._ended
+                self._changed.wait()
+            self._next = rows[-1].train_id + run.train_id_step
         lost = [row for row in rows if row.outcome == "lost"]
         if lost and not self._allow_lost:
             raise Failed(f"train {lost[0].train_id} was lost: {lost[0].reason}")
         complete = sum(row.outcome == "complete" for row in rows)
-        self._step = dict(zip(self._keys(), (run, trains[0], trains[-1], complete), strict=True))
+        values = (run.number, rows[0].train_id, rows[-1].train_id, complete)
+        self._step = dict(zip(self._keys(), values, strict=True))
         self._step_time = time.time()
 
     def _keys(self) -> list[str]:

@@ -63,9 +63,7 @@ def test_each_train_has_the_values_at_its_trigger_despite_lost_nodes(rig, tmp_pa
     )
     assert data.control_sources == {MOTOR, OTHER_MOTOR, VALVE}
     assert data[VALVE].keys(inc_timestamps=False) >= {"isOpen", "state"}
-    assert list(data[LEDGER, "ledger.outcome"].ndarray()) == [
-        row.outcome.encode() for row in ledger
-    ]
+    assert list(data[LEDGER, "ledger.outcome"].ndarray()) == [row.outcome for row in ledger]
     assert AGIPD1M(data).train_ids == data.train_ids
     run.fetch(tmp_path / "fetched")  # Again, into the same folder.
 

@@ -232,7 +232,7 @@ def test_an_unruly_stage_costs_only_its_own_result(rig, tmp_path, fault, every, 
     for builder in hall.spec.nodes("builder"):
         assert after[builder]["pid"] == before[builder]["pid"]
         assert cause in " ".join(after[builder]["warnings"])
-    states = [it.decode() for it in result(data, "stages.unruly.state")]
+    states = list(result(data, "stages.unruly.state"))
     assert states == ["done" if train % every else state for train in data.train_ids]
     expected = [train % 1000 if train % every else np.nan for train in data.train_ids]
     np.testing.assert_array_equal(result(data, "stages.unruly.values")[:, 0], expected)

@@ -10,6 +10,7 @@
 #include "client/reports.h"
 #include "client/session.h"
 #include "files/replacement.h"
+#include "files/table_form.h"
 #include "processing/calibrator.h"
 
 namespace trainline {
@@ -25,7 +26,10 @@ struct FetchContext {
   std::map<unsigned, std::shared_ptr<const Calibrator>> calibrators;  // To convert to photons.
   std::int64_t room = 0;  // How many more bytes may be asked for now.
   bool is_export =
-      false;  // Others may be writing whole ranges to the folder, ahead of its manifest.
+      false;             // Others may be writing whole ranges to the folder, ahead of its manifest.
+  bool follows = false;  // Readers will meet several tables at once.
+  std::optional<TableForm> table_form;  // That of the folder's tables, if it is known.
+  bool tables_are_outgrown = false;     // A batch of them needs another form, and has no files.
 
   // The run, as the folder's files describe it.
   [[nodiscard]] RunSettings settings() const;

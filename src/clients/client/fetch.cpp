@@ -97,6 +97,7 @@ class Fetch {
     const Run& run = context_.session.run(context_.run);
     Manifest& manifest = context_.manifest = manifest_for(context_.session, run.id, options_);
     take_folder(context_);
+    context_.follows = options_.follow && !run.all_decided();
     had_doubles_ = manifest.has_doubles();
     count_unnoted_given_up(manifest, run);
     frames_end_ = tables_end_ = joined_end_ = plan().begin();
@@ -199,6 +200,9 @@ class Fetch {
   // Tables come after their trains' frames, so that readers meet no train whose frames are to come.
   void cut_tables(const Run& run, TrainId end) {
     if (!waiting_.empty() || fetched_end(Batch::Kind::tables) < tables_end_) return;
+    // A join may change the form that new tables must have.
+    if (context_.tables_are_outgrown || (join_ && join_->batch().kind == Batch::Kind::tables))
+      return;
     const TrainId fetched = fetched_end(Batch::Kind::frames);
     const bool is_live = options_.follow && !run.all_decided();
     if (fetched <= tables_end_ || (fetched < end && !is_live)) return;
@@ -223,6 +227,11 @@ class Fetch {
       join_ = fetch_batch(*batch);
       return true;
     };
+    if (context_.tables_are_outgrown) {
+      if (fetched_end(Batch::Kind::tables) < tables_end_) return;
+      context_.tables_are_outgrown = false;
+      if (!is_fetched && start(Batch::Kind::tables, plan().begin(), tables_end_)) return;
+    }
     if (const auto trains = std::exchange(tables_to_join_, std::nullopt); trains && !is_fetched) {
       if (start(Batch::Kind::tables, trains->first, trains->second)) return;
     }

@@ -10,11 +10,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::vector<std::string> find_flaws(const fs::path& folder, const RangeFiles& files) try {
+std::vector<std::string> find_flaws(const fs::path& folder, const RangeFiles& files,
+                                    RangeFiles::Depth depth) try {
   if (!stamp_of(folder / kManifestName)) throw std::runtime_error("it is not there");
   std::vector<std::string> flaws;
   for (const unsigned module : files.modules().members()) {
-    if (auto flaw = files.find_flaw(folder, module, RangeFiles::Depth::every_byte)) {
+    if (auto flaw = files.find_flaw(folder, module, depth)) {
       flaws.push_back(*flaw + ", and the hall has freed its own copy");
     }
   }
@@ -36,7 +37,8 @@ FreedAudit::FreedAudit(Session& session, RangeKey range, const LedgerBlock& verd
     Findings findings;
     findings.trains = files.saved().size();
     for (const Verdict& verdict : files.saved()) findings.bytes += stored_bytes(verdict);
-    if (read_all) findings.shortfalls = find_flaws(folder, files);
+    using enum RangeFiles::Depth;
+    findings.shortfalls = find_flaws(folder, files, read_all ? every_byte : index);
     return findings;
   });
 }

@@ -1,3 +1,5 @@
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "client/batch_fetch.h"
@@ -7,7 +9,10 @@
 namespace trainline {
 namespace {
 
-using Paths = std::vector<std::filesystem::path>;
+struct Tables {
+  std::vector<std::filesystem::path> files;
+  TableForm form;
+};
 
 class TablesFetch final : public BatchFetch {
  public:
@@ -31,7 +36,25 @@ class TablesFetch final : public BatchFetch {
       start_writing();
     }
     if (written_.result() == nullptr) return std::nullopt;
-    return Written{*written_.result()};
+    const Tables& tables = *written_.result();
+    if (context().follows && has_neighbours() && context().table_form != tables.form) {
+      for (const auto& draft : tables.files) std::filesystem::remove(draft);
+      context().tables_are_outgrown = true;
+      own_report().losses.push_back(
+          fmt::format("DA01 and DA02 of trains {} to {}, which have to be joined with the others",
+                      raw(batch().first), raw(batch().last)));
+      return Written{.whole = false};
+    }
+    context().table_form = tables.form;
+    return Written{tables.files};
+  }
+
+  // Whether other tables will be in the folder beside these.
+  [[nodiscard]] bool has_neighbours() const {
+    return std::ranges::any_of(context().manifest.all(batch().kind), [this](const auto* other) {
+      return other->files && other->sequence != batch().sequence &&
+             std::ranges::count(batch().replaces, other->sequence) == 0;
+    });
   }
 
   // True when there is no more to read.
@@ -63,16 +86,17 @@ class TablesFetch final : public BatchFetch {
     part.first = batch().first;
     part.last = batch().last;
     std::erase_if(verdicts_, [&](const Verdict& verdict) { return !part.contains(verdict.train); });
-    written_.start(session_.host(),
-                   [folder = folder(), part = std::move(part), sequence = batch().sequence,
-                    verdicts = std::move(verdicts_), readings = std::move(readings_)] {
-                     Paths files;
-                     if (!readings.empty()) {
-                       files.push_back(export_readings(folder, part, readings, sequence));
-                     }
-                     files.push_back(export_ledger(folder, part, verdicts, sequence));
-                     return files;
-                   });
+    TableForm form = has_neighbours() ? context().table_form.value_or(TableForm{}) : TableForm{};
+    written_.start(session_.host(), [folder = folder(), part = std::move(part),
+                                     sequence = batch().sequence, verdicts = std::move(verdicts_),
+                                     readings = std::move(readings_), form = std::move(form)] {
+      Tables tables{.form = form};
+      if (!readings.empty()) {
+        tables.files.push_back(export_readings(folder, part, readings, sequence, tables.form));
+      }
+      tables.files.push_back(export_ledger(folder, part, verdicts, sequence, tables.form));
+      return tables;
+    });
   }
 
   Session& session_;
@@ -82,7 +106,7 @@ class TablesFetch final : public BatchFetch {
   bool is_unreadable_ = false;
   LedgerBlock verdicts_;
   std::vector<Readings> readings_;
-  DiskWork<Paths> written_;
+  DiskWork<Tables> written_;
 };
 
 }  // namespace

@@ -13,6 +13,7 @@
 #include "console/api.h"
 #include "console/assets.h"
 #include "console/device_commands.h"
+#include "console/first_answers.h"
 #include "console/guard.h"
 #include "console/hall_watch.h"
 #include "console/login.h"
@@ -28,6 +29,7 @@ using devices::Status;
 constexpr int kNiceness = 5;
 constexpr unsigned kThreads = 8;  // In each lane.
 constexpr unsigned kMostReads = 128;
+constexpr std::size_t kLongestRequestId = 64;
 
 http::Response json_response(unsigned status, const Json& body) {
   return {.status = status, .content_type = "application/json", .body = text_of(body)};
@@ -177,8 +179,10 @@ class Console {
     }
     const std::string& path = request.path;
     if (reads().contains(path)) return read(reads().at(path), reads_, request, respond);
-    if (slow_reads().contains(path))
-      return read(slow_reads().at(path), slow_reads_, request, respond);
+    if (slow_reads().contains(path)) {
+      Lane& lane = slow_reads_.try_emplace(path, kMostReads).first->second;
+      return read(slow_reads().at(path), lane, request, respond);
+    }
     if (pictures().contains(path)) return read(pictures().at(path), reads_, request, respond);
     respond(request.path == "/api/live" ? http::Response{.dialogue = viewer()}
                                         : page(request.path));
@@ -207,7 +211,7 @@ class Console {
              respond);
   }
 
-  void command(const http::Request& request, const http::Respond& respond) {
+  void command(const http::Request& request, http::Respond respond) {
     // Every command is a flat object, and copying a deeply nested one would overflow the stack.
     const auto shallow = [](int depth, Json::parse_event_t, Json&) { return depth <= 2; };
     Call call = call_with(Json::parse(request.body, shallow, /*allow_exceptions=*/false));
@@ -216,13 +220,22 @@ class Console {
     }
     try {
       const Instant given_at = take_given_at(call.arguments, request);
+      const std::string id = call.arguments.value("request_id", "");
+      call.arguments.erase("request_id");
+      if (!id.empty()) {
+        if (given_at < born_) {
+          return respond(failure(Status::unknown, "the console has restarted since it was given"));
+        }
+        respond = first_answers_.admit(id.substr(0, kLongestRequestId), request, respond);
+        if (!respond) return;
+      }
       if (device_commands().contains(request.path)) {
         devices::Command command = device_commands().at(request.path)(call.arguments);
         command.who = "console@" + request.peer;
         command.given_at = given_at;
         return device_commands_.submit(std::move(command),
-                                       [respond](std::uint64_t id, const auto& outcome) {
-                                         respond(response_to(id, outcome));
+                                       [respond](std::uint64_t number, const auto& outcome) {
+                                         respond(response_to(number, outcome));
                                        });
       }
       commands_.add(
@@ -240,13 +253,15 @@ class Console {
   RunDescriber describer_;
   std::shared_ptr<const security::Credentials> credentials_;
   std::vector<std::string> names_;
+  const Instant born_ = devices::boot_clock();
+  FirstAnswers first_answers_;
   Bulletin bulletin_;
   RecentFrames frames_{config_, bulletin_};
   DeviceWatch devices_;
   DeviceCommands device_commands_{devices_};
   Standby hall_;
   Lane reads_{kMostReads};
-  Lane slow_reads_{kMostReads};
+  std::map<std::string, Lane> slow_reads_;  // By path, since an archive may hang.
   Lane commands_{kThreads};  // A command never waits its turn: one that came late would surprise.
 };
 

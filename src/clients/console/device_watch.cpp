@@ -11,6 +11,7 @@ namespace {
 using devices::Event;
 
 constexpr std::size_t kMostListed = 100;
+constexpr Duration kSearchPatience = 10s;
 constexpr Duration kPoll = 100ms;
 constexpr Duration kAlarmsEvery = 500ms;
 
@@ -90,6 +91,7 @@ void DeviceWatch::watch(const Standby::Wanted& wanted) {
       list_devices();
       for (const Event& event : events) apply(event);
     }
+    heard_.notify_all();
     if (const Instant now = std::chrono::steady_clock::now(); now - published >= kAlarmsEvery) {
       published = now;
       bulletin_.publish(Topic::alarms, alarms());
@@ -149,8 +151,7 @@ Json DeviceWatch::alarms() {
   }
   return {{"devices", rows_.size()},
           {"stale", std::ranges::count(rows_, true, &Row::stale)},
-          {"unheard", std::ranges::count_if(
-                          rows_, [](const Row& row) { return row.state.empty() && !row.stale; })},
+          {"unheard", std::ranges::count_if(rows_, &Row::is_unheard)},
           {"raised", raised.size()},
           {"listed", listed}};
 }
@@ -161,8 +162,14 @@ Json DeviceWatch::search(const std::string& words) {
   for (std::string& pattern : patterns) pattern = '*' + pattern + '*';
 
   want();
-  const std::lock_guard lock(mutex_);
-  list_devices();
+  std::unique_lock lock(mutex_);
+  const auto all_heard = [this] {
+    list_devices();
+    return std::ranges::none_of(rows_, &Row::is_unheard);
+  };
+  if (!heard_.wait_for(lock, kSearchPatience, all_heard)) {
+    throw devices::Error(devices::Status::refused, "the devices' states are not known yet");
+  }
   Json listed = Json::array();
   std::size_t found = 0;
   for (const Row& row : rows_) {

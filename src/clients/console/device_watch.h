@@ -1,5 +1,6 @@
 #pragma once
 
+#include <condition_variable>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -41,6 +42,7 @@ class DeviceWatch {
     WallTime alarm_since{};
     bool stale = false;
 
+    [[nodiscard]] bool is_unheard() const { return state.empty() && !stale; }
     [[nodiscard]] int state_severity() const;
     [[nodiscard]] int alarm_severity() const;
     [[nodiscard]] int severity() const { return std::max(state_severity(), alarm_severity()); }
@@ -60,6 +62,7 @@ class DeviceWatch {
   const Config& config_;
   Bulletin& bulletin_;
   std::mutex mutex_;
+  std::condition_variable heard_;
   std::weak_ptr<devices::Client> client_;
   std::vector<Row> rows_;  // Filled all at once, so that they stay where they are.
   std::unordered_map<std::string_view, Row*> by_name_;

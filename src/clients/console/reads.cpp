@@ -44,8 +44,11 @@ Json summary(const Call& call) {
 
 // It reads no frames, so that looking at a run takes no disk time from the recording.
 Json safety(const Call& call) {
+  const WallTime began = std::chrono::system_clock::now();
   const VerifyReport report = Client(call.config).verify(run_of(call), /*read_all=*/false);
   return {{"trains", report.trains},
+          {"freed_trains", report.freed_trains},
+          {"checked_at", unix_seconds(began)},
           {"unreadable_trains", report.unreadable_trains},
           {"unprotected_trains", report.unprotected_trains},
           {"redundancy", report.redundancy},

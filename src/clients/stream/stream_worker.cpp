@@ -145,6 +145,10 @@ void StreamWorker::begin(const Run& run, const Verdict& verdict) {
   if (settings.shape != config_.detector.shape) {
     return refuse("is of another detector than this program's configuration describes");
   }
+  // Of a device's changes, the worker has kept only the last in each of its own periods.
+  if (devices_.has_devices() && settings.beat.period != config_.detector.beat.period) {
+    return refuse("has another train rate than this program's configuration; connect again");
+  }
   if (job_->dark == RunId{}) {
     return refuse("has no constants, so it cannot be calibrated; take a dark run first");
   }

@@ -1,7 +1,9 @@
 #include "stream/train_renderer.h"
 
 #include <algorithm>
+#include <limits>
 
+#include "catalog/pulse_plan.h"
 #include "processing/train_decoder.h"
 
 namespace trainline {
@@ -11,7 +13,15 @@ TrainRenderer::TrainRenderer(const Run& run, const Run& dark, std::vector<Piece>
       dark_(dark.id),
       settings_(run.settings),
       dark_shape_(dark.settings.shape),
-      constants_(std::move(constants)) {}
+      constants_(std::move(constants)) {
+  if (settings_.needs_constants()) return;  // Such a run is given no frames of other cells.
+  for (unsigned module = 0; module < settings_.shape.modules; ++module) {
+    for (unsigned row = 0; row < settings_.shape.frames; ++row) {
+      if (const auto cell = cell_of_row(settings_, &dark, module, row))
+        cells_[{module, row}] = *cell;
+    }
+  }
+}
 
 void TrainRenderer::render(const std::vector<Bytes>& pieces, const FrameSelection& selection,
                            const std::vector<std::uint32_t>& hits, unsigned threads,
@@ -42,7 +52,12 @@ void TrainRenderer::render(const std::vector<Bytes>& pieces, const FrameSelectio
        [&](std::size_t module) { return pieces[module]; }},
       {reinterpret_cast<float*>(train.pixels.data()), pixels}, threads,
       [this](std::size_t module, const Chunk& chunk, Planes planes, std::span<float> place) {
-        calibrators_[module].render(planes, chunk, place);
+        const auto cell = cells_.find({module, chunk.row()});
+        if (cell != cells_.end() && chunk.named_cell && *chunk.named_cell != cell->second) {
+          std::ranges::fill(place, std::numeric_limits<float>::quiet_NaN());
+        } else {
+          calibrators_[module].render(planes, chunk, place);
+        }
       });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <mutex>
 #include <vector>
 
@@ -28,6 +29,8 @@ class TrainRenderer {
   RunId dark_;
   RunSettings settings_;
   Shape dark_shape_;
+  // By module and row: the cell that a raw frame must be of, for the offsets to be its own.
+  std::map<std::pair<std::size_t, unsigned>, unsigned> cells_;
   std::vector<Piece> constants_;
   std::once_flag made_;  // Making the calibrators reads every gain, so the first train does it.
   std::vector<Calibrator> calibrators_;

@@ -82,7 +82,13 @@ Duration LiveFeed::on_tick() {
 
 void LiveFeed::receive(NodeId from, const LiveTrain& train) {
   if (options_.on_built) options_.on_built(from, train);
-  if (!seen_.insert(train.train).second) return;
+  // Two builders may build one train, but a detector that is restarted gives its IDs to new ones.
+  if (const auto seen = seen_.find(train.train); seen != seen_.end()) {
+    const auto& [run, triggered] = seen->second;
+    if (run != RunId{} && run == train.run) return;
+    if (abs(train.triggered - triggered) < config_.detector.beat.period / 2) return;
+  }
+  seen_[train.train] = {train.run, train.triggered};
   if (seen_.size() > kMostSeen) seen_.erase(seen_.begin());
   const bool is_newest =
       !newest_ || train.train > newest_->train || host_.now() - newest_at_ > kForgetNewestAfter;

@@ -3,7 +3,6 @@
 #include <functional>
 #include <map>
 #include <optional>
-#include <set>
 #include <span>
 #include <vector>
 
@@ -101,7 +100,7 @@ class LiveFeed final : public Node {
   Options options_;
   Instant renewed_{};
   unsigned builders_ = 0;
-  std::set<TrainId> seen_;
+  std::map<TrainId, std::pair<RunId, WallTime>> seen_;  // With each one's run and trigger.
   std::optional<LiveTrain> newest_;
   NodeId newest_holder_;
   Instant newest_at_{};

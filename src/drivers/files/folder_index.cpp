@@ -101,7 +101,7 @@ void FolderIndex::add(const Files& batch, const std::string& which_trains) {
   files.push_back(std::move(readable));
 }
 
-// The checked index has only the trains with frames of this module. HDF5 has all, but unchecked.
+// HDF5's list has no checksum of its own.
 std::vector<TrainId> FolderIndex::trains_in(const FileSum& file) const {
   const Seal seal = seal_of(file);
   const auto lock = hdf5::lock();
@@ -110,9 +110,7 @@ std::vector<TrainId> FolderIndex::trains_in(const FileSum& file) const {
   std::vector<TrainId> found(
       hdf5::checked(H5Sget_simple_extent_npoints(hdf5::Handle(H5Dget_space(ids)))));
   hdf5::checked(H5Dread(ids, H5T_NATIVE_UINT64, H5S_ALL, H5S_ALL, H5P_DEFAULT, found.data()));
-  const auto train_of = [](const Seal::Entry& entry) { return entry.info.key.train; };
-  if (!std::ranges::is_sorted(found) ||
-      !std::ranges::includes(found, seal.entries, {}, {}, train_of)) {
+  if (found != seal.trains()) {
     throw std::runtime_error(file.name + " is damaged");
   }
   return found;

@@ -105,6 +105,15 @@ void write_texts(hid_t group, const char* name, const std::vector<std::string>& 
   write_array(group, name, type, padded.data(), texts.size());
 }
 
+void write_text_column(hid_t group, const char* name, const std::vector<std::string>& texts) {
+  std::vector<const char*> starts;
+  starts.reserve(texts.size());
+  for (const std::string& text : texts) starts.push_back(text.c_str());
+  const Handle type = text_type(H5T_VARIABLE);
+  checked(H5Tset_cset(type, H5T_CSET_UTF8));
+  write_array(group, name, type, static_cast<const void*>(starts.data()), texts.size());
+}
+
 void set_attribute(hid_t object, const char* name, std::uint32_t value) {
   write_attribute(object, name, type_of<std::uint32_t>(), &value);
 }

@@ -84,6 +84,8 @@ void write_shaped(hid_t group, const char* name, const std::vector<T>& values,
 // Of fixed length.
 void write_texts(hid_t group, const char* name, const std::vector<std::string>& texts,
                  H5T_cset_t characters = H5T_CSET_ASCII);
+// Of variable length, for a column that readers join with those of other files.
+void write_text_column(hid_t group, const char* name, const std::vector<std::string>& texts);
 
 void set_attribute(hid_t object, const char* name, std::uint32_t value);
 void set_attribute(hid_t object, const char* name, double value);

@@ -69,21 +69,26 @@ void write_frame_results(hid_t results, const Run& run, const LedgerBlock& verdi
   });
 }
 
-void write_regions(hid_t group, const Run& run, const LedgerBlock& verdicts) {
+void write_regions(hid_t group, const Run& run, const LedgerBlock& verdicts, TableForm& form) {
   constexpr std::size_t kBounds = 5;
   struct Columns {
     std::vector<double> intensity;
     std::vector<std::uint32_t> bounds;
   };
+  for (const Verdict& verdict : verdicts) {
+    for (const Region& region : run.tuning_of(verdict).regions) form.regions.insert(region.name);
+  }
   std::map<std::string, Columns> regions;
+  for (const std::string& name : form.regions) {
+    regions[name].intensity.resize(verdicts.size(), kUnknown);
+    regions[name].bounds.resize(verdicts.size() * kBounds);
+  }
   for (std::size_t row = 0; row < verdicts.size(); ++row) {
     const std::optional<TrainResult>& result = verdicts[row].result;
     const Tuning& tuning = run.tuning_of(verdicts[row]);
     for (std::size_t i = 0; i < tuning.regions.size(); ++i) {
       const Region& it = tuning.regions[i];
       auto& [intensity, bounds] = regions[it.name];
-      intensity.resize(verdicts.size(), kUnknown);
-      bounds.resize(verdicts.size() * kBounds);
       if (result && i < result->regions.size()) intensity[row] = result->regions[i];
       std::ranges::copy(std::array{it.module, it.row, it.row + it.rows, it.col, it.col + it.cols},
                         &bounds[row * kBounds]);
@@ -115,14 +120,15 @@ Tuning stated_tuning(const Run& run, const Verdict& verdict) {
   return {.revision = UINT32_MAX, .lit_photons = kUnknown, .hit_percent = kUnknown};
 }
 
-void write_stages(hid_t group, const LedgerBlock& verdicts) {
+void write_stages(hid_t group, const LedgerBlock& verdicts, TableForm& form) {
   std::map<std::string, std::map<std::size_t, const StageResult*>> stages;  // By name and row.
   for (std::size_t row = 0; row < verdicts.size(); ++row) {
     if (!verdicts[row].result) continue;
     for (const StageResult& stage : verdicts[row].result->stages) stages[stage.name][row] = &stage;
   }
+  for (const auto& [name, width] : form.stage_widths) stages.try_emplace(name);
   for (const auto& [name, rows] : stages) {
-    std::size_t width = 1;
+    std::size_t& width = form.stage_widths.try_emplace(name, 1).first->second;
     for (const auto& [row, stage] : rows) width = std::max(width, stage->values.size());
     std::vector<float> values(verdicts.size() * width, static_cast<float>(kUnknown));
     std::vector<std::string> states(verdicts.size(),
@@ -133,13 +139,13 @@ void write_stages(hid_t group, const LedgerBlock& verdicts) {
     }
     const hdf5::Handle stage = create_group(group, "stages/" + name);
     hdf5::write_shaped(stage, "values", values, {verdicts.size(), width});
-    hdf5::write_texts(stage, "state", states);
+    hdf5::write_text_column(stage, "state", states);
   }
 }
 
 }  // namespace
 
-void write_results(hid_t group, const Run& run, const LedgerBlock& verdicts) {
+void write_results(hid_t group, const Run& run, const LedgerBlock& verdicts, TableForm& form) {
   const auto column = [&](const char* name, auto pick) {
     write_column(group, name, verdicts, pick);
   };
@@ -167,8 +173,8 @@ void write_results(hid_t group, const Run& run, const LedgerBlock& verdicts) {
   tuned("litPhotons", &Tuning::lit_photons);
   tuned("hitPercent", &Tuning::hit_percent);
   write_frame_results(group, run, verdicts);
-  write_regions(group, run, verdicts);
-  write_stages(group, verdicts);
+  write_regions(group, run, verdicts, form);
+  write_stages(group, verdicts, form);
 }
 
 }  // namespace trainline

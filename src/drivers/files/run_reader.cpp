@@ -61,6 +61,10 @@ void RunReader::learn_settings(unsigned module, const FileSum& sum) {
   has_constants_ = hdf5::number_attribute(file, "dark_run") != 0;
   gains_misfit_ = H5Aexists(file, "gains_misfit") != 0;
   conversion_.adu_per_photon = hdf5::number_attribute(file, "adu_per_photon");
+  if (hdf5::checked(H5Aexists(file, "ceiling_adu")) != 0) {
+    conversion_.ceiling_adu =
+        static_cast<std::uint16_t>(hdf5::number_attribute(file, "ceiling_adu"));
+  }
 }
 
 std::optional<Record> RunReader::find_record(unsigned module, const FileSum& file, TrainId train) {
@@ -96,10 +100,17 @@ RunReader::Train RunReader::locate(TrainId train, std::span<const unsigned> modu
         found.pulses.push_back(chunk.pulse_id());
         found.cells.push_back(chunk.cell());
       }
+      found.is_described = true;
       break;
     }
   }
   return found;
+}
+
+std::pair<std::uint32_t, std::vector<std::uint32_t>> RunReader::frames_by_ledger(TrainId train) {
+  const std::scoped_lock lock(mutex_);
+  if (!ledger_.counts.contains(train)) ledger_ = read_ledger_frames(index_, processing_, train);
+  return {ledger_.counts.at(train), ledger_.pulses};
 }
 
 // A reader that has come from the train before will most likely want the same of the next.
@@ -182,8 +193,7 @@ std::vector<const Calibrator*> RunReader::calibrators_of(const Train& train) {
 
 void RunReader::read_stored(const Train& train, std::span<std::uint16_t> out, unsigned threads) {
   const bool is_large = out.size_bytes() > kCacheBytes;
-  const bool marks =
-      processing_ == Processing::photons && fs::exists(index_.folder / "calibration");
+  const bool marks = processing_ == Processing::photons;
   const auto calibrators = marks ? calibrators_of(train) : std::vector<const Calibrator*>{};
   read(train, out, threads,
        [&](std::size_t slot, const Chunk& chunk, Planes planes, std::span<std::uint16_t> place) {

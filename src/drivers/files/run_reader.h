@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "files/folder_index.h"
+#include "files/ledger_frames.h"
 #include "files/piece_loader.h"
 #include "processing/calibrator.h"
 
@@ -34,11 +35,15 @@ class RunReader {
     std::vector<std::uint32_t> positions;  // Of its stored frames, as are the next two.
     std::vector<std::uint32_t> pulses;
     std::vector<std::uint32_t> cells;
+    bool is_described =
+        false;  // If not, it lacks all the folder's modules, and those three are empty.
   };
   Train locate(TrainId train, std::span<const unsigned> modules);
+  // For a train that is not described: how many frames it has, and the pulses of a whole train.
+  std::pair<std::uint32_t, std::vector<std::uint32_t>> frames_by_ledger(TrainId train);
 
   // `out` has each frame's modules in turn. A module that the train lacks is 0, or NaN.
-  // Counts have kUnknownCount in every masked pixel, if the folder has the constants.
+  // Counts have kUnknownCount in every masked pixel, so they need the folder's constants.
   void read_stored(const Train& train, std::span<std::uint16_t> out, unsigned threads);
   void read_photons(const Train& train, std::span<float> out, unsigned threads);
 
@@ -63,6 +68,7 @@ class RunReader {
   std::mutex mutex_;                                        // Guards the rest.
   std::map<unsigned, std::pair<std::string, Seal>> seals_;  // By module: of the file last used.
   std::map<unsigned, const Calibrator> calibrators_;        // By module.
+  LedgerFrames ledger_;                                     // Of the file last used.
   std::optional<TrainId> last_read_;
   PieceLoader::Loaded read_ahead_;
 };

@@ -7,6 +7,7 @@
 #include <functional>
 #include <limits>
 #include <numeric>
+#include <utility>
 
 #include "base/overloaded.h"
 #include "files/exdf_index.h"
@@ -27,8 +28,6 @@ using hdf5::create_group;
 using hdf5::Handle;
 using hdf5::write_array;
 
-constexpr const char* kLedgerSource = "HLS_DAQ/LEDGER/0:output/ledger";
-constexpr const char* kResultsSource = "HLS_DAQ/RESULTS/0:output/results";
 constexpr double kUnknown = std::numeric_limits<double>::quiet_NaN();
 constexpr std::int64_t kExactInFloat = std::int64_t{1} << std::numeric_limits<double>::digits;
 
@@ -105,19 +104,11 @@ std::vector<Measure> split_by_unit(const Run& run, const std::vector<Stretch>& s
   return measures;
 }
 
-// What the whole run's values of a property need.
-struct Form {
-  bool is_text = false;
-  bool needs_64_bits = false;  // It has an integer that a float cannot hold.
-  std::size_t width = 0;       // Of its longest array.
-  WallTime first_time;
-};
+using Form = TableForm::Values;
 
-Form form_of(const Column& column, WallTime start) {
-  Form form{.first_time = start};
+Form widened(Form form, const Column& column) {
   for (const Reading* reading : column) {
     if (reading == nullptr) continue;
-    form.first_time = std::min(form.first_time, reading->time);
     form.is_text |= devices::type_of(reading->value) == Type::text;
     if (const auto* whole = std::get_if<std::int64_t>(&reading->value)) {
       form.needs_64_bits |= *whole > kExactInFloat || *whole < -kExactInFloat;
@@ -158,11 +149,12 @@ void write_integers(hid_t group, std::span<const Reading* const> column) {
   write_array(group, "value", H5T_NATIVE_INT64, integers.data(), integers.size());
 }
 
-void write_property(hid_t group, std::span<const Reading* const> column, const Form& form) {
+void write_property(hid_t group, std::span<const Reading* const> column, const Form& form,
+                    WallTime first_time) {
   std::vector<std::uint8_t> known;
   std::vector<std::uint64_t> timestamps;
   std::vector<std::string> texts;
-  WallTime time = form.first_time;  // Readers need times that never fall, also where unknown.
+  WallTime time = first_time;  // Readers need times that never fall, also where unknown.
   for (const Reading* reading : column) {
     known.push_back(reading != nullptr ? 1 : 0);
     if (reading != nullptr) time = std::max(time, reading->time);
@@ -173,19 +165,38 @@ void write_property(hid_t group, std::span<const Reading* const> column, const F
   write_array(group, "known", known);
   write_array(group, "timestamp", timestamps);
   if (form.needs_64_bits) return write_integers(group, column);
-  form.is_text ? hdf5::write_texts(group, "value", texts)
+  form.is_text ? hdf5::write_text_column(group, "value", texts)
                : write_numbers(group, column, form.width);
 }
 
-void write_measure(hid_t file, const std::string& path, const Run& run, const Measure& measure) {
+void write_measure(hid_t file, const std::string& path, const Run& run, const Measure& measure,
+                   const Form& form) {
   const Column& column = measure.column;
-  const Form form = form_of(column, run.settings.beat.trigger_of(run.first));
+  WallTime first_time = run.settings.beat.trigger_of(run.first);
+  for (const Reading* reading : column) {
+    if (reading != nullptr) first_time = std::min(first_time, reading->time);
+  }
   for (const auto& [root, rows] : {std::pair("CONTROL", column.size()), {"RUN", 1}}) {
     const Handle group = create_group(file, fmt::format("{}/{}", root, path));
-    write_property(group, {column.data(), rows}, form);
+    write_property(group, {column.data(), rows}, form, first_time);
     if (measure.unit.empty()) continue;
     hdf5::set_attribute(group, "unitSymbol", measure.unit.c_str());
     hdf5::set_attribute(group, "metricPrefixSymbol", "");
+  }
+}
+
+void write_measures(hid_t file, const std::string& path, const Run& run,
+                    std::vector<Measure> measures, std::vector<Form>& forms) {
+  const std::vector<Form> before = std::exchange(forms, {});
+  for (const Form& form : before) {
+    if (std::ranges::count(measures, form.unit, &Measure::unit) != 0) continue;
+    measures.push_back({form.unit, Column(run.trains_before(*run.last + 1))});
+  }
+  for (const Measure& measure : measures) {
+    const std::string suffix = forms.empty() ? "" : fmt::format("-{}", forms.size());
+    const auto known = std::ranges::find(before, measure.unit, &Form::unit);
+    forms.push_back(widened(known == before.end() ? Form{measure.unit} : *known, measure.column));
+    write_measure(file, path + suffix, run, measure, forms.back());
   }
 }
 
@@ -199,31 +210,30 @@ std::string ledger_file_name(RangeKey sequence, Processing processing) {
 }
 
 fs::path export_readings(const fs::path& folder, const Run& run,
-                         const std::vector<Readings>& readings, std::uint32_t sequence) {
+                         const std::vector<Readings>& readings, std::uint32_t sequence,
+                         TableForm& form) {
   std::map<std::string, std::map<std::string, std::vector<Stretch>>> devices;
   for (const Readings& part : readings) {
     for (const Series& series : part.series) {
       devices[series.device][series.property].push_back({&series, part.first, part.last});
+      form.devices[series.device].try_emplace(series.property);
     }
   }
   std::vector<ExdfSource> sources;
-  for (const auto& [device, properties] : devices) sources.push_back({"CONTROL", device});
+  for (const auto& [device, properties] : form.devices) sources.push_back({"CONTROL", device});
   const fs::path path = folder / readings_file_name({run.id, sequence}, run.settings.processing);
   return write_table(path, run, sequence, sources, [&](hid_t file) {
-    for (const auto& [device, properties] : devices) {
-      for (const auto& [property, stretches] : properties) {
-        for (unsigned earlier = 0; const Measure& measure : split_by_unit(run, stretches)) {
-          const std::string suffix = earlier == 0 ? "" : fmt::format("-{}", earlier);
-          write_measure(file, fmt::format("{}/{}{}", device, property, suffix), run, measure);
-          ++earlier;
-        }
+    for (auto& [device, properties] : form.devices) {
+      for (auto& [property, forms] : properties) {
+        write_measures(file, fmt::format("{}/{}", device, property), run,
+                       split_by_unit(run, devices[device][property]), forms);
       }
     }
   });
 }
 
 fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerBlock& verdicts,
-                       std::uint32_t sequence) {
+                       std::uint32_t sequence, TableForm& form) {
   std::vector<std::uint64_t> trains, missing, decided;
   std::vector<std::uint32_t> frames;
   std::vector<std::string> outcomes, reasons;
@@ -243,10 +253,10 @@ fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerBlock
         write_array(group, "missingModules", missing);
         write_array(group, "decidedAt", decided);
         write_array(group, "frames", frames);
-        hdf5::write_texts(group, "outcome", outcomes);
-        hdf5::write_texts(group, "reason", reasons);
+        hdf5::write_text_column(group, "outcome", outcomes);
+        hdf5::write_text_column(group, "reason", reasons);
         write_results(create_group(file, std::string("INSTRUMENT/") + kResultsSource), run,
-                      verdicts);
+                      verdicts, form);
       });
 }
 

@@ -89,6 +89,15 @@ std::string Seal::visible_name() const {
                                  longest ? longest->segment : 0);
 }
 
+std::vector<TrainId> Seal::trains() const {
+  const auto longest = from_archive<ContentsWithUnlisted>(contents);
+  const auto named = longest ? longest->named : from_archive<NamedContents>(contents);
+  const std::optional<StoredContents> stored =
+      named ? named->contents
+            : from_archive<std::optional<StoredContents>>(contents).value_or(std::nullopt);
+  return stored ? stored->trains : std::vector<TrainId>{};
+}
+
 std::string encode_contents(const std::optional<FileContents>& contents) {
   if (!contents) return to_archive(std::optional<StoredContents>{});
   const RunSettings& run = contents->settings;

@@ -33,6 +33,8 @@ struct Seal {
   [[nodiscard]] Log log() const;
   // Of an HDF5 file.
   [[nodiscard]] std::string visible_name() const;
+  // Of an HDF5 file: also those that lack its module.
+  [[nodiscard]] std::vector<TrainId> trains() const;
   bool operator==(const Seal&) const = default;
 };
 

@@ -59,6 +59,7 @@ void bind_reader(py::module_& module) {
       .def_readonly("positions", &RunReader::Train::positions)
       .def_readonly("pulses", &RunReader::Train::pulses)
       .def_readonly("cells", &RunReader::Train::cells)
+      .def_readonly("is_described", &RunReader::Train::is_described)
       .def_property_readonly("missing_modules", missing_modules);
   py::class_<RunReader>(module, "RunReader")
       .def(py::init([](const std::filesystem::path& folder) {
@@ -83,6 +84,10 @@ void bind_reader(py::module_& module) {
       .def("locate",
            [](RunReader& reader, std::uint64_t train, const std::vector<unsigned>& modules) {
              return unlocked([&] { return reader.locate(TrainId{train}, modules); });
+           })
+      .def("frames_by_ledger",
+           [](RunReader& reader, std::uint64_t train) {
+             return unlocked([&] { return reader.frames_by_ledger(TrainId{train}); });
            })
       .def("read", read);
 }

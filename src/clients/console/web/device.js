@@ -21,8 +21,9 @@ export function show(value) {
 export const canTrend = ({ type }) => ["number", "integer", "boolean"].includes(type);
 
 export function useDevice(device) {
-  const { data: schema } = useRead("device/schema", { device });
   const { data: readings, error } = useRead("device/values", { device }, { every: 0.4 });
+  // A server that restarts sets the state anew, and may have other units.
+  const { data: schema } = useRead("device/schema", { device }, { version: readings?.state?.time });
   return { device, schema, readings, error };
 }
 

@@ -1,6 +1,6 @@
 import { useCommands } from "./commands.js";
 import { ForOperators } from "./session.js";
-import { WHOLE_NUMBER, html } from "./ui.js";
+import { WHOLE_NUMBER, html, useRef } from "./ui.js";
 
 const NAMES = ["sample", "proposal", "comment"];
 
@@ -22,14 +22,28 @@ export const LabelInputs = ({ form, attributes }) =>
 
 export function LabelEditor({ run }) {
   const [outcome, send] = useCommands();
-  function save(event) {
+  // Only what has been typed here is saved, so that a colleague's edit of another label stays.
+  const typed = useRef({}).current;
+  async function save(event) {
     event.preventDefault();
-    send("run/edit", { run: run.run, ...labelsIn(new FormData(event.target)) }, { name: "Save labels" });
+    const sent = { ...typed };
+    const labels = Object.entries(labelsIn(new FormData(event.target))).filter(([name]) => name in sent);
+    if (!(await send("run/edit", { run: run.run, ...Object.fromEntries(labels) }, { name: "Save labels" }))) return;
+    for (const name in sent) if (typed[name] === sent[name]) delete typed[name];
   }
-  // The key fills the form anew when somebody else has edited them.
+  // A field follows its label, unless it has text that is not saved yet.
+  const shown = useRef({}).current;
+  const attributes = (name) => ({
+    onInput: ({ target }) => (typed[name] = target.value),
+    ref(input) {
+      const label = run[name] ?? "";
+      if (input && !(name in typed) && shown[name] !== label) input.value = label;
+      if (input) shown[name] = label;
+    },
+  });
   return html`<${ForOperators}>
-      <form id="labels" class="controls" key=${labelsOf(run)} onSubmit=${save}>
-        <${LabelInputs} attributes=${(name) => ({ defaultValue: run[name] ?? "" })} />
+      <form id="labels" class="controls" onSubmit=${save}>
+        <${LabelInputs} attributes=${attributes} />
         <button>Save labels</button>
       </form>
     <//>

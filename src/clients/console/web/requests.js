@@ -45,6 +45,9 @@ function makeRoom() {
 
 const failure = (outcome, cause) => ({ ok: false, body: { outcome, cause } });
 
+// The browser itself sends a request again if its connection closes before the answer.
+const newId = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
+
 // The console's clock is read first, so that the command can say when it was clicked. The reading
 // was taken before it arrived, so the click can only seem earlier than it was.
 async function post(path, body, clickedAt) {
@@ -61,7 +64,7 @@ async function post(path, body, clickedAt) {
   try {
     makeRoom();
     const headers = { "Content-Type": "application/json" };
-    const text = JSON.stringify({ ...body, given_at: givenAt });
+    const text = JSON.stringify({ ...body, given_at: givenAt, request_id: newId() });
     return await request(`api/${path}`, { method: "POST", headers, body: text }, 60000);
   } catch {
     return failure("unknown", "the console gave no answer");

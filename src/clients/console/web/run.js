@@ -43,7 +43,7 @@ export function RunControl() {
   function stop() {
     setArmed(confirming ? null : run.run);
     const describe = (it) => (it.run ? `Run ${it.run} stopped.` : "No run was recording.");
-    if (confirming) send("run/stop", {}, { name: "Stop", target: "run", describe });
+    if (confirming) send("run/stop", { run: armed }, { name: "Stop", target: "run", describe });
   }
 
   const total = run?.last_train != null ? ` of ${count(Math.floor((run.last_train - run.first_train) / run.train_id_step) + 1)}` : "";

@@ -1,26 +1,32 @@
 // What a run is, whether its data is still there, and how to get it.
 
 import { LabelEditor } from "./labels.js";
+import { live } from "./live.js";
 import { useRead } from "./reads.js";
-import { Panel, count, html, useState } from "./ui.js";
+import { Panel, clock, count, html, useState } from "./ui.js";
 
 const MOST_PROBLEMS = 50;
 
 // Returns its tone and its words.
-function safetyOf({ trains, unreadable_trains, unprotected_trains, redundancy, silent, problems }) {
+function safetyOf({ trains, freed_trains, unreadable_trains, unprotected_trains, redundancy, silent, problems }) {
   const all = `${count(trains)} saved trains`;
   const absent = silent && ` No answer from ${silent}.`;
-  if (unreadable_trains) return ["bad", `${count(unreadable_trains)} of ${all} cannot be read.${absent}`];
-  if (unprotected_trains) return ["warn", `${count(unprotected_trains)} of ${all} would not survive the loss of another storage node.${absent}`];
-  if (problems.length) return ["bad", `Its files have problems.${absent}`];
+  const freed = freed_trains ? ` The hall has freed ${count(freed_trains)}, and keeps no copy of them outside the archive.` : "";
+  const where = freed && " from this control node";
+  if (unreadable_trains) return ["bad", `${count(unreadable_trains)} of ${all} cannot be read${where}.${freed}${absent}`];
+  if (unprotected_trains) return ["warn", `${count(unprotected_trains)} of ${all} would not survive the loss of another storage node.${freed}${absent}`];
+  if (problems.length) return ["bad", `Its files have problems.${freed}${absent}`];
   if (trains === 0) return ["muted", "It has no saved trains."];
+  if (freed) return ["warn", `All ${all} were found.${freed}`];
   if (!redundancy) return ["warn", `All ${all} are on disk, with no redundancy.`];
   return ["good", `All ${all} are on disk, and survive the loss of any one storage node.`];
 }
 
 // Returns whether the run's data is known to be whole, and an element that says more.
 export function useSafety(run) {
-  const [version, setVersion] = useState(0);
+  const [clicks, setClicks] = useState(0);
+  const away = live.nodes?.nodes.filter(({ name, state }) => name.startsWith("storage") && state !== "up") ?? [];
+  const version = [clicks, ...away.map(({ name }) => name)].join();
   const path = run.state === "finished" && "run/safety";
   const { data, error } = useRead(path, { run: run.run }, { version, every: 60, patience: 300 });
   if (!path) return [true, null];
@@ -28,7 +34,7 @@ export function useSafety(run) {
   const problems = data?.problems ?? [];
   return [
     !error && data?.problems.length === 0,
-    html`<p id="safety" class=${tone}><b>${words}</b> <button class="link" onClick=${() => setVersion(version + 1)}>Check again</button></p>
+    html`<p id="safety" class=${tone}><b>${words}</b> ${data && !error && `Checked at ${clock(data.checked_at)}. `}<button class="link" onClick=${() => setClicks(clicks + 1)}>Check again</button></p>
       ${problems.length > 0 && html`<details><summary>${count(problems.length)} problems</summary><pre>${problems.slice(0, MOST_PROBLEMS).join("\n")}</pre></details>`}`,
   ];
 }

@@ -1,0 +1,10 @@
+# Clients that outlasted a change gave wrong numbers
+
+Found by a model that tested 0.3.1 without having written it. The tests are in `test_lasting_clients.py`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A Bluesky step named trains from during the move, just after a pause of the IDs. After a change of rate, every step named the run's first trains | It predicted the next ID from a map that was out of date | A step takes the first trains whose verdicts give a later trigger |
+| After a change of rate, a stream gave stale device values as known | It keeps one reading for each period of its own configuration | It raises `Invalid`, as for another detector: the readings are gone by then |
+| A stream of a `raw` run in other cells than the dark run's gave dark frames as 10 photons | It applied offsets by position, where builders leave the results out | Such frames are NaN |
+| After IDs went back, live results, the bridge and `measure` stood still until the old IDs were passed | Trains were told apart by ID alone | Also by run and trigger time |

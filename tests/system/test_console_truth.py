@@ -1,0 +1,112 @@
+"""The console acts once, on what the user saw, and claims only what it has checked."""
+
+from contextlib import suppress
+
+import device_halls
+from device_halls import trainline
+from playwright.sync_api import expect
+from test_console_api import ask
+from test_console_page import page  # noqa: F401
+from test_export import await_archived, await_freed, with_archive
+
+from trainline_check.rig import faults, viewers
+from trainline_check.rig.archive import unmounted
+from trainline_check.rig.waiting import wait_for
+
+# ruff: noqa: F811 (the fixture)
+
+MOTOR = '[[devices]]\nname = "X"\nclass = "motor"\n'
+LAB = '[[devices]]\nname = "LAB"\nclass = "Lab"\nserver = "lab"\n'
+
+
+def test_a_command_that_the_browser_sends_twice_is_applied_once(rig, page):
+    hall, devices = device_halls.start(rig, MOTOR)
+
+    def lose_the_first_answer(route):
+        ask(route.request.url, route.request.post_data_buffer)
+        route.continue_()
+
+    page.route("**/api/device/set", lose_the_first_answer)
+    page.route("**/api/run/start", lose_the_first_answer)
+    page.goto(viewers.console_url(hall) + "#devices/X")
+    page.fill("[data-property=targetPosition] input", "1")
+    page.click("[data-property=targetPosition] form button")
+    expect(page.locator("#device .outcome")).to_contain_text("Finished")
+    assert len({(it.time, it.command) for it in devices["X"].commands()}) == 1
+
+    page.click("nav >> text=Overview")
+    page.click("#start")
+    expect(page.locator("#run .outcome")).to_contain_text("Run 1 started.")
+
+
+def test_a_console_that_has_restarted_does_not_take_a_repeat_for_new(rig):
+    hall = rig.start(dark=False)
+    url = viewers.console_url(hall) + "api/"
+    given_at = ask(url + "clock")[1]["seconds"]
+    faults.kill(hall, "control-0")
+    hall.revive("control-0")
+
+    def repeat():
+        with suppress(OSError):
+            return ask(url + "run/start", {"given_at": given_at, "request_id": "a"})
+
+    assert wait_for("the console", repeat)[1]["outcome"] == "unknown"
+
+
+def test_freed_trains_are_looked_for_and_not_called_protected(rig, page):
+    hall, archive = with_archive(rig, disk_bytes=40_000_000)
+    run = hall.record()
+    await_freed(hall, run, 16)
+    trainline.connect(hall.cli.config).stop_run()
+    run.wait()
+    await_archived(hall, run)
+    page.goto(viewers.console_url(hall) + f"#ledger/{run.run}")
+    expect(page.locator("#safety")).to_contain_text("no copy of them outside the archive")
+    expect(page.locator("#safety.good")).to_have_count(0)
+    with unmounted(archive):
+        page.click("text=Check again")
+        expect(page.locator("#safety.bad")).to_contain_text("cannot be read")
+        expect(page.locator("main .good")).to_have_count(0)
+
+
+def test_the_ledger_page_looks_again_when_storage_nodes_go(rig, page):
+    hall = rig.start(dark=False)
+    hall.record("--trains", 2).wait()
+    page.goto(viewers.console_url(hall) + "#ledger/1")
+    expect(page.locator("#safety.good")).to_contain_text("Checked at")
+    with page.expect_request("**/api/run/safety*", timeout=40_000):
+        faults.kill(hall, "storage-0", "storage-1")
+
+
+def test_saving_a_label_keeps_other_edits(rig, page):
+    hall = rig.start(dark=False)
+    hall.record("--trains", 2, "--sample", "old").wait()
+    run = trainline.connect(hall.cli.config).run(1)
+    page.goto(viewers.console_url(hall) + "#ledger/1")
+    expect(page.locator("#labels [name=sample]")).to_have_value("old")
+    page.fill("#labels [name=sample]", "mine")
+    run.edit(proposal=7)
+    page.click("text=Save labels")
+    page.fill("#labels [name=comment]", "typed at once")
+    expect(page.locator("#summary pre")).to_contain_text("mine")
+    expect(page.locator("#labels [name=proposal]")).to_have_value("7")
+    page.click("text=Save labels")
+    wait_for("the comment", lambda: run.refresh().comment)
+    assert (run.sample, run.proposal, run.comment) == ("mine", 7, "typed at once")
+
+
+def test_an_open_panel_shows_the_unit_of_a_restarted_server(rig, page):
+    hall = rig.start(rig.spec(extra_toml=LAB), dark=False)
+    page.goto(viewers.console_url(hall) + "#devices/LAB")
+    for unit in ("µm", "deg"):
+        lab = type("Lab", (trainline.Driver,), {"place": trainline.Property(20.0, unit=unit)})
+        with trainline.Server(hall.cli.config, "lab", lab):
+            expect(page.locator("[data-property=place]")).to_contain_text(f"20 {unit}")
+
+
+def test_the_first_search_finds_devices_by_their_condition(rig):
+    hall, devices = device_halls.start(rig, MOTOR)
+    devices["X"].lock("me", 600)
+    status, answer = ask(viewers.console_url(hall) + "api/devices?words=x")
+    (row,) = answer["listed"]
+    assert status == 200 and (row["locked_by"] == "me" or row["stale"])
