@@ -101,6 +101,19 @@ def test_a_fetch_adds_the_trains_that_an_export_by_0_3_1_did_not_note_as_given_u
         path.unlink()
     assert fetched(hall, 1, folder) == frames
 
+    def is_renewed():
+        lines = len(manifest_of(folder))
+        assert fetched(hall, 1, folder) == frames
+        return any("replaces" in line for line in manifest_of(folder)[lines:])
+
+    assert not is_renewed()
+    lines = manifest_of(folder)
+    for line in lines:
+        if line.get("stored_bytes"):  # As if a train had been partial.
+            line["stored_bytes"] -= 100
+    write_manifest(folder, lines)
+    assert is_renewed()
+
 
 def test_a_fetch_fills_the_gaps_that_a_failed_export_has_left(rig):
     hall = rig.start(archives.spec_of(rig), dark=False)

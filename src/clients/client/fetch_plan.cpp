@@ -19,18 +19,27 @@ std::uint64_t given_up_in(const Run& run, const Manifest::Batch& batch) {
 }
 
 void count_unnoted_given_up(Manifest& manifest, const Run& run) {
+  if (manifest.selection != Manifest::Selection{ModuleSet::first(run.settings.shape.modules)})
+    return;
   const auto frames = manifest.all(Manifest::Batch::Kind::frames);
-  const auto lacking = [&run](const Manifest::Batch* batch) {
-    return (raw(batch->last) - raw(batch->first)) / run.step() + 1 - batch->saved_trains;
+  const auto trains_in = [&run](const Manifest::Batch* batch) {
+    return (raw(batch->last) - raw(batch->first)) / run.step() + 1;
   };
+  const auto is_unnoted = [](const Manifest::Batch* it) { return it->files && it->given_up == 0; };
   std::uint64_t trains = 0;
+  std::uint64_t saved = 0;
+  std::uint64_t bytes = 0;
   for (const Manifest::Batch* batch : frames) {
-    if (batch->files && batch->given_up == 0) trains += lacking(batch);
+    if (!is_unnoted(batch)) continue;
+    trains += trains_in(batch);
+    saved += batch->saved_trains;
+    bytes += batch->stored_bytes;
   }
-  if (trains <= run.tally.lost) return;
+  const bool lacks_frames = trains == run.tally.total() && bytes < run.stored_bytes;
+  if (trains - saved <= run.tally.lost && !lacks_frames) return;
   for (const Manifest::Batch* batch : frames) {
-    if (!batch->files || batch->given_up != 0) continue;
-    manifest.batches.at(batch->id()).given_up = lacking(batch) * run.settings.shape.modules;
+    if (!is_unnoted(batch)) continue;
+    manifest.batches.at(batch->id()).given_up = trains_in(batch) * run.settings.shape.modules;
   }
 }
 

@@ -10,8 +10,8 @@ namespace trainline {
 // How many fragments the batch's trains lack because they were given up. It falls as they return.
 std::uint64_t given_up_in(const Run& run, const Manifest::Batch& batch);
 std::uint64_t given_up_in(const Run& run, const Verdict& verdict);
-// Exports by 0.3.1 and earlier noted no such count. If the folder lacks saved trains and no batch
-// says why, this takes all the trains that its batches lack for given up, so that they are renewed.
+// Exports by 0.3.1 and earlier noted no such count. If the batches without one lack saved frames,
+// this takes all their fragments for given up, so that they are renewed.
 void count_unnoted_given_up(Manifest& manifest, const Run& run);
 
 // Which files a fetched folder has. In the end there is one batch of frames for each range, and one
