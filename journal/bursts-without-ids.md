@@ -16,6 +16,7 @@ A packet got its train as it came, from a phase that three regular gaps in the a
 Even frames are counted from frame 1, so that all modules agree.
 
 A score for evenness that every uneven gap lowered was lost under frequent hold-ups. It now holds once it is sure.
+And at first any three misplaced rests were believed, so a sender that stalled again and again lost trains. They must now end equal bursts that are a period apart.
 
 ## Tests
 

@@ -12,7 +12,7 @@ An unfinished train stayed open until four were, and the new frames counted as i
 
 ## Fix
 
-Unfinished trains are forgotten when the source ends, after 16 further trains, or after `buffer_s` and a period. Any exception is caught.
+Unfinished trains are forgotten when the source ends, after four further trains, or after `buffer_s` and a period. Any exception is caught.
 
 ## Tests
 

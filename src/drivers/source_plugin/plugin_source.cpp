@@ -20,7 +20,7 @@ using Factory = sources::Source* (*)(const sources::Setup&);
 
 constexpr Duration kRestAfterFailure = 1s;
 constexpr Duration kWarnFor = 60s;
-constexpr std::size_t kTrainsRemembered = 16;  // Well over as many as may be mixed.
+constexpr std::size_t kTrainsRemembered = 4;  // As many as may be mixed.
 
 Factory load(const DetectorConfig& detector) {
   try {

@@ -15,6 +15,7 @@ constexpr std::uint64_t kFrameNumbers = 1ULL << 62U;  // So that their differenc
 
 // These are for packets with no timestamps, where a hold-up on the way looks like a rest.
 constexpr unsigned kRestsToBelieve = 3;
+constexpr Duration kLongestHoldUp = 700ms;
 constexpr std::int64_t kEvenGapWeight = 4;  // Any other gap takes 1 off.
 constexpr std::int64_t kEvenFrom = 20;
 constexpr std::int64_t kSurelyEven = 64;  // It then holds for as long as any gaps are even.
@@ -121,8 +122,8 @@ std::optional<std::int64_t> BurstCutter::end_by_count(Instant now) const {
   return is_over ? std::optional(end) : std::nullopt;
 }
 
-// Without timestamps, a rest where none should be is believed only if more follow. If instead the
-// next ones are in their places and in time, the packets were only held up.
+// Without timestamps, a rest where none should be is believed only if more follow on the beat.
+// If instead the next ones are in their places and in time, the packets were only held up.
 std::optional<std::int64_t> BurstCutter::end_by_rests(Instant now) const {
   const Moment& first = held_.begin()->second.moment;
   const std::int64_t start = start_of(first.frame);
@@ -130,6 +131,10 @@ std::optional<std::int64_t> BurstCutter::end_by_rests(Instant now) const {
   const Moment* odd = nullptr;  // The frame after the first rest that is out of place.
   unsigned odd_rests = 0;
   unsigned usual_rests = 0;  // Since the last odd one.
+  unsigned beats = 0;        // Bursts in a row that were equally long, and a period apart.
+  std::int64_t frames_before = 0;
+  const Moment* rested = &first;
+  bool is_ragged = false;  // Some rest was neither on the beat nor a pause.
   const Moment* last = &first;
   for (auto it = std::next(held_.begin()); it != held_.end(); ++it) {
     const Moment& next = it->second.moment;
@@ -137,21 +142,35 @@ std::optional<std::int64_t> BurstCutter::end_by_rests(Instant now) const {
     const bool is_hole = next.frame > before.frame + 1;
     if (is_hole && now - next.arrived <= kMostReordering) return std::nullopt;
     const bool is_in_place = start_of(next.frame) > before.frame;
-    if (!is_rest(before, next) && !(is_hole && is_in_place)) continue;
+    if (!is_rest(before, next) && !(is_hole && is_in_place)) {
+      const bool catches_up = odd != nullptr && !is_wary_ &&
+                              between(first, *odd) < kLongestHoldUp &&
+                              next.frame - rested->frame >= std::max(length_, odd->frame - start);
+      if (catches_up) return usual;
+      continue;
+    }
     if (has_stamps_) return is_in_place ? start_of(before.frame) + length_ : next.frame;
+    const std::int64_t frames = next.frame - rested->frame;
+    const Duration interval = between(*std::exchange(rested, &next), next);
+    const bool is_on_beat = abs(interval - period_) < period_ / 4;
+    if (std::exchange(frames_before, frames) != frames) beats = 0;
+    beats = is_on_beat ? beats + 1 : 0;
+    is_ragged |= !is_on_beat && interval < kLongestHoldUp;
     const bool is_in_time =
         (between(first, next) + period_ / 2) / period_ <= (next.frame - start) / length_;
     if (is_in_place && (odd == nullptr || is_in_time)) {
-      if (++usual_rests > (odd != nullptr || is_wary_ ? 1 : 0)) return usual;
+      if (++usual_rests > ((odd != nullptr && !is_ragged) || is_wary_ ? 1 : 0)) return usual;
     } else {
       if (odd == nullptr) odd = &next;
-      if (++odd_rests == kRestsToBelieve) return odd->frame;
+      if (++odd_rests >= kRestsToBelieve && beats >= kRestsToBelieve) return odd->frame;
       usual_rests = 0;
     }
   }
   if (odd != nullptr) {
     if (now - odd->arrived <= patience_) return std::nullopt;
-    return usual_rests == 0 || odd_rests > 1 || is_wary_ ? odd->frame : usual;
+    const bool was_held_up = (usual_rests != 0 && odd_rests == 1) ||
+                             (is_ragged && between(first, *odd) < kLongestHoldUp);
+    return was_held_up && !is_wary_ ? usual : odd->frame;
   }
 
   // A burst that is short so far waits for the next frame, which tells whether it has ended.

@@ -76,7 +76,7 @@ class BurstCutter {
   const Sink sink_;
   std::int64_t phase_ = 1;  // The number of some burst's first frame.
   bool has_stamps_ = false;
-  bool is_wary_ = false;        // The last burst was not where it was expected.
+  bool is_wary_ = true;         // No burst has yet been where it was expected, or the last was not.
   std::int64_t evenness_ = 0;   // It rises with frames that are spread over the whole period.
   Instant spread_at_{};         // When the last such frame came.
   std::optional<Moment> last_;  // The frame that began last.

@@ -306,6 +306,23 @@ TEST(RightFrames, WithNoFeedBurstsOfAnotherLengthAreNeverStored) {
   }
 }
 
+TEST(RightFrames, WithNoFeedASenderThatStallsAgainAndAgainLosesNothing) {
+  for (unsigned seed = 0; seed < 200; ++seed) {
+    std::mt19937 random(seed);
+    PacketHall hall(1, 4, 100ms);
+    Duration sent{};
+    for (unsigned frame = 0; frame < 400; ++frame) {
+      sent = std::max<Duration>(sent + 20us, 1s + 100ms * (frame / 4));
+      if (frame > 20 && frame < 350 && random() % 20 == 0) sent += 1ms * (50 + random() % 450);
+      hall.send(sent, {.frame = frame + 3}, {frame / 4, frame % 4});
+    }
+    const std::vector<PacketHall::Stored> stored = hall.run();
+    EXPECT_EQ(std::ranges::count(stored, 0U, [](const auto& it) { return it.frames[0].position; }),
+              100)
+        << "seed " << seed;
+  }
+}
+
 TEST(RightFrames, WithNoFeedEvenFramesAreCountedFromTheFirstHoweverTheyAreHeldUp) {
   for (const bool has_stamps : {false, true}) {
     for (const unsigned frames : {2, 4, 8}) {
