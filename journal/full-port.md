@@ -8,8 +8,9 @@
 |---|---|
 | A call was given up after 0.35 s, and the port's queue took 0.6 s. So a new exporter never reached a control node, and a dropped link never came back | One unanswered call is kept for 5 s, while new ones go on as before |
 | Each connection was judged by its own silence | It is kept, for up to 10 s, while another connection hears from the same machine |
+| A start that was refused for too few working storage nodes did not mention the overload that silenced them | It gives both |
 
-**Tests.** `tests/unit/net/full_port_test.cpp`.
+**Tests.** `tests/unit/net/full_port_test.cpp`. The third has only the test above, which needs it seldom.
 
 **Wrong guess.** The export's failure was put down to dropped links. It failed three times in three with none dropped.
 

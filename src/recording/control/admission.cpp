@@ -53,6 +53,23 @@ std::optional<Objection> lack_of_copies(const Catalog& catalog, const RunSetting
                   raw(dark->id))};
 }
 
+std::optional<Objection> overload_of(const Catalog& catalog, const HallView& view) {
+  using enum Objection::Kind;
+  const auto most_report = [&](Role role, bool Report::*flag) {
+    const std::vector<NodeId> nodes = view.up(role);
+    const auto reports = [&](NodeId node) { return view.peer(node).report.*flag; };
+    return 2 * std::ranges::count_if(nodes, reports) > std::ssize(nodes);
+  };
+  if (most_report(Role::frontend, &Report::overloaded)) {
+    return Objection{for_now, "the hall is overloaded, and is still shedding trains"};
+  }
+  // The builders' memory hides an overload from the front-ends for a long time.
+  if (most_report(Role::builder, &Report::stalled) && !catalog.open_runs().empty()) {
+    return Objection{passing, "the hall is overloaded: builders still hold the last run's trains"};
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 RunSettings settings_for(const Config& config, const Catalog& catalog,
@@ -123,30 +140,21 @@ std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
     return objection;
   }
   if (auto objection = lack_of_room(config, catalog, view, settings, trains)) return objection;
+  std::optional<Objection> overload = overload_of(catalog, view);
   if (const unsigned working = view.working_storage().size(); working < fewest_nodes(settings)) {
+    // Either may be the cause of the other.
     return Objection{passing,
-                     fmt::format("{} of {} storage nodes are working, and {} needs {}", working,
+                     fmt::format("{} of {} storage nodes are working, and {} needs {}{}", working,
                                  settings.storage, settings.redundancy ? "redundancy" : "a run",
-                                 fewest_nodes(settings))};
+                                 fewest_nodes(settings), overload ? "; " + overload->cause : "")};
   }
   if (auto objection = lack_of_constants(config, catalog, view, settings, request))
     return objection;
   if (auto objection = lack_of_copies(catalog, settings)) return objection;
-  const std::vector<NodeId> frontends = view.up(Role::frontend);
   const std::size_t builders = view.up(Role::builder).size();
-  if (frontends.empty()) return Objection{passing, "no front-end is up"};
+  if (view.up(Role::frontend).empty()) return Objection{passing, "no front-end is up"};
   if (builders == 0) return Objection{passing, "no builder is up"};
-  const std::size_t overloaded = std::ranges::count_if(
-      frontends, [&](NodeId node) { return view.peer(node).report.overloaded; });
-  if (overloaded * 2 > frontends.size()) {
-    return Objection{for_now, "the hall is overloaded, and is still shedding trains"};
-  }
-  // The builders' memory hides an overload from the front-ends for a long time.
-  const std::size_t waiting = std::ranges::count_if(
-      view.up(Role::builder), [&](NodeId node) { return view.peer(node).report.stalled; });
-  if (waiting * 2 > builders && !catalog.open_runs().empty()) {
-    return Objection{passing, "the hall is overloaded: builders still hold the last run's trains"};
-  }
+  if (overload) return overload;
   if (const unsigned loading = builders_without(view, settings.dark_run); loading > 0) {
     return Objection{loading * 2 > builders ? passing : advisory,
                      fmt::format("{} builders have not loaded the constants of dark run {}",

@@ -129,9 +129,9 @@ Placer::Storages Placer::classify() {
   const Duration wait = std::min(HallView::kGrace, config_.recovery.repair_after);
   for (unsigned index = 0; index < config_.hall.storage; ++index) {
     const NodeId node = storage_node(index);
-    // A node without its own folder, or whose disk is dead, answers, but its share is as much out
+    // A node without its own folder, or whose disk fails, answers, but its share is as much out
     // of reach.
-    const Duration away = view_.peer(node).report.wrong_folder
+    const Duration away = view_.peer(node).report.wrong_folder || view_.peer(node).report.failing
                               ? host_.now() - view_.peer(node).working
                               : view_.silence(node);
     if (away > config_.recovery.repair_after) storages.dead.insert(index);

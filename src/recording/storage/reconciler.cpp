@@ -14,6 +14,7 @@ constexpr std::size_t kPassesAtOnce = 2;  // From each queue.
 constexpr Duration kRetryAfter = 500ms;
 constexpr Duration kBlockedAfter = 8s;
 constexpr Duration kYieldAtBacklog = 500ms;
+constexpr Duration kLongestYield = 60s;  // To a range that others may never manage to seal.
 constexpr Duration kWarnFor = 60s;
 
 // Constants are worth recording even if their range was placed anew while they were computed.
@@ -64,7 +65,7 @@ Reconciler::Reconciler(Host& host, const Config& config, CatalogMirror& mirror, 
 void Reconciler::on_command(const Command& command) {
   std::visit(Overloaded{[&](const Place& place) {
                           queue(place.range);
-                          closing_.insert(place.range);
+                          closing_.try_emplace(place.range, host_.now());
                         },
                         [&](const Hold& hold) {
                           if (context_.catalog.placement(hold.range)->settled()) queue(hold.range);
@@ -91,9 +92,9 @@ void Reconciler::suspect(RangeKey range) {
 }
 
 void Reconciler::advance() {
-  std::erase_if(closing_, [this](RangeKey range) {
-    const Placement* placement = context_.catalog.placement(range);
-    return placement == nullptr || placement->sealed;
+  std::erase_if(closing_, [this](const auto& entry) {
+    const Placement* placement = context_.catalog.placement(entry.first);
+    return placement == nullptr || placement->sealed || host_.now() - entry.second > kLongestYield;
   });
   collect_ended();
   const Instant now = host_.now();

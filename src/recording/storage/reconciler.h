@@ -86,7 +86,7 @@ class Reconciler {
   Handover handover_;
   std::set<RangeKey> urgent_;  // Never sealed: `run wait` is waiting.
   std::set<RangeKey> routine_;
-  std::set<RangeKey> closing_;  // Placed, but not yet sealed by all.
+  std::map<RangeKey, Instant> closing_;  // Placed at that time, but not yet sealed by all.
   std::map<RangeKey, Instant> delayed_;
   std::map<RangeKey, Pass> passes_;
   std::map<RangeKey, Obstacle> obstacles_;
