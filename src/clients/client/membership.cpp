@@ -11,6 +11,7 @@
 #include "client/error.h"
 #include "client/status.h"
 #include "config/roster.h"
+#include "protocol/present_rule.h"
 
 namespace trainline {
 namespace {
@@ -88,6 +89,25 @@ void refuse_if_a_run_needs_more(const std::vector<Run>& runs, std::size_t heirs)
   }
 }
 
+void refuse_to_leave_one_machine(const Config& config, const std::vector<Run>& runs, NodeId node,
+                                 const std::vector<NodeStatus>& heirs) {
+  const auto strictest =
+      std::ranges::find_if(runs, [](const Run& run) { return !run.settings.machines.empty(); });
+  const RunSettings rule = present_rule(
+      config, strictest == runs.end() ? RunSettings{.redundancy = config.hall.redundancy}
+                                      : strictest->settings);
+  StorageSet left;
+  for (const NodeStatus& heir : heirs) left.insert(heir.node.index);
+  StorageSet all = left;
+  all.insert(node.index);
+  if (spans_machines(rule, left) || !spans_machines(rule, all)) return;
+  throw ClientError(
+      Kind::refused,
+      fmt::format("without {} all working storage nodes would be on one machine, whose "
+                  "loss runs are to survive; add one on another first",
+                  node_name(node)));
+}
+
 // With parity, each of n nodes holds what one of n - 1 would hold without it.
 void refuse_if_short_of_room(const Config& config, const std::vector<Run>& runs,
                              const std::vector<NodeStatus>& heirs) {
@@ -127,6 +147,7 @@ void refuse_if_indispensable(const Config& config, NodeId node) {
   if (node.role != Role::storage) return;
   const std::vector<Run> runs = Client(config).runs();
   refuse_if_a_run_needs_more(runs, heirs.size());
+  refuse_to_leave_one_machine(config, runs, node, heirs);
   refuse_if_short_of_room(config, runs, heirs);
 }
 

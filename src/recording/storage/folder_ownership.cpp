@@ -106,7 +106,8 @@ bool FolderOwnership::void_earlier_holds() {
                                           placement.version + 1,
                                           placement.nodes,
                                           placement.homes,
-                                          placement.takers});
+                                          placement.takers,
+                                          placement.machines});
       }
     }
   }

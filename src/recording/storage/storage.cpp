@@ -1,6 +1,7 @@
 #include "storage/storage.h"
 
 #include "catalog/limping.h"
+#include "storage/drain_count.h"
 
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
@@ -146,7 +147,8 @@ void Storage::set_draining(bool draining) {
   const Departure first_step = may_act() ? standing_in : closed;
   reconciler_.set_departure(draining ? first_step : none);
   must_check_everything_ = true;
-  ranges_on_shelf_.reset();
+  ranges_left_.reset();
+  has_handed_over_ = false;
   for (unsigned builder = 0; builder < config_.hall.builders; ++builder) {
     host_.send(builder_node(builder), Drain{draining});
   }
@@ -407,7 +409,7 @@ void Storage::measure_room() {
   const auto ranges = std::make_shared<std::optional<std::vector<RangeKey>>>();
   host_.offload(
       Host::Pool::source,
-      [room, ranges, shelf = &shelf_, draining = is_draining()] {
+      [room, ranges, shelf = &shelf_, draining = is_draining() && may_act()] {
         *room = {shelf->free_bytes(), shelf->device()};
         if (draining) *ranges = ranges_with_files(*shelf);
       },
@@ -419,18 +421,24 @@ void Storage::measure_room() {
         if (error) store_.note_failure(error);
         if (!error && !is_void) room_.measured(room->first, spent);
         std::tie(free_bytes_, device_) = *room;
-        ranges_on_shelf_.reset();
-        if (*ranges && is_draining()) follow_drain(**ranges);
+        ranges_left_.reset();
+        if (*ranges && is_draining() && may_act()) follow_drain(**ranges);
       });
 }
 
 // An empty shelf counts only if the node had closed before it looked, so that it stays empty.
 void Storage::follow_drain(const std::vector<RangeKey>& on_shelf) {
-  const std::size_t left = std::ranges::count_if(
-      on_shelf, [this](RangeKey range) { return !reconciler_.unlisted().is_all_of(range); });
-  if (left != 0 || is_closed()) {
-    ranges_on_shelf_ = left;
-    if (left != 0 && may_act() && ranges_held() != 0) {
+  const unsigned self = host_.self().index;
+  const std::size_t left = std::ranges::count_if(on_shelf, [this](RangeKey range) {
+    return !reconciler_.unlisted().is_all_of(range) && !is_never_placed(catalog(), range);
+  });
+  if (left == 0 && is_closed()) {
+    ranges_left_ = has_handed_over_ ? 0 : ranges_relying_on(catalog(), self);
+    has_handed_over_ = ranges_left_ == 0;
+  } else if (left != 0) {
+    ranges_left_ = left;
+    has_handed_over_ = false;
+    if (ranges_held(catalog(), self) != 0) {
       reconciler_.set_departure(Departure::standing_in);
     }
   } else if (store_.unwritten_bytes() == 0 && !reconciler_.is_working()) {
@@ -439,20 +447,9 @@ void Storage::follow_drain(const std::vector<RangeKey>& on_shelf) {
   }
 }
 
-std::size_t Storage::ranges_held() const {
-  std::size_t held = 0;
-  for (const auto& [id, run] : mirror_.catalog().runs()) {
-    held += std::ranges::count_if(run.placements, [&](const auto& entry) {
-      return entry.second.holding.contains(host_.self().index);
-    });
-  }
-  return held;
-}
-
 // A range leaves the shelf only once others have promised to keep all of it.
 std::optional<std::size_t> Storage::ranges_to_hand_over() const {
-  if (!is_draining() || !ranges_on_shelf_ || !may_act()) return std::nullopt;
-  return *ranges_on_shelf_ != 0 ? *ranges_on_shelf_ : ranges_held();
+  return is_draining() && may_act() ? ranges_left_ : std::nullopt;
 }
 
 Duty Storage::duty() const {

@@ -51,8 +51,6 @@ class Storage : public Node {
   void follow_drain(const std::vector<RangeKey>& on_shelf);
   [[nodiscard]] bool is_draining() const { return reconciler_.departure() != Departure::none; }
   [[nodiscard]] bool is_closed() const { return reconciler_.departure() == Departure::closed; }
-  // The ranges of which the catalog says that this node holds its share.
-  [[nodiscard]] std::size_t ranges_held() const;
   [[nodiscard]] std::optional<std::size_t> ranges_to_hand_over() const;
   [[nodiscard]] Duty duty() const;
   [[nodiscard]] bool is_on_trial(RunId id) const;
@@ -87,7 +85,8 @@ class Storage : public Node {
   std::optional<Instant> probed_ = Instant{};  // None while it is being probed.
   Instant full_at_{};
   bool told_full_ = false;
-  std::optional<std::size_t> ranges_on_shelf_;  // Counted only while it drains.
+  std::optional<std::size_t> ranges_left_;  // Counted only while it drains.
+  bool has_handed_over_ = false;            // What moves from then on was never here.
   bool must_check_everything_ = true;
   std::uint64_t free_bytes_ = 0;
   std::uint64_t device_ = 0;

@@ -1,0 +1,44 @@
+#include "storage/drain_count.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "storage/retention.h"
+
+namespace trainline {
+
+bool is_never_placed(const Catalog& catalog, RangeKey range) {
+  const Run* run = catalog.find(range.run);
+  if (run == nullptr || catalog.placement(range) != nullptr) return false;
+  return run->settings.imported || (is_past_the_end(catalog, range) && !run->may_be_longer());
+}
+
+std::size_t ranges_held(const Catalog& catalog, unsigned node) {
+  std::size_t held = 0;
+  for (const Run& run : catalog.runs() | std::views::values) {
+    held += std::ranges::count_if(
+        run.placements, [node](const auto& entry) { return entry.second.holding.contains(node); });
+  }
+  return held;
+}
+
+std::size_t ranges_relying_on(const Catalog& catalog, unsigned node) {
+  std::set<RangeKey> ranges;
+  for (const auto& [id, run] : catalog.runs()) {
+    for (const auto& [index, placement] : run.placements) {
+      const bool is_moving = placement.version > 1 && !placement.settled();
+      if (is_moving || placement.holding.contains(node)) ranges.insert({id, index});
+    }
+    for (const auto& [train, verdict] : run.verdicts) {
+      const Placement* placement = catalog.placement(run.range_of(train));
+      if (verdict.layout.nodes().contains(node) &&
+          (placement == nullptr || !placement->settled())) {
+        ranges.insert(run.range_of(train));
+      }
+    }
+  }
+  return ranges.size();
+}
+
+}  // namespace trainline

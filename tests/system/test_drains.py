@@ -1,0 +1,63 @@
+"""A storage node is called drained only when the hall can really do without it."""
+
+import time
+from contextlib import closing
+
+import expect
+import pytest
+from halls import need_privileges
+from test_maintenance import await_trains
+from test_survival import light, on, recorded
+
+from trainline_check.rig import faults
+from trainline_check.rig.disks import VolatileDisk
+from trainline_check.rig.waiting import wait_for
+
+NODE = "storage-2"
+
+
+def stays_undrained(hall, seconds=3):
+    until = None
+    while until is None or time.monotonic() < until:
+        status = hall.cli.status()[NODE]
+        assert not status.get("drained")
+        if until is None and status.get("draining"):
+            until = time.monotonic() + seconds
+
+
+@pytest.mark.parametrize("fault", ["restart", "unmounted"])
+def test_a_node_is_not_drained_while_the_file_in_progress_is_on_it(rig, fault):
+    need_privileges()
+    disk = VolatileDisk(rig.folder / "hall/a" / NODE, rig.folder / "disk.img", 4_000_000_000)
+    rig.stack.enter_context(closing(disk))
+    spec = light(rig, trains_per_file=2048, hall_keys={"disks": ["a"]})
+    hall = rig.start(spec, dark=False)
+    run = hall.record()
+    await_trains(run)
+    wait_for("a piece on it", lambda: hall.cli.status()[NODE].get("written_bytes"))
+    await_trains(run)
+    faults.kill(hall, NODE)
+    (hall.folders[NODE] / "drain").touch()
+    hall.launch(NODE)
+    if fault == "restart":
+        stays_undrained(hall)
+    else:
+        wait_for("its count", lambda: hall.cli.status()[NODE].get("ranges_to_hand_over"))
+        with disk.unmounted():
+            stays_undrained(hall)
+    hall.cli("run", "stop").ok()
+    run.wait()
+    hall.cli("drain", NODE).ok()
+    faults.kill(hall, NODE, "storage-0")
+    expect.reads_back(hall, run)
+
+
+def test_the_last_node_of_the_only_other_machine_is_not_drained(rig):
+    hall = rig.start(light(rig, **on(0, 0, 1, 1)), dark=False)
+    run = recorded(hall)
+    hall.cli("drain", "storage-3").ok()
+    reply = hall.cli("drain", NODE)
+    assert reply.code == 3
+    assert "on one machine" in reply.text
+    faults.kill(hall, "storage-0", "storage-1")
+    expect.reads_back(hall, run)

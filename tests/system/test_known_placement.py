@@ -1,0 +1,41 @@
+"""Open bugs in where pieces lie, and in draining. The README lists them."""
+
+import shutil
+
+import pytest
+from test_maintenance import await_trains
+from test_membership import add
+from test_shared_disks import shared, start_on
+from test_survival import light, on, recorded
+
+from trainline_check.rig import faults
+
+
+@pytest.mark.xfail(reason="only sealed files move, and the turns shift under the open ones")
+def test_open_files_share_no_disk_after_a_node_is_added(rig):
+    hall = start_on(rig, "abcd", trains_per_file=1024)
+    run = hall.record()
+    await_trains(run)
+    add(rig, hall, "storage")
+    await_trains(run, 30)
+    assert not shared(hall)
+
+
+@pytest.mark.xfail(reason="a silent machine is taken for a lost one, which must cost no train")
+def test_no_train_is_saved_on_one_machine_while_the_other_pauses(rig):
+    hall = rig.start(light(rig, **on(0, 0, 1, 1)), dark=False)
+    run = hall.record()
+    await_trains(run)
+    began, ended = faults.pause(hall, 4, "storage-2", "storage-3")
+    rows = run.history.heard().items()
+    during = [row for train, row in rows if run.trigger_of(train) > began and row.heard_at < ended]
+    assert not any(row.saved for row in during)
+
+
+@pytest.mark.xfail(reason="a drain counts only the runs that the catalog lists")
+def test_a_node_with_files_of_an_unlisted_run_is_not_called_drained(rig):
+    hall = rig.start(light(rig), dark=False)
+    recorded(hall)
+    runs = hall.folders["storage-2"] / "runs"
+    shutil.copytree(runs / "r0001", runs / "r0009")
+    assert hall.cli("drain", "storage-2", timeout_s=30).code != 0
