@@ -130,9 +130,9 @@ class Hall:
         run = _core.start_run(self._config, trains, dark, processing, keep, labels, ids, in_cells)
         return Run._of(self._config, run)
 
-    def stop_run(self) -> Run | None:
-        """Stops the run that is recording, if there is one."""
-        run = _core.stop_run(self._config)
+    def stop_run(self, number: int | None = None) -> Run | None:
+        """Stops the run that is recording, if there is one. With `number`, it stops no other."""
+        run = _core.stop_run(self._config, number)
         return Run._of(self._config, run) if run else None
 
     def runs(

@@ -44,7 +44,7 @@ Client::Pending<Reply> Client::start(StartRequest request) {
 }
 
 Client::Pending<Reply> Client::stop() {
-  const StopRequest request{host_.random()};
+  const StopRequest request{host_.random(), run_to_stop(mirror_.catalog())};
   const auto added = stops_.emplace(request.request, Stop{{host_, mirror_, request}}).first;
   Pending<Reply> reply = added->second.reply;
   pursue_requests();

@@ -24,13 +24,10 @@ TrainId Beat::train_at(WallTime time) const {
 }
 
 WallTime Beat::trigger_of(TrainId train) const {
-  if (anchors.empty()) {
-    return WallTime{
-        Duration{raw(train_from(train)) / step * static_cast<std::uint64_t>(period.count())}};
-  }
   const auto span = [this](std::uint64_t trains) {
     return period * static_cast<std::int64_t>(std::min<std::uint64_t>(trains, kFurthest / period));
   };
+  if (anchors.empty()) return WallTime{span(raw(train_from(train)) / step)};
   const auto next = std::ranges::upper_bound(anchors, train, {}, &Anchor::train);
   if (next == anchors.begin()) return next->time - span((next->train - train) / step);
   const Anchor& last = *std::prev(next);

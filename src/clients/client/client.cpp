@@ -156,11 +156,11 @@ Run Client::start_run(const RunRequest& request) const {
   return session.run(started);
 }
 
-std::optional<Run> Client::stop_run() const {
+std::optional<Run> Client::stop_run(std::optional<RunId> run) const {
   Call call(config_, watcher_);
   Session& session = call.session;
   RunId stopped{};
-  call.perform({session.sync(kChangePatience), stop_step(session, stopped),
+  call.perform({session.sync(kChangePatience), stop_step(session, run, stopped),
                 session.catch_up(kReadPatience)});
   return stopped == RunId{} ? std::nullopt : std::optional(session.run(stopped));
 }
@@ -263,10 +263,10 @@ Run Client::edit_labels(RunId run, const SomeLabels& labels) const {
   return call.session.run(run);
 }
 
-void Client::delete_run(RunId run) const {
+void Client::delete_run(RunId run, std::optional<RunUid> uid) const {
   require_operator(config_);
   Call call(config_, watcher_);
-  call.perform({call.session.sync(kChangePatience), delete_step(call.session, run)});
+  call.perform({call.session.sync(kChangePatience), delete_step(call.session, run, uid)});
 }
 
 void Client::ledger(RunId run, bool follow, LedgerSink sink) const {

@@ -54,8 +54,9 @@ class Client {
 
   // Waits first for the constants of a dark run that has just ended, if the run would use them.
   [[nodiscard]] Run start_run(const RunRequest& request) const;
-  // Ends the triggers of the run that has some to come, if there is one.
-  [[nodiscard]] std::optional<Run> stop_run() const;
+  // Ends the triggers of the run that has some to come, if there is one. With `run`, only if it is
+  // that one.
+  [[nodiscard]] std::optional<Run> stop_run(std::optional<RunId> run = std::nullopt) const;
   // Oldest first, without those that were deleted.
   [[nodiscard]] std::vector<Run> runs() const;
   [[nodiscard]] RunSummary summary(RunId run) const;
@@ -65,7 +66,7 @@ class Client {
   // Changes those that are given, and returns the run.
   [[nodiscard]] Run edit_labels(RunId run, const SomeLabels& labels) const;
   // Refused until the run has finished. Constants stay for as long as another run needs them.
-  void delete_run(RunId run) const;
+  void delete_run(RunId run, std::optional<RunUid> uid = std::nullopt) const;
 
   // The constants that new runs get, if there are any.
   [[nodiscard]] std::optional<ConstantsReport> constants() const;

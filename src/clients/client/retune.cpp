@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "client/deadline.h"
 #include "protocol/proposer.h"
 
@@ -47,27 +49,43 @@ class Retuning {
 
   bool operator()() {
     const Catalog& catalog = session_.catalog();
-    if (proposer_.has_begun() && catalog.tuning_at(made_.from) == made_) return true;
+    if (proposer_.has_begun() && has_made(catalog)) return true;
+    const std::optional<WallTime> now = session_.hall_time();
+    if (!now) {
+      deadline_.enforce();
+      return false;
+    }
     // A proposal is replaced only once the catalog can no longer accept it.
     if (!proposer_.has_begun() || catalog.newest_tuning().revision >= made_.revision ||
         made_.from < catalog.retunable_from(horizon_)) {
-      draft(catalog);
+      draft(catalog, *now);
     }
     deadline_.enforce();
     // A run from before train IDs were lowered is still closing, which takes a few seconds.
     if (made_.from > horizon_) return false;
-    proposer_.pursue({Retune{made_, horizon_}});
+    proposer_.pursue({Retune{made_, horizon_, drafted_at_, request_.from.has_value()}});
     return false;
   }
 
  private:
-  void draft(const Catalog& catalog) {
+  // If the detector's IDs have fallen behind since, it begins at a lower one than was drafted.
+  bool has_made(const Catalog& catalog) {
+    const auto found = std::ranges::find(catalog.tunings(), made_.revision, &Tuning::revision);
+    if (found == catalog.tunings().end()) return false;
+    Tuning expected = made_;
+    if (!request_.from) expected.from = std::min(made_.from, found->from);
+    if (*found != expected) return false;
+    made_ = std::move(expected);
+    return true;
+  }
+
+  void draft(const Catalog& catalog, WallTime now) {
     const DetectorConfig& detector = session_.config().detector;
-    const WallTime now = session_.host().wall();
     const Beat& beat = catalog.beat_of(detector);
-    horizon_ = tuning_horizon(beat, beat.train_at(now));
+    drafted_at_ = beat.train_at(now);
+    horizon_ = tuning_horizon(beat, drafted_at_);
     const TrainId earliest =
-        beat.train_from(std::max(catalog.retunable_from(horizon_), beat.train_at(now) + 1));
+        beat.train_from(std::max(catalog.retunable_from(horizon_), drafted_at_ + 1));
     made_ = catalog.newest_tuning();
     apply(request_, detector.shape, made_);
     ++made_.revision;
@@ -87,6 +105,7 @@ class Retuning {
   Session& session_;
   RetuneRequest request_;
   Tuning& made_;
+  TrainId drafted_at_{};
   TrainId horizon_{};
   Proposer proposer_;
   Deadline deadline_;

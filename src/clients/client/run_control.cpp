@@ -36,18 +36,26 @@ Session::Step start_step(Session& session, StartRequest request, RunId& started)
   };
 }
 
-Session::Step stop_step(Session& session, RunId& stopped) {
-  const std::uint64_t id = session.host().random();
-  return
-      [&session, &stopped, id, retrier = Retrier(session.host(), session.mirror(), StopRequest{id}),
-       deadline = Deadline(session, "the run may or may not have stopped")]() mutable {
-        const std::optional<Reply> reply = session.take_reply(id);
-        retrier.pursue(reply.has_value(), kRepeat);
-        const std::optional<RunId> run = granted(reply);
-        if (!run) deadline.enforce();
-        stopped = run.value_or(RunId{});
-        return run.has_value();
-      };
+Session::Step stop_step(Session& session, std::optional<RunId> run, RunId& stopped) {
+  return [&session, &stopped, run, id = session.host().random(), was_stopped = false,
+          retrier = std::optional<Retrier>(),
+          deadline = Deadline(session, "the run may or may not have stopped")]() mutable {
+    if (!retrier) {
+      const Catalog& catalog = session.catalog();
+      const Run* target = run ? &session.run(*run) : catalog.find(run_to_stop(catalog));
+      was_stopped = target != nullptr && target->end_cause == EndCause::stopped;
+      retrier.emplace(session.host(), session.mirror(),
+                      StopRequest{id, target != nullptr ? target->id : RunId{}});
+    }
+    std::optional<Reply> reply = session.take_reply(id);
+    retrier->pursue(reply.has_value(), kRepeat);
+    // A refusal covers only the copy that its node had. Another may yet take effect.
+    if (reply && reply->result == Kind::refused && retrier->copies_sent() > 1) reply.reset();
+    const std::optional<RunId> outcome = granted(reply);
+    if (!outcome) deadline.enforce();
+    stopped = was_stopped ? RunId{} : outcome.value_or(RunId{});
+    return outcome.has_value();
+  };
 }
 
 // No control node may be feeding mirrors yet, so all are asked.
@@ -71,13 +79,14 @@ Session::Step recover_step(Session& session) {
 }
 
 Session::Step give_up_step(Session& session) {
-  return [&session, proposer = Proposer(session.host(), session.mirror()),
+  return [&session, through = RunId{}, proposer = Proposer(session.host(), session.mirror()),
           deadline = Deadline(session, "trains may or may not have been given up")]() mutable {
     const Catalog& catalog = session.catalog();
-    const auto gives_up = [&](RunId run) { return catalog.find(run)->gives_up; };
+    if (!proposer.has_begun()) through = catalog.newest_run();
+    const auto gives_up = [&](RunId run) { return run > through || catalog.find(run)->gives_up; };
     if (std::ranges::all_of(catalog.open_runs(), gives_up)) return true;
     deadline.enforce();
-    proposer.pursue({GiveUp{}});
+    proposer.pursue({GiveUp{through}});
     return false;
   };
 }
@@ -90,11 +99,12 @@ void require_deletable(const Run& run) {
                                                raw(run.id)));
 }
 
-Session::Step delete_step(Session& session, RunId run) {
-  return [&session, run, proposer = Proposer(session.host(), session.mirror()),
+Session::Step delete_step(Session& session, RunId run, std::optional<RunUid> uid) {
+  return [&session, run, uid, proposer = Proposer(session.host(), session.mirror()),
           deadline = Deadline(session, "the run may or may not have been deleted")]() mutable {
     if (!proposer.has_begun()) {
       require_deletable(session.run(run));
+      uid = uid.value_or(session.run(run).uid);
       if (const Run* heir = heir_in_use(session.catalog(), session.run(run))) {
         throw ClientError(
             Kind::refused,
@@ -106,8 +116,14 @@ Session::Step delete_step(Session& session, RunId run) {
     }
     const Run* found = session.catalog().find(run);
     if (found == nullptr || found->deleted) return true;
+    if (found->uid != uid) {
+      throw ClientError(
+          Kind::refused,
+          fmt::format("the catalog has been restored meanwhile, and run {} is now another run",
+                      raw(run)));
+    }
     deadline.enforce();
-    proposer.pursue({DeleteRun{run}});
+    proposer.pursue({DeleteRun{run, uid}});
     return false;
   };
 }

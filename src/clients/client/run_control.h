@@ -8,9 +8,9 @@ namespace trainline {
 
 // Sets `started` to a run that is in the session's catalog.
 Session::Step start_step(Session& session, StartRequest request, RunId& started);
-// Sets `stopped` to the run that had triggers to come, if there was one.
-Session::Step stop_step(Session& session, RunId& stopped);
-Session::Step delete_step(Session& session, RunId run);
+// Stops `run`, or else the one that is recording. Sets `stopped` to it if it had triggers to come.
+Session::Step stop_step(Session& session, std::optional<RunId> run, RunId& stopped);
+Session::Step delete_step(Session& session, RunId run, std::optional<RunUid> uid = std::nullopt);
 
 // Throws unless the run can be deleted now.
 void require_deletable(const Run& run);

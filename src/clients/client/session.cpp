@@ -40,6 +40,11 @@ void Session::perform(std::vector<Step> steps, std::function<void()> on_done) {
 }
 
 void Session::on_message(NodeId from, const Message& message, const Bytes& payload) {
+  if (const auto* beat = std::get_if<ControlBeat>(&message);
+      beat != nullptr && beat->writable && beat->hall_time) {
+    // The greatest is of the message that was delayed least.
+    hall_ahead_ = std::max(hall_ahead_, std::optional(*beat->hall_time - host_.wall()));
+  }
   if (const auto* reply = std::get_if<Reply>(&message)) {
     replies_[reply->request] = *reply;
   } else if (const auto* status = std::get_if<StatusReply>(&message)) {
@@ -131,6 +136,10 @@ void Session::on_dial_failed(NodeId peer, const std::string& cause) {
   if (peer.role == Role::control && cause.starts_with(kAnotherHall)) throw ConfigError(cause);
   if (peer == control_node(0)) first_control_refusal_ = ": " + cause;
   if (peer.role == Role::storage) refused_.insert(peer.index);
+}
+
+std::optional<WallTime> Session::hall_time() {
+  return hall_ahead_ ? std::optional(host_.wall() + *hall_ahead_) : std::nullopt;
 }
 
 const Run& Session::run(RunId id) const {

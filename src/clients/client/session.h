@@ -59,6 +59,8 @@ class Session final : public Node {
 
   // How long no control node has been able to keep the catalog up to date.
   [[nodiscard]] Duration cut_off_for() { return host_.now() - in_contact_at_; }
+  // By the hall's clocks, whatever this machine's says. Nothing until a control node has told it.
+  [[nodiscard]] std::optional<WallTime> hall_time();
   [[nodiscard]] std::string why_cut_off() const;
   std::optional<Reply> take_reply(std::uint64_t request);
 
@@ -99,6 +101,7 @@ class Session final : public Node {
   std::string first_control_refusal_;
   Instant born_;
   Instant in_contact_at_;
+  std::optional<Duration> hall_ahead_;
   std::optional<Instant> failing_since_;
   Instant reported_at_{};
   std::string obstacle_;

@@ -25,6 +25,12 @@ bool read_label(const std::string& name, const Json& value, SomeLabels& labels) 
   return true;
 }
 
+RunId run_named(const Json& run) {
+  if (!run.is_number_unsigned() || run > UINT32_MAX)
+    throw std::invalid_argument("run must be a run's number");
+  return RunId{run.get<std::uint32_t>()};
+}
+
 Json edit_run(const Call& call) {
   SomeLabels labels;
   for (const auto& [name, value] : call.arguments.items()) {
@@ -32,10 +38,7 @@ Json edit_run(const Call& call) {
       throw std::invalid_argument(fmt::format("a run has no label \"{:.40}\"", name));
     }
   }
-  const Json& run = call.arguments.at("run");
-  if (!run.is_number_unsigned() || run > UINT32_MAX)
-    throw std::invalid_argument("run must be a run's number");
-  return run_json(Client(call.config).edit_labels(RunId{run.get<std::uint32_t>()}, labels));
+  return run_json(Client(call.config).edit_labels(run_named(call.arguments.at("run")), labels));
 }
 
 Json start_run(const Call& call) {
@@ -65,7 +68,9 @@ Json start_run(const Call& call) {
 }
 
 Json stop_run(const Call& call) {
-  const std::optional<Run> run = Client(call.config).stop_run();
+  std::optional<RunId> named;
+  if (call.arguments.contains("run")) named = run_named(call.arguments.at("run"));
+  const std::optional<Run> run = Client(call.config).stop_run(named);
   return run ? Json(run_json(*run)) : Json{{"run", nullptr}};
 }
 

@@ -8,7 +8,7 @@
 namespace trainline::devices {
 namespace {
 
-// Within the second for which a range may be held back.
+// A server that vouches for nothing newer is out of reach.
 constexpr Duration kPatience = 700ms;
 // The longest outage of the catalog after which the values are still there to record.
 constexpr Duration kMemory = 2min;
@@ -70,17 +70,26 @@ void Recorder::reload(const Config& config) {
   client_->directory().for_each([&](const Directory::Entry& entry) {
     if (recorded[entry.group]) unwatched.emplace(entry.name, entry);
   });
+  const auto properties_of = [&](const std::string& device) {
+    return recorded_properties(config.devices[unwatched.at(device).group]);
+  };
   std::erase_if(tables_, [&](const Table& table) {
     for (std::size_t at = 0; at < table.devices.size(); ++at) {
       const auto found = unwatched.find(table.devices[at]);
       if (found == unwatched.end() || found->second.server != table.servers[at] ||
-          recorded_properties(config.devices[found->second.group]) != table.properties) {
+          properties_of(found->first) != properties_of(table.devices.front())) {
         return true;
       }
     }
-    for (const std::string& device : table.devices) unwatched.erase(device);
     return false;
   });
+  for (Table& table : tables_) {
+    if (auto properties = properties_of(table.devices.front()); properties != table.properties) {
+      table.subscriptions.push_back(client_->watch(table.devices, {properties, true}));
+      table.properties = std::move(properties);
+    }
+    for (const std::string& device : table.devices) unwatched.erase(device);
+  }
 
   std::map<std::size_t, std::vector<Directory::Entry>> by_group;
   for (const auto& [name, entry] : unwatched) by_group[entry.group].push_back(entry);
@@ -100,8 +109,22 @@ void Recorder::add_table(const std::vector<Directory::Entry>& entries,
     timeline.add_device(entry.name, entry.server);
   }
   Subscription subscription = client_->watch(devices, {properties, true});
-  tables_.push_back({std::move(devices), std::move(servers), std::move(properties),
-                     std::move(subscription), std::move(timeline)});
+  tables_.push_back(
+      {std::move(devices), std::move(servers), std::move(properties), {}, std::move(timeline)});
+  tables_.back().subscriptions.push_back(std::move(subscription));
+}
+
+void Recorder::take_events(Table& table) {
+  const std::vector<Event>& events = table.subscriptions.back().next(0s);
+  if (table.subscriptions.size() > 1) {
+    for (const Event& event : table.subscriptions.front().next(0s)) table.timeline.on_event(event);
+    if (events.empty()) return;
+    table.subscriptions.erase(table.subscriptions.begin(), std::prev(table.subscriptions.end()));
+    // This ends the properties that the new subscription does not give.
+    for (const std::string& device : table.devices)
+      table.timeline.on_event({Event::Kind::stale, device});
+  }
+  for (const Event& event : events) table.timeline.on_event(event);
 }
 
 WallTime Recorder::advance(WallTime now) {
@@ -109,7 +132,7 @@ WallTime Recorder::advance(WallTime now) {
   WallTime horizon = now;
   for (Table& table : tables_) {
     table.timeline.on_clock(now);
-    for (const Event& event : table.subscription.next(0s)) table.timeline.on_event(event);
+    take_events(table);
     table.timeline.forget_before(now - kMemory);
     horizon = std::min(horizon, table.timeline.horizon());
   }

@@ -14,7 +14,7 @@ class Recorder final : public ReadingSource {
  public:
   explicit Recorder(const Config& config) { reload(config); }
 
-  // Records what this configuration lists. Tables that it leaves unchanged keep their past.
+  // Records what this configuration lists. Tables that keep their devices keep their past.
   void reload(const Config& config);
 
   [[nodiscard]] bool has_devices() const override { return !tables_.empty(); }
@@ -28,10 +28,12 @@ class Recorder final : public ReadingSource {
     std::vector<std::string> devices;
     std::vector<std::string> servers;     // Of each device.
     std::vector<std::string> properties;  // Empty: all.
-    Subscription subscription;
+    std::list<Subscription>
+        subscriptions;  // Those for former properties, until the last has begun.
     Timeline timeline;  // Of its own, as a horizon speaks only for one subscription.
   };
 
+  static void take_events(Table& table);
   void add_table(const std::vector<Directory::Entry>& entries, std::vector<std::string> properties);
   [[nodiscard]] Readings sample_all(const Beat& beat, TrainId first, TrainId last) const;
 

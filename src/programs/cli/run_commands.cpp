@@ -123,7 +123,7 @@ Exit remove(const Invocation& invocation, RunId run, bool yes) {
   if (shown && shown->is_proved && !copy.is_proved) {
     return complain(Exit::failed, "nothing was deleted. " + copy.text);
   }
-  client.delete_run(run);
+  client.delete_run(run, summary.run.uid);
   if (invocation.json) {
     print_json_line({{"run", raw(run)}, {"deleted", true}, {"archived", copy.is_proved}});
   } else {

@@ -122,7 +122,10 @@ void bind_runs(py::module_& module) {
       .def("ledger", ledger, unlocked)
       .def("clock_ahead", clock_ahead, unlocked)
       .def(
-          "stop_run", [](const Config& config) { return interruptible(config).stop_run(); },
+          "stop_run",
+          [](const Config& config, std::optional<Id> run) {
+            return interruptible(config).stop_run(run ? std::optional(RunId{*run}) : std::nullopt);
+          },
           unlocked)
       .def(
           "runs", [](const Config& config) { return interruptible(config).runs(); }, unlocked)

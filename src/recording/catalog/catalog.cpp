@@ -1,5 +1,7 @@
 #include "catalog/catalog.h"
 
+#include <cereal/types/set.hpp>
+
 #include <algorithm>
 #include <ranges>
 #include <utility>
@@ -334,7 +336,9 @@ bool Catalog::execute(const StopRun& command) {
 
 bool Catalog::execute(const DeleteRun& command) {
   Run* run = live_run(command.run);
-  if (run == nullptr || !run->all_decided()) return false;
+  if (run == nullptr || !run->all_decided() || command.uid.value_or(run->uid) != run->uid) {
+    return false;
+  }
   remember(state_.deleted_requests, run->request);
   state_.deleted_runs[run->id] = run->uid;
   run->deleted = true;
@@ -363,6 +367,7 @@ bool Catalog::execute(const Decide& command) {
   run->verdicts[verdict.train] = verdict;
   count(*run, verdict);
   run->newest_decided = std::max(run->newest_decided, verdict.train);
+  note_reached(verdict.train);
   while (run->has_verdict(run->undecided)) run->undecided = run->undecided + run->step();
   close_what_is_decided(*run, verdict.train);
   return true;
@@ -501,24 +506,37 @@ void Catalog::forget_tunings_beyond(TrainId horizon) {
   if (newest_tuning().from <= horizon) return;
   state_.tunings.erase(state_.tunings.begin(), std::prev(state_.tunings.end()));
   state_.tunings.front().from = {};
+  state_.named_trains.clear();
 }
 
+void Catalog::note_reached(TrainId train) {
+  state_.named_trains.erase(state_.named_trains.begin(), state_.named_trains.upper_bound(train));
+}
+
+// A change may share its first train with the last one, unless a user chose that train for it.
 TrainId Catalog::retunable_from(TrainId horizon) const {
-  TrainId newest = newest_tuning().from > horizon ? TrainId{} : newest_tuning().from;
+  TrainId first = newest_tuning().from > horizon ? TrainId{} : newest_tuning().from;
+  if (first == TrainId{} || state_.named_trains.contains(first)) ++first;
   for (const RunId run : open_runs_) {
-    if (find(run)->tally.total() != 0) newest = std::max(newest, find(run)->newest_decided);
+    if (find(run)->tally.total() != 0) first = std::max(first, find(run)->newest_decided + 1);
   }
-  return newest + 1;
+  return first;
 }
 
 bool Catalog::execute(const Retune& command) {
   const Tuning& tuning = command.tuning;
   if (tuning.revision != newest_tuning().revision + 1 ||
-      tuning.from < retunable_from(command.horizon) || !tuning.flaw().empty()) {
+      tuning.from < retunable_from(command.horizon) || !tuning.flaw().empty() ||
+      (!command.now && tuning.from == newest_tuning().from)) {
     return false;
   }
   forget_tunings_beyond(command.horizon);
-  if (state_.tunings.size() == kMostTunings) state_.tunings.erase(state_.tunings.begin());
+  // The oldest goes only once the next has taken its place.
+  while (state_.tunings.size() >= kMostTunings &&
+         state_.tunings[1].from <= command.now.value_or(kNoHorizon)) {
+    state_.tunings.erase(state_.tunings.begin());
+  }
+  if (command.names_train) state_.named_trains.insert(tuning.from);
   state_.tunings.push_back(tuning);
   for (const RunId id : open_runs_) {
     Run& run = state_.runs.at(id);

@@ -34,7 +34,7 @@ class Catalog {
     std::map<RunId, Run> runs;
     std::vector<std::uint64_t> deleted_requests;  // So that a late start cannot revive a run.
     std::vector<std::uint64_t> withdrawn_requests;
-    std::vector<Tuning> tunings;  // The last few, oldest first.
+    std::vector<Tuning> tunings;  // Oldest first: the last few, and all that are still to come.
     HallId hall{};
     std::map<RunId, RunUid> deleted_runs;     // The orders on which storage deletes, kept for ever.
     Stamp last_change;                        // The last entry that did more than pass a barrier.
@@ -45,6 +45,7 @@ class Catalog {
     HallTiming timing;
     WallTime confirmed_at{};
     std::uint32_t run_number_gap = 0;  // See Confirm.
+    std::set<TrainId> named_trains;    // That users chose for tunings, and that are still to come.
   };
   // Told of each command that took effect, and of each barrier.
   using Observer = std::function<void(const Command&)>;
@@ -82,6 +83,7 @@ class Catalog {
   [[nodiscard]] const std::set<RunId>& open_runs() const { return open_runs_; }
 
   [[nodiscard]] const Tuning& tuning_at(TrainId train, TrainId horizon = kNoHorizon) const;
+  [[nodiscard]] const std::vector<Tuning>& tunings() const { return state_.tunings; }
   [[nodiscard]] const Tuning& newest_tuning() const {
     return trainline::tuning_at(state_.tunings, kNoHorizon);
   }
@@ -154,6 +156,8 @@ class Catalog {
 
   [[nodiscard]] bool is_spent(std::uint64_t request) const;
   void forget_tunings_beyond(TrainId horizon);
+  void note_reached(TrainId train);
+  void bring_tunings_forward(const Beat& before, const Beat& after, TrainId earliest);
   Run* live_run(RunId run);
   Placement* find_placement(RangeKey range);
   void close_what_is_decided(Run& run, TrainId train);

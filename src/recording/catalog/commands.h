@@ -39,6 +39,7 @@ struct StopRun {
 // Refused until every train has its verdict. Constants stay for as long as a run needs them.
 struct DeleteRun {
   RunId run{};
+  std::optional<RunUid> uid;  // A merge of catalogs can give the number to another run.
 };
 
 // The compare-and-swap: it takes effect only if the train has no verdict yet.
@@ -76,11 +77,12 @@ struct RecordReadings {
   Readings readings;
 };
 
-// Takes effect only as the next revision, from a later train than the last revision and than every
-// verdict.
+// Takes effect only as the next revision, and not before Catalog::retunable_from.
 struct Retune {
   Tuning tuning;
   TrainId horizon = kNoHorizon;  // See tuning_horizon.
+  std::optional<TrainId> now;    // The newest train when it was made. Up to 0.3.1 none was given.
+  bool names_train = false;      // The user chose its first train. Otherwise it is due at a time.
 };
 
 // Takes effect only if the request has started no run. From then on it never will.
@@ -121,7 +123,9 @@ struct Confirm {
 struct CancelRunNumberGap {};
 
 // The open runs no longer wait for absent storage nodes (Run::gives_up).
-struct GiveUp {};
+struct GiveUp {
+  std::optional<RunId> through;  // Later runs are not meant.
+};
 
 // Storage has trains beyond the end of a run that was closed by giving up. They are open again.
 struct LengthenRun {
@@ -170,6 +174,7 @@ struct FollowTiming {
   Anchor anchor;
   TrainId last{};
   std::uint32_t step = 1;
+  bool moves_tunings = false;  // False up to release 0.3.1.
 };
 
 // Takes effect only as the next revision. It replaces the tables for later trains too.

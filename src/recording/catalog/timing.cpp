@@ -18,6 +18,17 @@ bool Catalog::follows_timing(const Run& run) const {
          own.step == hall.step && own.anchors.back() == hall.anchors.back();
 }
 
+// A tuning is due at a time, unless it waits for a train that a user has named. So if the IDs have
+// fallen behind, it begins at a lower one.
+void Catalog::bring_tunings_forward(const Beat& before, const Beat& after, TrainId earliest) {
+  for (Tuning& tuning : state_.tunings) {
+    if (state_.named_trains.contains(tuning.from)) return;
+    if (tuning.from <= earliest) continue;
+    const TrainId due = after.train_at(before.trigger_of(tuning.from) + after.period / 2);
+    tuning.from = std::clamp(due, earliest, tuning.from);
+  }
+}
+
 bool Catalog::execute(const FollowTiming& command) {
   using enum FollowTiming::Event;
   HallTiming& timing = state_.timing;
@@ -52,6 +63,14 @@ bool Catalog::execute(const FollowTiming& command) {
     } else {
       run->settings.beat.add(anchor);
     }
+  }
+  if (command.event == moved && command.moves_tunings) {
+    // An open run keeps to the trains that were announced.
+    TrainId earliest = anchor.train;
+    for (const Run* run : runs)
+      earliest = std::max(earliest, run->last ? *run->last + 1 : kNoHorizon);
+    note_reached(command.anchor.train);
+    bring_tunings_forward(timing.beat, new_beat, earliest);
   }
   if (is_break || timing.beat.period != command.period)
     timing.beat = {command.period, {}, command.step};

@@ -33,7 +33,7 @@ Control::Control(Host& host, const Config& config, ReplicatedLog& log, CatalogFi
               }),
       check_(host, config, view_, keeper_),
       desk_(host, config, view_, keeper_, devices),
-      readings_(host, keeper_, devices),
+      readings_(host, view_, keeper_, devices),
       placer_(host, config, view_, health_, keeper_, readings_),
       planner_(host, config, view_, health_, keeper_),
       sweeper_(host, config, view_, keeper_),
@@ -197,13 +197,15 @@ void Control::count(const Command& command) {
 
 void Control::send_report() {
   reported_ = host_.now();
-  const Message report = Report{.now = host_.wall(),
-                                .uptime = host_.now() - born_,
-                                .stalled = !keeper_.writable(),
-                                .blocked = view_.up(Role::storage).empty(),
-                                .duty = duty_,
-                                .position = position_of(keeper_.copy().furthest()),
-                                .log_end = keeper_.catalog().log_end()};
+  const Message report =
+      Report{.now = host_.wall(),
+             .uptime = host_.now() - born_,
+             .stalled = !keeper_.writable(),
+             .blocked = view_.up(Role::storage).empty(),
+             .duty = duty_,
+             .position = position_of(keeper_.copy().furthest()),
+             .log_end = keeper_.catalog().log_end(),
+             .half_deaf = view_.up(Role::frontend).empty() || view_.up(Role::builder).empty()};
   for (unsigned index = 0; index < config_.hall.control; ++index) {
     host_.send(control_node(index), report);
   }
@@ -211,18 +213,20 @@ void Control::send_report() {
 
 void Control::answer(NodeId node, const Report& report) {
   const std::uint64_t due = keeper_.feed().on_report(node, report);
-  host_.send(node, ControlBeat{keeper_.catalog().identity(), due, keeper_.writable(),
-                               check_.hindrance(), rule_on_ids(config_, view_, node)});
+  host_.send(node,
+             ControlBeat{keeper_.catalog().identity(), due, keeper_.writable(), check_.hindrance(),
+                         rule_on_ids(config_, view_, node),
+                         view_.knows_the_time() ? std::optional(view_.hall_time()) : std::nullopt});
 }
 
 bool Control::is_coordinator() const {
-  std::optional<std::pair<bool, NodeId>> best;
+  std::optional<std::tuple<bool, bool, NodeId>> best;
   for (const NodeId node : view_.up(Role::control)) {
     const Report& report = view_.peer(node).report;
-    const std::pair rank(report.blocked, node);
+    const std::tuple rank(report.blocked, report.half_deaf, node);
     if (!report.stalled && (!best || rank < *best)) best = rank;
   }
-  return keeper_.writable() && best && best->second == host_.self();
+  return keeper_.writable() && best && std::get<NodeId>(*best) == host_.self();
 }
 
 }  // namespace trainline

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <set>
 
 #include "control/readings_size.h"
 
@@ -13,35 +12,62 @@ namespace {
 constexpr Duration kRecordEvery = 500ms;
 constexpr Duration kProposeAgainAfter = 300ms;
 constexpr Duration kPatiencePerMegabyte = 500ms;  // On top, so that a slow log gets no copies.
-constexpr Duration kLongestHold = 1s;             // Without progress.
+constexpr Duration kLongestHold = 30s;            // Without progress, while the log works.
+constexpr Duration kWaitForElder = 20s;           // It may be slower to rejoin the log.
+constexpr Duration kHearsDevicesAfter = 5s;       // Of a control node's start, at the latest.
+constexpr Duration kAgeNoise = 500ms;
 constexpr Duration kWarnFor = 1min;
 
 }  // namespace
 
 void ReadingsWriter::on_tick(bool coordinates, WallTime sure_until) {
+  if (!keeper_.writable()) unwritable_at_ = host_.now();
   if (!has_devices()) return holds_.clear();
-  const WallTime horizon = source_->advance(host_.wall());
+  if (view_.knows_the_time()) hall_ahead_ = view_.hall_time() - host_.wall();
+  const WallTime horizon = source_->advance(host_.wall() + hall_ahead_);
   const Catalog& catalog = keeper_.catalog();
   std::erase_if(holds_, [&](const auto& held) {
     const Placement* placement = catalog.placement(held.first);
-    return placement == nullptr || placement->version != 0;
+    return !coordinates || placement == nullptr || placement->version != 0;
   });
   std::erase_if(proposed_, [&](const auto& proposed) {
     return host_.now() - proposed.second.at > kProposeAgainAfter + proposed.second.patience;
   });
-  if (!coordinates) return;
-  std::set<RunId> runs = catalog.open_runs();
-  for (const auto& [range, hold] : holds_) runs.insert(range.run);
-  for (const RunId id : runs) {
+  if (!keeper_.writable() || !view_.knows_the_time()) return;
+  for (const auto& [id, run] : catalog.runs()) {
+    if (run.deleted || !run.contains(run.unread) ||
+        (run.all_decided() && run.is_placed(run.range_of(run.newest_decided).index))) {
+      continue;
+    }
     // A train's time is fixed by its verdict, if not before.
-    const Run& run = *catalog.find(id);
     const WallTime decided =
         run.tally.total() == 0 ? sure_until : run.settings.beat.trigger_of(run.newest_decided);
-    record(run, std::min(horizon, std::max(sure_until, decided)));
+    record(run, std::min(horizon, std::max(sure_until, decided)), coordinates);
   }
 }
 
-void ReadingsWriter::record(const Run& run, WallTime horizon) {
+Duration ReadingsWriter::age_of(NodeId control) const {
+  return view_.peer(control).report.uptime + view_.silence(control);
+}
+
+// The coordinator writes, unless it started too late for this train and another node is older.
+// That one steps in by a wider margin, since two writers do no harm, and none would.
+bool ReadingsWriter::is_writer_of(WallTime trigger, bool coordinates) {
+  const Duration needed = view_.hall_time() - trigger + kHearsDevicesAfter;
+  const Duration own = age_of(host_.self());
+  const bool may_wait = own < needed && host_.now() - unwritable_at_ < kWaitForElder;
+  bool steps_in = false;
+  for (const NodeId other : view_.up(Role::control)) {
+    const Duration age = age_of(other);
+    if (may_wait && age > own + 2 * kAgeNoise && view_.peer(other).report.duty == Duty::serving) {
+      return false;
+    }
+    steps_in = steps_in || (age < needed + kAgeNoise && own > age + kAgeNoise);
+  }
+  return coordinates || steps_in;
+}
+
+void ReadingsWriter::record(const Run& run, WallTime horizon, bool coordinates) {
   const Beat& beat = run.settings.beat;
   TrainId first = run.unread;
   while (run.contains(first) && run.is_placed(run.range_of(first).index)) {
@@ -55,6 +81,7 @@ void ReadingsWriter::record(const Run& run, WallTime horizon) {
       found != proposed_.end() && found->second.first == first) {
     return;
   }
+  if (!is_writer_of(beat.trigger_of(first), coordinates)) return;
   Readings readings = source_->sample(beat, first, last);
   drop_repeats(readings, run);
   if (std::string device = drop_excess(readings, run); !device.empty()) {

@@ -5,17 +5,19 @@
 #include <vector>
 
 #include "control/catalog_keeper.h"
+#include "control/hall_view.h"
 #include "control/reading_source.h"
 
 namespace trainline {
 
 // Puts the recorded devices' values into the catalog, a few trains at a time. Every control node
-// watches the devices, so a new coordinator carries on where the last one stopped.
+// watches the devices, so a new coordinator carries on where the last one stopped. One that has
+// only just started leaves the trains that it missed to a node that was there.
 class ReadingsWriter {
  public:
   // Without a source, no devices are recorded.
-  ReadingsWriter(Host& host, CatalogKeeper& keeper, ReadingSource* source)
-      : host_(host), keeper_(keeper), source_(source) {}
+  ReadingsWriter(Host& host, const HallView& view, CatalogKeeper& keeper, ReadingSource* source)
+      : host_(host), view_(view), keeper_(keeper), source_(source) {}
 
   // When the trains after `sure_until` are triggered is not known yet.
   void on_tick(bool coordinates, WallTime sure_until);
@@ -38,13 +40,18 @@ class ReadingsWriter {
   };
 
   [[nodiscard]] bool has_devices() const { return source_ != nullptr && source_->has_devices(); }
-  void record(const Run& run, WallTime horizon);
+  [[nodiscard]] Duration age_of(NodeId control) const;
+  [[nodiscard]] bool is_writer_of(WallTime trigger, bool coordinates);
+  void record(const Run& run, WallTime horizon, bool coordinates);
 
   Host& host_;
+  const HallView& view_;
   CatalogKeeper& keeper_;
   ReadingSource* source_;
   std::map<RangeKey, Hold> holds_;
   std::map<RunId, Proposal> proposed_;
+  Duration hall_ahead_{};  // Of this node's clock, when that was last known.
+  Instant unwritable_at_{};
   std::string too_large_;  // A device whose values were dropped lately.
   Instant too_large_at_{};
 };

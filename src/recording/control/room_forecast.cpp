@@ -115,7 +115,7 @@ double trains_that_fit(const std::vector<double>& rooms, unsigned pieces, unsign
 }
 
 // Several nodes may hold a train, and it counts once.
-std::uint64_t trains_on_their_way(const HallView& view) {
+std::uint64_t trains_on_their_way(const HallView& view, std::uint64_t step) {
   std::vector<TrainSpan> spans;
   for (const auto& [node, peer] : view.peers()) {
     if (!view.is_up(node)) continue;
@@ -129,7 +129,7 @@ std::uint64_t trains_on_their_way(const HallView& view) {
     const TrainId first = std::max(span.first, uncounted);
     if (span.last < first) continue;
     uncounted = span.last + 1;
-    trains += uncounted - first;
+    trains += (span.last - first) / step + 1;
   }
   return trains;
 }
@@ -171,7 +171,8 @@ std::map<unsigned, double> rooms_of(const Config& config, const HallView& view, 
 }
 
 double trains_until_heeded(const HallView& view, const RunSettings& settings) {
-  return static_cast<double>(trains_on_their_way(view)) + trains_in(kHeedingTime, settings);
+  return static_cast<double>(trains_on_their_way(view, settings.beat.step)) +
+         trains_in(kHeedingTime, settings);
 }
 
 std::optional<RoomForecast> forecast_room(const Config& config, const Catalog& catalog,

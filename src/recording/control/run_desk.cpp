@@ -26,8 +26,11 @@ constexpr const char* kNoQuorum = "the control nodes have no quorum";
 bool RunDesk::on_message(NodeId from, const Message& message) {
   if (const auto* start = std::get_if<StartRequest>(&message)) {
     accept(from, start->request, *start);
+    on_tick();
   } else if (const auto* stop = std::get_if<StopRequest>(&message)) {
     accept(from, stop->request, std::nullopt);
+    if (requests_.contains(stop->request)) requests_.at(stop->request).stopping = stop->run;
+    on_tick();
   } else if (const auto* ask = std::get_if<ConstantsRequest>(&message)) {
     // A dark run that is not in use is loaded by nobody.
     const Run* in_use = dark_in_use(keeper_.catalog(), config_.detector.shape);
@@ -80,7 +83,6 @@ void RunDesk::accept(NodeId client, std::uint64_t id, std::optional<StartRequest
   }
   requests_.try_emplace(id, Request{client, std::move(start), host_.now()}).first->second.client =
       client;
-  on_tick();
 }
 
 std::optional<Reply> RunDesk::pursue_start(std::uint64_t id, Request& request) {
@@ -96,7 +98,7 @@ std::optional<Reply> RunDesk::pursue_start(std::uint64_t id, Request& request) {
   }
   make_room_for(settings.frames() * FrameResults::kMostBytesPerFrame, settings);
   if (devices_ != nullptr) {
-    devices_->advance(host_.wall());
+    devices_->advance(view_.hall_time());
     make_room_for(devices_->bytes_per_train(), settings);
   }
   const std::optional<Objection> objection =
@@ -120,14 +122,20 @@ std::optional<Reply> RunDesk::pursue_start(std::uint64_t id, Request& request) {
 
 std::optional<Reply> RunDesk::pursue_stop(std::uint64_t id, Request& request) {
   if (request.stopped) return Reply{id, Result::done, request.stopping, {}};
-  if (!keeper_.writable()) return std::nullopt;
+  const Catalog& catalog = keeper_.catalog();
+  if (!keeper_.writable() || request.stopping > catalog.newest_run()) return std::nullopt;
   const WallTime now = view_.hall_time();
-  const Timekeeper timekeeper(config_, view_, keeper_.catalog());
-  const Run* run = request.stopping == RunId{}
-                       ? keeper_.catalog().triggering_at(std::min(now, timekeeper.heard_until()))
-                       : keeper_.catalog().find(request.stopping);
-  if (run == nullptr) return Reply{id, Result::done, {}, "no run has triggers to come"};
-  request.stopping = run->id;
+  const Timekeeper timekeeper(config_, view_, catalog);
+  const Run* run = catalog.find(request.stopping);
+  const auto is_over = [&] {
+    return run->last && (*run->last < run->first || run->settings.beat.trigger_of(*run->last) <
+                                                        std::min(now, timekeeper.heard_until()));
+  };
+  if (run == nullptr || (request.in_doubt.empty() && is_over())) {
+    // Another control node may have acted on its own copy of the request.
+    const bool is_stopped = run != nullptr && run->end_cause == EndCause::stopped;
+    return Reply{id, Result::done, is_stopped ? run->id : RunId{}, "it has no triggers to come"};
+  }
   // The map of IDs runs on for a moment after the detector has stopped.
   const Duration waited = host_.now() - request.received;
   std::optional<TrainId> last = timekeeper.last_train_at(run->settings.beat, now - waited, now);

@@ -182,8 +182,11 @@ std::vector<Sweeper::Orphan> Sweeper::find_orphans(const Run& run) const {
   return found;
 }
 
+// If no front-end is heard, it may be the control nodes that are cut off, while the hall records
+// on.
 bool Sweeper::is_in_doubt(const Run& run, const Orphan& orphan) {
-  return orphan.reason == Reason::hall_down || orphan.train <= run.in_doubt_through;
+  return orphan.reason == Reason::hall_down || orphan.reason == Reason::frontend_silent ||
+         orphan.train <= run.in_doubt_through;
 }
 
 // Leaves out the trains of which too few storage nodes can speak. The oldest has the fewest.

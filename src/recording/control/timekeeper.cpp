@@ -228,7 +228,8 @@ bool Timekeeper::agree(const Voice& one, const Voice& other) const {
 }
 
 FollowTiming Timekeeper::change(FollowTiming::Event event, Anchor anchor, TrainId last) const {
-  return {catalog_.timing().revision + 1, event, period_, anchor, last, step_};
+  return {catalog_.timing().revision + 1, event, period_, anchor, last, step_,
+          /*moves_tunings=*/true};
 }
 
 std::optional<IdRuling> rule_on_ids(const Config& config, const HallView& view, NodeId node) {

@@ -25,6 +25,7 @@ struct StartRequest {
 
 struct StopRequest {
   std::uint64_t request = 0;
+  RunId run{};  // So that a copy that comes late stops no other.
 };
 
 // Asks whether every builder that is up has loaded this dark run's constants, or newer ones.

@@ -82,6 +82,7 @@ struct Report {
   StoragePace pace;              // Storage.
   FolderState folder;            // Storage.
   std::optional<IdStretch> ids;  // Front-ends, if the detector gives its own train IDs.
+  bool half_deaf = false;        // Control: it hears no front-end, or no builder.
 };
 
 // The answer to a report.
@@ -90,7 +91,8 @@ struct ControlBeat {
   std::uint64_t index = 0;
   bool writable = false;  // Its appends to the log are going through, and its catalog is served.
   std::string hindrance;  // Why it is not served, if the log itself works.
-  std::optional<IdRuling> ids;  // On those of the report. Nothing if it cannot tell yet.
+  std::optional<IdRuling> ids;        // On those of the report. Nothing if it cannot tell yet.
+  std::optional<WallTime> hall_time;  // Likewise.
 };
 
 // A control node asks for all that a node's CatalogPosition stands for.

@@ -1,5 +1,8 @@
 #include "protocol/retrier.h"
 
+#include <algorithm>
+#include <tuple>
+
 namespace trainline {
 namespace {
 
@@ -33,6 +36,14 @@ std::optional<NodeId> Retrier::next_control() {
     if (host_.linked(control)) return control;
   }
   return std::nullopt;
+}
+
+RunId run_to_stop(const Catalog& catalog) {
+  if (catalog.open_runs().empty()) return {};
+  return std::ranges::max(catalog.open_runs(), {}, [&](RunId id) {
+    const Run& run = *catalog.find(id);
+    return std::tuple(!run.last, run.settings.beat.trigger_of(run.first), id);
+  });
 }
 
 std::optional<Reply> StartRetrier::pursue(const std::optional<Reply>& heard) {

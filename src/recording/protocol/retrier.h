@@ -27,6 +27,9 @@ class Retrier {
   unsigned copies_sent_ = 0;
 };
 
+// The run that a stop means if it is given now: the last to begin of those that are open. Or 0.
+RunId run_to_stop(const Catalog& catalog);
+
 // Asks for a run. A control node's refusal covers only the copy of the request that it had, so if
 // there were more, the refusal stands only once the catalog has withdrawn the request.
 class StartRetrier {

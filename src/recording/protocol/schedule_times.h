@@ -14,8 +14,9 @@ struct ScheduleTimes {
         renewal(takeover / 4),
         lease(takeover * 3),
         bunch(std::max<std::uint64_t>(
-            1, std::min<std::uint64_t>(renewal / config.detector.beat.period,
-                                       kMostBunchBytes / config.detector.shape.train_bytes()))) {}
+            1, std::min<std::uint64_t>(
+                   std::min(renewal, config.detector.buffer / 4) / config.detector.beat.period,
+                   kMostBunchBytes / config.detector.shape.train_bytes()))) {}
 
   // A measured speed is forgotten after this long without use, so that it gets measured again.
   static constexpr Duration kMemory = 10s;

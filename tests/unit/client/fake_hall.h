@@ -12,7 +12,7 @@ namespace trainline {
 
 // A client's host whose peers are scripted: one control node, and storage nodes with maps for
 // disks.
-class FakeHall final : public Host {
+class FakeHall : public Host {
  public:
   static constexpr RunId kRun{1};
   static constexpr TrainId kFirst{1000};

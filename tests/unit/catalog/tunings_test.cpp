@@ -1,0 +1,105 @@
+#include <gtest/gtest.h>
+
+#include "catalog/catalog.h"
+
+namespace trainline {
+namespace {
+
+using enum FollowTiming::Event;
+
+constexpr WallTime kNoon{1'800'000'000s};
+
+// The detector's train 100 is triggered at noon, and ten more each second.
+class Tunings : public ::testing::Test {
+ protected:
+  Tunings() { follow(jumped, 100, kNoon); }
+
+  void apply(Command command) { catalog_.apply(encode_entry({1, {std::move(command)}})); }
+  void follow(FollowTiming::Event event, std::uint64_t train, WallTime time) {
+    apply(FollowTiming{.revision = catalog_.timing().revision + 1,
+                       .event = event,
+                       .period = 100ms,
+                       .anchor = {TrainId{train}, time},
+                       .moves_tunings = true});
+  }
+  void tune(std::uint64_t now, std::uint64_t from, bool names_train = false) {
+    apply(Retune{.tuning = {catalog_.newest_tuning().revision + 1, TrainId{from}},
+                 .now = TrainId{now},
+                 .names_train = names_train});
+  }
+  const trainline::Run& start(std::uint64_t first) {
+    const RunSettings settings{.beat = catalog_.timing().beat, .builders = 1, .storage = 2};
+    apply(StartRun{first, settings, TrainId{first}});
+    return *catalog_.find(catalog_.newest_run());
+  }
+  [[nodiscard]] std::uint32_t revision_at(std::uint64_t train) const {
+    return catalog_.tuning_at(TrainId{train}).revision;
+  }
+
+  Catalog catalog_;
+};
+
+TEST_F(Tunings, OnlyThoseThatAreOverAreForgotten) {
+  tune(100, 105);
+  for (unsigned step = 0; step < 100; ++step) tune(110, 1000 + step, true);
+  EXPECT_EQ(revision_at(111), 1U);
+  EXPECT_EQ(revision_at(1000), 2U);
+  tune(2000, 2005);
+  EXPECT_EQ(catalog_.tunings().size(), 64U);
+}
+
+TEST_F(Tunings, AChangeSharesItsTrainWithTheLastUnlessThatWasNamed) {
+  tune(100, 105);
+  tune(100, 105);
+  EXPECT_EQ(revision_at(105), 2U);
+  tune(100, 200, true);
+  tune(100, 200);
+  EXPECT_EQ(revision_at(200), 3U);
+}
+
+TEST_F(Tunings, ALogOfAnEarlierReleaseGivesWhatItGaveThen) {
+  apply(Retune{{1, TrainId{105}}});
+  apply(Retune{{2, TrainId{105}}});
+  apply(FollowTiming{2, moved, 100ms, {TrainId{101}, kNoon + 10s}});
+  EXPECT_EQ(catalog_.newest_tuning(), (Tuning{1, TrainId{105}}));
+}
+
+TEST_F(Tunings, OneThatWasMadeWhileTheDetectorStoodHoldsFromItsFirstTrain) {
+  tune(220, 225);
+  tune(220, 230, true);
+  follow(moved, 101, kNoon + 20s);
+  EXPECT_EQ(revision_at(101), 1U);
+  EXPECT_EQ(revision_at(229), 1U) << "a train that was named is waited for";
+  EXPECT_EQ(revision_at(230), 2U);
+}
+
+TEST_F(Tunings, NoneComesBackWhenTheCounterIsReset) {
+  tune(100, 105);
+  tune(100, 200, true);
+  const trainline::Run& run = start(200);
+  apply(Decide{run.id, {.train = TrainId{200}}});
+  apply(StopRun{run.id, TrainId{200}});
+  follow(moved, 3, kNoon + 20s);
+  EXPECT_EQ(start(150).tuning_at(TrainId{150}).revision, 2U);
+}
+
+TEST_F(Tunings, AnOpenRunKeepsToTheTrainThatWasAnnounced) {
+  const trainline::Run& run = start(100);
+  tune(105, 110);
+  follow(moved, 104, kNoon + 20s);
+  tune(104, 109);
+  tune(104, 110);
+  EXPECT_EQ(run.tuning_at(TrainId{109}).revision, 0U);
+  EXPECT_EQ(run.tuning_at(TrainId{110}).revision, 2U);
+}
+
+TEST(LongestRun, HasTriggersToCome) {
+  const RunSettings settings{.beat = {10s}, .builders = 1, .storage = 2};
+  const TrainId first = settings.beat.train_at(kNoon);
+  Catalog catalog;
+  catalog.apply(encode_entry({1, {StartRun{1, settings, first, first + 999'999'999}}}));
+  EXPECT_NE(catalog.triggering_at(kNoon + 1h), nullptr);
+}
+
+}  // namespace
+}  // namespace trainline
