@@ -230,7 +230,7 @@ class Detector:
             self._staged = False
             # Somebody may have stopped this run, and started another.
             if self.run.refresh().last_train is None:
-                self._hall.stop_run()
+                self._hall.stop_run(self.run.number)
             self.run = self.run.wait()
             self._follower.join()
         return [self]
