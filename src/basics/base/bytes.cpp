@@ -1,5 +1,6 @@
 #include "base/bytes.h"
 
+#include <pthread.h>
 #include <sys/mman.h>
 #include <sys/sysinfo.h>
 
@@ -62,6 +63,8 @@ class Recycler {
     ++list_for(size).kept;
   }
 
+  std::mutex& mutex() { return mutex_; }
+
   void trim() {
     std::vector<std::span<std::byte>> idle;
     {
@@ -96,6 +99,16 @@ Recycler& recycler(bool huge_pages) {
   static auto* const huge = new Recycler(true);
   return huge_pages ? *huge : *small;
 }
+
+// A forked child has none of the threads that would have released these.
+void lock_recyclers() {
+  for (const bool huge_pages : {false, true}) recycler(huge_pages).mutex().lock();
+}
+void unlock_recyclers() {
+  for (const bool huge_pages : {false, true}) recycler(huge_pages).mutex().unlock();
+}
+[[maybe_unused]] const int kForkHandlers =
+    pthread_atfork(lock_recyclers, unlock_recyclers, unlock_recyclers);
 
 Recycler& recycler_for(std::size_t size, Bytes::Use use) {
   return recycler(size >= (use == Bytes::Use::direct_io ? kHugePage : kHugeFrom));

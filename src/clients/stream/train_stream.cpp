@@ -54,7 +54,9 @@ class TrainStream::Engine {
         .on_train = [this](StreamedTrain train) { publish([&] { train_ = std::move(train); }); },
         .on_unusable =
             [this](const ClientError& error) {
-              publish([&] { passing_error_ = std::make_exception_ptr(error); });
+              publish([&] {
+                if (!was_refused_) passing_error_ = std::make_exception_ptr(error);
+              });
             }};
     worker_.emplace(host_, host_.config(), *devices_, checked(std::move(options), host_.self()),
                     std::move(hooks));
@@ -74,8 +76,10 @@ class TrainStream::Engine {
   std::optional<StreamedTrain> next(Duration timeout) {
     if (!await_joining(timeout)) return std::nullopt;
     std::unique_lock lock(mutex_);
+    was_refused_ = false;
     if (!std::exchange(asked_, true)) host_.post([this] { worker_->ask(); });
     changed_.wait_for(lock, timeout, [this] { return train_ || passing_error_ || ended_; });
+    was_refused_ = passing_error_ != nullptr;
     if (passing_error_) std::rethrow_exception(std::exchange(passing_error_, {}));
     asked_ = !train_;
     return std::exchange(train_, {});
@@ -121,6 +125,7 @@ class TrainStream::Engine {
   std::condition_variable changed_;
   std::optional<Counts> counts_;  // None until it has joined.
   bool asked_ = false;
+  bool was_refused_ = false;  // The last call threw, so errors until the next are no news.
   std::optional<StreamedTrain> train_;
   std::exception_ptr passing_error_;
   std::exception_ptr fatal_error_;

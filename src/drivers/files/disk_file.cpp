@@ -177,6 +177,13 @@ void DiskFile::sync() {
   if (::fdatasync(descriptor_.get()) != 0) fail("fsync", path_);
 }
 
+void DiskFile::unlock() {
+  const struct flock whole {
+    .l_type = F_UNLCK, .l_whence = SEEK_SET
+  };
+  ::fcntl(descriptor_.get(), F_OFD_SETLK, &whole);
+}
+
 bool DiskFile::try_lock() {
   // Not flock: libhdf5 takes that lock on the same file if HDF5_USE_FILE_LOCKING tells it to.
   const struct flock whole {

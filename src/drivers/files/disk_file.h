@@ -54,6 +54,8 @@ class DiskFile {
   void sync();
   // False if another DiskFile holds the lock, which lasts until this one closes.
   bool try_lock();
+  // Closing is not enough while a forked child has the descriptor.
+  void unlock();
   // False only if the kernel knows that no other descriptor is open on the file.
   bool may_be_open_elsewhere();
 

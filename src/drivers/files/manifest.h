@@ -109,6 +109,9 @@ class ManifestWriter {
  public:
   // Throws FolderIsBusy if there is another.
   explicit ManifestWriter(const std::filesystem::path& folder);
+  ManifestWriter(const ManifestWriter&) = delete;
+  ManifestWriter& operator=(const ManifestWriter&) = delete;
+  ~ManifestWriter() { file_.unlock(); }
 
   // For a folder that had no manifest.
   void begin(const Manifest& manifest);

@@ -8,6 +8,7 @@
 #include "device_client/restore.h"
 #include "device_protocol/values.h"
 #include "python/bindings.h"
+#include "python/gil.h"
 #include "python/values.h"
 
 namespace py = pybind11;
@@ -17,7 +18,7 @@ namespace {
 
 using namespace devices;
 using python::to_python;
-using Unlocked = py::call_guard<py::gil_scoped_release>;
+using Unlocked = py::call_guard<WithoutGil>;
 
 py::tuple to_python(const Reading& reading) {
   return py::make_tuple(to_python(reading.value), to_seconds(reading.time));
@@ -35,7 +36,7 @@ py::tuple to_python(const Difference& each) {
 
 template <class Call>
 auto unlocked(Call call) {
-  const py::gil_scoped_release release;
+  const WithoutGil release;
   return call();
 }
 
@@ -156,12 +157,12 @@ void bind_queries(py::class_<Client>& client) {
 void restore(Client& client, const SavedSettings& saved, bool move, const CommandOptions& options,
              py::list& rows) {
   const auto report = [&](const Difference& each, const Outcome& outcome) {
-    const py::gil_scoped_acquire acquire;
+    const WithoutGil::Interlude acquire;
     rows.append(py::make_tuple(to_python(each), to_python(outcome)));
   };
   std::optional<py::error_already_set> interruption;
   const auto interrupted = [&] {
-    const py::gil_scoped_acquire acquire;
+    const WithoutGil::Interlude acquire;
     if (!interruption && PyErr_CheckSignals() != 0) interruption.emplace();
     return interruption.has_value();
   };

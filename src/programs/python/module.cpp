@@ -5,6 +5,7 @@
 #include "config/load.h"
 #include "device_client/client.h"
 #include "python/bindings.h"
+#include "python/gil.h"
 
 namespace py = pybind11;
 
@@ -46,7 +47,7 @@ PYBIND11_MODULE(_core, module) {
       });
   py::class_<Config>(module, "Config")
       .def(py::init(&load_config))
-      .def("beat", current_beat, py::call_guard<py::gil_scoped_release>());
+      .def("beat", current_beat, py::call_guard<python::WithoutGil>());
   python::bind_devices(module);
   python::bind_reader(module);
   python::bind_runs(module);

@@ -1,10 +1,13 @@
+#include <pthread.h>
 #include <pybind11/stl.h>
 #include <pybind11/stl/filesystem.h>
 
 #include "catalog/mode_names.h"
 #include "client/error.h"
+#include "files/hdf5.h"
 #include "files/run_reader.h"
 #include "python/bindings.h"
+#include "python/gil.h"
 
 namespace py = pybind11;
 
@@ -14,7 +17,7 @@ namespace {
 // Runs `call` without the GIL, and gives what it throws the package's own types.
 template <class Call>
 auto unlocked(Call call) {
-  const py::gil_scoped_release release;
+  const WithoutGil release;
   try {
     return call();
   } catch (const std::invalid_argument& error) {
@@ -52,9 +55,17 @@ std::vector<unsigned> missing_modules(const RunReader::Train& train) {
   return missing;
 }
 
+// A forked child has none of the threads that would have released libhdf5's lock.
+void fork_only_outside_hdf5() {
+  static thread_local std::unique_lock<std::mutex> held;
+  const auto release = [] { held = {}; };
+  pthread_atfork([] { held = hdf5::lock(); }, release, release);
+}
+
 }  // namespace
 
 void bind_reader(py::module_& module) {
+  fork_only_outside_hdf5();
   py::class_<RunReader::Train>(module, "StoredTrain")
       .def_readonly("positions", &RunReader::Train::positions)
       .def_readonly("pulses", &RunReader::Train::pulses)

@@ -1,6 +1,7 @@
 #include <pybind11/stl.h>
 
 #include "python/bindings.h"
+#include "python/gil.h"
 #include "python/values.h"
 #include "stream/train_stream.h"
 
@@ -20,7 +21,7 @@ py::dict values_of(const Readings& readings) {
 
 py::object next(TrainStream& stream, double timeout) {
   std::optional<StreamedTrain> train = [&] {
-    const py::gil_scoped_release release;
+    const WithoutGil release;
     return stream.next(span(timeout));
   }();
   if (!train) return py::none();
@@ -34,7 +35,7 @@ py::object next(TrainStream& stream, double timeout) {
 }  // namespace
 
 void bind_trains(py::module_& module) {
-  using Unlocked = py::call_guard<py::gil_scoped_release>;
+  using Unlocked = py::call_guard<WithoutGil>;
   py::class_<Bytes>(module, "Pixels", py::buffer_protocol()).def_buffer([](const Bytes& bytes) {
     return py::buffer_info(reinterpret_cast<std::uint8_t*>(bytes.data()),
                            static_cast<py::ssize_t>(bytes.size()));
