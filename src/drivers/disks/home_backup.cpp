@@ -2,8 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
-#include <array>
+#include <algorithm>
+#include <map>
 
+#include "base/crc.h"
+#include "catalog/replay.h"
 #include "disks/disk_folder.h"
 #include "disks/disk_roll.h"
 #include "disks/spare_threads.h"
@@ -16,58 +19,74 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kPatience = 10s;
-
-std::array<fs::path, 2> names_to_copy(HallId hall) {
-  return {DiskRoll::kName, DiskCatalogFile::name_for(hall)};
-}
+constexpr Duration kPatienceIfBlank = 10s;
+constexpr Duration kPatience = 5s;
 
 // The catalog may be appended to meanwhile. Its reader ignores a record that is cut short.
-std::string read_whole(const fs::path& path) {
+std::string read_if_present(const fs::path& path) {
+  if (!fs::exists(path)) return {};
   const DiskFile file(path, DiskFile::Mode::read_only);
   return std::string(file.read(0, file.stamp().size).text());
 }
 
+struct Copy {
+  explicit Copy(std::string bytes)
+      : text(std::move(bytes)),
+        catalog(replay(DiskCatalogFile::records_in(text)).value_or(Catalog{})) {}
+
+  std::string text;
+  Catalog catalog;  // As far as `text` is intact.
+};
+
+// Nothing if it is of another release.
+std::optional<Copy> try_to_decode(const std::string& text) {
+  try {
+    return Copy(text);
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+}
+
+void keep_beside(const fs::path& path, const std::string& text) {
+  const fs::path kept =
+      fmt::format("{}.kept-{:08x}", path.string(), crc32c(std::as_bytes(std::span(text))));
+  write_text_file(kept, text);
+  spdlog::warn("a copy of the catalog may know more than its successor, and is kept as {}",
+               kept.string());
+}
+
 struct Backup {
   std::optional<DiskLabel> label;
-  std::int64_t modified_ns = 0;
-  std::map<fs::path, std::string> files;
+  std::string roll;
+  std::vector<Copy> copies;
+
+  [[nodiscard]] std::uint64_t changes() const {
+    std::uint64_t most = 0;
+    for (const Copy& copy : copies) most = std::max(most, copy.catalog.changes());
+    return most;
+  }
 };
 
 Backup read_backup(const fs::path& folder) {
   Backup backup{LabelFile<DiskLabel>(folder).get().label};
   if (!backup.label) return backup;
-  for (const fs::path& name : names_to_copy(backup.label->hall)) {
-    const std::optional<FileStamp> stamp = stamp_of(folder / name);
-    backup.modified_ns = stamp.value_or(FileStamp{}).modified_ns;  // The catalog's is last.
-    if (stamp) backup.files[name] = read_whole(folder / name);
+  backup.roll = read_if_present(folder / DiskRoll::kName);
+  const std::string name = DiskCatalogFile::name_for(backup.label->hall);
+  for (const fs::path& path : fs::directory_iterator(folder)) {
+    if (!path.filename().string().starts_with(name)) continue;
+    if (auto copy = try_to_decode(read_if_present(path))) backup.copies.push_back(std::move(*copy));
   }
   return backup;
 }
 
-}  // namespace
-
-std::uint64_t HomeBackup::renew(HallId hall) {
-  const std::scoped_lock lock(mutex_);
-  std::uint64_t bytes = 0;
-  for (const fs::path& name : names_to_copy(hall)) {
-    const std::optional<FileStamp> stamp = stamp_of(home_ / name);
-    if (!stamp || copied_[name] == *stamp) continue;
-    write_text_file(folder_ / name, read_whole(home_ / name));
-    copied_[name] = *stamp;
-    bytes += stamp->size;
-  }
-  return bytes;
-}
-
-void restore_home(const fs::path& home, std::span<const fs::path> folders, unsigned node) {
-  if (LabelFile<DiskLabel>(home).get().label || !RunFolders(home).runs().empty()) return;
+std::map<HallId, std::vector<Backup>> read_backups(std::span<const fs::path> folders, unsigned node,
+                                                   Duration patience) {
   SpareThreads threads;
   std::vector<std::future<Backup>> reads;
   for (const fs::path& folder : folders) {
     reads.push_back(threads.start([folder] { return read_backup(folder); }));
   }
-  const Instant deadline = std::chrono::steady_clock::now() + kPatience;
+  const Instant deadline = std::chrono::steady_clock::now() + patience;
   std::map<HallId, std::vector<Backup>> by_hall;
   for (std::future<Backup>& read : reads) {
     try {
@@ -79,16 +98,94 @@ void restore_home(const fs::path& home, std::span<const fs::path> folders, unsig
       spdlog::warn("{}", error.what());
     }
   }
+  return by_hall;
+}
+
+// Of the copies that know something which the one in `home` does not, the furthest takes its place.
+void take_furthest(const fs::path& home, HallId hall, const std::vector<Backup>& backups) {
+  const fs::path path = home / DiskCatalogFile::name_for(hall);
+  const Copy own(read_if_present(path));
+  const Copy* furthest = nullptr;
+  for (const Backup& backup : backups) {
+    for (const Copy& copy : backup.copies) {
+      if (own.catalog.covers(copy.catalog)) continue;
+      if (furthest == nullptr || copy.catalog.changes() > furthest->catalog.changes()) {
+        furthest = &copy;
+      }
+    }
+  }
+  if (furthest == nullptr) return;
+  if (!furthest->catalog.covers(own.catalog)) keep_beside(path, own.text);
+  write_text_file(path, furthest->text);
+  spdlog::warn("its disks knew more than its own folder, so it has taken its catalog from them");
+}
+
+void restore_blank_home(const fs::path& home, std::span<const fs::path> folders, unsigned node) {
+  const auto by_hall = read_backups(folders, node, kPatienceIfBlank);
   if (by_hall.size() != 1) return;
   const auto& [hall, backups] = *by_hall.begin();
   if (2 * backups.size() < folders.size()) return;
-  // The label comes last, so that a crash leaves all this to be done again.
-  for (const auto& [name, text] :
-       std::ranges::max_element(backups, {}, &Backup::modified_ns)->files) {
-    if (!fs::exists(home / name)) write_text_file(home / name, text);
+  const std::string& roll = std::ranges::max_element(backups, {}, &Backup::changes)->roll;
+  if (!roll.empty() && !fs::exists(home / DiskRoll::kName)) {
+    write_text_file(home / DiskRoll::kName, roll);
   }
+  take_furthest(home, hall, backups);
+  // The label comes last, so that a crash leaves all this to be done again.
   LabelFile<DiskLabel>(home).set({hall, node, fresh_disk_id()});
-  spdlog::warn("its own folder was blank, so it has taken its catalog from its disks");
+}
+
+}  // namespace
+
+std::optional<std::string> HomeBackup::read_if_changed(const fs::path& name, Stamps& stamps) const {
+  const std::optional<FileStamp> stamp = stamp_of(home_ / name);
+  if (!stamp || std::exchange(stamps[name], *stamp) == *stamp) return std::nullopt;
+  const DiskFile file(home_ / name, DiskFile::Mode::read_only);
+  return std::string(file.read_strictly(0, file.stamp().size).text());
+}
+
+void HomeBackup::renew_catalog(const fs::path& path, const std::string& text) {
+  const Copy next(text);
+  // This spares reading the disk's copy, while that is still as it was written.
+  if (!written_ || written_->first != stamp_of(path) || !next.catalog.continues(written_->second)) {
+    const std::string present = read_if_present(path);
+    const std::optional<Copy> last = try_to_decode(present);
+    if (!last || !next.catalog.covers(last->catalog)) {
+      if (last && last->catalog.covers(next.catalog)) return;
+      keep_beside(path, present);
+    }
+  }
+  write_text_file(path, text);
+  written_.emplace(stamp_of(path), next.catalog.last_change());
+}
+
+std::uint64_t HomeBackup::renew(HallId hall) {
+  const std::scoped_lock lock(mutex_);
+  Stamps stamps = copied_;
+  std::uint64_t bytes = 0;
+  if (const auto roll = read_if_changed(DiskRoll::kName, stamps)) {
+    write_text_file(folder_ / DiskRoll::kName, *roll);
+    bytes += roll->size();
+  }
+  const fs::path name = DiskCatalogFile::name_for(hall);
+  if (const auto catalog = read_if_changed(name, stamps)) {
+    renew_catalog(folder_ / name, *catalog);
+    bytes += catalog->size();
+  }
+  copied_ = std::move(stamps);
+  return bytes;
+}
+
+void restore_home(const fs::path& home, std::span<const fs::path> folders, unsigned node) {
+  const std::optional<DiskLabel> label = LabelFile<DiskLabel>(home).get().label;
+  if (!label && RunFolders(home).runs().empty()) restore_blank_home(home, folders, node);
+  if (!label || label->node != node) return;
+  try {
+    std::vector<Backup> backups = std::move(read_backups(folders, node, kPatience)[label->hall]);
+    backups.push_back(read_backup(home));
+    take_furthest(home, label->hall, backups);
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("cannot compare its copies of the catalog: {}", error.what());
+  }
 }
 
 }  // namespace trainline

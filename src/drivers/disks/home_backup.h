@@ -18,18 +18,27 @@ class HomeBackup {
   HomeBackup(std::filesystem::path home, std::filesystem::path folder)
       : home_(std::move(home)), folder_(std::move(folder)) {}
 
-  // Copies the files that have changed, and returns their size. Blocks.
+  // Copies the files that have changed, and returns their size. Blocks. A copy of the catalog
+  // that has something which the new one lacks stays, under another name if need be.
   std::uint64_t renew(HallId hall);
 
  private:
+  using Stamps = std::map<std::filesystem::path, FileStamp>;
+
+  std::optional<std::string> read_if_changed(const std::filesystem::path& name,
+                                             Stamps& stamps) const;
+  void renew_catalog(const std::filesystem::path& path, const std::string& text);
+
   std::filesystem::path home_;
   std::filesystem::path folder_;
   std::mutex mutex_;  // Held while it copies.
-  std::map<std::filesystem::path, FileStamp> copied_;
+  Stamps copied_;
+  // The disk's copy of the catalog, and its last change.
+  std::optional<std::pair<std::optional<FileStamp>, Stamp>> written_;
 };
 
-// If `home` is blank, and at least half of the folders are this node's in one hall, gives it their
-// label and their newest copies. The node is then one whose folder is an older copy.
+// Gives `home` the folders' copy of the catalog, if that knows more than its own. If it is blank,
+// and at least half of them are this node's in one hall, it gets their label and roll too.
 void restore_home(const std::filesystem::path& home, std::span<const std::filesystem::path> folders,
                   unsigned node);
 

@@ -4,9 +4,6 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
-#include <fstream>
-#include <sstream>
-
 #include "files/checked_archive.h"
 #include "files/part_file.h"
 
@@ -62,15 +59,15 @@ std::string DiskCatalogFile::name_for(HallId hall) {
 }
 
 std::vector<std::string> DiskCatalogFile::read_catalog() {
-  std::vector<std::string> records;
   folder_read_ = place_of(folder_);
   const std::optional<fs::path> path = newest_copy_in(folder_);
-  if (!path) return records;
-  const std::ifstream file(*path, std::ios::binary);
-  if (!file) throw std::system_error(errno, std::generic_category(), path->string());
-  std::ostringstream whole;
-  whole << file.rdbuf();
-  std::string_view rest = whole.view();
+  if (!path) return {};
+  const DiskFile file(*path, DiskFile::Mode::read_only);
+  return records_in(file.read(0, file.stamp().size).text());
+}
+
+std::vector<std::string> DiskCatalogFile::records_in(std::string_view rest) {
+  std::vector<std::string> records;
   while (const auto size = from_archive<std::uint32_t>(rest.substr(0, kWordBytes))) {
     const std::string_view stored = rest.substr(0, *size + 2 * kWordBytes);
     std::optional<std::string> record = from_checked_archive<std::string>(stored);

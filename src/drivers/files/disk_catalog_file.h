@@ -16,6 +16,8 @@ class DiskCatalogFile final : public CatalogFile {
   explicit DiskCatalogFile(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
   static std::string name_for(HallId hall);
+  // Those of such a file's bytes, up to the first that is torn or damaged.
+  static std::vector<std::string> records_in(std::string_view rest);
 
   std::vector<std::string> read_catalog() override;
   void replace_catalog(HallId hall, const std::string& snapshot) override;

@@ -5,23 +5,13 @@
 #include <stdexcept>
 #include <utility>
 
-#include "catalog/format.h"
+#include "catalog/replay.h"
 
 namespace trainline {
 namespace {
 
 constexpr std::size_t kLeastRoomForEntries = 1 << 20;
 constexpr Duration kRetryAfter = 500ms;
-
-std::optional<Catalog> replay(const std::vector<std::string>& records) {
-  if (records.empty()) return std::nullopt;
-  std::optional<Catalog> catalog = Catalog::from_snapshot(records.front());
-  if (!catalog || !std::ranges::all_of(records, is_readable_format)) {
-    throw std::runtime_error("it was written by another version of Trainline");
-  }
-  for (std::size_t next = 1; next < records.size(); ++next) catalog->apply(records[next]);
-  return catalog;
-}
 
 std::string what(const std::exception_ptr& error) {
   try {
