@@ -6,9 +6,13 @@
 
 #include "catalog/catalog.h"
 #include "catalog/exports.h"
+#include "catalog/format.h"
 
 namespace trainline {
 namespace {
+
+// The format of the copy. Logs of earlier releases must give the catalog that they gave then.
+constexpr unsigned kKeepsConstantsFrom = 5;
 
 void add_missing(std::vector<std::uint64_t>& requests, const std::vector<std::uint64_t>& others) {
   for (const std::uint64_t request : others) {
@@ -66,6 +70,22 @@ void renumber_placements(Run& run, const Run& other) {
   }
 }
 
+// A side may have deleted a dark run whose constants a run of the other needs. This takes those
+// back from the other, and returns them.
+std::vector<RunId> take_back_dark_runs(std::map<RunId, Run>& runs,
+                                       const std::map<RunId, Run>& other) {
+  std::vector<RunId> taken;
+  for (const auto& [id, run] : other) {
+    const auto kept = runs.find(id);
+    const auto dark = other.find(run.settings.dark_run);
+    if (kept != runs.end() && kept->second.uid == run.uid && !kept->second.deleted &&
+        dark != other.end() && runs.insert(*dark).second) {
+      taken.push_back(dark->first);
+    }
+  }
+  return taken;
+}
+
 }  // namespace
 
 bool Catalog::covers(const Catalog& other) const {
@@ -85,6 +105,7 @@ bool Catalog::execute(const Restore& command) {
 
   const bool is_intact = digest_of(Bytes::copy_of(snapshot)) == command.whole;
   std::optional<Catalog> other = is_intact ? from_snapshot(snapshot) : std::nullopt;
+  const bool keeps_constants = format_of(snapshot) >= kKeepsConstantsFrom;
   state_.restoring.erase(command.whole);
   if (!other || covers(*other)) return false;
   if (other->hall() != hall() && newest_run() != RunId{}) return false;
@@ -99,6 +120,10 @@ bool Catalog::execute(const Restore& command) {
   }
   if (have_parted && command.by_proof) settle_run_numbers(other->state_);
   if (have_parted) take_in(*other, command.by_proof);
+  if (have_parted && keeps_constants) {
+    for (const RunId dark : take_back_dark_runs(state_.runs, other->runs()))
+      execute(DeleteRun{dark});
+  }
   for (const auto& [writer, index] : other->state_.last_index_by_writer) {
     std::uint64_t& known = state_.last_index_by_writer[writer];
     known = std::max(known, index);

@@ -146,6 +146,29 @@ std::array<Catalog, 2> merged(const Side& one, const Side& other) {
   return {first.catalog, second.catalog};
 }
 
+TEST(Merge, ADeletedDarkRunKeepsItsConstantsForARunOfTheOtherSide) {
+  Side user(1);
+  user.confirm();
+  user.start(1, /*dark=*/true);
+  user.save(kOne, 0);
+  ASSERT_TRUE(user.apply(RecordConstants{kOne, 0, {.digest = {8, 8}}}));
+  user.seal(kOne, RangeKey::kConstants);
+  Side deleter(2, user.catalog);
+  ASSERT_TRUE(deleter.apply(DeleteRun{kOne}));
+  RunSettings settings = user.catalog.find(kOne)->settings;
+  settings.dark = false;
+  settings.processing = Processing::offset;
+  settings.dark_run = kOne;
+  ASSERT_TRUE(user.apply(StartRun{7, settings, TrainId{200}, TrainId{200}}));
+
+  for (const Catalog& catalog : merged(user, deleter)) {
+    ASSERT_NE(catalog.find(kTwo), nullptr);
+    ASSERT_NE(catalog.find(kOne), nullptr);
+    EXPECT_TRUE(catalog.find(kOne)->deleted);
+    EXPECT_TRUE(catalog.find(kOne)->has_constants());
+  }
+}
+
 TEST(Merge, ARangeStaysFreedWhicheverSidePrevails) {
   Side freeing = with_an_open_run();
   for (const unsigned train : {0, 1}) freeing.save(kOne, train);
