@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "etcd/gateway.h"
+#include "etcd/sealed_value.h"
 #include "etcd/snapshot_store.h"
 
 namespace trainline {
@@ -23,7 +24,7 @@ constexpr Duration kRetryAfter = 50ms;
 constexpr std::size_t kMaxAppendsUnderWay = 128;
 
 Json put_request(std::string_view entry) {
-  return {{"key", to_base64(kLogKey)}, {"value", to_base64(entry)}};
+  return {{"key", to_base64(kLogKey)}, {"value", to_base64(sealed(std::string(entry)))}};
 }
 Json end_request() { return {{"key", to_base64(kLogKey)}, {"keys_only", true}}; }
 Json entry_request(std::uint64_t revision) {
@@ -42,8 +43,11 @@ Json watch_request(std::uint64_t from) {
 // Each task keeps the session alive, since it may outlast the EtcdLog.
 class EtcdLog::Session : public std::enable_shared_from_this<Session> {
  public:
-  Session(asio::io_context& context, const Address& member, security::Tls tls)
-      : context_(context), gateway_(context, member, std::move(tls)) {}
+  Session(asio::io_context& context, const Address& member, security::Tls tls,
+          std::function<void()> on_damage)
+      : context_(context),
+        gateway_(context, member, std::move(tls)),
+        on_damage_(std::move(on_damage)) {}
 
   void start(Reader& reader) {
     reader_ = &reader;
@@ -69,7 +73,7 @@ class EtcdLog::Session : public std::enable_shared_from_this<Session> {
   void compact(std::uint64_t index, std::string snapshot) {
     check(index == index_, "a snapshot is of the last entry that was read");
     if (std::exchange(compacting_, true)) return;
-    Snapshot whole{index, revision_, std::move(snapshot)};
+    Snapshot whole{index, revision_, sealed(std::move(snapshot))};
     spawn(context_, save(shared_from_this(), std::move(whole)));
   }
 
@@ -79,6 +83,13 @@ class EtcdLog::Session : public std::enable_shared_from_this<Session> {
     std::function<void(bool)> done;
     std::uint64_t term = 0;  // etcd's, as far as was known when it was sent.
   };
+
+  std::string checked(std::string stored) const {
+    std::optional<std::string> value = unsealed(std::move(stored));
+    if (value) return std::move(*value);
+    if (on_damage_ && reader_ != nullptr) on_damage_();
+    throw Error("its store is damaged");
+  }
 
   Task<> put(KeepAlive /*self*/, std::uint64_t id, Json request) {
     bool committed = false;
@@ -166,7 +177,8 @@ class EtcdLog::Session : public std::enable_shared_from_this<Session> {
       reader_->on_snapshot(0, {});
     }
     if (!forgotten_) co_return;
-    const auto snapshot = co_await load_snapshot(gateway_, index_);
+    auto snapshot = co_await load_snapshot(gateway_, index_);
+    if (snapshot) snapshot->data = checked(std::move(snapshot->data));
     forgotten_ = false;
     if (!snapshot && index_ != 0) cluster_ = 0;  // Only another log can lack both.
     if (!snapshot || reader_ == nullptr) co_return;
@@ -199,9 +211,11 @@ class EtcdLog::Session : public std::enable_shared_from_this<Session> {
         cluster_ = 0;  // So that it is read again from its start.
         return false;
       }
+      std::string stored = bytes(put, "value");
+      const std::string entry = checked(stored);
       revision_ = number(put, "mod_revision");
-      last_entry_ = bytes(put, "value");
-      reader_->on_entry(++index_, *last_entry_);
+      last_entry_ = std::move(stored);
+      reader_->on_entry(++index_, entry);
     }
     forgotten_ = number(result, "compact_revision") != 0;
     return !forgotten_ && field(result, "canceled") != true;
@@ -209,6 +223,7 @@ class EtcdLog::Session : public std::enable_shared_from_this<Session> {
 
   asio::io_context& context_;
   Gateway gateway_;
+  std::function<void()> on_damage_;
 
   Reader* reader_ = nullptr;
   std::uint64_t cluster_ = 0;
@@ -224,8 +239,9 @@ class EtcdLog::Session : public std::enable_shared_from_this<Session> {
   bool compacting_ = false;
 };
 
-EtcdLog::EtcdLog(asio::io_context& context, const Address& member, security::Tls tls)
-    : session_(std::make_shared<Session>(context, member, std::move(tls))) {}
+EtcdLog::EtcdLog(asio::io_context& context, const Address& member, security::Tls tls,
+                 std::function<void()> on_damage)
+    : session_(std::make_shared<Session>(context, member, std::move(tls), std::move(on_damage))) {}
 EtcdLog::~EtcdLog() { session_->close(); }
 
 void EtcdLog::start(Reader& reader) { session_->start(reader); }

@@ -16,7 +16,9 @@ namespace trainline {
 // The member may be down, or come and go.
 class EtcdLog final : public ReplicatedLog {
  public:
-  EtcdLog(boost::asio::io_context& context, const Address& member, security::Tls tls = {});
+  // `on_damage` is called whenever the member gives a damaged value, which is not passed on.
+  EtcdLog(boost::asio::io_context& context, const Address& member, security::Tls tls = {},
+          std::function<void()> on_damage = {});
   ~EtcdLog() override;
 
   void start(Reader& reader) override;

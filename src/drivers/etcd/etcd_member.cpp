@@ -15,6 +15,7 @@
 #include "etcd/etcd_process.h"
 #include "etcd/join_policy.h"
 #include "etcd/relay.h"
+#include "etcd/rivals.h"
 #include "etcd/store_care.h"
 
 namespace trainline {
@@ -30,6 +31,7 @@ constexpr Duration kRestartAfter = 500ms;
 // It doubles with each restart that does not help, in case catching up is merely slow.
 constexpr unsigned kLeftOutChecks = 10;
 constexpr Duration kLeftOutCheckEvery = 1s;
+constexpr Duration kLookForRivalsEvery = 200ms;
 constexpr Duration kCareEvery = 500ms;
 
 Json address_request(std::uint64_t id, const std::string& url) {
@@ -89,6 +91,7 @@ class EtcdMember::Keeper {
       spawn(context_, keep());
       spawn(context_, follow_roster());
       spawn(context_, care_for_store());
+      spawn(context_, look_for_rivals());
       context_.run();
       process_.reset();
     });
@@ -103,6 +106,7 @@ class EtcdMember::Keeper {
     return status_;
   }
   void set_leaving(bool leaving) { leaving_ = leaving; }
+  void note_damage() { is_damaged_ = true; }
 
  private:
   Task<> keep() {
@@ -132,19 +136,35 @@ class EtcdMember::Keeper {
       if (!left) co_return;
     }
     spdlog::info("etcd has left the cluster");
+    const Notice has_no_data(context_, config_, self_, policy_.name(), disk_, false);
     publish({.left = true});
     while (leaving_) co_await sleep(100ms);
     wait_for("etcd is starting");
   }
 
-  // The members of control nodes that a reload has dropped would count against every quorum.
+  // The members of control nodes that the file has dropped would count against every quorum.
   Task<> follow_roster() {
-    for (bool settled = true;;) {
+    for (bool settled = false;;) {
       co_await sleep(100ms);
       const unsigned before = config_.hall.control;
       adopt_roster(config_);
       if (config_.hall.control < before) settled = false;
       if (!settled && status().voting) settled = co_await policy_.dismiss_unlisted();
+    }
+  }
+
+  Task<> look_for_rivals() {
+    while (true) {
+      co_await sleep(kLookForRivalsEvery);
+      if (!status().voting) continue;
+      try {
+        const bool must_give_way = co_await has_stronger_rival(context_, config_, self_, local_);
+        if (must_give_way) {
+          restart_because_ = "the others have an etcd cluster of their own, which this node joins";
+        }
+      } catch (const Error& error) {
+        spdlog::debug("etcd: cannot look for other clusters for now: {}", error.what());
+      }
     }
   }
 
@@ -173,6 +193,7 @@ class EtcdMember::Keeper {
   void start(const Entry& entry) {
     disk_.require_same_folder();
     restart_because_.clear();
+    is_damaged_ = false;
     spdlog::info("etcd: starting {}", describe(entry.way));
     if (entry.way == Entry::Way::sole_survivor) disk_.prepare_to_be_copied();
     const auto listen = [this](Service service) {
@@ -216,7 +237,12 @@ class EtcdMember::Keeper {
     Instant checked = std::chrono::steady_clock::now();
     Deadlock deadlock;
     bool has_had_leader = false;
+    bool has_noted_address = false;
     while (process_->is_running()) {
+      if (is_damaged_) {
+        give_up_log("etcd's data here is damaged, and will be replaced");
+        co_return;
+      }
       if (!restart_because_.empty()) {
         wait_for(restart_because_);
         co_return;
@@ -232,6 +258,7 @@ class EtcdMember::Keeper {
         disk_.note_cluster(number(field(status, "header"), "cluster_id"));
         disk_.note_progress(number(status, "raftIndex"));
         disk_.note_start(false);
+        if (!has_noted_address) has_noted_address = co_await note_address(id);
         voting_status_ = status;
         publish({.voting = true,
                  .leader = number(status, "leader") == id,
@@ -275,9 +302,7 @@ class EtcdMember::Keeper {
         }
         if (!has_had_leader && !sponsor &&
             deadlock.should_give_up(self_, config_, roll, std::chrono::steady_clock::now())) {
-          wait_for("etcd's data here does not agree with the others', and will be replaced");
-          process_.reset();
-          disk_.give_up_log();
+          give_up_log("etcd's data here does not agree with the others', and will be replaced");
           co_return;
         }
       }
@@ -290,6 +315,30 @@ class EtcdMember::Keeper {
     }
     disk_.note_start(true);
     wait_for(fmt::format("etcd has ended; its log is {}", log_.string()));
+  }
+
+  void give_up_log(const std::string& why) {
+    wait_for(why);
+    process_.reset();
+    disk_.give_up_log();
+  }
+
+  // False if it must be tried again. A member on a full disk goes on voting meanwhile.
+  Task<bool> note_address(std::uint64_t id) {
+    try {
+      const Json list = co_await local_.post("/v3/cluster/member/list", Json::object(), kTimeout);
+      for (const Member& member : parse_members(field(list, "members"))) {
+        if (member.id != id) continue;
+        disk_.note_address(member.peer_url);
+        if (member.peer_url != url_of(config_, self_, Service::etcd_peer)) {
+          restart_because_ = policy_.advice_on_move(member.peer_url);
+        }
+      }
+      co_return true;
+    } catch (const std::runtime_error& error) {
+      spdlog::debug("etcd: cannot note its address yet: {}", error.what());
+      co_return false;
+    }
   }
 
   Task<Json> local_status() {
@@ -321,16 +370,14 @@ class EtcdMember::Keeper {
       const Json request = address_request(id, url);
       co_await local_.post("/v3/cluster/member/update", request, 5 * kTimeout);
     }
+    disk_.note_address(url);
     disk_.remove_sole_survivor_mark();
   }
 
   [[nodiscard]] std::string why_not_voting(const Members& members) const {
-    const auto own = std::ranges::find(members, policy_.name(), &Member::name);
+    const auto own = std::ranges::find(members, std::optional(self_), node_of);
     if (own != members.end() && own->peer_url != url_of(config_, self_, Service::etcd_peer)) {
-      return fmt::format(
-          "etcd's data is from {}: put the address back, or else create {} on one control node "
-          "and restart it",
-          own->peer_url, disk_.sole_survivor_mark().string());
+      return policy_.advice_on_move(own->peer_url);
     }
     if (own == members.end() || own->learner) return "etcd is catching up";
     return "etcd has no leader: it needs a majority of the control nodes";
@@ -363,6 +410,7 @@ class EtcdMember::Keeper {
   unsigned left_out_limit_ = kLeftOutChecks;
 
   std::atomic<bool> leaving_ = false;
+  std::atomic<bool> is_damaged_ = false;
   mutable std::mutex mutex_;
   Status status_{.waiting_for = "etcd is starting"};
   std::jthread thread_;
@@ -373,6 +421,7 @@ EtcdMember::EtcdMember(const Config& config, NodeId self, std::filesystem::path 
 EtcdMember::~EtcdMember() = default;
 
 EtcdMember::Status EtcdMember::status() const { return keeper_->status(); }
+void EtcdMember::give_up_damaged_data() { keeper_->note_damage(); }
 void EtcdMember::set_leaving(bool leaving) { keeper_->set_leaving(leaving); }
 
 }  // namespace trainline

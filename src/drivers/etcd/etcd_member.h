@@ -27,6 +27,8 @@ class EtcdMember {
   [[nodiscard]] Status status() const;
   // It leaves the cluster if the others have a quorum without it, and rejoins when told to stay.
   void set_leaving(bool leaving);
+  // The member sets its data aside, and goes on like one that has lost its disk.
+  void give_up_damaged_data();
 
  private:
   class Keeper;

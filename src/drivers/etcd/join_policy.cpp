@@ -62,9 +62,14 @@ JoinPolicy::JoinPolicy(asio::io_context& context, const Config& config, NodeId s
 Task<Entry> JoinPolicy::find_entry(OnWaiting on_waiting) {
   Entry entry{Entry::Way::from_disk};
   if (disk_.has_log() && std::filesystem::exists(disk_.sole_survivor_mark())) {
-    entry.way = Entry::Way::sole_survivor;
-    co_return entry;
+    const std::optional<NodeId> serving = co_await find_sponsor();
+    if (!serving) {
+      entry.way = Entry::Way::sole_survivor;
+      co_return entry;
+    }
+    spdlog::warn("etcd: the others have a quorum, so this node is not the sole survivor");
   }
+  disk_.remove_sole_survivor_mark();
   std::optional<Notice> notice(std::in_place, context_, config_, self_, name(), disk_, false);
   bool superseded = false;
 
@@ -76,6 +81,7 @@ Task<Entry> JoinPolicy::find_entry(OnWaiting on_waiting) {
   Spell none_later;
   Spell earlier_runs;
   std::set<NodeId> seen_stopped;
+  std::set<NodeId> seen_running;  // And silent since.
   while (true) {
     const RollCall roll = co_await call_roll(context_, config_, self_);
     const bool hears_later = roll.supersedes(disk_.generation());
@@ -84,9 +90,20 @@ Task<Entry> JoinPolicy::find_entry(OnWaiting on_waiting) {
       superseded = !superseded;
       notice.emplace(context_, config_, self_, name(), disk_, superseded);
     }
+    for (const NodeId node : roll.running | std::views::keys) seen_running.insert(node);
+    std::erase_if(seen_running, [&](NodeId node) {
+      return roll.blank.contains(node) || roll.waiting.contains(node) || !config_.has(node);
+    });
+    const bool has_moved = disk_.is_from_elsewhere(peer_url_);
+    if (has_moved && config_.hall.control == 1) {
+      entry.way = Entry::Way::sole_survivor;
+      co_return entry;
+    }
     if (disk_.is_blank()) {
-      const bool has_log = std::ranges::any_of(
-          roll.waiting, [](const auto& other) { return other.second.has_value(); });
+      const bool has_log = !seen_running.empty() || !roll.moved.empty() ||
+                           std::ranges::any_of(roll.waiting, [](const auto& other) {
+                             return other.second.has_value();
+                           });
       const Duration waited = blank_majority.update(
           roll.running.empty() && !has_log && 2 * (roll.blank.size() + 1) > config_.hall.control);
       auto members = roll.running.empty() ? founders(roll, waited) : roll.invitation(name());
@@ -105,15 +122,21 @@ Task<Entry> JoinPolicy::find_entry(OnWaiting on_waiting) {
       // Its old member stays, so that it can still vote from its disk if the others need it.
       on_waiting("etcd cannot rejoin the others, because its disk is full");
     } else if (sponsor) {
-      on_waiting("etcd is replacing this node's old member");
-      auto joined = co_await rejoin(*sponsor, oust_learner);
+      auto joined = co_await rejoin(*sponsor, oust_learner, on_waiting);
       if (joined) co_return std::move(*joined);
+    } else if (has_moved) {
+      on_waiting(advice_on_move(disk_.address()));
     } else if (superseded) {
       on_waiting("etcd's data here is from before a survival, so it waits for the other nodes");
     } else if (disk_.is_unusable()) {
       on_waiting("etcd keeps exiting on this node's data; etcd.log says why");
     } else if (disk_.has_log()) {
       on_waiting("etcd is waiting for the other control nodes to elect a leader");
+    } else if (roll.running.empty() && !seen_running.empty()) {
+      on_waiting(fmt::format(
+          "etcd has no data here, and is waiting for {}, which has. If that is gone for good, "
+          "restart the other control nodes",
+          node_name(*seen_running.begin())));
     } else {
       on_waiting("etcd has no data here, and is waiting for the other control nodes");
     }
@@ -132,13 +155,20 @@ Task<Entry> JoinPolicy::find_entry(OnWaiting on_waiting) {
     const bool meets_earlier = roll.runs_earlier_than(disk_.generation());
     const bool is_clear =
         earlier_runs.update(meets_earlier) > kGenerationPatience || !meets_earlier;
-    const bool may_vote = disk_.has_log() && !superseded && is_clear;
+    const bool may_vote = disk_.has_log() && !superseded && !has_moved && is_clear;
     if (may_vote && is_fenced && (could_elect ? !patient : is_own_turn)) {
       has_started_since_quorum_ = true;
       co_return entry;
     }
     co_await sleep(kRetryAfter);
   }
+}
+
+std::string JoinPolicy::advice_on_move(const std::string& former_url) const {
+  return fmt::format(
+      "etcd's data is from {}: put the address back, or else create {} on one control node and "
+      "restart it",
+      former_url, disk_.sole_survivor_mark().string());
 }
 
 bool JoinPolicy::goes_first(const RollCall& roll) const {
@@ -164,10 +194,33 @@ std::optional<Members> JoinPolicy::founders(const RollCall& roll, Duration waite
   return members;
 }
 
+// Empty if nothing speaks against joining the sponsor's cluster.
+Task<std::string> JoinPolicy::objection_to(NodeId sponsor) {
+  const Json list = co_await ask(sponsor, "/v3/cluster/member/list", Json::object());
+  const Members members = parse_members(field(list, "members"));
+  for (const Member& member : members) {
+    if (member.id == number(field(list, "header"), "member_id") && !has_our_format(member)) {
+      co_return fmt::format("etcd does not join {}, which runs another release of Trainline",
+                            node_name(sponsor));
+    }
+    if (!is_old_self(member) || member.peer_url == peer_url_) continue;
+    const bool is_alive = co_await is_running(context_, config_, member);
+    if (is_alive) {
+      co_return fmt::format("another {} is running at {}; stop one of them", node_name(self_),
+                            member.peer_url);
+    }
+  }
+  co_return std::string();
+}
+
 // Every step may be repeated. The disk is cleared last: until the old member is known to be gone,
 // its vote may still be needed.
-Task<std::optional<Entry>> JoinPolicy::rejoin(NodeId sponsor, bool oust_learner) {
+Task<std::optional<Entry>> JoinPolicy::rejoin(NodeId sponsor, bool oust_learner,
+                                              OnWaiting on_waiting) {
   try {
+    const std::string objection = co_await objection_to(sponsor);
+    on_waiting(objection.empty() ? "etcd is replacing this node's old member" : objection);
+    if (!objection.empty()) co_return std::nullopt;
     const Chooser is_in_the_way = [&](const Member& member) {
       return is_old_self(member) || (member.learner && oust_learner);
     };
@@ -207,13 +260,18 @@ Task<bool> JoinPolicy::leave() {
 }
 
 Task<bool> JoinPolicy::dismiss_unlisted() {
-  const Chooser is_unlisted = [this](const Member& member) {
-    const auto node = parse_node_name(member.name.substr(0, member.name.find('.')));
-    return node && !config_.has(*node);
-  };
   try {
-    co_await remove_members(self_, is_unlisted);
-    co_return true;
+    const Json list = co_await ask(self_, "/v3/cluster/member/list", Json::object());
+    const Members members = parse_members(field(list, "members"));
+    bool all_gone = true;
+    for (const Member& member : members) {
+      if (const auto node = node_of(member); !node || config_.has(*node)) continue;
+      // This node's file may be the one that is out of date.
+      const bool is_alive = co_await is_running(context_, config_, member);
+      if (!is_alive) co_await ask(self_, "/v3/cluster/member/remove", member_request(member.id));
+      all_gone = all_gone && !is_alive;
+    }
+    co_return all_gone;
   } catch (const Error& error) {
     spdlog::debug("etcd: cannot dismiss members yet: {}", error.what());
     co_return false;
@@ -230,7 +288,7 @@ Task<std::uint64_t> JoinPolicy::remove_members(NodeId sponsor, Chooser chosen) {
 }
 
 bool JoinPolicy::is_old_self(const Member& member) const {
-  return member.peer_url == peer_url_ || member.name.starts_with(node_name(self_) + ".");
+  return member.peer_url == peer_url_ || node_of(member) == self_;
 }
 
 Task<std::optional<NodeId>> JoinPolicy::find_sponsor() {

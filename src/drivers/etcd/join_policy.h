@@ -28,8 +28,11 @@ struct Entry {
 //     member has been seen stopped, a disk first waits for ReplicatedLog::kFence, once for each
 //     loss of the quorum.
 //  3. A blank disk votes only in a cluster that was founded with its ticket. The lowest of a
-//     majority of blank nodes founds one, if no other has a log.
+//     majority of blank nodes founds one, if no other has a log. One that was seen running and
+//     has fallen silent may be carrying on alone, and is waited for.
 //  4. A disk counts as having no log while another node tells of a later Generation.
+//  5. A log from another address never votes, since etcd would call the addresses that are in it.
+//     Those may be of the hall that it was copied from. A hall's only node carries on alone.
 class JoinPolicy {
  public:
   using OnWaiting = std::function<void(const std::string& sentence)>;
@@ -37,6 +40,7 @@ class JoinPolicy {
   JoinPolicy(asio::io_context& context, const Config& config, NodeId self, MemberDisk& disk);
 
   [[nodiscard]] std::string name() const { return member_name(self_, disk_); }
+  [[nodiscard]] std::string advice_on_move(const std::string& former_url) const;
 
   // This node's etcd must not be running: that is how the quorum is known to be the others'.
   Task<Entry> find_entry(OnWaiting on_waiting);
@@ -49,14 +53,15 @@ class JoinPolicy {
   Task<bool> others_could_elect();
   // Removes this node's member, whose etcd must not be running, and then its log.
   Task<bool> leave();
-  // Removes the members of control nodes that the configuration lacks.
+  // Removes the members of control nodes that the configuration lacks, unless they are running.
   Task<bool> dismiss_unlisted();
 
  private:
   using Chooser = std::function<bool(const Member&)>;
   // Returns the cluster's ID.
   Task<std::uint64_t> remove_members(NodeId sponsor, Chooser chosen);
-  Task<std::optional<Entry>> rejoin(NodeId sponsor, bool oust_learner);
+  Task<std::string> objection_to(NodeId sponsor);
+  Task<std::optional<Entry>> rejoin(NodeId sponsor, bool oust_learner, OnWaiting on_waiting);
   Task<Json> ask(NodeId node, std::string path, Json request);
   [[nodiscard]] std::optional<Members> founders(const RollCall& roll, Duration waited) const;
   [[nodiscard]] bool goes_first(const RollCall& roll) const;

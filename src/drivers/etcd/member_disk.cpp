@@ -18,7 +18,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kProgress =
-    "progress";  // Inside the member's data, so that it moves with it.
+    "progress";                              // Inside the member's data, so that it moves with it.
+constexpr const char* kAddress = "address";  // Likewise.
 constexpr const char* kPrevious = "previous-member";
 constexpr const char* kUnmeasured = "member-before-upgrade";
 
@@ -28,14 +29,18 @@ void flush(const fs::path& path) {
     throw std::system_error(errno, std::generic_category(), path.string());
 }
 
-// Zero if there is no such note.
-std::uint64_t read_note(const fs::path& path) {
-  std::uint64_t value = 0;
-  std::ifstream(path) >> std::hex >> value;
+// Zero or empty if there is no such note.
+template <class Value = std::uint64_t>
+Value read_note(const fs::path& path) {
+  Value value{};
+  std::ifstream note(path);
+  if (note.is_open() ? (note >> std::hex >> value).bad() : errno != ENOENT) {
+    throw std::system_error(errno, std::generic_category(), path.string());
+  }
   return value;
 }
 
-void write_note(const fs::path& path, std::uint64_t value) {
+void write_note(const fs::path& path, const auto& value) {
   const fs::path draft = path.string() + ".new";
   if (!(std::ofstream(draft) << std::hex << value << std::endl)) {
     throw std::system_error(errno, std::generic_category(), draft.string());
@@ -113,6 +118,21 @@ void MemberDisk::note_progress(std::uint64_t index) {
   }
 }
 
+std::string MemberDisk::address() const {
+  return read_note<std::string>(folder_ / "member" / kAddress);
+}
+
+bool MemberDisk::is_from_elsewhere(const std::string& peer_url) const {
+  const std::string noted = address();
+  return has_log() && !noted.empty() && noted != peer_url;
+}
+
+void MemberDisk::note_address(const std::string& peer_url) {
+  if (peer_url == address()) return;
+  require_same_folder();
+  write_note(folder_ / "member" / kAddress, peer_url);
+}
+
 std::uint64_t MemberDisk::store_bytes() const {
   std::error_code absent;
   const std::uintmax_t size = fs::file_size(folder_ / "member" / "snap" / "db", absent);
@@ -135,8 +155,7 @@ void MemberDisk::prepare_to_be_copied() {
 }
 
 void MemberDisk::remove_sole_survivor_mark() {
-  fs::remove(sole_survivor_mark());
-  flush(folder_);
+  if (fs::remove(sole_survivor_mark())) flush(folder_);
 }
 
 fs::path MemberDisk::keep_data_as(const std::string& name) {

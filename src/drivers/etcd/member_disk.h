@@ -42,6 +42,10 @@ class MemberDisk {
   [[nodiscard]] std::uint64_t progress() const;
   // Call while the member votes. Once it is as far as the data that was set aside, that goes.
   void note_progress(std::uint64_t index);
+  // The peer URL that the log has for this member. Empty if that is not known.
+  [[nodiscard]] std::string address() const;
+  [[nodiscard]] bool is_from_elsewhere(const std::string& peer_url) const;
+  void note_address(const std::string& peer_url);
   [[nodiscard]] std::uint64_t store_bytes() const;
 
   // Makes room for a new member of `cluster`. The old member's data is only set aside.

@@ -11,6 +11,7 @@
 #include <boost/beast/http.hpp>
 #include <sstream>
 
+#include "catalog/format.h"
 #include "security/stream.h"
 
 namespace trainline::etcd {
@@ -45,13 +46,30 @@ Task<> answer_all(std::shared_ptr<tcp::acceptor> acceptor, security::Tls tls, st
   }
 }
 
+std::string format_suffix() { return fmt::format("@{}", unsigned{kCatalogFormat}); }
+
+Task<Json> ask_for_members(asio::io_context& context, const Config& config, Address address) {
+  Gateway gateway(context, std::move(address), security::client_tls(config));
+  try {
+    co_return co_await gateway.get("/members", kAnswerWithin);
+  } catch (const Error&) {
+    co_return Json();
+  }
+}
+
 }  // namespace
 
 std::string member_name(NodeId node, const MemberDisk& disk) {
   const auto [cluster, generation] = disk.generation();
   const std::string suffix = generation == 0 ? "" : fmt::format(".{}.{}", cluster, generation);
-  return node_name(node) + "." + disk.ticket() + suffix;
+  return node_name(node) + "." + disk.ticket() + suffix + format_suffix();
 }
+
+std::optional<NodeId> node_of(const Member& member) {
+  return parse_node_name(member.name.substr(0, member.name.find('.')));
+}
+
+bool has_our_format(const Member& member) { return member.name.ends_with(format_suffix()); }
 
 Generation generation_of(const Members& members) {
   Generation latest;
@@ -118,13 +136,18 @@ std::optional<Members> RollCall::invitation(const std::string& name) const {
 }
 
 Task<Json> ask_peer_port(asio::io_context& context, const Config& config, NodeId node) {
-  Gateway gateway(context, address_of(config, node, Service::etcd_peer),
-                  security::client_tls(config));
-  try {
-    co_return co_await gateway.get("/members", kAnswerWithin);
-  } catch (const Error&) {
-    co_return Json();
-  }
+  return ask_for_members(context, config, address_of(config, node, Service::etcd_peer));
+}
+
+Task<bool> is_running(asio::io_context& context, const Config& config, Member member) {
+  const std::string& url = member.peer_url;  // SCHEME://HOST:PORT, as url_of() made it.
+  const std::size_t host = url.find("://") + 3;
+  const std::size_t colon = url.rfind(':');
+  Address address{url.substr(host, colon - host),
+                  static_cast<std::uint16_t>(std::stoul(url.substr(colon + 1)))};
+  std::erase_if(address.host, [](char letter) { return letter == '[' || letter == ']'; });
+  const Json said = co_await ask_for_members(context, config, address);
+  co_return said.is_array();
 }
 
 Task<RollCall> call_roll(asio::io_context& context, const Config& config, NodeId self) {
@@ -141,6 +164,7 @@ Task<RollCall> call_roll(asio::io_context& context, const Config& config, NodeId
       roll.generations[node] = {number(said, "cluster"), number(said, "generation")};
     }
     if (said.contains("blank")) roll.blank[node] = text(said, "blank");
+    if (said.contains("moved")) roll.moved.insert(node);
     if (said.contains("waiting")) {
       roll.waiting[node] =
           said["waiting"].is_null() ? std::nullopt : std::optional(number(said, "waiting"));
@@ -154,6 +178,9 @@ Notice::Notice(asio::io_context& context, const Config& config, NodeId self,
   Json says;
   if (disk.is_blank()) {
     says["blank"] = name;
+  } else if (disk.is_from_elsewhere(url_of(config, self, Service::etcd_peer))) {
+    says["waiting"] = Json();
+    says["moved"] = true;
   } else if (disk.has_log() && !disk.is_unusable() && !superseded) {
     says["waiting"] = disk.progress();
     says["cluster"] = std::to_string(disk.generation().cluster);

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,9 +26,11 @@ struct Member {
 };
 using Members = std::vector<Member>;
 
-// "NODE.TICKET", and after a survival "NODE.TICKET.CLUSTER.GENERATION". Names are all that a
-// running etcd can be made to tell without a quorum.
+// "NODE.TICKET", and after a survival "NODE.TICKET.CLUSTER.GENERATION", and then "@FORMAT" of the
+// catalog. Names are all that a running etcd can be made to tell without a quorum.
 std::string member_name(NodeId node, const MemberDisk& disk);
+std::optional<NodeId> node_of(const Member& member);
+bool has_our_format(const Member& member);
 // The latest that their names tell of.
 Generation generation_of(const Members& members);
 
@@ -41,6 +44,7 @@ struct RollCall {
   // Not blank, and yet to start etcd. With how far each one's log has got, if it has a usable one.
   std::map<NodeId, std::optional<std::uint64_t>> waiting;
   std::map<NodeId, Generation> generations;  // Of those that run, or wait with a usable log.
+  std::set<NodeId> moved;                    // Those that wait with a log from another address.
 
   [[nodiscard]] std::size_t answers() const {
     return running.size() + blank.size() + waiting.size();
@@ -54,6 +58,8 @@ struct RollCall {
 };
 
 Task<Json> ask_peer_port(asio::io_context& context, const Config& config, NodeId node);
+// Whether an etcd answers at the member's own address, which the configuration may not have.
+Task<bool> is_running(asio::io_context& context, const Config& config, Member member);
 Task<RollCall> call_roll(asio::io_context& context, const Config& config, NodeId self);
 
 // Answers roll calls in etcd's place while that is not running, until it is destroyed.

@@ -46,7 +46,7 @@ class ControlNode final : public NodeWrapper {
         broker_(Companion::broker(config, host.self())),
         console_(Companion::console(config, host.self())),
         log_(host.context(), address_of(config, host.self(), Service::etcd_client),
-             security::client_tls(config)),
+             security::client_tls(config), [this] { member_.give_up_damaged_data(); }),
         recorder_(config),
         catalog_file_(config.node_dir(host.self())),
         control_(host, config, log_, catalog_file_, &recorder_) {}
@@ -196,6 +196,7 @@ void serve_role(const Config& config, NodeId self) {
       }
       SocketHost host(with_gain, self);
       serve(host, StorageNode(host, host.config(), *shelf));
+      shelf->back_up_catalog();
       break;
     }
     case Role::control: {
