@@ -17,3 +17,5 @@ While an IOC is silent, a scout channel searches for it every 1.5 s at another p
 ## Cost, and what was tried
 
 Further probes on the old connection would only queue behind the first. Reconnecting with no scout would burden an IOC that is merely busy. The first version kept each IOC's state in a `thread_local`, and did nothing: libca runs callbacks one at a time, but on each connection's own thread.
+
+The second version counted only a probe's answer as a sign of life. After a long freeze, PVs that were back were called silent again, or moved, so a device went to `ERROR` up to twice more and refused writes. A model that reviewed it found this in 16 of 16 freezes. A channel's connection now counts too, and `test_a_write_that_outlasts_a_freeze_does_not_block_its_ioc` requires that a PV comes back once.

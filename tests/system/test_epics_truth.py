@@ -136,6 +136,7 @@ def test_a_write_that_outlasts_a_freeze_does_not_block_its_ioc(rig, monkeypatch)
     device.set("to", 1)
     with frozen(ioc.process):
         wait_for("libca to give up", lambda: "is disconnected" in device.status)
+        gone = device.read("volts").time
     await_value(device, "to", 1)
     await_value(device, "volts", 5)
     await_value(device, "state", "ON")
@@ -143,6 +144,7 @@ def test_a_write_that_outlasts_a_freeze_does_not_block_its_ioc(rig, monkeypatch)
         device.set("to", 2, timeout=30)
     device.set("volts", 6)
     assert ioc.get("V") == "6"
+    assert None not in [it.value for it in device.history("volts") if it.time > gone]
 
 
 @pytest.mark.parametrize("status", ["does not answer", "is disconnected"])

@@ -91,6 +91,7 @@ void Channel::on_connection(ca::ConnectionEvent event) {
   self.silent_ = false;
   const bool up = event.operation == ca::kConnectionUp;
   if (up) self.link_ = link_to(ca::ca_host_name(event.channel));
+  self.just_connected_ = up && !self.is_astray();
   self.must_reopen_ = up && (self.put_orphaned_ || self.is_astray());
   if (up && !self.must_reopen_) {
     self.ioc_ = ca::ca_host_name(event.channel);

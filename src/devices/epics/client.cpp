@@ -66,6 +66,12 @@ void Client::scout(Ioc& ioc, const Channel& silent) {
 }
 
 void Client::tick() {
+  // That is an answer too. Otherwise PVs that are back would be called silent, or be moved.
+  for (Channel& channel : channels_) {
+    if (!channel.take_just_connected()) continue;
+    if (const auto ioc = iocs_.find(channel.ioc()); ioc != iocs_.end())
+      ioc->second->unheard_for = {};
+  }
   auto before = std::exchange(iocs_, {});
   for (Channel& channel : channels_) {
     if (!(channel.can_probe() || channel.is_unresponsive()) || iocs_.contains(channel.ioc()))
