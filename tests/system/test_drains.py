@@ -1,5 +1,6 @@
 """A storage node is called drained only when the hall can really do without it."""
 
+import subprocess
 import time
 from contextlib import closing
 
@@ -10,7 +11,7 @@ from test_maintenance import await_trains
 from test_survival import light, on, recorded
 
 from trainline_check.rig import faults
-from trainline_check.rig.disks import VolatileDisk
+from trainline_check.rig.disks import VolatileDisk, small_disk
 from trainline_check.rig.waiting import wait_for
 
 NODE = "storage-2"
@@ -50,6 +51,30 @@ def test_a_node_is_not_drained_while_the_file_in_progress_is_on_it(rig, fault):
     hall.cli("drain", NODE).ok()
     faults.kill(hall, NODE, "storage-0")
     expect.reads_back(hall, run)
+
+
+def test_a_drain_that_a_read_only_disk_holds_up_says_so(rig):
+    need_privileges()
+    runs = rig.folder / "hall/data" / NODE / "runs"
+    rig.stack.enter_context(small_disk(runs, 1_000_000_000))
+    hall = rig.start(light(rig), dark=False)
+    recorded(hall)
+    remount = ["mount", "-o", "remount,ro", runs]
+    wait_for("no file to be open", lambda: subprocess.run(remount, check=False).returncode == 0)
+    reply = hall.cli("drain", NODE, timeout_s=90)
+    assert reply.code == 1
+    assert "Read-only file system" in reply.text
+
+
+def test_a_drain_outlasts_a_power_cut(rig):
+    need_privileges()
+    disk = VolatileDisk(rig.folder / "hall/data/builder-1", rig.folder / "disk.img", 4_000_000_000)
+    rig.stack.enter_context(closing(disk))
+    hall = rig.start(light(rig), dark=False)
+    hall.cli("drain", "builder-1").ok()
+    faults.cut_power(hall, [disk])
+    hall.start()
+    assert hall.cli.status()["builder-1"]["draining"]
 
 
 def test_the_last_node_of_the_only_other_machine_is_not_drained(rig):

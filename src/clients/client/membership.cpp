@@ -5,6 +5,7 @@
 #include <ranges>
 #include <set>
 #include <thread>
+#include <utility>
 
 #include "catalog/layout.h"
 #include "client/client.h"
@@ -21,6 +22,7 @@ using Kind = ClientError::Kind;
 constexpr Duration kPatience = 3s;
 constexpr Duration kAskEvery = 250ms;
 constexpr Duration kLongestAbsence = 10s;  // Of a node that is being drained.
+constexpr Duration kLongestFailure = 15s;  // Of its disk, while it hands nothing over.
 
 std::vector<NodeStatus> ask_role(const Config& config, Role role, Duration patience = kPatience) {
   std::vector<NodeId> nodes = config.nodes();
@@ -235,6 +237,8 @@ void drain_node(const Config& config, NodeId node, const Watcher& watcher) {
   set_draining(config, node, true);
 
   Instant heard = std::chrono::steady_clock::now();
+  Instant got_on = heard;
+  std::uint64_t left_before = 0;
   for (std::uint64_t most = 0;; std::this_thread::sleep_for(kAskEvery)) {
     const NodeStatus status = order(config, node, std::nullopt);
     const Instant now = std::chrono::steady_clock::now();
@@ -248,6 +252,16 @@ void drain_node(const Config& config, NodeId node, const Watcher& watcher) {
     }
     const auto left = status.fields.value("ranges_to_hand_over", most);
     most = std::max(most, left);
+    const std::string failure = status.fields.value("drain_failure", "");
+    if (left < std::exchange(left_before, left) || failure.empty()) got_on = now;
+    if (now - got_on > kLongestFailure) {
+      throw ClientError(
+          Kind::failed,
+          fmt::format(
+              "{} cannot finish draining, because its disk fails: {}. Stop it, and keep its "
+              "disk until `trainline verify` passes for each run",
+              node_name(node), failure));
+    }
     if (most != 0 && watcher.on_progress) {
       const std::uint64_t each = config.hall.trains_per_file;
       watcher.on_progress({Progress::Stage::draining, (most - left) * each, most * each});

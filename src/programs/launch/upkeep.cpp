@@ -3,10 +3,10 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
-#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "config/roster.h"
+#include "files/disk_file.h"
 #include "launch/roles.h"
 
 namespace trainline {
@@ -89,8 +89,14 @@ void Upkeep::drain(bool draining) {
   if (draining == draining_) return;
   draining_ = draining;
   spdlog::info("{} {}", node_name(self_), draining ? "is draining" : "is back in service");
-  std::error_code ignored;
-  if (!(draining ? std::ofstream(mark_).good() : std::filesystem::remove(mark_, ignored))) {
+  try {
+    if (draining) {
+      DiskFile(mark_, DiskFile::Mode::create).sync();
+    } else {
+      std::filesystem::remove(mark_);
+    }
+    sync_folder(mark_.parent_path());
+  } catch (const std::runtime_error&) {
     spdlog::warn("cannot change {}, so a restart will undo this", mark_.string());
   }
   node_.set_draining(draining);

@@ -15,6 +15,7 @@ constexpr Duration kStalledAfter = 3s;
 constexpr Duration kMendedAfter = 1s;  // With no failure, if writes succeed again.
 constexpr Duration kRefuseAfterFailure = 250ms;
 constexpr Duration kWarnAfterFailure = 30s;
+constexpr Duration kFailureRecursWithin = 12s;  // If it is what holds a repair pass up.
 constexpr Duration kMeasureEvery = 500ms;
 constexpr Duration kProbeEvery = 5s;
 // At high train rates an fsync costs more than the piece that it is for. So pieces linger, if that
@@ -260,6 +261,7 @@ void Storage::describe(nlohmann::json& status) {
   }
   if (const auto left = ranges_to_hand_over()) {
     status.update({{"ranges_to_hand_over", *left}, {"drained", *left == 0}});
+    if (has_failed_within(kFailureRecursWithin)) status["drain_failure"] = store_.last_failure();
   }
 }
 
