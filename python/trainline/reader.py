@@ -110,21 +110,33 @@ class FetchedRun:
             stored = self._locate(train, chosen, reader)
             out = self._allocate((len(stored.positions), len(chosen), *frame_shape), dtype)
             reader.read(stored, out, self._threads or len(os.sched_getaffinity(0)))
-            return out
+            if stored.is_described:
+                return out
+            count, _ = reader.frames_by_ledger(train)
+            return np.full((count, *out.shape[1:]), np.nan if calibrated else 0, dtype)
 
         return self._ask(read)
 
     def positions(self, train: int) -> tuple[int, ...]:
         """Each stored frame's position in its train. They have gaps if the run kept only hits."""
-        return tuple(self._ask(lambda reader: self._locate(train, (), reader)).positions)
+        return self._describe(train, "positions")
 
     def pulses(self, train: int) -> tuple[int, ...]:
         """Each stored frame's pulse ID."""
-        return tuple(self._ask(lambda reader: self._locate(train, (), reader)).pulses)
+        return self._describe(train, "pulses")
 
     def cells(self, train: int) -> tuple[int, ...]:
         """Each stored frame's memory cell."""
-        return tuple(self._ask(lambda reader: self._locate(train, (), reader)).cells)
+        return self._describe(train, "cells")
+
+    def _describe(self, train: int, what: str) -> tuple[int, ...]:
+        stored = self._ask(lambda reader: self._locate(train, (), reader))
+        if stored.is_described:
+            return tuple(getattr(stored, what))
+        count, pulses = self._ask(lambda reader: reader.frames_by_ledger(train))
+        if count and (what == "cells" or count != len(pulses)):
+            raise Invalid(f"the folder has no module of train {train}, so its {what} are unknown")
+        return tuple(pulses[:count] if what == "pulses" else range(count))
 
     def missing_modules(self, train: int) -> tuple[int, ...]:
         stored = self._ask(lambda reader: self._locate(train, self.modules, reader))

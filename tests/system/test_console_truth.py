@@ -110,3 +110,22 @@ def test_the_first_search_finds_devices_by_their_condition(rig):
     status, answer = ask(viewers.console_url(hall) + "api/devices?words=x")
     (row,) = answer["listed"]
     assert status == 200 and (row["locked_by"] == "me" or row["stale"])
+
+
+def test_a_stop_ends_only_the_run_that_was_shown(rig, page):
+    hall = rig.start(dark=False)
+    connection = trainline.connect(hall.cli.config)
+    hall.record()
+
+    def let_a_script_come_first(route):
+        connection.stop_run().wait()
+        hall.record_when_ready()
+        route.continue_()
+
+    page.route("**/api/run/stop", let_a_script_come_first)
+    page.goto(viewers.console_url(hall))
+    page.click("#stop")
+    expect(page.locator("#stop")).to_have_text("Confirm")
+    with page.expect_response("**/api/run/stop", timeout=60_000):
+        page.click("#stop")
+    assert connection.run(2).last_train is None

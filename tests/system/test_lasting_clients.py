@@ -1,16 +1,24 @@
 """Scans, streams and consoles stay right when the hall changes under them."""
 
+import os
+import subprocess
+import sys
 import threading
 
 import device_halls
+import h5py
 import numpy as np
 import pytest
+import science
 from bluesky import RunEngine
 from bluesky.plans import scan
 from device_halls import trainline
 from halls import await_train_ids
 from jungfrau_sender import Sender
+from test_console_api import ask
 
+from trainline_check.rig import faults, viewers
+from trainline_check.rig.preloads import WrongClock
 from trainline_check.rig.waiting import wait_for
 
 MOTOR = '[[devices]]\nname = "X"\nclass = "motor"\nrecord = true\n'
@@ -95,3 +103,31 @@ def test_live_results_go_on_when_train_ids_come_again(rig):
         reader.start()
         wait_for("trains with the same IDs", lambda: len(again) > 5, 60)
     reader.join()
+
+
+def test_runs_from_the_console_and_a_notebook_have_the_edited_geometry(rig, tmp_path):
+    geometry = "[geometry]\ndistance_mm = 100\nwavelength_angstrom = 1.0\n"
+    hall = science.start(rig, geometry, dark=True, **SMALL)
+    notebook, url = trainline.connect(hall.cli.config), viewers.console_url(hall) + "api/"
+    assert ask(url + "clock")[0] == 200
+    text = hall.cli.config.read_text()
+    hall.cli.config.write_text(text.replace("angstrom = 1.0", "angstrom = 2.0"))
+    first = notebook.run(ask(url + "run/start", {"trains": 2})[1]["run"]).wait()
+    for run in (first, notebook.start_run(2).wait()):
+        with h5py.File(next(run.fetch(tmp_path / str(run.number)).glob("*.nxs"))) as master:
+            assert master["entry/instrument/beam/incident_wavelength"][()] == 2
+
+
+CLOCK_AHEAD = """
+import sys, trainline
+print(trainline._core.clock_ahead(trainline._core.Config(sys.argv[1])))
+"""
+
+
+def test_a_scan_allows_for_a_slow_clock_although_a_front_end_is_silent(rig, tmp_path):
+    hall = science.start(rig, **SMALL | {"modules": 4})
+    argv = [*WrongClock(tmp_path, -0.8).wrapper, sys.executable, "-c", CLOCK_AHEAD, hall.cli.config]
+    environment = os.environ | {"PYTHONPATH": str(device_halls.BUILD / "python")}
+    with faults.paused(hall, "frontend-0"):
+        ahead = wait_for("an offset", lambda: float(subprocess.check_output(argv, env=environment)))
+    assert ahead > 0.79

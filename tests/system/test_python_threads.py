@@ -27,7 +27,7 @@ def test_a_program_ends_cleanly_while_a_daemon_thread_waits(rig):
     hall, connection = device_halls.start(rig, '[[devices]]\nname = "X"\nclass = "motor"\n')
     hall.take_dark()
     connection.start_run()
-    for work in ("list(stream)", "list(events)"):
+    for work in ("list(stream)", "list(events)", "run.wait()"):
         with device_halls.python(DAEMON, hall.cli.config, work) as program:
             assert program.wait(120) == 0, work
 

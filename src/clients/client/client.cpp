@@ -19,6 +19,7 @@
 #include "client/verify.h"
 #include "config/folders.h"
 #include "config/geometry_file.h"
+#include "config/load.h"
 #include "files/archive_label.h"
 #include "files/manifest.h"
 #include "net/socket_host.h"
@@ -93,6 +94,16 @@ void require_sense(const RunRequest& request, const Shape& shape) {
   if (request.keep != Keep::all) refuse("a dark run has no hits, so it keeps all its frames");
 }
 
+// A console or a notebook may have read its file long ago.
+std::optional<Geometry> present_geometry(const Config& config) try {
+  std::error_code unreadable;
+  const bool can_reread = std::filesystem::is_regular_file(config.file, unreadable);
+  const Config present = can_reread ? load_config(config.file) : config;
+  return with_file_read(present.geometry, present.detector.shape);
+} catch (const ConfigError& error) {
+  throw ClientError(ClientError::Kind::bad_request, error.what());
+}
+
 // Without its symbolic links, as far as this machine may see them.
 std::filesystem::path resolved(const std::filesystem::path& path) {
   std::error_code error;
@@ -138,7 +149,7 @@ void require_operator(const Config& config) {
 
 Run Client::start_run(const RunRequest& request) const {
   require_sense(request, config_.detector.shape);
-  const std::optional<Geometry> geometry = with_file_read(config_.geometry, config_.detector.shape);
+  const std::optional<Geometry> geometry = present_geometry(config_);
   Call call(config_, watcher_);
   Session& session = call.session;
   const StartRequest start{.trains = request.trains,

@@ -6,6 +6,7 @@
 #include "client/run_facts.h"
 #include "client/status.h"
 #include "python/bindings.h"
+#include "python/gil.h"
 
 namespace py = pybind11;
 
@@ -15,7 +16,7 @@ namespace {
 // A client whose long calls end on Ctrl-C, or when `cancelled` says so.
 Client interruptible(const Config& config, std::function<bool()> cancelled = {}) {
   return Client(config, {.cancelled = [cancelled = std::move(cancelled)] {
-                  const py::gil_scoped_acquire acquire;
+                  const WithoutGil::Interlude acquire;
                   return PyErr_Occurred() != nullptr || PyErr_CheckSignals() != 0 ||
                          (cancelled && cancelled());
                 }});
@@ -38,7 +39,7 @@ void ledger(const Config& config, std::uint32_t run, bool follow,
             const std::function<void(py::list)>& sink, std::function<bool()> cancelled) {
   interruptible(config, std::move(cancelled))
       .ledger(RunId{run}, follow, [&](const RunSettings& settings, std::span<const Verdict> found) {
-        const py::gil_scoped_acquire acquire;
+        const WithoutGil::Interlude acquire;
         py::list rows;
         for (const Verdict& verdict : found) {
           const ModuleSet missing = ModuleSet::first(settings.shape.modules) - verdict.present();
@@ -63,22 +64,19 @@ std::pair<std::vector<std::string>, std::vector<std::string>> fetch(
   return {report.losses, report.notes};
 }
 
-// By how many seconds the front-ends' clocks may be ahead of this machine's; 0 if they seem to
-// agree.
+// By how many seconds the front-ends' clocks are ahead of this machine's, at most.
 double clock_ahead(const Config& config) {
-  const auto now = [] { return to_seconds(std::chrono::system_clock::now()); };
   StatusOptions options;
   std::ranges::copy_if(config.nodes(), std::back_inserter(options.nodes),
                        [](NodeId node) { return node.role == Role::frontend; });
-  const double asked = now();
+  const double asked = to_seconds(std::chrono::system_clock::now());
   std::vector<double> times;
   for (const NodeStatus& status : query_status(config, options)) {
     if (status.answered()) times.push_back(status.fields.at("time"));
   }
   if (times.empty()) return 0;
   std::ranges::sort(times);
-  const double median = times[times.size() / 2];
-  return asked <= median && median <= now() ? 0 : median - asked;
+  return times[times.size() / 2] - asked;
 }
 
 py::tuple fields(const Run& run) {
@@ -103,7 +101,7 @@ py::tuple fields(const Run& run) {
 }  // namespace
 
 void bind_runs(py::module_& module) {
-  const py::call_guard<py::gil_scoped_release> unlocked;
+  const py::call_guard<WithoutGil> unlocked;
   using Id = std::uint32_t;
   py::class_<Run>(module, "Run").def("fields", fields);
   using Text = std::optional<std::string>;
