@@ -22,6 +22,8 @@ A folder whose manifest has more saved trains than the catalog, or a file with a
 
 Wrong guess: that the manifest could always get its line first, as it must for new names. After a crash in between, a whole range of sound files would count as edited, and be kept twice.
 
+Another: that a draft can always be renamed. A model that tested this fix found that a fetch failed if `calibration/` was a link to another disk. Such a file is now copied, synced and then named (`test_linked_subfolders.py`).
+
 ## Cost
 
 A replaced file is read back once. Each batch syncs the folder once more. A folder that is fuller than the catalog is not freed until somebody moves it away.

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "files/hdf5.h"
+#include "files/part_file.h"
 #include "files/seal.h"
 
 namespace trainline {
@@ -44,9 +45,16 @@ Fragments fragments_in(const fs::path& folder, const std::string& name) {
   return fragments;
 }
 
-void move_file(const fs::path& from, const fs::path& to) {
+void move_file(const fs::path& from, const fs::path& to) try {
   fs::create_directories(to.parent_path());
   fs::rename(from, to);
+} catch (const fs::filesystem_error& error) {
+  // A subfolder may be a link to another disk.
+  if (error.code() != std::errc::cross_device_link) throw;
+  PartFile copy(to);
+  fs::copy_file(from, copy.disk().path(), fs::copy_options::overwrite_existing);
+  copy.finish();
+  fs::remove(from);
 }
 
 // Does all its reading when it is made, so that the files then change places in a moment.
