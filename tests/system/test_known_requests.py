@@ -3,7 +3,10 @@
 import itertools
 import time
 
+import device_halls
 import pytest
+from device_halls import MOTOR
+from extra_data import RunDirectory
 from test_console_api import ask
 
 from trainline_check.rig import faults, viewers
@@ -67,14 +70,6 @@ def test_a_node_that_keeps_crashing_holds_up_no_verdict(rig):
     assert hall.cli("run", "show", run.run).one()["state"] == "finished"
 
 
-@known("the wait for a dark run lasts until every builder has its constants")
-def test_a_builder_that_cannot_reach_storage_holds_up_no_dark_run(rig):
-    hall = start_apart(rig, dark=False)
-    (hall.folders["builder-0"].parent / ".cache").write_text("")  # As if on separate machines.
-    with rig.network.cuts(itertools.product(hall.spec.nodes("storage"), ["builder-0"])):
-        hall.cli("run", "start", "--dark", "--trains", 5, "--wait", timeout_s=12).ok()
-
-
 @known("the deadline of a POST is checked only before the wait for constants")
 def test_a_start_over_http_is_answered_within_its_deadline(rig):
     hall = rig.start(rig.spec(modules=1), dark=False)
@@ -94,3 +89,15 @@ def test_down_stops_a_node_that_is_about_to_be_restarted(rig):
     hall.cli("down", "builder-0").ok()
     with pytest.raises(TimeoutError):
         wait_for("it to return", lambda: hall.cli.status()["builder-0"]["state"] == "up", 7)
+
+
+@known("only the control nodes watch the recorded devices")
+def test_device_values_outlast_the_death_of_all_control_nodes(rig, tmp_path):
+    hall, devices = device_halls.start(rig, modules=1)
+    devices[MOTOR].speed = 1
+    devices[MOTOR].set("targetPosition", 90)
+    run = devices.start_run(40)
+    sleep_until(faults.kill(hall, *hall.spec.nodes("control")) + 2)
+    hall.revive(*hall.spec.nodes("control"))
+    data = RunDirectory(run.wait().fetch(tmp_path / "fetched"))
+    assert data[MOTOR, "actualPosition.known"].ndarray().all()

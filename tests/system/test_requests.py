@@ -57,3 +57,11 @@ def test_trains_that_wait_for_their_verdicts_are_counted_by_their_step(rig):
     back = time.time()
     next((row for row in run.follow() if row.triggered_at > back + 4), None)
     assert hall.cli("run", "show", run.number).one()["end_cause"] != "storage_full"
+
+
+def test_a_builder_that_cannot_reach_storage_holds_up_no_dark_run(rig):
+    spec = rig.spec(modules=1, builders=3)
+    hall = rig.start(spec, apart=[*spec.nodes("storage"), "builder-0"], dark=False)
+    (hall.folders["builder-0"].parent / ".cache").write_text("")  # As if on separate machines.
+    with rig.network.cuts((node, "builder-0") for node in spec.nodes("storage")):
+        hall.cli("run", "start", "--dark", "--trains", 5, "--wait", timeout_s=60).ok()

@@ -14,6 +14,7 @@ using Kind = ClientError::Kind;
 constexpr Duration kLongestOutage = 60s;
 constexpr Duration kSuspectOutage = 1s;
 constexpr Duration kAskBuildersEvery = 50ms;
+constexpr Duration kWaitForLastBuilders = 10s;
 // A run this near its last trigger counts as draining: a stop takes effect a moment ahead.
 constexpr Duration kAboutToEnd = 1s;
 constexpr Duration kBeforeReadingUnsealed = 2s;
@@ -87,7 +88,7 @@ Session::Step drain_step(Session& session, RunId id) {
 
 Session::Step constants_in_use_step(Session& session, RunId id) {
   const std::uint64_t request = session.host().random();
-  return [&session, id, request,
+  return [&session, id, request, enough_since = std::optional<Instant>(),
           retrier =
               Retrier(session.host(), session.mirror(), ConstantsRequest{request, id})]() mutable {
     const Run& run = session.run(id);
@@ -96,6 +97,10 @@ Session::Step constants_in_use_step(Session& session, RunId id) {
     retrier.pursue(reply.has_value(), kAskBuildersEvery);
     if (reply) {
       if (reply->result == Kind::done) return true;
+      if (reply->result == Kind::unknown) {
+        if (!enough_since) enough_since = session.host().now();
+        if (session.host().now() - *enough_since > kWaitForLastBuilders) return true;
+      }
       if (reply->result == Kind::failed || reply->result == Kind::bad_request) {
         throw ClientError(reply->result, reply->cause);
       }

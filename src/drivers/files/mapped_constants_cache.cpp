@@ -73,8 +73,10 @@ bool MappedConstantsCache::volunteer(const PieceKey& key, Digest digest) {
   const auto now = fs::file_time_type::clock::now();
   if (!fs::create_directory(claim, error)) {
     const auto claimed = fs::last_write_time(claim, error);
+    // Renewing it would let a builder whose fetches keep failing shut the others out.
+    if (!error && claimed == claims_[claim]) return true;
     // A claim from the future means that the clock has stepped back.
-    if (!error && claimed != claims_[claim] && std::chrono::abs(now - claimed) < patience_) {
+    if (!error && std::chrono::abs(now - claimed) < patience_) {
       return false;
     }
     fs::last_write_time(claim, now, error);

@@ -35,11 +35,13 @@ bool RunDesk::on_message(NodeId from, const Message& message) {
     // A dark run that is not in use is loaded by nobody.
     const Run* in_use = dark_in_use(keeper_.catalog(), config_.detector.shape);
     const Run* asked = keeper_.catalog().find(ask->dark_run);
-    const bool loaded = asked != nullptr && asked->finished() &&
-                        (in_use != asked || builders_without(view_, ask->dark_run) == 0);
-    host_.send(from, loaded ? Reply{ask->request, Result::done, ask->dark_run, {}}
-                            : Reply{ask->request, Result::refused, ask->dark_run,
-                                    "builders are still loading its constants"});
+    const unsigned loading = in_use == asked ? builders_without(view_, ask->dark_run) : 0;
+    // "Unknown" says that enough have them for a run, and that the rest may never get them.
+    Result result = loading == 0 ? Result::done : Result::unknown;
+    if (asked == nullptr || !asked->finished() || loading > view_.up(Role::builder).size() / 2) {
+      result = Result::refused;
+    }
+    host_.send(from, Reply{ask->request, result, ask->dark_run, {}});
   } else {
     return false;
   }

@@ -37,6 +37,14 @@ TEST_F(ConstantsCacheTest, OneBuilderFetchesForAll) {
   EXPECT_FALSE(other.find(piece.info.key, constants(2).info.digest));
 }
 
+TEST_F(ConstantsCacheTest, AVolunteerThatKeepsFailingIsReplaced) {
+  MappedConstantsCache impatient(folder, 200ms);
+  const auto deadline = std::chrono::steady_clock::now() + 20s;
+  while (volunteers(one) && !volunteers(impatient)) {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+  }
+}
+
 TEST_F(ConstantsCacheTest, AStalledVolunteerIsReplacedWhicheverWayTheClockSteps) {
   for (const auto step : {-2h, 2h}) {
     fs::remove_all(folder);
