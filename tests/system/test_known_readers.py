@@ -6,7 +6,6 @@ import sys
 import device_halls
 import pytest
 import science
-import test_security
 from bluesky import RunEngine
 from bluesky.plans import count
 from device_halls import trainline
@@ -77,18 +76,6 @@ def test_a_stream_with_a_fast_clock_has_the_devices_values(rig, tmp_path):
     clock, path = WrongClock(tmp_path, 2), f"PYTHONPATH={device_halls.BUILD / 'python'}"
     argv = [*clock.wrapper, path, sys.executable, "-c", VALUES, hall.cli.config]
     assert int(subprocess.check_output(argv, timeout=120)) < 3
-
-
-@known("groups go by their name alone")
-def test_an_observer_takes_no_train_from_an_operators_group(rig):
-    hall = test_security.start(rig)
-    hall.take_dark()
-    observer = trainline.connect(test_security.machine(hall, "guest", "observer").config)
-    operator = trainline.connect(hall.cli.config)
-    with operator.stream("g", max_lag=60) as own, observer.stream("g") as other:
-        operator.start_run(5).wait()
-        drain(other)
-        assert len(drain(own)) == 5
 
 
 @known("a hall on one machine trusts every user of it")

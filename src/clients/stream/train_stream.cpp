@@ -8,14 +8,16 @@
 #include <thread>
 
 #include "device_recorder/recorder.h"
+#include "net/permissions.h"
 #include "net/socket_host.h"
+#include "security/credentials.h"
 #include "stream/stream_worker.h"
 
 namespace trainline {
 namespace {
 
 // A stream without a group has one of its own, under a name that no other can have.
-StreamOptions checked(StreamOptions options, NodeId self) {
+StreamOptions checked(StreamOptions options, NodeId self, security::Rank rank) {
   const auto refuse = [](const std::string& cause) {
     throw ClientError(ClientError::Kind::bad_request, cause);
   };
@@ -27,6 +29,7 @@ StreamOptions checked(StreamOptions options, NodeId self) {
                        to_seconds(kLongestStreamLag)));
   }
   options.group = options.group ? "group " + *options.group : node_name(self);
+  if (rank < security::Rank::operator_) options.group->insert(0, net::kObserversGroup);
   return options;
 }
 
@@ -58,7 +61,8 @@ class TrainStream::Engine {
                 if (!was_refused_) passing_error_ = std::make_exception_ptr(error);
               });
             }};
-    worker_.emplace(host_, host_.config(), *devices_, checked(std::move(options), host_.self()),
+    worker_.emplace(host_, host_.config(), *devices_,
+                    checked(std::move(options), host_.self(), security::own_rank(config)),
                     std::move(hooks));
     thread_ = std::jthread([this] { serve(); });
   }

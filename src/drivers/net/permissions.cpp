@@ -32,10 +32,13 @@ Rank rank_needed_for(const Message& message) {
   if (is_any_of<StartRequest, StopRequest, RecoverRequest, ReloadRequest, Drain, PieceOffer,
                 PieceData, PieceCancel>(message))
     return Rank::operator_;
+  if (const auto* wish = std::get_if<StreamWish>(&message)) {
+    return wish->group.starts_with(kObserversGroup) ? Rank::observer : Rank::operator_;
+  }
   // A client's report only draws a ControlBeat.
   const bool looks = is_any_of<StatusRequest, ExportQuery, Report, Subscribe, Unsubscribe,
                                ConstantsRequest, HoldingsRequest, PieceRequest, PiecePull, PieceAck,
-                               Watch, FramesRequest, StreamWish, TraceRequest>(message);
+                               Watch, FramesRequest, TraceRequest>(message);
   return looks ? Rank::observer : Rank::node;
 }
 
