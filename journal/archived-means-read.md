@@ -13,6 +13,9 @@ Found by models that tested and reviewed 0.3.1 without having written it. In eac
 
 Not chosen: to have `export` mark all the archive's ranges as missing. Nobody writes a freed range for the archive, so those would not have been read, and a failure could not have been withdrawn.
 
+A model that tested this fix found two faults in making it an export of its own. It failed if one storage node could not reach the archive, because only the archive's own jobs avoided such a node; now these do too.
+And `run show` named the folder twice.
+
 ## Cost
 
 `run delete` reads for up to 60 s for each export. It does not call a larger one archived, and names `verify DIR` instead: a hall that needs room cannot wait for hours.
@@ -20,4 +23,4 @@ Each export outside the archive has constants of its own. `BeginExport` has a ne
 
 ## Tests
 
-`test_only_copy.py`, and `test_constants_are_shared_read_only_and_never_with_an_export`.
+`test_only_copy.py`, `test_export_into_archive.py`, and `test_constants_are_shared_read_only_and_never_with_an_export`.

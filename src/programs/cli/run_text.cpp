@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include <algorithm>
 #include <map>
 
 #include "catalog/end_cause.h"
@@ -172,12 +173,13 @@ std::vector<std::pair<const char*, std::string>> labels_of(const Run& run) {
 std::vector<std::string> export_lines(const Run& run) {
   std::vector<std::string> lines;
   for (const Export& copy : run.exports) {
-    lines.push_back(copy.state == Export::State::complete
-                        ? "in " + copy.folder
-                        : fmt::format("only {} {}, in {}",
-                                      count_text(listed_trains(run, copy), "train"),
-                                      copy.state == Export::State::writing ? "so far" : "of them",
-                                      copy.folder));
+    std::string line =
+        copy.state == Export::State::complete
+            ? "in " + copy.folder
+            : fmt::format("only {} {}, in {}", count_text(listed_trains(run, copy), "train"),
+                          copy.state == Export::State::writing ? "so far" : "of them", copy.folder);
+    // An export that was ordered into the archive has the folder of the archive's own.
+    if (std::ranges::count(lines, line) == 0) lines.push_back(std::move(line));
   }
   if (const std::uint64_t freed = freed_trains(run); freed != 0) {
     lines.push_back(

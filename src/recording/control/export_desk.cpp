@@ -122,7 +122,11 @@ JobsByNode ExportDesk::plan_for(const Crew& crew) const {
   }
   StorageSet able;
   for (const unsigned node : crew.exporters | std::views::keys) able.insert(node);
-  return plan_exports(keeper_.catalog(), {}, able, {}, crew.stuck());
+  OutOfReach out_of_reach{.archive = seen_archive().first};
+  for (const auto& [node, exporter] : for_archive_.exporters) {
+    if (exporter.poll.archive != out_of_reach.archive) out_of_reach.nodes.insert(node);
+  }
+  return plan_exports(keeper_.catalog(), {}, able, {}, crew.stuck(), out_of_reach);
 }
 
 std::string ExportDesk::archive_trouble() const {

@@ -122,6 +122,13 @@ bool is_on_the_hall(const std::pair<const std::uint32_t, Placement>& entry) {
   return entry.first != RangeKey::kConstants && !entry.second.is_freed();
 }
 
+StorageSet writers_of(const Run& run, const Export& copy, StorageSet able,
+                      const OutOfReach& out_of_reach) {
+  const Export* archived = export_to(run, out_of_reach.archive);
+  const StorageSet others = able - out_of_reach.nodes;
+  return archived != nullptr && archived->folder == copy.folder && !others.empty() ? others : able;
+}
+
 std::vector<RangeKey> oldest_ranges(const Catalog& catalog, ArchiveId archive, const Shape& shape,
                                     double bytes, const std::set<ExportId>& left_out) {
   // Should every copy of its constants be lost, they are computed from its frames again.
@@ -144,7 +151,8 @@ std::vector<RangeKey> oldest_ranges(const Catalog& catalog, ArchiveId archive, c
 }  // namespace
 
 JobsByNode plan_exports(const Catalog& catalog, ArchiveId archive, StorageSet able,
-                        const std::vector<RangeKey>& to_free, const std::set<ExportId>& stuck) {
+                        const std::vector<RangeKey>& to_free, const std::set<ExportId>& stuck,
+                        const OutOfReach& out_of_reach) {
   Planner planner;
   std::map<RunId, std::vector<std::uint32_t>> freeing;
   for (const RangeKey range : to_free) freeing[range.run].push_back(range.index);
@@ -159,7 +167,8 @@ JobsByNode plan_exports(const Catalog& catalog, ArchiveId archive, StorageSet ab
       for (const Export& copy : run.exports) {
         const bool is_ours =
             archive == ArchiveId{} ? copy.archive == archive : &copy == export_to(run, archive);
-        if (is_ours && stuck.contains(copy.id) == are_stuck) planner.plan(run, copy, able);
+        if (!is_ours || stuck.contains(copy.id) != are_stuck) continue;
+        planner.plan(run, copy, writers_of(run, copy, able, out_of_reach));
       }
     }
   }

@@ -12,11 +12,18 @@ namespace trainline {
 
 using JobsByNode = std::map<unsigned, std::vector<ExportJob>>;
 
+// The nodes that do not see an archive. The others take their part of what is ordered into it.
+struct OutOfReach {
+  ArchiveId archive{};
+  StorageSet nodes;
+};
+
 // A module's file is written by the node that has most of it, so its bytes cross no link twice.
 // `archive` is none for the exports that operators have ordered. The nodes that are `able`
 // have exporters that answer, and may take these jobs. The exports that are `stuck` come last.
 JobsByNode plan_exports(const Catalog& catalog, ArchiveId archive, StorageSet able,
-                        const std::vector<RangeKey>& to_free, const std::set<ExportId>& stuck);
+                        const std::vector<RangeKey>& to_free, const std::set<ExportId>& stuck,
+                        const OutOfReach& out_of_reach = {});
 
 // The runs that have frames on the hall, or will have, and no export to this archive in `dir`.
 std::vector<Command> exports_to_begin(const Catalog& catalog, ArchiveId archive,
