@@ -1,7 +1,7 @@
 # Two etcd clusters, and voters that were not the control nodes
 
 Models that were testing release 0.3.1 on real processes found these. In all of them etcd's list of members differed from the configuration, and a member that had a leader never compared the two.
-The tests are in `test_one_catalog.py`.
+The tests are in `test_one_catalog.py` and `tests/unit/etcd/address_test.cpp`. The row on releases has none.
 
 | How it showed | Fix |
 |---|---|

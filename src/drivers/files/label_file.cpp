@@ -43,10 +43,15 @@ Identity identity_in(const Json& json, const char* key) {
 }
 
 Json to_fields(const DiskLabel& label) {
-  return {{"format", kFormat},
-          {"hall", in_hex(label.hall)},
-          {"node", node_name(storage_node(label.node))},
-          {"disk", in_hex(label.disk)}};
+  Json fields{{"format", kFormat},
+              {"hall", in_hex(label.hall)},
+              {"node", node_name(storage_node(label.node))},
+              {"disk", in_hex(label.disk)}};
+  if (label.blank_until != BlankUntil{}) {
+    fields["blank_until_run"] = raw(label.blank_until.run);
+    fields["blank_until_ns"] = label.blank_until.time.time_since_epoch() / 1ns;
+  }
+  return fields;
 }
 
 Json to_fields(const RunLabel& label) {
@@ -60,7 +65,9 @@ Json to_fields(const RunLabel& label) {
 void from_fields(const Json& json, DiskLabel& label) {
   label = {identity_in<HallId>(json, "hall"),
            parse_node_name(json.at("node").get<std::string>()).value_or(NodeId{}).index,
-           identity_in<DiskId>(json, "disk")};
+           identity_in<DiskId>(json, "disk"),
+           {RunId{json.value("blank_until_run", 0U)},
+            WallTime{json.value("blank_until_ns", std::int64_t{}) * 1ns}}};
 }
 
 void from_fields(const Json& json, RunLabel& label) {

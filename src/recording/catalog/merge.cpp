@@ -295,9 +295,12 @@ bool Catalog::execute(const LengthenRun& command) {
   return true;
 }
 
-bool Catalog::execute(const GiveUp& /*command*/) {
+bool Catalog::execute(const GiveUp& command) {
   bool any = false;
-  for (const RunId id : open_runs_) any |= !std::exchange(state_.runs.at(id).gives_up, true);
+  for (const RunId id : open_runs_) {
+    if (command.through && id > *command.through) continue;
+    any |= !std::exchange(state_.runs.at(id).gives_up, true);
+  }
   return any;
 }
 

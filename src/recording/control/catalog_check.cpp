@@ -244,7 +244,11 @@ std::string CatalogCheck::lack_of_witnesses(const Witnesses& all, HallId hall, b
       foreign.push_back(storage_node(index));
     }
   }
-  const unsigned needed = std::min(std::max(nodes - 1, 1U), is_ordered() ? 1 : lost ? nodes : 2);
+  // One machine that has lost its disks must not begin a new hall while the others are booting.
+  const unsigned usual = hall == HallId{} ? nodes / 2 + 1 : 2;
+  const unsigned needed = std::min(std::max(nodes - 1, 1U), is_ordered() ? 1
+                                                            : lost       ? nodes
+                                                                         : usual);
   const bool enough = nodes - silent.size() - foreign.size() >= needed;
   const Duration patience = silent.empty()                ? kAllHaveReportedIn
                             : silent.size() == 1 && !lost ? kWaitForTheLast

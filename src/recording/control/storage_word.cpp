@@ -18,6 +18,10 @@ unsigned nodes_for_proof(const Config& config) {
   return config.hall.storage - (config.hall.redundancy ? 1 : 0);
 }
 
+unsigned nodes_for_proof(const Config& config, const Run& run) {
+  return run.settings.redundancy ? nodes_for_proof(config) : config.hall.storage;
+}
+
 StorageSet speakers_for(const HallView& view, const Run& run, TrainId train) {
   const Duration age = view.hall_time() - run.settings.beat.trigger_of(train);
   StorageSet speakers;

@@ -11,6 +11,8 @@ namespace trainline {
 // How many storage nodes that is. Without redundancy, any one of them may have a piece that it
 // needs.
 unsigned nodes_for_proof(const Config& config);
+// The same for a run, which keeps the redundancy that it began with.
+unsigned nodes_for_proof(const Config& config, const Run& run);
 
 // The storage nodes that are up, and whose present folder would have their pieces of the train. An
 // empty or old folder knows nothing of it, and its silence proves nothing.

@@ -193,7 +193,7 @@ bool Sweeper::is_in_doubt(const Run& run, const Orphan& orphan) {
 void Sweeper::set_aside_doubted(const Run& run, std::vector<Orphan>& orphans) {
   if (run.gives_up || orphans.empty() || !is_in_doubt(run, orphans.front())) return;
   const StorageSet heard = speakers_for(view_, run, orphans.front().train);
-  if (heard.size() >= nodes_for_proof(config_)) return;
+  if (heard.size() >= nodes_for_proof(config_, run)) return;
   std::erase_if(orphans, [&](const Orphan& orphan) { return is_in_doubt(run, orphan); });
   std::vector<NodeId> absent;
   for (const unsigned node : (StorageSet::first(config_.hall.storage) - heard).members()) {
@@ -277,7 +277,7 @@ std::optional<Command> Sweeper::decide(const Run& run, const Survey& survey, Sto
   const bool was_given_up = run.is_given_up(orphan.train);
   if (!was_given_up && !seen_.contains({run.id, orphan.train})) return {};  // Someone has it now.
   const bool may_have_been_saved =
-      (was_given_up || is_in_doubt(run, orphan)) && heard.size() >= nodes_for_proof(config_);
+      (was_given_up || is_in_doubt(run, orphan)) && heard.size() >= nodes_for_proof(config_, run);
   const std::size_t pieces = count_pieces(survey, orphan.train);
   if (const auto so_far = salvaging_.find({run.id, orphan.train});
       so_far != salvaging_.end() && pieces > so_far->second.pieces) {
@@ -291,7 +291,7 @@ std::optional<Command> Sweeper::decide(const Run& run, const Survey& survey, Sto
   Adoption adoption = adopt(run, present_rule(config_, run.settings), survey, orphan.train, takers,
                             may_have_been_saved);
   // A train that can be read without one node may have been saved with it.
-  const unsigned needed = adoption.readable ? config_.hall.storage : nodes_for_proof(config_);
+  const unsigned needed = adoption.readable ? config_.hall.storage : nodes_for_proof(config_, run);
   const bool is_unproven = (was_given_up || is_in_doubt(run, orphan)) && heard.size() < needed;
   if (adoption.safe && adoption.safe->outcome == Outcome::partial) {
     adoption.safe->reason = is_unproven ? Reason::given_up : why_partial(run, *adoption.safe);

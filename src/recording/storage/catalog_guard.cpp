@@ -49,7 +49,9 @@ void CatalogGuard::on_tick(bool is_own_folder) {
       [found, disk = &disk_, open] {
         const CatalogMark mark = disk->mark();
         found->mark = {mark.writer, mark.index};
-        found->report.hall = disk->mount().label.value_or(DiskLabel{}).hall;
+        const DiskLabel label = disk->mount().label.value_or(DiskLabel{});
+        found->report.hall = label.hall;
+        found->blank_until = label.blank_until;
         read_runs(*disk, open, found->report);
       },
       [this, found, folder = folder_](const std::exception_ptr& error) {
@@ -57,11 +59,29 @@ void CatalogGuard::on_tick(bool is_own_folder) {
         found->at = host_.now();
         if (error) is_stale_ = true;
         if (error || folder != folder_) return;
-        if (!found_) found_ = *found;
+        if (!found_) recall_blankness(found_.emplace(*found));
         for (const auto& [run, range] : found->report.last_ranges) {
           found_->report.last_ranges[run] = std::max(found_->report.last_ranges[run], range);
         }
       });
+}
+
+// What it has learnt since then does not make it a witness of what is still undecided from before.
+void CatalogGuard::recall_blankness(Found& found) const {
+  const auto [run, time] = found.blank_until;
+  const Catalog& copy = copy_.furthest();
+  const bool is_run_open = !copy.open_runs().empty() && *copy.open_runs().begin() <= run;
+  const bool is_next_number_open = copy.leaves_gap() && copy.newest_run() <= run;
+  if (run == RunId{} || !(is_run_open || is_next_number_open)) return;
+  found.report.knew_run.reset();
+  found.report.joined_after = run;
+  found.at -= std::max(host_.wall() - time, Duration{});
+}
+
+BlankUntil CatalogGuard::blank_until() const {
+  const RunId newest = mirror_.catalog().newest_run();
+  if (!found_ || found_->report.knew_run || newest == RunId{}) return {};
+  return {newest, host_.wall() - (host_.now() - found_->at)};
 }
 
 std::optional<CatalogPosition> CatalogGuard::position() const {

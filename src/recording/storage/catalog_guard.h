@@ -29,6 +29,8 @@ class CatalogGuard {
   // Nothing until the disk has been read.
   [[nodiscard]] std::optional<CatalogPosition> position() const;
   [[nodiscard]] FolderState folder_state() const;
+  // For the label of a folder that has none yet.
+  [[nodiscard]] BlankUntil blank_until() const;
   // How long the disk has been busy with the copy.
   [[nodiscard]] Duration backlog() const { return copy_.backlog(); }
   // The catalog is known to have all that the disk has seen.
@@ -40,11 +42,13 @@ class CatalogGuard {
     Stamp mark;  // Counts only on a disk that has no copy yet.
     FolderState report;
     Instant at;
+    BlankUntil blank_until;  // As its label says.
   };
 
   [[nodiscard]] bool can_compare() const { return found_ && copy_.is_loaded() && mirror_.synced(); }
   [[nodiscard]] bool knows_more() const { return copy_.is_ahead() || has_later_mark(); }
   [[nodiscard]] bool has_later_mark() const;
+  void recall_blankness(Found& found) const;
 
   Host& host_;
   CatalogMirror& mirror_;

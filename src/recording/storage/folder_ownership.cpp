@@ -168,9 +168,10 @@ void FolderOwnership::examine(bool is_vouched_for) {
   host_.offload(
       Host::Pool::write,
       [found, shelf = &shelf_, vouched = was_vouched_for_ ? seen_ : std::nullopt,
-       fresh = DiskId{host_.random()}, runs = runs_to_rejoin()] {
+       fresh = DiskId{host_.random()}, blank_until = guard_.blank_until(),
+       runs = runs_to_rejoin()] {
         shelf->make_folders(runs);
-        *found = shelf->examine(vouched, fresh);
+        *found = shelf->examine(vouched, fresh, blank_until);
       },
       [this, found, hall = hall_](const std::exception_ptr& error) {
         busy_ = false;

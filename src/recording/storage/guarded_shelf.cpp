@@ -82,7 +82,8 @@ std::optional<KnownRun> GuardedShelf::known(RunId run, bool with_digests) {
 
 // ---- Recognising
 
-GuardedShelf::Findings GuardedShelf::examine(const std::optional<Mount>& vouched, DiskId fresh) {
+GuardedShelf::Findings GuardedShelf::examine(const std::optional<Mount>& vouched, DiskId fresh,
+                                             BlankUntil blank_until) {
   Findings found{.mount = disk_.mount()};
   const Belief before = belief();
   if (found.mount != before.mount) {
@@ -103,7 +104,7 @@ GuardedShelf::Findings GuardedShelf::examine(const std::optional<Mount>& vouched
   }
   found.standing = standing_of(found, vouched == found.mount);
   if (disk_.mount() != found.mount) throw Unrecognised("its folder has just been replaced");
-  if (found.standing == Standing::own) write_labels(found, fresh);
+  if (found.standing == Standing::own) write_labels(found, fresh, blank_until);
 
   const Lock lock(mutex_);
   if (belief_.hall != before.hall) found.standing = Standing::unconfirmed;
@@ -139,13 +140,13 @@ Standing GuardedShelf::standing_of(const Findings& found, bool is_vouched_for) {
 }
 
 // A full disk takes no label, and must still let its runs be read and deleted.
-void GuardedShelf::write_labels(Findings& found, DiskId fresh) {
+void GuardedShelf::write_labels(Findings& found, DiskId fresh, BlankUntil blank_until) {
   try {
     for (const RunId run : found.labels | std::views::keys) {
       if (!found.unrecognised.contains(run)) remove_folder_if_gone(run);
     }
     if (!found.mount.label) {
-      const DiskLabel label{belief().hall, node_, fresh};
+      const DiskLabel label{belief().hall, node_, fresh, blank_until};
       disk_.set_label(label);
       if (const Mount now = disk_.mount(); now.label == label) found.mount = now;
     }

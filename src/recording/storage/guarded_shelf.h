@@ -56,7 +56,7 @@ class GuardedShelf final : public Shelf {
   // Decides whose the folder is, and writes the labels that are missing. Blocks.
   // `vouched` is the folder whose mark the catalog is known to continue, if any. No other becomes
   // this node's own. `fresh` names the disk if it has no label yet.
-  Findings examine(const std::optional<Mount>& vouched, DiskId fresh);
+  Findings examine(const std::optional<Mount>& vouched, DiskId fresh, BlankUntil blank_until = {});
   // Makes labelled folders for those of these runs that have none, if the disk's own label says
   // that it is this node's, in their hall. It changes no folder that is there. Blocks.
   void make_folders(const std::map<RunId, RunLabel>& runs);
@@ -103,7 +103,7 @@ class GuardedShelf final : public Shelf {
   bool has_contents_of(RunId run);
   void remove_folder_if_gone(RunId run);
   Standing standing_of(const Findings& found, bool is_vouched_for);
-  void write_labels(Findings& found, DiskId fresh);
+  void write_labels(Findings& found, DiskId fresh, BlankUntil blank_until);
 
   LabelledShelf& disk_;
   const unsigned node_;

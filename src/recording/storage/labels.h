@@ -18,11 +18,19 @@ namespace trainline {
 // Drawn at random when a storage node first labels a folder.
 enum class DiskId : std::uint64_t {};
 
+// A node that began with an empty folder may have had pieces of earlier trains in another.
+struct BlankUntil {
+  RunId run{};  // The newest at that time. RunId{} if there was none, or the folder was not empty.
+  WallTime time{};
+  bool operator==(const BlankUntil&) const = default;
+};
+
 // Of a storage node's whole folder.
 struct DiskLabel {
   HallId hall{};
   std::uint32_t node = 0;
   DiskId disk{};
+  BlankUntil blank_until;
   bool operator==(const DiskLabel&) const = default;
 };
 

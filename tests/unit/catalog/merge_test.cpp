@@ -169,6 +169,14 @@ TEST(Merge, ADeletedDarkRunKeepsItsConstantsForARunOfTheOtherSide) {
   }
 }
 
+TEST(Merge, GivingUpSparesARunThatBeganAfterTheOrder) {
+  Side side = with_an_open_run();
+  side.start();
+  ASSERT_TRUE(side.apply(GiveUp{kOne}));
+  EXPECT_TRUE(side.catalog.find(kOne)->gives_up);
+  EXPECT_FALSE(side.catalog.find(kTwo)->gives_up);
+}
+
 TEST(Merge, ARangeStaysFreedWhicheverSidePrevails) {
   Side freeing = with_an_open_run();
   for (const unsigned train : {0, 1}) freeing.save(kOne, train);
