@@ -1,7 +1,6 @@
 """Known issues of the catalog and its copies. The README lists them."""
 
 import shutil
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 import expect
@@ -23,17 +22,6 @@ def test_a_run_outlasts_a_crash_and_the_loss_of_data_dir_just_after_it(rig):
         shutil.rmtree(hall.folder / "data")
         hall.start()
         assert len(hall.cli("run", "list").lines()) == runs
-
-
-@pytest.mark.xfail(reason="each client checks alone whether the others can do without the node")
-def test_two_drains_at_once_leave_a_builder(rig):
-    hall = rig.start(rig.spec(builders=2), dark=False)
-    builders = hall.spec.nodes("builder")
-    for _ in range(10):
-        with ThreadPoolExecutor() as pool:
-            assert any(list(pool.map(lambda node: hall.cli("drain", node).code, builders)))
-        for node in builders:
-            hall.cli("drain", node, "--cancel").ok()
 
 
 @pytest.mark.xfail(reason="a run that was given up may always become longer")

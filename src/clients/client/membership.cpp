@@ -127,6 +127,10 @@ void refuse_if_short_of_room(const Config& config, const std::vector<Run>& runs,
   }
 }
 
+std::size_t fewest_in_service(const Config& config, Role role) {
+  return config.hall.redundancy && role != Role::builder ? 2 : 1;
+}
+
 void refuse_if_indispensable(const Config& config, NodeId node) {
   std::size_t others = 0;
   std::vector<NodeStatus> heirs;
@@ -137,7 +141,7 @@ void refuse_if_indispensable(const Config& config, NodeId node) {
     ++others;
     if (status.state == NodeState::up && !status.says("draining")) heirs.push_back(status);
   }
-  std::size_t needed = config.hall.redundancy && node.role != Role::builder ? 2 : 1;
+  std::size_t needed = fewest_in_service(config, node.role);
   if (node.role == Role::control) needed = std::max(needed, others / 2 + 1);
   if (heirs.size() < needed) {
     throw ClientError(
@@ -159,6 +163,19 @@ void set_draining(const Config& config, NodeId node, bool draining) {
   refuse_if_stranger(status);
   throw ClientError(status.state == NodeState::down ? Kind::failed : Kind::unknown,
                     fmt::format("{} is {}", node_name(node), state_name(status.state)));
+}
+
+// Another drain may have passed its check at the same time. The later order sees the earlier one.
+void withdraw_if_too_many_drain(const Config& config, NodeId node) {
+  const std::vector<NodeStatus> all = ask_role(config, node.role);
+  const std::size_t staying = std::ranges::count_if(
+      all, [node](const NodeStatus& it) { return it.node != node && !it.says("draining"); });
+  if (staying >= fewest_in_service(config, node.role)) return;
+  set_draining(config, node, false);
+  throw ClientError(
+      Kind::refused,
+      fmt::format("another drain has just begun, and the hall cannot do without {} too",
+                  node_name(node)));
 }
 
 bool has_other_devices(const Config& config, const NodeStatus& status) {
@@ -235,6 +252,7 @@ void drain_node(const Config& config, NodeId node, const Watcher& watcher) {
   require_operator(config);
   refuse_if_indispensable(config, node);
   set_draining(config, node, true);
+  withdraw_if_too_many_drain(config, node);
 
   Instant heard = std::chrono::steady_clock::now();
   Instant got_on = heard;
