@@ -350,7 +350,9 @@ bool Catalog::execute(const DeleteRun& command) {
   std::set<RunId> needed;
   for (const Run& other : state_.runs | std::views::values) {
     if (!other.deleted) needed.insert({other.id, other.settings.dark_run});
-    if (!other.all_decided()) needed.insert(other.settings.measured_with);
+    // Constants that are not made yet never will be, once their frames are gone.
+    const Run* measuring = other.all_decided() ? nullptr : find(other.settings.measured_with);
+    if (measuring != nullptr && measuring->has_constants()) needed.insert(measuring->id);
   }
   std::erase_if(state_.runs, [&](const auto& entry) { return !needed.contains(entry.first); });
   return true;

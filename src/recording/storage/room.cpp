@@ -1,8 +1,8 @@
 #include "storage/room.h"
 
 #include <algorithm>
-#include <cmath>
 
+#include "catalog/layout.h"
 #include "catalog/places.h"
 #include "catalog/range_size.h"
 #include "config/addresses.h"
@@ -77,7 +77,7 @@ double bytes_to_come(const Config& config, const Run& run, unsigned node, unsign
   trains += kKeptBeyondTheEnd / settings.beat.period + 1;
 
   const unsigned modules = settings.shape.modules;
-  double pieces = std::ceil(1.0 * modules / (std::max(nodes, 2U) - 1));
+  double pieces = 1.0 * (modules + parity_rows(settings, nodes)) / std::max(nodes, 1U);
   if (!run.tables.empty() && node < run.tables.back().parity_turns.size()) {
     const StorageTable& table = run.tables.back();
     pieces = std::max(pieces, static_cast<double>(std::ranges::count(table.modules, node)) +

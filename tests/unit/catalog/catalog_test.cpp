@@ -273,6 +273,15 @@ TEST_F(CatalogTest, ConstantsOutliveTheirDarkRunForAsLongAsARunNeedsThem) {
   EXPECT_TRUE(catalog.runs().empty());
 }
 
+TEST_F(CatalogTest, ADarkRunThatIsDeletedWithoutConstantsLeavesNothingToMake) {
+  record_dark_run();
+  RunSettings measured = settings();
+  measured.measured_with = kOne;
+  ASSERT_TRUE(start(kFirst + 1, kFirst + 1, measured));
+  EXPECT_TRUE(apply(DeleteRun{kOne}));
+  EXPECT_EQ(catalog.placement({kOne, RangeKey::kConstants}), nullptr);
+}
+
 TEST_F(CatalogTest, ADeletedRunKeepsItsNumberAndStaysClosed) {
   apply(StartRun{77, settings(), kFirst, kFirst});
   apply(Decide{kOne, saved(kFirst)});

@@ -15,5 +15,18 @@ TEST(Room, IsSetAsideOnlyForFilesThatARunWouldMake) {
   EXPECT_GT(room.for_trains(), 1'500'000'000U);
 }
 
+TEST(Room, IsKeptFromRepairOnlyForTheNodesShareOfTheRun) {
+  trainline::Run run{.first = TrainId{1}, .last = TrainId{100'000}};
+  run.settings.shape = {.modules = 4, .frames = 8, .rows = 256, .cols = 256};
+  run.settings.beat.period = 100ms;
+  const double module_bytes = 100'000.0 * static_cast<double>(run.settings.fragment_bytes());
+  const auto modules_kept = [&](unsigned nodes) {
+    return bytes_to_come({}, run, 0, nodes) / module_bytes;
+  };
+  EXPECT_NEAR(modules_kept(4), 1.65, 0.1);  // Four modules and two rows of parity, and a tenth.
+  run.settings.redundancy = false;
+  EXPECT_NEAR(modules_kept(2), 2.2, 0.1);
+}
+
 }  // namespace
 }  // namespace trainline
