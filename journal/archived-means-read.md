@@ -14,7 +14,7 @@ Found by models that tested and reviewed 0.3.1 without having written it. In eac
 Not chosen: to have `export` mark all the archive's ranges as missing. Nobody writes a freed range for the archive, so those would not have been read, and a failure could not have been withdrawn.
 
 A model that tested this fix found two faults in making it an export of its own. It failed if one storage node could not reach the archive, because only the archive's own jobs avoided such a node; now these do too.
-And `run show` named the folder twice.
+And `run show` named the folder twice. A first mend fell back on such a node if no other had an exporter, and failed now and then: those exporters start with the order, and its may be first.
 
 ## Cost
 

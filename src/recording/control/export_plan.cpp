@@ -125,8 +125,7 @@ bool is_on_the_hall(const std::pair<const std::uint32_t, Placement>& entry) {
 StorageSet writers_of(const Run& run, const Export& copy, StorageSet able,
                       const OutOfReach& out_of_reach) {
   const Export* archived = export_to(run, out_of_reach.archive);
-  const StorageSet others = able - out_of_reach.nodes;
-  return archived != nullptr && archived->folder == copy.folder && !others.empty() ? others : able;
+  return archived != nullptr && archived->folder == copy.folder ? able - out_of_reach.nodes : able;
 }
 
 std::vector<RangeKey> oldest_ranges(const Catalog& catalog, ArchiveId archive, const Shape& shape,
