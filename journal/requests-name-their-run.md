@@ -12,11 +12,11 @@ A stop meant whichever run was recording when a copy of it arrived. The client p
 
 ## Fix
 
-The client names the run, and the HTTP and Python calls can name it themselves. After more than one copy it ignores refusals, and ends with 0 or 4. A deletion carries the run's unique ID, from before the prompt.
+The client names the run, and the HTTP and Python calls can name it themselves. After more than one copy it ignores refusals, and ends with 0 or 4. A deletion carries the run's unique ID, from before the prompt. Giving up names the newest run that it means.
 
 ## Tests
 
-`tests/sim/requests_test.cpp`, `tests/unit/client/requests_test.cpp` and `tests/system/test_requests.py`.
+`tests/sim/requests_test.cpp`, `tests/unit/catalog/give_up_test.cpp`, `tests/unit/client/requests_test.cpp` and `tests/system/test_requests.py`.
 
 ## Cost and what is left
 
