@@ -17,3 +17,5 @@ A model that had not written the code found this, on real processes of 0.3.1. `s
 ## Cost, and what was tried
 
 Refusing to save was rejected: a target that nobody has written is unknown too, and would prevent every save. A file can therefore hold values from two moments.
+
+A model that reviewed the fix found that `save` then refused to replace a damaged file while a value was unknown. Such a file has nothing to keep, so it is replaced: `test_save_replaces_a_damaged_file_though_a_value_is_unknown`.

@@ -15,3 +15,5 @@ Models that had not written the code found these at 0.3.1. The tests are in `tes
 Turning off CLI11's splitting was the first idea, but the same switch is what lets `ARG` take several words.
 The secrets are not made beside a stray file, because the rename of the whole folder is what keeps two hosts from making different ones.
 None of this costs time. `--modules [0,1]`, which the manual never showed, is now refused.
+
+A model that reviewed the fix found that the byte which hides a word from the parser got into usage errors, and cut them short. `test_an_unexpected_word_is_named_as_typed` shows that it no longer does.

@@ -63,6 +63,14 @@ def test_save_names_the_values_that_it_lacks_and_keeps_the_files_own(lab, tmp_pa
         assert devices.save() == json.loads(new.read_text()) == {"S": {"gap": 7, "offset": 0}}
 
 
+def test_save_replaces_a_damaged_file_though_a_value_is_unknown(lab, tmp_path):
+    hall, devices = lab
+    (file := tmp_path / "saved.json").write_text('{"S": {"bi')
+    devices["S"].unplug()
+    hall.cli("settings", "save", file).ok()
+    assert json.loads(file.read_text()) == {"S": {"gap": 7, "offset": 0}}
+
+
 def test_a_null_in_a_saved_array_spoils_only_that_value(lab, tmp_path):
     hall, devices = lab
     (file := tmp_path / "saved.json").write_text('{"S": {"curve": [1, null], "bias": 3}}')

@@ -59,6 +59,12 @@ def test_brackets_and_negative_numbers_reach_the_device_as_typed(rig):
     assert hall.cli("get", MOTOR, "targetPosition").one()["value"] == -0.5
 
 
+def test_an_unexpected_word_is_named_as_typed(rig):
+    hall = rig.configure()
+    assert "is named [a]" in hall.cli("run", "[a]").err
+    assert "not expected: -.5" in hall.cli("status", "-.5").err
+
+
 def test_lost_output_is_an_error_that_does_not_deny_the_change(rig):
     hall = hall_with_motor(rig)
     for words in (["get", MOTOR, "speed"], ["devices"], ["describe", MOTOR]):

@@ -74,11 +74,13 @@ std::string no_such_option(const CLI::App* command, const std::string& typed) {
 
 // Names the first word that is wrong, since the parser's own complaint may only follow from it.
 std::string explain(const CLI::App* app, const CLI::ParseError& error) {
-  const std::vector<std::string> extras = app->remaining();
+  const std::vector<std::string> extras = unexpected_words(*app);
   const std::vector<std::string> names = commands_of(app);
   if (names.empty()) {
     const bool is_option = !extras.empty() && extras[0].starts_with("--") && extras[0] != "--";
-    return is_option ? no_such_option(app, extras[0].substr(0, extras[0].find('='))) : error.what();
+    if (is_option) return no_such_option(app, extras[0].substr(0, extras[0].find('=')));
+    if (dynamic_cast<const CLI::ExtrasError*>(&error) == nullptr) return error.what();
+    return CLI::ExtrasError(extras).what();
   }
   if (!extras.empty()) {
     return extras[0].starts_with('-') ? "options go after the command's name"

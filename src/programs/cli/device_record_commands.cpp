@@ -36,13 +36,17 @@ struct Lookup {
   std::vector<std::uint64_t> trains;
 };
 
-devices::SavedSettings read_settings(const std::string& path) {
+std::string text_of(const std::string& path) {
   std::ifstream file(path);
   std::ostringstream text;
   if (!(text << file.rdbuf())) {
     throw devices::Error(devices::Status::invalid, path + " is empty or cannot be read");
   }
-  return devices::parse_settings(text.str());
+  return text.str();
+}
+
+devices::SavedSettings read_settings(const std::string& path) {
+  return devices::parse_settings(text_of(path));
 }
 
 json row(const Difference& difference) {
@@ -61,7 +65,13 @@ devices::SavedSettings with_earlier_values(const devices::Snapshot& snapshot,
       std::filesystem::is_empty(path)) {
     return saved;
   }
-  devices::SavedSettings earlier = read_settings(path);
+  const std::string text = text_of(path);
+  devices::SavedSettings earlier;
+  try {
+    earlier = devices::parse_settings(text);
+  } catch (const devices::Error&) {
+    return saved;  // Nothing could be restored from it.
+  }
   for (const auto& [device, property] : snapshot.left_out) {
     const devices::Value& value = earlier[device][property];
     if (value != devices::Value{} && devices::is_finite(value)) saved[device][property] = value;

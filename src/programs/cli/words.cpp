@@ -10,11 +10,12 @@ namespace {
 // Hides a word's first character from the parser. No argument of a program can have it.
 constexpr char kShield = '\0';
 
+std::string unshield(const std::string& word) {
+  return word.substr(word.starts_with(kShield) ? 1 : 0);
+}
+
 void unshield_values(CLI::App& app) {
-  for (CLI::Option* option : app.get_options()) {
-    option->transform(
-        [](const std::string& value) { return value.substr(value.starts_with(kShield) ? 1 : 0); });
-  }
+  for (CLI::Option* option : app.get_options()) option->transform(unshield);
   for (CLI::App* command : app.get_subcommands({})) unshield_values(*command);
 }
 
@@ -34,6 +35,12 @@ void parse_as_typed(CLI::App& app, std::span<char* const> words) {
   unshield_values(app);
   std::ranges::reverse(given);
   app.parse(std::move(given));
+}
+
+std::vector<std::string> unexpected_words(const CLI::App& app) {
+  std::vector<std::string> words = app.remaining();
+  std::ranges::transform(words, words.begin(), unshield);
+  return words;
 }
 
 CLI::Validator decimal() {
