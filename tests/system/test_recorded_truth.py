@@ -1,10 +1,12 @@
 """A run stores no stale value as known, and no value under another's unit."""
 
 import time
+from tempfile import TemporaryDirectory
 
 import device_halls
 from device_halls import MOTOR, SERVERS, await_value, frozen, trainline
 from epics_ioc import record, start_beamline
+from extra_data import RunDirectory
 from test_device_recording import await_trains, open_run
 from test_python_devices import table
 
@@ -17,6 +19,18 @@ def known_values(data, device, name, after=0):
     known, values = (data[device, key].ndarray() for key in (f"{name}.known", name))
     rows = zip(data.train_ids, known, values, strict=True)
     return {value for train, is_known, value in rows if is_known and train > after}
+
+
+def await_known(run, devices, device, name, after=0):
+    """A server that stalls vouches for nothing meanwhile, so a count of trains is not enough."""
+
+    def is_recorded():
+        with TemporaryDirectory() as folder:
+            data = RunDirectory(run.fetch(folder))
+            return (device, name) in data and known_values(data, device, name, after)
+
+    await_trains(run, devices, 40)
+    wait_for(f"a known {name}", is_recorded, every_s=1)
 
 
 def end(run, devices, folder):
@@ -34,10 +48,10 @@ def test_a_run_follows_a_class_that_changes_its_properties_and_units(rig, tmp_pa
     declare = trainline.Property
     with server(pressure=declare(2.0, unit="mbar"), heater=declare(10.0)):
         run = devices.start_run()
-        await_trains(run, devices, 40)
+        await_known(run, devices, "CELL", "pressure")
     with server(pressure=declare(200.0, unit="Pa"), power=declare(55.0, unit="W")):
         changed = devices.train_id()
-        await_trains(run, devices, 40)
+        await_known(run, devices, "CELL", "power")
         data = end(run, devices, tmp_path)
     expected = {"pressure": ({200}, "Pa"), "power": ({55}, "W"), "pressure-1": ({2}, "mbar")}
     assert not known_values(data, "CELL", "heater", changed)
@@ -70,7 +84,7 @@ def test_values_are_right_again_once_a_servers_clock_is(rig, tmp_path):
     clock.step_to(0)
     motor.move(2)
     arrived = devices.train_id()
-    await_trains(run, devices, 40)
+    await_known(run, devices, MOTOR, "actualPosition", arrived)
     data = end(run, devices, tmp_path)
     assert min(known_values(data, MOTOR, "actualPosition")) >= 1
     assert known_values(data, MOTOR, "actualPosition", arrived) == {2}
@@ -82,7 +96,7 @@ def test_a_frozen_iocs_values_are_unknown_from_its_last_answer(rig, monkeypatch,
     ioc, _, devices = start_beamline(rig, monkeypatch, record("ai", "G", VAL=5, PINI="YES"), gauge)
     await_value(devices["G"], "level", 5)
     run = devices.start_run()
-    await_trains(run, devices, 40)
+    await_known(run, devices, "G", "level")
     with frozen(ioc.process):
         froze = devices.train_id()
         wait_for("the gateway to notice", lambda: devices["G"].level is None)
