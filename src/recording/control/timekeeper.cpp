@@ -75,9 +75,7 @@ Timekeeper::Timekeeper(const Config& config, const HallView& view, const Catalog
 std::optional<FollowTiming> Timekeeper::correction() const {
   if (!majority_) return std::nullopt;
   // A few trains between two pauses get their time before the second is announced.
-  const HallTiming& known = catalog_.timing();
-  const bool had_resumed =
-      known.paused && majority_->timing.anchor.train >= known.beat.anchors.back().train;
+  const bool had_resumed = catalog_.timing().paused && has_resumed(*majority_);
   return is_silent(*majority_) && !had_resumed ? on_silence(*majority_) : on_trains(*majority_);
 }
 
@@ -105,15 +103,25 @@ std::optional<FollowTiming> Timekeeper::on_trains(const Voice& voice) const {
                       : Anchor{seen.newest, voice.beat.trigger_of(seen.newest)};
   if (!known.paused) return change(moved, anchor);
 
-  // After a pause the front-ends need some trains in steady time to find the new one, and report
-  // the old until then. They hold the trains meanwhile, as far as their buffers allow.
-  const auto held = std::max<std::uint64_t>(config_.detector.buffer / 2 / period_, 2);
-  if (seen.anchor.train < awaited && seen.newest < awaited + held * step_) return std::nullopt;
+  if (!has_resumed(voice)) return std::nullopt;
   // The new time holds from the first train after the pause, even if that came too unsteadily to
   // be an anchor. Unless the IDs have jumped ahead, it would otherwise seem late by the pause.
   const Anchor resumed{awaited, voice.beat.trigger_of(awaited)};
   if (resumed.train < anchor.train && resumed.time > before.trigger_of(awaited)) anchor = resumed;
   return change(moved, anchor);
+}
+
+// After a pause the front-ends need some trains in steady time to find the new one, and report
+// the old until then. They hold the trains meanwhile, as far as their buffers allow.
+bool Timekeeper::has_resumed(const Voice& voice) const {
+  const TrainId awaited = catalog_.timing().beat.anchors.back().train;
+  const Anchor& newest = voice.ids.newest;
+  // Then only triggers were left out. At a low rate, the train would not outlast a wait for more.
+  const bool is_on_old_beat = abs(newest.time - voice.beat.trigger_of(newest.train)) <=
+                              std::max(anchor_tolerance(period_), kSilentAfter);
+  const auto held =
+      std::max<std::uint64_t>(config_.detector.buffer / 2 / period_, is_on_old_beat ? 1 : 2);
+  return voice.timing.anchor.train >= awaited || voice.timing.newest >= awaited + held * step_;
 }
 
 // Until IDs come again, nobody can tell whether the timing system counts on. So the next train is

@@ -40,6 +40,7 @@ class Timekeeper {
 
   [[nodiscard]] std::string doubt(const Voice& voice) const;
   [[nodiscard]] bool is_silent(const Voice& voice) const;
+  [[nodiscard]] bool has_resumed(const Voice& voice) const;
   [[nodiscard]] Duration lag(const Voice& voice, const Beat& behind) const;
   [[nodiscard]] bool is_in_step(const Voice& voice, const Beat& beat) const;
   [[nodiscard]] bool agree(const Voice& one, const Voice& other) const;

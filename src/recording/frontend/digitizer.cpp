@@ -285,7 +285,14 @@ void Digitizer::sort_waiting() {
     if (!delivery.run) answer_peeks(delivery);
     waiting_.emplace_back(host_.now(), std::move(delivery));
   }
+  const Beat& beat = catalog_.beat_of(detector_);
   for (auto it = waiting_.begin(); it != waiting_.end();) {
+    // Its verdict would fix the time that the catalog has for it so far. That is not worth losing
+    // it for, by want of room or to a later train that goes first.
+    if (!beat.anchors.empty() && waiting_.size() <= buffer_.free_slots() &&
+        ids_.follower().has_shifted(it->second.train, beat, host_.now() - detector_.buffer / 4)) {
+      break;
+    }
     const bool is_over = try_to_place(it->second) || host_.now() - it->first > detector_.buffer;
     it = is_over ? waiting_.erase(it) : std::next(it);
   }
@@ -301,11 +308,6 @@ bool Digitizer::try_to_place(PackedTrain& delivery) {
     if (!window.contains(train) || delivery.run.value_or(window.run) != window.run) continue;
     const Run* run = catalog_.find(window.run);
     if (run == nullptr || !run->contains(train)) continue;
-    // Its verdict would fix the time that the run has for it so far.
-    if (ids_.follower().has_shifted(train, run->settings.beat,
-                                    host_.now() - detector_.buffer / 4)) {
-      return false;
-    }
     // A module whose IDs are far from the others' is not believed. But if a builder is waiting for
     // this very train, it is our clock that is off.
     const Fragment* asked = buffer_.find({window.run, train});
