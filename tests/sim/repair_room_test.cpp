@@ -1,5 +1,8 @@
 // Repair on disks that cannot take all of a lost node's share.
 
+#include <ranges>
+
+#include "sim/full_disks.h"
 #include "sim/script.h"
 #include "storage/room.h"
 
@@ -74,6 +77,22 @@ TEST_P(RepairRoom, AnIntactDiskGivesTheRoomBack) {
 
 TEST_P(RepairRoom, TheFourthOfFourDisksIsRefilled) {
   expect_room_back_after_absence(open_filled(0.78, 4), true, world.random.percent(50));
+}
+
+TEST_P(RepairRoom, AMomentOfUnevenRoomMovesNothing) {
+  Hall& hall = open();
+  const auto& run = start(10);
+  rest();
+  suffer(crash(hall, kAbsent), 20s);
+  hall.wait(20s);
+  rest();
+  ASSERT_FALSE(run.placement(0)->nodes.contains(kAbsent.index));
+  for (Disk& disk : hall.disks | std::views::reverse) {
+    disk.capacity = reserve_of(hall.config) + 10'000'000;
+    hall.wait(500ms);
+  }
+  hall.wait(10s);
+  EXPECT_FALSE(run.placement(0)->nodes.contains(kAbsent.index));
 }
 
 INSTANTIATE_TEST_SUITE_P(Sim, RepairRoom, kScriptSeeds);

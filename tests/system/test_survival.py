@@ -48,7 +48,7 @@ def test_a_machine_that_is_added_during_a_run_can_be_lost(rig):
     edit(rig, hall, **on(0, 0, 1, 1, 2, 2, 3, 3, 3))
     added = hall.spec.nodes("storage")[6:]
     hall.revive(*added)
-    wait_for("their share", lambda: all(hall.cli.status()[it]["written_bytes"] for it in added))
+    wait_for("their share", lambda: all(hall.cli.status()[it].get("written_bytes") for it in added))
     await_trains(run, 40)
     hall.cli("run", "stop").ok()
     run.wait()

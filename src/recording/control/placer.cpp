@@ -24,6 +24,8 @@ constexpr std::uint32_t kEarlyVersions = 16;
 constexpr Duration kTryFor = 2s;  // Before a placement that a full disk holds up is changed.
 constexpr std::uint64_t kBytesToSeal = 64 << 10;
 constexpr Duration kWarnAfter = 5s;
+// Nodes measure their room at different times, so one may only seem to have more than the others.
+constexpr Duration kEvenOutAfter = 3s;
 
 // `staying` are the nodes that the hall is to go on with, whether they are up or not.
 bool depends_on_a_machine(const RunSettings& rule, const Run& run, const Placement& placement,
@@ -151,6 +153,8 @@ Placer::Storages Placer::classify() {
     storages.imbalance =
         Imbalance::among(rooms_of(config_, view_, storages.sound - view_.draining_storage()));
   }
+  if (storages.imbalance.crowded.empty()) balanced_at_ = host_.now();
+  if (host_.now() - balanced_at_ < kEvenOutAfter) storages.imbalance = {};
   return storages;
 }
 

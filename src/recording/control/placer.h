@@ -94,6 +94,7 @@ class Placer {
   std::map<RangeKey, StorageSet> relieved_by_;  // The nodes that had room, until the range settles.
   bool changed_ = false;
   Instant scanned_{};
+  Instant balanced_at_{};  // When it last saw no imbalance.
 };
 
 }  // namespace trainline
