@@ -58,11 +58,18 @@ def test_a_stream_gives_no_values_that_it_sampled_at_another_rate(rig):
 def udp_hall(rig, toml=""):
     spec = rig.spec(**SMALL, extra_toml=toml, hall_keys={"device_servers": 1})
     hall = rig.start(rig.with_udp(spec), dark=False)
-    sender = Sender(hall, 1_000_000)
+    # The replay's own frames have light and saturated pixels, which differ from train to train.
+    random = np.random.default_rng(1)
+    sender = Sender(hall, 1_000_000, frames=lambda frames: random.normal(5000, 5, frames.shape))
     rig.stack.callback(sender.close)
     await_train_ids(hall)
     connection = trainline.connect(hall.cli.config)
-    start_when_ready(connection, trains=8, dark=True).wait()
+
+    def whole_dark_run():  # One that a stall has left with few trains is not used.
+        run = start_when_ready(connection, trains=8, dark=True).wait()
+        return [row.outcome for row in run.ledger()] == ["complete"] * 8
+
+    wait_for("a whole dark run", whole_dark_run, 120)
     return connection, sender
 
 

@@ -66,7 +66,10 @@ def test_the_tables_of_a_followed_folder_agree_in_form(rig, tmp_path):
     def have_unusual_values():
         files = tables()
         return any(
-            "LAB" in it.all_sources and 2**60 + 1 in it["LAB", "stamp"].ndarray() for it in files
+            "LAB" in it.all_sources
+            and "stamp.value" in it["LAB"]
+            and 2**60 + 1 in it["LAB", "stamp"].ndarray()
+            for it in files
         ) and any(
             science.RESULTS in it.all_sources
             and "results.regions.ring.bounds" in it[science.RESULTS]
