@@ -83,8 +83,12 @@ def start_when_ready(connection, **options):
     return wait_for("a run", start, 60)
 
 
-def test_a_stream_does_not_correct_frames_with_other_cells_offsets(rig):
+@pytest.mark.parametrize("saturated", [False, True])
+def test_a_stream_does_not_correct_frames_with_other_cells_offsets(rig, saturated):
     connection, sender = udp_hall(rig)
+    if saturated:
+        dark = sender.frames
+        sender.frames = lambda frames: np.where(np.eye(SMALL["rows"]), 65535, dark(frames))
     cell = 41  # Its byte in a packet's header.
     sender.every_burst = lambda burst: [
         (port, data[:cell] + bytes([data[cell] ^ 8]) + data[cell + 1 :]) for port, data in burst

@@ -132,9 +132,11 @@ void StreamWorker::begin(const Run& run, const Verdict& verdict) {
   job_->train = {.key = {run.id, verdict.train},
                  .triggered = settings.beat.trigger_of(verdict.train),
                  .missing = ModuleSet::first(settings.shape.modules) - verdict.present()};
-  // Raw frames get the constants with which their builder measured them.
+  // Raw frames get the constants with which their builder measured them. A result that only
+  // counts saturated pixels names none.
+  const bool was_measured = verdict.result && verdict.result->dark_run != RunId{};
   job_->dark = settings.needs_constants() ? settings.dark_run
-               : verdict.result           ? verdict.result->dark_run
+               : was_measured             ? verdict.result->dark_run
                                           : constants_.newest_loaded();
   const auto refuse = [&](std::string_view cause) {
     job_->phase = Job::Phase::failed;
