@@ -131,3 +131,18 @@ def test_settings_are_restored_under_ones_own_lock(rig):
     _, connection = with_motor(rig)
     with connection["X"].locked(600):
         connection.restore({"X": {"speed": 3}})
+
+
+@known("an empty file is a valid configuration, with no geometry")
+def test_no_run_loses_its_geometry_while_the_file_is_being_saved(rig, tmp_path):
+    geometry = "[geometry]\ndistance_mm = 100\nwavelength_angstrom = 1.0\n"
+    hall = science.start(rig, geometry, dark=True, **SMALL)
+    connection, text = trainline.connect(hall.cli.config), hall.cli.config.read_text()
+    hall.cli.config.write_text("")
+    try:
+        run = connection.start_run(2)
+    except trainline.Invalid:
+        return
+    finally:
+        hall.cli.config.write_text(text)
+    assert list(run.wait().fetch(tmp_path / "out").glob("*.nxs"))
