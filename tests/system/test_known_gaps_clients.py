@@ -1,0 +1,150 @@
+"""Open bugs of Python, Bluesky and fetched runs. See the README's known issues."""
+
+import subprocess
+import sys
+import threading
+from contextlib import suppress
+
+import device_halls
+import pytest
+from bluesky import RunEngine
+from bluesky.plans import count, list_scan
+from bluesky.utils import RunEngineInterrupted
+from device_halls import trainline
+from extra_data import RunDirectory
+from test_known_gaps_catalog import tiny
+from test_known_requests import known
+from test_lasting_clients import MOTOR
+from test_true_reading import LAB, Lab
+from udp_scenes import SIDE, Scenes, beam, level, planes
+
+from trainline_check.rig.preloads import WrongClock
+
+DETECTOR = '[[devices]]\nname = "D"\nclass = "detector"\n'
+
+
+def start(rig, tables=MOTOR):
+    sizes = {"modules": 1, "frames": 4, "builders": 1, "storage": 2}
+    return device_halls.start(rig, tables, synthetic=True, **sizes)
+
+
+def output_of(hall, script, prefix=("env",)):
+    path = f"PYTHONPATH={device_halls.BUILD / 'python'}"
+    argv = [*prefix, path, sys.executable, "-c", script, hall.cli.config]
+    return subprocess.check_output(argv, cwd=hall.folder, text=True, timeout=60).strip()
+
+
+@known("a run's integers are stored as floats unless it has one that needs more")
+def test_a_large_integer_stays_exact_when_runs_are_joined(rig, tmp_path):
+    hall = rig.start(tiny(rig, extra_toml=LAB), dark=False)
+    with trainline.Server(hall.cli.config, "lab", Lab):
+        connection, runs = trainline.connect(hall.cli.config), []
+        for stamp in (1, 2**60 + 1):
+            connection["LAB"].stamp = stamp
+            runs.append(RunDirectory(connection.start_run(20).wait().fetch(tmp_path / str(stamp))))
+    first, second = runs
+    assert int(second["LAB", "stamp"].ndarray()[-1]) == stamp
+    assert int(first.union(second)["LAB", "stamp"].ndarray()[-1]) == stamp
+
+
+@known("between runs, a builder goes by the geometry that it read as it started")
+def test_live_photons_between_runs_follow_a_new_wavelength(rig):
+    detector = Scenes(rig, level(3000 + 10 * 254), toml=beam(1.0) + DETECTOR)
+    constants = {"pedestal": planes(3000, 14000, 15000), "gain": planes(41, -1.439, -0.1145)}
+    detector.take("--gain-unit", "kev", **constants)
+    config = detector.hall.cli.config
+    config.write_text(config.read_text().replace(beam(1.0), beam(2.0)))
+    detector.hall.cli("reload").ok()
+    assert detector.counts() == {10}
+    detector.show(level(3000 + 10 * 254))
+    device = trainline.connect(config)["D"]
+    device.measure(3).wait(30)
+    assert round(device.meanIntensity / SIDE**2) == 10
+
+
+@known("unlock forgets the lock's name before it asks")
+def test_a_refused_unlock_leaves_the_connection_its_lock(rig):
+    motor = start(rig)[1]["X"]
+    motor.lock("mine", 600)
+    with pytest.raises(trainline.Refused):
+        motor.unlock("typo")
+    motor.speed = 3
+
+
+@known("history takes the first two trains of a list for its ends")
+def test_history_covers_a_whole_list_of_trains_or_refuses_it(rig):
+    _, connection = start(rig)
+    first = connection.start_run(5).wait().first_train
+    connection["X"].speed = 7
+    trains = list(range(first, connection.start_run(5).wait().last_train))
+    with suppress(trainline.Invalid):
+        assert connection["X"].history("speed", trains=trains)[-1].value == 7
+
+
+FOLLOW = """
+import sys, threading, trainline
+run = trainline.connect(sys.argv[1]).start_run(20)
+threading.Thread(target=lambda: print(len(list(run.follow())))).start()
+"""
+
+
+@known("the main thread's end interrupts follow")
+def test_a_thread_follows_a_run_after_the_main_thread_has_ended(rig):
+    assert output_of(rig.start(tiny(rig), dark=False), FOLLOW) == "20"
+
+
+SKIPPED = """
+import sys, trainline
+stream = trainline.connect(sys.argv[1]).stream()
+while stream.taken + stream.skipped < 20:
+    stream.poll(0.2)
+print(stream.skipped)
+"""
+
+
+@known("a stream holds each train until its own machine's clock reaches the trigger")
+def test_a_stream_with_a_slow_clock_skips_no_trains(rig):
+    hall, connection = start(rig)
+    hall.take_dark()
+    connection.start_run()
+    assert int(output_of(hall, SKIPPED, WrongClock(rig.folder, -5).wrapper)) < 5
+
+
+GROWTH_KB = """
+import re, sys, trainline
+peak = lambda: int(re.search(r"VmHWM:\\s*(\\d+)", open("/proc/self/status").read())[1])
+run, before = trainline.connect(sys.argv[1]).run(1), peak()
+run.fetch("fetched")
+print(peak() - before)
+"""
+
+
+@known("a fetch spreads a recorded array over all trains in memory")
+def test_a_fetch_does_not_hold_a_copy_of_an_array_for_each_train(rig):
+    class Lab(trainline.Driver):
+        table = trainline.Setting([1.0] * 8000)
+
+    spec = tiny(rig, frames=1, rate_hz=200, trains_per_file=256, extra_toml=LAB)
+    hall = rig.start(spec, dark=False)
+    with trainline.Server(hall.cli.config, "lab", Lab):
+        hall.cli("run", "start", "--trains", 1500, "--wait").ok()
+    assert int(output_of(hall, GROWTH_KB)) < 1500 * 64 / 2
+
+
+@pytest.mark.parametrize("kind", ["Live", "Signal"])
+@known("the repeated step replaces the first one's command, which fails the scan")
+def test_a_scan_outlasts_a_quick_resume(rig, kind):
+    from trainline.bluesky import Live, Signal
+
+    hall, connection = start(rig, MOTOR + DETECTOR)
+    hall.take_dark()
+    if kind == "Live":
+        plan = count([Live(connection["D"], trains=40)])
+    else:
+        plan = list_scan([], Signal(connection["X"], "targetPosition"), [40])
+    engine = RunEngine(context_managers=[])
+    (pause := threading.Timer(1.5, engine.request_pause)).start()
+    rig.stack.callback(pause.cancel)
+    with pytest.raises(RunEngineInterrupted):
+        engine(plan)
+    engine.resume()

@@ -1,0 +1,104 @@
+"""Open bugs of storage nodes that are replaced, dropped or full. See the README's known issues."""
+
+import shutil
+
+import archives
+import h5py
+from halls import need_privileges
+from test_known_disks import crash_before_parity
+from test_known_gaps_catalog import HIGH, LOW, happens, record, tiny
+from test_known_requests import known
+from test_maintenance import await_trains
+from test_membership import edit
+from test_stale_catalog import copy_folders, put_back
+from test_survival import on
+from test_unreadable_disks import OBEYS_FILE_MODES
+
+from trainline_check.rig import disks, faults
+from trainline_check.rig.waiting import sleep_until, wait_for
+
+
+@known("a caller is believed about its name, whatever its address")
+def test_a_replaced_storage_machine_that_boots_does_not_stand_in_for_its_successor(rig):
+    hall = rig.start(tiny(rig, modules=2, **on(0, 1, 2)), dark=False)
+    run = record(hall)
+    faults.kill(hall, "storage-2")
+    old = rig.configure(hall.spec, folder="old")
+    shutil.move(hall.folders["storage-2"], old.folder / "data/storage-2")
+    edit(rig, hall, **on(0, 1, 3))
+    hall.cli("reload")
+    hall.revive("storage-2")
+    assert happens(lambda: hall.cli("verify", run).code == 0, 60)
+    old.launch("storage-2")
+    faults.kill(hall, "storage-2")
+    assert happens(lambda: hall.cli("verify", run).code == 0, 20), hall.cli("verify", run).text
+
+
+@known("with no room for a copy, a sealed file grows in place")
+def test_a_sealed_file_on_a_nearly_full_disk_does_not_change_under_its_reader(rig):
+    need_privileges()
+    keys = {"redundancy": False, "keep_free_gb": 0}
+    spec = tiny(rig, noise=True, frames=128, trains_per_file=64, hall_keys=keys)
+    for node in spec.nodes("storage"):
+        rig.stack.enter_context(disks.small_disk(rig.folder / "hall/data" / node, 2 << 30))
+    hall = rig.start(spec, dark=False)
+    run = hall.record("--trains", 64)
+    await_trains(run, 20)
+    first, second = sorted(
+        spec.nodes("storage"), key=lambda it: not list(hall.folders[it].glob("runs/*/m*"))
+    )
+    faults.kill(hall, first)
+    run.await_trigger(run.last, plus_s=1)
+    hall.revive(first)
+    run.wait()
+    (path,) = hall.stored_files(run.run, without=[first])
+    disks.leave_free(hall.folders[second], path.stat().st_size * 19 // 10)
+    with h5py.File(path) as file:
+        before = file["INDEX/trainId"][:].tolist()
+    with h5py.File(path) as file:
+        trains = file["INDEX/trainId"]
+        hall.cli("drain", first, timeout_s=30).ok()
+        assert trains[:].tolist() == before
+
+
+@known("reload takes a node that has been silent for 1 s for one that is off")
+def test_reload_does_not_drop_a_paused_storage_node(rig):
+    hall = rig.start(tiny(rig, modules=2, storage=3), dark=False)
+    record(hall)
+    with faults.paused(hall, "storage-2") as since:
+        edit(rig, hall, storage=2)
+        sleep_until(since + 2)
+        assert hall.cli("reload").code == 3
+
+
+@known("only the catalog notes that a range is freed")
+def test_verify_finds_freed_trains_after_older_catalogs_are_put_back(rig):
+    hall, _ = archives.start(rig)
+    archives.await_archived(hall, run := archives.record(hall))
+    with faults.paused(hall, *hall.spec.nodes("control", "storage")):
+        copy_folders(hall, hall.spec.nodes("control"))
+        copies = {it: it.read_bytes() for it in hall.folder.glob("data/storage-*/catalog-*")}
+    archives.free(hall, run)
+    hall.kill_everything()
+    put_back(hall, hall.spec.nodes("control"))
+    for path, then in copies.items():
+        disks.leave_free(path.parent, 2000 * archives.MB)
+        path.write_bytes(then)
+    hall.start()
+    assert happens(lambda: hall.cli("verify", run).code == 0, 5), hall.cli("verify", run).text
+
+
+@known("after patience_s, a train is adopted with whatever parity could be written")
+def test_an_adopted_train_survives_a_machines_loss_though_the_other_took_no_parity(rig):
+    need_privileges()
+    toml = "[recovery]\npatience_s = 5"
+    spec = tiny(rig, modules=4, trains_per_file=256, extra_toml=toml, **on(0, 0, 1, 1))
+    wrappers = dict.fromkeys(HIGH, OBEYS_FILE_MODES)
+    run = crash_before_parity(hall := rig.start(spec, dark=False, wrappers=wrappers))
+    for node in HIGH:
+        (hall.folders[node] / "runs/r0001").chmod(0o555)
+    hall.launch(*spec.nodes())
+    wait_for("the verdicts", lambda: run.last in run.history.heard())
+    faults.kill(hall, *LOW)
+    fetch = hall.cli("fetch", run.run, rig.folder / "fetched", "--trains", f"{run.last}:{run.last}")
+    assert not run.history.heard()[run.last].saved or fetch.code == 0, fetch.text

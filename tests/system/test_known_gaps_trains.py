@@ -1,0 +1,141 @@
+"""Open bugs that cost trains or results, or give untrue reasons. See the README's known issues."""
+
+import itertools
+
+import pytest
+from tagged_detector import FIRST, TaggedDetector, misplaced
+from test_known_gaps_catalog import tiny
+from test_known_requests import known, start_apart
+
+from trainline_check.rig import faults
+from trainline_check.rig.preloads import WrongClock
+from trainline_check.rig.waiting import wait_for
+
+
+def summary_of(hall, run):
+    hall.cli("run", "wait", run["run"], timeout_s=60)
+    return hall.cli("run", "show", run["run"]).one()
+
+
+def await_triggers(detector, count):
+    until = len(detector.sent_at) + count
+    wait_for("triggers", lambda: len(detector.sent_at) >= until)
+
+
+@known("frames that a front-end has marked as one run's cannot go to the next")
+def test_a_front_ends_pause_between_two_runs_costs_no_train(rig):
+    detector = TaggedDetector(rig, 3)
+    hall = detector.hall
+    for _ in range(3):
+        detector.start_run()
+        await_triggers(detector, 10)
+        with faults.paused(hall, "frontend-0"):
+            hall.cli("run", "stop").ok()
+            run = hall.cli("run", "start", "--trains", 12, "--processing", "raw").one()
+            await_triggers(detector, 6)
+        assert "too late" not in str(summary_of(hall, run)["reasons"])
+
+
+@known("a run's first train is fixed before any front-end has heard of the run")
+def test_a_start_that_is_slow_to_arrive_costs_no_train(rig):
+    hall = start_apart(rig, dark=False)
+    others = hall.spec.nodes("frontend", "builder", "storage")
+    with rig.network.cuts(itertools.product(hall.spec.nodes("control"), others)):
+        run = hall.record(seconds=5)
+        run.await_trigger(run.first, plus_s=4)
+    summary = run.wait(60)
+    assert summary["lost"] == 0, summary["reasons"]
+
+
+@known("only the control nodes can take note of a pause of train IDs")
+def test_a_pause_of_train_ids_while_the_control_nodes_are_down_costs_no_train(rig):
+    detector = TaggedDetector(rig, buffer_s=2)
+    hall = detector.hall
+    run = detector.start_run("--trains", 60)
+    await_triggers(detector, 10)
+    with faults.paused(hall, *hall.spec.nodes("control")):
+        detector.pauses[len(detector.sent_at) + 3] = 4
+        await_triggers(detector, 50)
+    summary = summary_of(hall, run)
+    assert summary["lost"] < 10, summary["reasons"]
+
+
+@known("a train has one reason, whatever became of each module")
+def test_a_train_that_lacks_two_modules_for_two_causes_names_both(rig):
+    hall = rig.start(tiny(rig, modules=3), dark=False, apart=["frontend-1", "builder-0"])
+    run = hall.record(seconds=3)
+    faults.kill(hall, "frontend-0")
+    with rig.network.cut("frontend-1", "builder-0"):
+        run.wait(60)
+    last = str(hall.cli("ledger", run.run).lines()[-1])
+    assert "did not answer" in last and "could reach no builder" in last
+
+
+def with_little_to_spare(rig, **options):
+    """The builders' links carry little more than the beam."""
+    spec = rig.spec(noise=True, modules=2, builders=3, storage=3)
+    hall = rig.start(spec, dark=False, apart=[*spec.nodes("builder"), "frontend-0"], **options)
+    for node in spec.nodes("builder"):
+        rig.stack.enter_context(rig.network.capped(node, spec.shape.train_bytes / 0.22))
+    return hall
+
+
+@known("builders spend their links on trains that only one front-end has yet")
+def test_one_front_ends_fast_clock_costs_no_whole_train(rig):
+    clock = WrongClock(rig.folder, 0)
+    hall = with_little_to_spare(rig, wrappers={"frontend-0": clock.wrapper})
+    run = hall.record(seconds=12)
+    run.await_trigger(run.first + 10)
+    clock.step_to(3)
+    summary = run.wait(60)
+    assert summary["lost"] == 0, summary["reasons"]
+
+
+@known("builders wait for the slow module, and have no time to catch up")
+def test_one_front_ends_slow_link_costs_no_whole_train(rig):
+    hall = with_little_to_spare(rig)
+    run = hall.record(seconds=12)
+    with rig.network.capped("frontend-0", hall.spec.shape.train_bytes * 2):
+        summary = run.wait(60)
+    assert summary["lost"] == 0, summary["reasons"]
+
+
+@pytest.mark.fills_two_cores
+@known("a builder forgets the oldest of over 20,000 verdicts that wait")
+def test_a_long_outage_of_the_control_nodes_costs_no_results(rig):
+    sizes = {"frames": 1, "rows": 16, "cols": 16, "trains_per_file": 4096}
+    hall = rig.start(tiny(rig, synthetic=True, rate_hz=2000, **sizes), dark=False)
+    hall.cli("run", "start", "--dark", "--trains", 500, "--wait").ok()
+    run = hall.cli("run", "start", "--trains", 22_000).one()
+    faults.pause(hall, 12, *hall.spec.nodes("control"))
+    summary = summary_of(hall, run)
+    assert summary["measured_frames"] == summary["complete"]
+
+
+@known("the modules whose IDs did not leap are left out only after a few trains")
+def test_no_train_mixes_triggers_when_most_modules_ids_leap(rig):
+    detector = TaggedDetector(rig, 3, rate_hz=50, buffer_s=2)
+    run = detector.start_run("--trains", 100)
+    since = len(detector.sent_at) + 30
+    detector.id_of = lambda trigger, module: FIRST + trigger + 3 * (module > 0 and trigger > since)
+    triggers = {(train, tags[0][0]) for (train, _), tags in detector.stored(run).items()}
+    assert len(triggers) == len(dict(triggers))
+
+
+@known("with frame counters that differ, only arrivals over 20 ms apart show an offset")
+def test_a_small_offset_is_left_out_though_the_frame_counters_differ(rig):
+    def id_of(trigger, module):
+        return FIRST + trigger + (module == 0)
+
+    detector = TaggedDetector(rig, 3, 100, buffer_s=2, counters=[1, 100_001, 200_001], id_of=id_of)
+    assert not misplaced(detector.stored(detector.start_run("--trains", 200)))
+
+
+@known("with no timestamps, a short pause looks like a late packet")
+def test_trigger_times_are_right_just_after_a_short_pause(rig):
+    detector = TaggedDetector(rig, has_stamps=False)
+    run = detector.start_run("--trains", 40)
+    detector.pauses[trigger := len(detector.sent_at) + 15] = 0.3
+    summary_of(detector.hall, run)
+    (row,) = (it for it in detector.ledger(run) if it["train_id"] == FIRST + trigger)
+    assert abs(row["triggered_at"] - detector.sent_at[trigger]) < 0.15
