@@ -1,0 +1,12 @@
+# What the fixes after 0.3.1 cost the main job
+
+`bench/record --rows 512 --cols 128 --dark-trains 10 --data-dir /dev/shm --rate 2.5 --seconds 16 --check never` ran on an AMD EPYC with 32 cores and no other work.
+The two commits took turns, 0.3.1 first. Every run saved 40 of 40 trains at 1.85 GB/s. Pixels were not checked.
+
+| | CPU-seconds for each GB | Trigger to saved, p99 (s) |
+|---|---|---|
+| 0.3.1 (93543e5) | 1.92, 1.54, 1.82 | 0.58, 0.55, 0.71 |
+| 8e39321 | 1.74, 1.67, 1.74 | 0.56, 0.56, 0.62 |
+
+Both medians lie inside the range of 0.3.1, which is too wide to show a change of under a tenth. This does not cover UDP input, `fetch`, devices, real disks or
+separate machines. Each fix's own entry gives its cost in delay or availability.
