@@ -1,6 +1,7 @@
 """What "applied" and "finished" mean through the EPICS gateway, against a real IOC."""
 
 import math
+import os
 
 import device_halls
 import pytest
@@ -90,6 +91,16 @@ def await_ready(connection):
     await_value(connection["PLAIN"], "state", "ON")
     await_value(connection["MOTOR"], "status", "")
     wait_for("the motor", lambda: connection["MOTOR"].state != "ERROR")
+
+
+def test_a_late_monitor_leaves_no_value_that_the_record_has_silently_replaced(beamline):
+    ioc, hall, connection = beamline
+    core = max(os.sched_getaffinity(0))
+    for thread in os.listdir(f"/proc/{ioc.process.pid}/task"):
+        os.sched_setaffinity(int(thread), [core])
+    for value in range(11, 41):
+        assert hall.cli("set", "PLAIN", "clamped", value).code == 4
+        await_value(connection["PLAIN"], "clamped", 10)
 
 
 def test_a_write_is_applied_only_if_the_record_took_it(beamline):

@@ -96,19 +96,30 @@ void Pv::await_connection(Instant deadline) {
 }
 
 Sample Pv::read() {
-  std::unique_lock lock(mutex_);
-  const std::uint64_t changes = changes_;
-  lock.unlock();
   auto answer = ask<Sample>([](Channel& channel, auto done) { channel.get(done); });
   if (!arrives(answer, kPatience)) return out_of_reach("is on an IOC that does not answer");
   Sample sample = answer.get();
   if (!sample.reached || use_.property.empty()) return sample;
-  lock.lock();
+  std::unique_lock lock(mutex_);
   const auto shown = [&] { return latest_.trusted() == sample.trusted(); };
-  if (!changed_.wait_for(lock, kMonitorLag, shown) && changes_ == changes && latest_.reached) {
-    take(sample);
-  }
+  if (changed_.wait_for(lock, kMonitorLag, shown)) return sample;
+  lock.unlock();
+  renew_monitor();
   return sample;
+}
+
+void Pv::renew_monitor() {
+  auto before = ask<std::uint64_t>([this](Channel& channel, auto done) {
+    {
+      const std::lock_guard lock(mutex_);
+      done(changes_);
+    }
+    channel.follow();
+  });
+  if (!arrives(before, kPatience)) return;
+  const std::uint64_t changes = before.get();
+  std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, kPatience, [&] { return changes_ != changes; });
 }
 
 void Pv::check(const Value& value) {

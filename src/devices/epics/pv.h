@@ -45,6 +45,8 @@ class Pv {
 
   // Asks the IOC, after all earlier writes. The property shows the answer when this returns.
   Sample read();
+  // Drops what the monitor has yet to tell, and waits for it to begin anew with the present value.
+  void renew_monitor();
   // Throws Refusal if the IOC does not answer, or the value is outside the PV's control limits.
   void check(const Value& value);
 

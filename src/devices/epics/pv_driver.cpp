@@ -74,6 +74,7 @@ void confirm(Pv& pv, const Value& sent, double tolerance) {
     throw Unconfirmed(fmt::format("{} was sent the value, but {}", pv.name(), sample.fault));
   }
   if (!agrees(sample.value, sent, tolerance)) {
+    pv.renew_monitor();  // It may yet tell of what was sent, and never of what replaced that.
     throw Unconfirmed(fmt::format("{} was sent {:.100}, but holds {:.100}", pv.name(),
                                   to_text(sent), to_text(sample.value)));
   }
