@@ -12,12 +12,14 @@ The coordinator took silence for proof that nobody had a train, and asked for st
 
 ## Fix
 
-With no front-end heard, a train is in doubt as after an outage. A control node that hears no front-end or no builder lets one that does coordinate.
+While a builder is silent, and so are all front-ends or most storage nodes, a train is in doubt as after an outage. A control node that hears no front-end or no builder lets one that does coordinate.
+
+The first fix asked only whether any front-end was heard. Another model showed two faults in that. With one front-end on the control nodes' side of the cut, 102 of 190 stored trains were still called lost. And without redundancy, a dead front-end kept a run open for a drained node that was switched off, although every builder said that it had no such train.
 
 ## Tests
 
-`tests/sim/requests_test.cpp`.
+`tests/sim/requests_test.cpp`, and `tests/system/test_silent_front_ends.py`.
 
 ## Cost and what is left
 
-If all front-ends and two storage nodes are down, trains wait for their verdicts. Control nodes that hear only storage still adopt trains without their results.
+If a builder is down together with most storage nodes, or with two of them and all front-ends, trains wait for their verdicts. Control nodes that hear only storage still adopt trains without their results.

@@ -37,6 +37,23 @@ TEST_P(Requests, ControlNodesThatAreCutOffCallNoStoredTrainLost) {
   EXPECT_EQ(run.tally.complete, 160U);
 }
 
+TEST_P(Requests, AFrontEndThatIsCutOffWithTheControlNodesCostsOnlyItsModule) {
+  Hall& hall = open();
+  const trainline::Run& run = start(160);
+  until_trigger(run.first + 10);
+  std::vector<NodeId> inside = all(Role::control);
+  inside.push_back(frontend_node(0));
+  std::vector<NodeId> others = hall.config.nodes();
+  for (const NodeId node : inside) std::erase(others, node);
+  std::vector<Fault> cuts;
+  cuts.reserve(inside.size());
+  for (const NodeId node : inside) cuts.push_back(cut(hall, node, others, Way::both));
+  hall.wait(12s);
+  for (const Fault& fault : cuts) fault.heal();
+  until([&] { return run.finished(); });
+  EXPECT_EQ(run.tally.complete + run.tally.partial, 160U);
+}
+
 TEST_P(Requests, AControlNodeThatHearsNoBuilderDoesNotCoordinate) {
   Hall& hall = open();
   std::vector<NodeId> others = all(Role::builder);

@@ -182,10 +182,13 @@ std::vector<Sweeper::Orphan> Sweeper::find_orphans(const Run& run) const {
   return found;
 }
 
-// If no front-end is heard, it may be the control nodes that are cut off, while the hall records
-// on.
-bool Sweeper::is_in_doubt(const Run& run, const Orphan& orphan) {
-  return orphan.reason == Reason::hall_down || orphan.reason == Reason::frontend_silent ||
+// The control nodes may be the ones that are cut off, while a builder that they do not hear stores
+// the train.
+bool Sweeper::is_in_doubt(const Run& run, const Orphan& orphan) const {
+  const bool may_be_cut_off = view_.up(Role::builder).size() < config_.hall.builders &&
+                              (orphan.reason == Reason::frontend_silent ||
+                               2 * view_.up(Role::storage).size() < config_.hall.storage);
+  return may_be_cut_off || orphan.reason == Reason::hall_down ||
          orphan.train <= run.in_doubt_through;
 }
 

@@ -46,7 +46,7 @@ class Sweeper {
   [[nodiscard]] Reason why_partial(const Run& run, const Verdict& verdict) const;
   [[nodiscard]] bool has_heard_enough() const;
   [[nodiscard]] std::vector<Orphan> find_orphans(const Run& run) const;
-  [[nodiscard]] static bool is_in_doubt(const Run& run, const Orphan& orphan);
+  [[nodiscard]] bool is_in_doubt(const Run& run, const Orphan& orphan) const;
   void set_aside_doubted(const Run& run, std::vector<Orphan>& orphans);
   void find_given_up(std::map<RangeKey, std::vector<Orphan>>& due);
   void close_interrupted(const Run& run, TrainId first_orphan);
