@@ -92,6 +92,17 @@ def test_a_drained_control_node_does_not_keep_the_last_one_from_carrying_on(rig)
     assert samples(hall) == ["lysozyme"]
 
 
+def test_a_drained_control_node_does_not_join_again_as_it_starts(rig):
+    hall = start(rig)
+    hall.cli("drain", "control-2").ok()
+    log = hall.folders["control-2"] / "node.log"
+    starts = log.read_text().count("etcd: starting")
+    for _ in range(10):
+        faults.kill(hall, "control-2")
+        hall.revive("control-2")
+    assert log.read_text().count("etcd: starting") == starts > 0
+
+
 def test_a_changed_bit_in_etcds_store_is_not_believed(rig):
     hall = start(rig, control=1, hall_keys={"redundancy": False})
     store = hall.folders["control-0"] / "etcd/member/snap/db"

@@ -76,7 +76,7 @@ std::string_view describe(Entry::Way way) {
 
 class EtcdMember::Keeper {
  public:
-  Keeper(Config config, NodeId self, std::filesystem::path program)
+  Keeper(Config config, NodeId self, std::filesystem::path program, bool leaving)
       : config_(std::move(config)),
         self_(self),
         program_(std::move(program)),
@@ -84,7 +84,8 @@ class EtcdMember::Keeper {
         disk_(config_.node_dir(self) / "etcd"),
         policy_(context_, config_, self, disk_),
         local_(context_, address_of(config_, self, Service::etcd_client),
-               security::client_tls(config_)) {
+               security::client_tls(config_)),
+        leaving_(leaving) {
     if (spans_hosts(config_)) relay_.emplace(context_, local_, config_, self);
     thread_ = std::jthread([this] {
       pthread_setname_np(pthread_self(), "etcd-keeper");
@@ -409,15 +410,16 @@ class EtcdMember::Keeper {
   bool carries_on_alone_ = false;
   unsigned left_out_limit_ = kLeftOutChecks;
 
-  std::atomic<bool> leaving_ = false;
+  std::atomic<bool> leaving_;
   std::atomic<bool> is_damaged_ = false;
   mutable std::mutex mutex_;
   Status status_{.waiting_for = "etcd is starting"};
   std::jthread thread_;
 };
 
-EtcdMember::EtcdMember(const Config& config, NodeId self, std::filesystem::path etcd_program)
-    : keeper_(std::make_unique<Keeper>(config, self, std::move(etcd_program))) {}
+EtcdMember::EtcdMember(const Config& config, NodeId self, std::filesystem::path etcd_program,
+                       bool leaving)
+    : keeper_(std::make_unique<Keeper>(config, self, std::move(etcd_program), leaving)) {}
 EtcdMember::~EtcdMember() = default;
 
 EtcdMember::Status EtcdMember::status() const { return keeper_->status(); }

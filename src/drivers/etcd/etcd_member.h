@@ -19,8 +19,9 @@ class EtcdMember {
     std::string waiting_for;  // A sentence, while it is not voting or cannot write.
   };
 
-  // The data and etcd's log go in the node's folder.
-  EtcdMember(const Config& config, NodeId self, std::filesystem::path etcd_program);
+  // The data and etcd's log go in the node's folder. One that is `leaving` does not join first.
+  EtcdMember(const Config& config, NodeId self, std::filesystem::path etcd_program,
+             bool leaving = false);
   ~EtcdMember();
 
   // Neither blocks. Any thread may call them.

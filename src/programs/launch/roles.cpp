@@ -42,7 +42,8 @@ class ControlNode final : public NodeWrapper {
  public:
   ControlNode(SocketHost& host, const Config& config)
       : config_(config),
-        member_(config, host.self(), bundled_program("etcd")),
+        member_(config, host.self(), bundled_program("etcd"),
+                std::filesystem::exists(drain_mark(config, host.self()))),
         broker_(Companion::broker(config, host.self())),
         console_(Companion::console(config, host.self())),
         log_(host.context(), address_of(config, host.self(), Service::etcd_client),

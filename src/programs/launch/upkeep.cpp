@@ -27,7 +27,7 @@ Upkeep::Upkeep(const Config& config, NodeId self, Node& node)
     : config_(config),
       self_(self),
       node_(node),
-      mark_(config.node_dir(self) / "drain"),
+      mark_(drain_mark(config, self)),
       folder_(identity_of(mark_.parent_path())) {
   if (std::filesystem::exists(mark_)) drain(true);
 }

@@ -10,6 +10,11 @@
 
 namespace trainline {
 
+// The file by which a drain outlasts a restart.
+inline std::filesystem::path drain_mark(const Config& config, NodeId node) {
+  return config.node_dir(node) / "drain";
+}
+
 // Passes everything on to another node. A subclass adds to what that node does.
 class NodeWrapper : public Node {
  public:
