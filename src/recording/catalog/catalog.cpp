@@ -20,6 +20,7 @@ namespace {
 constexpr std::size_t kMostRemembered = 1024;  // Deleted requests, and withdrawn ones.
 constexpr std::size_t kMostTunings = 64;
 constexpr std::size_t kMostTables = 32;
+constexpr unsigned kNotesNewestSavedFrom = 5;  // Snapshots of earlier formats lack it.
 constexpr std::uint64_t kHistoryMultiplier = 0x9e3779b97f4a7c15;
 
 bool is_usable(const RunSettings& settings) {
@@ -63,6 +64,9 @@ void count(Run& run, const Verdict& verdict, int times = 1) {
     add(verdict.saved() ? run.tally.partial : run.tally.lost);
     add(run.by_reason[verdict.reason]);
     if (run.by_reason[verdict.reason] == 0) run.by_reason.erase(verdict.reason);
+  }
+  if (verdict.saved() && run.settings.ledger_format >= kNotesNewestSavedFrom) {
+    run.newest_saved = std::max(run.newest_saved, verdict.train);
   }
   for (unsigned module = 0; module < verdict.pieces.size(); ++module) {
     add(run.stored_bytes, verdict.pieces[module].size);
@@ -325,7 +329,7 @@ bool Catalog::execute(const WithdrawStart& command) {
 bool Catalog::execute(const StopRun& command) {
   Run* run = live_run(command.run);
   if (run == nullptr) return false;
-  TrainId last = std::max(command.last, run->newest_decided);
+  TrainId last = std::max({command.last, run->newest_decided, run->newest_saved});
   if (last > run->first) last = last - (last - run->first) % run->step();
   if (run->last && *run->last <= last) return false;
   run->last = last;
@@ -350,6 +354,7 @@ bool Catalog::execute(const DeleteRun& command) {
   std::set<RunId> needed;
   for (const Run& other : state_.runs | std::views::values) {
     if (!other.deleted) needed.insert({other.id, other.settings.dark_run});
+    if (state_.may_lack_runs && other.has_constants()) needed.insert(other.id);
     // Constants that are not made yet never will be, once their frames are gone.
     const Run* measuring = other.all_decided() ? nullptr : find(other.settings.measured_with);
     if (measuring != nullptr && measuring->has_constants()) needed.insert(measuring->id);

@@ -46,6 +46,8 @@ class Catalog {
     WallTime confirmed_at{};
     std::uint32_t run_number_gap = 0;  // See Confirm.
     std::set<TrainId> named_trains;    // That users chose for tunings, and that are still to come.
+    // Absent storage nodes may know of more runs, so deleted dark runs keep their constants.
+    bool may_lack_runs = false;
   };
   // Told of each command that took effect, and of each barrier.
   using Observer = std::function<void(const Command&)>;
@@ -72,9 +74,10 @@ class Catalog {
   [[nodiscard]] Stamp last_change() const { return state_.last_change; }
   [[nodiscard]] std::uint64_t last_restore() const { return state_.last_restore; }
   [[nodiscard]] bool leaves_gap() const { return state_.run_number_gap != 0; }
+  [[nodiscard]] bool may_lack_runs() const { return leaves_gap() || state_.may_lack_runs; }
   [[nodiscard]] RunId next_run() const;
   [[nodiscard]] std::uint64_t changes() const { return state_.changes; }
-  // How much of this copy has come with Restore so far.
+  // How much of this copy or ledger block has come so far, with Restore or ReopenRange.
   [[nodiscard]] std::size_t restored_bytes(Digest whole) const;
   [[nodiscard]] RunId newest_run() const { return state_.newest_run; }
   [[nodiscard]] const std::map<RunId, Run>& runs() const { return state_.runs; }
@@ -140,12 +143,18 @@ class Catalog {
   bool execute(const FinishExport& command);
   bool execute(const WithdrawExport& command);
   bool execute(const FreeRange& command);
+  bool execute(const ReopenRange& command);
 
   void note_change();
   void note_change(const Command& command);
-  void take_in(const Catalog& other, bool by_proof);
+  // The whole, if this was its last part and it is intact.
+  std::optional<std::string> add_part(Digest whole, std::uint64_t offset, std::string_view part);
+  // `as_of_old` is for copies of release 0.3.1 or earlier, whose logs must give what they gave
+  // then.
+  void take_in(const Catalog& other, bool by_proof, bool as_of_old);
+  void put_in_force(Tuning tuning, WallTime at);
   void settle_run_numbers(State& theirs);
-  void merge_run(Run& run, Run other);
+  void merge_run(Run& run, Run other, bool as_of_old);
   void doubt_open_runs();
   void overrule(Run& run, const Verdict& verdict);
   bool execute(const UseConstants& command);

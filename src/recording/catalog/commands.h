@@ -104,6 +104,7 @@ struct Restore {
   std::string part;
   // Where the two disagree, saved trains decide. In logs of release 0.2.0, clocks did.
   bool by_proof = false;
+  WallTime at{};  // A tuning that joins the two sides' changes begins soon after.
 };
 
 // The witnesses know nothing that the catalog lacks, so it may be served. It gets a new identity,
@@ -116,10 +117,11 @@ struct Confirm {
   // Not 0 if the catalog is provisional: the whole hall has been down, and too few storage nodes
   // are back to be sure of it. The next run then skips this many numbers, which it may have missed.
   std::uint32_t run_number_gap = 0;
-  WallTime restarted_at{};  // A provisional catalog ends its open runs at this time.
+  WallTime restarted_at{};       // A provisional catalog ends its open runs at this time.
+  bool keeps_constants = false;  // And sets State::may_lack_runs. False up to release 0.3.1.
 };
 
-// Enough storage nodes are back, so the next run leaves no such gap.
+// Enough storage nodes are back, so the catalog lacks no run, and the next leaves no such gap.
 struct CancelRunNumberGap {};
 
 // The open runs no longer wait for absent storage nodes (Run::gives_up).
@@ -231,12 +233,19 @@ struct FreeRange {
   Digest ledger;
 };
 
+// One part of the ledger block of Run::range_to_reopen. With the last part, the run is lengthened.
+struct ReopenRange {
+  RangeKey range;
+  std::uint64_t offset = 0;
+  std::string part;
+};
+
 using Command =
     std::variant<Barrier, StartRun, StopRun, DeleteRun, Decide, Place, Hold, RecordConstants,
                  RecordReadings, Retune, WithdrawStart, UseConstants, Restore, Confirm,
                  SkipRunNumbers, BeginImport, FinishImport, FollowTiming, SetTable,
                  CancelRunNumberGap, GiveUp, ReviseVerdict, LengthenRun, EditLabels, BeginExport,
-                 NoteExport, FinishExport, WithdrawExport, FreeRange>;
+                 NoteExport, FinishExport, WithdrawExport, FreeRange, ReopenRange>;
 
 // One append to the replicated log.
 struct LogEntry {

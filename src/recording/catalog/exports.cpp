@@ -67,6 +67,7 @@ bool may_be_freed(const Run& run, std::uint32_t range, const Export& copy) {
   if (copy.archive == ArchiveId{} || range == RangeKey::kConstants) return false;
   const Export::Range done = copy.range(range);
   if (!done.listed || !run.is_placed(range) || run.placement(range)->is_freed()) return false;
+  if (run.range_to_reopen() == RangeKey{run.id, range}) return false;
   // One that is overdue cannot be sealed until it is freed.
   const bool is_final = run.archived(range) || (done.is_overdue && !run.may_change(range));
   return is_final && (!run.settings.dark || run.has_constants());

@@ -7,12 +7,14 @@
 #include "catalog/catalog.h"
 #include "catalog/exports.h"
 #include "catalog/format.h"
+#include "catalog/joined_tuning.h"
 
 namespace trainline {
 namespace {
 
 // The format of the copy. Logs of earlier releases must give the catalog that they gave then.
-constexpr unsigned kKeepsConstantsFrom = 5;
+constexpr unsigned kMergedAsTodayFrom = 5;
+constexpr Duration kNotice = 1s;  // For builders to hear of a tuning.
 
 void add_missing(std::vector<std::uint64_t>& requests, const std::vector<std::uint64_t>& others) {
   for (const std::uint64_t request : others) {
@@ -97,16 +99,20 @@ std::size_t Catalog::restored_bytes(Digest whole) const {
   return found == state_.restoring.end() ? 0 : found->second.size();
 }
 
-bool Catalog::execute(const Restore& command) {
-  if (command.offset != restored_bytes(command.whole)) return false;
-  std::string& snapshot = state_.restoring[command.whole];
-  snapshot += command.part;
-  if (snapshot.size() < command.whole.size) return false;
+std::optional<std::string> Catalog::add_part(Digest whole, std::uint64_t offset,
+                                             std::string_view part) {
+  if (offset != restored_bytes(whole)) return std::nullopt;
+  if ((state_.restoring[whole] += part).size() < whole.size) return std::nullopt;
+  std::string bytes = std::move(state_.restoring.extract(whole).mapped());
+  if (digest_of(Bytes::copy_of(bytes)) != whole) return std::nullopt;
+  return bytes;
+}
 
-  const bool is_intact = digest_of(Bytes::copy_of(snapshot)) == command.whole;
-  std::optional<Catalog> other = is_intact ? from_snapshot(snapshot) : std::nullopt;
-  const bool keeps_constants = format_of(snapshot) >= kKeepsConstantsFrom;
-  state_.restoring.erase(command.whole);
+bool Catalog::execute(const Restore& command) {
+  const auto snapshot = add_part(command.whole, command.offset, command.part);
+  if (!snapshot) return false;
+  std::optional<Catalog> other = from_snapshot(*snapshot);
+  const bool as_of_old = format_of(*snapshot) < kMergedAsTodayFrom;
   if (!other || covers(*other)) return false;
   if (other->hall() != hall() && newest_run() != RunId{}) return false;
 
@@ -119,8 +125,10 @@ bool Catalog::execute(const Restore& command) {
     std::swap(*this, *other);
   }
   if (have_parted && command.by_proof) settle_run_numbers(other->state_);
-  if (have_parted) take_in(*other, command.by_proof);
-  if (have_parted && keeps_constants) {
+  state_.may_lack_runs |= other->state_.may_lack_runs;
+  const Tuning joined = joined_tuning(tunings(), other->tunings());
+  if (have_parted) take_in(*other, command.by_proof, as_of_old);
+  if (have_parted && !as_of_old) {
     for (const RunId dark : take_back_dark_runs(state_.runs, other->runs()))
       execute(DeleteRun{dark});
   }
@@ -138,7 +146,28 @@ bool Catalog::execute(const Restore& command) {
   if (own_log.run_number_gap != 0) state_.run_number_gap = own_log.run_number_gap;
   if (have_parted) note_change();
   if (command.by_proof) doubt_open_runs();
+  if (have_parted && !as_of_old) put_in_force(joined, command.at);
   return true;
+}
+
+// Unless the hall and the run that is recording have these values already.
+void Catalog::put_in_force(Tuning tuning, WallTime at) {
+  const Run* recording = triggering_at(at + kNotice);
+  if (recording != nullptr && recording->all_decided()) recording = nullptr;
+  if (have_same_values(tuning, newest_tuning()) &&
+      (recording == nullptr || have_same_values(tuning, recording->tuning_at(kNoHorizon)))) {
+    return;
+  }
+  if (recording != nullptr) {
+    Run& run = state_.runs.at(recording->id);
+    const TrainId soon = run.settings.beat.train_at(at + kNotice);
+    forget_tunings_beyond(tuning_horizon(run.settings.beat, soon));
+    tuning.from = run.train_from(std::max(
+        {soon, run.newest_decided + 1, run.tuning_at(kNoHorizon).from, newest_tuning().from}));
+    if (run.contains(tuning.from)) run.tunings.push_back(tuning);
+    run.last_change = state_.last_change;
+  }
+  state_.tunings.push_back(std::move(tuning));
 }
 
 // If the two sides have given one number to different runs, the side that saved more in them keeps
@@ -162,18 +191,26 @@ void Catalog::settle_run_numbers(State& theirs) {
 
 // For a run that has changed on both sides. The weightier account stands, with what the other
 // saved. Where that is only in a ledger block, the trains stay open, and are found on storage.
-void Catalog::merge_run(Run& run, Run other) {
+void Catalog::merge_run(Run& run, Run other, bool as_of_old) {
   if (weight_of(other, run) > weight_of(run, other)) std::swap(run, other);
-  lengthen(run, newest_maybe_saved(other));
+  run.newest_saved = std::max(run.newest_saved, other.newest_saved);
+  lengthen(run, std::max(newest_maybe_saved(other), run.newest_saved));
   renumber_placements(run, other);
   for (const auto& [train, verdict] : other.verdicts) {
     const auto own = run.verdicts.find(train);
     if (!verdict.saved()) continue;
     if (own == run.verdicts.end()) {
+      if (!as_of_old && run.contains(train) && !run.has_verdict(train)) {
+        splice_tuning(run, train, other.tuning_of(verdict));
+      }
       execute(Decide{run.id, verdict});
     } else if (verdict.has_more_than(own->second) &&
                freed_to(run, run.range_of(train).index) == nullptr) {
+      const std::uint64_t filtered = run.filtered_by_older_tuning;
       overrule(run, verdict);
+      if (as_of_old) continue;
+      splice_tuning(run, train, other.tuning_of(verdict));
+      run.filtered_by_older_tuning = std::min(filtered, run.filtered_by_older_tuning);
     }
   }
   merge_exports(run, other);
@@ -209,7 +246,7 @@ void Catalog::doubt_open_runs() {
   }
 }
 
-void Catalog::take_in(const Catalog& other, bool by_proof) {
+void Catalog::take_in(const Catalog& other, bool by_proof, bool as_of_old) {
   const State& theirs = other.state_;
   const auto is_deleted_in = [](const State& state, const Run& run) {
     const auto tombstone = state.deleted_runs.find(run.id);
@@ -225,7 +262,7 @@ void Catalog::take_in(const Catalog& other, bool by_proof) {
     if (own == nullptr || other.continues(own->last_change)) {
       state_.runs[id] = run;
     } else if (by_proof && !own->deleted && !run.deleted) {
-      merge_run(state_.runs.at(id), run);
+      merge_run(state_.runs.at(id), run, as_of_old);
     }
   }
   std::vector<RunId> deleted;
@@ -274,6 +311,7 @@ bool Catalog::execute(const Confirm& command) {
   doubt_open_runs();
   if (command.run_number_gap == 0) return true;
   state_.run_number_gap = command.run_number_gap;
+  state_.may_lack_runs = command.keeps_constants;
   note_change();
   for (const RunId id : std::set(open_runs_)) {
     Run& run = state_.runs.at(id);
@@ -284,7 +322,10 @@ bool Catalog::execute(const Confirm& command) {
 }
 
 bool Catalog::execute(const CancelRunNumberGap& /*command*/) {
-  return std::exchange(state_.run_number_gap, 0) != 0;
+  const bool was_provisional = may_lack_runs();
+  state_.run_number_gap = 0;
+  state_.may_lack_runs = false;
+  return was_provisional;
 }
 
 bool Catalog::execute(const LengthenRun& command) {
@@ -293,6 +334,21 @@ bool Catalog::execute(const LengthenRun& command) {
   run->in_doubt_through = std::max(run->in_doubt_through, run->last);
   open_runs_.insert(run->id);
   return true;
+}
+
+bool Catalog::execute(const ReopenRange& command) {
+  Run* run = live_run(command.range.run);
+  if (run == nullptr || run->range_to_reopen() != command.range) return false;
+  const auto block = add_part(placement(command.range)->ledger, command.offset, command.part);
+  if (!block) return false;
+  const auto verdicts = decode_ledger(Bytes::copy_of(*block));
+  const auto readings = decode_readings(Bytes::copy_of(*block));
+  if (!verdicts || !readings) return false;
+  for (const Verdict& verdict : *verdicts) run->verdicts[verdict.train] = verdict;
+  for (const Readings& some : *readings) run->readings[some.first] = some;
+  open_runs_.insert(run->id);
+  run->in_doubt_through = std::max(run->in_doubt_through, std::optional(run->newest_saved));
+  return lengthen(*run, run->newest_saved);
 }
 
 bool Catalog::execute(const GiveUp& command) {

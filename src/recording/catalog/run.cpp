@@ -37,6 +37,13 @@ bool Run::is_in_tune(const Verdict& verdict) const {
          was_made_with(verdict.attempt, tuning_of(verdict));
 }
 
+std::optional<RangeKey> Run::range_to_reopen() const {
+  if (!last || newest_saved <= *last || placements.contains(RangeKey::kConstants)) return {};
+  const RangeKey range = range_of(train_from(*last + 1));
+  if (!archived(range.index) || placement(range.index)->is_freed()) return {};
+  return range;
+}
+
 bool Run::finished() const {
   return all_decided() &&
          std::ranges::all_of(placements, [](const auto& entry) { return entry.second.sealed; });

@@ -156,6 +156,9 @@ struct Run {
   std::optional<TrainId> in_doubt_through;
   bool gives_up = false;        // An operator has said not to wait for absent storage nodes.
   std::vector<Export> exports;  // Oldest first. See exports.h.
+  // The newest that this catalog, or one that was merged into it, has called saved. The run never
+  // ends before it. 0 for runs that began under release 0.3.1 or earlier.
+  TrainId newest_saved{};
 
   // Null if the coordinator has not published one.
   [[nodiscard]] const StorageTable* table_at(TrainId train) const;
@@ -188,6 +191,8 @@ struct Run {
     return gives_up && end_cause == EndCause::hall_down &&
            !placements.contains(RangeKey::kConstants);
   }
+  // The run cannot grow to `newest_saved` until this range's ledger is back in the catalog.
+  [[nodiscard]] std::optional<RangeKey> range_to_reopen() const;
   [[nodiscard]] bool all_decided() const { return last && undecided > *last; }
   // All trains are decided and all files sealed. For a dark run, its constants are stored too.
   [[nodiscard]] bool finished() const;

@@ -26,7 +26,7 @@ class Side {
     apply(Barrier{});
     const HallId hall = as_in_release_2 ? HallId{} : HallId{writer_};
     ASSERT_TRUE(apply(Confirm{
-        catalog.identity(), {}, WallTime(at), hall, provisional ? 100U : 0U, WallTime(at)}));
+        catalog.identity(), {}, WallTime(at), hall, provisional ? 100U : 0U, WallTime(at), true}));
   }
   // A run from 100 times its number.
   void start(unsigned trains = 2, bool dark = false) {
@@ -61,12 +61,19 @@ class Side {
     const ExportId id = export_to(*catalog.find(run), kArchive)->id;
     return apply(FreeRange{{run, 0}, id, catalog.placement({run, 0})->ledger});
   }
-  bool restore(const Side& from) {
+  void tune(const std::function<void(Tuning&)>& change, TrainId from) {
+    Tuning tuning = catalog.newest_tuning();
+    change(tuning);
+    ++tuning.revision;
+    tuning.from = from;
+    ASSERT_TRUE(apply(Retune{tuning}));
+  }
+  bool restore(const Side& from, WallTime at = {}) {
     const std::string copy = from.catalog.snapshot();
     const Digest whole = digest_of(Bytes::copy_of(copy));
     EXPECT_FALSE(apply(Restore{whole, 0, copy.substr(0, 10)}));
     EXPECT_FALSE(apply(Restore{whole, 0, copy.substr(0, 10)})) << "a repeated part is ignored";
-    return apply(Restore{whole, 10, copy.substr(10), !as_in_release_2});
+    return apply(Restore{whole, 10, copy.substr(10), !as_in_release_2, at});
   }
 
   Catalog catalog;
@@ -166,6 +173,119 @@ TEST(Merge, ADeletedDarkRunKeepsItsConstantsForARunOfTheOtherSide) {
     ASSERT_NE(catalog.find(kOne), nullptr);
     EXPECT_TRUE(catalog.find(kOne)->deleted);
     EXPECT_TRUE(catalog.find(kOne)->has_constants());
+  }
+}
+
+TEST(Merge, ADeletedDarkRunKeepsItsConstantsWhileAbsentNodesMayKnowOfMoreRuns) {
+  Side side(1);
+  side.confirm();
+  side.start(1, /*dark=*/true);
+  side.save(kOne, 0);
+  ASSERT_TRUE(side.apply(RecordConstants{kOne, 0, {.digest = {8, 8}}}));
+  side.seal(kOne, RangeKey::kConstants);
+  side.confirm(0s, /*provisional=*/true);
+  side.start(1);
+  const RunId later = side.catalog.newest_run();
+  side.save(later, 0);
+
+  ASSERT_TRUE(side.apply(DeleteRun{kOne}));
+  ASSERT_NE(side.catalog.find(kOne), nullptr);
+  EXPECT_TRUE(side.catalog.find(kOne)->has_constants());
+  ASSERT_TRUE(side.apply(CancelRunNumberGap{}));
+  ASSERT_TRUE(side.apply(DeleteRun{later}));
+  EXPECT_TRUE(side.catalog.runs().empty());
+}
+
+TEST(Merge, ARunWhoseLastRangeIsArchivedGrowsToWhatTheOtherSideSaved) {
+  Side stopped(1);
+  stopped.confirm();
+  stopped.start(9);
+  Side longer(2, stopped.catalog);
+  ASSERT_TRUE(stopped.apply(StopRun{kOne, TrainId{101}}));
+  for (const unsigned train : {0, 1}) stopped.save(kOne, train);
+  const std::string ledger(stopped.catalog.find(kOne)->ledger_bytes(0).text());
+  stopped.seal(kOne);
+  longer.save(kOne, 3);
+
+  for (const Catalog& catalog : merged(stopped, longer)) {
+    Side side(3, catalog);
+    const trainline::Run& run = *side.catalog.find(kOne);
+    const RangeKey range{kOne, 0};
+    ASSERT_EQ(run.range_to_reopen(), range);
+    side.archive(kOne);
+    EXPECT_FALSE(side.free(kOne));
+    EXPECT_FALSE(side.apply(ReopenRange{range, 0, std::string(ledger.size(), 'x')}));
+    EXPECT_FALSE(side.apply(ReopenRange{range, 0, ledger.substr(0, 10)}));
+    ASSERT_TRUE(side.apply(ReopenRange{range, 10, ledger.substr(10)}));
+    EXPECT_FALSE(side.apply(ReopenRange{range, 0, ledger}));
+    EXPECT_FALSE(side.apply(StopRun{kOne, TrainId{101}, EndCause::hall_down}));
+
+    side.lose(kOne, 2, Reason::hall_down);
+    side.save(kOne, 3);
+    EXPECT_EQ(run.verdicts.at(TrainId{100}), stopped.saved(kOne, 0));
+    side.seal(kOne);
+    EXPECT_TRUE(run.finished());
+    EXPECT_EQ(run.tally.complete, 3);
+  }
+}
+
+TEST(Merge, TheChangesOfTuningOfBothSidesAreJoined) {
+  const auto region = [](const char* name) { return Region{name, 0, 0, 0, 1, 1}; };
+  Side one(1);
+  one.confirm();
+  one.tune([&](Tuning& it) { it.regions = {region("kept"), region("dropped")}; }, TrainId{10});
+  Side other(2, one.catalog);
+  one.tune([](Tuning& it) { it.lit_photons = it.hit_percent = 2; }, TrainId{20});
+  one.tune([&](Tuning& it) { it.regions.back() = region("inner"); }, TrainId{21});
+  other.tune(
+      [&](Tuning& it) {
+        it.hit_percent = 3;
+        it.regions.push_back(region("outer"));
+      },
+      TrainId{30});
+
+  for (const Catalog& catalog : merged(one, other)) {
+    const Tuning& tuning = catalog.newest_tuning();
+    EXPECT_EQ(tuning.lit_photons, 2);
+    EXPECT_EQ(tuning.hit_percent, 3);
+    EXPECT_THAT(tuning.regions,
+                testing::ElementsAre(region("kept"), region("outer"), region("inner")));
+  }
+}
+
+TEST(Merge, TheRunThatIsRecordingGoesOverToTheTuningThatIsShown) {
+  Side late(1);
+  late.confirm();
+  Side served(2, late.catalog);
+  late.tune([](Tuning& it) { it.hit_percent = 2; }, TrainId{20});
+  served.start(1000);
+  const TrainId present{200};
+  ASSERT_TRUE(served.restore(late, served.catalog.find(kOne)->settings.beat.trigger_of(present)));
+
+  const trainline::Run& run = *served.catalog.find(kOne);
+  EXPECT_EQ(run.tuning_at(present), Tuning{});
+  EXPECT_EQ(run.tuning_at(*run.last), served.catalog.newest_tuning());
+  EXPECT_EQ(run.tuning_at(*run.last).hit_percent, 2);
+}
+
+TEST(Merge, ATrainComesWithTheTuningThatMeasuredIt) {
+  Side winner(1);
+  winner.confirm();
+  winner.start(3);
+  Side tuned(2, winner.catalog);
+  for (const unsigned train : {0, 1}) winner.save(kOne, train);
+  winner.lose(kOne, 2);
+  tuned.tune([](Tuning& it) { it.hit_percent = 2; }, TrainId{101});
+  Verdict verdict = tuned.saved(kOne, 2);
+  verdict.attempt = attempt_with(tuned.catalog.newest_tuning(), 0);
+  verdict.result = TrainResult{.frames = 1, .hits = 1};
+  ASSERT_TRUE(tuned.apply(Decide{kOne, verdict}));
+
+  for (const Catalog& catalog : merged(winner, tuned)) {
+    EXPECT_EQ(catalog.find(kOne)->tally.complete, 3);
+    EXPECT_EQ(catalog.find(kOne)->verdicts.at(verdict.train), verdict);
+    EXPECT_EQ(catalog.find(kOne)->tuning_at(verdict.train).hit_percent, 2);
+    EXPECT_EQ(catalog.find(kOne)->tuning_at(verdict.train - 1), Tuning{});
   }
 }
 
