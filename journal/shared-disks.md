@@ -28,4 +28,4 @@ After an upgrade or a disk's return, files move between a node's disks in the ba
 
 ## Open
 
-Only sealed files move. So the range that is being recorded while turns shift, or while a disk is full or slow, shares a disk until it is sealed.
+Only sealed files move. [exposed-trains.md](exposed-trains.md) says what that means for the range that is being recorded.

@@ -5,25 +5,8 @@ import time
 import expect
 import pytest
 from halls import need_privileges
-from test_salvage import trains_with_every_module
+from test_salvage import crash_before_parity
 from test_unreadable_disks import OBEYS_FILE_MODES
-
-from trainline_check.rig import faults
-from trainline_check.rig.waiting import wait_for
-
-
-def crash_before_parity(hall):
-    """Leaves the hall down, with every module of a run on disk, but no parity and few verdicts."""
-    run = hall.record("--trains", 20)
-    run.await_trigger(run.first)
-    with faults.paused(hall, *hall.spec.nodes("control")):
-        wait_for("all trains to be stored", lambda: len(trains_with_every_module(hall, run)) == 20)
-        faults.kill(hall, *hall.spec.nodes("builder", "frontend"))
-        faults.kill(hall, *hall.spec.nodes("storage"))
-    faults.kill(hall, *hall.spec.nodes("control"))
-    for parity in (hall.folder / "data").glob(f"storage-*/runs/r{run.run:04}/parity*"):
-        parity.unlink()
-    return run
 
 
 @pytest.mark.xfail(reason="a train that gets no parity within patience_s is lost", strict=False)

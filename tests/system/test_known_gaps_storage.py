@@ -5,11 +5,11 @@ import shutil
 import archives
 import h5py
 from halls import need_privileges
-from test_known_disks import crash_before_parity
 from test_known_gaps_catalog import HIGH, LOW, happens, record, tiny
 from test_known_requests import known
 from test_maintenance import await_trains
 from test_membership import edit
+from test_salvage import crash_before_parity
 from test_stale_catalog import copy_folders, put_back
 from test_survival import on
 from test_unreadable_disks import OBEYS_FILE_MODES

@@ -4,19 +4,19 @@ import shutil
 
 import pytest
 from test_maintenance import await_trains
-from test_membership import add
 from test_shared_disks import shared, start_on
 from test_survival import light, on, recorded
 
 from trainline_check.rig import faults
 
 
-@pytest.mark.xfail(reason="only sealed files move, and the turns shift under the open ones")
-def test_open_files_share_no_disk_after_a_node_is_added(rig):
-    hall = start_on(rig, "abcd", trains_per_file=1024)
+@pytest.mark.xfail(reason="a node with no disk of its own left falls back on a neighbour's")
+def test_open_files_share_no_disk_after_one_has_gone(rig):
+    hall = start_on(rig, "abc", trains_per_file=1024)
     run = hall.record()
     await_trains(run)
-    add(rig, hall, "storage")
+    (hall.folder / "a").rename(hall.folder / "away")
+    (hall.folder / "a").touch()
     await_trains(run, 30)
     assert not shared(hall)
 

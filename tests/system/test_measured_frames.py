@@ -8,6 +8,9 @@ import science
 from exposures import Exposures
 from extra_data import RunDirectory
 from measured import MEASURED, needs_measured
+from test_maintenance import await_trains
+from test_membership import edit
+from test_survival import on
 
 from trainline_check.rig import faults
 
@@ -68,6 +71,39 @@ def test_jungfrau_packets_read_back_through_two_deaths_and_the_loss_of_all_contr
     for module in range(2):
         frames = science.stored(fetched, module, "data")
         assert np.array_equal(frames, np.stack([np.roll(raw, module, axis=0)] * 24))
+
+
+def test_jungfrau_packets_read_back_after_a_node_is_added_one_drained_and_a_machine_lost(
+    rig, tmp_path
+):
+    with h5py.File(MEASURED / "jungfrau.h5") as file:
+        raw = file["raw"][:]
+    for module in range(2):
+        with h5py.File(tmp_path / f"module{module}.h5", "w") as file:
+            file["data"] = np.roll(raw, module, axis=0)
+    sizes = {"modules": 2, "frames": len(raw), "rows": 512, "cols": 1024, "rate_hz": 2}
+    replay_file = f"{tmp_path}/module{{module}}.h5"
+    spec = rig.spec(replay_file=replay_file, trains_per_file=4, **sizes, **on(0, 0, 1, 1, 2))
+    hall = rig.start(rig.with_udp(spec), dark=False)
+    rig.emulate(hall, "--gbit", 0.2)
+
+    run = hall.record()
+    await_trains(run)
+    edit(rig, hall, **on(0, 0, 1, 1, 2, 2))
+    hall.revive("storage-5")
+    await_trains(run)
+    hall.cli("drain", "storage-0").ok()
+    await_trains(run)
+    faults.kill(hall, "storage-0", "storage-4", "storage-5")
+    await_trains(run)
+    hall.cli("run", "stop").ok()
+    expect.reads_back(hall, run)
+    expect.complete(run)
+
+    fetched = RunDirectory(run.fetch(tmp_path / "run"))
+    for module in range(2):
+        sent = np.stack([np.roll(raw, module, axis=0)] * len(run.history.ledger))
+        assert np.array_equal(science.stored(fetched, module, "data"), sent)
 
 
 def test_a_powder_pattern_keeps_its_photons(rig, tmp_path, record_property):

@@ -51,6 +51,20 @@ def trains_with_every_module(hall, run):
     return {train for (train, _), held in modules.items() if len(held) == hall.spec.shape.modules}
 
 
+def crash_before_parity(hall):
+    """Leaves the hall down, with every module of a run on disk, but no parity and few verdicts."""
+    run = hall.record("--trains", 20)
+    run.await_trigger(run.first)
+    with faults.paused(hall, *hall.spec.nodes("control")):
+        wait_for("all trains to be stored", lambda: len(trains_with_every_module(hall, run)) == 20)
+        faults.kill(hall, *hall.spec.nodes("builder", "frontend"))
+        faults.kill(hall, *hall.spec.nodes("storage"))
+    faults.kill(hall, *hall.spec.nodes("control"))
+    for parity in (hall.folder / "data").glob(f"storage-*/runs/r{run.run:04}/parity*"):
+        parity.unlink()
+    return run
+
+
 def test_a_train_whose_builder_died_before_its_parity_gets_parity_and_is_saved(rig):
     hall = rig.start(rig.spec(trains_per_file=256))
     storage, others = hall.spec.nodes("storage"), hall.spec.nodes("builder", "frontend")

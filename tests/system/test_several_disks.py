@@ -116,10 +116,11 @@ def test_a_disk_dies_and_only_its_share_is_rebuilt_and_it_is_replaced_during_the
 
 def test_the_nodes_of_one_machine_survive_the_loss_of_a_disk_that_they_share(rig):
     disk = ext4_at(rig, "b")
-    hall = rig.start(with_disks(rig))
+    hall = rig.start(with_disks(rig), dark=False)
     assert hall.cli("status").one()["survives"] == {"node": True, "disk": True, "machine": False}
     for command in ("status", "doctor"):
         assert "any one storage node or disk" in hall.cli(command, as_json=False).text
+    hall.take_dark()
     earlier = hall.record(seconds=3)
     earlier.wait()
     run = recording_on(hall, "b")
@@ -306,7 +307,8 @@ def test_the_scrub_gets_on_during_a_run(rig):
 def test_a_machine_with_two_storage_nodes_is_lost_during_a_run(rig):
     hosts = {f"storage-{index}": f"127.0.0.{2 + index // 2}" for index in range(6)}
     hall = rig.start(rig.spec(storage=6, hosts=hosts))
-    assert "any one storage machine" in hall.cli("status", as_json=False).text
+    claim = "any one storage machine"
+    wait_for("the coordinator's word", lambda: claim in hall.cli("status", as_json=False).text)
     earlier = hall.record(seconds=2)
     expect.flawless(hall, earlier)
     assert "any one storage machine" in hall.cli("verify", earlier.run, as_json=False).text

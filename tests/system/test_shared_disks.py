@@ -102,6 +102,17 @@ def test_a_run_that_fills_disks_of_less_than_a_file_each_is_sealed(rig):
     hall.cli("verify", run.run).ok()
 
 
+def test_a_run_whose_files_each_fit_on_a_disk_is_accepted(rig):
+    need_privileges()
+    keys = {"hall_keys": {"disks": list("abc")}, **on(0, 1, 2)}
+    spec = rig.spec(noise=True, modules=6, builders=2, trains_per_file=1024, **keys)
+    for node in spec.nodes("storage"):
+        for disk in "abc":
+            rig.stack.enter_context(small_disk(rig.folder / "hall" / disk / node, 80_000_000))
+    hall = rig.start(spec, dark=False)
+    wait_for("the start", lambda: hall.cli("run", "start", "--trains", 400).code == 0, 20)
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_any_disk_can_be_lost_after_changes_in_random_order(rig, seed):
     chance = random.Random(seed)

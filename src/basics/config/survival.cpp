@@ -14,6 +14,13 @@ StorageSet most_crowded(const std::vector<StorageSet>& machines) {
   return machines.empty() ? StorageSet{} : std::ranges::max(machines, {}, &StorageSet::size);
 }
 
+constexpr std::string_view kSomeWouldNot = "some saved trains may not at present";
+
+Survival falls_short(std::string_view loss, std::string_view why) {
+  return {.node = true,
+          .text = fmt::format("Runs are meant to survive the loss of a {}, but {}.", loss, why)};
+}
+
 }  // namespace
 
 StorageSet storage_beside(const Config& config, unsigned node) {
@@ -42,11 +49,15 @@ std::vector<StorageSet> machines_to_survive(const Config& config) {
   return machines;
 }
 
-Survival survival_of(const Config& config) {
+Survival survival_of(const Config& config, Exposure exposure) {
   if (!config.hall.redundancy) {
     return {.text = "Runs have no redundancy, so the loss of any disk loses data."};
   }
   if (!machines_to_survive(config).empty()) {
+    if (exposure.machine) return falls_short("storage machine", kSomeWouldNot);
+    if (exposure.is_unknown) {
+      return falls_short("storage machine", "no control node can say whether all do");
+    }
     return {.node = true,
             .machine = true,
             .disk = true,
@@ -61,6 +72,7 @@ Survival survival_of(const Config& config) {
                         crowd.size(), config.hall.storage);
   // With a disk for each, a host's nodes keep their files apart (disks/neighbours.h).
   const bool disk = config.hall.disks.size() >= crowd.size();
+  if (disk && exposure.disk) return falls_short("disk", kSomeWouldNot);
   const bool too_few_disks = !disk && !config.hall.disks.empty();
   return {.node = true,
           .disk = disk,

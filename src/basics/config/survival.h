@@ -26,6 +26,12 @@ struct Survival {
   bool too_few_disks = false;  // For a host's nodes to take turns at them, which matters.
   std::string text;            // A sentence.
 };
-Survival survival_of(const Config& config);
+// What the nodes have found some saved train to depend on, for now.
+struct Exposure {
+  bool machine = false;
+  bool disk = false;
+  bool is_unknown = false;  // No control node can say whether one depends on a machine.
+};
+Survival survival_of(const Config& config, Exposure exposure = {});
 
 }  // namespace trainline

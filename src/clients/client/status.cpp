@@ -25,6 +25,19 @@ std::optional<double> recording_left_s(const std::vector<NodeStatus>& statuses) 
   return seconds;
 }
 
+Exposure exposure_in(const std::vector<NodeStatus>& statuses) {
+  const auto any_counts = [&](const char* key) {
+    return std::ranges::any_of(statuses, [key](const NodeStatus& status) {
+      return status.fields.value(key, nlohmann::json(0)) != 0;
+    });
+  };
+  const auto knows = [](const NodeStatus& it) { return it.fields.contains("exposed_runs"); };
+  return {.machine = any_counts("exposed_runs"),
+          .disk = any_counts("ranges_on_shared_disks"),
+          .is_unknown = std::ranges::any_of(statuses, &NodeStatus::answered) &&
+                        std::ranges::none_of(statuses, knows)};
+}
+
 void require_own_hall(const NodeStatus& status) {
   const std::string cause = status.fields.value("cause", "");
   if (cause.starts_with(kAnotherHall)) throw ConfigError(cause);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "config/config.h"
+#include "config/survival.h"
 #include "protocol/messages.h"
 
 namespace trainline {
@@ -52,6 +53,9 @@ std::vector<NodeStatus> query_status(const Config& config, const StatusOptions& 
 
 // For how many seconds the storage disks can go on recording, as the control nodes see it.
 std::optional<double> recording_left_s(const std::vector<NodeStatus>& statuses);
+
+// For survival_of. A hall in which no node runs is judged by its configuration alone.
+Exposure exposure_in(const std::vector<NodeStatus>& statuses);
 
 // Throws ConfigError if the node that answered is another hall's.
 void require_own_hall(const NodeStatus& status);

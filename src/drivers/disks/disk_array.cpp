@@ -263,7 +263,7 @@ void DiskArray::store(std::span<const Piece> pieces) {
   std::exception_ptr protection;
   while (true) {
     View view = disks_.view(file.range);
-    if (!head_of(file)) locate(file, view);
+    if (!head_of(file) && locate(file, view).empty()) neighbours_.correct_turns(file.range, view);
     std::erase_if(view.members, [&](const auto& it) { return refused.contains(it.volume); });
     const VolumePtr volume = choose_head(file, bytes, view);
     if (!volume && protection) std::rethrow_exception(protection);

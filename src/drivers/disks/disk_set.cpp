@@ -372,6 +372,7 @@ DiskSet::View DiskSet::view(RangeKey range) {
 
 // A small disk keeps less than a file's size for joining. The rest of that size is its tail, which
 // only a file that is there already can count on: one that went on there might never be sealed.
+// While none is growing, nothing says that the next files will be too large for the tails.
 std::uint64_t DiskSet::room_bytes(const std::vector<VolumePtr>& heads) {
   struct Room {
     std::uint64_t bytes = 0;
@@ -384,7 +385,8 @@ std::uint64_t DiskSet::room_bytes(const std::vector<VolumePtr>& heads) {
     if (disk.duty != Duty::listed || !(disk.in_use() || disk.state == "waiting")) continue;
     Room& room = by_device[disk.space.device];
     room.bytes = std::max(room.bytes, offer_of(disk).room_bytes);
-    room.tail = std::min(room.bytes, options_.file_bytes - kept_for_joining(disk));
+    room.tail =
+        heads.empty() ? 0 : std::min(room.bytes, options_.file_bytes - kept_for_joining(disk));
     room.heads += std::ranges::count(heads, disk.volume);
   }
   std::uint64_t bytes = 0;

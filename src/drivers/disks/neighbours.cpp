@@ -1,6 +1,7 @@
 #include "disks/neighbours.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "disks/disk_call.h"
 #include "disks/disk_tenure.h"
@@ -71,6 +72,23 @@ Tenure Neighbours::tenure_of(RangeKey range) {
     return std::vector(has ? 1 : 0, range);
   });
   return {disks_.view(range), std::move(tenants[range])};
+}
+
+void Neighbours::correct_turns(RangeKey range, DiskSet::View& view) {
+  using Member = DiskSet::Member;
+  const auto disks = std::ranges::count(view.members, DiskSet::Duty::listed, &Member::duty);
+  if (view.neighbours.size() < 2 || std::cmp_less(disks, view.neighbours.size())) return;
+  const Tenure tenure = tenure_of(range);
+  const auto is_free = [&](const Member& it) {
+    return it.duty == DiskSet::Duty::listed && can_take_files(it.offer) &&
+           !tenure.has_others(it.volume);
+  };
+  if (std::ranges::none_of(view.members, is_free)) return;
+  const bool has_its_turn = std::ranges::any_of(
+      view.members, [&](const Member& it) { return it.offer.in_turn && is_free(it); });
+  for (Member& member : view.members) {
+    member.offer.in_turn = is_free(member) && (member.offer.in_turn || !has_its_turn);
+  }
 }
 
 DiskSharing Neighbours::survey() {

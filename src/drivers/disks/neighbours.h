@@ -23,13 +23,13 @@ class Tenure {
   [[nodiscard]] bool must_wait(const VolumePtr& from, const VolumePtr& to) const {
     return !shunned_.empty() && !has_others(from) && has_others(to);
   }
+  [[nodiscard]] bool has_others(const VolumePtr& volume) const;
   [[nodiscard]] bool is_shared() const { return is_shared_; }
   // It has files that should move, and that can.
   [[nodiscard]] bool has_move() const { return has_move_; }
 
  private:
   [[nodiscard]] StorageSet tenants_of(const VolumePtr& volume) const;
-  [[nodiscard]] bool has_others(const VolumePtr& volume) const;
 
   unsigned self_ = 0;
   std::map<VolumePtr, StorageSet> tenants_;
@@ -46,6 +46,8 @@ class Neighbours {
   explicit Neighbours(DiskSet& disks) : disks_(disks) {}
 
   Tenure tenure_of(RangeKey range);
+  // The turns may have shifted since the range began, so the files that are there overrule them.
+  void correct_turns(RangeKey range, DiskSet::View& view);
   DiskSharing survey();
   // Whether the last survey found files of the range that should move.
   bool has_found(RangeKey range);

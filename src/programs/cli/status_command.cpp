@@ -56,9 +56,9 @@ std::string room_line(std::optional<double> left_s) {
 }
 
 // On one machine with one disk it goes without saying.
-std::string survival_line(const Config& config) {
+std::string survival_line(const Config& config, const Survival& survival) {
   if (config.hosts.empty() && config.hall.disks.empty()) return {};
-  return survival_of(config).text + '\n';
+  return survival.text + '\n';
 }
 
 std::string disk_table(const std::vector<NodeStatus>& statuses) {
@@ -115,10 +115,10 @@ Exit status(const Invocation& invocation, bool each_node) {
       query_status(config, {.none_listens = is_yet_to_start(config),
                             .local_pid = [&](NodeId node) { return running_pid(config, node); }});
   const std::optional<double> left_s = recording_left_s(statuses);
+  const Survival survival = survival_of(config, exposure_in(statuses));
   if (invocation.json) {
     nlohmann::json nodes = nlohmann::json::array();
     for (const NodeStatus& status : statuses) nodes.push_back(status.fields);
-    const Survival survival = survival_of(config);
     print_json_line(
         {{"nodes", nodes},
          {"survives",
@@ -126,7 +126,7 @@ Exit status(const Invocation& invocation, bool each_node) {
          {"recording_left_s", left_s ? nlohmann::json(*left_s) : nlohmann::json()}});
   } else {
     print_now((each_node ? node_table(statuses) + disk_table(statuses) : "") +
-              role_lines(statuses) + room_line(left_s) + survival_line(config) +
+              role_lines(statuses) + room_line(left_s) + survival_line(config, survival) +
               warning_lines(statuses));
   }
   warn_of_other_hall(config, statuses);

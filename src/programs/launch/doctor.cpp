@@ -165,8 +165,7 @@ class Doctor {
     constexpr const char* kFix = "Run chrony or systemd-timesyncd on every host, from one source.";
     timex state{};
     if (::ntp_adjtime(&state) == TIME_ERROR) note(warning, "it is not synchronised", kFix);
-    for (const NodeStatus& status :
-         query_status(config_, {.none_listens = is_yet_to_start(config_)})) {
+    for (const NodeStatus& status : statuses()) {
       if (!status.fields.contains("clock_offset_s")) continue;
       note(problem,
            fmt::format("{} is {:+.1f} s off the others", node_name(status.node),
@@ -183,7 +182,11 @@ class Doctor {
     } else if (survival.too_few_disks) {
       note(warning, survival.text, "List as many disks as a machine has storage nodes.");
     }
-    return survival.text;
+    return survival_of(config_, exposure_in(statuses())).text;
+  }
+
+  [[nodiscard]] std::vector<NodeStatus> statuses() const {
+    return query_status(config_, {.none_listens = is_yet_to_start(config_)});
   }
 
   std::string disks() {

@@ -251,7 +251,9 @@ void Delivery::choose_layout() {
   // Where one node refuses, others that the table leaves out may do so too.
   const bool is_wary = advice != nullptr && !refusing().empty();
   if ((nodes - refusing()).size() >= fewest_nodes(settings_)) nodes = nodes - refusing();
-  for (const StorageSet avoided : {behind_, is_wary ? nodes - nodes_of(*advice) : StorageSet{}}) {
+  const StorageSet advised = advice == nullptr ? nodes : nodes_of(*advice);
+  for (const StorageSet avoided : {behind_, is_wary ? nodes - advised : StorageSet{},
+                                   nodes_without_a_disk(context_.config, settings_, advised)}) {
     if (may_spare(avoided, nodes)) nodes = nodes - avoided;
   }
   if (nodes.size() < fewest_nodes(settings_)) return;

@@ -144,7 +144,7 @@ void Control::describe(nlohmann::json& status) {
   }
   if (is_coordinator()) {
     Timekeeper(config_, view_, catalog).add_warnings(warnings);
-    placer_.add_warnings(warnings);
+    placer_.describe(status, warnings);
     // Such a node says so itself, but its answer may not get through.
     for (const auto& [node, limp] : limping_nodes(catalog, view_.hall_time())) {
       warnings.push_back(fmt::format("{} cannot take its share, because of a {}",

@@ -1,6 +1,7 @@
 #include "control/placer.h"
 
 #include <fmt/core.h>
+#include <nlohmann/json.hpp>
 
 #include <algorithm>
 #include <numeric>
@@ -27,17 +28,27 @@ constexpr Duration kWarnAfter = 5s;
 // Nodes measure their room at different times, so one may only seem to have more than the others.
 constexpr Duration kEvenOutAfter = 3s;
 
-// `staying` are the nodes that the hall is to go on with, whether they are up or not.
-bool depends_on_a_machine(const RunSettings& rule, const Run& run, const Placement& placement,
-                          StorageSet staying) {
-  return placement.version != 0 && spans_machines(rule, staying) &&
+bool depends_on_a_machine(const RunSettings& rule, const Run& run, const Placement& placement) {
+  return placement.version != 0 &&
          !(spans_machines(rule, placement.nodes) && is_laid_out_for(rule, run, placement));
 }
 
-bool has_open_train_on_one_machine(const RunSettings& rule, const Run& run) {
+// Nothing says where the pieces of an adopted train lie, so it may.
+bool may_depend_on_a_machine(const RunSettings& rule, const Layout& layout) {
+  return layout.modules.empty() || std::ranges::any_of(rule.machines, [&](StorageSet machine) {
+           const auto is_on_it = [machine](unsigned node) { return machine.contains(node); };
+           return std::ranges::count_if(layout.modules, is_on_it) +
+                      std::ranges::count_if(layout.parity, is_on_it) >
+                  std::ssize(layout.parity);
+         });
+}
+
+// Until its range is sealed, a train lies as it was saved.
+bool has_exposed_train(const RunSettings& rule, const Run& run) {
   return std::ranges::any_of(run.verdicts | std::views::values, [&](const Verdict& verdict) {
-    return is_one_machine(rule, verdict.layout.nodes()) &&
-           !run.is_placed(run.range_of(verdict.train).index);
+    const Placement* placement = run.placement(run.range_of(verdict.train).index);
+    return verdict.saved() && (placement == nullptr || !placement->sealed) &&
+           may_depend_on_a_machine(rule, verdict.layout);
   });
 }
 
@@ -80,6 +91,9 @@ void Placer::on_tick() {
     return placement == nullptr || placement->settled();
   });
   std::erase_if(former_, [&](const auto& it) { return !keeper_.catalog().placement(it.first); });
+  std::erase_if(safe_moves_, [&](const auto& it) {
+    return !placed_at_.contains(it.first) && !proposed_at_.contains(it.first);
+  });
   std::erase_if(relieved_by_, [&](const auto& it) { return !placed_at_.contains(it.first); });
   finder_.on_tick();
   std::size_t moving =
@@ -89,21 +103,12 @@ void Placer::on_tick() {
 
   const Storages storages = classify();
   std::vector<Command> commands;
-  const StorageSet staying = StorageSet::first(config_.hall.storage) - view_.draining_storage();
-  const std::set<RunId> were_exposed = std::exchange(exposed_, {});
   for (const auto& [id, run] : keeper_.catalog().runs()) {
     RunSettings rule = present_rule(config_, run.settings);
-    if (spans_machines(rule, staying) && has_open_train_on_one_machine(rule, run)) {
-      exposed_.insert(id);
-    }
     for (const auto& [index, placement] : run.placements) {
       const RangeKey range{id, index};
       if (range.is_constants())
         rule = present_rule(config_, keeper_.catalog(), range);  // The last.
-      if (depends_on_a_machine(rule, run, placement, staying) ||
-          (!placement.settled() && were_exposed.contains(id))) {
-        exposed_.insert(id);
-      }
       if (placement.version == 0 && readings_.holds_back(run, index)) continue;
       if (proposed_at_.contains(range) ||
           (placement.sealed && placement.settled() && moving >= kMostMoving))
@@ -112,7 +117,11 @@ void Placer::on_tick() {
       if (!place) continue;
       if (placement.sealed && placement.settled()) {
         ++moving;
-        if (!(placement.nodes & storages.dead).empty()) former_[range] = placement;
+        if (!(placement.nodes & storages.dead).empty()) {
+          former_[range] = placement;
+        } else if (!depends_on_a_machine(rule, run, placement)) {
+          safe_moves_[range] = place->version;
+        }
       }
       proposed_at_[range] = now;
       commands.emplace_back(std::move(*place));
@@ -291,13 +300,38 @@ std::optional<Place> Placer::relieve_full(RangeKey range, const Run& run,
   return place;
 }
 
-void Placer::add_warnings(std::vector<std::string>& warnings) const {
-  if (!exposed_.empty()) {
+// The catalog does not say how a range lay before its present placement. So one that is on its way
+// counts, unless this coordinator has seen that it was safe.
+std::set<RunId> Placer::exposed_runs() const {
+  const StorageSet staying = StorageSet::first(config_.hall.storage) - view_.draining_storage();
+  std::set<RunId> exposed;
+  for (const auto& [id, run] : keeper_.catalog().runs()) {
+    RunSettings rule = present_rule(config_, run.settings);
+    if (spans_machines(rule, staying) && has_exposed_train(rule, run)) exposed.insert(id);
+    for (const auto& [index, placement] : run.placements) {
+      const RangeKey range{id, index};
+      if (range.is_constants()) rule = present_rule(config_, keeper_.catalog(), range);
+      const auto safe = safe_moves_.find(range);
+      const bool is_being_mended = placement.sealed && !placement.settled() &&
+                                   (safe == safe_moves_.end() || safe->second != placement.version);
+      if (spans_machines(rule, staying) &&
+          (is_being_mended || depends_on_a_machine(rule, run, placement))) {
+        exposed.insert(id);
+      }
+    }
+  }
+  return exposed;
+}
+
+void Placer::describe(nlohmann::json& status, std::vector<std::string>& warnings) const {
+  const std::set<RunId> exposed = exposed_runs();
+  status["exposed_runs"] = exposed.size();
+  if (!exposed.empty()) {
     warnings.push_back(fmt::format(
         "the loss of one storage machine could destroy part of run {}{}. That is mended "
-        "as soon as the other machines work and have room",
-        raw(*exposed_.rbegin()),
-        exposed_.size() == 1 ? "" : fmt::format(" and {} more", exposed_.size() - 1)));
+        "once its files are sealed, and the other machines work and have room",
+        raw(*exposed.rbegin()),
+        exposed.size() == 1 ? "" : fmt::format(" and {} more", exposed.size() - 1)));
   }
   for (const auto& [range, since] : placed_at_) {
     const Placement* placement = keeper_.catalog().placement(range);

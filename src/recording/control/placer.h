@@ -40,7 +40,7 @@ class Placer {
   void on_tick();
   // Says what a run is waiting for, if its files take long to be sealed, and which runs would not
   // survive a machine although they should.
-  void add_warnings(std::vector<std::string>& warnings) const;
+  void describe(nlohmann::json& status, std::vector<std::string>& warnings) const;
   [[nodiscard]] bool has_news() const { return changed_; }
 
  private:
@@ -74,6 +74,8 @@ class Placer {
   [[nodiscard]] std::optional<Place> hand_back(RangeKey range, const Run& run,
                                                const RunSettings& rule,
                                                const Imbalance& imbalance) const;
+  // They are to survive a machine, and part of them may not.
+  [[nodiscard]] std::set<RunId> exposed_runs() const;
   [[nodiscard]] std::string why_not_holding(unsigned node) const;
   [[nodiscard]] StorageSet choose(RangeKey range, const RunSettings& rule,
                                   const Placement& placement, const Storages& storages);
@@ -89,7 +91,8 @@ class Placer {
   // Where ranges had settled before they lost a node. Another coordinator does without this.
   std::map<RangeKey, Placement> former_;
   std::map<unsigned, Instant> doubted_until_;  // By storage node.
-  std::set<RunId> exposed_;  // They are to survive a machine, and part of them would not.
+  // The versions that ranges are moving to from where they survived a machine already.
+  std::map<RangeKey, std::uint32_t> safe_moves_;
   PieceFinder finder_{host_};
   std::map<RangeKey, StorageSet> relieved_by_;  // The nodes that had room, until the range settles.
   bool changed_ = false;

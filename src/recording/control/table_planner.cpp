@@ -62,6 +62,19 @@ Incumbents incumbents_of(const Run& run, const StorageTable& before, bool may_ro
   return incumbents;
 }
 
+void leave_out_newcomers(const Config& config, const RunSettings& rule, const StorageTable& before,
+                         Allowances& rooms) {
+  StorageSet all;
+  StorageSet in_use = before.relieved;
+  for (const unsigned node : rooms | std::views::keys) {
+    all.insert(node);
+    if (pieces_of(before, node) > 0) in_use.insert(node);
+  }
+  const StorageSet newcomers = nodes_without_a_disk(config, rule, in_use);
+  if (!can_stand_for(rule, all - newcomers, all)) return;
+  for (const unsigned node : newcomers.members()) rooms.erase(node);
+}
+
 }  // namespace
 
 void TablePlanner::on_command(const Command& command) {
@@ -166,7 +179,10 @@ Allowances TablePlanner::rooms_in(const Run& run) const {
 std::optional<StorageTable> TablePlanner::plan(const Run& run, const StorageTable& before,
                                                bool may_rotate) const {
   const RunSettings settings = present_rule(config_, run.settings);
-  const Allowances rooms = rooms_in(run);
+  Allowances rooms = rooms_in(run);
+  if (!may_rotate && view_.draining_storage().empty()) {
+    leave_out_newcomers(config_, settings, before, rooms);
+  }
   const StorageHealth::Patients patients = health_.patients();
   const bool slow_ones_help = std::ranges::any_of(
       before.relieved.members(), [&](unsigned node) { return pieces_of(before, node) > 0; });

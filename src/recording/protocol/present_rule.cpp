@@ -33,4 +33,12 @@ RunSettings present_rule(const Config& config, const Catalog& catalog, RangeKey 
                               : present_rule(config, run.settings);
 }
 
+StorageSet nodes_without_a_disk(const Config& config, const RunSettings& run, StorageSet in_use) {
+  const StorageSet added =
+      StorageSet::first(config.hall.storage) - StorageSet::first(run.storage) - in_use;
+  if (added.empty()) return {};
+  const Survival survival = survival_of(config);
+  return survival.disk && !survival.machine ? added : StorageSet{};
+}
+
 }  // namespace trainline

@@ -19,4 +19,8 @@ RunSettings present_rule_for_constants(const Config& config, const Catalog& cata
 // One of those two. The catalog must have the range's run.
 RunSettings present_rule(const Config& config, const Catalog& catalog, RangeKey range);
 
+// The nodes that were added during the run, and should get no piece before its next range, because
+// the others may have files of this one on every disk. `in_use` have had pieces of it.
+StorageSet nodes_without_a_disk(const Config& config, const RunSettings& run, StorageSet in_use);
+
 }  // namespace trainline

@@ -1,0 +1,31 @@
+# `status` promised a machine or a disk that saved trains depended on
+
+Models found these while they fixed [machines](machines-as-they-are.md) and [shared disks](shared-disks.md), and left them open. Another model took them up.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| With one of two machines paused, trains were saved on the other, and `status` and `doctor` went on saying that runs survive any machine | The sentence and `survives` came from the configuration alone | They also go by the coordinator's `exposed_runs`, which it works out when it is asked |
+| An adopted train whose parity the other machine refused raised no warning (`--machines` seeds 78000156 and 78000725) | Its verdict has no layout, which was read as "not on one machine" | It counts as exposed until its range is sealed. So does a train whose layout no longer fits the hosts |
+| A new coordinator dropped the warning while a range was still being spread (by the code) | It remembered which runs were exposed | It remembers which moves are safe, and doubts the rest |
+| `survives.disk` stayed true while two nodes' files shared a disk | As in the first row | It goes by `ranges_on_shared_disks` |
+| A node that was added during a run wrote beside another's open files | The others had a file on every disk | It waits for the next range. A new file also avoids disks that have others' files of its range |
+| A run that 0.3.1 recorded on disks of less than a file each was refused | Before any file existed, each was taken to grow to its greatest possible size | Room is held back only while files grow |
+
+Tests: `tests/system/test_exposure.py`, and `test_a_run_whose_files_each_fit_on_a_disk_is_accepted`. `test_stored_exposed.py` opens three halls that 0.3.1's own program left exposed. That release fails all three, and this one mends them.
+
+## What no fix can do
+
+Take two machines, of which one stops answering. Up to any moment, a pause looks the same as a death. A death must cost no train, so the train must at some time be called saved, with only one machine to hold it.
+A pause that lasts longer than that time gives the same verdict. Waiting moves the limit and removes nothing, and each second of it is added to every train's time to saved after a real death.
+
+If the other machine's disks are full, there is no second place at all. The train can be saved on one machine, called lost, or left open. The second loses a train that is readable. The third keeps the run from being deleted, which is how room is made.
+So such a train is saved, as promise 2 defines that, and nothing says that it survives a machine. The simulator's check was left as it is, and still objects in about 1 `--machines` seed of 1,000.
+
+## Open
+
+A node whose own disks are out, full or slow still falls back on a neighbour's, and nodes that restart one by one with another list of disks can pick the same one at the same moment. Two remedies were weighed and not built.
+Moving an open file stops its writes for as long as gigabytes take to copy. Refusing the pieces makes a different node fail in each range, since the turns rotate, and risks trains that are saved today.
+
+## Cost
+
+`status` withholds the claim in some cases where it would be true: after any adoption, and during a move that another coordinator began. An added node is idle for up to a range. A run whose files outgrow their disks is accepted, as in 0.3.1, but now ends early and is sealed.

@@ -1,0 +1,84 @@
+"""The hall never says that a train survives a loss which would destroy it."""
+
+from glob import glob
+
+from halls import need_privileges
+from test_maintenance import await_trains
+from test_membership import add
+from test_salvage import crash_before_parity
+from test_shared_disks import start_on
+from test_survival import MACHINE, await_claim, light, on
+from test_unreadable_disks import OBEYS_FILE_MODES
+
+from trainline_check.rig import faults
+from trainline_check.rig.waiting import wait_for
+
+SECOND_MACHINE = ("storage-2", "storage-3")
+
+
+def claims(hall, loss):
+    return hall.cli("status").one()["survives"][loss]
+
+
+def test_no_machine_is_claimed_while_trains_are_saved_on_the_only_one_that_answers(rig):
+    hall = rig.start(light(rig, **on(0, 0, 1, 1)), dark=False)
+    run = hall.record()
+    await_trains(run)
+    with faults.paused(hall, *SECOND_MACHINE) as since:
+
+        def has_saved_one():
+            rows = run.history.heard().items()
+            return any(row.saved and run.trigger_of(train) > since + 1 for train, row in rows)
+
+        wait_for("a train to be saved", has_saved_one)
+        assert not claims(hall, "machine")
+        for command in (["status"], ["doctor"]):
+            assert MACHINE not in hall.cli(*command, as_json=False).text
+    hall.cli("run", "stop").ok()
+    run.wait()
+    await_claim(hall, run, MACHINE)
+    wait_for("the claim", lambda: claims(hall, "machine"))
+
+
+def test_no_machine_is_claimed_of_adopted_trains_whose_parity_the_other_one_refused(rig):
+    need_privileges()
+    toml = "[recovery]\npatience_s = 5"
+    spec = light(rig, modules=4, trains_per_file=256, extra_toml=toml, **on(0, 0, 1, 1))
+    hall = rig.start(spec, dark=False, wrappers=dict.fromkeys(SECOND_MACHINE, OBEYS_FILE_MODES))
+    run = crash_before_parity(hall)
+    folders = [hall.folders[node] / "runs/r0001" for node in SECOND_MACHINE]
+    for folder in folders:
+        folder.chmod(0o555)
+    hall.launch(*spec.nodes())
+    wait_for("the verdicts", lambda: run.last in run.history.heard(), 120)
+    assert not (any(row.saved for row in run.history.heard().values()) and claims(hall, "machine"))
+    for folder in folders:
+        folder.chmod(0o755)
+    wait_for("the claim", lambda: claims(hall, "machine"), 120)
+
+
+def test_no_disk_is_claimed_while_two_nodes_have_open_files_on_one(rig):
+    hall = start_on(rig, "abc", trains_per_file=1024)
+    await_trains(hall.record())
+    (hall.folder / "a").rename(hall.folder / "away")
+    (hall.folder / "a").touch()
+    wait_for("the claim to go", lambda: not claims(hall, "disk"), 30)
+
+
+def test_a_node_that_is_added_on_the_same_disks_gets_no_file_of_the_open_range(rig):
+    spec = light(
+        rig, storage=4, modules=8, hall_keys={"disks": list("abcde")}, trains_per_file=2048
+    )
+    hall = rig.start(spec, dark=False)
+    run = hall.record()
+    await_trains(run)
+    node = add(rig, hall, "storage")
+    await_trains(run, 30)
+    assert not glob(f"?/{node}/runs/*/*-S00000*", root_dir=hall.folder)
+
+
+def test_a_node_that_is_added_on_the_same_disks_takes_part_in_a_later_range(rig):
+    hall = start_on(rig, "abcd", trains_per_file=32)
+    await_trains(hall.record())
+    node = add(rig, hall, "storage")
+    wait_for("its share", lambda: glob(f"?/{node}/runs/*/*.h5", root_dir=hall.folder))
