@@ -50,6 +50,23 @@ void write_note(const fs::path& path, const auto& value) {
   flush(path.parent_path());
 }
 
+// Release 0.3.1 noted no address. But etcd's store has each member as JSON, and the ticket is in
+// its name. Pages that are no longer in use may add earlier addresses.
+std::set<std::string> addresses_in_store(const fs::path& store, const std::string& ticket) {
+  constexpr std::string_view kBefore = R"("peerURLs":[")";
+  std::ifstream file(store, std::ios::binary);
+  const std::string bytes(std::istreambuf_iterator<char>(file), {});
+  std::set<std::string> urls;
+  for (auto at = bytes.find(kBefore); at != std::string::npos; at = bytes.find(kBefore, at)) {
+    at += kBefore.size();
+    const std::string_view member = std::string_view(bytes).substr(at, bytes.find('}', at) - at);
+    if (member.find("." + ticket) != std::string::npos) {
+      urls.emplace(member.substr(0, member.find('"')));
+    }
+  }
+  return urls;
+}
+
 }  // namespace
 
 MemberDisk::MemberDisk(fs::path folder)
@@ -65,6 +82,9 @@ MemberDisk::MemberDisk(fs::path folder)
     flush(folder_.parent_path());
   }
   if (fs::exists(folder_ / kPrevious)) set_aside_ = read_note(folder_ / kPrevious / kProgress);
+  if (addresses().empty()) {
+    unnoted_addresses_ = addresses_in_store(folder_ / "member" / "snap" / "db", ticket_);
+  }
 }
 
 void MemberDisk::draw_ticket() {
@@ -118,16 +138,23 @@ void MemberDisk::note_progress(std::uint64_t index) {
   }
 }
 
+std::set<std::string> MemberDisk::addresses() const {
+  const auto noted = read_note<std::string>(folder_ / "member" / kAddress);
+  return noted.empty() ? unnoted_addresses_ : std::set{noted};
+}
+
 std::string MemberDisk::address() const {
-  return read_note<std::string>(folder_ / "member" / kAddress);
+  const std::set<std::string> known = addresses();
+  return known.empty() ? "" : *known.begin();
 }
 
 bool MemberDisk::is_from_elsewhere(const std::string& peer_url) const {
-  const std::string noted = address();
-  return has_log() && !noted.empty() && noted != peer_url;
+  const std::set<std::string> known = addresses();
+  return has_log() && !known.empty() && !known.contains(peer_url);
 }
 
 void MemberDisk::note_address(const std::string& peer_url) {
+  unnoted_addresses_.clear();
   if (peer_url == address()) return;
   require_same_folder();
   write_note(folder_ / "member" / kAddress, peer_url);
@@ -167,6 +194,7 @@ fs::path MemberDisk::keep_data_as(const std::string& name) {
 
 void MemberDisk::give_up_log() {
   require_same_folder();
+  unnoted_addresses_.clear();
   draw_ticket();  // Or it could take its old member's seat as a founder, with an empty log.
   progress_.close();
   spdlog::warn("etcd: this disk's data is kept in {}", keep_data_as("member-given-up").string());
@@ -201,6 +229,7 @@ void MemberDisk::clear_for(std::uint64_t cluster, std::uint64_t generation) {
     fs::rename(data, discarded);  // At once, so that a crash cannot leave part of a log.
   }
   flush(folder_);
+  unnoted_addresses_.clear();
   note_cluster(cluster);
   note_generation(generation);
   fs::remove_all(discarded);

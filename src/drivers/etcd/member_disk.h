@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <fstream>
 #include <optional>
+#include <set>
 #include <string>
 
 namespace trainline::etcd {
@@ -42,7 +43,7 @@ class MemberDisk {
   [[nodiscard]] std::uint64_t progress() const;
   // Call while the member votes. Once it is as far as the data that was set aside, that goes.
   void note_progress(std::uint64_t index);
-  // The peer URL that the log has for this member. Empty if that is not known.
+  // The peer URL that the log has for this member, or has had. Empty if that is not known.
   [[nodiscard]] std::string address() const;
   [[nodiscard]] bool is_from_elsewhere(const std::string& peer_url) const;
   void note_address(const std::string& peer_url);
@@ -65,6 +66,7 @@ class MemberDisk {
   static constexpr unsigned kMostFailedStarts = 3;
 
   [[nodiscard]] bool is_same_folder() const;
+  [[nodiscard]] std::set<std::string> addresses() const;
   void draw_ticket();
   // Returns its new path: `name`, with as many "+" as make that new.
   std::filesystem::path keep_data_as(const std::string& name);
@@ -74,6 +76,8 @@ class MemberDisk {
   std::string ticket_;
   std::uint64_t cluster_ = 0;
   std::uint64_t generation_ = 0;
+  std::set<std::string>
+      unnoted_addresses_;       // Of the data that was found, if it has no note of one.
   unsigned failed_starts_ = 0;  // In a row.
   std::ofstream progress_;  // Kept open, so that a folder that is mounted over this one is spared.
   std::optional<std::uint64_t> set_aside_;  // The progress of that data.
