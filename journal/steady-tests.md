@@ -33,3 +33,7 @@ and once under ThreadSanitizer, and the recording under ThreadSanitizer 31 times
   against a limit of 6%.
 
 Linux shares the processor by session here, so `nice` does not rank one shell's jobs against another's.
+
+## A folder that vanished under a poll
+
+`test_a_run_that_cannot_be_sealed_says_so_and_is_fetched_and_deleted` failed once in three runs of CI. It waited for a run's files to go with `Path.glob`, which raises if a folder is removed between being listed and being entered. Such polls now use `paths_in`, on `glob.glob`, with the same patterns and limits.

@@ -11,7 +11,7 @@ import pytest
 from stored_halls import ARCHIVES, RUN, account, spec_in
 
 from trainline_check.rig import faults
-from trainline_check.rig.waiting import wait_for
+from trainline_check.rig.waiting import paths_in, wait_for
 
 RECORDED_MOTOR = f'[[devices]]\nname = "{device_halls.MOTOR}"\nclass = "motor"\nrecord = true'
 # As release 0.1.0 wrote it, for entry 9 of writer 7.
@@ -65,7 +65,7 @@ def test_every_run_comes_back_from_the_storage_disks_alone(rig):
     folders = [
         hall.folders[node] / f"runs/r{deleted.run:04}" for node in hall.spec.nodes("storage")
     ]
-    wait_for("the run's files to go", lambda: not any(list(it.glob("*.h5")) for it in folders))
+    wait_for("the run's files to go", lambda: not any(paths_in(it, "*.h5") for it in folders))
     runs = hall.cli("run", "list").lines()
     before = datasets(kept.fetch(rig.folder / "before"))
     assert any(device_halls.MOTOR in name for _, name in before)

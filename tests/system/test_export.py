@@ -17,7 +17,7 @@ from trainline_check.judge.run import judge_run
 from trainline_check.rig import faults
 from trainline_check.rig.archive import archive_toml, hung, listed, unmounted
 from trainline_check.rig.disks import VolatileDisk, small_disk
-from trainline_check.rig.waiting import wait_for
+from trainline_check.rig.waiting import paths_in, wait_for
 
 MB = 1_000_000
 MOTOR = '[[devices]]\nname = "MOTOR"\nclass = "motor"\n'
@@ -419,6 +419,6 @@ def test_ranges_are_freed_from_several_disks_and_stay_saved_if_data_dir_is_then_
         return is_unsure and hall.cli.status()[parity.parents[2].name]["unlisted"]
 
     parity_files = "?/*/runs/*/parity*"
-    wait_for("the parity to go", lambda: all(map(is_unlisted, hall.folder.glob(parity_files))))
+    wait_for("the parity to go", lambda: all(map(is_unlisted, paths_in(hall.folder, parity_files))))
     expect.reads_back(hall, run)
     hall.cli("verify", archive / f"r{run.run:04}").ok()

@@ -10,7 +10,7 @@ from halls import need_privileges
 from trainline_check.judge.run import judge_run
 from trainline_check.rig import faults
 from trainline_check.rig.disks import small_disk
-from trainline_check.rig.waiting import wait_for
+from trainline_check.rig.waiting import paths_in, wait_for
 
 MB = 1_000_000
 MOTOR = '[[devices]]\nname = "MOTOR"\nclass = "motor"\n'
@@ -144,7 +144,7 @@ def test_a_run_that_cannot_be_sealed_says_so_and_is_fetched_and_deleted(rig):
         assert not judgement.violations and judgement.pixels_checked, str(judgement)
         assert hall.cli("verify", run.run).code in (0, 1)
         hall.cli("run", "delete", run.run, "--yes").ok()
-        wait_for("its files to go", lambda: not list(disks[0].glob("runs/*/*")))
+        wait_for("its files to go", lambda: not paths_in(disks[0], "runs/*/*"))
 
 
 def test_one_small_disk_is_given_no_more_than_it_has_room_for(rig):

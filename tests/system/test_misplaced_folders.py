@@ -17,7 +17,7 @@ from trainline_check.rig.disks import filled, small_disk
 from trainline_check.rig.namespaces import own_mounts
 from trainline_check.rig.preloads import SickDisk
 from trainline_check.rig.processes import processes
-from trainline_check.rig.waiting import wait_for
+from trainline_check.rig.waiting import paths_in, wait_for
 
 PAIRS = [("storage-0", "storage-1"), ("storage-2", "storage-3")]
 
@@ -242,7 +242,7 @@ def released_hall(rig, **options):
 
 
 def labels_in(folder):
-    return len(list(folder.rglob("identity.json")))
+    return len(paths_in(folder, "**/identity.json"))
 
 
 def verifies(hall, run):
@@ -285,7 +285,7 @@ def test_released_folders_that_are_swapped_before_their_first_start_lose_nothing
     hall.start()
     wait_for(
         "each file to be home",
-        lambda: all(sorted(hall.folders[node].rglob("*.h5")) == it for node, it in homes.items()),
+        lambda: all(paths_in(hall.folders[node], "**/*.h5") == it for node, it in homes.items()),
     )
     wait_for("the run to be safe", lambda: verifies(hall, RUN))
     assert hall.cli("verify", RUN).one()["trains"] == TRAINS

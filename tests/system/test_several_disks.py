@@ -14,7 +14,7 @@ from halls import need_privileges
 from trainline_check.rig import faults, injected
 from trainline_check.rig.disks import VolatileDisk, filled, small_disk
 from trainline_check.rig.preloads import SlowDisks
-from trainline_check.rig.waiting import sleep_until, wait_for
+from trainline_check.rig.waiting import paths_in, sleep_until, wait_for
 
 NODE = "storage-1"
 
@@ -40,7 +40,7 @@ def await_state(hall, name, *states, node=NODE):
 
 def sealed_in(*folders):
     """Each sealed file, with what would change if it were written again."""
-    paths = [path for folder in folders for path in folder.glob("runs/*/*")]
+    paths = [path for folder in folders for path in paths_in(folder, "runs/*/*")]
     sealed = [path for path in paths if path.suffix in (".h5", ".sealed")]
     return {path: (path.stat().st_ino, path.stat().st_mtime_ns) for path in sealed}
 
@@ -155,7 +155,7 @@ def test_a_disk_that_was_away_costs_no_train_and_leaves_each_file_once(rig, faul
     for each in (earlier, run):
         expect.survives(hall, each)
         expect.stored_pixels_right(hall, each)
-    wait_for("the open parts to go", lambda: not list(hall.folder.glob("?/*/runs/*/*.log")))
+    wait_for("the open parts to go", lambda: not paths_in(hall.folder, "?/*/runs/*/*.log"))
 
 
 def test_a_file_goes_on_on_another_disk_when_its_own_fills(rig):
@@ -236,7 +236,7 @@ def test_a_folder_that_is_not_the_nodes_or_is_listed_under_two_names_is_left_alo
     for each in (run, hall.record(seconds=2)):
         expect.flawless(hall, each)
     hall.cli("run", "delete", run.run, "--yes").ok()
-    wait_for("its files to go", lambda: not list(hall.folder.glob(f"[ab]/*/runs/r{run.run:04}")))
+    wait_for("its files to go", lambda: not paths_in(hall.folder, f"[ab]/*/runs/r{run.run:04}"))
     assert before and sealed_in(stranger) == before
 
 

@@ -9,7 +9,7 @@ from test_maintenance import await_trains
 from test_membership import edit
 
 from trainline_check.rig import faults, injected
-from trainline_check.rig.waiting import wait_for
+from trainline_check.rig.waiting import paths_in, wait_for
 
 MACHINE = "any one storage machine"
 
@@ -112,7 +112,7 @@ def test_a_drain_needs_no_room_for_frames_that_are_freed(rig):
     run = recorded(hall, 300)
     resize_disks(hall, 70 * MB)
     await_freed(hall, run, sum(row.saved for row in run.history.ledger))
-    wait_for("the frames to go", lambda: not list(hall.folder.glob("data/*/runs/*/[Rmp]*")))
+    wait_for("the frames to go", lambda: not paths_in(hall.folder, "data/*/runs/*/[Rmp]*"))
     resize_disks(hall, 15 * MB)
     wait_for("less room", lambda: 0 < hall.cli.status()["storage-0"].get("free_bytes", 0) < 16 * MB)
     hall.cli("drain", "storage-3").ok()

@@ -1,10 +1,12 @@
 """Waiting for a condition or for a moment on the wall clock, and doing something meanwhile."""
 
+import glob
 import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from pathlib import Path
 from typing import TypeVar
 
 T = TypeVar("T")
@@ -20,6 +22,14 @@ def wait_for(
             raise TimeoutError(f"waited {timeout_s} s for {what}")
         time.sleep(every_s)
     return result
+
+
+def paths_in(folder: Path, pattern: str) -> list[Path]:
+    """For a probe. Unlike `Path.glob`, it does not raise if a folder vanishes meanwhile."""
+    return sorted(
+        folder / it
+        for it in glob.glob(pattern, root_dir=folder, recursive=True, include_hidden=True)
+    )
 
 
 def sleep_until(unix_time: float) -> None:
