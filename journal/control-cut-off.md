@@ -16,10 +16,12 @@ While a builder is silent, and so are all front-ends or most storage nodes, a tr
 
 The first fix asked only whether any front-end was heard. Another model showed two faults in that. With one front-end on the control nodes' side of the cut, 102 of 190 stored trains were still called lost. And without redundancy, a dead front-end kept a run open for a drained node that was switched off, although every builder said that it had no such train.
 
+A third model cut the hall so that the control nodes kept a front-end and half of storage, and about 100 of 190 stored trains were called lost. The test is now whether the silent nodes could store a train by themselves: a builder, a front-end and enough storage nodes, none of them drained.
+
 ## Tests
 
-`tests/sim/requests_test.cpp`, and `tests/system/test_silent_front_ends.py`.
+`tests/sim/requests_test.cpp`, `tests/sim/cut_off_control_test.cpp` and `tests/system/test_silent_front_ends.py`.
 
-## Cost and what is left
+## Cost
 
-If a builder is down together with most storage nodes, or with two of them and all front-ends, trains wait for their verdicts. Control nodes that hear only storage still adopt trains without their results.
+Nodes that are dead look like nodes that are cut off. So if such a set is down, trains that nobody holds wait for their verdicts until it is back, or an operator gives them up.

@@ -22,4 +22,8 @@ Only tunings that are over are forgotten. The client goes by the hall's time. Th
 
 The list can grow by an hour of scheduled changes. During a run a change keeps the train that was announced, so after a pause of the detector it can come a second of trains late.
 
-A change that reaches a builder late still lets the older tuning choose the hits (`test_known_requests.py`). A builder could keep all frames while it hears no control node, but a run that is sized for its hits would then overload storage in every outage. That was not tried.
+## A change that could not reach the builders
+
+With the control nodes cut off from the rest, `tune` exited with 0, and the builders went on discarding frames by the older tuning. No protocol can tell a builder that nobody reaches. It could keep all frames whenever it hears no control node, but a run that is sized for its hits would then overload storage in every outage, and lose whole trains.
+
+So `tune` now asks a control node first whether the run's builders are in reach, and is refused if not. After the change it waits until they report it, and otherwise ends as unknown. `tests/system/test_cut_off_control.py` shows the refusal. During a run, `tune` takes up to 0.2 s longer. A cut that begins in the second before a change can still make it late. The run then counts those trains, and `tune` exits with 4 if the cut lasts 5 s.

@@ -2,7 +2,6 @@
 
 import itertools
 
-import pytest
 from tagged_detector import FIRST, TaggedDetector, misplaced
 from test_known_gaps_catalog import tiny
 from test_known_requests import known, start_apart
@@ -98,18 +97,6 @@ def test_one_front_ends_slow_link_costs_no_whole_train(rig):
     with rig.network.capped("frontend-0", hall.spec.shape.train_bytes * 2):
         summary = run.wait(60)
     assert summary["lost"] == 0, summary["reasons"]
-
-
-@pytest.mark.fills_two_cores
-@known("a builder forgets the oldest of over 20,000 verdicts that wait")
-def test_a_long_outage_of_the_control_nodes_costs_no_results(rig):
-    sizes = {"frames": 1, "rows": 16, "cols": 16, "trains_per_file": 4096}
-    hall = rig.start(tiny(rig, synthetic=True, rate_hz=2000, **sizes), dark=False)
-    hall.cli("run", "start", "--dark", "--trains", 500, "--wait").ok()
-    run = hall.cli("run", "start", "--trains", 22_000).one()
-    faults.pause(hall, 12, *hall.spec.nodes("control"))
-    summary = summary_of(hall, run)
-    assert summary["measured_frames"] == summary["complete"]
 
 
 @known("the modules whose IDs did not leap are left out only after a few trains")

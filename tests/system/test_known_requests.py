@@ -1,8 +1,5 @@
 """Open bugs of the control nodes and of requests."""
 
-import itertools
-import time
-
 import device_halls
 import pytest
 from device_halls import MOTOR
@@ -20,54 +17,6 @@ def known(reason):
 def start_apart(rig, **options):
     spec = rig.spec(modules=1, builders=2)
     return rig.start(spec, apart=spec.nodes(), **options)
-
-
-def cut_from_control(rig, hall, *roles):
-    return rig.network.cuts(itertools.product(hall.spec.nodes(*roles), hall.spec.nodes("control")))
-
-
-@known("a builder that has not heard of a change chooses hits by the older tuning")
-def test_a_tuning_that_reaches_the_builders_late_costs_no_hit(rig):
-    hall = start_apart(rig)
-    run = hall.record("--keep", "hits", seconds=9)
-    with cut_from_control(rig, hall, "builder", "frontend", "storage"):
-        time.sleep(4)
-        hall.cli("tune", "--hit", 0).ok()
-        time.sleep(4)
-    assert run.wait()["filtered_by_older_tuning"] == 0
-
-
-@known("results are only in a builder's memory until the verdict")
-def test_a_builder_that_restarts_in_an_outage_costs_no_results(rig):
-    hall = rig.start(rig.spec(modules=1, builders=2))
-    run = hall.record(seconds=6)
-    with faults.paused(hall, *hall.spec.nodes("control")):
-        run.await_trigger(run.last, plus_s=1)
-        faults.kill(hall, "builder-0")
-        hall.launch("builder-0")
-    summary = run.wait()
-    assert summary["measured_frames"] == summary["complete"] * hall.spec.shape.frames
-
-
-@known("control nodes that hear only storage adopt trains without their results")
-def test_control_nodes_that_hear_only_storage_cost_no_results(rig):
-    hall = start_apart(rig)
-    run = hall.record(seconds=9)
-    with cut_from_control(rig, hall, "builder", "frontend"):
-        run.await_trigger(run.last)
-    summary = run.wait()
-    assert summary["measured_frames"] == summary["complete"] * hall.spec.shape.frames
-
-
-@known("no orphan is decided while any node has lately fallen silent")
-def test_a_node_that_keeps_crashing_holds_up_no_verdict(rig):
-    hall = rig.start(rig.spec(modules=1), dark=False)
-    run = hall.record(seconds=3)
-    faults.kill(hall, "frontend-0")
-    for _ in range(6):
-        sleep_until(faults.kill(hall, "builder-0") + 2)
-        hall.revive("builder-0")
-    assert hall.cli("run", "show", run.run).one()["state"] == "finished"
 
 
 @known("the deadline of a POST is checked only before the wait for constants")

@@ -239,7 +239,9 @@ Tuning Client::retune(const RetuneRequest& request) const {
   require_operator(config_);
   Call call(config_, watcher_);
   Tuning made;
-  call.perform({call.session.sync(kChangePatience), retune_step(call.session, request, made)});
+  call.perform(
+      {call.session.sync(kChangePatience), builders_in_reach_step(call.session, request.from),
+       retune_step(call.session, request, made), builders_retuned_step(call.session, made)});
   return made;
 }
 

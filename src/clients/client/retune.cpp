@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "client/deadline.h"
-#include "protocol/proposer.h"
+#include "protocol/retrier.h"
 
 namespace trainline {
 namespace {
@@ -14,6 +14,8 @@ using Kind = ClientError::Kind;
 
 // Builders usually hear of the change within this, and so repeat no work.
 constexpr Duration kNotice = 500ms;
+constexpr Duration kAskEvery = 20ms;
+constexpr Duration kWaitForBuilders = 5s;
 
 void apply(const RetuneRequest& request, const Shape& shape, Tuning& tuning) {
   tuning.lit_photons = request.lit_photons.value_or(tuning.lit_photons);
@@ -111,7 +113,43 @@ class Retuning {
   Deadline deadline_;
 };
 
+// `question` is called once, as the step begins.
+Session::Step ask_about_builders(Session& session, std::function<TuningRequest()> question,
+                                 const ClientError& otherwise) {
+  return [&session, question = std::move(question), otherwise, id = session.host().random(),
+          retrier = std::optional<Retrier>(), until = Instant{}]() mutable {
+    if (!retrier) {
+      TuningRequest request = question();
+      request.request = id;
+      retrier.emplace(session.host(), session.mirror(), request);
+      until = session.host().now() + kWaitForBuilders;
+    }
+    const std::optional<Reply> reply = session.take_reply(id);
+    if (reply && reply->result == Kind::done) return true;
+    if (session.host().now() > until) throw ClientError(otherwise);
+    retrier->pursue(reply.has_value(), kAskEvery);
+    return false;
+  };
+}
+
 }  // namespace
+
+Session::Step builders_in_reach_step(Session& session, std::optional<TrainId> from) {
+  return ask_about_builders(
+      session, [from] { return TuningRequest{.from = from}; },
+      ClientError(Kind::refused,
+                  "the builders of the run are out of reach, so the tuning was not changed; see "
+                  "`trainline status`"));
+}
+
+Session::Step builders_retuned_step(Session& session, const Tuning& made) {
+  return ask_about_builders(
+      session,
+      [&] { return TuningRequest{.from = made.from, .changes = session.catalog().changes()}; },
+      ClientError(Kind::unknown,
+                  "the tuning was changed, but the builders may not have heard of it; see "
+                  "`trainline status`"));
+}
 
 Session::Step retune_step(Session& session, RetuneRequest request, Tuning& made) {
   return Session::make_step<Retuning>(session, std::move(request), made);

@@ -7,8 +7,8 @@
 #include "builder/attempt.h"
 #include "builder/constants_loader.h"
 #include "builder/sampler.h"
-#include "builder/verdict_queue.h"
 #include "protocol/catalog_mirror.h"
+#include "protocol/verdict_queue.h"
 
 namespace trainline {
 

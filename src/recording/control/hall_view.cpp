@@ -30,8 +30,13 @@ void HallView::note(NodeId node, const Report& report) {
   if (found == peers_.end()) return;
   watch_clock();  // It may be wrong for this report alone.
   const Instant now = host_.now();
-  found->second = {report, now, report.stalled ? found->second.working : now,
-                   report.now - host_.wall(), true};
+  const bool was_up = is_up(node) && report.uptime >= found->second.report.uptime;
+  found->second = {report,
+                   now,
+                   report.stalled ? found->second.working : now,
+                   report.now - host_.wall(),
+                   true,
+                   was_up ? found->second.came_up : now};
 }
 
 bool HallView::is_up(NodeId node) const {

@@ -18,6 +18,7 @@ class HallView {
     Instant working;         // When it last reported that it was not stalled.
     Duration clock_ahead{};  // Of this node's.
     bool reported = false;
+    Instant came_up{};  // When it last reported after a silence or a restart.
   };
 
   // A node that is silent for this long is taken to hold nothing that must be waited for.

@@ -21,6 +21,27 @@ constexpr Duration kProposeAgainAfter = 400ms;
 constexpr std::size_t kMostRequests = 256;
 constexpr const char* kNoQuorum = "the control nodes have no quorum";
 
+// A builder that hears no control node gets the catalog from the front-ends.
+bool builders_know(const Config& config, const HallView& view, std::uint64_t changes) {
+  const auto knowing = [&](Role role) -> std::size_t {
+    return std::ranges::count_if(view.up(role), [&](NodeId node) {
+      return view.peer(node).report.position.value_or(CatalogPosition{}).changes >= changes;
+    });
+  };
+  const std::size_t builders = knowing(Role::builder);
+  return builders == config.hall.builders ||
+         (builders == view.up(Role::builder).size() &&
+          2 * knowing(Role::frontend) >= config.detector.shape.modules);
+}
+
+bool is_measured(const Catalog& catalog, std::optional<TrainId> train, WallTime now) {
+  return std::ranges::any_of(catalog.open_runs(), [&](RunId id) {
+    const Run& run = *catalog.find(id);
+    return !run.settings.dark &&
+           (!run.last || train.value_or(run.settings.beat.train_at(now)) <= *run.last);
+  });
+}
+
 }  // namespace
 
 bool RunDesk::on_message(NodeId from, const Message& message) {
@@ -42,6 +63,10 @@ bool RunDesk::on_message(NodeId from, const Message& message) {
       result = Result::refused;
     }
     host_.send(from, Reply{ask->request, result, ask->dark_run, {}});
+  } else if (const auto* tuning = std::get_if<TuningRequest>(&message)) {
+    const bool is_safe = !is_measured(keeper_.catalog(), tuning->from, view_.hall_time()) ||
+                         builders_know(config_, view_, tuning->changes);
+    host_.send(from, Reply{tuning->request, is_safe ? Result::done : Result::refused, {}, {}});
   } else {
     return false;
   }

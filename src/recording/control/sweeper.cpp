@@ -57,6 +57,13 @@ void heed_reports(const std::vector<const Report*>& reports, std::map<TrainId, R
   }
 }
 
+// Without those that were drained.
+unsigned count_absent(const HallView& view, Role role) {
+  return std::ranges::count_if(view.peers(), [&](const auto& it) {
+    return it.first.role == role && !view.is_up(it.first) && it.second.report.duty != Duty::drained;
+  });
+}
+
 std::size_t count_pieces(const Survey& survey, TrainId train) {
   return std::distance(survey.pieces.lower_bound({survey.range, train, {}, {}}),
                        survey.pieces.lower_bound({survey.range, train + 1, {}, {}}));
@@ -72,16 +79,25 @@ void Sweeper::on_tick(bool is_coordinator) {
   }
   swept_ = host_.now();
   const std::set<TrainKey> seen_before = std::exchange(seen_, {});
+  std::map<TrainKey, Instant> orphaned_before = std::exchange(orphaned_, {});
   watch_storage();
   std::erase_if(salvaging_,
                 [&](const auto& it) { return !keeper_.catalog().may_be_saved(it.first); });
   warnings_.clear();
-  if (!is_coordinator || !has_heard_enough() || !view_.knows_the_time()) return;
+  if (is_cut_off()) cut_off_at_ = swept_;
+  if (!is_coordinator || cut_off_at_ == swept_ || !view_.knows_the_time()) return;
 
   std::map<RangeKey, std::vector<Orphan>> due;
+  const Instant heard_enough = heard_enough_until();
   for (const RunId id : keeper_.catalog().open_runs()) {
     const Run& run = *keeper_.catalog().find(id);
     std::vector<Orphan> orphans = find_orphans(run);
+    for (const Orphan& orphan : orphans) {
+      orphaned_.insert(*orphaned_before.try_emplace({id, orphan.train}, swept_).first);
+    }
+    std::erase_if(orphans, [&](const Orphan& it) {
+      return orphaned_.at({id, it.train}) > heard_enough;
+    });
     set_aside_doubted(run, orphans);
     for (const Orphan& orphan : orphans) {
       seen_.insert({id, orphan.train});
@@ -118,12 +134,25 @@ void Sweeper::watch_storage() {
   if (std::exchange(is_storage_out_, is_out) && is_out) storage_out_at_ = view_.hall_time();
 }
 
-// Every node has either just reported, or been silent for the whole grace.
-bool Sweeper::has_heard_enough() const {
-  return std::ranges::all_of(view_.peers() | std::views::keys, [&](NodeId node) {
-    return node.role == Role::control || view_.is_up(node) ||
-           view_.silence(node) > HallView::kGrace;
-  });
+// Builders are at work, and their verdicts have no way here.
+bool Sweeper::is_cut_off() const {
+  return view_.up(Role::frontend).empty() && view_.up(Role::builder).empty() &&
+         std::ranges::any_of(view_.up(Role::storage),
+                             [&](NodeId node) { return view_.peer(node).report.has_builders; });
+}
+
+// A train that nobody has held since then waits for no node. One that has lately fallen silent is
+// waited for, but only once for each train, since it may keep crashing. After a cut, links come
+// back one by one.
+Instant Sweeper::heard_enough_until() const {
+  Instant until = swept_;
+  for (const auto& [node, peer] : view_.peers()) {
+    const Duration silence = std::min(view_.silence(node), swept_ - cut_off_at_);
+    if (node.role != Role::control && !view_.is_up(node) && silence <= HallView::kGrace) {
+      until = std::min({until, peer.came_up, swept_ - HallView::kGrace});
+    }
+  }
+  return until;
 }
 
 std::vector<Sweeper::Orphan> Sweeper::find_orphans(const Run& run) const {
@@ -134,9 +163,10 @@ std::vector<Sweeper::Orphan> Sweeper::find_orphans(const Run& run) const {
   Duration longest_uptime{};
   std::vector<const Report*> reports;
   for (const auto& [node, peer] : view_.peers()) {
+    if (!peer.reported || view_.silence(node) > HallView::kGrace) continue;
+    reports.push_back(&peer.report);
     if (!view_.is_up(node)) continue;
     longest_uptime = std::max(longest_uptime, peer.report.uptime);
-    reports.push_back(&peer.report);
     if (node.role == Role::frontend) {
       newest = std::min(newest,
                         std::max(peer.report.read_through, beat.train_at(now - kLongestReadout)));
@@ -185,9 +215,11 @@ std::vector<Sweeper::Orphan> Sweeper::find_orphans(const Run& run) const {
 // The control nodes may be the ones that are cut off, while a builder that they do not hear stores
 // the train.
 bool Sweeper::is_in_doubt(const Run& run, const Orphan& orphan) const {
-  const bool may_be_cut_off = view_.up(Role::builder).size() < config_.hall.builders &&
+  const bool may_be_cut_off = count_absent(view_, Role::builder) != 0 &&
                               (orphan.reason == Reason::frontend_silent ||
-                               2 * view_.up(Role::storage).size() < config_.hall.storage);
+                               2 * view_.up(Role::storage).size() < config_.hall.storage ||
+                               (count_absent(view_, Role::frontend) != 0 &&
+                                count_absent(view_, Role::storage) >= fewest_nodes(run.settings)));
   return may_be_cut_off || orphan.reason == Reason::hall_down ||
          orphan.train <= run.in_doubt_through;
 }

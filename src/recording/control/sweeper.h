@@ -44,7 +44,8 @@ class Sweeper {
 
   void watch_storage();
   [[nodiscard]] Reason why_partial(const Run& run, const Verdict& verdict) const;
-  [[nodiscard]] bool has_heard_enough() const;
+  [[nodiscard]] bool is_cut_off() const;
+  [[nodiscard]] Instant heard_enough_until() const;
   [[nodiscard]] std::vector<Orphan> find_orphans(const Run& run) const;
   [[nodiscard]] bool is_in_doubt(const Run& run, const Orphan& orphan) const;
   void set_aside_doubted(const Run& run, std::vector<Orphan>& orphans);
@@ -61,10 +62,12 @@ class Sweeper {
   const HallView& view_;
   CatalogKeeper& keeper_;
   Surveyor surveyor_;
-  std::set<TrainKey> seen_;  // The orphans of the last sweep.
+  std::map<TrainKey, Instant> orphaned_;  // Since when no report has held each.
+  std::set<TrainKey> seen_;  // Those of them that waited for no node in the last sweep.
   std::set<RangeKey> surveying_;
   std::map<TrainKey, Salvaging> salvaging_;
   Instant swept_{};
+  Instant cut_off_at_{};         // The last sweep that found it so.
   bool is_storage_out_ = false;  // Too few nodes work to save a train.
   WallTime storage_out_at_{};    // When that was last so at two sweeps in a row.
   Instant searched_for_given_up_{};

@@ -68,6 +68,7 @@ void Frontend::on_link(NodeId peer, bool up) {
 Duration Frontend::on_tick() {
   const Duration until_trigger = digitizer_.advance();
   mirror_.on_tick();
+  verdicts_.on_tick();
   const bool needs_ruling =
       digitizer_.standing().awaits_ruling() && !mirror_.catalog().open_runs().empty();
   if (needs_ruling && host_.now() - asked_for_ruling_ >= kTick) {
@@ -197,6 +198,9 @@ void Frontend::relay(unsigned builder, const Propose& propose) {
       host_.send(builder_node(builder), Closed{train});
     } else {
       open.push_back(command);
+      const Run* run = mirror_.catalog().find(train.run);
+      if (run != nullptr && run->is_in_tune(decide->verdict))
+        verdicts_.keep(train, decide->verdict);
     }
   }
   if (!open.empty()) mirror_.propose(std::move(open), relayed_++);
@@ -216,12 +220,14 @@ void Frontend::on_command(const Command& command) {
     const TrainKey train{decide->run, decide->verdict.train};
     if (decide->verdict.saved()) dispatcher_.on_saved(train);
     buffer_.forget(train);
-  } else if (std::holds_alternative<StopRun>(command)) {
+    verdicts_.remove(train);
+  } else if (!is_routine(command)) {
     forget_closed();
   }
 }
 
 void Frontend::forget_closed() {
+  verdicts_.remove_hopeless();
   for (auto it = buffer_.all().begin(); it != buffer_.all().end();) {
     const TrainKey train = (it++)->first;
     if (mirror_.catalog().is_closed(train)) buffer_.forget(train);
@@ -244,6 +250,7 @@ void Frontend::fill(Report& report) {
       report.details[train.train] = fragment.detail;
     }
   }
+  if (mirror_.in_contact()) verdicts_.report(report.trains);
   std::string detail;
   std::erase_if(report.details,
                 [&](const auto& it) { return std::exchange(detail, it.second) == it.second; });

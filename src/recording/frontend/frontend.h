@@ -4,6 +4,7 @@
 #include "frontend/dispatcher.h"
 #include "frontend/fragment_buffer.h"
 #include "protocol/catalog_mirror.h"
+#include "protocol/verdict_queue.h"
 
 namespace trainline {
 
@@ -45,6 +46,7 @@ class Frontend : public Node {
   FragmentBuffer buffer_;
   Digitizer digitizer_;
   Dispatcher dispatcher_;
+  VerdictQueue verdicts_{host_, mirror_, 0};  // That builders have passed on.
   Instant tended_{};
   Instant asked_for_ruling_{};
   unsigned relayed_ = 0;

@@ -34,6 +34,14 @@ struct ConstantsRequest {
   RunId dark_run{};
 };
 
+// Asks whether the builders of a run that has this train, or else the present one, can be relied
+// on to know so many of the catalog's changes.
+struct TuningRequest {
+  std::uint64_t request = 0;
+  std::optional<TrainId> from;
+  std::uint64_t changes = 0;
+};
+
 // Restores the catalog from the storage nodes that are there, without waiting for the others.
 struct RecoverRequest {
   std::uint64_t request = 0;

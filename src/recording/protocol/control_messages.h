@@ -83,6 +83,7 @@ struct Report {
   FolderState folder;            // Storage.
   std::optional<IdStretch> ids;  // Front-ends, if the detector gives its own train IDs.
   bool half_deaf = false;        // Control: it hears no front-end, or no builder.
+  bool has_builders = false;     // Storage: it is linked to one.
 };
 
 // The answer to a report.

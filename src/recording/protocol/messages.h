@@ -23,16 +23,15 @@ namespace trainline {
 
 inline constexpr std::uint32_t kProtocolVersion = 9;
 
-using Message =
-    std::variant<Offer, FragmentData, Lack, Later, Outbid, Closed, Decline, Claims, Pull, Abandon,
-                 Assign, Ping, TraceRequest, TraceReply, PieceOffer, PiecePull, PieceData, PieceAck,
-                 PieceCancel, PieceRequest, HoldingsRequest, HoldingsReply, Subscribe, Unsubscribe,
-                 CatalogEntry, CatalogSnapshot, Propose, Report, ControlBeat, StartRequest,
-                 StopRequest, ConstantsRequest, Reply, StatusRequest, StatusReply, Watch,
-                 FramesRequest, LiveTrain, FramesReply, Peek, PeekData, RebuildRequest,
-                 ReloadRequest, Drain, StorageFull, KeepRequest, KeepPromise, SalvageRequest,
-                 WitnessCopyRequest, WitnessCopy, RecoverRequest, CatalogQuery, CatalogOffer,
-                 CatalogRequest, ExportPoll, ExportJobs, ExportQuery, StreamWish, StreamDeal>;
+using Message = std::variant<
+    Offer, FragmentData, Lack, Later, Outbid, Closed, Decline, Claims, Pull, Abandon, Assign, Ping,
+    TraceRequest, TraceReply, PieceOffer, PiecePull, PieceData, PieceAck, PieceCancel, PieceRequest,
+    HoldingsRequest, HoldingsReply, Subscribe, Unsubscribe, CatalogEntry, CatalogSnapshot, Propose,
+    Report, ControlBeat, StartRequest, StopRequest, ConstantsRequest, Reply, StatusRequest,
+    StatusReply, Watch, FramesRequest, LiveTrain, FramesReply, Peek, PeekData, RebuildRequest,
+    ReloadRequest, Drain, StorageFull, KeepRequest, KeepPromise, SalvageRequest, WitnessCopyRequest,
+    WitnessCopy, RecoverRequest, CatalogQuery, CatalogOffer, CatalogRequest, ExportPoll, ExportJobs,
+    ExportQuery, StreamWish, StreamDeal, TuningRequest>;
 
 std::string encode_message(const Message& message);
 std::optional<Message> decode_message(std::string_view bytes);

@@ -77,6 +77,9 @@ Storage::Storage(Host& host, const Config& config, LabelledShelf& disk)
                      report.duty = duty();
                      report.position = guard_.position();
                      report.folder = folder_state();
+                     for (unsigned index = 0; index < config_.hall.builders; ++index) {
+                       report.has_builders |= host_.linked(builder_node(index));
+                     }
                    },
                .on_entry = [this](std::string_view entry) { guard_.copy().on_entry(entry); },
                .furthest = [this]() -> const Catalog& { return guard_.copy().furthest(); }}),

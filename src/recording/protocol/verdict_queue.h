@@ -1,24 +1,31 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "protocol/catalog_mirror.h"
 
 namespace trainline {
 
-// The verdicts on the trains that this builder has stored, until the catalog has them. A verdict
-// that is slow to get there is also sent by way of a front-end, in case only this builder is cut
-// off from the control nodes. What is sent each second does not grow with the queue's length.
+// Verdicts on stored trains, until the catalog has them. A builder also gives a verdict that is
+// slow to get there to a front-end, which has a queue too. That helps if only the builder is cut
+// off from the control nodes, and keeps the train's results if the builder dies. What is sent each
+// second does not grow with the queue's length.
 class VerdictQueue {
  public:
+  // `frontends` is 0 for a front-end's own.
   VerdictQueue(Host& host, CatalogMirror& mirror, unsigned frontends)
       : host_(host), mirror_(mirror), frontends_(frontends) {}
 
   void add(TrainKey train, Verdict verdict);
+  // Likewise, for one that has just been proposed.
+  void keep(TrainKey train, Verdict verdict);
   // The train has a verdict, or is to be built again.
   void remove(TrainKey train);
   void remove_closed();
+  // Also those that the catalog would refuse because the tuning has changed.
+  void remove_hopeless();
   void on_tick();
 
   // Those that were added since the last call, and are still waiting.
@@ -41,11 +48,18 @@ class VerdictQueue {
     Instant since;
   };
 
+  // The first of these trains' verdicts that are slow, as far as one message holds them.
+  [[nodiscard]] Propose batch_of(auto&& trains, std::size_t most) const;
+  [[nodiscard]] std::optional<NodeId> next_frontend() const;
+  // False if the batch is empty.
+  bool share(NodeId frontend, const Propose& batch);
+
   Host& host_;
   CatalogMirror& mirror_;
   unsigned frontends_;
   std::map<TrainKey, Waiting> waiting_;
   std::vector<TrainKey> news_;
+  std::set<TrainKey> unshared_;  // No front-end has been given these.
   Instant repeated_{};
   unsigned repeats_ = 0;
   std::size_t removed_ = 0;  // Since the last repeat.
