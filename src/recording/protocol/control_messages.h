@@ -54,6 +54,13 @@ struct FolderState {
   WallTime lacks_until{};   // Until then, it may have stored on a disk that it cannot read now.
 };
 
+// How far a control node whose log works has read it, as another node last heard.
+struct HeardLog {
+  std::uint32_t control = 0;
+  Stamp end;
+  bool is_served = false;
+};
+
 // Every node's heartbeat to every control node.
 struct Report {
   WallTime now{};
@@ -84,6 +91,7 @@ struct Report {
   std::optional<IdStretch> ids;  // Front-ends, if the detector gives its own train IDs.
   bool half_deaf = false;        // Control: it hears no front-end, or no builder.
   bool has_builders = false;     // Storage: it is linked to one.
+  std::vector<HeardLog> logs;
 };
 
 // The answer to a report.
@@ -94,6 +102,13 @@ struct ControlBeat {
   std::string hindrance;  // Why it is not served, if the log itself works.
   std::optional<IdRuling> ids;        // On those of the report. Nothing if it cannot tell yet.
   std::optional<WallTime> hall_time;  // Likewise.
+  std::optional<Stamp> log_end;       // Nothing without a quorum.
+};
+
+// Asks for a Reply once storage nodes' disks have this change. A control node passes it on to them.
+struct CopyRequest {
+  std::uint64_t request = 0;
+  Stamp change;
 };
 
 // A control node asks for all that a node's CatalogPosition stands for.
