@@ -10,10 +10,22 @@ Settings and locks were on one disk.
 
 `SettingsCopy` sends them to etcd in numbered rounds. A round's number is synced before it is sent, so at its start a server takes just the copies that its disk has never had. No clock is compared.
 
+A command that changes a setting, a lock or a remembered reading finishes only once etcd has that device's values. That also closed a hole that needed no lost disk: a power cut just after a move had finished brought the motor back at an earlier position.
+Taking a folder over removes the old copy. A model that reviewed the first version saw that its other values would have come back with the next empty disk.
+
 ## Tests
 
-`tests/system/test_device_disk_loss.py`. `test_known_devices.py` shows what is left.
+`tests/system/test_device_disk_loss.py`.
 
 ## Cost, and what was tried
 
-A setting does not wait for its copy, because servers must drive on without a quorum. So one that is made then, or in the last second, is still lost with the disk. Remembered readings are not copied, and the copy's rate is limited: etcd keeps every revision until the catalog's next snapshot, and an idle hall makes none.
+Finishing a setting takes a write to etcd more, and finishing a move a sync and that write. While the control nodes choose a leader, or lose their majority, that takes up to 3.5 s, so a shell command with a shorter timeout ends as `unknown`.
+
+At first nothing waited for the copy, readings were left out, and the rate was 1 kB a second, in the belief that an idle hall never compacts etcd. It does: the control nodes' keep-alive entries lead to a snapshot. The limit now delays commands instead of leaving them unprotected.
+
+Showing every remembered reading as unknown after a lost disk was not built. A driver that has never remembered an unknown value would start in `ERROR`, and nothing would get it out.
+
+## Not fixed
+
+A value that is set while the control nodes have no majority is lost if the disk is lost too before they are back (`test_known_devices.py`). In that test every machine that was alive at the time is gone, so nothing could know of the value, or even that there was one.
+The only remedy is never to finish such a setting, and 0.3.1 lets people drive on without a majority.

@@ -19,3 +19,7 @@ While an IOC is silent, a scout channel searches for it every 1.5 s at another p
 Further probes on the old connection would only queue behind the first. Reconnecting with no scout would burden an IOC that is merely busy. The first version kept each IOC's state in a `thread_local`, and did nothing: libca runs callbacks one at a time, but on each connection's own thread.
 
 The second version counted only a probe's answer as a sign of life. After a long freeze, PVs that were back were called silent again, or moved, so a device went to `ERROR` up to twice more and refused writes. A model that reviewed it found this in 16 of 16 freezes. A channel's connection now counts too, and `test_a_write_that_outlasts_a_freeze_does_not_block_its_ioc` requires that a PV comes back once.
+
+## Not fixed
+
+PVs still stay on the old connection while a write is unanswered. The kernel may hold that write and send it at any time, and a move could then follow a stop that was given on the new connection. Only resetting the socket would rule that out, and it is libca's.

@@ -16,4 +16,4 @@ One thread does all of the devices' writing, and sends each answer after the wri
 
 ## Cost, and what was tried
 
-Each answer passes through one more thread. The stop's answer still waits for its mark, and so is `unknown` in a long stall. Answering sooner would let a held-up move outlive a confirmed stop by way of a crash. Refusing all moves from before each restart would avoid the mark, but also refuse every move that is given while a server restarts.
+Each answer passes through one more thread. At first the stop's answer still waited for the disk, and so was `unknown` in a long stall. After a second, the mark now goes to etcd instead, which the next life reads as it starts (`test_stops_without_a_disk.py`). A crash during the stall loses that stop's line in the history. Shared memory would be simpler, but a restarted container has none of it. Answering with no mark would let a held-up move outlive a confirmed stop by way of a crash. Refusing all moves from before each restart would avoid the mark, but also refuse every move that is given while a server restarts.

@@ -2,12 +2,16 @@
 
 import shutil
 from base64 import b64decode, b64encode
+from pathlib import Path
 
 import pytest
-from test_device_claims import SERVER, start
+from device_halls import trainline
+from halls import need_privileges
+from test_device_claims import SERVER, TABLE, start
 from test_etcd_store import ask_etcd
 
 from trainline_check.rig import faults
+from trainline_check.rig.disks import VolatileDisk
 from trainline_check.rig.waiting import wait_for
 
 
@@ -55,3 +59,71 @@ def test_a_setting_that_was_never_copied_prevails_over_the_copy(rig):
     hall.revive("control-1", "control-2")
     hall.revive(SERVER)
     assert motor.speed == 3
+
+
+CHANGES = {
+    "a setting": ("MOTOR", "speed", 3, lambda it: it.set("speed", 3).wait()),
+    "a lock": ("MOTOR", "lockedBy", "mine", lambda it: it.lock("mine", 3600)),
+    "a position": ("MOTOR", "actualPosition", 1, lambda it: it.move(1)),
+    "an interlock": ("VALVE", "interlock", True, lambda it: it.simulateInterlock(True).wait()),
+}
+
+
+def start_with_valve(rig):
+    tables = TABLE + '\n[[devices]]\nname = "VALVE"\nclass = "valve"'
+    spec = rig.spec(extra_toml=tables, hall_keys={"device_servers": 1})
+    hall = rig.configure(spec, wrappers={SERVER: ["env"]})
+    hall.revive(*spec.nodes("control"), SERVER)
+    return hall, trainline.connect(hall.cli.config, timeout=60)
+
+
+def was_held_up(hall):
+    """For seconds, which the promise excepts."""
+    log = (hall.folder / f"{SERVER}.log").read_text()
+    return "take no copy" in log or "the disk is slow" in log
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_what_has_only_just_finished_outlives_the_disk(rig, change):
+    hall, devices = start_with_valve(rig)
+    device, name, value, make = CHANGES[change]
+    devices["MOTOR"].speed = 8
+    make(devices[device])
+    faults.kill(hall, SERVER)
+    excused = was_held_up(hall)
+    hall.wipe(SERVER)
+    hall.revive(SERVER)
+    assert devices[device].get(name) == value or excused
+
+
+def test_the_end_of_a_move_outlives_a_power_cut(rig):
+    need_privileges()
+    if not Path("/dev/loop-control").exists():
+        pytest.skip("needs loop devices")
+    disk = VolatileDisk(rig.folder / "hall/data" / SERVER, rig.folder / SERVER, 1 << 30)
+    rig.stack.callback(disk.close)
+    hall, devices = start_with_valve(rig)
+    devices["MOTOR"].move(1)
+    disk.cut_power()
+    faults.kill(hall, SERVER)
+    excused = was_held_up(hall)
+    disk.restore_power()
+    hall.revive(SERVER)
+    assert devices["MOTOR"].actualPosition == 1 or excused
+
+
+def test_a_folder_that_was_taken_over_replaces_the_whole_copy(rig, tmp_path):
+    hall, devices = start_with_valve(rig)
+    motor, folder = devices["MOTOR"], hall.folders[SERVER]
+    motor.speed = 2
+    faults.kill(hall, SERVER)
+    other = shutil.copytree(folder, tmp_path / "other", ignore=shutil.ignore_patterns("owner"))
+    hall.revive(SERVER)
+    lock_and_await_copy(hall, motor, "before")
+    for contents in other, None:
+        faults.kill(hall, SERVER)
+        hall.wipe(SERVER)
+        if contents:
+            shutil.copytree(contents, folder)
+        hall.revive(SERVER)
+        assert motor.lockedBy == ""

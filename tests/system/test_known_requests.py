@@ -1,13 +1,10 @@
 """Open bugs of the control nodes and of requests."""
 
-import device_halls
 import pytest
-from device_halls import MOTOR
-from extra_data import RunDirectory
 from test_console_api import ask
 
 from trainline_check.rig import faults, viewers
-from trainline_check.rig.waiting import sleep_until, wait_for
+from trainline_check.rig.waiting import wait_for
 
 
 def known(reason):
@@ -38,15 +35,3 @@ def test_down_stops_a_node_that_is_about_to_be_restarted(rig):
     hall.cli("down", "builder-0").ok()
     with pytest.raises(TimeoutError):
         wait_for("it to return", lambda: hall.cli.status()["builder-0"]["state"] == "up", 7)
-
-
-@known("only the control nodes watch the recorded devices")
-def test_device_values_outlast_the_death_of_all_control_nodes(rig, tmp_path):
-    hall, devices = device_halls.start(rig, modules=1)
-    devices[MOTOR].speed = 1
-    devices[MOTOR].set("targetPosition", 90)
-    run = devices.start_run(40)
-    sleep_until(faults.kill(hall, *hall.spec.nodes("control")) + 2)
-    hall.revive(*hall.spec.nodes("control"))
-    data = RunDirectory(run.wait().fetch(tmp_path / "fetched"))
-    assert data[MOTOR, "actualPosition.known"].ndarray().all()

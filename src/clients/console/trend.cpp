@@ -6,7 +6,9 @@
 namespace trainline::console {
 
 void Trend::add(WallTime time, double value) {
-  const Point point{added_++, std::max(time, from_), value};
+  // Its server's clock may have stepped back.
+  const WallTime earliest = bins_.empty() ? from_ : bins_.back().last.value_or(Point{}).time;
+  const Point point{added_++, std::max(time, earliest), value};
   if (bins_.empty() || point.time >= bins_.back().start + width_) bins_.push_back({point.time});
   Bin& bin = bins_.back();
   bin.last = point;

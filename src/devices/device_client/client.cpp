@@ -132,12 +132,9 @@ void Client::history(HistoryQuery query, Duration timeout,
   if (query.to < query.from) throw Error(Status::invalid, "that history ends before it starts");
   History part = unwrap<History>(ask(query, timeout));
   while (part.truncated) {
-    query.from =
-        query.property.empty() ? part.commands.back().time + 1ns : part.readings.back().time;
+    query.after = part.end;
     sink(std::move(part));
     part = unwrap<History>(ask(query, timeout));
-    std::erase_if(part.readings,
-                  [&](const Reading& reading) { return reading.time <= query.from; });
   }
   sink(std::move(part));
 }

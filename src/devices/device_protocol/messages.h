@@ -118,9 +118,25 @@ struct Describe {
   std::string device;
 };
 
+// Where a history's next part begins. A time would not do, since a clock can go back.
+struct Bookmark {
+  std::int64_t row = 0;
+  WallTime time{};
+};
+
 struct HistoryQuery {
   std::string device;
   std::string property;  // Empty: the commands that the device was given.
+  WallTime from{};
+  WallTime to{};
+  std::optional<Bookmark> after;
+};
+
+// What a subscriber that wants doubts would have known of a property lately: its History, in which
+// the value is unknown wherever the server did not vouch for it.
+struct Recall {
+  std::string device;
+  std::string property;
   WallTime from{};
   WallTime to{};
 };
@@ -150,7 +166,7 @@ struct Command {
   [[nodiscard]] bool is_stop() const { return verb == Verb::call && name == "stop"; }
 };
 
-using Query = std::variant<Hello, Get, Describe, HistoryQuery, Command>;
+using Query = std::variant<Hello, Get, Describe, HistoryQuery, Command, Recall>;
 
 struct Request {
   std::uint64_t id = 0;
@@ -160,8 +176,8 @@ struct Request {
 // The command line's exit codes. After failed, invalid and refused, nothing has changed.
 enum class Status : std::uint8_t { done, failed, invalid, refused, unknown };
 
-// What came of a command after it was applied. A setting or a lock is `storing` until it is on
-// disk.
+// What came of a command after it was applied. One that leaves something to keep is `storing` until
+// that is on disk, and copied.
 enum class Completion : std::uint8_t { finished, underway, interrupted, unknown, storing };
 
 struct Outcome {
@@ -190,7 +206,8 @@ struct CommandRecord {
 struct History {
   std::vector<Reading> readings;  // The one in force at `from`, if known, then every change.
   std::vector<CommandRecord> commands;
-  bool truncated = false;  // There are later ones.
+  bool truncated = false;  // There are later ones,
+  Bookmark end;            // after this.
 };
 
 using Body = std::variant<std::monostate, Reading, Schema, History>;

@@ -12,6 +12,9 @@ namespace {
 constexpr Duration kPatience = 700ms;
 // The longest outage of the catalog after which the values are still there to record.
 constexpr Duration kMemory = 2min;
+// After its start, it waits this long for servers to answer, and for what they remember.
+constexpr Duration kServersAnswerWithin = 10s;
+constexpr Duration kCatchesUpWithin = 20s;
 constexpr Duration kSilentAfter = 1500ms;
 // Of the changes in one entry of the catalog's log. One train's values are never split, and
 // check_classes() keeps those within an entry too.
@@ -54,6 +57,12 @@ void limit_first_values(Readings& readings, std::uint64_t step) {
 }
 
 }  // namespace
+
+Recorder::Recorder(const Config& config) : born_(std::chrono::steady_clock::now()) {
+  reload(config);
+}
+
+Duration Recorder::age() const { return std::chrono::steady_clock::now() - born_; }
 
 void Recorder::reload(const Config& config) {
   if (std::ranges::none_of(config.devices, is_recorded)) return tables_.clear();
@@ -124,7 +133,11 @@ void Recorder::take_events(Table& table) {
     for (const std::string& device : table.devices)
       table.timeline.on_event({Event::Kind::stale, device});
   }
-  for (const Event& event : events) table.timeline.on_event(event);
+  const bool is_new = age() < kServersAnswerWithin;
+  for (const Event& event : events) {
+    table.timeline.on_event(event);
+    if (is_new && event.kind == Event::Kind::current) recaller_.ask_before(event, now_ - kMemory);
+  }
 }
 
 WallTime Recorder::advance(WallTime now) {
@@ -137,6 +150,22 @@ WallTime Recorder::advance(WallTime now) {
     horizon = std::min(horizon, table.timeline.horizon());
   }
   return std::max(horizon, now - kPatience);
+}
+
+WallTime Recorder::catch_up() {
+  if (!client_) return WallTime::min();
+  for (Recaller::Past& past : recaller_.advance(*client_)) {
+    const auto table = std::ranges::find_if(
+        tables_, [&](const Table& it) { return std::ranges::count(it.devices, past.device) != 0; });
+    if (table == tables_.end()) continue;
+    table->timeline.add_past(past.device, past.property, past.unit, std::move(past.readings));
+    table->timeline.forget_before(now_ - kMemory);
+  }
+  const bool has_heard_all = std::ranges::all_of(
+      tables_, [](const Table& table) { return table.timeline.horizon() != WallTime{}; });
+  const bool waits = (!has_heard_all && age() < kServersAnswerWithin) ||
+                     (!recaller_.is_idle() && age() < kCatchesUpWithin);
+  return waits ? now_ - age() : WallTime::min();
 }
 
 Readings Recorder::sample_all(const Beat& beat, TrainId first, TrainId last) const {

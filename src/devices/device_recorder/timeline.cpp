@@ -114,6 +114,21 @@ void Timeline::on_reading(Track& track, const Event& event, WallTime horizon) co
   append(track, event.reading);
 }
 
+void Timeline::add_past(std::string_view device, std::string_view property, std::string_view unit,
+                        std::vector<Reading> past) {
+  const auto owner = devices_.find(device);
+  if (owner == devices_.end()) return;
+  const auto found = owner->second.tracks.find(property);
+  if (found == owner->second.tracks.end()) return;
+  Track& track = found->second;
+  if (track.unit != unit || track.readings.empty()) return;
+  std::deque<Reading> later = std::exchange(track.readings, {});
+  for (Reading& reading : past) {
+    if (reading.time < later.front().time) append(track, std::move(reading));
+  }
+  for (Reading& reading : later) append(track, std::move(reading));
+}
+
 void Timeline::forget_before(WallTime time) {
   for (Device& device : std::views::values(devices_)) {
     for (Track& track : std::views::values(device.tracks)) {

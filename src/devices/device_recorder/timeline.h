@@ -28,6 +28,9 @@ class Timeline {
   // A server whose clock is well ahead of this one vouches for nothing.
   void on_clock(WallTime now);
   void on_event(const Event& event);
+  // What a property was before its first event.
+  void add_past(std::string_view device, std::string_view property, std::string_view unit,
+                std::vector<Reading> past);
   void forget_before(WallTime time);
 
   // The least of the servers' horizons, and of the times since which a value is in doubt.

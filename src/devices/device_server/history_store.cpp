@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 #include <utility>
 
 #include "base/archive.h"
@@ -11,15 +12,18 @@ namespace trainline::devices {
 namespace {
 
 constexpr std::int64_t kBuckets = 16;
+constexpr Duration kShortestLeap = 1s;
 constexpr std::size_t kAnswerBytes = 512 << 10;  // Updates and commands wait behind an answer.
 
 // Blocks are encoded field by field, so raise this with any change to Series, Reading or Value.
 constexpr int kFormat = 1;
-// No change in a block is later than through_ns, and no new one is earlier than the last block's,
-// unless the clock has stepped back.
+// No change in a block is later than through_ns, and no new one is earlier than the last block's of
+// its era. All that releases up to 0.3.1 wrote counts as one era.
 constexpr const char* kSchema = R"(
   CREATE TABLE IF NOT EXISTS blocks (bucket INTEGER, through_ns INTEGER, series BLOB);
   CREATE INDEX IF NOT EXISTS blocks_by_time ON blocks (bucket, through_ns);
+  CREATE TABLE IF NOT EXISTS eras (first_row INTEGER PRIMARY KEY, first_ns INTEGER,
+                                   through_ns INTEGER);
 )";
 
 struct Series {
@@ -45,7 +49,31 @@ std::vector<Reading> readings_in(std::string_view bytes, const HistoryQuery& que
   return {};
 }
 
+std::int64_t nanoseconds(WallTime time) { return time.time_since_epoch().count(); }
+
 }  // namespace
+
+// One answer, as it fills.
+class HistoryStore::Page {
+ public:
+  explicit Page(const std::optional<Bookmark>& after) {
+    history.end = after.value_or(Bookmark{0, WallTime::min()});
+  }
+
+  void add(const Era& era, Reading reading) {
+    if (reading.time == history.end.time) return;  // Eras repeat the values that they begin with.
+    history.truncated = bytes_ >= kAnswerBytes;
+    if (history.truncated) return;
+    bytes_ += sizeof reading + payload_bytes(reading.value);
+    history.end = {era.first_row, reading.time};
+    history.readings.push_back(std::move(reading));
+  }
+
+  History history;
+
+ private:
+  std::size_t bytes_ = 0;
+};
 
 HistoryStore::HistoryStore(const std::filesystem::path& file, std::vector<Name> slots,
                            std::uint64_t max_bytes)
@@ -55,30 +83,66 @@ void HistoryStore::add_slots(const std::vector<Name>& slots) {
   slots_.insert(slots_.end(), slots.begin(), slots.end());
 }
 
+void HistoryStore::on_clock(WallTime wall, Instant now) {
+  const auto before = std::exchange(clocks_, std::pair(wall, now));
+  if (!before || leapt_from_) return;
+  const WallTime expected = before->first + (now - before->second);
+  if (wall - expected > kShortestLeap) leapt_from_ = expected;
+  steady_until_ = std::min(wall, expected);
+}
+
 void HistoryStore::append(const std::vector<std::vector<Change>>& batches) {
   if (batches.empty()) return;
   WallTime through = through_;
   std::uint64_t newest_number = newest_number_;
+  Era era = era_;
+  std::optional<WallTime> leapt_from = leapt_from_;
   database_.transaction([&] {
     prune();
     BySlot by_slot(slots_.size());
-    for (const auto& batch : batches) {
-      for (const Change& change : batch) {
-        if (change.slot >= by_slot.size()) continue;
-        const bool stepped_back = change.number > newest_number && change.reading.time < through;
-        if (stepped_back) insert(std::exchange(by_slot, BySlot(slots_.size())), through);
-        through = stepped_back ? change.reading.time : std::max(through, change.reading.time);
-        newest_number = std::max(newest_number, change.number);
-        by_slot[change.slot].push_back(change.reading);
+    for (const Change& change : std::views::join(batches)) {
+      if (change.slot >= by_slot.size()) continue;
+      const WallTime time = change.reading.time;
+      if (change.number > newest_number && (time < through || time > leapt_from.value_or(time))) {
+        insert(std::exchange(by_slot, BySlot(slots_.size())), through, era);
+        era = {};
+        through = time;
+        leapt_from.reset();
       }
+      if (era.first == WallTime::max()) era.first = time;
+      through = std::max(through, time);
+      newest_number = std::max(newest_number, change.number);
+      by_slot[change.slot].push_back(change.reading);
     }
-    insert(by_slot, through);
+    era.through = std::max(era.through, steady_until_);
+    insert(by_slot, through, era);
   });
   through_ = through;
   newest_number_ = newest_number;
+  era_ = era;
+  leapt_from_ = leapt_from;
 }
 
-void HistoryStore::insert(const BySlot& by_slot, WallTime through) {
+std::int64_t HistoryStore::next_row() {
+  std::int64_t last = 0;
+  database_.run("SELECT coalesce(max(rowid), 0) FROM blocks", {}, [&](const Database::Row& row) {
+    last = row.integer(0);
+    return false;
+  });
+  return last + 1;
+}
+
+void HistoryStore::insert(const BySlot& by_slot, WallTime through, Era& era) {
+  const std::int64_t row = next_row();  // It starts at 1 again if every block was pruned.
+  if (era.first_row == 0 && row > 1 && eras().size() == 1) {
+    database_.run("INSERT INTO eras SELECT 0, ?, max(through_ns) FROM blocks",
+                  {nanoseconds(WallTime::min())});
+  }
+  if (era.first_row == 0 || era.first_row > row) era.first_row = row;
+  era.through = std::max(era.through, through);
+  database_.run("DELETE FROM eras WHERE first_row >= ?", {era.first_row});
+  database_.run("INSERT INTO eras VALUES (?, ?, ?)",
+                {era.first_row, nanoseconds(era.first), nanoseconds(era.through)});
   std::array<Block, kBuckets> blocks;
   for (std::size_t slot = 0; slot < slots_.size(); ++slot) {
     if (by_slot[slot].empty()) continue;
@@ -90,7 +154,7 @@ void HistoryStore::insert(const BySlot& by_slot, WallTime through) {
     if (blocks[bucket].empty()) continue;
     const std::string bytes = to_archive(blocks[bucket]);
     database_.run("INSERT INTO blocks VALUES (?, ?, ?)",
-                  {bucket, through.time_since_epoch().count(), std::as_bytes(std::span(bytes))});
+                  {bucket, nanoseconds(through), std::as_bytes(std::span(bytes))});
   }
 }
 
@@ -106,47 +170,98 @@ void HistoryStore::prune() {
     if (full) {
       database_.run("DELETE FROM blocks WHERE rowid < (SELECT min(rowid) FROM blocks) + ?",
                     {kBuckets});
+      database_.run(
+          "DELETE FROM eras WHERE first_row < (SELECT max(first_row) FROM eras "
+          "WHERE first_row <= (SELECT min(rowid) FROM blocks))");
     }
   }
 }
 
-History HistoryStore::read(const HistoryQuery& query) {
-  History history;
-  std::optional<Reading> in_force;
-  WallTime newest = query.from;
-  std::size_t bytes = 0;
+std::vector<HistoryStore::Era> HistoryStore::eras() {
+  std::vector<Era> eras{{.first = WallTime::min()}};  // It has all blocks, until an era is noted.
+  database_.run("SELECT * FROM eras ORDER BY first_row", {}, [&](const Database::Row& row) {
+    eras.back().last_row = row.integer(0) - 1;
+    eras.push_back({row.integer(0), 0, WallTime(Duration(row.integer(1))),
+                    WallTime(Duration(row.integer(2)))});
+    return true;
+  });
+  eras.back().last_row = INT64_MAX;
+  eras.back().through = WallTime::max();
+  return eras;
+}
+
+std::optional<Reading> HistoryStore::last_until(const Era& era, const HistoryQuery& query) {
+  std::optional<Reading> last;
+  if (era.first > query.from) return last;
   const auto take = [&](const Database::Row& row) {
     for (Reading& reading : readings_in(row.bytes(0), query)) {
-      if (reading.time <= query.from) {
-        if (!in_force || reading.time > in_force->time) in_force = std::move(reading);
-      } else if (reading.time > newest && reading.time <= query.to) {
-        history.truncated = bytes >= kAnswerBytes;
-        if (history.truncated) return;
-        newest = reading.time;
-        bytes += sizeof reading + payload_bytes(reading.value);
-        history.readings.push_back(std::move(reading));
+      if (reading.time <= query.from && (!last || reading.time > last->time)) {
+        last = std::move(reading);
       }
     }
+    return !last;
   };
-  const std::initializer_list<Database::Parameter> where = {bucket_of(query.device),
-                                                            query.from.time_since_epoch().count()};
+  const std::int64_t bucket = bucket_of(query.device);
+  const std::int64_t from = nanoseconds(std::min(query.from, era.through));
   database_.run(
-      "SELECT series, through_ns FROM blocks WHERE bucket = ? AND through_ns > ? "
-      "ORDER BY through_ns",
-      where, [&](const Database::Row& row) {
-        take(row);
-        return !history.truncated && WallTime(Duration(row.integer(1))) <= query.to;
-      });
-  if (!in_force) {
-    database_.run(
-        "SELECT series FROM blocks WHERE bucket = ? AND through_ns <= ? ORDER BY through_ns DESC",
-        where, [&](const Database::Row& row) {
-          take(row);
-          return !in_force;
-        });
+      "SELECT series FROM blocks WHERE bucket = ? AND through_ns > ? AND through_ns <= ? "
+      "AND +rowid BETWEEN ? AND ? ORDER BY through_ns LIMIT 1",
+      {bucket, from, nanoseconds(era.through), era.first_row, era.last_row}, take);
+  if (last) return last;
+  database_.run(
+      "SELECT series FROM blocks WHERE bucket = ? AND through_ns BETWEEN ? AND ? "
+      "AND +rowid BETWEEN ? AND ? ORDER BY through_ns DESC",
+      {bucket, nanoseconds(era.first), from, era.first_row, era.last_row}, take);
+  return last;
+}
+
+std::optional<Reading> HistoryStore::in_force(std::span<const Era> eras,
+                                              const HistoryQuery& query) {
+  if (eras.back().first > query.from) return std::nullopt;
+  for (std::size_t at = eras.size(); at-- != 0;) {
+    if (auto reading = last_until(eras[at], query)) return reading;
   }
-  if (in_force) history.readings.insert(history.readings.begin(), std::move(*in_force));
-  return history;
+  return std::nullopt;
+}
+
+void HistoryStore::add_changes(const Era& era, const HistoryQuery& query, WallTime after,
+                               Page& page) {
+  database_.run(
+      "SELECT series, through_ns FROM blocks WHERE bucket = ? AND through_ns BETWEEN ? AND ? "
+      "AND +rowid BETWEEN ? AND ? ORDER BY through_ns",
+      {bucket_of(query.device), nanoseconds(std::max(after, era.first)), nanoseconds(era.through),
+       era.first_row, era.last_row},
+      [&](const Database::Row& row) {
+        for (Reading& reading : readings_in(row.bytes(0), query)) {
+          if (reading.time <= after || reading.time > query.to) continue;
+          after = reading.time;
+          page.add(era, std::move(reading));
+        }
+        return !page.history.truncated && WallTime(Duration(row.integer(1))) <= query.to;
+      });
+}
+
+History HistoryStore::read(const HistoryQuery& query) {
+  const std::vector<Era> all = eras();
+  // If `from` is in no era, the one that ended last before it has the value in force.
+  WallTime nearest = WallTime::min();
+  for (const Era& era : all) {
+    if (era.first <= query.from) nearest = std::max(nearest, std::min(era.through, query.from));
+  }
+  Page page(query.after);
+  for (std::size_t at = 0; at < all.size() && !page.history.truncated; ++at) {
+    const Era& era = all[at];
+    if (era.first > query.to || era.through < nearest) continue;
+    if (!query.after || era.first_row > query.after->row) {
+      if (auto first = in_force(std::span(all).first(at + 1), query)) {
+        page.add(era, std::move(*first));
+      }
+      add_changes(era, query, query.from, page);
+    } else if (era.first_row == query.after->row) {
+      add_changes(era, query, std::max(query.from, query.after->time), page);
+    }
+  }
+  return std::move(page.history);
 }
 
 }  // namespace trainline::devices

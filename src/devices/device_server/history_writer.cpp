@@ -97,6 +97,7 @@ void HistoryWriter::write() {
     const bool retries = !writing_.empty();
     history_.append(writing_);
     writing_ = take_unwritten();
+    history_.on_clock(std::chrono::system_clock::now(), std::chrono::steady_clock::now());
     history_.append(writing_);
     if (!std::exchange(writing_, {}).empty() || retries) history_.sync();
   } catch (const std::runtime_error& error) {

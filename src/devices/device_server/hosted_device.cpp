@@ -18,6 +18,9 @@ using Verb = Command::Verb;
 constexpr const char* kStoredLock = "lock name";
 constexpr const char* kStoredLockEnd = "lock end";
 
+// For this long, a command's end waits for a disk that does not take its driver's readings.
+constexpr Duration kPatienceForReadings = 2s;
+
 // The refusal is the server's, though it passes through the driver.
 class Lapsed : public Refusal {
  public:
@@ -72,15 +75,14 @@ void HostedDevice::restore(const SettingsStore::Values& stored) {
     publisher.replace_first_values(first_slot_, take_over(stored));
   });
   have_copied(stored);
+  const std::lock_guard lock(mutex_);
+  queue_ = CommandQueue(services_.stop_mark.before_start());
 }
 
-// Not what a driver remembers, which may change with every step of a move.
 void HostedDevice::have_copied(const SettingsStore::Values& values) const {
   for (const auto& [name, value] : values) {
-    const auto index = group_.find(name);
-    const bool is_setting = index && group_.properties()[*index].access == Access::setting;
     if (name == kStoredLock || name == kStoredLockEnd ||
-        (is_setting && group_.starts_with_stored_values)) {
+        (group_.find(name) && group_.starts_with_stored_values)) {
       services_.settings_copy.note(name_, name, value);
     }
   }
@@ -207,6 +209,7 @@ void HostedDevice::run(const CommandGate::Ticket& ticket, const Command& command
   watch_lock();
   const WallTime time = wall_clock();
   SettingsStore::Values to_store;
+  const std::uint64_t remembered_before = remembered_;
   Outcome outcome;
   if (std::string cause = obstacle(group_, command, state_, lock_); !cause.empty()) {
     outcome = {Status::refused, std::move(cause)};
@@ -225,12 +228,18 @@ void HostedDevice::run(const CommandGate::Ticket& ticket, const Command& command
   if (outcome.underway()) {
     interrupt("a later command replaced it");
     underway_ = ticket;
+    remembered_before_underway_ = remembered_before;
     if (command.verb == Verb::set) {
       const std::uint32_t property = require(command.name);
       underway_value_ = {first_slot_ + property, read(property).time};
     }
   }
-  writes_.post([this, ticket, outcome, to_store = std::move(to_store), record = std::move(record)] {
+  const bool has_readings =
+      remembered_ != remembered_before && outcome.status == Status::done && !command.is_stop();
+  std::function<void()> answer = [this, ticket, outcome] { services_.settle(ticket, outcome); };
+  if (command.is_stop()) answer = services_.stop_mark.answer_when_kept(std::move(answer));
+  writes_.post([this, ticket, outcome, answer, has_readings, to_store = std::move(to_store),
+                record = std::move(record)] {
     const std::string failure = store(to_store, record);
     if (outcome.underway()) {
       underway_record_ = record;
@@ -238,8 +247,11 @@ void HostedDevice::run(const CommandGate::Ticket& ticket, const Command& command
     } else if (!to_store.empty()) {
       if (failure.empty()) services_.settle(ticket, {.completion = Completion::storing});
       return finish_when_stored(ticket, failure);
+    } else if (has_readings) {
+      services_.settle(ticket, {.completion = Completion::storing});
+      return finish_after_readings(ticket);
     }
-    services_.settle(ticket, outcome);
+    answer();
   });
 }
 
@@ -250,7 +262,27 @@ void HostedDevice::finish_when_stored(const CommandGate::Ticket& ticket,
     if (cause.empty()) return settle(ticket, {});
     settle(ticket, {Status::done, "it may not survive a restart: " + cause, Completion::unknown});
   };
-  failure.empty() ? services_.syncer.await(settle) : settle(failure);
+  failure.empty() ? secure(settle) : settle(failure);
+}
+
+// A sick disk must not keep a motor from being driven.
+void HostedDevice::finish_after_readings(const CommandGate::Ticket& ticket) {
+  const auto finish = [&settle = services_.settle, ticket] { settle(ticket, {}); };
+  const auto past_the_disk = std::make_shared<std::atomic_flag>();
+  services_.executor.post_after(kPatienceForReadings, strand_, [this, finish, past_the_disk] {
+    if (past_the_disk->test_and_set()) return;
+    spdlog::warn("{}: the disk is slow, so a command ends before its readings are stored", name_);
+    finish();
+  });
+  services_.syncer.await([this, finish, past_the_disk](const std::string& /*failure*/) {
+    if (!past_the_disk->test_and_set()) services_.settings_copy.await(name_, finish);
+  });
+}
+
+void HostedDevice::secure(const Syncer::Done& done) {
+  services_.syncer.await([this, done](const std::string& failure) {
+    services_.settings_copy.await(name_, [done, failure] { done(failure); });
+  });
 }
 
 Outcome HostedDevice::drive(const CommandGate::Ticket& ticket, const Command& command,
@@ -350,6 +382,13 @@ Reading HostedDevice::read(std::uint32_t property) const {
   return services_.publisher_thread.read(first_slot_ + property);
 }
 
+History HostedDevice::recall(const Recall& query) const {
+  const std::uint32_t slot = first_slot_ + require_property(group_, name_, query.property);
+  return services_.publisher_thread.with([&](const Publisher& publisher) {
+    return publisher.past().read(slot, query.from, query.to);
+  });
+}
+
 Value HostedDevice::value(std::string_view property) const { return read(require(property)).value; }
 
 void HostedDevice::publish(std::string_view property, Value value) {
@@ -375,10 +414,11 @@ void HostedDevice::update_alarm() {
   Alarm level = driver_alarm_;
   for (std::uint32_t index = 0; index < group_.properties().size(); ++index) {
     const Property& property = group_.properties()[index];
-    const auto number = has_alarm_limits(property) ? as_number(read(index).value) : std::nullopt;
-    if (!number) continue;
-    if (std::isnan(*number) || property.alarm.excludes(*number)) level = Alarm::alarm;
-    if (property.warning.excludes(*number)) level = std::max(level, Alarm::warning);
+    if (!has_alarm_limits(property)) continue;
+    for (const double number : numbers_in(read(index).value)) {
+      if (std::isnan(number) || property.alarm.excludes(number)) level = Alarm::alarm;
+      if (property.warning.excludes(number)) level = std::max(level, Alarm::warning);
+    }
   }
   constexpr std::array kNames = {"none", "warning", "alarm"};
   show(Common::alarm, kNames.at(static_cast<std::size_t>(level)));
@@ -432,6 +472,7 @@ void HostedDevice::set_state(State state) {
 
 void HostedDevice::remember(std::string_view property) {
   const SettingsStore::Values values{{std::string(property), value(property)}};
+  ++remembered_;
   writes_.post([this, values] { store(values, std::nullopt); });
   writes_.await();
 }
@@ -455,11 +496,15 @@ void HostedDevice::end_underway(const Outcome& end) {
     services_.publisher_thread.with(
         [&](Publisher& publisher) { publisher.mark_unreached(written->first, written->second); });
   }
-  writes_.post([this, end, ticket = *underway_] {
+  const bool has_readings = remembered_ != remembered_before_underway_;
+  writes_.post([this, end, has_readings, ticket = *underway_] {
     store_end(end);
     if (end.completion == Completion::finished && underway_stored_) {
       return finish_when_stored(ticket, *underway_stored_);
     }
+    if (end.completion == Completion::finished && has_readings)
+      return finish_after_readings(ticket);
+    if (has_readings || underway_stored_) secure([](const std::string&) {});
     services_.settle(ticket, end);
   });
   underway_.reset();

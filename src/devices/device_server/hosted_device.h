@@ -56,6 +56,7 @@ class HostedDevice final : public Context {
 
   [[nodiscard]] const Group& group() const { return group_; }
   [[nodiscard]] Reading read(std::uint32_t property) const;
+  [[nodiscard]] History recall(const Recall& query) const;
   [[nodiscard]] std::shared_ptr<const Image> image() const;
 
   [[nodiscard]] const std::string& name() const override { return name_; }
@@ -100,6 +101,10 @@ class HostedDevice final : public Context {
   void store_end(const Outcome& end);
   void finish_when_stored(const CommandGate::Ticket& ticket, const std::string& failure);
 
+  void finish_after_readings(const CommandGate::Ticket& ticket);
+  // Has what it has stored synced and copied at once.
+  void secure(const Syncer::Done& done);
+
   void show(Common property, std::string_view text);
   void update_alarm();
   [[nodiscard]] std::uint32_t require(std::string_view property) const;
@@ -125,7 +130,9 @@ class HostedDevice final : public Context {
   bool publishes_writes_ = true;
   std::optional<CommandGate::Ticket> underway_;
   std::optional<std::pair<std::uint32_t, WallTime>>
-      underway_value_;  // If it is a write: its slot, and its value's time.
+      underway_value_;            // If it is a write: its slot, and its value's time.
+  std::uint64_t remembered_ = 0;  // Counts the driver's calls of remember().
+  std::uint64_t remembered_before_underway_ = 0;
   std::string lock_;
   Duration lock_until_{};  // Uptime.
   bool watching_lock_ = false;

@@ -48,6 +48,7 @@ void Publisher::follow_clock(WallTime wall) {
   if (time_ - wall <= kLongestHiddenStep) return;
   time_ = wall;
   vouched_ = std::min(vouched_, wall);
+  past_.begin_again(wall);
   for (const Change& change : latest_) {
     if (change.reading.time > wall) append(change.slot, change.reading.value, wall);
   }
@@ -64,6 +65,13 @@ void Publisher::append(std::uint32_t slot, Value value, WallTime wall) {
   latest_[slot] = {++head_, slot, pauses_.in_doubt(), {time_, std::move(value)}};
   log_.push_back(latest_[slot]);
   log_bytes_ += footprint(log_.back());
+  if (past_.keeps(slot)) past_.add(latest_[slot], doubted_since(slot));
+}
+
+std::optional<WallTime> Publisher::doubted_since(std::uint32_t slot) const {
+  const auto doubt = std::ranges::find(doubts_, slot, &Doubt::slot);
+  if (doubt != doubts_.end()) return std::min(doubt->since, vouched_);
+  return pauses_.in_doubt() ? std::optional(vouched_) : std::nullopt;
 }
 
 void Publisher::copy_since(std::uint64_t number, std::vector<Change>& out) const {
@@ -80,7 +88,7 @@ void Publisher::trim() {
 }
 
 // Adds the matching devices among those that have come since the last call.
-void Publisher::select(Stream& stream) const {
+void Publisher::select(Stream& stream) {
   const std::uint32_t first = std::exchange(stream.examined, devices_.size());
   std::vector<std::uint32_t> found;
   std::erase_if(stream.selection.patterns, [&](const std::string& pattern) {
@@ -105,7 +113,9 @@ void Publisher::select(Stream& stream) const {
     stream.devices.push_back(device);
     std::uint32_t slot = devices_[device].first_slot;
     for (const Property& property : *devices_[device].properties) {
-      stream.selected[slot++] = wanted.empty() || std::ranges::count(wanted, property.name) != 0;
+      stream.selected[slot] = wanted.empty() || std::ranges::count(wanted, property.name) != 0;
+      if (stream.selected[slot] && stream.wants_doubts) past_.keep(latest_[slot]);
+      ++slot;
     }
   }
 }
@@ -116,6 +126,7 @@ void Publisher::on_open(const Peer& from, const Open& open, Instant now) {
     if (streams_.size() >= limits_.streams) return;
     found = streams_.emplace(std::pair(from.name, open.stream), Stream{.id = open.stream}).first;
     found->second.selection = open.selection;
+    found->second.wants_doubts = open.wants_doubts;
     select(found->second);
   } else if (open.round <= found->second.round) {
     return;
@@ -123,7 +134,6 @@ void Publisher::on_open(const Peer& from, const Open& open, Instant now) {
   Stream& stream = found->second;
   stream.peer = from;
   stream.round = open.round;
-  stream.wants_doubts = open.wants_doubts;
   stream.begins = open.incarnation != incarnation_ || open.position < tail() ||
                   open.position > head_ || open.known > stream.devices.size();
   stream.sent = stream.scanned = open.position;

@@ -10,6 +10,7 @@
 #include "device_protocol/outbox.h"
 #include "device_sdk/device.h"
 #include "device_server/pause_watch.h"
+#include "device_server/recent_past.h"
 
 namespace trainline::devices {
 
@@ -50,6 +51,8 @@ class Publisher {
   [[nodiscard]] std::uint64_t head() const { return head_; }
   // Appends the changes after `number` that the log still has. Flushing trims the log.
   void copy_since(std::uint64_t number, std::vector<Change>& out) const;
+  // It has the slots that any stream which wants doubts has selected.
+  [[nodiscard]] const RecentPast& past() const { return past_; }
 
   void on_open(const Peer& from, const Open& open, Instant now);
   void on_ack(const Peer& from, const Ack& ack, Instant now);
@@ -93,8 +96,10 @@ class Publisher {
   void follow_clock(WallTime wall);
   void append(std::uint32_t slot, Value value, WallTime wall);
   void vouch();
+  // Nothing if the slot's value is not in doubt.
+  [[nodiscard]] std::optional<WallTime> doubted_since(std::uint32_t slot) const;
   [[nodiscard]] Change current(std::uint32_t slot, const Selection& selection) const;
-  void select(Stream& stream) const;
+  void select(Stream& stream);
   void add_changes(Stream& stream, Batch& batch) const;
   void introduce(Stream& stream, Batch& batch) const;
   void send_batches(Stream& stream, Instant now, Outbox& out);
@@ -111,6 +116,7 @@ class Publisher {
   std::size_t log_bytes_ = 0;
   std::uint64_t head_ = 0;
   WallTime time_{};
+  RecentPast past_;
   PauseWatch pauses_;
   WallTime vouched_{};  // All values held up to then, but for `doubts_`.
   std::vector<Doubt> doubts_;

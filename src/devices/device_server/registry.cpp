@@ -101,6 +101,12 @@ void Registry::put_copies(const std::string& server, const Copies& copies) {
   members_->post("txn", {{"success", std::move(puts)}});
 }
 
+void Registry::remove_copies(const std::string& server) {
+  const std::string root = copies_root(server);
+  members_->post("deleterange",
+                 {{"key", etcd::to_base64(root)}, {"range_end", etcd::to_base64(root + '\xff')}});
+}
+
 Registry::Copies Registry::copies_after(const std::string& server, const std::string& name,
                                         std::size_t most) {
   const std::string root = copies_root(server);

@@ -36,6 +36,7 @@ class Registry {
   // A server's copies, by name. One call takes up to 100, and 180 kB.
   using Copies = std::map<std::string, std::string>;
   void put_copies(const std::string& server, const Copies& copies);
+  void remove_copies(const std::string& server);
   // The first few whose names come after that one.
   Copies copies_after(const std::string& server, const std::string& name, std::size_t most);
 

@@ -32,6 +32,7 @@ class Server::Parts {
       : folder_lock_(folder),
         folder_owner_(folder, name),
         settings_(folder / "settings.sqlite"),
+        stop_mark_(config, name, settings_, stored_[StopMark::kOwner], holder_.boot, born_),
         settings_copy_(config, name, settings_),
         applied_log_(folder / "applied.jsonl"),
         devices_fingerprint_(devices_fingerprint(config)),
@@ -95,7 +96,7 @@ class Server::Parts {
   SettingsStore settings_;
   // What earlier lives stored, until the devices have taken it.
   std::map<std::string, SettingsStore::Values> stored_ = settings_.load();
-  StopMark stop_mark_{settings_, stored_[StopMark::kOwner], holder_.boot, born_};
+  StopMark stop_mark_;
   SettingsCopy settings_copy_;
   Syncer syncer_{[this] { settings_copy_.sync(); }};
   AppliedLog applied_log_;
@@ -195,6 +196,7 @@ bool Server::Parts::restore_settings() {
   // An operator has removed the owner of a folder that has some devices' values.
   const bool taken_over = folder_owner_.token().empty() && stored_.size() > 1;
   try {
+    stop_mark_.reconcile();
     settings_copy_.reconcile(stored_, taken_over);
   } catch (const std::runtime_error& error) {
     const std::lock_guard lock(mutex_);
@@ -220,6 +222,7 @@ bool Server::Parts::stop() {
   inventory_.close_all_but(blocked);
   for (const std::string& name : blocked) spdlog::warn("{} is blocked, so it is not closed", name);
   write_thread_.drain();
+  stop_mark_.drain();
   syncer_.stop();
   settings_copy_.stop();
   publisher_thread_.stop();
@@ -293,6 +296,7 @@ void Server::Parts::on_request(const Peer& from, Request request) {
         publisher_thread_.record_now();
         history_writer_->ask(from, request.id, query);
       },
+      [&](Recall& query) { reply(require_device(query.device).recall(query)); },
       [&](Command& command) { on_command(from, request.id, std::move(command)); }};
   try {
     std::visit(handle, request.query);

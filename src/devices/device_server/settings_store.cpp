@@ -84,6 +84,15 @@ void insert(Database& database, const Entry& entry) {
   database.run("DELETE FROM commands WHERE rowid = last_insert_rowid() - ?", {kCommandsKept});
 }
 
+// A command is stored as its driver returns, and others may have been refused meanwhile.
+void put_last_before_later_refusals(std::vector<CommandRecord>& commands) {
+  for (std::size_t at = commands.size() - 1; at != 0; --at) {
+    CommandRecord& before = commands[at - 1];
+    if (before.status != Status::refused || before.time <= commands[at].time) return;
+    std::swap(before, commands[at]);
+  }
+}
+
 std::int64_t number_from(Database& database, const char* query) {
   std::int64_t number = 0;
   database.run(query, {}, [&](const Database::Row& row) {
@@ -151,17 +160,21 @@ History SettingsStore::commands(const HistoryQuery& query) {
   History history;
   database_.run(
       "SELECT time_ns, who, what, status, cause, rowid FROM commands "
-      "WHERE device = ? AND time_ns BETWEEN ? AND ? ORDER BY time_ns",
-      {query.device, query.from.time_since_epoch().count(), query.to.time_since_epoch().count()},
+      "WHERE rowid IN (SELECT rowid FROM commands WHERE device = ? AND time_ns BETWEEN ? AND ? "
+      "AND +rowid > ? ORDER BY +rowid LIMIT ?) ORDER BY rowid",
+      {query.device, query.from.time_since_epoch().count(), query.to.time_since_epoch().count(),
+       query.after.value_or(Bookmark{}).row, std::int64_t{kCommandsPerAnswer + 1}},
       [&](const Database::Row& row) {
         history.truncated = history.commands.size() == kCommandsPerAnswer;
         if (history.truncated) return false;
+        history.end.row = row.integer(5);
         history.commands.push_back({WallTime(Duration(row.integer(0))), std::string(row.bytes(1)),
                                     std::string(row.bytes(2)), static_cast<Status>(row.integer(3)),
                                     std::string(row.bytes(4))});
         if (row.bytes(4) == kUnderway && row.integer(5) <= inherited_through_) {
           history.commands.back().cause = "unknown: its server restarted before it ended";
         }
+        put_last_before_later_refusals(history.commands);
         return true;
       });
   return history;

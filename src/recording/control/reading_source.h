@@ -16,6 +16,9 @@ class ReadingSource {
   [[nodiscard]] virtual bool has_devices() const = 0;  // A reload may change that.
   // Takes in what has come. Returns the time up to which nothing more is worth waiting for.
   virtual WallTime advance(WallTime now) = 0;
+  // Fetches the values from before this source began. Returns the time before which some may still
+  // come.
+  virtual WallTime catch_up() = 0;
   // For `first` to `last`, or only the first of those trains if the values are many.
   [[nodiscard]] virtual Readings sample(const Beat& beat, TrainId first, TrainId last) const = 0;
   // What the arrays and texts take, each at the largest that it has been lately.

@@ -25,6 +25,7 @@ void ReadingsWriter::on_tick(bool coordinates, WallTime sure_until) {
   if (!has_devices()) return holds_.clear();
   if (view_.knows_the_time()) hall_ahead_ = view_.hall_time() - host_.wall();
   const WallTime horizon = source_->advance(host_.wall() + hall_ahead_);
+  const WallTime complete_from = source_->catch_up();
   const Catalog& catalog = keeper_.catalog();
   std::erase_if(holds_, [&](const auto& held) {
     const Placement* placement = catalog.placement(held.first);
@@ -39,6 +40,7 @@ void ReadingsWriter::on_tick(bool coordinates, WallTime sure_until) {
         (run.all_decided() && run.is_placed(run.range_of(run.newest_decided).index))) {
       continue;
     }
+    if (run.settings.beat.trigger_of(run.unread) < complete_from) continue;
     // A train's time is fixed by its verdict, if not before.
     const WallTime decided =
         run.tally.total() == 0 ? sure_until : run.settings.beat.trigger_of(run.newest_decided);

@@ -1,0 +1,25 @@
+"""The history is in the order in which things happened, whatever its server's clock did."""
+
+import time
+
+import device_halls
+import pytest
+from device_halls import MOTOR, SERVERS
+
+from trainline_check.rig.preloads import WrongClock
+
+
+@pytest.mark.parametrize("offset_s", [3600, -3600])
+def test_the_history_is_in_order_after_the_clock_was_wrong(rig, offset_s):
+    clock = WrongClock(rig.folder, 0)
+    _, devices = device_halls.start(rig, wrappers={SERVERS[0]: clock.wrapper})
+    devices.timeout = 60
+    motor = devices[MOTOR]
+    for speed, offset in enumerate([0, offset_s, 0], 1):
+        clock.step_to(offset)
+        motor.speed = speed
+    assert [it.value for it in motor.history("speed")][-1] == 3
+    assert list(dict.fromkeys(it.value for it in motor.history("speed"))) == [10, 1, 2, 3]
+    assert motor.history("speed", time.time())[-1].value == 3
+    commands = [it.command for it in motor.commands()]
+    assert len(commands) == 3 and commands == sorted(commands)

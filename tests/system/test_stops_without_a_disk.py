@@ -1,0 +1,46 @@
+"""A stop is confirmed while its server's disk takes no write, and holds through a crash."""
+
+import time
+from contextlib import ExitStack
+
+import device_halls
+from device_halls import MOTOR, SERVERS, frozen
+
+from trainline_check.rig import faults
+from trainline_check.rig.preloads import SlowDisks
+
+
+def start(rig):
+    disks = SlowDisks(rig.folder)
+    hall, devices = device_halls.start(rig, wrappers={SERVERS[0]: disks.wrapper(SERVERS[0])})
+    return hall, devices, disks
+
+
+def test_a_stop_is_confirmed_while_the_disk_takes_no_write(rig):
+    hall, _, disks = start(rig)
+    with disks.capped(SERVERS[0], 1):
+        assert hall.cli("call", MOTOR, "stop", "--timeout", 15).code == 0
+
+
+MOVE = """
+import sys, trainline
+motor = trainline.connect(sys.argv[1])[sys.argv[2]]
+print(flush=True)
+motor.set("targetPosition", 50, timeout=120)
+"""
+
+
+def test_such_a_stop_cancels_a_move_that_reaches_the_servers_next_life(rig):
+    hall, devices, disks = start(rig)
+    with ExitStack() as stack:
+        with faults.paused(hall, SERVERS[0]):
+            mover = stack.enter_context(device_halls.python(MOVE, hall.cli.config, MOTOR))
+            mover.stdout.readline()
+            time.sleep(4)  # Nothing shows that it has given its move.
+            stack.enter_context(frozen(mover))
+        with disks.capped(SERVERS[0], 1):
+            devices.call(MOTOR, "stop", timeout=15)
+            faults.kill(hall, SERVERS[0])
+        hall.revive(SERVERS[0])
+    assert mover.returncode != 0
+    assert devices[MOTOR].targetPosition == 0
