@@ -268,10 +268,12 @@ def test_servers_that_crashed_restart_with_their_devices_spread_anew(rig):
 
 def test_a_client_of_another_protocol_version_is_named(rig):
     hall, _ = device_halls.start(rig, device_halls.counters(3, 0))
-    nats = hall.cli.status()["control-0"]["ports"][4]
+    nats, _, key = hall.cli.status()["control-0"]["ports"][4:]
+    with socket.create_connection(("127.0.0.1", key)) as desk:
+        password = desk.recv(100).decode().strip()
     with socket.create_connection(("127.0.0.1", nats)) as broker:
         publish = f"PUB trainline.command.{SERVERS[0]} 4\r\n\1\0\0\0\r\n"
-        broker.sendall(("CONNECT {}\r\n" + publish).encode())
+        broker.sendall(f'CONNECT {{"auth_token": "{password}"}}\r\n{publish}'.encode())
         expect.warning(hall, SERVERS[0], "speaks device protocol 1")
 
 

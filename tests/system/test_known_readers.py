@@ -9,10 +9,9 @@ import science
 from bluesky import RunEngine
 from bluesky.plans import count
 from device_halls import trainline
-from test_console_api import ask
 from test_lasting_clients import MOTOR, SMALL, with_another_rate
 
-from trainline_check.rig import faults, viewers
+from trainline_check.rig import faults
 from trainline_check.rig.preloads import WrongClock
 from trainline_check.rig.waiting import wait_for
 
@@ -76,12 +75,6 @@ def test_a_stream_with_a_fast_clock_has_the_devices_values(rig, tmp_path):
     clock, path = WrongClock(tmp_path, 2), f"PYTHONPATH={device_halls.BUILD / 'python'}"
     argv = [*clock.wrapper, path, sys.executable, "-c", VALUES, hall.cli.config]
     assert int(subprocess.check_output(argv, timeout=120)) < 3
-
-
-@known("a hall on one machine trusts every user of it")
-def test_a_default_hall_turns_away_a_caller_with_no_credentials(rig):
-    hall = science.start(rig, **SMALL)
-    assert ask(viewers.console_url(hall) + "api/run/start", {"trains": 1})[0] != 200
 
 
 @known("history finds a train's time by the present timing, not by that of its run")

@@ -23,7 +23,7 @@ Block block_of(Role role) {
   using enum Service;
   static constexpr Service kPlain[] = {node, metrics};
   static constexpr Service kControl[] = {node, metrics, etcd_client, etcd_peer,
-                                         nats, console, etcd_relay};
+                                         nats, console, etcd_relay,  broker_key};
   static constexpr Service kDevices[] = {node, metrics, stream};
   switch (role) {
     case Role::control:
@@ -67,7 +67,7 @@ Address etcd_address(const Config& config, NodeId control) {
 std::vector<std::uint16_t> ports_of(const Config& config, NodeId node) {
   std::vector<std::uint16_t> ports;
   for (const Service service : block_of(node.role).services) {
-    if (service == Service::etcd_relay && !spans_hosts(config)) continue;
+    if (service == (spans_hosts(config) ? Service::broker_key : Service::etcd_relay)) continue;
     ports.push_back(address_of(config, node, service).port);
   }
   return ports;

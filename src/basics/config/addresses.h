@@ -10,6 +10,7 @@ namespace trainline {
 
 // Every node has `node`. Control nodes add etcd, NATS and the console; device servers add `stream`.
 // In a hall that spans hosts, `etcd_client` is on loopback, and other hosts call `etcd_relay`.
+// In any other, `broker_key` tells the hall's users the password of NATS.
 enum class Service : std::uint8_t {
   node,
   metrics,
@@ -18,6 +19,7 @@ enum class Service : std::uint8_t {
   nats,
   console,
   etcd_relay,
+  broker_key,
   stream
 };
 

@@ -36,6 +36,7 @@ struct HallConfig {
   std::optional<std::uint64_t> keep_free_bytes;
   // Absolute and sorted once loaded. If there are any, storage nodes keep their runs in DISK/NODE.
   std::vector<std::filesystem::path> disks;
+  std::vector<std::uint32_t> users;  // By ID. Those who share a hall on one machine with its owner.
 };
 
 // A readout fault that the source acts out on every train whose ID is a multiple of `every`.

@@ -1,9 +1,12 @@
 #include "config/load.h"
 
 #include <fmt/format.h>
+#include <pwd.h>
 
 #include <algorithm>
+#include <array>
 #include <cctype>
+#include <charconv>
 #include <cmath>
 
 #include "config/addresses.h"
@@ -51,12 +54,29 @@ std::vector<fs::path> read_disks(Section& section, const fs::path& folder) {
   return disks;
 }
 
+std::vector<uid_t> read_users(Section& section) {
+  std::vector<uid_t> users;
+  for (const std::string& name : section.names("users")) {
+    uid_t& user = users.emplace_back();
+    const auto [end, error] = std::from_chars(name.data(), name.data() + name.size(), user);
+    if (error == std::errc{} && *end == '\0') continue;
+    passwd entry{};
+    passwd* found = nullptr;
+    std::array<char, 16384> texts{};
+    ::getpwnam_r(name.c_str(), &entry, texts.data(), texts.size(), &found);
+    if (found == nullptr) section.fail("users", fmt::format("this machine has no user {}", name));
+    user = entry.pw_uid;
+  }
+  return users;
+}
+
 void read_hall(Section& section, const fs::path& folder, HallConfig& hall) {
   hall.data_dir = (folder / section.path("data_dir").value_or(hall.data_dir)).lexically_normal();
   hall.secrets_dir = (folder / section.path("secrets_dir").value_or(hall.secrets_dir) / "")
                          .lexically_normal()
                          .parent_path();
   hall.disks = read_disks(section, folder);
+  hall.users = read_users(section);
   section.read("base_port", hall.base_port, 1024, 65536 - kHallPorts);
   section.read("builders", hall.builders, 1, kMaxBuilders);
   section.read("storage", hall.storage, 1, StorageSet::kCapacity);

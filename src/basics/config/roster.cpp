@@ -47,6 +47,7 @@ void reload_roster(const Config& config, NodeId self,
                 next.hall.redundancy != config.hall.redundancy ||
                 next.detector.shape != config.detector.shape,
             "base_port, redundancy and the detector's shape change only while the hall is down");
+  refuse_if(next.hall.users != config.hall.users, "hall.users changes only while the hall is down");
   refuse_if(spans_hosts(next) != spans_hosts(config),
             "a hall moves between one machine and several only while it is down");
 

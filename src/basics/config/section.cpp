@@ -65,15 +65,31 @@ std::optional<std::filesystem::path> Section::path(std::string_view key) {
   return path_in(key, *node);
 }
 
-std::vector<std::filesystem::path> Section::paths(std::string_view key) {
-  std::vector<std::filesystem::path> values;
+const toml::array& Section::texts(std::string_view key, std::string_view wanted) {
+  static const toml::array kAbsent;
   const toml::node* node = find(key);
-  if (node == nullptr) return values;
+  if (node == nullptr) return kAbsent;
   const toml::array* list = node->as_array();
   if (list == nullptr || !(list->empty() || list->is_homogeneous(toml::node_type::string))) {
-    wrong_type(key, R"(a list of paths in quotes, such as ["/data/a", "/data/b"])");
+    wrong_type(key, wanted);
   }
-  for (const toml::node& item : *list) values.push_back(path_in(key, item));
+  return *list;
+}
+
+std::vector<std::string> Section::names(std::string_view key) {
+  std::vector<std::string> values;
+  for (const toml::node& item : texts(key, R"(a list of names in quotes, such as ["ann", "bo"])")) {
+    values.push_back(text_in(key, item));
+  }
+  return values;
+}
+
+std::vector<std::filesystem::path> Section::paths(std::string_view key) {
+  std::vector<std::filesystem::path> values;
+  for (const toml::node& item :
+       texts(key, R"(a list of paths in quotes, such as ["/data/a", "/data/b"])")) {
+    values.push_back(path_in(key, item));
+  }
   return values;
 }
 

@@ -23,6 +23,7 @@ class Section {
   std::optional<std::int64_t> whole(std::string_view key, std::int64_t least, std::int64_t most);
   std::optional<bool> flag(std::string_view key);
   std::optional<std::string> text(std::string_view key);
+  std::vector<std::string> names(std::string_view key);
   std::optional<std::filesystem::path> path(std::string_view key);
   std::vector<std::filesystem::path> paths(std::string_view key);
   std::optional<std::size_t> choice(std::string_view key,
@@ -44,6 +45,7 @@ class Section {
 
  private:
   const toml::node* find(std::string_view key);
+  const toml::array& texts(std::string_view key, std::string_view wanted);  // Empty if absent.
   [[nodiscard]] std::string text_in(std::string_view key, const toml::node& node) const;
   [[nodiscard]] std::filesystem::path path_in(std::string_view key, const toml::node& node) const;
   [[nodiscard]] std::string path_of(std::string_view key) const;

@@ -22,8 +22,8 @@ tcp::acceptor listen_on(asio::io_context& context, const Address& address) {
 
 }  // namespace
 
-StreamServer::StreamServer(const Address& address, Tls tls, long most_connections, Serve serve)
-    : tls_(std::move(tls)),
+StreamServer::StreamServer(const Address& address, Guard guard, long most_connections, Serve serve)
+    : guard_(std::move(guard)),
       most_connections_(most_connections),
       serve_(std::move(serve)),
       acceptor_(listen_on(context_, address)) {
@@ -43,9 +43,9 @@ void StreamServer::accept() {
       pause_.expires_after(kAcceptPause);
       return pause_.async_wait([this](Error) { accept(); });
     }
-    if (seats_.use_count() <= most_connections_) {
+    if (seats_.use_count() <= most_connections_ && guard_.may_shake_hands(socket.native_handle())) {
       socket.set_option(tcp::no_delay(true), error);
-      serve_(Stream(std::move(socket), tls_), seats_);
+      serve_(Stream(std::move(socket), guard_.tls), seats_);
     }
     accept();
   });

@@ -21,7 +21,7 @@ class StreamServer {
   using Serve = std::function<void(Stream, Seat)>;
 
   // `address` is numeric. Throws std::runtime_error if it cannot listen there.
-  StreamServer(const Address& address, Tls tls, long most_connections, Serve serve);
+  StreamServer(const Address& address, Guard guard, long most_connections, Serve serve);
   ~StreamServer() { stop(); }
 
   // No connection's handler runs once this has returned.
@@ -30,7 +30,7 @@ class StreamServer {
  private:
   void accept();
 
-  Tls tls_;
+  Guard guard_;
   long most_connections_;
   Serve serve_;
   Seat seats_ = std::make_shared<char>();

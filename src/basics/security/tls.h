@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "config/addresses.h"
+#include "security/local_users.h"
 
 namespace boost::asio::ssl {
 class context;
@@ -25,7 +26,21 @@ enum class Admit : std::uint8_t { anyone, any_rank, nodes };
 // A node certifies its servers anew as it starts, so the secrets do not depend on the hosts.
 Tls server_tls(const Config& config, NodeId self, Admit admit);
 
-// The same, for a server that is another program.
+// Whom a server lets in: by TLS, or in a hall that needs no credentials by the caller's user.
+struct Guard {
+  Guard(const Config& config, NodeId self, Admit admit)
+      : tls(server_tls(config, self, admit)),
+        users(admit == Admit::nodes ? LocalUsers() : LocalUsers(config)) {}
+
+  [[nodiscard]] bool may_shake_hands(int connection) const {
+    return tls || users.admits(caller_of(connection));
+  }
+
+  Tls tls;
+  LocalUsers users;
+};
+
+// As server_tls(), for a server that is another program.
 struct ServerFiles {
   std::filesystem::path certificate;
   std::filesystem::path key;

@@ -36,7 +36,8 @@ class Bridge final : public Node {
     socket_.set(zmq::sockopt::maxmsgsize, kMostRequestBytes);
     // A reply that is dropped in silence would leave its client waiting for ever.
     if (options.pattern == Pattern::rep) socket_.set(zmq::sockopt::router_mandatory, true);
-    if (options.own_user_only) user_filter_.emplace(context_, socket_);
+    if (options.own_user_only)
+      user_filter_.emplace(context_, socket_, security::LocalUsers(config));
     try {
       socket_.bind(options.endpoint);
     } catch (const zmq::error_t& error) {

@@ -1,17 +1,12 @@
 #include "bridge/user_filter.h"
 
 #include <fmt/core.h>
-#include <linux/inet_diag.h>
-#include <linux/netlink.h>
-#include <linux/sock_diag.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <zmq_addon.hpp>
 
 #include <cstring>
 
 #include "base/check.h"
-#include "base/descriptor.h"
 
 namespace trainline::bridge {
 namespace {
@@ -26,38 +21,11 @@ bool take(zmq::socket_t& socket, Parts& parts) {
       .has_value();
 }
 
-// Who made the other end of a TCP connection, if that is open and on this machine.
-std::optional<uid_t> owner_of(const sockaddr_in& peer, const sockaddr_in& own) {
-  struct {
-    nlmsghdr header;
-    inet_diag_req_v2 body;
-  } const question{{.nlmsg_len = sizeof question,
-                    .nlmsg_type = SOCK_DIAG_BY_FAMILY,
-                    .nlmsg_flags = NLM_F_REQUEST},
-                   {.sdiag_family = AF_INET,
-                    .sdiag_protocol = IPPROTO_TCP,
-                    .id = {.idiag_sport = peer.sin_port,
-                           .idiag_dport = own.sin_port,
-                           .idiag_src = {peer.sin_addr.s_addr},
-                           .idiag_dst = {own.sin_addr.s_addr},
-                           .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}}};
-  struct {
-    nlmsghdr header;
-    inet_diag_msg body;
-  } answer{};
-  const Descriptor kernel(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG),
-                          "cannot ask the kernel who is calling");
-  const bool found = send(kernel.get(), &question, sizeof question, 0) == sizeof question &&
-                     recv(kernel.get(), &answer, sizeof answer, 0) == sizeof answer &&
-                     answer.header.nlmsg_type == SOCK_DIAG_BY_FAMILY &&
-                     answer.body.idiag_state == TCP_ESTABLISHED;
-  return found ? std::optional(answer.body.idiag_uid) : std::nullopt;
-}
-
 }  // namespace
 
-UserFilter::UserFilter(zmq::context_t& context, zmq::socket_t& guarded)
-    : guarded_(guarded),
+UserFilter::UserFilter(zmq::context_t& context, zmq::socket_t& guarded, security::LocalUsers users)
+    : users_(std::move(users)),
+      guarded_(guarded),
       requests_(context, zmq::socket_type::rep),
       arrivals_(context, zmq::socket_type::pair) {
   requests_.set(zmq::sockopt::linger, 0);
@@ -96,11 +64,13 @@ void UserFilter::turn_strangers_away() {
         getpeername(connection, reinterpret_cast<sockaddr*>(&peer), &size) != 0) {
       continue;
     }
-    const std::optional<uid_t> owner = owner_of(peer, own);
-    if (owner == geteuid()) continue;
+    const std::optional<uid_t> owner = security::caller_of(connection);
+    if (users_.admits(owner)) continue;
     shutdown(connection, SHUT_RDWR);
     if (!reported_.insert(owner).second) continue;
-    fmt::print(stderr, "Refused {}. Without --public, only user {} on this machine is served.\n",
+    fmt::print(stderr,
+               "Refused {}. Without --public, only user {} on this machine, root and hall.users "
+               "are served.\n",
                owner ? fmt::format("user {}", *owner) : "a caller of unknown origin", geteuid());
   }
 }

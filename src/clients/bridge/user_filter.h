@@ -6,9 +6,11 @@
 #include <optional>
 #include <set>
 
+#include "security/local_users.h"
+
 namespace trainline::bridge {
 
-// Keeps a ZeroMQ socket to the processes of this user on this machine. Stock clients cannot show
+// Keeps a ZeroMQ socket to the processes of these users on this machine. Stock clients cannot show
 // credentials, but the kernel knows whose they are.
 //
 // ZeroMQ holds each handshake until its authentication request is answered, but the request does
@@ -16,7 +18,7 @@ namespace trainline::bridge {
 class UserFilter {
  public:
   // Before `guarded` is bound. It must be the context's only guarded socket.
-  UserFilter(zmq::context_t& context, zmq::socket_t& guarded);
+  UserFilter(zmq::context_t& context, zmq::socket_t& guarded, security::LocalUsers users);
   ~UserFilter();
 
   // Callers wait until this is called.
@@ -25,6 +27,7 @@ class UserFilter {
  private:
   void turn_strangers_away();
 
+  security::LocalUsers users_;
   zmq::socket_t& guarded_;
   zmq::socket_t requests_;
   zmq::socket_t arrivals_;

@@ -287,7 +287,7 @@ void serve(const Config& config, NodeId control, RunDescriber describer) {
   spdlog::set_level(spdlog::level::warn);
   Console console(config, control, describer);
   const http::Server server(listen_address(config, control, Service::console),
-                            security::server_tls(config, control, security::Admit::anyone),
+                            security::Guard(config, control, security::Admit::anyone),
                             [&](const http::Request& request, http::Respond respond) {
                               console.handle(request, with_browser_rules(std::move(respond)));
                             });

@@ -6,17 +6,47 @@
 #include <array>
 
 namespace trainline::devices {
+namespace {
 
-std::optional<HallFingerprint> hall_of_broker(const Address& broker) {
+struct Greeting {
+  std::string line;  // Empty if none came.
+  std::string objection;
+};
+
+Greeting greeting_of(const Address& server, const security::LocalUsers& users) {
   boost::asio::ip::tcp::iostream stream;
   stream.expires_after(2s);
-  stream.connect(boost::asio::ip::tcp::v4(), broker.host, std::to_string(broker.port));
-  std::array<char, 4096> line{};  // INFO {"server_name": ...}
-  if (!stream.ignore(5).getline(line.data(), line.size())) return std::nullopt;
-  auto info = nlohmann::json::parse(line.data(), nullptr, /*allow_exceptions=*/false);
+  stream.connect(boost::asio::ip::tcp::v4(), server.host, std::to_string(server.port));
+  if (!stream) return {};
+  const std::string objection = users.objection_to_server(stream.socket().native_handle());
+  if (objection.starts_with(kAnotherHall)) return {.objection = objection};
+  std::array<char, 4096> line{};
+  if (!objection.empty() || !stream.getline(line.data(), line.size())) return {};
+  return {.line = line.data()};
+}
+
+// From: INFO {"server_name": ...}
+std::optional<HallFingerprint> hall_in(const std::string& line) {
+  auto info =
+      nlohmann::json::parse(line.substr(line.find(' ') + 1), nullptr, /*allow_exceptions=*/false);
   if (!info.is_object() || !info["server_name"].is_string()) return std::nullopt;
   const auto name = info["server_name"].get<std::string>();
   return HallFingerprint::parse(name.substr(name.find('@') + 1));
+}
+
+}  // namespace
+
+BrokerHall::BrokerHall(const Config& config, NodeId control)
+    : hall_(config, control),
+      users_(config),
+      key_port_(address_of(config, control, Service::broker_key).port) {}
+
+BrokerHall::Entry BrokerHall::ask_to_enter(const Address& broker) const {
+  const Greeting greeting = greeting_of(broker, users_);
+  const std::optional<HallFingerprint> theirs = hall_in(greeting.line);
+  const std::string objection = theirs ? hall_.objection_to(*theirs) : greeting.objection;
+  if (!theirs || !objection.empty()) return {.objection = objection};
+  return {.password = greeting_of({broker.host, key_port_}, users_).line};
 }
 
 }  // namespace trainline::devices

@@ -12,7 +12,6 @@
 #include <shared_mutex>
 
 #include "base/check.h"
-#include "device_bus/broker_hall.h"
 
 namespace trainline::devices {
 namespace {
@@ -91,8 +90,8 @@ struct Letter {
 
 // Outlives the link: nats.c may be about to deliver, and the thread may be stuck in a call of it.
 struct BrokerLink::Shared : std::enable_shared_from_this<Shared> {
-  void run(const ExpectedHall& hall, const std::vector<std::string>& subjects);
-  bool is_broker_of(const ExpectedHall& hall);
+  void run(const BrokerHall& hall, const std::vector<std::string>& subjects);
+  bool may_enter(const BrokerHall& hall, natsOptions* options);
   void pump(Connection& connection, const std::string& called);
 
   std::shared_ptr<const security::Credentials> credentials;
@@ -171,7 +170,7 @@ class BrokerLink::Connection {
 };
 
 BrokerLink::BrokerLink(const Address& broker,
-                       std::shared_ptr<const security::Credentials> credentials, ExpectedHall hall,
+                       std::shared_ptr<const security::Credentials> credentials, BrokerHall hall,
                        std::vector<std::string> subjects, Handler handler)
     : shared_(std::make_shared<Shared>()) {
   static std::once_flag opened;
@@ -219,18 +218,19 @@ void BrokerLink::publish(std::string subject, std::shared_ptr<const std::string>
   shared_->wake.notify_one();
 }
 
-bool BrokerLink::Shared::is_broker_of(const ExpectedHall& hall) {
+bool BrokerLink::Shared::may_enter(const BrokerHall& hall, natsOptions* options) {
   if (credentials) return true;  // TLS sees to it.
   std::unique_lock lock(mutex);
   const Address called = address;
   lock.unlock();
-  const std::optional<HallFingerprint> theirs = hall_of_broker(called);
+  const BrokerHall::Entry entry = hall.ask_to_enter(called);
   lock.lock();
-  objection = theirs ? hall.objection_to(*theirs) : "";
-  return theirs && objection.empty();
+  objection = entry.objection;
+  return !entry.password.empty() &&
+         natsOptions_SetToken(options, entry.password.c_str()) == NATS_OK;
 }
 
-void BrokerLink::Shared::run(const ExpectedHall& hall, const std::vector<std::string>& subjects) {
+void BrokerLink::Shared::run(const BrokerHall& hall, const std::vector<std::string>& subjects) {
   const Options options = make_options(credentials.get());
   prepared.count_down();
   while (true) {
@@ -240,7 +240,7 @@ void BrokerLink::Shared::run(const ExpectedHall& hall, const std::vector<std::st
         return url;
       }();
       Connection connection;
-      bool ready = !called.empty() && is_broker_of(hall) &&
+      bool ready = !called.empty() && may_enter(hall, options.get()) &&
                    natsOptions_SetURL(options.get(), called.c_str()) == NATS_OK &&
                    connection.open(options.get());
       for (const auto& subject : subjects) {

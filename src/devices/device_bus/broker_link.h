@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "config/addresses.h"
-#include "config/fingerprint.h"
+#include "device_bus/broker_hall.h"
 #include "security/credentials.h"
 
 namespace trainline::devices {
@@ -24,7 +24,7 @@ class BrokerLink {
 
   // Without credentials the connection is plain, and is made only to a broker of `hall`.
   BrokerLink(const Address& broker, std::shared_ptr<const security::Credentials> credentials,
-             ExpectedHall hall, std::vector<std::string> subjects, Handler handler);
+             BrokerHall hall, std::vector<std::string> subjects, Handler handler);
   // Gives what is queued a moment to leave, but does not wait for a server that is stuck.
   ~BrokerLink();
 

@@ -72,7 +72,7 @@ void Bus::link_brokers() {
       links_[index]->redirect(broker);
     } else if (broker) {
       links_[index] = std::make_unique<BrokerLink>(*broker, credentials_,
-                                                   ExpectedHall(config_, control_node(index)),
+                                                   BrokerHall(config_, control_node(index)),
                                                    subjects_, std::bind_front(&Bus::receive, this));
       ++link_count_;
     }

@@ -34,10 +34,10 @@ asio::awaitable<void> serve(security::Stream stream, [[maybe_unused]] Seat seat,
 
 }  // namespace
 
-ImageServer::ImageServer(const Address& address, security::Tls tls, Lookup lookup)
+ImageServer::ImageServer(const Address& address, security::Guard guard, Lookup lookup)
     : lookup_(std::move(lookup)),
       streams_(std::make_unique<security::StreamServer>(
-          address, std::move(tls), kMaxConnections, [this](security::Stream stream, Seat seat) {
+          address, std::move(guard), kMaxConnections, [this](security::Stream stream, Seat seat) {
             const auto executor = stream.get_executor();
             asio::co_spawn(executor, serve(std::move(stream), std::move(seat), &lookup_),
                            asio::detached);

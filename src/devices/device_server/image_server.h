@@ -23,7 +23,7 @@ class ImageServer {
   using Lookup = std::function<std::shared_ptr<const Image>(const std::string& device)>;
 
   // Throws std::runtime_error if it cannot listen.
-  ImageServer(const Address& address, security::Tls tls, Lookup lookup);
+  ImageServer(const Address& address, security::Guard guard, Lookup lookup);
   ~ImageServer();
 
  private:

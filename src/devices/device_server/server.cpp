@@ -43,7 +43,7 @@ class Server::Parts {
     if (const auto node = parse_node_name(name); node && node->role == Role::device_server) {
       images_.emplace(
           Address{listen_host(config, *node), address_of(config, *node, Service::stream).port},
-          security::server_tls(config, *node, security::Admit::any_rank),
+          security::Guard(config, *node, security::Admit::any_rank),
           [this](const std::string& device) {
             const HostedDevice* found = inventory_.find(device);
             return found == nullptr ? nullptr : found->image();

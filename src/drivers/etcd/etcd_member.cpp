@@ -197,13 +197,13 @@ class EtcdMember::Keeper {
     is_damaged_ = false;
     spdlog::info("etcd: starting {}", describe(entry.way));
     if (entry.way == Entry::Way::sole_survivor) disk_.prepare_to_be_copied();
-    const auto listen = [this](Service service) {
-      return security::url_of(config_, listen_address(config_, self_, service));
+    auto gate = spans_hosts(config_) ? nullptr : std::make_unique<Gate>(config_, self_);
+    const auto listen = [&](Service service) {
+      return gate ? Gate::inner_url(service)
+                  : security::url_of(config_, listen_address(config_, self_, service));
     };
     std::vector<std::string> arguments{
         "--name=" + policy_.name(),
-        // Not by its path, so that a folder that is mounted over it later is left alone.
-        "--data-dir=.",
         // No quota. Snapshots keep the store small, and etcd reuses the room that they free. Only
         // defragmenting gets a store back under a quota, and etcd before 3.4.38 may crash or
         // corrupt the store when it does that (journal/etcd.md).
@@ -228,7 +228,7 @@ class EtcdMember::Keeper {
     };
     std::ranges::copy(arguments_for(entry), std::back_inserter(arguments));
     std::ranges::copy(tls_arguments(config_, self_), std::back_inserter(arguments));
-    process_.emplace(program_, std::move(arguments), disk_.folder(), log_);
+    process_.emplace(program_, std::move(arguments), disk_.folder(), log_, std::move(gate));
     std::ofstream(config_.node_dir(self_) / "etcd.pid") << process_->pid() << '\n';
   }
 
@@ -244,6 +244,7 @@ class EtcdMember::Keeper {
         give_up_log("etcd's data here is damaged, and will be replaced");
         co_return;
       }
+      if (process_->is_walled_in()) restart_because_ = "etcd's sockets have been removed";
       if (!restart_because_.empty()) {
         wait_for(restart_because_);
         co_return;

@@ -18,10 +18,16 @@ constexpr Duration kTimerSlack = 1ms;
 }  // namespace
 
 EtcdProcess::EtcdProcess(const std::filesystem::path& program, std::vector<std::string> arguments,
-                         const std::filesystem::path& folder, const std::filesystem::path& log) {
+                         const std::filesystem::path& folder, const std::filesystem::path& log,
+                         std::unique_ptr<Gate> gate)
+    : gate_(std::move(gate)) {
+  // Not by its path, so that a folder that is mounted over it later is left alone.
+  arguments.emplace_back("--data-dir=/proc/self/fd/3");
   // etcd would take ETCD_* settings and an HTTP proxy from an inherited environment.
-  arguments.insert(arguments.begin(), {"/usr/bin/env", "-i", "-C", folder.string(), "GOMAXPROCS=1",
-                                       absolute(program).string()});
+  arguments.insert(
+      arguments.begin(),
+      {"/bin/sh", "-c", R"(exec "$@" 3<"$0")", folder.string(), "/usr/bin/env", "-i", "-C",
+       (gate_ ? gate_->folder() : folder).string(), "GOMAXPROCS=1", absolute(program).string()});
   // Whenever etcd wakes, Go's monitor thread polls every 20 us. The child inherits this thread's
   // timer slack, which stretches those naps.
   prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
@@ -38,6 +44,8 @@ EtcdProcess::~EtcdProcess() {
   while (waitpid(pid_, nullptr, 0) < 0 && errno == EINTR) {
   }
 }
+
+bool EtcdProcess::is_walled_in() const { return gate_ && !exists(gate_->folder()); }
 
 bool EtcdProcess::is_running() {
   if (pid_ != 0 && waitpid(pid_, nullptr, WNOHANG) != 0) pid_ = 0;

@@ -139,6 +139,9 @@ Task<std::unique_ptr<Gateway::Connection>> Gateway::connect(Instant deadline) {
   socket.set_option(tcp::socket::reuse_address(true));  // So that its port blocks no listener.
   connection->stream.next_layer().expires_at(deadline);
   co_await connection->stream.next_layer().async_connect(endpoint, use_awaitable);
+  if (!tls_ && !security::LocalUsers().admits(security::server_of(socket.native_handle()))) {
+    throw Error("no process of this user listens on its port");
+  }
   co_await connection->stream.async_handshake(security::Stream::Side::client, use_awaitable);
   co_return connection;
 }

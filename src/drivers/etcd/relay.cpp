@@ -22,7 +22,7 @@ Task<> forward(Gateway& local, http::Request request, http::Respond respond) {
 
 Relay::Relay(asio::io_context& context, Gateway& local, const Config& config, NodeId self)
     : server_(listen_address(config, self, Service::etcd_relay),
-              security::server_tls(config, self, security::Admit::nodes),
+              security::Guard(config, self, security::Admit::nodes),
               [&context, &local](http::Request request, http::Respond respond) {
                 spawn(context, forward(local, std::move(request), std::move(respond)));
               }) {}

@@ -38,11 +38,13 @@ Task<> answer(security::Stream stream, std::string body) {
   co_await http::async_write(stream, response, use_awaitable);
 }
 
-Task<> answer_all(std::shared_ptr<tcp::acceptor> acceptor, security::Tls tls, std::string body) {
+Task<> answer_all(std::shared_ptr<tcp::acceptor> acceptor, security::Guard guard,
+                  std::string body) {
   while (true) {
     tcp::socket socket = co_await acceptor->async_accept(use_awaitable);
-    asio::co_spawn(acceptor->get_executor(), answer(security::Stream(std::move(socket), tls), body),
-                   asio::detached);
+    if (!guard.may_shake_hands(socket.native_handle())) continue;
+    asio::co_spawn(acceptor->get_executor(),
+                   answer(security::Stream(std::move(socket), guard.tls), body), asio::detached);
   }
 }
 
@@ -191,8 +193,8 @@ Notice::Notice(asio::io_context& context, const Config& config, NodeId self,
   const tcp::endpoint endpoint(asio::ip::make_address(listen_host(config, self)),
                                address_of(config, self, Service::etcd_peer).port);
   acceptor_ = std::make_shared<tcp::acceptor>(context, endpoint);
-  const security::Tls tls = security::server_tls(config, self, security::Admit::nodes);
-  asio::co_spawn(context, answer_all(acceptor_, tls, says.dump()), asio::detached);
+  const security::Guard guard(config, self, security::Admit::nodes);
+  asio::co_spawn(context, answer_all(acceptor_, guard, says.dump()), asio::detached);
 }
 
 Notice::~Notice() {

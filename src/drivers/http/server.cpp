@@ -163,10 +163,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
 }  // namespace
 
-Server::Server(const Address& address, security::Tls tls, Handler handler)
+Server::Server(const Address& address, security::Guard guard, Handler handler)
     : handler_(std::move(handler)),
       streams_(std::make_unique<security::StreamServer>(
-          address, std::move(tls), kMostConnections, [this](security::Stream stream, Seat seat) {
+          address, std::move(guard), kMostConnections, [this](security::Stream stream, Seat seat) {
             std::make_shared<Connection>(std::move(stream), std::move(seat), handler_)->start();
           })) {}
 

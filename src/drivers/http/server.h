@@ -53,7 +53,7 @@ class Server {
   using Handler = std::function<void(Request, Respond)>;
 
   // `address` is numeric. Throws std::runtime_error if it cannot listen there.
-  Server(const Address& address, security::Tls tls, Handler handler);
+  Server(const Address& address, security::Guard guard, Handler handler);
   ~Server();
 
   // No handler runs once this has returned.

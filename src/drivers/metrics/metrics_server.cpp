@@ -52,7 +52,7 @@ class MetricsServer::Scraper {
 
 MetricsServer::MetricsServer(const Config& config, NodeId self, SocketHost& host, Node& node)
     : server_(listen_address(config, self, Service::metrics),
-              security::server_tls(config, self, security::Admit::any_rank),
-              Scraper(self, host, node)) {}
+              security::Guard(config, self, security::Admit::any_rank), Scraper(self, host, node)) {
+}
 
 }  // namespace trainline

@@ -31,6 +31,7 @@ Dialer::Dialer(asio::io_context& context, const Config& config, NodeId self, Nod
       peer_(peer),
       hooks_(std::move(hooks)),
       credentials_(security::credentials_of(config)),
+      users_(config),
       expected_hall_(config, peer),
       resolver_(context),
       socket_(context) {
@@ -143,6 +144,10 @@ void Dialer::greet() {
   ErrorCode ignored;
   if (socket_.local_endpoint(ignored) == socket_.remote_endpoint(ignored)) {
     return fail(ErrorCode(asio::error::connection_refused).message());
+  }
+  if (!credentials_) {
+    const std::string objection = users_.objection_to_server(socket_.native_handle());
+    if (!objection.empty()) return fail(objection);
   }
   state_ = State::greeting;
   handshake_.caller = greeting_between(self_, peer_, credentials_.get());

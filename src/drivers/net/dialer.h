@@ -9,6 +9,7 @@
 #include "config/fingerprint.h"
 #include "net/handshake.h"
 #include "net/sockets.h"
+#include "security/local_users.h"
 
 namespace trainline::net {
 
@@ -51,6 +52,7 @@ class Dialer {
   NodeId peer_;
   Hooks hooks_;
   std::shared_ptr<const security::Credentials> credentials_;
+  security::LocalUsers users_;
   ExpectedHall expected_hall_;
   Address address_;
   std::optional<asio::ip::address> source_;

@@ -14,6 +14,7 @@ Listener::Listener(asio::io_context& context, const Config& config, NodeId self,
     : config_(config),
       self_(self),
       credentials_(security::credentials_of(config, security::Rank::node)),
+      users_(config),
       fingerprint_(HallFingerprint::of(config)),
       on_connected_(std::move(on_connected)),
       acceptor_(context) {
@@ -77,6 +78,16 @@ void Listener::await(const Call& call, Part& part, void (Listener::*next)(const 
 }
 
 void Listener::on_hello(const Call& call) {
+  if (!credentials_) {
+    const std::optional<uid_t> caller = security::caller_of(call->socket.native_handle());
+    if (!caller) {  // It has given up.
+      strangers_.remove(call);
+      return;
+    }
+    if (!users_.admits(caller)) {
+      return refuse(call, fmt::format("user {} is not in hall.users", *caller));
+    }
+  }
   const Hello& hello = call->handshake.caller.hello;
   const std::string objection = objection_to_caller(hello, config_, self_);
   if (!objection.empty()) {

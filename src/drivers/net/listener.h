@@ -10,6 +10,7 @@
 #include "config/fingerprint.h"
 #include "net/handshake.h"
 #include "net/sockets.h"
+#include "security/local_users.h"
 
 namespace trainline::net {
 
@@ -58,6 +59,7 @@ class Listener {
   const Config& config_;
   NodeId self_;
   std::shared_ptr<const security::Credentials> credentials_;
+  security::LocalUsers users_;
   HallFingerprint fingerprint_;
   OnConnected on_connected_;
   asio::basic_socket_acceptor<asio::ip::tcp, asio::io_context::executor_type> acceptor_;

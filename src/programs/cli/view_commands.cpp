@@ -108,10 +108,10 @@ Exit run_bridge(const Invocation& invocation, const BridgeArguments& arguments) 
     options.endpoint =
         fmt::format("tcp://127.0.0.1:{}", config.hall.base_port + bridge::kPortOffset);
   }
-  options.own_user_only = spans_hosts(config) && !arguments.is_public;
+  options.own_user_only = !arguments.is_public;
   if (options.own_user_only && !options.endpoint.starts_with("tcp://127.")) {
     return complain(Exit::usage,
-                    "the bridge's clients cannot show the credentials that this hall needs. Run a "
+                    "the bridge's clients on other machines cannot show who they are. Run a "
                     "bridge on each viewer's machine, at tcp://127.0.0.1:PORT; or add --public to "
                     "serve anyone who reaches " +
                         options.endpoint);
@@ -149,8 +149,7 @@ const Registration kViewing([](Commands& commands) {
       [arguments](const Invocation& invocation) { return run_bridge(invocation, *arguments); });
   command.add_option("--bind", arguments->endpoint, "Default: tcp://127.0.0.1:(base_port + 90)")
       ->type_name("ENDPOINT");
-  command.add_flag("--public", arguments->is_public,
-                   "Serve anyone who reaches it, though the hall needs credentials");
+  command.add_flag("--public", arguments->is_public, "Serve anyone who reaches it");
   command.add_option("--socket", arguments->pattern, "For REQ, SUB or PULL clients (default: REP)")
       ->transform(CLI::IsMember({"REP", "PUB", "PUSH"}, CLI::ignore_case));
   command.add_option("--frames", arguments->frames,

@@ -6,7 +6,6 @@
 
 #include <condition_variable>
 #include <csignal>
-#include <fstream>
 #include <iomanip>
 #include <sstream>
 
@@ -15,7 +14,7 @@
 #include "device_bus/subjects.h"
 #include "launch/backoff.h"
 #include "launch/machine.h"
-#include "security/pki.h"
+#include "security/credentials.h"
 #include "security/tls.h"
 
 namespace trainline {
@@ -29,10 +28,10 @@ max_connections: 4096
 logfile_size_limit: 10MB
 )";
 
-// A user is whoever shows that rank's certificate, so the file holds no secret.
-std::string access_settings(const Config& config, NodeId self) {
+// With credentials, a user is whoever shows that rank's certificate.
+std::string access_settings(const Config& config, NodeId self, const std::string& password) {
   const auto files = security::write_server_files(config, self, security::Admit::any_rank, "nats");
-  if (!files) return {};
+  if (!files) return fmt::format("authorization {{token: \"{}\", timeout: 3}}\n", password);
   std::ostringstream out;
   out << "tls {\n  cert_file: " << std::quoted(files->certificate.string())
       << "\n  key_file: " << std::quoted(files->key.string())
@@ -47,11 +46,11 @@ std::string access_settings(const Config& config, NodeId self) {
   return out.str() + "  ]\n}\n";
 }
 
-std::filesystem::path write_settings(const Config& config, NodeId self) {
+std::filesystem::path write_settings(const Config& config, NodeId self,
+                                     const std::string& password) {
   std::filesystem::path file = config.node_dir(self) / "nats.conf";
-  if (!(std::ofstream(file) << kSettings << access_settings(config, self) << std::flush)) {
-    throw std::system_error(errno, std::generic_category(), file);
-  }
+  std::filesystem::remove(file);  // So that a full disk has room for the new one.
+  security::write_private(file, kSettings + access_settings(config, self, password));
   return file;
 }
 
@@ -65,15 +64,15 @@ bool rest(const std::stop_token& stop, Duration span) {
 
 }  // namespace
 
-Companion Companion::broker(const Config& config, NodeId self) {
+Companion Companion::broker(const Config& config, NodeId self, const std::string& password) {
   const Address address = listen_address(config, self, Service::nats);
   const std::filesystem::path log = config.node_dir(self) / "nats.log";
   return {"nats-server",
           address,
           log,
-          {bundled_program("nats-server"), "--config", write_settings(config, self), "--name",
-           fmt::format("{}@{}", node_name(self), HallFingerprint::of(config).text()), "--addr",
-           address.host, "--port", std::to_string(address.port), "--log", log}};
+          {bundled_program("nats-server"), "--config", write_settings(config, self, password),
+           "--name", fmt::format("{}@{}", node_name(self), HallFingerprint::of(config).text()),
+           "--addr", address.host, "--port", std::to_string(address.port), "--log", log}};
 }
 
 Companion Companion::console(const Config& config, NodeId self) {

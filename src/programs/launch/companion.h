@@ -12,7 +12,7 @@ namespace trainline {
 class Companion {
  public:
   // Brokers are not clustered: each carries every message, so one's failure cannot disturb another.
-  static Companion broker(const Config& config, NodeId self);
+  static Companion broker(const Config& config, NodeId self, const std::string& password);
   // In a process of its own, so that no viewer can delay the coordinator or take it down.
   static Companion console(const Config& config, NodeId self);
   // Likewise, so that no folder can hold up a storage node. It runs only while it is wanted.

@@ -12,6 +12,8 @@ namespace trainline {
 // Which processes of a hall run on this machine. Each holds a name, made from the hall's data_dir,
 // in the kernel's abstract socket namespace. The kernel frees the name when the process ends and
 // vouches for its pid, so nothing goes stale and no deleted folder hides a process.
+// Any user can take such a name. So a stranger's counts for nothing, and the hall's process then
+// adds a random ending to its own.
 
 // Each holds its name until this process ends. False if the node is already running.
 [[nodiscard]] bool lock_node(const Config& config, NodeId node);

@@ -15,6 +15,7 @@
 #include "launch/machine.h"
 #include "launch/roles.h"
 #include "launch/secrets.h"
+#include "security/local_users.h"
 
 namespace trainline {
 namespace {
@@ -41,7 +42,7 @@ void make_folder(const Config& config, NodeId node) {
   std::error_code error;
   std::filesystem::create_directories(folder, error);
   if (!error && ::access(folder.c_str(), W_OK) != 0) error = {errno, std::generic_category()};
-  if (!error) return;
+  if (!error) return security::keep_private(config, folder);
   const std::string cause = fmt::format("{}: hall.data_dir: cannot write to {}: {}",
                                         config.file.string(), folder.string(), error.message());
   // Anything else may be a bare mount point, or a link to a disk that has yet to come.

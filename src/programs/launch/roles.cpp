@@ -21,6 +21,7 @@
 #include "frontend/clocked_source.h"
 #include "frontend/frontend.h"
 #include "input/open_frames.h"
+#include "launch/broker_key.h"
 #include "launch/companion.h"
 #include "launch/device_node.h"
 #include "launch/node_disks.h"
@@ -44,7 +45,8 @@ class ControlNode final : public NodeWrapper {
       : config_(config),
         member_(config, host.self(), bundled_program("etcd"),
                 std::filesystem::exists(drain_mark(config, host.self()))),
-        broker_(Companion::broker(config, host.self())),
+        broker_key_(config, host.self()),
+        broker_(Companion::broker(config, host.self(), broker_key_.password())),
         console_(Companion::console(config, host.self())),
         log_(host.context(), address_of(config, host.self(), Service::etcd_client),
              security::client_tls(config), [this] { member_.give_up_damaged_data(); }),
@@ -89,6 +91,7 @@ class ControlNode final : public NodeWrapper {
 
   const Config& config_;  // The host's, which follows a reload.
   EtcdMember member_;
+  BrokerKey broker_key_;
   Companion broker_;
   Companion console_;
   EtcdLog log_;
