@@ -13,4 +13,7 @@ the file's place, and the reader keeps the old one.
 
 **Rejected.** To keep the old metadata in the file would need a new file format. To copy every file that grows would double what a repair writes.
 
-**Cost.** The copy counts as one write, so a large file can make its node look stalled meanwhile. If the disk lacks room for twice the file, it is still changed in place, with a line in the log.
+**Cost.** The copy counts as one write, so a large file can make its node look stalled meanwhile.
+**On a tight disk.** At first the file was still changed in place if the disk lacked room for twice its size, so the reader got the same zeros. The write is now refused, and repair tries again until the reader has gone.
+That costs time without redundancy, for which `status` names the file. Where the kernel gives no leases, nothing shows a reader, and the file is still changed.
+The test is `AFileThatCannotBeCopiedDoesNotGrowUnderItsReader`. A drain on a real hall with a tight disk also waited, and ended once the file was closed.

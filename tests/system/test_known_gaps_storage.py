@@ -3,11 +3,9 @@
 import shutil
 
 import archives
-import h5py
 from halls import need_privileges
 from test_known_gaps_catalog import HIGH, LOW, happens, record, tiny
 from test_known_requests import known
-from test_maintenance import await_trains
 from test_membership import edit
 from test_salvage import crash_before_parity
 from test_stale_catalog import copy_folders, put_back
@@ -32,33 +30,6 @@ def test_a_replaced_storage_machine_that_boots_does_not_stand_in_for_its_success
     old.launch("storage-2")
     faults.kill(hall, "storage-2")
     assert happens(lambda: hall.cli("verify", run).code == 0, 20), hall.cli("verify", run).text
-
-
-@known("with no room for a copy, a sealed file grows in place")
-def test_a_sealed_file_on_a_nearly_full_disk_does_not_change_under_its_reader(rig):
-    need_privileges()
-    keys = {"redundancy": False, "keep_free_gb": 0}
-    spec = tiny(rig, noise=True, frames=128, trains_per_file=64, hall_keys=keys)
-    for node in spec.nodes("storage"):
-        rig.stack.enter_context(disks.small_disk(rig.folder / "hall/data" / node, 2 << 30))
-    hall = rig.start(spec, dark=False)
-    run = hall.record("--trains", 64)
-    await_trains(run, 20)
-    first, second = sorted(
-        spec.nodes("storage"), key=lambda it: not list(hall.folders[it].glob("runs/*/m*"))
-    )
-    faults.kill(hall, first)
-    run.await_trigger(run.last, plus_s=1)
-    hall.revive(first)
-    run.wait()
-    (path,) = hall.stored_files(run.run, without=[first])
-    disks.leave_free(hall.folders[second], path.stat().st_size * 19 // 10)
-    with h5py.File(path) as file:
-        before = file["INDEX/trainId"][:].tolist()
-    with h5py.File(path) as file:
-        trains = file["INDEX/trainId"]
-        hall.cli("drain", first, timeout_s=30).ok()
-        assert trains[:].tolist() == before
 
 
 @known("reload takes a node that has been silent for 1 s for one that is off")

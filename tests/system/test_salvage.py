@@ -2,6 +2,7 @@
 
 import errno
 import struct
+import time
 from collections import defaultdict
 
 import expect
@@ -83,6 +84,16 @@ def test_a_train_whose_builder_died_before_its_parity_gets_parity_and_is_saved(r
     faults.kill(hall, "storage-1")
     hall.wipe("storage-1")
     expect.reads_back(hall, run)
+
+
+def test_trains_wait_for_a_late_node_that_has_one_of_their_modules(rig):
+    hall = rig.start(rig.spec(trains_per_file=256, extra_toml="[recovery]\npatience_s = 120"))
+    run = crash_before_parity(hall)
+    hall.launch(*(node for node in hall.spec.nodes() if node != "storage-1"))
+    run.finishes_by(time.time() + 15)
+    hall.revive("storage-1")
+    expect.reads_back(hall, run)
+    expect.complete(run)
 
 
 # With 2 storage nodes, each has a piece of every train for each module: its own or parity.

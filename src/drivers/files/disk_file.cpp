@@ -193,11 +193,13 @@ bool DiskFile::try_lock() {
          (errno != EAGAIN && errno != EACCES);
 }
 
-// A write lease is granted only then. Whoever opens the file while it is held has a signal sent to
+// A write lease is refused if so. Whoever opens the file while it is held has a signal sent to
 // this process, and SIGURG is one that does nothing.
-bool DiskFile::may_be_open_elsewhere() {
+std::optional<bool> DiskFile::is_open_elsewhere() {
   const int file = descriptor_.get();
-  if (::fcntl(file, F_SETSIG, SIGURG) != 0 || ::fcntl(file, F_SETLEASE, F_WRLCK) != 0) return true;
+  if (::fcntl(file, F_SETSIG, SIGURG) != 0 || ::fcntl(file, F_SETLEASE, F_WRLCK) != 0) {
+    return errno == EAGAIN ? std::optional(true) : std::nullopt;
+  }
   ::fcntl(file, F_SETLEASE, F_UNLCK);
   return false;
 }

@@ -56,8 +56,8 @@ class DiskFile {
   bool try_lock();
   // Closing is not enough while a forked child has the descriptor.
   void unlock();
-  // False only if the kernel knows that no other descriptor is open on the file.
-  bool may_be_open_elsewhere();
+  // Whether another descriptor is open on the file. Nothing if the kernel does not tell.
+  std::optional<bool> is_open_elsewhere();
 
  private:
   [[nodiscard]] Bytes read(std::uint64_t offset, std::size_t size, bool strictly) const;

@@ -25,6 +25,12 @@ Unrecognised of_another_run(const fs::path& path) {
   return Unrecognised{path.string() + " is a file of another run or hall. Move it away"};
 }
 
+Unrecognised is_being_read(const fs::path& path) {
+  return Unrecognised{path.string() +
+                      " must change, but a program has it open and it cannot be copied. Close it, "
+                      "or make room for twice its size"};
+}
+
 std::string copy_name(FileKey key) { return open_name(key) + ".part"; }
 
 }  // namespace
@@ -454,23 +460,32 @@ void PieceFile::reopen() {
   ++generation_;
 }
 
-// Whoever opened the file while it was HDF5 keeps it as it is, and a copy takes its place. But
-// repair must go on even if no copy can be made.
+// Whoever opened the file while it was HDF5 keeps it as it is, and a copy takes its place. If
+// no copy can be made, the write waits for a reader that is known to be there.
 DiskFile PieceFile::reopen_to_write(DiskFile file) {
+  const auto has_room = [this] { return fs::space(folder_).available >= 2 * stamp_.size; };
+  if (state() == State::visible && !has_room() && file.is_open_elsewhere() == true) {
+    throw is_being_read(path());  // Under the name that it has for its readers.
+  }
   reopen();
-  if (!std::exchange(was_hdf5_, false) || !file.may_be_open_elsewhere()) return file;
+  if (!was_hdf5_) return file;
+  const std::optional<bool> has_reader = file.is_open_elsewhere();
+  was_hdf5_ = has_reader == true;
+  if (has_reader == false) return file;
   const fs::path copy = folder_ / copy_name(key_);
   try {
-    if (fs::space(folder_).available < 2 * stamp_.size) throw std::runtime_error("it has no room");
+    if (!has_room()) throw std::runtime_error("it has no room");
     fs::copy_file(path(), copy, fs::copy_options::overwrite_existing);
     DiskFile(copy, DiskFile::Mode::existing).sync();
   } catch (const std::runtime_error& error) {
     fs::remove(copy);
+    if (has_reader == true) throw is_being_read(path());
     spdlog::warn("{} may change under a reader, as it cannot be copied: {}", path().string(),
                  error.what());
     return file;
   }
   fs::rename(copy, path());
+  was_hdf5_ = false;
   name_synced_ = false;
   ++generation_;
   DiskFile fresh(path(), DiskFile::Mode::existing);

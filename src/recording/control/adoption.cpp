@@ -96,8 +96,16 @@ unsigned modules_in(const std::optional<Verdict>& verdict) {
 
 }  // namespace
 
+unsigned Adoption::modules() const { return std::max(modules_in(safe), modules_in(readable)); }
+
 AttemptId original_of(const Verdict& copy) {
   return attempt_beside(copy.attempt, -step_to_copy(copy.present()));
+}
+
+bool is_unfinished(const Survey& survey, const Verdict& verdict) {
+  Verdict original = verdict;
+  original.attempt = original_of(verdict);
+  return !survey.copies_of(original).empty();
 }
 
 Adoption adopt(const Run& run, const RunSettings& rule, const Survey& survey, TrainId train,

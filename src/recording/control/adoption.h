@@ -13,6 +13,9 @@ struct Adoption {
   std::optional<Verdict> safe;
   // A better one, of which there are enough pieces to read it, but too few to lose a node.
   std::optional<Verdict> readable;
+
+  // Of the better one.
+  [[nodiscard]] unsigned modules() const;
 };
 // Only parity shows that a partial attempt was finished. One that shows none counts, with the
 // modules that it has, if it `may_have_been_saved` and the survey would then have enough to read
@@ -21,6 +24,8 @@ Adoption adopt(const Run& run, const RunSettings& rule, const Survey& survey, Tr
                StorageSet working, bool may_have_been_saved);
 // The attempt that this one was copied from, if it is such a copy.
 AttemptId original_of(const Verdict& copy);
+// Whether it is one, so that its builder may have had more modules.
+bool is_unfinished(const Survey& survey, const Verdict& verdict);
 
 // The newest train of the survey that can be read, if the run ends before it.
 std::optional<TrainId> readable_past_the_end(const Run& run, const Survey& survey);

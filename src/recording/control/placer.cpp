@@ -373,9 +373,9 @@ StorageSet Placer::choose(RangeKey range, const RunSettings& rule, const Placeme
       return working - owing;
     }
     // A node that was only out of reach still has its share, which the others would have to
-    // rebuild.
+    // rebuild. But it has no constants, and may be slow to make them.
     const StorageSet returned = storages.sound - placement.nodes;
-    if (!returned.empty() && placement.version <= kEarlyVersions &&
+    if (!returned.empty() && !range.is_constants() && placement.version <= kEarlyVersions &&
         (placement.nodes - working).empty()) {
       return placement.nodes | returned;
     }

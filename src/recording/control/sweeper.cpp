@@ -109,6 +109,7 @@ void Sweeper::on_tick(bool is_coordinator) {
   }
 
   find_given_up(due);
+  prolong_salvage();
 
   // A node that knows more than the catalog may know that its pieces were cut from their run.
   StorageSet storage;
@@ -329,7 +330,11 @@ std::optional<Command> Sweeper::decide(const Run& run, const Survey& survey, Sto
   const unsigned needed = adoption.readable ? config_.hall.storage : nodes_for_proof(config_, run);
   const bool is_unproven = (was_given_up || is_in_doubt(run, orphan)) && heard.size() < needed;
   if (adoption.safe && adoption.safe->outcome == Outcome::partial) {
-    adoption.safe->reason = is_unproven ? Reason::given_up : why_partial(run, *adoption.safe);
+    const bool was_interrupted =
+        orphan.reason == Reason::hall_down && is_unfinished(survey, *adoption.safe);
+    adoption.safe->reason = is_unproven       ? Reason::given_up
+                            : was_interrupted ? Reason::hall_down
+                                              : why_partial(run, *adoption.safe);
   }
   if (was_given_up) {
     const Verdict& so_far = run.verdicts.at(orphan.train);
@@ -337,6 +342,16 @@ std::optional<Command> Sweeper::decide(const Run& run, const Survey& survey, Sto
     if (!best.has_more_than(so_far)) return {};
     if (!adoption.readable) return ReviseVerdict{run.id, best};
     salvage(run, survey, best);
+    return {};
+  }
+  // What an earlier survey found is not gone because a node could not list it this time.
+  if (const auto so_far = salvaging_.find({run.id, orphan.train});
+      so_far != salvaging_.end() && !is_salvage_overdue(so_far->first) &&
+      adoption.modules() < so_far->second.modules) {
+    return {};
+  }
+  if (adoption.readable && !run.gives_up && is_unfinished(survey, *adoption.readable) &&
+      awaits_late_node(survey, {run.id, orphan.train})) {
     return {};
   }
   if (adoption.readable && salvage(run, survey, *adoption.readable)) return {};
@@ -356,16 +371,51 @@ std::optional<Command> Sweeper::decide(const Run& run, const Survey& survey, Sto
   return Decide{run.id, adoption.safe.value_or(lost)};
 }
 
+// Such a node may have the modules that the others lack.
+bool Sweeper::awaits_late_node(const Survey& survey, TrainKey train) const {
+  const Duration patience = config_.recovery.patience;
+  const StorageSet absent =
+      StorageSet::first(config_.hall.storage) - (survey.answered - survey.failed);
+  return host_.now() - orphaned_.at(train) < patience &&
+         std::ranges::any_of(absent.members(), [&](unsigned node) {
+           return view_.silence(storage_node(node)) < patience;
+         });
+}
+
 // Has storage add the pieces that the train lacks. False once that has taken too long.
 bool Sweeper::salvage(const Run& run, const Survey& survey, const Verdict& verdict) {
-  salvaging_.try_emplace({run.id, verdict.train}, Salvaging{host_.now() + config_.recovery.patience,
-                                                            count_pieces(survey, verdict.train)});
-  const StorageSet nodes = view_.working_storage() & survey.answered;
+  const Salvaging fresh{host_.now() + config_.recovery.patience,
+                        count_pieces(survey, verdict.train), host_.now()};
+  Salvaging& so_far = salvaging_.try_emplace({run.id, verdict.train}, fresh).first->second;
+  so_far.modules = std::max(so_far.modules, verdict.present().size());
   const RunSettings rule = present_rule(config_, run.settings);
+  const StorageSet working = view_.working_storage() & survey.answered;
+  const StorageSet roomy = working - view_.full_storage();
+  const StorageSet nodes = roomy.size() >= fewest_nodes(rule) ? roomy : working;
   for (const auto& [node, request] : plan_salvage(rule, survey, verdict, nodes)) {
     host_.send(storage_node(node), request);
   }
   return !is_salvage_overdue({run.id, verdict.train});
+}
+
+// The patience begins anew whenever too few nodes work. Not so on full disks, since a run that is
+// open cannot be deleted.
+void Sweeper::prolong_salvage() {
+  const Duration patience = config_.recovery.patience;
+  const unsigned working = view_.working_storage().size();
+  const bool has_room = view_.full_storage().empty();
+  std::optional<RunId> held_up;
+  for (auto& [train, so_far] : salvaging_) {
+    const Run* run = keeper_.catalog().find(train.run);
+    if (!seen_.contains(train) || run->gives_up) continue;
+    if (has_room && working < fewest_nodes(run->settings)) so_far.until = swept_ + patience;
+    if (swept_ < so_far.until && swept_ > so_far.began + patience) held_up = train.run;
+  }
+  if (!held_up) return;
+  warnings_.push_back(fmt::format(
+      "run {} stays open, because too few storage nodes can write the parity that some of its "
+      "trains lack. To do without those trains, run `trainline recover --give-up`",
+      raw(*held_up)));
 }
 
 bool Sweeper::is_salvage_overdue(TrainKey train) const {

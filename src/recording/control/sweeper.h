@@ -40,9 +40,12 @@ class Sweeper {
   struct Salvaging {
     Instant until;
     std::size_t pieces = 0;
+    Instant began{};
+    unsigned modules = 0;  // The most that could be read.
   };
 
   void watch_storage();
+  void prolong_salvage();
   [[nodiscard]] Reason why_partial(const Run& run, const Verdict& verdict) const;
   [[nodiscard]] bool is_cut_off() const;
   [[nodiscard]] Instant heard_enough_until() const;
@@ -54,6 +57,7 @@ class Sweeper {
   void decide(const Survey& survey, const std::vector<Orphan>& orphans);
   [[nodiscard]] std::optional<Command> decide(const Run& run, const Survey& survey,
                                               StorageSet heard, const Orphan& orphan);
+  [[nodiscard]] bool awaits_late_node(const Survey& survey, TrainKey train) const;
   bool salvage(const Run& run, const Survey& survey, const Verdict& verdict);
   [[nodiscard]] bool is_salvage_overdue(TrainKey train) const;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "catalog/layout.h"
 #include "protocol/bundle.h"
 
 namespace trainline {
@@ -48,6 +49,30 @@ bool lacks_a_file(const Catalog& catalog, RangeKey range, unsigned node, const S
     }
   }
   return !held.files.contains(file_of(ledger_key(range)));
+}
+
+// Only the ledger tells whether a node that has no parity should have some.
+std::optional<LedgerBlock> ledger_if_no_parity(Shelf& shelf, RangeKey range,
+                                               const ShelfListing& held) {
+  if (held.files.contains({range, parity_part(0)}) ||
+      !held.files.contains(file_of(ledger_key(range)))) {
+    return std::nullopt;
+  }
+  const std::optional<Piece> ledger = shelf.read(ledger_key(range));
+  return ledger ? decode_ledger(ledger->bytes) : std::nullopt;
+}
+
+bool is_due_parity(const Catalog& catalog, RangeKey range, unsigned node, const ShelfListing& held,
+                   const LedgerBlock& ledger) {
+  const Placement* placement = catalog.placement(range);
+  const auto read = std::ranges::find(held.pieces, ledger_key(range), &PieceInfo::key);
+  return placement != nullptr && placement->holding.contains(node) && !placement->is_freed() &&
+         read != held.pieces.end() && read->digest == placement->ledger &&
+         std::ranges::any_of(ledger, [&](const Verdict& verdict) {
+           return verdict.saved() &&
+                  std::ranges::count(
+                      layout_in(*catalog.find(range.run), *placement, verdict).parity, node) != 0;
+         });
 }
 
 }  // namespace
@@ -259,24 +284,29 @@ void PieceServer::step(std::list<Listing>::iterator listing) {
   listing->on_disk = true;
   const auto found = std::make_shared<std::optional<ShelfListing>>();
   const auto failed = std::make_shared<bool>();
+  const auto ledger = std::make_shared<std::optional<LedgerBlock>>();
   const Instant began = listing->audit ? spare_.begin_step() : Instant{};
   host_.offload(
       Host::Pool::read,
-      [found, failed, audit = listing->audit, range = listing->request.range, shelf = &shelf_] {
+      [found, failed, ledger, audit = listing->audit, range = listing->request.range,
+       shelf = &shelf_] {
         try {
           *found = audit ? audit->step(*shelf) : shelf->list(range, /*audit=*/false);
+          if (audit && *found) *ledger = ledger_if_no_parity(*shelf, range, **found);
         } catch (const std::exception& error) {
           found->emplace().problems.emplace_back(error.what());
           *failed = true;
         }
       },
-      [this, found, failed, listing, began](const std::exception_ptr& /*error*/) {
+      [this, found, failed, ledger, listing, began](const std::exception_ptr& /*error*/) {
         listing->on_disk = false;
         if (listing->audit) spare_.end_step(began);
         if (std::optional<ShelfListing>& held = *found) {
           const RangeKey range = listing->request.range;
+          const unsigned self = host_.self().index;
           if (!held->problems.empty() ||
-              (listing->audit && lacks_a_file(catalog_, range, host_.self().index, *held))) {
+              (listing->audit && lacks_a_file(catalog_, range, self, *held)) ||
+              (*ledger && is_due_parity(catalog_, range, self, *held, **ledger))) {
             suspect_(range);
           }
           send_page(listing->from, {.token = listing->request.token,

@@ -91,6 +91,20 @@ TEST_F(ShelfTest, AFileThatGrowsStaysAsItWasForItsReaders) {
   expect_clean(State::visible);
 }
 
+TEST_F(ShelfTest, AFileThatCannotBeCopiedDoesNotGrowUnderItsReader) {
+  const std::vector pieces{module_piece(10), module_piece(11)};
+  store(pieces[0]);
+  publish({pieces[0]});
+  const std::string before = slurp(h5);
+  const DiskFile reader(h5, DiskFile::Mode::read_only);
+  fs::create_directory(h5.parent_path() / (open_name(kModule) + ".part"));  // Fails one copy.
+  EXPECT_THROW(store(pieces[1]), Unrecognised);
+  store(pieces[1]);
+  publish(pieces);
+  EXPECT_TRUE(reader.read(0, reader.stamp().size).text() == before);
+  expect_holds(pieces);
+}
+
 TEST_F(ShelfTest, SealingFreesLosersForGood) {
   const std::vector winners{module_piece(10, kLarge, 2), module_piece(11, kLarge, 2)};
   shelf->store(std::vector{module_piece(10, kLarge), winners[1], module_piece(12), winners[0],

@@ -1,0 +1,116 @@
+// Trains whose modules are on storage when all that held them has died, but whose parity is not.
+
+#include <ranges>
+
+#include "sim/script.h"
+
+namespace trainline::sim {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr unsigned kTrains = 6;
+
+class Salvaged : public Script {
+ protected:
+  // Leaves the whole hall down.
+  const trainline::Run& crash_before_parity(unsigned storage = 3, bool on_machines = false) {
+    Plan plan = small_hall();
+    plan.config.hall.storage = storage;
+    for (unsigned node = 0; node < storage && on_machines; ++node) {
+      plan.config.hosts[storage_node(node)] = fmt::format("127.0.1.{}", node / 2);
+    }
+    hall = &open(plan);
+    patience = hall->config.recovery.patience;
+    hall->network.tap = [](NodeId from, NodeId /*to*/, const Message& message) {
+      const auto* offer = std::get_if<PieceOffer>(&message);
+      return from.role != Role::builder || offer == nullptr ||
+             offer->info.key.part.kind != Part::Kind::parity;
+    };
+    const auto& run = start(kTrains);
+    until([&] { return stored_modules() == kTrains * run.settings.shape.modules; });
+    for (const NodeId node : hall->config.nodes()) hall->crash(node);
+    hall->network.tap = nullptr;
+    hall->wait(3s);
+    return run;
+  }
+
+  std::size_t stored_modules() {
+    std::set<std::pair<TrainId, Part>> found;
+    for (const Disk& disk : hall->disks) {
+      for (const auto& [name, file] : disk.image().files) {
+        for (const PieceKey& key : file.records | std::views::keys) {
+          found.emplace(key.train, key.part);
+        }
+      }
+    }
+    return found.size();
+  }
+
+  void start_all(std::optional<NodeId> but = {}) {
+    for (const NodeId node : hall->config.nodes()) {
+      if (node != but) hall->start(node);
+    }
+  }
+
+  Hall* hall = nullptr;
+  Duration patience{};
+};
+
+TEST_P(Salvaged, ParityGoesRoundAFullDisk) {
+  const auto& run = crash_before_parity();
+  hall->disks[1].capacity = hall->disks[1].used_bytes();
+  start_all();
+  until([&] { return run.all_decided(); });
+  EXPECT_EQ(run.tally.complete, kTrains);
+}
+
+// The checker finds any that would not survive a machine.
+TEST_P(Salvaged, ParityGoesRoundAFullMachine) {
+  const auto& run = crash_before_parity(6, /*on_machines=*/true);
+  for (const unsigned node : {4, 5}) hall->disks[node].capacity = hall->disks[node].used_bytes();
+  start_all();
+  until([&] { return run.all_decided(); });
+  EXPECT_EQ(run.tally.complete, kTrains);
+}
+
+TEST_P(Salvaged, TheyWaitUntilStorageCanWriteAgain) {
+  const auto& run = crash_before_parity();
+  start_all();
+  std::vector<Fault> faults;
+  hall->network.tap = [&](NodeId /*from*/, NodeId /*to*/, const Message& message) {
+    while (std::holds_alternative<SalvageRequest>(message) && faults.size() < 3) {
+      faults.push_back(spoil_disk(*hall, faults.size(), Disk::Health::failing));
+    }
+    return true;
+  };
+  hall->wait(2 * patience);
+  hall->network.tap = nullptr;
+  until([&] { return run.all_decided() || !warnings(Role::control).empty(); });
+  EXPECT_THAT(warnings(Role::control), HasSubstr("too few storage nodes can write"));
+  for (const Fault& fault : faults) fault.heal();
+  rest();
+  EXPECT_EQ(run.tally.complete, kTrains);
+}
+
+TEST_P(Salvaged, TheyWaitForALateNodeThatHasOneOfTheirModules) {
+  const auto& run = crash_before_parity();
+  start_all(storage_node(1));
+  hall->wait(patience / 2);
+  start_all();
+  rest();
+  EXPECT_EQ(run.tally.complete, kTrains);
+}
+
+TEST_P(Salvaged, NoFrontEndIsBlamedForAModuleOnANodeThatStaysAway) {
+  const auto& run = crash_before_parity();
+  start_all(storage_node(1));
+  until([&] { return run.all_decided(); });
+  ASSERT_GT(run.tally.partial, 0U);
+  EXPECT_THAT(run.by_reason, testing::ElementsAre(testing::Key(Reason::hall_down)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Sim, Salvaged, kScriptSeeds);
+
+}  // namespace
+}  // namespace trainline::sim
