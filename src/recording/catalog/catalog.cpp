@@ -343,6 +343,7 @@ bool Catalog::execute(const DeleteRun& command) {
   if (run == nullptr || !run->all_decided() || command.uid.value_or(run->uid) != run->uid) {
     return false;
   }
+  const Run* in_use = dark_in_use(*this, run->settings.shape);
   remember(state_.deleted_requests, run->request);
   state_.deleted_runs[run->id] = run->uid;
   run->deleted = true;
@@ -350,6 +351,16 @@ bool Catalog::execute(const DeleteRun& command) {
   run->readings.clear();
   run->exports.clear();
   run->placements.erase(run->placements.begin(), run->placements.find(RangeKey::kConstants));
+
+  // The constants in use may have taken over by way of this run's. Older logs have no `uid`.
+  if (command.uid && in_use != nullptr && in_use != run &&
+      dark_in_use(*this, run->settings.shape) != in_use) {
+    DarkChoice choice{next_choice(*this)};
+    for (const Run& other : state_.runs | std::views::values) {
+      if (other.has_constants()) choice.over = other.id;
+    }
+    state_.runs.at(in_use->id).choice = choice;
+  }
 
   std::set<RunId> needed;
   for (const Run& other : state_.runs | std::views::values) {

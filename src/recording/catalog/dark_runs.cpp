@@ -56,15 +56,21 @@ double most_noise_after(double before) {
   return kMostNoiseRatio * std::max(before, kLeastNoiseAdu);
 }
 
+std::optional<float> noise_in_mode(const ModuleConstants& module, bool high_gain) {
+  if (module.noise_in_high_gain == high_gain) return module.noise;
+  const auto found = module.later_noise.find(high_gain ? 3 : 0);
+  return found == module.later_noise.end() ? std::nullopt : std::optional(found->second);
+}
+
 // Each module is compared with the same one of `in_use`, if that has a known noise in the same
 // gain mode.
 ModuleSet noisy_modules(const Run& dark, const Run* in_use) {
   ModuleSet noisy;
   for (unsigned module = 0; module < dark.constants.size(); ++module) {
-    const bool is_comparable = in_use != nullptr && in_use->constants[module].noise_in_high_gain ==
-                                                        dark.constants[module].noise_in_high_gain;
     const std::optional<float> before =
-        is_comparable ? in_use->constants[module].noise : std::nullopt;
+        in_use == nullptr
+            ? std::nullopt
+            : noise_in_mode(in_use->constants[module], dark.constants[module].noise_in_high_gain);
     const double most = before ? most_noise_after(*before)
                                : kSuspectNoise * dark.settings.conversion.adu_per_photon;
     if (dark.constants[module].noise.value_or(0) > most) noisy.insert(module);
@@ -86,7 +92,7 @@ std::string noisy_later_stage(const Run& dark, const Run& in_use) {
   for (unsigned module = 0; module < dark.constants.size(); ++module) {
     const LaterNoise& before = in_use.constants[module].later_noise;
     for (const auto& [key, noise] : dark.constants[module].later_noise) {
-      if (before.contains(key) && noise > most_noise_after(before.at(key))) {
+      if (key % 3 != 0 && before.contains(key) && noise > most_noise_after(before.at(key))) {
         return fmt::format(
             "the noise of module {} in gain stage {} is as high as {:.1f} ADU, as if light fell on "
             "the detector",

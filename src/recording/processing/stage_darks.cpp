@@ -22,6 +22,10 @@ constexpr std::size_t kMostStageDarkTrains = 1500;
 // Until the next stage has had its dark run, a gain signal this far above a stage's level counts as
 // that next stage, whose photons are then unknown.
 constexpr int kLeastLevelStep = 300;
+// A cell's frames in one mode and stage are strays if they are fewer than this, and the run has so
+// many times more of others.
+constexpr std::size_t kEnoughFrames = 8;
+constexpr std::size_t kStrayRatio = 4;
 
 // Over the frames of one cell in one stage. They are integers, so that all machines agree.
 struct Sums {
@@ -65,14 +69,15 @@ class Renewal {
         samples_(pixels_) {}
 
   // True if there were frames in the first stage, which give the noise and the bad pixels.
-  bool apply(const Series& series) {
+  // `most_frames` is of any one cell and mode of the run.
+  bool apply(const Series& series, std::size_t most_frames) {
     const unsigned last_cell = series.by_cell.rbegin()->first;
     widen_to_cell(shape_, pedestal_, last_cell, kUnknown);
     if (shape_.planes() == 2) {
       widen_to_cell<std::uint16_t>(shape_, made_.threshold, last_cell, UINT16_MAX);
       widen_to_cell<std::uint16_t>(shape_, made_.level, last_cell, 0);
     }
-    for (const auto& [cell, frames] : series.by_cell) measure(cell, frames);
+    for (const auto& [cell, frames] : series.by_cell) measure(cell, frames, most_frames);
     if (bad_by_cell_.empty()) return false;
     for (const auto& [position, cell] : series.cell_by_position) set_offsets(position, cell);
     mask_bad_pixels();
@@ -94,7 +99,7 @@ class Renewal {
     return *most == 0 ? jungfrau::kNoStage : most - counts.begin();
   }
 
-  void measure(unsigned cell, const std::vector<Bytes>& chunks) {
+  void measure(unsigned cell, const std::vector<Bytes>& chunks, std::size_t most_frames) {
     const bool is_jungfrau = shape_.gain_stages == GainStages::jungfrau;
     std::map<unsigned, Sums> by_stage;
     std::vector<std::uint16_t> frame(shape_.frame_words());
@@ -117,7 +122,14 @@ class Renewal {
         if (shape_.planes() == 2) sums.gain_signal[i] += frame[pixels_ + i];
       }
     }
-    for (const auto& [stage, sums] : by_stage) take(cell, stage, sums);
+    for (const auto& [stage, sums] : by_stage) {
+      const bool is_stray = sums.frames < kEnoughFrames && sums.frames * kStrayRatio <= most_frames;
+      if (!is_stray || (sums.frames > 1 && lacks_pedestals(cell, stage))) take(cell, stage, sums);
+    }
+  }
+
+  [[nodiscard]] bool lacks_pedestals(unsigned cell, unsigned stage) const {
+    return std::ranges::all_of(pedestal_.at(cell, stage), [](float it) { return std::isnan(it); });
   }
 
   void take(unsigned cell, unsigned stage, const Sums& sums) {
@@ -224,17 +236,20 @@ unsigned most_stage_dark_trains(const Shape& shape) {
 RenewedConstants compute_stage_constants(const Shape& shape, const StageDark& dark) {
   const std::vector<DarkFrame> frames = dark_frames_in(shape, dark.pieces);
   std::map<unsigned, Series> by_mode;
+  std::size_t most_frames = 0;
   for (const auto& [chunk, bytes] : frames) {
     const std::optional<unsigned> mode = mode_index(shape, chunk.mode);
     if (!mode) continue;
-    by_mode[*mode].by_cell[chunk.cell()].push_back(bytes);
+    std::vector<Bytes>& of_cell = by_mode[*mode].by_cell[chunk.cell()];
+    of_cell.push_back(bytes);
+    most_frames = std::max(most_frames, of_cell.size());
     by_mode[*mode].cell_by_position[chunk.row()] = chunk.cell();
   }
   RenewedConstants renewed{.only_fixed_gain = by_mode.empty() && !frames.empty()};
   StageConstants made = decode_constants(shape, dark.earlier, dark.adu_per_photon);
   std::vector<ConstantsPart> origins;
   for (const auto& [mode, series] : by_mode) {
-    if (Renewal(shape, dark, mode, made, origins, renewed).apply(series)) {
+    if (Renewal(shape, dark, mode, made, origins, renewed).apply(series, most_frames)) {
       renewed.noise_in_high_gain = mode == 1;
     }
   }

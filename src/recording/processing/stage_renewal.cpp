@@ -46,6 +46,7 @@ void renew_thresholds(const FloatPlanes& given, StageConstants& made) {
   made.threshold.values.resize(given.values.size());
   std::ranges::transform(given.values, made.threshold.values.begin(), as_word);
   made.has_imported_thresholds = true;
+  std::ranges::fill(made.level.values, 0);  // The next dark run would make thresholds of them.
   for (std::uint8_t& flaw : made.flaws) flaw &= ~kBadGain;
   for (std::size_t at = 0; at < given.values.size(); ++at) {
     if (std::isnan(given.values[at])) made.flaws[at % given.pixels] |= kBadGain;

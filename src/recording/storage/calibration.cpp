@@ -139,6 +139,9 @@ struct Job : std::enable_shared_from_this<Job> {
     record.offsets_in_high_gain =
         renewed.noise_in_high_gain.value_or(earlier_record.offsets_in_high_gain);
     record.later_noise = std::move(renewed.later_noise);
+    if (earlier_record.noise && record.noise_in_high_gain != earlier_record.noise_in_high_gain) {
+      record.later_noise[earlier_record.noise_in_high_gain ? 3 : 0] = *earlier_record.noise;
+    }
     record.later_noise.merge(earlier_record.later_noise);
     has_new_offsets = renewed.noise_in_high_gain.has_value();
     record.only_fixed_gain = renewed.only_fixed_gain;
