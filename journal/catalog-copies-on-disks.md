@@ -14,4 +14,4 @@ A read error on a node's copy, or on the notes beside etcd's data, passed for th
 
 **Cost.** Each renewal replays the copy. A disk that hangs delays a node's start by up to 5 s more.
 
-**Left open.** After a crash the disks' copies are still up to about 2 s old. Renewing them before a run's first acknowledgement would close that, but would let one slow disk hold up every run's start, so I did not try it.
+After a crash the disks' copies were still up to about 2 s old. That was [mended later](confirmed-before-copied.md).

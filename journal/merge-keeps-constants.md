@@ -5,4 +5,4 @@ A model that was testing release 0.3.1 ran `recover` while two storage nodes wer
 A deletion keeps the constants that known runs need. The merge took the run in but left the dark run out, because this side had its tombstone. It now takes the dark run back as deleted.
 Restores in the logs of earlier releases are replayed as before. `Merge.ADeletedDarkRunKeepsItsConstantsForARunOfTheOtherSide` shows it.
 
-**Left open.** Constants of which only the running nodes had copies are gone by then.
+Constants of which only the running nodes had copies were gone by then. That was [mended later](merge-loses-nothing.md).

@@ -19,5 +19,6 @@ I first had the first node carry on by itself when all had moved. That starts et
 
 **Cost.** A node that has moved needs a quorum of the others, all nodes running, or the mark. If a survivor dies for good within seconds, the blank nodes wait until they are restarted.
 
-**Left open.** A survivor that is cut off from the other control nodes, but not from storage, serves beside their cluster until the cut heals. Data that 0.3.1 wrote has no address, so it is found out only once it has a leader.
-Releases are not compared when nodes vote from their disks.
+A survivor that is cut off, and data of 0.3.1, which has no address, were [mended later](cut-off-survivor.md).
+
+**Left open.** Releases are not compared when nodes vote from their disks.

@@ -1,11 +1,9 @@
 """Open bugs in where pieces lie, and in draining. The README lists them."""
 
-import shutil
-
 import pytest
 from test_maintenance import await_trains
 from test_shared_disks import shared, start_on
-from test_survival import light, on, recorded
+from test_survival import light, on
 
 from trainline_check.rig import faults
 
@@ -30,12 +28,3 @@ def test_no_train_is_saved_on_one_machine_while_the_other_pauses(rig):
     rows = run.history.heard().items()
     during = [row for train, row in rows if run.trigger_of(train) > began and row.heard_at < ended]
     assert not any(row.saved for row in during)
-
-
-@pytest.mark.xfail(reason="a drain counts only the runs that the catalog lists")
-def test_a_node_with_files_of_an_unlisted_run_is_not_called_drained(rig):
-    hall = rig.start(light(rig), dark=False)
-    recorded(hall)
-    runs = hall.folders["storage-2"] / "runs"
-    shutil.copytree(runs / "r0001", runs / "r0009")
-    assert hall.cli("drain", "storage-2", timeout_s=30).code != 0

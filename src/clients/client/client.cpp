@@ -8,6 +8,7 @@
 #include "catalog/dark_runs.h"
 #include "client/constants_control.h"
 #include "client/constants_import.h"
+#include "client/copy_wait.h"
 #include "client/export_control.h"
 #include "client/fetch.h"
 #include "client/label_control.h"
@@ -58,6 +59,11 @@ class Call {
   void perform(std::vector<Session::Step> steps) {
     session.perform(std::move(steps), [this] { host_.stop(); });
     host_.run(session);
+  }
+  // For a call whose outcome must not be forgotten.
+  void perform_for_good(std::vector<Session::Step> steps) {
+    steps.push_back(copied_step(session));
+    perform(std::move(steps));
   }
 
  private:
@@ -162,8 +168,8 @@ Run Client::start_run(const RunRequest& request) const {
                            .labels = checked(request.labels.applied_to({})),
                            .pulses = request.pulses};
   RunId started{};
-  call.perform({session.sync(kChangePatience), await_constants_step(session, start),
-                start_step(session, start, started)});
+  call.perform_for_good({session.sync(kChangePatience), await_constants_step(session, start),
+                         start_step(session, start, started)});
   return session.run(started);
 }
 
@@ -171,8 +177,8 @@ std::optional<Run> Client::stop_run(std::optional<RunId> run) const {
   Call call(config_, watcher_);
   Session& session = call.session;
   RunId stopped{};
-  call.perform({session.sync(kChangePatience), stop_step(session, run, stopped),
-                session.catch_up(kReadPatience)});
+  call.perform_for_good({session.sync(kChangePatience), stop_step(session, run, stopped),
+                         session.catch_up(kReadPatience)});
   return stopped == RunId{} ? std::nullopt : std::optional(session.run(stopped));
 }
 
@@ -188,8 +194,8 @@ ConstantsReport Client::use_constants(RunId dark_run) const {
   require_operator(config_);
   Call call(config_, watcher_);
   Session& session = call.session;
-  call.perform({session.sync(kChangePatience), use_constants_step(session, dark_run),
-                constants_in_use_step(session, dark_run)});
+  call.perform_for_good({session.sync(kChangePatience), use_constants_step(session, dark_run),
+                         constants_in_use_step(session, dark_run)});
   return report_constants(session.catalog(), session.run(dark_run));
 }
 
@@ -222,7 +228,7 @@ Recovery Client::recover(bool give_up) const {
   Call afterwards(config_, watcher_);
   std::vector<Session::Step> steps{afterwards.session.sync(kReadPatience)};
   if (give_up) steps.push_back(give_up_step(afterwards.session));
-  afterwards.perform(std::move(steps));
+  afterwards.perform_for_good(std::move(steps));
   const Catalog& catalog = afterwards.session.catalog();
   const auto is_kept = [](const auto& entry) { return !entry.second.deleted; };
   return {static_cast<std::size_t>(std::ranges::count_if(catalog.runs(), is_kept)),
@@ -239,7 +245,7 @@ Tuning Client::retune(const RetuneRequest& request) const {
   require_operator(config_);
   Call call(config_, watcher_);
   Tuning made;
-  call.perform(
+  call.perform_for_good(
       {call.session.sync(kChangePatience), builders_in_reach_step(call.session, request.from),
        retune_step(call.session, request, made), builders_retuned_step(call.session, made)});
   return made;
@@ -264,22 +270,23 @@ RunSummary Client::summary(RunId run) const {
 RunSummary Client::wait(RunId run) const {
   Call call(config_, watcher_);
   Session& session = call.session;
-  call.perform({session.sync(kWaitPatience), finish_step(session, run),
-                constants_in_use_step(session, run)});
+  call.perform_for_good({session.sync(kWaitPatience), finish_step(session, run),
+                         constants_in_use_step(session, run)});
   return summarise(session, run);
 }
 
 Run Client::edit_labels(RunId run, const SomeLabels& labels) const {
   require_operator(config_);
   Call call(config_, watcher_);
-  call.perform({call.session.sync(kChangePatience), edit_labels_step(call.session, run, labels)});
+  call.perform_for_good(
+      {call.session.sync(kChangePatience), edit_labels_step(call.session, run, labels)});
   return call.session.run(run);
 }
 
 void Client::delete_run(RunId run, std::optional<RunUid> uid) const {
   require_operator(config_);
   Call call(config_, watcher_);
-  call.perform({call.session.sync(kChangePatience), delete_step(call.session, run, uid)});
+  call.perform_for_good({call.session.sync(kChangePatience), delete_step(call.session, run, uid)});
 }
 
 void Client::ledger(RunId run, bool follow, LedgerSink sink) const {
@@ -320,7 +327,7 @@ Run Client::export_run(RunId run, const std::filesystem::path& folder) const {
   require_operator(config_);
   require_free_folder(config_, run, folder);
   Call call(config_, watcher_);
-  call.perform({call.session.sync(kReadPatience), export_step(call.session, run, folder)});
+  call.perform_for_good({call.session.sync(kReadPatience), export_step(call.session, run, folder)});
   return call.session.run(run);
 }
 

@@ -261,6 +261,14 @@ void drain_node(const Config& config, NodeId node, const Watcher& watcher) {
     const NodeStatus status = order(config, node, std::nullopt);
     const Instant now = std::chrono::steady_clock::now();
     if (status.says("drained")) return await_out_of_service(config, node);
+    if (status.fields.contains("drain_leftover")) {
+      throw ClientError(
+          Kind::failed,
+          fmt::format(
+              "{} has handed over the runs that the catalog lists, but has more: {}. No other "
+              "node takes such folders over, so move them to a safe place",
+              node_name(node), status.fields["drain_leftover"].get<std::string>()));
+    }
     if (status.answered()) {
       if (!status.says("draining")) throw ClientError(Kind::failed, "the drain was cancelled");
       heard = now;

@@ -38,7 +38,7 @@ Rank rank_needed_for(const Message& message) {
   // A client's report only draws a ControlBeat.
   const bool looks = is_any_of<StatusRequest, ExportQuery, Report, Subscribe, Unsubscribe,
                                ConstantsRequest, HoldingsRequest, PieceRequest, PiecePull, PieceAck,
-                               Watch, FramesRequest, TraceRequest>(message);
+                               Watch, FramesRequest, CopyRequest, TraceRequest>(message);
   return looks ? Rank::observer : Rank::node;
 }
 

@@ -14,17 +14,27 @@ namespace {
 constexpr Duration kAllHaveReportedIn = 250ms;
 constexpr Duration kWaitForTheLast = 500ms;  // Unless the catalog is known to lack something.
 constexpr Duration kWaitForTheRest = 3s;
+constexpr Duration kRivalsHeardIn = 1s;  // By way of the other nodes' reports, there and back.
 constexpr Duration kDoubtAfter = 100ms;
 constexpr Duration kRepeatAfter = 400ms;
 constexpr Duration kAskAgainAfter = 2s;
 constexpr Duration kOrderRefusedAfter = 10s;
 constexpr std::uint32_t kRunNumberGap = 100;
+// After `recover`, the nodes at hand may be those that have been away for months.
+constexpr std::uint32_t kRunNumberGapIfOrdered = 10'000;
 constexpr std::size_t kMostOrders = 16;
 constexpr std::size_t kPartBytes = 1 << 20;
 constexpr RunId kHighestCredibleRun{1'000'000'000};  // Above it, a folder's name is no run's.
 
 bool is_storage(const std::pair<const NodeId, CatalogPosition>& witness) {
   return witness.first.role == Role::storage;
+}
+
+std::string giving_way_to(const RivalLog& rival) {
+  return fmt::format(
+      "{0} has another catalog, so this node's is not served. Mend the network between this node "
+      "and {0}",
+      node_name(rival.reader));
 }
 
 }  // namespace
@@ -108,6 +118,7 @@ std::string CatalogCheck::examine(const Witnesses& all) {
   if (std::string lack = lack_of_witnesses(all, *hall, ahead.has_value()); !lack.empty()) {
     return lack;
   }
+  if (std::string rival = await_rivals(); !rival.empty()) return rival;
   if (ahead) {
     restore_from(*ahead);
     return fmt::format("the catalog is being restored from {}'s copy", node_name(*ahead));
@@ -129,8 +140,19 @@ std::string CatalogCheck::examine(const Witnesses& all) {
                    .at = view_.hall_time(),
                    .hall = *hall == HallId{} ? HallId{host_.random() | 1U} : *hall,
                    .run_number_gap = run_number_gap(all, *hall),
-                   .restarted_at = restarted_at()}});
+                   .restarted_at = restarted_at(),
+                   .keeps_constants = true}});
   return "the catalog is being checked against the storage nodes";
+}
+
+// A log that must give way has stopped being served before the other begins.
+std::string CatalogCheck::await_rivals() const {
+  const std::optional<RivalLog> rival = rival_log(view_, keeper_.catalog(), host_.self());
+  const bool hears_most = 2 * view_.up(Role::control).size() > config_.hall.control;
+  if ((rival || !hears_most) && host_.now() - *began_ < kRivalsHeardIn) {
+    return "the catalog is being checked against the storage nodes";
+  }
+  return rival && (rival->prevails || rival->is_served) ? giving_way_to(*rival) : "";
 }
 
 // A witness that was away during the examination may still know more.
@@ -138,7 +160,9 @@ std::string CatalogCheck::watch(const Witnesses& all) {
   const Catalog& catalog = keeper_.catalog();
   if (doubt_ && catalog.continues(doubt_->stamp)) doubt_.reset();
   const std::optional<NodeId> ahead = furthest_ahead(all, catalog.hall());
-  if (!ahead) {
+  std::optional<RivalLog> rival = rival_log(view_, catalog, host_.self());
+  if (rival && !rival->prevails) rival.reset();
+  if (!ahead && !rival) {
     doubt_.reset();
     restoring_.reset();
     snapshot_ = {};
@@ -153,7 +177,7 @@ std::string CatalogCheck::watch(const Witnesses& all) {
     const auto has_its_old_folder = [this](NodeId node) {
       return folder_of(node).is_checked && folder_of(node).knew_run;
     };
-    if (catalog.leaves_gap() &&
+    if (catalog.may_lack_runs() &&
         std::ranges::count_if(view_.up(Role::storage), has_its_old_folder) >=
             nodes_for_proof(config_)) {
       due.emplace_back(CancelRunNumberGap{});
@@ -162,11 +186,14 @@ std::string CatalogCheck::watch(const Witnesses& all) {
     if (!is_settled_) propose(std::move(due));
     return {};
   }
-  if (!doubt_) doubt_ = {all.at(*ahead).last_change, host_.now(), host_.random()};
+  if (!doubt_) {
+    doubt_ = {rival ? rival->end : all.at(*ahead).last_change, host_.now(), host_.random()};
+  }
   if (!doubt_->proven) {
     if (host_.now() - doubt_->since > kDoubtAfter) propose({Barrier{doubt_->barrier}});
     return {};
   }
+  if (rival) return giving_way_to(*rival);
   restore_from(*ahead);
   return fmt::format("the catalog is being restored from {}'s copy", node_name(*ahead));
 }
@@ -286,7 +313,8 @@ void CatalogCheck::restore_from(NodeId witness) {
   }
   const std::size_t offset = catalog.restored_bytes(digest_);
   if (std::exchange(proposed_offset_, offset) != offset) proposed_ = {};
-  propose({Restore{digest_, offset, snapshot_.substr(offset, kPartBytes), /*by_proof=*/true}});
+  propose({Restore{digest_, offset, snapshot_.substr(offset, kPartBytes), /*by_proof=*/true,
+                   view_.hall_time()}});
 }
 
 // A run must not get the number of a folder that is on a disk already, whoever's it is.
@@ -315,7 +343,14 @@ std::uint32_t CatalogCheck::run_number_gap(const Witnesses& all, HallId hall) co
     storage.insert(node.index);
   }
   if (hall == HallId{} || storage.size() >= nodes_for_proof(config_)) return 0;
-  return kRunNumberGap * (1 + (storage.empty() ? 0 : storage.members().front()));
+  // Nodes that have been added since the last run are new, and have lost nothing.
+  const Run* last = keeper_.catalog().find(keeper_.catalog().newest_run());
+  if (last != nullptr && (StorageSet::first(last->settings.storage) - storage).empty() &&
+      std::ranges::count_if(all, is_storage) == config_.hall.storage) {
+    return 0;
+  }
+  return (is_ordered() ? kRunNumberGapIfOrdered : kRunNumberGap) *
+         (1 + (storage.empty() ? 0 : storage.members().front()));
 }
 
 // When the first of the running front-ends started, which may already hold later trains.

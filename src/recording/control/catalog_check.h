@@ -7,6 +7,7 @@
 
 #include "control/catalog_keeper.h"
 #include "control/hall_view.h"
+#include "control/rival_logs.h"
 
 namespace trainline {
 
@@ -15,7 +16,8 @@ namespace trainline {
 // etcd cannot tell that its disks are old or empty. So every node says in its reports how far it
 // has seen the catalog get. A control node that starts, or has been out of touch, serves the log
 // once another, which is serving, has read the same log, or else once enough storage nodes have
-// reported. If any node has seen more, its copy is first restored into the log.
+// reported. If any node has seen more, its copy is first restored into the log. Of two logs that
+// work at once, only one is served (rival_logs.h).
 class CatalogCheck {
  public:
   CatalogCheck(Host& host, const Config& config, const HallView& view, CatalogKeeper& keeper)
@@ -31,7 +33,7 @@ class CatalogCheck {
 
  private:
   using Witnesses = std::map<NodeId, CatalogPosition>;
-  // A witness is ahead, perhaps only because this node is slow to read the log.
+  // A witness or a rival is ahead, perhaps only because this node is slow to read the log.
   struct Doubt {
     Stamp stamp;
     Instant since;
@@ -62,6 +64,7 @@ class CatalogCheck {
   // Each returns what stands in the way of serving.
   std::string examine(const Witnesses& all);
   std::string watch(const Witnesses& all);
+  [[nodiscard]] std::string await_rivals() const;
 
   void restore_from(NodeId witness);
   void propose(std::vector<Command> commands);

@@ -5,6 +5,8 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
+#include <ranges>
+
 namespace trainline {
 namespace {
 
@@ -69,7 +71,7 @@ void Control::on_message(NodeId from, const Message& message, const Bytes& paylo
   } else if (std::holds_alternative<WitnessCopyRequest>(message)) {
     host_.send(from, WitnessCopy{}, Bytes::copy_of(keeper_.copy().furthest().snapshot()));
   } else if (!check_.on_message(from, message, payload) && !desk_.on_message(from, message) &&
-             !exports_.on_message(from, message)) {
+             !exports_.on_message(from, message) && !copies_.on_message(from, message)) {
     sweeper_.on_message(from, message);
     placer_.on_message(from, message);
   }
@@ -99,6 +101,7 @@ Duration Control::on_tick() {
   if (coordinates_) room_.on_tick();
   exports_.on_tick(coordinates_);
   desk_.on_tick();
+  copies_.on_tick();
   streams_.on_tick(coordinates_);
   keeper_.on_tick(coordinates_);
   return is_busy() ? kTick : kRestingTick;
@@ -152,9 +155,8 @@ void Control::describe(nlohmann::json& status) {
     }
   }
   std::vector<std::string> in_service;
-  for (const auto& [node, peer] : view_.peers()) {
-    if (view_.is_up(node) && peer.report.duty != Duty::drained)
-      in_service.push_back(node_name(node));
+  for (const NodeId node : view_.peers() | std::views::keys) {
+    if (is_in_service(node)) in_service.push_back(node_name(node));
   }
   // On a machine of its own, it must get ready before any storage node has been started.
   const bool ready =
@@ -214,9 +216,24 @@ void Control::send_report() {
 void Control::answer(NodeId node, const Report& report) {
   const std::uint64_t due = keeper_.feed().on_report(node, report);
   host_.send(node,
-             ControlBeat{keeper_.catalog().identity(), due, keeper_.writable(), check_.hindrance(),
-                         rule_on_ids(config_, view_, node),
-                         view_.knows_the_time() ? std::optional(view_.hall_time()) : std::nullopt});
+             ControlBeat{
+                 keeper_.catalog().identity(), due, keeper_.writable(), check_.hindrance(),
+                 rule_on_ids(config_, view_, node),
+                 view_.knows_the_time() ? std::optional(view_.hall_time()) : std::nullopt,
+                 keeper_.has_quorum() ? std::optional(keeper_.catalog().log_end()) : std::nullopt});
+}
+
+// A silent storage node is, until the others have rebuilt its share.
+bool Control::is_in_service(NodeId node) const {
+  if (view_.peer(node).report.duty == Duty::drained) return false;
+  if (view_.is_up(node) || node.role != Role::storage) return view_.is_up(node);
+  const auto has_a_share_of = [node](const Run& run) {
+    return run.settings.redundancy && std::ranges::any_of(run.placements, [node](const auto& it) {
+             return it.second.nodes.contains(node.index);
+           });
+  };
+  return host_.linked(node) ||
+         std::ranges::any_of(keeper_.catalog().runs() | std::views::values, has_a_share_of);
 }
 
 bool Control::is_coordinator() const {

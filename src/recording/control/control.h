@@ -2,6 +2,7 @@
 
 #include "control/catalog_check.h"
 #include "control/catalog_keeper.h"
+#include "control/copy_desk.h"
 #include "control/export_desk.h"
 #include "control/hall_view.h"
 #include "control/placer.h"
@@ -50,6 +51,7 @@ class Control : public Node {
   void hurry_if_busy();
   void answer(NodeId node, const Report& report);
   [[nodiscard]] bool is_coordinator() const;
+  [[nodiscard]] bool is_in_service(NodeId node) const;
 
   Host& host_;
   const Config& config_;
@@ -57,6 +59,7 @@ class Control : public Node {
   StorageHealth health_;
   CatalogKeeper keeper_;
   CatalogCheck check_;
+  CopyDesk copies_{host_, view_};
   RunDesk desk_;
   ReadingsWriter readings_;
   Placer placer_;

@@ -121,6 +121,12 @@ void CatalogCopy::write() {
   } else {
     work = [file = &file_, entries = std::move(unwritten_)] { file->append_to_catalog(entries); };
   }
+  if (back_up_ && live_.newest_run() != on_disk_.newest_run) {
+    work = [write = std::move(work), back_up = back_up_] {
+      write();
+      back_up();
+    };
+  }
   unwritten_.clear();
   written_ = position_of(live_);
   on_disk(

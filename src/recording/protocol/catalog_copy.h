@@ -17,9 +17,11 @@ namespace trainline {
 // ever replaced by a catalog that has all that it had.
 class CatalogCopy {
  public:
-  // `live` is the catalog that the node follows.
-  CatalogCopy(Host& host, CatalogFile& file, const Catalog& live)
-      : host_(host), file_(file), live_(live) {}
+  // `live` is the catalog that the node follows. `back_up` copies the file to other disks, and is
+  // part of each write that has a new run.
+  CatalogCopy(Host& host, CatalogFile& file, const Catalog& live,
+              std::function<void()> back_up = {})
+      : host_(host), file_(file), live_(live), back_up_(std::move(back_up)) {}
 
   // The live catalog has applied this entry. Entries that changed nothing wait for one that does.
   void on_entry(std::string_view entry);
@@ -70,6 +72,7 @@ class CatalogCopy {
   Host& host_;
   CatalogFile& file_;
   const Catalog& live_;
+  std::function<void()> back_up_;
   std::optional<Catalog> ahead_;
   bool loaded_ = false;
   bool exists_ = false;

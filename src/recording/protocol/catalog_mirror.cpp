@@ -202,6 +202,12 @@ const Catalog& CatalogMirror::furthest() const {
 void CatalogMirror::send_report(std::optional<NodeId> only) {
   Report report{.now = host_.wall(), .uptime = host_.now() - born_};
   if (host_.self().role != Role::client) report.position = position_of(furthest());
+  for (unsigned control = 0; control < controls_.size(); ++control) {
+    const auto& [beat, heard] = controls_[control];
+    if (beat.log_end && host_.now() - heard < kSilentAfter) {
+      report.logs.push_back({control, *beat.log_end, beat.writable});
+    }
+  }
   if (hooks_.report) hooks_.report(report);
   const Message message = std::move(report);
   for (unsigned control = 0; control < controls_.size(); ++control) {

@@ -6,6 +6,8 @@
 namespace trainline {
 namespace {
 
+constexpr Duration kAskersLeaveAfter = 5s;
+
 bool may_go_on(const Run& run) { return !run.all_decided() || run.may_be_longer(); }
 
 // Of the runs that may still be open, going by the folder's copy of the catalog.
@@ -31,7 +33,33 @@ void CatalogGuard::reread() {
   copy_.advance(false);
 }
 
+void CatalogGuard::on_request(NodeId from, const CopyRequest& request) {
+  if (!copy_.failure().empty()) {
+    return host_.send(from, Reply{request.request, Reply::Result::failed, {}, copy_.failure()});
+  }
+  askers_.try_emplace({from, request.request}, Asker{request.change, host_.now()});
+  serve_askers();
+}
+
+void CatalogGuard::serve_askers() {
+  std::erase_if(askers_, [this](const auto& it) {
+    return host_.now() - it.second.since > kAskersLeaveAfter;
+  });
+  for (auto& [key, asker] : askers_) {
+    if (!mirror_.catalog().continues(asker.change) || std::exchange(asker.is_served, true))
+      continue;
+    const auto answer = [this, to = key.first, id = key.second](const std::exception_ptr& error) {
+      host_.send(to, Reply{id, error ? Reply::Result::failed : Reply::Result::done, {}, {}});
+    };
+    remember([this, answer] {
+      host_.offload(
+          Host::Pool::write, [disk = &disk_] { disk->back_up_catalog(); }, answer);
+    });
+  }
+}
+
 void CatalogGuard::on_tick(bool is_own_folder) {
+  serve_askers();
   copy_.advance(is_own_folder && trusted());
   if (is_own_folder && trusted() && !found_->report.joined_after) {
     found_->report.joined_after = mirror_.catalog().newest_run();

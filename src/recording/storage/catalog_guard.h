@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 
 #include "protocol/catalog_copy.h"
@@ -14,11 +15,16 @@ namespace trainline {
 class CatalogGuard {
  public:
   CatalogGuard(Host& host, CatalogMirror& mirror, LabelledShelf& disk, Shelf& shelf)
-      : host_(host), mirror_(mirror), disk_(disk), copy_(host, shelf, mirror.catalog()) {}
+      : host_(host),
+        mirror_(mirror),
+        disk_(disk),
+        copy_(host, shelf, mirror.catalog(), [&disk] { disk.back_up_catalog(); }) {}
 
   // Calls `done` once the disk remembers the catalog as it is now. After that, even a restart
   // cannot make this node act on an older one.
   void remember(std::function<void()> done) { copy_.remember(std::move(done)); }
+  // Answers once all the node's disks have the change, or it is clear that they will not.
+  void on_request(NodeId from, const CopyRequest& request);
   // Another folder has taken the place of the node's. What waited to be remembered is dropped.
   void reread();
   // A disk has come or gone, and may have had files of runs that are open.
@@ -45,16 +51,24 @@ class CatalogGuard {
     BlankUntil blank_until;  // As its label says.
   };
 
+  struct Asker {
+    Stamp change;
+    Instant since;
+    bool is_served = false;  // The live catalog has the change, which is on its way to the disks.
+  };
+
   [[nodiscard]] bool can_compare() const { return found_ && copy_.is_loaded() && mirror_.synced(); }
   [[nodiscard]] bool knows_more() const { return copy_.is_ahead() || has_later_mark(); }
   [[nodiscard]] bool has_later_mark() const;
   void recall_blankness(Found& found) const;
+  void serve_askers();
 
   Host& host_;
   CatalogMirror& mirror_;
   LabelledShelf& disk_;
   CatalogCopy copy_;
   std::optional<Found> found_;
+  std::map<std::pair<NodeId, std::uint64_t>, Asker> askers_;  // By their request.
   bool reading_ = false;
   bool is_stale_ = false;
   unsigned folder_ = 0;  // Counts rereadings, to tell which folder a finished job was for.

@@ -229,14 +229,17 @@ std::string FolderOwnership::say_whose() const {
       owner, in_hex(disk->hall), in_hex(hall_));
 }
 
+std::string FolderOwnership::say_unrecognised() const {
+  if (found_.unrecognised.empty()) return {};
+  const std::size_t others = found_.unrecognised.size() - 1;
+  return found_.unrecognised.begin()->second + ", so it is left untouched" +
+         (others == 0 ? "" : fmt::format(", like {} more", others));
+}
+
 std::vector<std::string> FolderOwnership::warnings() const {
   if (is_somebody_elses()) return {say_whose()};
   std::vector<std::string> found;
-  if (!found_.unrecognised.empty()) {
-    const std::size_t others = found_.unrecognised.size() - 1;
-    found.push_back(found_.unrecognised.begin()->second + ", so it is left untouched" +
-                    (others == 0 ? "" : fmt::format(", like {} more", others)));
-  }
+  if (!found_.unrecognised.empty()) found.push_back(say_unrecognised());
   if (!found_.failure.empty()) found.push_back("cannot label its folder: " + found_.failure);
   if (hidden_disk_) {
     found.push_back(fmt::format(

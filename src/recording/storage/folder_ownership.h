@@ -44,6 +44,8 @@ class FolderOwnership {
   [[nodiscard]] const std::optional<DiskLabel>& label() const { return found_.mount.label; }
   // The highest run number that has a folder, whether it is recognised or not.
   [[nodiscard]] RunId highest_run() const { return found_.highest_run; }
+  // Of the run folders that are not of the catalog's runs. Empty if there is none.
+  [[nodiscard]] std::string say_unrecognised() const;
   // Whether the shelf would store this piece of a train.
   [[nodiscard]] bool has_place_for(const PieceKey& key) const;
   [[nodiscard]] std::vector<std::string> warnings() const;

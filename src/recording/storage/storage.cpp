@@ -51,7 +51,8 @@ Storage::Storage(Host& host, const Config& config, LabelledShelf& disk)
                      const auto* set = std::get_if<SetTable>(&command);
                      if (set != nullptr && !is_on_trial(set->run)) store_.withdraw_trial();
                      if (std::holds_alternative<ReviseVerdict>(command) ||
-                         std::holds_alternative<LengthenRun>(command)) {
+                         std::holds_alternative<LengthenRun>(command) ||
+                         std::holds_alternative<ReopenRange>(command)) {
                        review_everything();
                      }
                      if (!must_check_everything_) reconciler_.on_command(command);
@@ -126,6 +127,7 @@ Storage::Storage(Host& host, const Config& config, LabelledShelf& disk)
 void Storage::on_message(NodeId from, const Message& message, const Bytes& payload) {
   if (mirror_.on_message(from, message, payload)) return;
   host_.tick_within(kTick);
+  if (const auto* ask = std::get_if<CopyRequest>(&message)) return guard_.on_request(from, *ask);
   if (reader_.on_message(from, message) || receiver_.on_message(from, message, payload) ||
       rebuilder_.on_message(from, message) || reconciler_.on_message(from, message) ||
       salvage_.on_message(from, message)) {
@@ -186,6 +188,7 @@ Duration Storage::tick() {
   }
   if (std::exchange(must_check_everything_, false)) reconciler_.check_everything();
   sharing_.on_tick(disks_);
+  reopener_.on_tick();
   reconciler_.advance();
   if (reconciler_.is_working()) return kBusyTick;
   if (!receiver_.is_idle() || !rebuilder_.is_idle() || !server_.is_idle())
@@ -264,6 +267,9 @@ void Storage::describe(nlohmann::json& status) {
   }
   if (const auto left = ranges_to_hand_over()) {
     status.update({{"ranges_to_hand_over", *left}, {"drained", *left == 0}});
+    if (*left == 0 && !ownership_.say_unrecognised().empty()) {
+      status.update({{"drained", false}, {"drain_leftover", ownership_.say_unrecognised()}});
+    }
     if (has_failed_within(kFailureRecursWithin)) status["drain_failure"] = store_.last_failure();
   }
 }

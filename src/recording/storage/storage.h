@@ -5,6 +5,8 @@
 #include "storage/folder_ownership.h"
 #include "storage/pace_meter.h"
 #include "storage/piece_server.h"
+#include "storage/range_reopener.h"
+#include "storage/rebuilder.h"
 #include "storage/reconciler.h"
 #include "storage/room.h"
 #include "storage/salvage.h"
@@ -79,6 +81,7 @@ class Storage : public Node {
   Reconciler reconciler_;
   PieceServer server_;
   Salvage salvage_;
+  RangeReopener reopener_{host_, mirror_, reader_};
   SharingWatch sharing_{host_, config_, disk_,
                         [this](RangeKey range) { reconciler_.suspect(range); }};
   bool is_unreadable_ = false;                 // Its disk failed the last probe.

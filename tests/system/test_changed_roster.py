@@ -1,0 +1,48 @@
+"""Storage nodes that are added, drained, dropped or replaced cost no data and no run number."""
+
+import shutil
+from dataclasses import replace
+
+import expect
+from test_known_gaps_catalog import record, tiny
+from test_membership import edit
+
+from trainline_check.rig import faults
+from trainline_check.rig.waiting import sleep_until
+
+
+def test_storage_nodes_that_are_added_while_the_hall_is_down_skip_no_run_number(rig):
+    hall = rig.start(rig.spec(builders=2, storage=3))
+    hall.cli("down").ok()
+    hall.spec = replace(hall.spec, storage=5)
+    hall.spec.write(hall.cli.config, rig.base_port)
+    hall.start()
+    assert record(hall) == 2
+
+
+def test_a_node_with_files_of_an_unlisted_run_is_not_called_drained(rig):
+    hall = rig.start(tiny(rig, storage=3), dark=False)
+    record(hall)
+    faults.kill(hall, "storage-2")
+    unlisted = hall.folders["storage-2"] / "runs/r0009"
+    shutil.copytree(next(hall.folder.glob("data/storage-*/runs/r0001/*.h5")).parent, unlisted)
+    hall.revive("storage-2")
+    expect.warning(hall, "r0009", timeout_s=60)
+    drain = hall.cli("drain", "storage-2", as_json=False)
+    assert drain.code == 1 and "r0009" in drain.text
+    assert not hall.cli.status()["storage-2"]["drained"]
+    shutil.move(unlisted, hall.folder)
+    faults.kill(hall, "storage-2")  # So that it looks again at once.
+    hall.revive("storage-2")
+    hall.cli("drain", "storage-2").ok()
+
+
+def test_reload_does_not_drop_a_paused_storage_node(rig):
+    hall = rig.start(
+        tiny(rig, modules=2, storage=3, extra_toml="[recovery]\nrepair_after_s = 600\n"), dark=False
+    )
+    record(hall)
+    with faults.paused(hall, "storage-2") as since:
+        edit(rig, hall, storage=2)
+        sleep_until(since + 2)
+        assert hall.cli("reload").code == 3
