@@ -48,6 +48,7 @@ Channel::Channel(const Channel& other, Listener listener)
       type_(other.type_),
       listener_(std::move(listener)),
       attempt_(other.attempt_ + 1),
+      sought_long_form_(true),
       search_anew_after_(kFirstSearch) {
   open();
 }
@@ -98,8 +99,34 @@ void Channel::on_connection(ca::ConnectionEvent event) {
     self.field_ = {ca::Form{ca::ca_field_type(event.channel)}, ca::ca_element_count(event.channel)};
     self.searched_for_ = {};
     self.search_anew_after_ = kFirstSearch;
+    self.seek_long_form();
   }
   self.follow();
+}
+
+void Channel::seek_long_form() {
+  if (type_ != Type::text || field_.form != ca::Form::string ||
+      name_.find_first_of("$[{", name_.find('.')) != std::string::npos ||
+      std::exchange(sought_long_form_, true)) {
+    return;
+  }
+  const char* suffix = name_.find('.') == std::string::npos ? ".VAL$" : "$";
+  long_form_ = std::make_unique<Channel>(name_ + suffix, type_, [](const Sample&) {});
+  long_form_awaited_ = kFirstSearch;
+}
+
+void Channel::weigh_long_form(Duration tick) {
+  const bool was_awaited = long_form_awaited_ > 0s;
+  long_form_awaited_ -= std::min(tick, long_form_awaited_);
+  if (!long_form_->ioc_.empty() && !has_write_pending()) {
+    if (long_form_->field_.count > ca::kStringBytes) {
+      name_ = long_form_->name_;
+      must_reopen_ = true;
+    }
+    long_form_.reset();
+    long_form_awaited_ = {};
+  }
+  if (was_awaited && long_form_awaited_ == 0s && !must_reopen_) follow();
 }
 
 std::string Channel::ioc() const {
@@ -109,6 +136,7 @@ std::string Channel::ioc() const {
 }
 
 void Channel::on_tick(Duration tick, bool ioc_is_silent) {
+  if (long_form_) weigh_long_form(tick);
   if (must_reopen_ || is_astray()) {
     close();
     ioc_.clear();
@@ -146,7 +174,10 @@ void Channel::follow() {
 
 void Channel::on_change(ca::Event event) {
   const Channel& self = *static_cast<Channel*>(event.user);
-  self.listener_(self.sample_of(event));
+  const Sample sample = self.sample_of(event);
+  const auto* text = std::get_if<std::string>(&sample.value);
+  const bool may_be_cut = text != nullptr && text->size() + 1 >= ca::kStringBytes;
+  if (!may_be_cut || self.long_form_awaited_ == 0s) self.listener_(sample);
 }
 
 std::string Channel::obstacle() const {

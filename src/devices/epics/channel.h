@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <list>
+#include <memory>
 #include <optional>
 #include <string>
 #include <utility>
@@ -67,6 +68,8 @@ class Channel {
   static std::shared_ptr<Link> link_to(const std::string& ioc);
   [[nodiscard]] bool is_astray() const { return link_ && attempt_ < link_->attempt; }
   void open();
+  void seek_long_form();
+  void weigh_long_form(Duration tick);
   void close();
   void note_heard(WallTime time) const;
   [[nodiscard]] Sample sample_of(const ca::Event& event) const;
@@ -99,6 +102,10 @@ class Channel {
   bool must_reopen_ = false;
   unsigned plain_puts_ = 0;
   int put_status_ = ca::kNormal;
+  // A string is cut to 39 bytes. A field that holds more is whole only as NAME.FIELD$.
+  bool sought_long_form_ = false;
+  std::unique_ptr<Channel> long_form_;  // Until it has answered. Not every server has one.
+  Duration long_form_awaited_{};        // For so long yet, a text that may be cut is held back.
   Duration searched_for_{};
   Duration search_anew_after_;
 };
