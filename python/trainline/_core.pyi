@@ -62,6 +62,7 @@ class Devices:
         saved: _Saved,
         move: bool,
         options: CommandOptions,
+        locks: dict[str, str],
         rows: list[tuple[_Row, _Outcome]],
         /,
     ) -> None: ...

@@ -113,6 +113,8 @@ class Runner:
         # First, so that the old one's `finally` cannot undo what the new one starts.
         self._cut_short("a later command replaced it")
         try:
+            if replaces:
+                self._require_still_wanted()
             underway = self._advance(motion)
         except Refusal as refusal:
             if replaces:
@@ -124,6 +126,13 @@ class Runner:
         if underway and self._driver.state == "ON":
             self._driver.state = "MOVING"
         return underway
+
+    def _require_still_wanted(self) -> None:
+        """Ending the command before may have taken long."""
+        try:
+            self._link.require_wanted()
+        except RuntimeError as lapse:
+            raise Refusal(str(lapse)) from None
 
     def _advance(self, motion: _Motion) -> bool:
         self._motion = None

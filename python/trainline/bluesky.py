@@ -9,10 +9,10 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import dataclass
-from typing import Any, Self
+from typing import Any, ClassVar, Self
 
 from . import _core
-from .device import Action, Device
+from .device import Action, Device, _plain
 from .errors import Failed, Interrupted, TrainlineError
 from .hall import Hall
 from .records import LedgerRow
@@ -21,6 +21,8 @@ from .run import Run
 Documents = dict[str, Any]  # By data key.
 
 _DTYPES = {"text": "string", "numbers": "array"}
+_SERVERS_OWN = ("state", "status", "alarm", "lockedBy")
+_NOT_WORKING = ("INIT", "ERROR", "UNKNOWN")
 
 
 class Status:
@@ -51,6 +53,21 @@ class Status:
         return self.done and self.exception() is None
 
 
+@dataclass
+class _Write:
+    value: Any
+    action: Action
+    paused: bool = False
+    pardoned: bool = False
+
+    def wait(self) -> None:
+        try:
+            self.action.wait()
+        except Interrupted:
+            if not self.pardoned:
+                raise
+
+
 class Signal:
     """One property, to read at each step or, if it is writable, to scan."""
 
@@ -61,13 +78,17 @@ class Signal:
         self.property = property
         self.name = name or re.sub(r"\W+", "_", f"{device.name}_{property}")
         self.hints = {"fields": [self.name]}
+        self._write: _Write | None = None
 
     def read(self) -> Documents:
         value, changed = self.device.read(self.property)
+        if self.property not in _SERVERS_OWN and self.device.get("state") in _NOT_WORKING:
+            value = None  # As in a run's files.
         return {self.name: {"value": value, "timestamp": changed}}
 
     def describe(self) -> Documents:
         value = self.device.get(self.property)
+        vars(self.device).pop("schema", None)  # Its server may have restarted with another.
         about = self.device.schema["properties"][self.property]
         key = {
             "source": f"trainline://{self.device.name}/{self.property}",
@@ -78,7 +99,21 @@ class Signal:
         return {self.name: key}
 
     def set(self, value: Any) -> Status:
-        return Status(self.device.set(self.property, value).wait)
+        earlier = self._write
+        if earlier and earlier.paused and not earlier.action.done:
+            if earlier.value == _plain(value):
+                return Status(earlier.wait)
+            earlier.pardoned = True
+        self._write = _Write(_plain(value), self.device.set(self.property, value))
+        return Status(self._write.wait)
+
+    def pause(self) -> None:
+        """A write goes on through a pause, and may still be underway when its step is repeated."""
+        if self._write:
+            self._write.paused = True
+
+    async def resume(self) -> None:
+        """The RunEngine pauses only what it can resume."""
 
 
 def _present_plan() -> object:
@@ -96,12 +131,9 @@ async def _finish(action: Action) -> None:
 
 
 @dataclass
-class _Move:
-    target: Any
-    action: Action
-    plan: object
+class _Move(_Write):
+    plan: object = None
     stop: Action | None = None
-    pardoned: bool = False
 
 
 class Motor(Signal):
@@ -114,17 +146,9 @@ class Motor(Signal):
         self._owed: _Move | None = None  # Cut short by a pause.
 
     def set(self, value: Any) -> Status:
-        self._move = move = _Move(value, self.device.set("targetPosition", value), _present_plan())
+        self._move = _Move(value, self.device.set("targetPosition", value), plan=_present_plan())
         self._stopped = self._owed = None
-
-        def wait() -> None:
-            try:
-                move.action.wait()
-            except Interrupted:
-                if not move.pardoned:
-                    raise
-
-        return Status(wait)
+        return Status(self._move.wait)
 
     def locate(self) -> dict[str, float]:
         return {"setpoint": self.device.targetPosition, "readback": self.device.actualPosition}
@@ -154,16 +178,29 @@ class Motor(Signal):
         if move.stop:
             with suppress(TrainlineError):
                 await _finish(move.stop)
-        self._move = _Move(move.target, self.device.set("targetPosition", move.target), move.plan)
-        await _finish(self._move.action)
+        action = self.device.set("targetPosition", move.value)
+        self._move = _Move(move.value, action, plan=move.plan)
+        await _finish(action)
         self._owed = None
+
+
+@dataclass
+class _Measurement:
+    live: "Live"
+    plan: object
+
+    def plan_has_ended(self) -> bool:
+        return isinstance(self.plan, asyncio.Task) and self.plan.done()
 
 
 class Live(Signal):
     """A `detector` device's hit rate or intensity, over the `trains` trains after each trigger.
 
-    It records nothing, and also works between runs.
+    It records nothing, and also works between runs. Several of one device measure in turn.
     """
+
+    _changed = threading.Condition()
+    _underway: ClassVar[dict[str, _Measurement]] = {}  # By device. Each makes one at a time.
 
     def __init__(
         self,
@@ -174,9 +211,42 @@ class Live(Signal):
     ) -> None:
         super().__init__(device, property, name)
         self._trains = trains
+        self._wanted: _Measurement | None = None  # A repeated step replaces the one before.
+        self._result: Documents = {}
 
     def trigger(self) -> Status:
-        return Status(self.device.call("measure", self._trains).wait)
+        self._wanted = measurement = _Measurement(self, _present_plan())
+        return Status(lambda: self._measure(measurement))
+
+    def read(self) -> Documents:
+        return self._result or super().read()
+
+    def _measure(self, mine: _Measurement) -> None:
+        name = self.device.name
+
+        def has_turn() -> bool:
+            other = self._underway.get(name)
+            return not other or other.live is self or other.plan is not mine.plan
+
+        try:
+            with self._changed:
+                self._changed.wait_for(has_turn)
+                if self._wanted is not mine or mine.plan_has_ended():
+                    return
+                self._underway[name] = mine
+                action = self.device.call("measure", self._trains)
+            action.wait()
+            with self._changed:
+                if self._wanted is mine:
+                    self._result = super().read()
+        except Interrupted:
+            if self._wanted is mine:
+                raise
+        finally:
+            with self._changed:
+                if self._underway.get(name) is mine:
+                    del self._underway[name]
+                self._changed.notify_all()
 
 
 class Detector:

@@ -133,17 +133,23 @@ class Device:
 
     def unlock(self, name: str | None = None) -> None:
         options = self._options(lock=name)
-        self._hall._locks.pop(self.name, None)
+        if not name or name == self._hall._locks.get(self.name):  # Also if it has expired.
+            self._hall._locks.pop(self.name, None)
         check(self._hall._core.unlock(self.name, options))
+        self._hall._locks.pop(self.name, None)
 
     @contextmanager
     def locked(self, seconds: float, name: str | None = None) -> Iterator[Self]:
         """Holds a lock for a `with` block. If it expires first, commands are refused."""
-        self.lock(name or f"python-{uuid.uuid4().hex[:8]}", seconds)
+        name = name or f"python-{uuid.uuid4().hex[:8]}"
+        self.lock(name, seconds)
+        self._hall._locked_blocks.append((self.name, name))
         try:
             yield self
         finally:
-            self.unlock()
+            self._hall._locked_blocks.remove((self.name, name))
+            if (self.name, name) not in self._hall._locked_blocks:
+                self.unlock()
 
     def history(
         self,
@@ -170,7 +176,9 @@ class Device:
         if math.isnan(start) or math.isnan(end):
             raise Invalid("a time cannot be NaN")
         span = (start * 1e9, end * 1e9)
-        if trains:
+        if trains is not None:
+            if len(trains) != 2:
+                raise Invalid("trains must be two IDs: the first and the last")
             beat = self._hall._config.beat()
             begin, after = (max(0, min(2**64 - 1, it)) for it in (trains[0], trains[1] + 1))
             span = (beat.trigger_of(begin), beat.trigger_of(after) - 1)

@@ -36,6 +36,7 @@ class Hall:
         self._config = _core.Config(config)
         self._core = _core.Devices(self._config)
         self._locks: dict[str, str] = {}
+        self._locked_blocks: list[tuple[str, str]] = []  # The device and lock of each open one.
 
     def __getitem__(self, name: str) -> Device:
         return Device(self, name, self._core.class_of(name))
@@ -91,7 +92,7 @@ class Hall:
         options = _core.CommandOptions(self.timeout, "", self.who)
         results: list[tuple[tuple[Any, ...], tuple[int, str, str]]] = []
         try:
-            self._core.restore(_plain_settings(saved), move, options, results)
+            self._core.restore(_plain_settings(saved), move, options, self._locks, results)
             _check_restored(results)
         except (KeyboardInterrupt, ExceptionGroup) as error:
             for (device, name, value, was, _), (exit_code, _, _) in results:

@@ -40,6 +40,15 @@ def pulse_list(name: str, numbers: Iterable[int] | None) -> list[int]:
     return listed
 
 
+class _Helper(threading.Thread):
+    """Works for the program's own threads, and must not outlast them."""
+
+    @classmethod
+    def is_left_alone(cls) -> bool:
+        threads = threading.enumerate()
+        return all(it.daemon or isinstance(it, cls) or not it.is_alive() for it in threads)
+
+
 @dataclass(unsafe_hash=True)
 class Run:
     """A run. `wait`, `refresh`, `fetch` and the end of `follow` bring its fields up to date."""
@@ -95,7 +104,7 @@ class Run:
         abandoned = threading.Event()
 
         def cancelled() -> bool:
-            return abandoned.is_set() or not threading.main_thread().is_alive()
+            return abandoned.is_set() or _Helper.is_left_alone()
 
         def read() -> None:
             try:
@@ -104,7 +113,7 @@ class Run:
             except Exception as error:
                 pages.put(error)
 
-        threading.Thread(target=read, name=f"ledger of run {self.number}").start()
+        _Helper(target=read, name=f"ledger of run {self.number}").start()
         try:
             while (page := pages.get()) is not None:
                 if isinstance(page, Exception):

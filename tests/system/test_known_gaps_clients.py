@@ -2,14 +2,8 @@
 
 import subprocess
 import sys
-import threading
-from contextlib import suppress
 
 import device_halls
-import pytest
-from bluesky import RunEngine
-from bluesky.plans import count, list_scan
-from bluesky.utils import RunEngineInterrupted
 from device_halls import trainline
 from extra_data import RunDirectory
 from test_known_gaps_catalog import tiny
@@ -62,37 +56,6 @@ def test_live_photons_between_runs_follow_a_new_wavelength(rig):
     assert round(device.meanIntensity / SIDE**2) == 10
 
 
-@known("unlock forgets the lock's name before it asks")
-def test_a_refused_unlock_leaves_the_connection_its_lock(rig):
-    motor = start(rig)[1]["X"]
-    motor.lock("mine", 600)
-    with pytest.raises(trainline.Refused):
-        motor.unlock("typo")
-    motor.speed = 3
-
-
-@known("history takes the first two trains of a list for its ends")
-def test_history_covers_a_whole_list_of_trains_or_refuses_it(rig):
-    _, connection = start(rig)
-    first = connection.start_run(5).wait().first_train
-    connection["X"].speed = 7
-    trains = list(range(first, connection.start_run(5).wait().last_train))
-    with suppress(trainline.Invalid):
-        assert connection["X"].history("speed", trains=trains)[-1].value == 7
-
-
-FOLLOW = """
-import sys, threading, trainline
-run = trainline.connect(sys.argv[1]).start_run(20)
-threading.Thread(target=lambda: print(len(list(run.follow())))).start()
-"""
-
-
-@known("the main thread's end interrupts follow")
-def test_a_thread_follows_a_run_after_the_main_thread_has_ended(rig):
-    assert output_of(rig.start(tiny(rig), dark=False), FOLLOW) == "20"
-
-
 SKIPPED = """
 import sys, trainline
 stream = trainline.connect(sys.argv[1]).stream()
@@ -129,22 +92,3 @@ def test_a_fetch_does_not_hold_a_copy_of_an_array_for_each_train(rig):
     with trainline.Server(hall.cli.config, "lab", Lab):
         hall.cli("run", "start", "--trains", 1500, "--wait").ok()
     assert int(output_of(hall, GROWTH_KB)) < 1500 * 64 / 2
-
-
-@pytest.mark.parametrize("kind", ["Live", "Signal"])
-@known("the repeated step replaces the first one's command, which fails the scan")
-def test_a_scan_outlasts_a_quick_resume(rig, kind):
-    from trainline.bluesky import Live, Signal
-
-    hall, connection = start(rig, MOTOR + DETECTOR)
-    hall.take_dark()
-    if kind == "Live":
-        plan = count([Live(connection["D"], trains=40)])
-    else:
-        plan = list_scan([], Signal(connection["X"], "targetPosition"), [40])
-    engine = RunEngine(context_managers=[])
-    (pause := threading.Timer(1.5, engine.request_pause)).start()
-    rig.stack.callback(pause.cancel)
-    with pytest.raises(RunEngineInterrupted):
-        engine(plan)
-    engine.resume()

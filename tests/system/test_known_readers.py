@@ -6,8 +6,6 @@ import sys
 import device_halls
 import pytest
 import science
-from bluesky import RunEngine
-from bluesky.plans import count
 from device_halls import trainline
 from test_lasting_clients import MOTOR, SMALL, with_another_rate
 
@@ -109,21 +107,6 @@ def test_a_program_can_read_all_master_files_of_a_run(rig, tmp_path):
     hall = science.start(rig, geometry, dark=True, trains_per_file=1, **sizes)
     folder = trainline.connect(hall.cli.config).start_run(135).wait().fetch(tmp_path / "out")
     assert int(subprocess.check_output([sys.executable, "-c", MASTERS, folder])) == 0
-
-
-@known("each Live sends a measure of its own, which ends the other's")
-def test_a_scan_reads_two_results_of_one_detector_device(rig):
-    from trainline.bluesky import Live
-
-    _, connection = with_motor(rig, '[[devices]]\nname = "D"\nclass = "detector"\n')
-    RunEngine()(count([Live(connection["D"]), Live(connection["D"], "meanIntensity")]))
-
-
-@known("restore does not name the connection's locks")
-def test_settings_are_restored_under_ones_own_lock(rig):
-    _, connection = with_motor(rig)
-    with connection["X"].locked(600):
-        connection.restore({"X": {"speed": 3}})
 
 
 @known("an empty file is a valid configuration, with no geometry")

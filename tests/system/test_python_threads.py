@@ -32,6 +32,19 @@ def test_a_program_ends_cleanly_while_a_daemon_thread_waits(rig):
             assert program.wait(120) == 0, work
 
 
+FOLLOW = """
+import sys, threading, trainline
+hall = trainline.connect(sys.argv[1])
+run = hall.start_run(20)
+threading.Thread(target=lambda: print(len(list(run.follow())))).start()
+"""
+
+
+def test_a_thread_follows_a_run_after_the_main_thread_has_ended(rig):
+    with device_halls.python(FOLLOW, science.start(rig, **SMALL).cli.config) as program:
+        assert program.communicate(timeout=120)[0] == "20\n"
+
+
 POOL = """
 import multiprocessing, pathlib, sys, threading, time, trainline
 hall, folder = trainline.connect(sys.argv[1]), pathlib.Path(sys.argv[2])

@@ -72,6 +72,9 @@ class Context {
 
   // From any thread. Runs then store the property as known only up to that time.
   virtual void rely_on(std::string_view property, std::shared_ptr<const LastHeard> source) = 0;
+  // The hardware is at `value`, whatever the writable property says. Until that next changes,
+  // saving and comparing settings go by this.
+  virtual void set_reached(std::string_view property, Value value) = 0;
 
   [[nodiscard]] double number(std::string_view property) const {
     return std::get<double>(value(property));

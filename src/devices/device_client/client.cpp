@@ -11,6 +11,7 @@
 #include "config/addresses.h"
 #include "device_client/download.h"
 #include "device_client/session.h"
+#include "device_client/stray_stop.h"
 
 namespace trainline::devices {
 namespace {
@@ -104,6 +105,10 @@ void Client::submit(Query query, Duration timeout, Callback done) {
     }
   } catch (const Error& error) {
     return done({error.status, error.what()}, {});
+  }
+  if (const auto* command = std::get_if<Command>(&query);
+      command != nullptr && command->is_stop()) {
+    done = or_from_other_servers(*session_, directory_, server, *command, timeout, std::move(done));
   }
   session_->submit(std::move(server), std::move(query), timeout, std::move(done));
 }
@@ -274,6 +279,8 @@ std::map<std::string, DeviceReadings> Client::read(const std::vector<std::string
     if (event.kind == Event::Kind::stale) readings.clear();
     if (!event.property.empty()) readings[std::string(event.property)] = event.reading;
   });
+  // Its server may not have started to drive it.
+  for (Directory::Entry& device : directory_.find(patterns)) devices[std::move(device.name)];
   return devices;
 }
 

@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <deque>
 #include <mutex>
+#include <set>
 
 #include "device_bus/bus.h"
 
@@ -12,6 +13,27 @@ namespace {
 
 constexpr std::size_t kUnansweredPerServer = 1024;
 constexpr Duration kPoll = 50ms;
+constexpr int kMostPasses = 8;
+
+using Name = std::pair<std::string, std::string>;  // A device, and its property.
+
+// What the earlier passes of a restoration have done.
+struct Written {
+  std::map<std::string, std::string> last;  // The property, by device, in the last pass.
+  std::map<Name, Value> rounded;
+  std::set<std::string> failed;  // Devices.
+
+  // Hardware may round a value, and writing it again would not help.
+  bool is_as_its_write_left_it(const Difference& each) {
+    const auto latest = last.find(each.device);
+    const Name name{each.device, each.property};
+    if (latest != last.end() && latest->second == each.property) {
+      rounded[name] = each.now;
+      return true;
+    }
+    return rounded.contains(name) && rounded.at(name) == each.now;
+  }
+};
 
 // The device's next write would interrupt it.
 bool is_moving(const Outcome& outcome) {
@@ -104,19 +126,20 @@ class Restoration {
 
   void begin(std::size_t write) {
     const Difference& each = writes_[write];
+    const auto held = options_.locks.find(each.device);
     ++begun_;
     ++unanswered_;
-    client_.submit(Command{.verb = Command::Verb::set,
-                           .device = each.device,
-                           .name = each.property,
-                           .arguments = {each.saved},
-                           .lock = options_.command.lock,
-                           .who = options_.command.who,
-                           .given_at = given_at_},
-                   options_.command.timeout,
-                   [answers = answers_, write](const Outcome& outcome, const Body&) {
-                     answers->add(write, outcome);
-                   });
+    client_.submit(
+        Command{.verb = Command::Verb::set,
+                .device = each.device,
+                .name = each.property,
+                .arguments = {each.saved},
+                .lock = held != options_.locks.end() ? held->second : options_.command.lock,
+                .who = options_.command.who,
+                .given_at = given_at_},
+        options_.command.timeout, [answers = answers_, write](const Outcome& outcome, const Body&) {
+          answers->add(write, outcome);
+        });
   }
 
   void take_answers() {
@@ -159,14 +182,46 @@ class Restoration {
 RestoreSummary restore_settings(Client& client, const SavedSettings& saved,
                                 const RestoreOptions& options) {
   const Instant given_at = boot_clock();  // A stop from now on cancels that device's move.
-  std::vector<Difference> writes =
-      compare_settings(client, saved, [&](const Difference& each, const Error& error) {
-        options.report(each, {error.status, error.what()});
-      });
   RestoreSummary summary;
-  if (!options.move) summary.targets_left = std::erase_if(writes, std::mem_fn(&Difference::moves));
-  std::ranges::stable_sort(writes, {}, &Difference::moves);
-  summary.not_begun = Restoration(client, options, given_at, std::move(writes)).run();
+  std::set<Name> targets_left;
+  Written written;
+  // A write can change its device's other values, so those are then looked at again.
+  SavedSettings unsure = saved;
+  for (int pass = 0; !unsure.empty(); ++pass) {
+    std::vector<Difference> writes =
+        compare_settings(client, unsure, [&](const Difference& each, const Error& error) {
+          options.report(each, {pass == 0 ? error.status : Status::unknown, error.what()});
+          written.failed.insert(each.device);
+        });
+    std::erase_if(writes, [&](const Difference& each) {
+      if (each.moves && !options.move) targets_left.emplace(each.device, each.property);
+      return (each.moves && !options.move) || written.is_as_its_write_left_it(each);
+    });
+    if (pass == kMostPasses) {
+      for (const Difference& each : writes) {
+        options.report(each, {Status::unknown, "its device's other values keep changing it"});
+      }
+      break;
+    }
+    std::ranges::stable_sort(writes, {}, &Difference::moves);
+    written.last.clear();
+    for (const Difference& each : writes) written.last[each.device] = each.property;
+    RestoreOptions watched = options;
+    watched.report = [&](const Difference& each, const Outcome& outcome) {
+      if (outcome.status != Status::done || outcome.completion != Completion::finished) {
+        written.failed.insert(each.device);
+      }
+      options.report(each, outcome);
+    };
+    summary.not_begun = Restoration(client, watched, given_at, std::move(writes)).run();
+    if (options.interrupted()) break;
+    std::erase_if(unsure, [&](const auto& entry) {
+      const auto& [device, values] = entry;
+      return values.size() == 1 || !written.last.contains(device) ||
+             written.failed.contains(device);
+    });
+  }
+  summary.targets_left = targets_left.size();
   return summary;
 }
 

@@ -14,6 +14,7 @@ struct RestoreOptions {
   // Asked now and then. Once it says true no write begins, and those that have begun are reported
   // as soon as they are answered.
   std::function<bool()> interrupted = [] { return false; };
+  std::map<std::string, std::string> locks;  // By device. For the others, `command` names the lock.
 };
 
 struct RestoreSummary {
@@ -23,6 +24,7 @@ struct RestoreSummary {
 
 // Writes the settings that differ, and after them the targets. Devices are written in parallel, and
 // each device's properties in turn. Nothing that goes wrong with one value holds back the others.
+// A value that another's write has changed is written too, or again.
 // Both callbacks run on the caller's thread.
 RestoreSummary restore_settings(Client& client, const SavedSettings& saved,
                                 const RestoreOptions& options);

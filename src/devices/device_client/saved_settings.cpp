@@ -76,7 +76,7 @@ std::string Snapshot::left_out_text() const {
 Snapshot save_settings(Client& client, const std::vector<std::string>& patterns) {
   Schemas schemas(client);
   Snapshot snapshot;
-  const auto devices = client.read(patterns);
+  const auto devices = client.read(patterns, {}, /*only_reached=*/true);
   for (const std::string& device : std::views::keys(devices)) {
     const DeviceReadings& readings = readings_of(devices, device);
     for (const Property& property : schemas.properties(device)) {

@@ -32,7 +32,8 @@ struct Change {
 struct Selection {
   std::vector<std::string> patterns;    // Of device names. `*` matches anything.
   std::vector<std::string> properties;  // Empty: all.
-  bool only_reached = false;  // A current value is unknown if the write that gave it was cut short.
+  bool only_reached =
+      false;  // A current value is unknown unless the write that gave it has finished.
 };
 
 // Starts a stream, or takes it back to `position` and `known`. If the server cannot, it sends

@@ -2,8 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <pthread.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+
+#include <mutex>
+#include <set>
 
 #include "device_bus/bus.h"
 
@@ -17,6 +21,28 @@ Descriptor open_in(const std::filesystem::path& folder) {
   const std::filesystem::path file = folder / kLockFile;
   return {open(file.c_str(), O_CREAT | O_RDWR | O_CLOEXEC, 0644), file.c_str()};
 }
+
+// A lock lasts while any copy of its descriptor is open, and a forked child may outlive the server.
+struct HeldLocks {
+  std::mutex mutex;
+  std::set<int> files;
+
+  static HeldLocks& all() {
+    static auto* const kAll = [] {
+      auto* locks = new HeldLocks;
+      pthread_atfork([] { all().mutex.lock(); }, [] { all().mutex.unlock(); }, leave_to_parent);
+      return locks;
+    }();
+    return *kAll;
+  }
+
+  static void leave_to_parent() {
+    const int nothing = open("/dev/null", O_RDONLY | O_CLOEXEC);
+    for (const int file : all().files) dup3(nothing, file, O_CLOEXEC);
+    close(nothing);
+    all().mutex.unlock();
+  }
+};
 
 }  // namespace
 
@@ -43,6 +69,13 @@ FolderLock::FolderLock(const std::filesystem::path& folder)
   const statx_timestamp born =
       (facts.stx_mask & STATX_BTIME) != 0 ? facts.stx_btime : statx_timestamp{};
   identity_ = fmt::format("{:016x}-{}-{}.{:09}", token, facts.stx_ino, born.tv_sec, born.tv_nsec);
+  const std::lock_guard lock(HeldLocks::all().mutex);
+  HeldLocks::all().files.insert(file);
+}
+
+FolderLock::~FolderLock() {
+  const std::lock_guard lock(HeldLocks::all().mutex);
+  HeldLocks::all().files.erase(file_.get());
 }
 
 std::string FolderLock::displacement() const {

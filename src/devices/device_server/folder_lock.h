@@ -11,6 +11,7 @@ namespace trainline::devices {
 class FolderLock {
  public:
   explicit FolderLock(const std::filesystem::path& folder);
+  ~FolderLock();
 
   // The same for all who take this lock in turn, and different for a copy of the folder.
   [[nodiscard]] const std::string& identity() const { return identity_; }

@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::int64_t kBuckets = 16;
 constexpr Duration kShortestLeap = 1s;
+constexpr Duration kAllRepeatedWithin = 11min;
 constexpr std::size_t kAnswerBytes = 512 << 10;  // Updates and commands wait behind an answer.
 
 // Blocks are encoded field by field, so raise this with any change to Series, Reading or Value.
@@ -23,7 +24,7 @@ constexpr const char* kSchema = R"(
   CREATE TABLE IF NOT EXISTS blocks (bucket INTEGER, through_ns INTEGER, series BLOB);
   CREATE INDEX IF NOT EXISTS blocks_by_time ON blocks (bucket, through_ns);
   CREATE TABLE IF NOT EXISTS eras (first_row INTEGER PRIMARY KEY, first_ns INTEGER,
-                                   through_ns INTEGER);
+                                   through_ns INTEGER, continues INTEGER);
 )";
 
 struct Series {
@@ -85,27 +86,27 @@ void HistoryStore::add_slots(const std::vector<Name>& slots) {
 
 void HistoryStore::on_clock(WallTime wall, Instant now) {
   const auto before = std::exchange(clocks_, std::pair(wall, now));
-  if (!before || leapt_from_) return;
-  const WallTime expected = before->first + (now - before->second);
+  if (leapt_from_) return;
+  const WallTime expected = before ? before->first + (now - before->second) : wall;
   if (wall - expected > kShortestLeap) leapt_from_ = expected;
   steady_until_ = std::min(wall, expected);
 }
 
 void HistoryStore::append(const std::vector<std::vector<Change>>& batches) {
-  if (batches.empty()) return;
+  if (batches.empty() && (era_.first_row == 0 || steady_until_ <= era_.through)) return;
   WallTime through = through_;
   std::uint64_t newest_number = newest_number_;
   Era era = era_;
   std::optional<WallTime> leapt_from = leapt_from_;
   database_.transaction([&] {
     prune();
-    BySlot by_slot(slots_.size());
+    BySlot by_slot(batches.empty() ? 0 : slots_.size());
     for (const Change& change : std::views::join(batches)) {
       if (change.slot >= by_slot.size()) continue;
       const WallTime time = change.reading.time;
       if (change.number > newest_number && (time < through || time > leapt_from.value_or(time))) {
         insert(std::exchange(by_slot, BySlot(slots_.size())), through, era);
-        era = {};
+        era = {.continues = true};
         through = time;
         leapt_from.reset();
       }
@@ -134,18 +135,21 @@ std::int64_t HistoryStore::next_row() {
 
 void HistoryStore::insert(const BySlot& by_slot, WallTime through, Era& era) {
   const std::int64_t row = next_row();  // It starts at 1 again if every block was pruned.
-  if (era.first_row == 0 && row > 1 && eras().size() == 1) {
-    database_.run("INSERT INTO eras SELECT 0, ?, max(through_ns) FROM blocks",
+  if (era.first_row == 0 && row > 1 && eras().back().first_row == 0) {
+    database_.run("INSERT INTO eras SELECT 0, ?, max(through_ns), 0 FROM blocks",
                   {nanoseconds(WallTime::min())});
   }
   if (era.first_row == 0 || era.first_row > row) era.first_row = row;
   era.through = std::max(era.through, through);
   database_.run("DELETE FROM eras WHERE first_row >= ?", {era.first_row});
-  database_.run("INSERT INTO eras VALUES (?, ?, ?)",
-                {era.first_row, nanoseconds(era.first), nanoseconds(era.through)});
+  database_.run("INSERT INTO eras VALUES (?, ?, ?, ?)",
+                {era.first_row, nanoseconds(era.first), nanoseconds(era.through),
+                 std::int64_t{era.continues}});
+  latest_.resize(slots_.size());
   std::array<Block, kBuckets> blocks;
-  for (std::size_t slot = 0; slot < slots_.size(); ++slot) {
+  for (std::size_t slot = 0; slot < by_slot.size(); ++slot) {
     if (by_slot[slot].empty()) continue;
+    latest_[slot] = by_slot[slot].back();
     const auto [device, property] = slots_[slot];
     blocks[bucket_of(device)].push_back(
         {std::string(device), std::string(property), to_archive(by_slot[slot])});
@@ -182,11 +186,12 @@ std::vector<HistoryStore::Era> HistoryStore::eras() {
   database_.run("SELECT * FROM eras ORDER BY first_row", {}, [&](const Database::Row& row) {
     eras.back().last_row = row.integer(0) - 1;
     eras.push_back({row.integer(0), 0, WallTime(Duration(row.integer(1))),
-                    WallTime(Duration(row.integer(2)))});
+                    WallTime(Duration(row.integer(2))), row.integer(3) != 0});
     return true;
   });
   eras.back().last_row = INT64_MAX;
   eras.back().through = WallTime::max();
+  if (eras.size() > 1) eras.erase(eras.begin());
   return eras;
 }
 
@@ -215,13 +220,37 @@ std::optional<Reading> HistoryStore::last_until(const Era& era, const HistoryQue
   return last;
 }
 
+std::optional<Reading> HistoryStore::repeated_later(const Era& era, const HistoryQuery& query) {
+  std::optional<Reading> next;
+  std::optional<WallTime> first_block;
+  database_.run(
+      "SELECT series, through_ns FROM blocks WHERE bucket = ? AND through_ns BETWEEN ? AND ? "
+      "AND +rowid BETWEEN ? AND ? ORDER BY through_ns",
+      {bucket_of(query.device), nanoseconds(query.from), nanoseconds(era.through), era.first_row,
+       era.last_row},
+      [&](const Database::Row& row) {
+        std::vector<Reading> readings = readings_in(row.bytes(0), query);
+        if (!readings.empty()) next = std::move(readings.front());
+        const WallTime through{Duration(row.integer(1))};
+        first_block = first_block.value_or(through);
+        return !next && through - *first_block < kAllRepeatedWithin;
+      });
+  for (std::size_t slot = 0; !next && slot < latest_.size(); ++slot) {
+    const auto [device, property] = slots_[slot];
+    if (device == query.device && property == query.property) next = latest_[slot];
+  }
+  return next && next->time <= query.from ? next : std::nullopt;
+}
+
 std::optional<Reading> HistoryStore::in_force(std::span<const Era> eras,
                                               const HistoryQuery& query) {
   if (eras.back().first > query.from) return std::nullopt;
+  if (eras.back().through < query.from) return Reading{eras.back().through + 1ns};
   for (std::size_t at = eras.size(); at-- != 0;) {
     if (auto reading = last_until(eras[at], query)) return reading;
+    if (!eras[at].continues) break;
   }
-  return std::nullopt;
+  return repeated_later(eras.back(), query);
 }
 
 void HistoryStore::add_changes(const Era& era, const HistoryQuery& query, WallTime after,
@@ -243,7 +272,7 @@ void HistoryStore::add_changes(const Era& era, const HistoryQuery& query, WallTi
 
 History HistoryStore::read(const HistoryQuery& query) {
   const std::vector<Era> all = eras();
-  // If `from` is in no era, the one that ended last before it has the value in force.
+  // If `from` is in no era, the one that ended last before it says since when it is unknown.
   WallTime nearest = WallTime::min();
   for (const Era& era : all) {
     if (era.first <= query.from) nearest = std::max(nearest, std::min(era.through, query.from));

@@ -32,7 +32,8 @@ class HistoryStore {
   void append(const std::vector<std::vector<Change>>& batches);
   void sync() { database_.sync(); }
   [[nodiscard]] WallTime through() const { return through_; }  // Of what this object has appended.
-  // In the order in which they happened. Each era that claims the time has its say.
+  // In the order in which they happened. Each era that claims the time has its say. Between eras,
+  // the value in force is unknown.
   History read(const HistoryQuery& query);
 
  private:
@@ -43,11 +44,13 @@ class HistoryStore {
     std::int64_t last_row = 0;
     WallTime first = WallTime::max();
     WallTime through = WallTime::min();
+    bool continues = false;  // A step of the clock began it, so the last one's values still hold.
   };
 
   std::int64_t next_row();
   void insert(const BySlot& by_slot, WallTime through, Era& era);
   std::vector<Era> eras();
+  std::optional<Reading> repeated_later(const Era& era, const HistoryQuery& query);
   std::optional<Reading> last_until(const Era& era, const HistoryQuery& query);
   // Of the last of `eras`.
   std::optional<Reading> in_force(std::span<const Era> eras, const HistoryQuery& query);
@@ -60,6 +63,7 @@ class HistoryStore {
   WallTime through_{};
   std::uint64_t newest_number_ = 0;
   Era era_;
+  std::vector<std::optional<Reading>> latest_;  // By slot. Their blocks may have been pruned.
   std::optional<std::pair<WallTime, Instant>> clocks_;  // As they were last given.
   WallTime steady_until_ = WallTime::min();  // As far as is known, the era has lasted until then.
   std::optional<WallTime> leapt_from_;       // The clock has leapt on from there, during this era.

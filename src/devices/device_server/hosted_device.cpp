@@ -226,12 +226,12 @@ void HostedDevice::run(const CommandGate::Ticket& ticket, const Command& command
   CommandRecord record{time, command.who, summarise(command), outcome.status, outcome.cause};
   if (outcome.underway()) record.cause = SettingsStore::kUnderway;
   if (outcome.underway()) {
-    interrupt("a later command replaced it");
     underway_ = ticket;
     remembered_before_underway_ = remembered_before;
     if (command.verb == Verb::set) {
       const std::uint32_t property = require(command.name);
-      underway_value_ = {first_slot_ + property, read(property).time};
+      underway_value_ = {property, read(property).time};
+      set_reached(command.name, {});
     }
   }
   const bool has_readings =
@@ -301,15 +301,24 @@ Outcome HostedDevice::drive(const CommandGate::Ticket& ticket, const Command& co
     log("refused");
     return {Status::refused, name_ + " is ERROR; its status says why, and reset may help"};
   }
+  const bool set = command.verb == Verb::set;
+  const std::uint32_t property = set ? require(command.name) : 0;
+  const bool is_setting = set && group_.properties()[property].access == Access::setting;
+  Value before = is_setting ? read(property).value : Value{};
+  const auto doubt_value = [&] {
+    if (set && publishes_writes_) set_reached(command.name, {});
+  };
   try {
     require_wanted();
-    const bool set = command.verb == Verb::set;
     const Progress progress = set ? driver_->write(command.name, command.arguments[0])
                                   : driver_->call(command.name, command.arguments);
     log("applied");
+    if (progress == Progress::underway) interrupt("a later command replaced it");
     if (set && publishes_writes_) publish(command.name, command.arguments[0]);
-    if (set && group_.properties()[require(command.name)].access == Access::setting) {
-      to_store[command.name] = command.arguments[0];
+    if (is_setting) to_store[command.name] = command.arguments[0];
+    if (set && progress == Progress::finished) end_write(property, {}, Completion::finished);
+    if (is_setting && progress == Progress::underway) {
+      before_ramp_.try_emplace(property, std::move(before));
     }
     return {.completion =
                 progress == Progress::underway ? Completion::underway : Completion::finished};
@@ -321,9 +330,11 @@ Outcome HostedDevice::drive(const CommandGate::Ticket& ticket, const Command& co
     return {Status::failed, refusal.what()};
   } catch (const Unconfirmed& doubt) {
     log("unconfirmed");
+    doubt_value();
     return {Status::unknown, doubt.what()};
   } catch (...) {
     log("threw");
+    doubt_value();
     const std::string cause = current_exception_text();
     break_down(cause);
     return {Status::unknown, "its driver failed part-way: " + cause};
@@ -409,6 +420,13 @@ void HostedDevice::rely_on(std::string_view property, std::shared_ptr<const Last
   services_.publisher_thread.with([&](Publisher& publisher) { publisher.rely_on(slot, source); });
 }
 
+void HostedDevice::set_reached(std::string_view property, Value value) {
+  const std::uint32_t slot = first_slot_ + require(property);
+  services_.publisher_thread.with([&](Publisher& publisher) {
+    publisher.mark_unreached(slot, publisher.latest()[slot].reading.time, std::move(value));
+  });
+}
+
 void HostedDevice::update_alarm() {
   const std::lock_guard lock(mutex_);
   Alarm level = driver_alarm_;
@@ -489,15 +507,30 @@ void HostedDevice::cut_short(Completion completion, std::string cause) {
   end_underway({Status::done, std::move(cause), completion});
 }
 
+SettingsStore::Values HostedDevice::end_write(std::uint32_t property, WallTime time,
+                                              Completion completion) {
+  if (completion == Completion::finished) {
+    before_ramp_.erase(property);
+    services_.publisher_thread.with(
+        [&](Publisher& publisher) { publisher.mark_reached(first_slot_ + property); });
+  }
+  if (completion != Completion::interrupted || !before_ramp_.contains(property)) return {};
+  // A restart must not complete a ramp that was stopped.
+  const std::string& name = group_.properties()[property].name;
+  Reading now = read(property);
+  if (now.time == time) return {{name, before_ramp_.at(property)}};
+  before_ramp_.erase(property);
+  return {{name, std::move(now.value)}};
+}
+
 void HostedDevice::end_underway(const Outcome& end) {
   if (!underway_) return;
   const auto written = std::exchange(underway_value_, std::nullopt);
-  if (written && end.completion != Completion::finished) {
-    services_.publisher_thread.with(
-        [&](Publisher& publisher) { publisher.mark_unreached(written->first, written->second); });
-  }
+  SettingsStore::Values to_store;
+  if (written) to_store = end_write(written->first, written->second, end.completion);
   const bool has_readings = remembered_ != remembered_before_underway_;
-  writes_.post([this, end, has_readings, ticket = *underway_] {
+  writes_.post([this, end, has_readings, to_store, ticket = *underway_] {
+    if (!to_store.empty()) store(to_store, std::nullopt);
     store_end(end);
     if (end.completion == Completion::finished && underway_stored_) {
       return finish_when_stored(ticket, *underway_stored_);

@@ -76,6 +76,7 @@ class HostedDevice final : public Context {
   void publish_writes_myself() override { publishes_writes_ = false; }
   void require_wanted() override;
   void rely_on(std::string_view property, std::shared_ptr<const LastHeard> source) override;
+  void set_reached(std::string_view property, Value value) override;
 
  private:
   // Returns its first values.
@@ -90,6 +91,8 @@ class HostedDevice final : public Context {
   void watch_lock();
   void break_down(const std::string& cause);
   void cut_short(Completion completion, std::string cause);
+  // Returns what to store.
+  SettingsStore::Values end_write(std::uint32_t property, WallTime time, Completion completion);
   void end_underway(const Outcome& end);
   [[nodiscard]] std::string lapse() const;
   void log(std::string_view event, const CommandGate::Ticket& ticket, const Command& command,
@@ -130,7 +133,9 @@ class HostedDevice final : public Context {
   bool publishes_writes_ = true;
   std::optional<CommandGate::Ticket> underway_;
   std::optional<std::pair<std::uint32_t, WallTime>>
-      underway_value_;            // If it is a write: its slot, and its value's time.
+      underway_value_;  // If it is a write: its property, and its value's time.
+  // By property, for settings whose last write has not finished: their values from before.
+  std::map<std::uint32_t, Value> before_ramp_;
   std::uint64_t remembered_ = 0;  // Counts the driver's calls of remember().
   std::uint64_t remembered_before_underway_ = 0;
   std::string lock_;

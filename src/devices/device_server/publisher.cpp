@@ -180,7 +180,9 @@ void Publisher::add_changes(Stream& stream, Batch& batch) const {
 Change Publisher::current(std::uint32_t slot, const Selection& selection) const {
   Change change = latest_[slot];
   const auto mark = selection.only_reached ? unreached_.find(slot) : unreached_.end();
-  if (mark != unreached_.end() && mark->second == change.reading.time) change.reading.value = {};
+  if (mark != unreached_.end() && mark->second.time == change.reading.time) {
+    change.reading = mark->second;
+  }
   return change;
 }
 

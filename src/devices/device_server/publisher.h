@@ -39,8 +39,11 @@ class Publisher {
 
   // Only before anything has been sent or recorded.
   void replace_first_values(std::uint32_t first_slot, std::vector<Value> values);
-  // The write that gave the slot its value of that time was cut short.
-  void mark_unreached(std::uint32_t slot, WallTime time) { unreached_[slot] = time; }
+  // The hardware is not at the slot's value of that time, but at `instead`, which may be unknown.
+  void mark_unreached(std::uint32_t slot, WallTime time, Value instead = {}) {
+    unreached_[slot] = {time, std::move(instead)};
+  }
+  void mark_reached(std::uint32_t slot) { unreached_.erase(slot); }
   // The slot's value is vouched for only up to when `source` was last heard from.
   void rely_on(std::uint32_t slot, const std::shared_ptr<const LastHeard>& source);
 
@@ -120,7 +123,7 @@ class Publisher {
   PauseWatch pauses_;
   WallTime vouched_{};  // All values held up to then, but for `doubts_`.
   std::vector<Doubt> doubts_;
-  std::map<std::uint32_t, WallTime> unreached_;
+  std::map<std::uint32_t, Reading> unreached_;
   std::map<std::shared_ptr<const LastHeard>, std::set<std::uint32_t>> slots_by_source_;
   std::map<std::pair<std::string, std::uint64_t>, Stream> streams_;
 };

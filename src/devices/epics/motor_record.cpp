@@ -136,6 +136,21 @@ class MotorRecord final : public PvDriver {
   }
 
   void refresh() override {
+    follow_goal();
+    // VAL can outlast a move that never arrived, whoever gave it.
+    const auto target = as_number(target_.latest().trusted());
+    const auto position = as_number(position_.latest().trusted());
+    const auto deadband = as_number(deadband_.latest().value);
+    if (goal_ || device().state() != State::on || !target || !position || !deadband) return;
+    if (std::abs(*position - *target) <= *deadband) {
+      return device().set_reached("targetPosition", *target);
+    }
+    const Value present = position_.read().trusted();  // The monitor may be behind.
+    const bool is_there = std::abs(as_number(present).value_or(NAN) - *target) <= *deadband;
+    device().set_reached("targetPosition", is_there ? *target : present);
+  }
+
+  void follow_goal() {
     const bool held =
         as_number(mode_.latest().value).value_or(kFirstEnabledMode) < kFirstEnabledMode;
     show_health(held ? mode_.name() + " is Stop or Pause" : "");

@@ -155,7 +155,7 @@ void bind_queries(py::class_<Client>& client) {
 
 // Appends to `rows` as it goes, so that the caller has them after Ctrl-C too.
 void restore(Client& client, const SavedSettings& saved, bool move, const CommandOptions& options,
-             py::list& rows) {
+             const std::map<std::string, std::string>& locks, py::list& rows) {
   const auto report = [&](const Difference& each, const Outcome& outcome) {
     const WithoutGil::Interlude acquire;
     rows.append(py::make_tuple(to_python(each), to_python(outcome)));
@@ -166,7 +166,9 @@ void restore(Client& client, const SavedSettings& saved, bool move, const Comman
     if (!interruption && PyErr_CheckSignals() != 0) interruption.emplace();
     return interruption.has_value();
   };
-  unlocked([&] { return restore_settings(client, saved, {move, options, report, interrupted}); });
+  unlocked([&] {
+    return restore_settings(client, saved, {move, options, report, interrupted, locks});
+  });
   if (interruption) throw std::move(*interruption);
 }
 

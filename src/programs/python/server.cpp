@@ -30,13 +30,16 @@ Held hold(py::object object) {
           }};
 }
 
+bool is_unconfirmed(const py::error_already_set& error) {
+  return error.matches(py::module_::import("trainline._runner").attr("Unconfirmed"));
+}
+
 // The server shows a short cause. The traceback is for the driver's author.
 [[noreturn]] void rethrow_for_server(const py::error_already_set& error) {
   const std::string message = py::str(error.value());
   if (error.matches(py::module_::import("trainline.driver").attr("Refusal")))
     throw Refusal(message);
-  if (error.matches(py::module_::import("trainline._runner").attr("Unconfirmed")))
-    throw Unconfirmed(message);
+  if (is_unconfirmed(error)) throw Unconfirmed(message);
   py::module_::import("traceback")
       .attr("print_exception")(error.type(), error.value(),
                                error.trace() ? error.trace() : py::none());
@@ -60,7 +63,8 @@ class Link : public std::enable_shared_from_this<Link> {
       return underway;
     } catch (const py::error_already_set& error) {
       turn_ = {};
-      if (lapse_) std::rethrow_exception(std::exchange(lapse_, nullptr));
+      const std::exception_ptr lapse = std::exchange(lapse_, nullptr);
+      if (lapse && !is_unconfirmed(error)) std::rethrow_exception(lapse);
       rethrow_for_server(error);
     }
   }

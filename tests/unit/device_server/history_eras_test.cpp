@@ -8,6 +8,7 @@ namespace trainline::devices {
 namespace {
 
 using Values = std::vector<std::int64_t>;
+constexpr std::int64_t kUnknown = -1;
 
 class SteppedClock : public testing::Test {
  protected:
@@ -44,7 +45,10 @@ class SteppedClock : public testing::Test {
     Values values;
     for (HistoryQuery query{"a", "x", WallTime(from), WallTime(to)};;) {
       const History part = store_->read(query);
-      for (const Reading& it : part.readings) values.push_back(std::get<std::int64_t>(it.value));
+      for (const Reading& it : part.readings) {
+        const auto* value = std::get_if<std::int64_t>(&it.value);
+        values.push_back(value != nullptr ? *value : kUnknown);
+      }
       if (!part.truncated) return values;
       query.after = part.end;
     }
@@ -71,7 +75,7 @@ TEST_F(SteppedClock, ALifeThatBeganInThePastHidesNothing) {
   for (const auto wall : {5s, 130s}) change_at(wall);
   EXPECT_EQ(read(0s, 999s), (Values{1, 2, 3, 4}));
   EXPECT_EQ(read(105s, 106s), Values{1});
-  EXPECT_EQ(read(112s, 999s), (Values{2, 4}));
+  EXPECT_EQ(read(112s, 999s), (Values{kUnknown, 4}));
 }
 
 TEST_F(SteppedClock, AnOlderReleasesHistoryComesFirst) {
@@ -80,7 +84,7 @@ TEST_F(SteppedClock, AnOlderReleasesHistoryComesFirst) {
   EXPECT_EQ(read(105s, 999s), (Values{1, 2}));
   change_at(120s);
   EXPECT_EQ(read(0s, 999s), (Values{1, 2, 3}));
-  EXPECT_EQ(read(115s, 999s), (Values{2, 3}));
+  EXPECT_EQ(read(115s, 999s), (Values{kUnknown, 3}));
   EXPECT_EQ(read(125s, 999s), Values{3});
 }
 
@@ -89,6 +93,24 @@ TEST_F(SteppedClock, ALongHistoryHasEachChangeOnce) {
   const Values values = read(0s, 999s);
   EXPECT_EQ(values.size(), 50'000);
   EXPECT_TRUE(std::ranges::is_sorted(values));
+}
+
+TEST(FullHistory, StillHasAValueThatHasNotChanged) {
+  std::string folder = testing::TempDir() + "full-XXXXXX";
+  ASSERT_NE(mkdtemp(folder.data()), nullptr);
+  {
+    HistoryStore store(folder + "/history.sqlite", {{"a", "quiet"}, {"a", "busy"}}, 100'000);
+    const Change quiet{1, 0, false, {WallTime(1s), 3.0}};
+    store.append({{quiet}});
+    for (unsigned n = 2; n < 60; ++n) {
+      store.append({{{n, 1, false, {WallTime(n * 1s), std::string(9000, 'x')}}}});
+    }
+    const HistoryQuery query{"a", "quiet", WallTime(57s), WallTime(58s)};
+    EXPECT_EQ(store.read(query).readings.size(), 1);
+    store.append({{quiet, {60, 0, false, {WallTime(60s), 4.0}}}});
+    EXPECT_EQ(store.read(query).readings.at(0).value, Value(3.0));
+  }
+  std::filesystem::remove_all(folder);
 }
 
 }  // namespace
