@@ -24,14 +24,15 @@ class Workers::Pool {
  public:
   explicit Pool(PoolKind kind) : queue_(kind.threads) {
     for (int i = 0; i < kind.threads; ++i) {
-      threads_.emplace_back([this, kind] {
+      threads_.emplace_back([this, kind](const std::stop_token& stop) {
+        // Not in a destructor, which would not run if the system refused a later thread.
+        const std::stop_callback on_stop(stop, [this] { queue_.stop(); });
         pthread_setname_np(pthread_self(), kind.name);
         const auto keep_running = asio::make_work_guard(queue_);
         queue_.run();
       });
     }
   }
-  ~Pool() { queue_.stop(); }
 
   asio::io_context& queue() { return queue_; }
 
