@@ -24,4 +24,4 @@ And at first any three misplaced rests were believed, so a sender that stalled a
 
 ## Cost
 
-A train waits for the next one's first frame, or for a rest of at least 0.1 s. With no timestamps, bursts of exactly twice the length are cut into two trains, and only their rate gives them away.
+A train waits for the next one's first frame, or for a rest of at least 0.1 s. For bursts of exactly twice the length, see [doubled-bursts.md](doubled-bursts.md).

@@ -26,6 +26,4 @@ The tests are in `tests/system/test_fitting_constants.py`.
 - After a change of mode or cells, the default is `raw` until the next dark run, which compresses less.
 - An import waits up to a second for a front-end that is silent.
 
-## Left
-
-A mode or cell that changes in mid-run is not checked again.
+For a mode or cell that changes in mid-run, see [mode-changed-in-mid-run.md](mode-changed-in-mid-run.md).

@@ -45,6 +45,13 @@ class TaggedDetector:
     def start_run(self, *options):
         return start_raw_run(self.hall, *options)
 
+    def await_triggers(self, count):
+        until = len(self.sent_at) + count
+        wait_for("triggers", lambda: len(self.sent_at) >= until)
+
+    def await_saved(self, run):
+        wait_for("a train", lambda: self.hall.cli("run", "show", run["run"]).one()["complete"])
+
     def stored(self, run):
         """Once the run has finished: {(train ID, module): [(trigger, position) of each frame]}"""
         self.hall.cli("run", "wait", run["run"]).ok()

@@ -1,71 +1,39 @@
-"""Imports, dark runs and deletions give what the manual says, in any order."""
+"""What a run, a reader or a deletion does with constants that do not fit, or no longer do."""
 
-import gain_stages as stages
-import numpy as np
-import science
-from gain_stages import write
-from udp_scenes import SIDE, planes
+import expect
+import pytest
+from gain_stages import UNKNOWN
+from udp_scenes import HIGH_GAIN, Scenes, level, planes
 
 from trainline_check.rig.waiting import wait_for
 
-
-def calibrated_hall(rig):
-    return science.start(rig, dark=True, modules=1, frames=4, rows=SIDE, cols=SIDE)
+PEDESTAL, GAIN = planes(3000, 14000, 15000), planes(508, -17.8, -1.42)
 
 
-def take(hall, file, **datasets):
-    return hall.cli("constants", "import", write(file, **datasets))
+def counting_in_two_cells(rig):
+    detector = Scenes(rig, level(3000 + 2 * 508), cells=(0, 1))
+    detector.take(pedestal=PEDESTAL[:, :, None].repeat(2, 2), gain=GAIN)
+    run = detector.hall.cli("run", "start", "--processing", "photons").one()
+    wait_for("a train", lambda: detector.hall.cli("run", "show", run["run"]).one()["complete"])
+    return detector, run
 
 
-def test_a_raw_run_is_measured_with_the_constants_that_it_began_with(rig, tmp_path):
-    hall = calibrated_hall(rig)
-    run = hall.cli("run", "start", "--processing", "raw").one()
-    take(hall, tmp_path / "mask.h5", mask=np.eye(SIDE)[None]).ok()
-
-    def saved():
-        return hall.cli("run", "show", run["run"]).one()["complete"]
-
-    before = saved()
-    wait_for("later trains", lambda: saved() > before + 10)
-    hall.cli("run", "stop").ok()
-    hall.cli("run", "wait", run["run"])
-    assert set(science.result(science.fetch(hall, run, tmp_path / "out"), "darkRun")) - {0} == {1}
+@pytest.mark.parametrize(("flags", "cells"), [(HIGH_GAIN, (0, 1)), (0, (2, 3))])
+def test_no_complete_train_has_only_unknown_counts(rig, flags, cells):
+    detector, run = counting_in_two_cells(rig)
+    detector.cells = cells
+    detector.show(level(3800, flags=flags))
+    detector.hall.cli("run", "stop").ok()
+    detector.hall.cli("run", "wait", run["run"])
+    assert UNKNOWN not in detector.medians(run)
+    assert "has no constants for" in detector.hall.cli("ledger", run["run"]).text
 
 
-def test_an_import_is_not_deleted_while_it_would_stay_in_use(rig, tmp_path):
-    hall = calibrated_hall(rig)
-    wrong = take(hall, tmp_path / "mask.h5", mask=np.eye(SIDE)[None]).one()["dark_run"]
-    hall.take_dark()
-    refusal = hall.cli("run", "delete", wrong, "--yes")
-    assert refusal.code == 3 and f"delete run {wrong + 1}" in refusal.err
-    for run in (wrong + 1, wrong):
-        hall.cli("run", "delete", run, "--yes").ok()
-    assert hall.cli("constants", "show").one()["dark_run"] == 1
-
-
-def test_impossible_pedestals_of_a_detector_with_one_gain_are_refused(rig, tmp_path):
-    hall = calibrated_hall(rig)
-    for adu in (0, -5000, 100_000):
-        refusal = take(hall, tmp_path / "c.h5", pedestal=planes(adu))
-        assert refusal.code == 2 and "pedestals" in refusal.err
-    take(hall, tmp_path / "c.h5", pedestal=planes(40_000)).ok()
-
-
-def test_misnamed_thresholds_are_refused(rig, tmp_path):
-    detector = stages.Detector("agipd", 1, 1, SIDE, SIDE)
-    hall = stages.start(rig, "agipd", detector.read_out(0), 1)
-    take(hall, tmp_path / "c.h5", **detector.constants()).ok()
-    refusal = take(
-        hall, tmp_path / "c.h5", pedestal=detector.pedestal, thresholds=detector.threshold
-    )
-    assert refusal.code == 2 and "/thresholds" in refusal.err
-
-
-def test_a_raw_run_masks_a_pixel_that_is_stuck_at_the_ceiling(rig, tmp_path):
-    frames = np.rint(np.random.default_rng(1).normal(5000, 9, (1, 44, SIDE, SIDE))).astype("u2")
-    frames[..., 5, 5] = 16383
-    hall = stages.start(rig, "none", frames, 4)
-    science.record(hall, 11, "--dark")
-    run = science.record(hall, 3, "--processing", "raw")
-    masks = np.concatenate(science.stored(science.fetch(hall, run, tmp_path / "out"), 0, "mask"))
-    assert masks[:, 5, 5].all()
+def test_a_train_with_one_cell_that_has_no_constants_keeps_its_other_counts(rig):
+    detector, run = counting_in_two_cells(rig)
+    detector.cells = (1, 2)
+    expect.warning(detector.hall, "has no constants for", "cell 2", timeout_s=30)
+    detector.show(level(3000 + 3 * 508))
+    detector.hall.cli("run", "stop").ok()
+    detector.hall.cli("run", "wait", run["run"])
+    assert detector.medians(run) == {2, 3, UNKNOWN}

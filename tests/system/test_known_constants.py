@@ -4,22 +4,10 @@ import numpy as np
 import pytest
 import science
 from exposures import Exposures
-from gain_stages import UNKNOWN, write
-from udp_scenes import HIGH_GAIN, SIDE, Scenes, level, planes
+from gain_stages import write
+from udp_scenes import SIDE, Scenes, level, planes
 
 PEDESTAL, GAIN = planes(3000, 14000, 15000), planes(508, -17.8, -1.42)
-
-
-@pytest.mark.xfail(reason="the mode is checked only as a photons run starts")
-def test_no_complete_train_has_only_unknown_counts_after_a_change_of_mode(rig):
-    detector = Scenes(rig, level(3000))
-    detector.take(pedestal=PEDESTAL, gain=GAIN)
-    run = detector.hall.cli("run", "start", "--processing", "photons").one()
-    detector.show(level(3000))
-    detector.show(level(3800, flags=HIGH_GAIN))
-    detector.hall.cli("run", "stop")
-    detector.hall.cli("run", "wait", run["run"])
-    assert UNKNOWN not in detector.medians(run)
 
 
 @pytest.mark.xfail(reason="the default gain stands in for a photon's unknown energy", strict=True)

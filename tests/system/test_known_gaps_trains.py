@@ -2,7 +2,7 @@
 
 import itertools
 
-from tagged_detector import FIRST, TaggedDetector, misplaced
+from tagged_detector import FIRST, TaggedDetector
 from test_known_gaps_catalog import tiny
 from test_known_requests import known, start_apart
 
@@ -97,25 +97,6 @@ def test_one_front_ends_slow_link_costs_no_whole_train(rig):
     with rig.network.capped("frontend-0", hall.spec.shape.train_bytes * 2):
         summary = run.wait(60)
     assert summary["lost"] == 0, summary["reasons"]
-
-
-@known("the modules whose IDs did not leap are left out only after a few trains")
-def test_no_train_mixes_triggers_when_most_modules_ids_leap(rig):
-    detector = TaggedDetector(rig, 3, rate_hz=50, buffer_s=2)
-    run = detector.start_run("--trains", 100)
-    since = len(detector.sent_at) + 30
-    detector.id_of = lambda trigger, module: FIRST + trigger + 3 * (module > 0 and trigger > since)
-    triggers = {(train, tags[0][0]) for (train, _), tags in detector.stored(run).items()}
-    assert len(triggers) == len(dict(triggers))
-
-
-@known("with frame counters that differ, only arrivals over 20 ms apart show an offset")
-def test_a_small_offset_is_left_out_though_the_frame_counters_differ(rig):
-    def id_of(trigger, module):
-        return FIRST + trigger + (module == 0)
-
-    detector = TaggedDetector(rig, 3, 100, buffer_s=2, counters=[1, 100_001, 200_001], id_of=id_of)
-    assert not misplaced(detector.stored(detector.start_run("--trains", 200)))
 
 
 @known("with no timestamps, a short pause looks like a late packet")

@@ -29,7 +29,7 @@ def test_no_run_starts_on_an_offset_that_only_the_arrivals_show(rig):
     def id_of(trigger, module):
         return FIRST + trigger + (9 if module == 0 else 0)
 
-    hall = TaggedDetector(rig, 3, id_of=id_of, counters=[4001, 1, 1]).hall
+    hall = TaggedDetector(rig, 3, id_of=id_of, counters=[4001, 1, 1], has_stamps=False).hall
 
     def is_named():
         result = hall.cli("run", "start", "--trains", 1)

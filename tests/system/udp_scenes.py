@@ -48,17 +48,19 @@ class Scenes:
         )
         self.rig, self.hall, self._scene = rig, rig.start(spec, dark=False), scene
         self._train, self._closed = FIRST_TRAIN, threading.Event()
-        sender = threading.Thread(target=self._send, args=(cells,))
+        self.cells = cells  # It may be changed to as many others.
+        sender = threading.Thread(target=self._send)
         sender.start()
         rig.stack.callback(sender.join)
         rig.stack.callback(self._closed.set)
         self.show(scene)
 
-    def _send(self, cells):
+    def _send(self):
         spec, due = self.hall.spec, time.time()
         with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as out:
             while not self._closed.wait((due := due + 1 / spec.rate_hz) - time.time()):
                 train = self._train = self._train + 1
+                cells = self.cells
                 for module, at in itertools.product(range(spec.shape.modules), range(len(cells))):
                     words, flags = self._scene(train, cells[at])
                     frame = (train * len(cells) + at, 10, 0, struct.pack("<Q", train), 0, module)

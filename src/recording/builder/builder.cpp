@@ -94,7 +94,13 @@ void Builder::update(TrainKey train, Event&& event) {
 
 void Builder::on_message(NodeId from, const Message& message, const Bytes& payload) {
   if (mirror_.on_message(from, message, payload)) return;
-  if (from.role == Role::frontend && from.index < modules()) {
+  if (const auto* ids = std::get_if<IdReport>(&message);
+      ids != nullptr && from.role == Role::frontend) {
+    const bool in_run = !mirror_.catalog().open_runs().empty();
+    if (const auto ruling = judge_.rule(from.index, *ids, in_run, host_.now(), host_.wall())) {
+      host_.send(from, *ruling);
+    }
+  } else if (from.role == Role::frontend && from.index < modules()) {
     if (!is_unprompted(message) || !meter_.is_pulling(from.index)) meter_.heard_from(from.index);
     from_frontend(from.index, message, payload);
     grant();

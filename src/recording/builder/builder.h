@@ -8,6 +8,7 @@
 #include "builder/constants_loader.h"
 #include "builder/sampler.h"
 #include "protocol/catalog_mirror.h"
+#include "protocol/id_judge.h"
 #include "protocol/verdict_queue.h"
 
 namespace trainline {
@@ -89,6 +90,7 @@ class Builder : public Node {
   Attempt::Context context_;
   Attempts attempts_;
   VerdictQueue verdicts_;
+  IdJudge judge_{config_.detector, host_.now(), host_.wall()};
   std::map<unsigned, WallTime> linked_at_;  // By module.
   bool draining_ = false;
   std::uint64_t reserved_ = 0;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <set>
 
 #include "base/nominal_gains.h"
 
@@ -50,6 +51,52 @@ std::string why_gains_misfit(const Run& dark, const RunSettings& run) {
     }
   }
   return {};
+}
+
+std::string why_not_in_photons(const Run& dark, const RunSettings& run) {
+  if (run.geometry || !run.gains_misfit) return why_gains_misfit(dark, run);
+  return "it began with no geometry.wavelength_angstrom, so the energy of a photon is not known";
+}
+
+std::vector<unsigned> cells_in_use(const RunSettings& run, const FramePattern& sent) {
+  std::set<unsigned> cells(sent.cells.begin(), sent.cells.end());
+  for (unsigned at = 0; sent.cells.empty() && at < run.frames(); ++at) {
+    cells.insert(pulse_at(run.pulses, at).cell);
+  }
+  return {cells.begin(), cells.end()};
+}
+
+std::string why_counts_are_lost(const Run& dark, unsigned module, GainMode mode,
+                                std::span<const unsigned> cells, unsigned stages) {
+  const Shape& shape = dark.settings.shape;
+  const std::vector<ConstantsPart>& parts = dark.constants[module].parts;
+  if (shape.gain_stages != GainStages::jungfrau && mode != GainMode{}) {
+    return fmt::format(
+        "module {} is in the gain mode \"{}\"; set detector.gain_stages = \"jungfrau\"", module,
+        mode.name());
+  }
+  if (!can_be_calibrated(mode)) {
+    return fmt::format(
+        "module {} is in the fixed gain mode \"{}\", for which there are no constants; let it "
+        "switch dynamically",
+        module, mode.name());
+  }
+  if (parts.empty()) {
+    if (shape.stages() == 1 || (dark.settings.imported && !mode.high_gain)) return {};
+    return fmt::format(
+        "the constants of run {} are from an earlier release, and do not say which modes, stages "
+        "and cells they cover; renew them with a dark run or an import",
+        raw(dark.id));
+  }
+  // In fixg0 no pixel leaves the first stage.
+  if (mode.switching == GainMode::Switching::fixed_0) stages = 1;
+  const std::string missing = what_is_missing(parts, stages, mode.high_gain, cells);
+  if (missing.empty()) return {};
+  return fmt::format(
+      "module {}{} has no {}, so the counts there would be lost. Take dark runs with the detector "
+      "held in each gain stage, or use `trainline constants import` (see `trainline constants "
+      "show`)",
+      module, mode.high_gain ? " is in high gain, and for that it" : "", missing);
 }
 
 Conversion conversion_for(Conversion configured, bool follows_wavelength, const Shape& shape,

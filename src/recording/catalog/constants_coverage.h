@@ -15,6 +15,17 @@ const ConstantsPart* gains_in_unit(const Run& dark, GainUnit unit);
 // Why some of the dark run's gains do not count photons of the run's wavelength. Empty if all do.
 std::string why_gains_misfit(const Run& dark, const RunSettings& run);
 
+// Likewise, but for a run that has begun, whose `gains_misfit` may be for want of a wavelength.
+std::string why_not_in_photons(const Run& dark, const RunSettings& run);
+
+// The cells that a train named, or else the run's, in rising order.
+std::vector<unsigned> cells_in_use(const RunSettings& run, const FramePattern& sent);
+
+// Why a `photons` run would lose counts of the frames that a module sends in these rising cells,
+// in the first `stages` gain stages. Empty if it would not.
+std::string why_counts_are_lost(const Run& dark, unsigned module, GainMode mode,
+                                std::span<const unsigned> cells, unsigned stages);
+
 // The configured conversion, with the ADU that a photon of the geometry's wavelength gives at
 // nominal gain. That applies if the configuration `follows_wavelength`, or gains are in ADU a keV.
 Conversion conversion_for(Conversion configured, bool follows_wavelength, const Shape& shape,

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <set>
-
 #include "base/nominal_gains.h"
 #include "catalog/constants_coverage.h"
 #include "catalog/dark_runs.h"
@@ -13,50 +11,6 @@ namespace trainline {
 namespace {
 
 constexpr double kMostAduPerPhoton = 32767;
-
-// Those that the module's newest train named, or else the run's.
-std::vector<unsigned> cells_in_use(const RunSettings& settings, const Timing& seen) {
-  std::set<unsigned> cells(seen.pattern.cells.begin(), seen.pattern.cells.end());
-  for (unsigned at = 0; seen.pattern.cells.empty() && at < settings.frames(); ++at) {
-    cells.insert(pulse_at(settings.pulses, at).cell);
-  }
-  return {cells.begin(), cells.end()};
-}
-
-// Why a `photons` run would lose counts of the frames that this module is sending.
-std::string why_pixels_are_lost(const RunSettings& settings, const Run& dark, unsigned module,
-                                const Timing& seen) {
-  const Shape& shape = dark.settings.shape;
-  const std::vector<ConstantsPart>& parts = dark.constants[module].parts;
-  if (shape.gain_stages != GainStages::jungfrau && seen.mode != GainMode{}) {
-    return fmt::format(
-        "module {} is in the gain mode \"{}\"; set detector.gain_stages = \"jungfrau\"", module,
-        seen.mode.name());
-  }
-  if (!can_be_calibrated(seen.mode)) {
-    return fmt::format(
-        "module {} is in the fixed gain mode \"{}\", for which there are no constants; let it "
-        "switch dynamically",
-        module, seen.mode.name());
-  }
-  if (parts.empty()) {
-    if (shape.stages() == 1 || (dark.settings.imported && !seen.mode.high_gain)) return {};
-    return fmt::format(
-        "the constants of run {} are from an earlier release, and do not say which modes, stages "
-        "and cells they cover; renew them with a dark run or an import",
-        raw(dark.id));
-  }
-  // In fixg0 no pixel leaves the first stage.
-  const unsigned stages = seen.mode.switching == GainMode::Switching::fixed_0 ? 1 : shape.stages();
-  const std::string missing =
-      what_is_missing(parts, stages, seen.mode.high_gain, cells_in_use(settings, seen));
-  if (missing.empty()) return {};
-  return fmt::format(
-      "module {}{} has no {}, so the counts there would be lost. Take dark runs with the detector "
-      "held in each gain stage, or use `trainline constants import` (see `trainline constants "
-      "show`)",
-      module, seen.mode.high_gain ? " is in high gain, and for that it" : "", missing);
-}
 
 // Why the run's ADU could not be turned into photons of the right energy.
 std::string why_energy_is_unknown(const Config& config, const Run& dark,
@@ -82,8 +36,10 @@ std::string why_photons_are_lost(const Config& config, const HallView& view,
     // The synthetic detector never leaves its first stage.
     if (config.detector.source != DetectorConfig::Source::synthetic) {
       const Timing seen = view.peer(frontend).report.timing.value_or(Timing{});
-      if (std::string why = why_pixels_are_lost(settings, dark, frontend.index, seen); !why.empty())
-        return why;
+      std::string why =
+          why_counts_are_lost(dark, frontend.index, seen.mode, cells_in_use(settings, seen.pattern),
+                              settings.shape.stages());
+      if (!why.empty()) return why;
     }
     if (!uncalibrated.contains(frontend.index)) continue;
     return fmt::format(

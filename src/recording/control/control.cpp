@@ -215,10 +215,14 @@ void Control::send_report() {
 
 void Control::answer(NodeId node, const Report& report) {
   const std::uint64_t due = keeper_.feed().on_report(node, report);
+  std::optional<IdRuling> ruling;
+  if (node.role == Role::frontend) {
+    ruling = judge_.rule(node.index, {report.now, report.ids},
+                         !keeper_.catalog().open_runs().empty(), host_.now(), host_.wall());
+  }
   host_.send(node,
              ControlBeat{
-                 keeper_.catalog().identity(), due, keeper_.writable(), check_.hindrance(),
-                 rule_on_ids(config_, view_, node),
+                 keeper_.catalog().identity(), due, keeper_.writable(), check_.hindrance(), ruling,
                  view_.knows_the_time() ? std::optional(view_.hall_time()) : std::nullopt,
                  keeper_.has_quorum() ? std::optional(keeper_.catalog().log_end()) : std::nullopt});
 }

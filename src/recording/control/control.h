@@ -12,6 +12,7 @@
 #include "control/sweeper.h"
 #include "control/table_planner.h"
 #include "control/timekeeper.h"
+#include "protocol/id_judge.h"
 
 namespace trainline {
 
@@ -68,6 +69,7 @@ class Control : public Node {
   RoomWatch room_;
   StreamDealer streams_;
   ExportDesk exports_;
+  IdJudge judge_{config_.detector, host_.now(), host_.wall()};
   Duty duty_ = Duty::serving;
   bool coordinates_ = false;  // As of the last tick.
   Instant born_;

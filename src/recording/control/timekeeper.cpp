@@ -13,7 +13,6 @@ using enum FollowTiming::Event;
 
 constexpr Duration kSilentAfter = 500ms;  // On top of two periods, or less at low rates.
 constexpr Duration kClockNoise = 250ms;   // As in HallView.
-constexpr Duration kWitnessFor = 5s;      // What a front-end said still counts while it restarts.
 
 std::string other_ids(NodeId frontend, TrainId own, TrainId theirs) {
   return fmt::format("{} gets train ID {} when the other modules get {}", node_name(frontend),
@@ -194,8 +193,14 @@ std::optional<TrainId> Timekeeper::last_train_at(const Beat& beat, WallTime aske
                                                  WallTime now) const {
   if (!majority_) return beat.train_at(now);
   const TrainId newest = majority_->timing.newest;
-  if (newest < beat.train_at(asked) && !is_silent(*majority_)) return std::nullopt;
-  return std::min(newest, beat.train_at(now));
+  // During a pause `beat` expects nothing, but the packets may only be held up.
+  const TrainId due = catalog_.timing().paused
+                          ? std::max(beat.train_at(asked), majority_->beat.train_at(asked))
+                          : beat.train_at(asked);
+  const bool has_stopped =
+      is_silent(*majority_) && majority_->timing.silence > config_.detector.buffer + period_;
+  if (newest < due && !has_stopped) return std::nullopt;
+  return std::min(newest, std::max(due, beat.train_at(now)));
 }
 
 void Timekeeper::add_warnings(std::vector<std::string>& warnings) const {
@@ -238,21 +243,6 @@ bool Timekeeper::agree(const Voice& one, const Voice& other) const {
 FollowTiming Timekeeper::change(FollowTiming::Event event, Anchor anchor, TrainId last) const {
   return {catalog_.timing().revision + 1, event, period_, anchor, last, step_,
           /*moves_tunings=*/true};
-}
-
-std::optional<IdRuling> rule_on_ids(const Config& config, const HallView& view, NodeId node) {
-  // Reports that have waited for this node look as if their clocks were wrong.
-  if (node.role != Role::frontend || !config.detector.gives_train_ids() || !view.knows_the_time()) {
-    return std::nullopt;
-  }
-  std::vector<IdWitness> witnesses;
-  std::optional<std::size_t> own;
-  for (const auto& [other, peer] : view.peers()) {
-    if (other.role != Role::frontend || view.silence(other) > kWitnessFor) continue;
-    if (other == node) own = witnesses.size();
-    witnesses.push_back({peer.report.ids, peer.clock_ahead});
-  }
-  return own ? rule_on_ids(config.detector, witnesses, *own) : std::nullopt;
 }
 
 }  // namespace trainline

@@ -24,8 +24,8 @@ class Timekeeper {
   // Why no run can start now. Empty if one can.
   [[nodiscard]] std::string hindrance() const;
   // The last train that is known to have been triggered by `now`. Nothing until those have come
-  // that `beat` expects by `asked`, or the IDs have stopped. With no IDs to go by, `beat` is
-  // believed.
+  // that were due by `asked`, or none has come for longer than packets may be held up. With no IDs
+  // to go by, `beat` is believed.
   [[nodiscard]] std::optional<TrainId> last_train_at(const Beat& beat, WallTime asked,
                                                      WallTime now) const;
   void add_warnings(std::vector<std::string>& warnings) const;
@@ -60,8 +60,5 @@ class Timekeeper {
   std::vector<std::string> refuted_;     // A warning for each module that is left out.
   std::size_t frontends_ = 0;            // That are up.
 };
-
-// The answer to what a node has just reported of its train IDs.
-std::optional<IdRuling> rule_on_ids(const Config& config, const HallView& view, NodeId node);
 
 }  // namespace trainline

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/constants_coverage.h"
 #include "catalog/pulse_plan.h"
 #include "sources/burst.h"
 
@@ -33,6 +34,22 @@ std::optional<ReadoutFault> misfit(const RunSettings& run, const Run* dark, unsi
         fmt::format("sends cell {} for pulse {}, and the run has cell {}", cell, pulse.id, wanted)};
   }
   return std::nullopt;
+}
+
+// Why a `photons` run has no count for any pixel of some of these cells, and whether that is so of
+// all of them.
+std::pair<std::string, bool> uncounted(const RunSettings& run, const Run* dark, unsigned module,
+                                       const PackingIntake::PackedTrain& train) {
+  if (run.processing != Processing::photons || dark == nullptr) return {};
+  const std::vector<unsigned> cells = cells_in_use(run, train.pattern);
+  const std::string why = why_counts_are_lost(*dark, module, train.mode, cells, 1);
+  if (why.empty()) return {};
+  const bool are_all = std::ranges::none_of(cells, [&](const unsigned& cell) {
+    return why_counts_are_lost(*dark, module, train.mode, {&cell, 1}, 1).empty();
+  });
+  return {fmt::format("sends frames that the run has no constants for ({})",
+                      why.substr(0, why.find_first_of(".;"))),
+          are_all};
 }
 
 }  // namespace
@@ -86,9 +103,9 @@ void Digitizer::on_peek(NodeId builder, const Peek& peek) {
   host_.tick_within({});
 }
 
-void Digitizer::on_ruling(const std::optional<IdRuling>& ruling) {
+void Digitizer::on_ruling(const IdRuling& ruling) {
   ids_.hear(ruling, host_.now());
-  if (ruling) host_.tick_within({});
+  host_.tick_within({});
 }
 
 bool Digitizer::has_passed(TrainKey train) const {
@@ -329,7 +346,14 @@ void Digitizer::take_into_run(TrainKey train, PackedTrain delivery) {
   if (const Run* run = catalog_.find(train.run);
       run != nullptr && delivery.outcome == Outcome::whole) {
     const Run* dark = catalog_.find(run->settings.dark_run);
-    if (const auto fault = misfit(run->settings, dark, host_.self().index, delivery.pattern)) {
+    std::optional<ReadoutFault> fault =
+        misfit(run->settings, dark, host_.self().index, delivery.pattern);
+    if (!fault && detector_.gives_train_ids()) {
+      const auto [cause, are_all] = uncounted(run->settings, dark, host_.self().index, delivery);
+      if (!cause.empty()) warn(train.train, cause);
+      if (are_all) fault = {Reason::wrong_readout, cause};
+    }
+    if (fault) {
       warn(train.train, fault->cause);
       std::tie(delivery.outcome, delivery.fault) = std::pair(Outcome::failed, *fault);
     }

@@ -36,8 +36,7 @@ class Digitizer {
   // Returns the time until it is next needed.
   Duration advance();
   void on_peek(NodeId builder, const Peek& peek);
-  // A control node has answered a report.
-  void on_ruling(const std::optional<IdRuling>& ruling);
+  void on_ruling(const IdRuling& ruling);
 
   // Whether the train's moment has passed, so that it is either in the buffer or never will be.
   [[nodiscard]] bool has_passed(TrainKey train) const;

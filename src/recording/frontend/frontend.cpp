@@ -28,10 +28,8 @@ Frontend::Frontend(Host& host, const Config& config, Feed feed)
       dispatcher_(host, config, buffer_, log_) {}
 
 void Frontend::on_message(NodeId from, const Message& message, const Bytes& payload) {
-  if (const auto* beat = std::get_if<ControlBeat>(&message);
-      beat != nullptr && from.role == Role::control) {
-    digitizer_.on_ruling(beat->ids);
-  }
+  if (const auto ruling = id_reporter_.ruling_in(from, message)) digitizer_.on_ruling(*ruling);
+  if (std::holds_alternative<IdRuling>(message)) return;
   if (mirror_.on_message(from, message, payload) || log_.on_message(from, message)) return;
   if (from.role == Role::storage) references_.on_message(from, message, payload);
   if (from.role != Role::builder || from.index >= config_.hall.builders) return;
@@ -69,12 +67,7 @@ Duration Frontend::on_tick() {
   const Duration until_trigger = digitizer_.advance();
   mirror_.on_tick();
   verdicts_.on_tick();
-  const bool needs_ruling =
-      digitizer_.standing().awaits_ruling() && !mirror_.catalog().open_runs().empty();
-  if (needs_ruling && host_.now() - asked_for_ruling_ >= kTick) {
-    asked_for_ruling_ = host_.now();
-    mirror_.send_report();
-  }
+  const Duration until_report = id_reporter_.on_tick(digitizer_.standing().report());
   // Tending visits every fragment, so it is done less often when there are hundreds.
   const Duration tending_gap = std::max(
       kTick / 2,
@@ -84,8 +77,8 @@ Duration Frontend::on_tick() {
     let_go_of_stored();
     dispatcher_.on_tick(digitizer_.behind() || digitizer_.shedding(), mirror_.in_contact());
   }
-  return std::min({needs_ruling ? kTick : mirror_.rest(), until_tending(), until_trigger,
-                   references_.on_tick()});
+  return std::min(
+      {until_report, mirror_.rest(), until_tending(), until_trigger, references_.on_tick()});
 }
 
 Duration Frontend::until_tending() const { return std::max(dispatcher_.rest(), kTick); }

@@ -3,6 +3,7 @@
 #include "frontend/digitizer.h"
 #include "frontend/dispatcher.h"
 #include "frontend/fragment_buffer.h"
+#include "frontend/id_reporter.h"
 #include "protocol/catalog_mirror.h"
 #include "protocol/verdict_queue.h"
 
@@ -47,8 +48,8 @@ class Frontend : public Node {
   Digitizer digitizer_;
   Dispatcher dispatcher_;
   VerdictQueue verdicts_{host_, mirror_, 0};  // That builders have passed on.
+  IdReporter id_reporter_{host_, config_, mirror_};
   Instant tended_{};
-  Instant asked_for_ruling_{};
   unsigned relayed_ = 0;
   std::uint64_t sent_bytes_ = 0;
 };

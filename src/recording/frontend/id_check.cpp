@@ -7,7 +7,6 @@ namespace trainline {
 namespace {
 
 constexpr std::size_t kMostOvertaking = 3;  // A source may mix the frames of four trains.
-constexpr Duration kFirstAnswerWithin = 100ms;
 
 }  // namespace
 
@@ -26,11 +25,6 @@ void IdCheck::add(PackedTrain train, bool interrupted, std::uint32_t packets, In
   follow_in_order(now);
 }
 
-void IdCheck::hear(const std::optional<IdRuling>& ruling, Instant now) {
-  answered_ = now;
-  if (ruling) standing_.hear(*ruling, now);
-}
-
 std::vector<IdCheck::PackedTrain> IdCheck::release(Instant now, std::size_t room) {
   using enum IdStretch::Standing;
   follow_in_order(now);
@@ -41,8 +35,6 @@ std::vector<IdCheck::PackedTrain> IdCheck::release(Instant now, std::size_t room
   }
   follower_.advance(now);
 
-  const bool is_answered = answered_ && now - *answered_ < detector_.buffer / 2;
-  const Duration for_ruling = is_answered ? detector_.buffer / 4 : kFirstAnswerWithin;
   std::vector<PackedTrain> trains;
   for (; !unruled_.empty(); unruled_.pop_front()) {
     Held& held = unruled_.front();
@@ -51,11 +43,12 @@ std::vector<IdCheck::PackedTrain> IdCheck::release(Instant now, std::size_t room
     const bool is_crowded = unruled_.size() > room;
     if (standing_.of(held.stretch) == unchecked &&
         (detector_.shape.modules == 1 || (is_crowded && room < detector_.slots()) ||
-         now - held.since > for_ruling)) {
+         now - held.since > detector_.buffer / 4)) {
       standing_.assume_right(held.stretch);
     }
     if (standing_.of(held.stretch) == believed) {
-      trains.push_back(std::move(held.train));
+      if (standing_.pass_on(held.train.train, held.stretch))
+        trains.push_back(std::move(held.train));
     } else if (!is_crowded && now - held.since <= detector_.buffer) {
       break;
     }

@@ -25,8 +25,7 @@ class IdCheck {
 
   // The train must say when it arrived. `packets` is how many a train has.
   void add(PackedTrain train, bool interrupted, std::uint32_t packets, Instant now);
-  // A control node has answered a report.
-  void hear(const std::optional<IdRuling>& ruling, Instant now);
+  void hear(const IdRuling& ruling, Instant now) { standing_.hear(ruling, now); }
   // The trains that are now believed, oldest first. At most `room` others wait on for a ruling.
   std::vector<PackedTrain> release(Instant now, std::size_t room);
 
@@ -55,7 +54,6 @@ class IdCheck {
   RhythmCheck rhythm_;
   std::uint32_t packets_ = 0;
   std::uint64_t unused_triggers_ = 0;  // Since the last train that was believed.
-  std::optional<Instant> answered_;
   // A train passes through these three in turn.
   std::deque<Held> early_;  // They may have overtaken another.
   std::optional<Held> doubted_;

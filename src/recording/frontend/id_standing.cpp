@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <tuple>
 #include <utility>
 
 namespace trainline {
@@ -60,6 +61,13 @@ void IdStanding::hear(const IdRuling& ruling, Instant now) {
     cost_before_ = ruling.serial > checked_ ? first_train_ : stretch_.newest.train;
   }
   checked_ = ruling.serial;
+  if (ruling.taken != TrainId{}) std::tie(yielded_, yielded_from_) = std::tie(ruling, first_train_);
+}
+
+bool IdStanding::pass_on(TrainId train, std::uint64_t serial) {
+  if (serial == yielded_.serial && train <= yielded_.taken) return false;
+  if (serial == stretch_.serial) stretch_.passed_on = train;
+  return true;
 }
 
 std::optional<IdStretch> IdStanding::report() const {
@@ -77,6 +85,10 @@ IdStretch::Standing IdStanding::of(std::uint64_t serial) const {
 }
 
 std::optional<ReadoutFault> IdStanding::objection(TrainId train) const {
+  if (yielded_.serial != 0 && yielded_from_ <= train && train <= yielded_.taken) {
+    return ReadoutFault{Reason::bad_readout,
+                        "gave this train ID to another trigger than some other modules got it for"};
+  }
   if (train < cost_from_ || (!is_refuted_ && train >= cost_before_)) return std::nullopt;
   return ReadoutFault{
       Reason::bad_readout,

@@ -22,6 +22,8 @@ class IdStanding {
   void hear(const IdRuling& ruling, Instant now);
   // No ruling has come in time. That proves nothing, so the stretch is taken as it is.
   void assume_right(std::uint64_t serial) { checked_ = std::max(checked_, serial); }
+  // A believed train is to be stored. False if another trigger's frames may have its ID already.
+  bool pass_on(TrainId train, std::uint64_t serial);
 
   [[nodiscard]] std::optional<IdStretch> report() const;
   [[nodiscard]] IdStretch::Standing of(std::uint64_t serial) const;
@@ -51,6 +53,8 @@ class IdStanding {
   std::int64_t off_by_ = 0;
   TrainId cost_from_{};
   TrainId cost_before_{};
+  IdRuling yielded_;  // The last that has left trains to a refuted module, from this one on:
+  TrainId yielded_from_{};
 };
 
 }  // namespace trainline

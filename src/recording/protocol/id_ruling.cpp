@@ -3,13 +3,12 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <vector>
 
 namespace trainline {
 namespace {
 
 using Standing = IdStretch::Standing;
-
-constexpr Duration kClockNoise = 250ms;  // Reports that are merely late look like this.
 
 std::int64_t difference(std::uint64_t one, std::uint64_t other) {
   return static_cast<std::int64_t>(one - other);
@@ -26,10 +25,26 @@ bool counters_agree(const Beat& beat, const IdStretch& one, const IdStretch& oth
          (one.newest_frame - other.newest_frame) * beat.step == ids * one.frames;
 }
 
-// The ID that `own` gives a trigger, less the one that `other` gives it, if that can be told.
-// `skew` is how far the clock of `own` is ahead. Times are in seconds, as IDs may be far apart.
-std::optional<std::int64_t> offset_between(const DetectorConfig& detector, const IdStretch& own,
-                                           const IdStretch& other, Duration skew) {
+bool began_later(const Beat& beat, const IdStretch& one, const IdStretch& other, Duration skew) {
+  return one.began - skew > other.began + beat.period;
+}
+
+// Only its own IDs have leapt, or it is known to be off.
+bool is_suspect(const Beat& beat, const IdStretch& one, const IdStretch& other, Duration skew) {
+  return one.standing == Standing::refuted ||
+         (one.standing == Standing::unchecked &&
+          (one.serial == 1 || began_later(beat, one, other, skew)));
+}
+
+// The ID that `ours` gives a trigger, less the one that `theirs` gives it, if that can be told.
+// Times are in seconds, as IDs may be far apart.
+std::optional<std::int64_t> offset_between(const DetectorConfig& detector, const IdWitness& ours,
+                                           const IdWitness& theirs, bool in_run) {
+  if (!ours.ids || !theirs.ids) return std::nullopt;
+  const IdStretch& own = *ours.ids;
+  const IdStretch& other = *theirs.ids;
+  const Duration ahead = ours.clock_ahead - theirs.clock_ahead;
+  const Duration skew = abs(ahead) > kMostReportDelay ? ahead : 0ns;
   const Beat& beat = detector.beat;
   const double period = to_seconds(beat.period);
   const double buffer = to_seconds(detector.buffer);
@@ -41,7 +56,11 @@ std::optional<std::int64_t> offset_between(const DetectorConfig& detector, const
     return difference(ids, static_cast<std::uint64_t>(std::llround(apart / period)) * beat.step);
   };
   const auto lag_shows = [&](double expected) {
-    return std::abs(lag - expected) < std::min(std::abs(expected) / 2, to_seconds(kClockNoise));
+    return std::abs(lag - expected) <
+           std::min(std::abs(expected) / 2, to_seconds(kMostReportDelay));
+  };
+  const auto lag_shows_ids = [&](std::int64_t off_by) {
+    return lag_shows(-static_cast<double>(off_by) / beat.step * period);
   };
   const bool are_concurrent = std::abs(by_arrival) < buffer / 2 + period &&
                               other.newest.time + skew > own.began - beat.period / 2 &&
@@ -57,22 +76,37 @@ std::optional<std::int64_t> offset_between(const DetectorConfig& detector, const
     return is_shown ? std::optional<std::int64_t>(0) : std::nullopt;
   };
 
-  if (headers_agree(beat, own, other)) return zero_if(share_frames);
+  if (headers_agree(beat, own, other)) {
+    return zero_if(counters_agree(beat, own, other) ? share_frames : are_concurrent);
+  }
   if (are_concurrent && std::abs(lag) > buffer) return offset_if(by_arrival);
-  // Only its own IDs have leapt, and they have come that much earlier or later since.
-  const bool is_suspect =
-      own.standing == Standing::refuted ||
-      (own.standing == Standing::unchecked && other.began + skew < own.began - beat.period);
-  if (is_suspect && are_concurrent &&
-      lag_shows(-static_cast<double>(own.off_by) / beat.step * period)) {
-    return own.off_by;
+  if (are_concurrent) {
+    if (is_suspect(beat, own, other, skew) && lag_shows_ids(own.off_by)) return own.off_by;
+    const std::int64_t behind = difference(0, static_cast<std::uint64_t>(other.off_by));
+    if (is_suspect(beat, other, own, -skew) && lag_shows_ids(behind)) return behind;
+    const bool rejoins = in_run && own.serial == 1 && own.standing != Standing::believed &&
+                         began_later(beat, own, other, skew);
+    const double unexplained = lag + to_seconds(skew - ours.clock_at_best + theirs.clock_at_best);
+    if (rejoins && std::min(std::abs(lag), std::abs(unexplained)) >
+                       to_seconds(same_trigger_within(beat.period))) {
+      return offset_if(by_arrival);
+    }
   }
   if (!are_counted) {
     return zero_if(are_concurrent && own.frames == other.frames && std::abs(lag) < buffer / 2);
   }
+  const std::optional<double> by_stamps = own.stamp && other.stamp
+                                              ? std::optional(to_seconds(*own.stamp - *other.stamp))
+                                              : std::nullopt;
   if (offset_if(by_module) == 0) {
-    if (!own.stamp || !other.stamp || has_ids_of_its_own(own, beat)) return zero_if(share_frames);
-    by_module = to_seconds(*own.stamp - *other.stamp);
+    if (!by_stamps || has_ids_of_its_own(own, beat)) return zero_if(share_frames);
+    by_module = *by_stamps;
+  } else if (by_stamps && are_concurrent) {
+    // The modules' clocks may have begun at any time, so they must fit too well for chance.
+    const double stamp_lag = *by_stamps - by_ids;
+    if (lag_shows(stamp_lag) && std::abs(std::remainder(stamp_lag, period)) < period / 100) {
+      return offset_if(*by_stamps);
+    }
   }
   // The arrivals tell whether the IDs are off, or the modules were only started at other times.
   if (share_frames && lag_shows(by_module - by_ids)) return offset_if(by_module);
@@ -91,45 +125,60 @@ struct Camp {
 }  // namespace
 
 bool headers_agree(const Beat& beat, const IdStretch& one, const IdStretch& other) {
-  if (one.frames == 0 || has_ids_of_its_own(one, beat)) return counters_agree(beat, one, other);
+  if (one.frames == 0) return false;
+  const bool has_feed = has_ids_of_its_own(one, beat);
+  if (has_feed && counters_agree(beat, one, other)) return true;
   if (!one.stamp || !other.stamp) return false;
-  // Modules are not started at quite the same moment.
+  // Modules are not started at quite the same moment. To outweigh the counters, the times must be
+  // much closer.
   const Beat by_other{beat.period, {{other.newest.train, WallTime{*other.stamp}}}, beat.step};
   return abs(WallTime{*one.stamp} - by_other.trigger_of(one.newest.train)) <=
-         same_trigger_within(beat.period);
+         (has_feed ? beat.period / 10 : same_trigger_within(beat.period));
 }
 
 std::optional<IdRuling> rule_on_ids(const DetectorConfig& detector,
-                                    std::span<const IdWitness> witnesses, std::size_t own) {
+                                    std::span<const IdWitness> witnesses, std::size_t own,
+                                    bool in_run) {
   if (!witnesses[own].ids) return std::nullopt;
   const IdStretch& ids = *witnesses[own].ids;
   std::map<std::int64_t, Camp> camps;
-  unsigned untold = 0;
+  std::vector<std::optional<std::int64_t>> offsets;
   for (std::size_t at = 0; at < witnesses.size(); ++at) {
     const IdWitness& other = witnesses[at];
-    const Duration skew = witnesses[own].clock_ahead - other.clock_ahead;
-    std::optional<std::int64_t> offset;
-    if (at == own) {
-      offset = 0;
-    } else if (other.ids) {
-      offset = offset_between(detector, ids, *other.ids, abs(skew) > kClockNoise ? skew : 0ns);
-    }
-    if (!offset) {
-      ++untold;
-      continue;
-    }
+    const std::optional<std::int64_t> offset =
+        at == own ? 0 : offset_between(detector, witnesses[own], other, in_run);
+    offsets.push_back(offset);
+    if (!offset || !other.ids) continue;
     Camp& camp = camps[*offset];
     camp = {camp.modules + 1, std::max(camp.best, other.ids->standing),
             std::max(camp.seniority, witnesses.size() - at)};
   }
   const auto& [off_by, winner] =
       *std::ranges::max_element(camps, {}, [](const auto& entry) { return entry.second; });
+  IdRuling ruling{ids.serial, off_by};
+  if (off_by != 0) return ruling;
+  const auto untold = std::ranges::count(offsets, std::optional<std::int64_t>());
   const bool is_alone = camps.size() == 1 && winner.modules == 1;
-  if (off_by == 0 &&
-      (winner.modules <= untold || (is_alone && ids.standing == Standing::refuted))) {
+  if (winner.modules <= untold || (is_alone && ids.standing == Standing::refuted)) {
     return std::nullopt;
   }
-  return IdRuling{ids.serial, off_by};
+  if (ids.standing == Standing::believed) return ruling;
+
+  // Modules that have not leapt with the winners are being stored until they hear so. The winners
+  // wait for that, and then leave them the trains that they have taken.
+  const Beat& beat = detector.beat;
+  const std::int64_t within_reach = (detector.buffer / beat.period + 1) * beat.step;
+  for (std::size_t at = 0; at < witnesses.size(); ++at) {
+    const std::optional<IdStretch>& other = witnesses[at].ids;
+    const std::optional<std::int64_t>& offset = offsets[at];
+    const bool is_rival =
+        offset && *offset != 0 && -within_reach <= *offset && *offset <= within_reach;
+    const bool may_be = !offset && ids.standing == Standing::unchecked && ids.off_by != 0;
+    if (!other || !(is_rival || may_be)) continue;
+    if (other->standing == Standing::believed) return std::nullopt;
+    if (is_rival) ruling.taken = std::max(ruling.taken, other->passed_on);
+  }
+  return ruling;
 }
 
 }  // namespace trainline

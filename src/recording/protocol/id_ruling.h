@@ -8,10 +8,14 @@
 
 namespace trainline {
 
+// Reports that are merely late make a clock look this far behind.
+inline constexpr Duration kMostReportDelay = 250ms;
+
 // What a front-end has last said of its module's train IDs.
 struct IdWitness {
   std::optional<IdStretch> ids;
   Duration clock_ahead{};
+  Duration clock_at_best{};  // The same by the least late of its recent reports.
 };
 
 // How far two modules' times for one trigger may differ.
@@ -27,8 +31,10 @@ bool headers_agree(const Beat& beat, const IdStretch& one, const IdStretch& othe
 //
 // Packets are held up and clocks differ, so arrival times alone refute a module only if they are
 // off by more than the buffer. Below that, the modules' own counters or clocks, or a leap of its
-// IDs, must show the same difference as the arrivals do.
+// IDs, must show the same difference as the arrivals do. But a run begins only while the arrivals
+// agree, so `in_run` a front-end that has restarted must pass that test again.
 std::optional<IdRuling> rule_on_ids(const DetectorConfig& detector,
-                                    std::span<const IdWitness> witnesses, std::size_t own);
+                                    std::span<const IdWitness> witnesses, std::size_t own,
+                                    bool in_run);
 
 }  // namespace trainline

@@ -22,12 +22,20 @@ struct IdStretch {
   Standing standing = Standing::unchecked;
   // If it is refuted: as in IdRuling. Otherwise its first ID, less the one that was due.
   std::int64_t off_by = 0;
+  TrainId passed_on{};  // Its newest train that may have been stored. 0 if there is none.
 };
 
-// What a control node makes of a stretch, beside those of the other modules.
+// From a front-end to a builder, which answers with an IdRuling if it can tell.
+struct IdReport {
+  WallTime now{};
+  std::optional<IdStretch> ids;
+};
+
+// What a judge makes of a stretch, beside those of the other modules.
 struct IdRuling {
   std::uint64_t serial = 0;
   std::int64_t off_by = 0;  // The module's ID for a trigger, less the others'.
+  TrainId taken{};  // Up to this one, trains may have another trigger's frames of a refuted module.
 };
 
 }  // namespace trainline

@@ -31,7 +31,7 @@ using Message = std::variant<
     StatusReply, Watch, FramesRequest, LiveTrain, FramesReply, Peek, PeekData, RebuildRequest,
     ReloadRequest, Drain, StorageFull, KeepRequest, KeepPromise, SalvageRequest, WitnessCopyRequest,
     WitnessCopy, RecoverRequest, CatalogQuery, CatalogOffer, CatalogRequest, ExportPoll, ExportJobs,
-    ExportQuery, StreamWish, StreamDeal, TuningRequest, CopyRequest>;
+    ExportQuery, StreamWish, StreamDeal, TuningRequest, CopyRequest, IdReport, IdRuling>;
 
 std::string encode_message(const Message& message);
 std::optional<Message> decode_message(std::string_view bytes);

@@ -15,6 +15,7 @@ constexpr std::uint64_t kFrameNumbers = 1ULL << 62U;  // So that their differenc
 
 // These are for packets with no timestamps, where a hold-up on the way looks like a rest.
 constexpr unsigned kRestsToBelieve = 3;
+constexpr unsigned kSurelyPrompt = 8;  // After so many bursts on the beat, none is under way.
 constexpr Duration kLongestHoldUp = 700ms;
 constexpr std::int64_t kEvenGapWeight = 4;  // Any other gap takes 1 off.
 constexpr std::int64_t kEvenFrom = 20;
@@ -66,7 +67,8 @@ void BurstCutter::advance(Instant now) {
   looked_ = now;
   if (is_even()) phase_ = 1;
   while (!held_.empty()) {
-    const std::optional<std::int64_t> end = is_even() ? end_by_count(now) : end_by_rests(now);
+    std::optional<std::int64_t> end = is_even() ? end_by_count(now) : end_by_rests(now);
+    if (end && !is_even() && !has_stamps_) end = end_in_long_burst(*end, now);
     if (!end) return;
     cut_before(*end, now);
   }
@@ -111,6 +113,14 @@ bool BurstCutter::is_even() const {
   return length_ == 1 || evenness_ >= (has_stamps_ ? length_ : kEvenFrom);
 }
 
+bool BurstCutter::is_on_beat(Duration interval) const {
+  return abs(interval - period_) < period_ / 4;
+}
+
+bool BurstCutter::is_quiet(Instant now) const {
+  return now - heard_ > std::min(std::max(kMostReordering, shortest_rest()), patience_);
+}
+
 std::int64_t BurstCutter::start_of(std::int64_t frame) const {
   return frame - ((frame - phase_) % length_ + length_) % length_;
 }
@@ -152,10 +162,9 @@ std::optional<std::int64_t> BurstCutter::end_by_rests(Instant now) const {
     if (has_stamps_) return is_in_place ? start_of(before.frame) + length_ : next.frame;
     const std::int64_t frames = next.frame - rested->frame;
     const Duration interval = between(*std::exchange(rested, &next), next);
-    const bool is_on_beat = abs(interval - period_) < period_ / 4;
     if (std::exchange(frames_before, frames) != frames) beats = 0;
-    beats = is_on_beat ? beats + 1 : 0;
-    is_ragged |= !is_on_beat && interval < kLongestHoldUp;
+    beats = is_on_beat(interval) ? beats + 1 : 0;
+    is_ragged |= !is_on_beat(interval) && interval < kLongestHoldUp;
     const bool is_in_time =
         (between(first, next) + period_ / 2) / period_ <= (next.frame - start) / length_;
     if (is_in_place && (odd == nullptr || is_in_time)) {
@@ -176,17 +185,64 @@ std::optional<std::int64_t> BurstCutter::end_by_rests(Instant now) const {
   // A burst that is short so far waits for the next frame, which tells whether it has ended.
   const std::int64_t end = last->frame + 1;
   const bool is_overdue = now - first.arrived > patience_;
-  const bool is_quiet =
-      now - heard_ > std::min(std::max(kMostReordering, shortest_rest()), patience_);
   if (end < usual) return std::nullopt;
   if (has_stamps_) {
     const bool is_endless = between(first, *last) > 2 * period_;
-    if ((is_quiet && (end == usual || end - first.frame >= length_)) || is_endless) return end;
+    if ((is_quiet(now) && (end == usual || end - first.frame >= length_)) || is_endless) return end;
     return is_overdue && end - start > 2 * length_ ? std::optional(end) : std::nullopt;
   }
-  if (is_quiet && is_overdue && (is_wary_ || end - first.frame == length_)) return end;
-  const bool is_over = is_overdue || (is_quiet && !is_wary_ && start_of(end) == end);
+  if (is_quiet(now) && is_overdue && (is_wary_ || end - first.frame == length_)) return end;
+  const bool is_over = is_overdue || (is_quiet(now) && !is_wary_ && start_of(end) == end);
   return is_over ? std::optional(usual) : std::nullopt;
+}
+
+// Or before a hole, or the last that has come.
+const BurstCutter::Moment& BurstCutter::last_before_rest(std::int64_t frame) const {
+  const Moment* last = &held_.at(frame).moment;
+  for (auto it = held_.upper_bound(frame); it != held_.end(); ++it) {
+    if (it->first != last->frame + 1 || is_rest(*last, it->second.moment)) break;
+    last = &it->second.moment;
+  }
+  return *last;
+}
+
+// Frames that go on past `usual` with no rest are trains that catch up, or one burst of several
+// trains' length. Packets are never early, so it is the latter if no time is there to be caught up.
+std::optional<std::int64_t> BurstCutter::end_in_long_burst(std::int64_t usual, Instant now) const {
+  const Moment& first = held_.begin()->second.moment;
+  if (usual != first.frame + length_ || !held_.contains(usual) ||
+      between(first, held_.at(usual).moment) > period_ / 2) {
+    return usual;
+  }
+  const Duration gap = past_.empty() ? Duration::max() : first.arrived - past_.front().began;
+  if (gap < period_ / 2) return usual;
+  const std::int64_t end = last_before_rest(first.frame).frame + 1;
+  const std::int64_t frames = end - first.frame;
+  if (end == usual || frames % length_ != 0) return usual;
+  if (!past_.empty() && is_on_beat(gap)) {
+    if (steady_ >= kSurelyPrompt || std::cmp_equal(past_.front().cut.misfit, frames)) return end;
+  } else if (gap < period_ * (frames / length_ + 2)) {
+    return usual;
+  }
+  // After a pause, only the next bursts tell.
+  if (!held_.contains(end)) {
+    return now - first.arrived > period_ * 5 / 4 ? std::optional(usual) : std::nullopt;
+  }
+  const std::int64_t next_end = last_before_rest(end).frame + 1;
+  const Moment& next = held_.at(end).moment;
+  if (!is_on_beat(between(first, next)) || next_end - end > frames) return usual;
+  const auto third = held_.lower_bound(next_end);
+  const Duration rest = (third == held_.end() ? now : third->second.moment.arrived) - next.arrived;
+  if (third == held_.end() && rest <= kLongestHoldUp) return std::nullopt;
+  if (next_end - end != frames || !(is_on_beat(rest) || rest > kLongestHoldUp)) return usual;
+  // Two hold-ups can look the same, but only while there is time to catch up.
+  const bool has_caught_up = third != held_.end() && !past_.empty() &&
+                             is_on_beat(third->second.moment.arrived - past_.front().began -
+                                        period_ * (2 * frames / length_));
+  if (!has_caught_up) return end;
+  const std::int64_t third_end = last_before_rest(third->first).frame + 1;
+  if (third_end > held_.rbegin()->first && !is_quiet(now)) return std::nullopt;
+  return third_end - next_end == frames ? end : usual;
 }
 
 void BurstCutter::cut_before(std::int64_t end, Instant now) {
@@ -198,7 +254,9 @@ void BurstCutter::cut_before(std::int64_t end, Instant now) {
   if (end - first > length_ || (lost_none && end - first < length_)) cut.misfit = end - first;
   is_wary_ = end != start + length_;
   phase_ = end;
-  past_.push_front({start, end, now, cut});
+  const Instant began = held_.begin()->second.moment.arrived;
+  steady_ = !past_.empty() && is_on_beat(began - past_.front().began) ? steady_ + 1 : 0;
+  past_.push_front({start, end, began, now, cut});
   if (past_.size() > kMostPast) past_.pop_back();
   while (!held_.empty() && held_.begin()->first < end) {
     for (const Packet& packet : held_.begin()->second.packets) sink_(packet, cut);

@@ -55,6 +55,7 @@ class BurstCutter {
   struct Past {
     std::int64_t first = 0;
     std::int64_t end = 0;
+    Instant began;
     Instant at;
     Cut cut;
   };
@@ -64,9 +65,14 @@ class BurstCutter {
   [[nodiscard]] bool is_rest(const Moment& earlier, const Moment& later) const;
   [[nodiscard]] Duration shortest_rest() const;
   [[nodiscard]] bool is_even() const;
+  [[nodiscard]] bool is_on_beat(Duration interval) const;
+  [[nodiscard]] bool is_quiet(Instant now) const;
   [[nodiscard]] std::int64_t start_of(std::int64_t frame) const;
   [[nodiscard]] std::optional<std::int64_t> end_by_count(Instant now) const;
   [[nodiscard]] std::optional<std::int64_t> end_by_rests(Instant now) const;
+  [[nodiscard]] const Moment& last_before_rest(std::int64_t frame) const;
+  [[nodiscard]] std::optional<std::int64_t> end_in_long_burst(std::int64_t usual,
+                                                              Instant now) const;
   void cut_before(std::int64_t end, Instant now);
 
   const std::int64_t length_;
@@ -80,6 +86,7 @@ class BurstCutter {
   std::int64_t evenness_ = 0;   // It rises with frames that are spread over the whole period.
   Instant spread_at_{};         // When the last such frame came.
   std::optional<Moment> last_;  // The frame that began last.
+  unsigned steady_ = 0;         // Bursts in a row that have come a period after the one before.
   Instant heard_{};
   Instant looked_{};
   std::map<std::int64_t, Frame> held_;  // By number.

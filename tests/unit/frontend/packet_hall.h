@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "frontend/id_check.h"
-#include "protocol/id_ruling.h"
+#include "protocol/id_judge.h"
 #include "sources/packet_sorter.h"
 
 namespace trainline {
@@ -27,7 +27,7 @@ class PacketHall {
   };
 
   PacketHall(unsigned modules, unsigned frames, Duration period)
-      : detector_{.shape = {modules, frames, 64, 64}}, frontends_(modules), witnesses_(modules) {
+      : detector_{.shape = {modules, frames, 64, 64}}, frontends_(modules), clocks_ahead_(modules) {
     detector_.beat.period = period;
     for (unsigned module = 0; module < modules; ++module) restart(0s, module);
   }
@@ -45,7 +45,9 @@ class PacketHall {
   void restart(Duration at, unsigned module) {
     events_.emplace(at, [=, this] { frontends_[module] = std::make_unique<Front>(*this, module); });
   }
-  void set_clock(unsigned module, Duration ahead) { witnesses_[module].clock_ahead = ahead; }
+  void set_clock(unsigned module, Duration ahead) { clocks_ahead_[module] = ahead; }
+  // Trains come with no frame numbers or timestamps.
+  void act_as_plugin() { is_plugin_ = true; }
   void stop_control() { has_control_ = false; }
 
   std::vector<Stored> run() {
@@ -72,24 +74,29 @@ class PacketHall {
 
     PacketSorter sorter;
     IdCheck ids;
-    std::map<std::uint64_t, std::vector<Tag>> frames;  // By the number of a train's first.
+    std::map<TrainId, std::vector<Tag>> frames;  // By the train's `previous`.
   };
 
   [[nodiscard]] Instant now() const { return Instant{1h + elapsed_}; }
+  [[nodiscard]] WallTime wall() const { return WallTime{now().time_since_epoch()}; }
 
   void take(unsigned module, const PacketSorter::Train& train) {
     Front& front = *frontends_[module];
+    // IdCheck passes `previous` on unread, so it can carry the number of the first frame.
+    std::optional<TrainId> label;
+    if (train.count) label = TrainId{train.count->number};
     for (const PacketSorter::Frame& frame : train.frames) {
-      Tag& tag = front.frames[train.count->number].emplace_back();
+      Tag& tag = front.frames[label.value()].emplace_back();
       std::memcpy(static_cast<void*>(&tag), frame.packets[0], sizeof tag);
     }
     front.ids.add(
         {.outcome = train.fault ? PackedTrain::Outcome::failed : PackedTrain::Outcome::whole,
          .train = train.id,
-         .arrived = WallTime{train.began.time_since_epoch() + witnesses_[module].clock_ahead},
+         .arrived = WallTime{train.began.time_since_epoch() + clocks_ahead_[module]},
          .pattern = {detector_.shape.frames},
+         .previous = label,
          .lost_before = train.lost_before,
-         .count = train.count},
+         .count = is_plugin_ ? std::nullopt : train.count},
         false, 1, now());
   }
 
@@ -98,24 +105,27 @@ class PacketHall {
       Front& front = *frontends_[module];
       front.sorter.advance(now());
       if (has_control_ && (front.ids.standing().awaits_ruling() || elapsed_ % 200ms == 0s)) {
-        witnesses_[module].ids = front.ids.standing().report();
-        front.ids.hear(rule_on_ids(detector_, witnesses_, module), now());
+        const IdReport report{wall() + clocks_ahead_[module], front.ids.standing().report()};
+        if (const auto ruling = judge_.rule(module, report, true, now(), wall())) {
+          front.ids.hear(*ruling, now());
+        }
       }
       for (const PackedTrain& train : front.ids.release(now(), detector_.slots())) {
-        if (train.count)
-          stored_.push_back({module, train.train, front.frames[train.count->number]});
+        if (train.previous) stored_.push_back({module, train.train, front.frames[*train.previous]});
       }
     }
   }
 
   DetectorConfig detector_;
   std::vector<std::unique_ptr<Front>> frontends_;
-  std::vector<IdWitness> witnesses_;
+  std::vector<Duration> clocks_ahead_;
   std::multimap<Duration, std::function<void()>> events_;
   std::deque<std::vector<std::byte>> datagrams_;
   std::vector<Stored> stored_;
   Duration elapsed_{};
+  IdJudge judge_{detector_, now(), wall()};
   bool has_control_ = true;
+  bool is_plugin_ = false;
 };
 
 }  // namespace trainline

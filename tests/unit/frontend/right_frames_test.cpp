@@ -80,7 +80,9 @@ class Script {
       std::vector<PacketHall::Tag> sent;
       for (unsigned at = 0; at < triggers_[trigger].frames; ++at) sent.push_back({trigger, at});
       ASSERT_TRUE(frames == sent) << which << " is cut or mixed";
-      ASSERT_TRUE(!setting_.has_feed || raw(train) == triggers_[trigger].id) << which;
+      ASSERT_TRUE(!setting_.has_feed || module == may_keep_old_ids ||
+                  raw(train) == triggers_[trigger].id)
+          << which;
       ASSERT_EQ(trigger_of.try_emplace(train, trigger).first->second, trigger) << which;
       due_.erase({trigger, module});
     }
@@ -94,6 +96,7 @@ class Script {
   std::uint64_t counter = 1;
   Duration held_from{};  // All packets of this time come at its end.
   Duration held_until{};
+  std::optional<unsigned> may_keep_old_ids;  // A module, for trains that have no other.
 
  private:
   struct Trigger {
@@ -235,6 +238,117 @@ TEST(RightFrames, AModuleWhoseIdsLeapAloneIsLeftOutThoughItsCounterDiffers) {
     script.id += 30;
     script.trains(20);
     script.check();
+  }
+}
+
+void make_counters_useless(Script& script, bool is_plugin) {
+  if (is_plugin) script.hall.act_as_plugin();
+  script.quirks[0].counter_offset = 400'000;
+}
+
+TEST(RightFrames, AnOffsetIsLeftOutAfterARestartThoughNoCounterShowsIt) {
+  for (const bool is_plugin : {false, true}) {
+    for (const Duration period : {100ms, 10ms}) {
+      for (const int trains_before : {0, 100}) {
+        for (const int offset : {-3, -1, 1, 3}) {
+          // Nothing tells that from a source that has come back a little slower or faster.
+          if (is_plugin && trains_before == 0 && abs(period * offset) <= 20ms) continue;
+          SCOPED_TRACE(fmt::format("plugin {}, {} ms, off by {} for {} trains before", is_plugin,
+                                   period / 1ms, offset, trains_before));
+          Script script({.period = period});
+          make_counters_useless(script, is_plugin);
+          script.trains(100);
+          script.quirks[0].id_offset = offset;
+          script.trains(trains_before);
+          script.quirks[0].is_deaf = true;
+          script.trains(20);
+          script.hall.restart(script.time - 1ms, 0);
+          script.quirks[0].is_deaf = false;
+          script.trains(100);
+          script.check();
+        }
+      }
+    }
+  }
+}
+
+TEST(RightFrames, AFrontEndWithAWrongClockIsBelievedAfterItsRestart) {
+  for (const Duration ahead : {-200ms, 100ms, 5000ms}) {
+    Script script({});
+    script.hall.act_as_plugin();
+    script.hall.set_clock(0, ahead);
+    script.quirks[0] = {.may_lack = true, .is_deaf = true};
+    script.trains(20);
+    script.hall.restart(script.time - 1ms, 0);
+    script.quirks[0] = {};
+    script.trains(20);
+    script.check();
+  }
+}
+
+TEST(RightFrames, TimestampsShowASmallOffsetWhereTheCountersDiffer) {
+  for (const Duration period : {10ms, 1ms}) {
+    for (const int offset : {-2, -1, 1}) {
+      Script script({.period = period, .has_stamps = true});
+      script.quirks[0] = {.id_offset = offset, .counter_offset = 400'000};
+      script.trains(1000);
+      script.check();
+    }
+  }
+}
+
+TEST(RightFrames, TimestampsClearAModuleThatIsAsLateAsItsCounterIsAhead) {
+  for (const Duration period : {100ms, 1ms}) {
+    for (const std::int64_t trains : {1, 3}) {
+      Script script({.period = period, .has_stamps = true});
+      script.quirks[2] = {.counter_offset = 4 * trains, .delay = period * trains};
+      script.trains(1000);
+      script.check();
+    }
+  }
+}
+
+TEST(RightFrames, NoTrainMixesTriggersWhenMostModulesLeap) {
+  for (const bool is_plugin : {false, true}) {
+    for (const Duration period : {100ms, 20ms, 2ms}) {
+      for (const int leap : {-3, 1, 3}) {
+        for (const unsigned behind : {0, 2}) {
+          SCOPED_TRACE(fmt::format("plugin {}, {} ms, by {}, without module {}", is_plugin,
+                                   period / 1ms, leap, behind));
+          Script script({.period = period});
+          if (is_plugin) script.hall.act_as_plugin();
+          script.trains(1s / period);
+          for (Script::Quirks& own : script.quirks) own = {.may_lack = true};
+          script.id += leap;
+          script.quirks[behind].id_offset = -leap;
+          script.trains(1s / period);
+          for (Script::Quirks& own : script.quirks) own.may_lack = false;
+          script.trains(1s / period);
+          script.may_keep_old_ids = behind;
+          script.check();
+        }
+      }
+    }
+  }
+}
+
+TEST(RightFrames, WithNeitherIdsNorTimestampsBurstsOfSeveralTrainsAreNeverStored) {
+  for (const Duration period : {1000ms, 100ms, 10ms}) {
+    for (const Duration pause : {0ms, 5030ms}) {
+      for (const int bursts : {1, 2, 30}) {
+        for (const unsigned frames : {8, 12}) {
+          if (pause > 0ms && bursts == 1) continue;  // It may be trains that were held up.
+          SCOPED_TRACE(fmt::format("{} ms, {} of {} frames after {} ms", period / 1ms, bursts,
+                                   frames, pause / 1ms));
+          Script script({.modules = 1, .period = period, .has_feed = false});
+          script.trains(20);
+          script.time += pause;
+          for (int burst = 0; burst < bursts; ++burst) script.trigger(frames);
+          script.trains(20);
+          script.check();
+        }
+      }
+    }
   }
 }
 

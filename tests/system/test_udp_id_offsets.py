@@ -1,0 +1,49 @@
+"""Modules whose train IDs differ are not joined, whatever else goes wrong meanwhile."""
+
+from tagged_detector import FIRST, TaggedDetector, misplaced
+
+from trainline_check.rig import faults
+from trainline_check.rig.waiting import wait_for
+
+
+def shift_ids(detector, modules, by):
+    """From a few triggers on."""
+    since = len(detector.sent_at) + 3
+    detector.id_of = lambda it, module: FIRST + it + by * (module in modules and it > since)
+
+
+def test_an_offset_that_begins_while_no_control_node_answers_is_left_out(rig):
+    detector = TaggedDetector(rig, 3, buffer_s=12)
+    hall, run = detector.hall, detector.start_run()
+    detector.await_saved(run)
+    with faults.paused(hall, *hall.spec.nodes("control")):
+        shift_ids(detector, {0}, 9)
+        detector.await_triggers(45)
+    detector.id_of = lambda trigger, module: FIRST + trigger
+    hall.cli("run", "stop").ok()
+    assert not misplaced(detector.stored(run))
+
+
+def test_an_offset_is_left_out_after_a_restart_while_no_control_node_answers(rig):
+    detector = TaggedDetector(rig, 3, buffer_s=12, counters=[4001, 1, 1], has_stamps=False)
+    hall, run = detector.hall, detector.start_run()
+    detector.await_saved(run)
+    shift_ids(detector, {0}, 20)
+    wait_for("a warning", lambda: "trains lack its module" in hall.cli("status").text)
+    with faults.paused(hall, *hall.spec.nodes("control")):
+        faults.kill(hall, "frontend-0")
+        hall.revive("frontend-0")
+        detector.await_triggers(40)
+    hall.cli("run", "stop").ok()
+    assert not misplaced(detector.stored(run))
+
+
+def test_no_train_mixes_triggers_when_most_modules_ids_leap(rig):
+    detector = TaggedDetector(rig, 3, rate_hz=50, buffer_s=12)
+    run = detector.start_run()
+    detector.await_saved(run)
+    shift_ids(detector, {1, 2}, 3)
+    detector.await_triggers(100)
+    detector.hall.cli("run", "stop").ok()
+    triggers = {(train, tags[0][0]) for (train, _), tags in detector.stored(run).items()}
+    assert len(triggers) == len(dict(triggers))
