@@ -22,12 +22,16 @@ A jump, or a pause that the module's timestamps show too, moves the front-end's 
 
 Those trains wait for the next report, or for a quarter of `buffer_s` if the control nodes are down.
 
-## Left
+## Drift
 
-Drift, and short pauses of a source with no timestamps. `tests/system/test_known_detector.py` shows the first. These were weighed, and none was built:
+An anchor can have a pace of its own, which changed the catalog's format. A front-end gives it one when three corrections in a row show the same rate. Hold-ups move the anchor to and fro, and so give none.
+`tests/unit/frontend/id_follower_test.cpp` shows both. Until the third correction after a front-end's start, times are as they were: for about 12 trains at 5%, and 35 at 1%.
 
-| Option | Against |
+| Not built | Against |
 |---|---|
 | Hold every train that is off the map | Any hold-up of 10 ms then uses up buffer. And at 5% an anchor lasts two trains, which is less than it takes to agree on one |
-| A measured period in each anchor | It changes the catalog's format and every stored map |
 | The arrival time in each verdict | Device values are taken for trains that have no verdict yet |
+
+## Left
+
+Short pauses of a source with no timestamps.

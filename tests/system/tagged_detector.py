@@ -21,7 +21,7 @@ class TaggedDetector:
 
     `frames(trigger)` is the length of a burst, and `id_of(trigger, module)` its bunch ID.
     `pauses[trigger]` is the seconds before it. `counters` has each module's next frame number.
-    `has_stamps` is whether the headers tell the time.
+    `has_stamps` is whether the headers tell the time. `is_lost(trigger, module)` drops a burst.
     """
 
     def __init__(self, rig, modules=1, rate_hz=10, buffer_s=8, keys=None, **changes):
@@ -32,6 +32,7 @@ class TaggedDetector:
         self.id_of = lambda trigger, module: FIRST + trigger
         self.counters, self.pauses, self.period_s = [1] * modules, {}, 1 / rate_hz
         self.has_stamps = True
+        self.is_lost = lambda trigger, module: False
         vars(self).update(changes)
         self.sent_at = []  # By trigger.
         self.is_on = True
@@ -42,8 +43,8 @@ class TaggedDetector:
         rig.stack.callback(self._closed.set)
         await_train_ids(self.hall)
 
-    def start_run(self, *options):
-        return start_raw_run(self.hall, *options)
+    def start_run(self, *options, **settings):
+        return start_raw_run(self.hall, *options, **settings)
 
     def await_triggers(self, count):
         until = len(self.sent_at) + count
@@ -88,15 +89,16 @@ class TaggedDetector:
             taken = stamp + 100 * position if self.has_stamps else 0
             fields = (self.counters[module], 10, 0, bunch_id, taken, module)
             header = HEADER.pack(*fields, 0, 0, 0, position << 8, 0, 3, 2)
-            out.sendto(header + pixels.tobytes(), ("127.0.0.1", self._port + module))
+            if not self.is_lost(trigger, module):
+                out.sendto(header + pixels.tobytes(), ("127.0.0.1", self._port + module))
             self.counters[module] += 1
 
 
-def start_raw_run(hall, *options):
+def start_raw_run(hall, *options, processing="raw"):
     """A start is rightly refused while the sender stalls or catches up, so that is waited out."""
 
     def started():
-        result = hall.cli("run", "start", "--processing", "raw", *options)
+        result = hall.cli("run", "start", "--processing", processing, *options)
         return None if result.code != 0 and "train IDs" in result.text else result.ok().one()
 
     return wait_for("a run to start", started)

@@ -8,31 +8,11 @@ from test_known_requests import known, start_apart
 
 from trainline_check.rig import faults
 from trainline_check.rig.preloads import WrongClock
-from trainline_check.rig.waiting import wait_for
 
 
 def summary_of(hall, run):
     hall.cli("run", "wait", run["run"], timeout_s=60)
     return hall.cli("run", "show", run["run"]).one()
-
-
-def await_triggers(detector, count):
-    until = len(detector.sent_at) + count
-    wait_for("triggers", lambda: len(detector.sent_at) >= until)
-
-
-@known("frames that a front-end has marked as one run's cannot go to the next")
-def test_a_front_ends_pause_between_two_runs_costs_no_train(rig):
-    detector = TaggedDetector(rig, 3)
-    hall = detector.hall
-    for _ in range(3):
-        detector.start_run()
-        await_triggers(detector, 10)
-        with faults.paused(hall, "frontend-0"):
-            hall.cli("run", "stop").ok()
-            run = hall.cli("run", "start", "--trains", 12, "--processing", "raw").one()
-            await_triggers(detector, 6)
-        assert "too late" not in str(summary_of(hall, run)["reasons"])
 
 
 @known("a run's first train is fixed before any front-end has heard of the run")
@@ -44,19 +24,6 @@ def test_a_start_that_is_slow_to_arrive_costs_no_train(rig):
         run.await_trigger(run.first, plus_s=4)
     summary = run.wait(60)
     assert summary["lost"] == 0, summary["reasons"]
-
-
-@known("only the control nodes can take note of a pause of train IDs")
-def test_a_pause_of_train_ids_while_the_control_nodes_are_down_costs_no_train(rig):
-    detector = TaggedDetector(rig, buffer_s=2)
-    hall = detector.hall
-    run = detector.start_run("--trains", 60)
-    await_triggers(detector, 10)
-    with faults.paused(hall, *hall.spec.nodes("control")):
-        detector.pauses[len(detector.sent_at) + 3] = 4
-        await_triggers(detector, 50)
-    summary = summary_of(hall, run)
-    assert summary["lost"] < 10, summary["reasons"]
 
 
 @known("a train has one reason, whatever became of each module")

@@ -47,3 +47,25 @@ def test_no_train_mixes_triggers_when_most_modules_ids_leap(rig):
     detector.hall.cli("run", "stop").ok()
     triggers = {(train, tags[0][0]) for (train, _), tags in detector.stored(run).items()}
     assert len(triggers) == len(dict(triggers))
+
+
+def test_a_run_that_begins_after_a_jump_back_has_no_frames_from_before_it(rig):
+    detector = TaggedDetector(rig, 2, buffer_s=12)
+    detector.await_triggers(45)
+    jump = len(detector.sent_at) + 3
+    detector.id_of = lambda trigger, module: FIRST + trigger - 40 * (trigger >= jump)
+    detector.await_triggers(12)
+    stored = detector.stored(detector.start_run("--trains", 10))
+    assert min(tags[0][0] for tags in stored.values()) >= jump
+
+
+def test_frames_from_after_a_jump_back_fill_no_gap_from_before_it(rig):
+    detector = TaggedDetector(rig, 3, buffer_s=8)
+    run = detector.start_run()
+    detector.await_saved(run)
+    jump = len(detector.sent_at) + 15
+    detector.is_lost = lambda trigger, module: module == 1 and jump - 8 <= trigger < jump
+    detector.id_of = lambda trigger, module: FIRST + trigger - 5 * (trigger >= jump)
+    wait_for("later trains", lambda: len(detector.sent_at) > jump + 20)
+    detector.hall.cli("run", "stop")
+    assert not misplaced(detector.stored(run))

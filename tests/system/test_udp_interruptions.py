@@ -2,8 +2,10 @@
 
 import threading
 
-from tagged_detector import FIRST, FRAMES, TaggedDetector
+import pytest
+from tagged_detector import FIRST, FRAMES, TaggedDetector, misplaced
 
+from trainline_check.rig import faults
 from trainline_check.rig.waiting import wait_for
 
 
@@ -25,3 +27,37 @@ def test_a_run_that_is_stopped_while_packets_are_held_up_has_their_trains(rig):
     threading.Timer(0.5, released.set).start()
     detector.hall.cli("run", "stop").ok()
     assert detector.hall.cli("run", "list").one()["last_train"] >= FIRST + held
+
+
+@pytest.mark.parametrize("before", ["raw", "offset"])
+def test_a_front_ends_pause_between_two_runs_costs_no_train(rig, before):
+    detector = TaggedDetector(rig, 3, buffer_s=30, keys={"gain_stages": "none"})
+    hall = detector.hall
+    if before == "offset":
+        hall.cli("run", "wait", detector.start_run("--dark", "--trains", 8)["run"])
+        wait_for("the offsets", lambda: hall.cli.status()["frontend-0"].get("dark_run"))
+    detector.await_saved(detector.start_run(processing=before))
+    with faults.paused(hall, "frontend-0"):
+        hall.cli("run", "stop").ok()
+        run = detector.start_run("--trains", 12)
+        detector.await_triggers(4)
+    assert not misplaced(detector.stored(run))
+    assert "too late" not in str(detector.ledger(run))
+
+
+def test_pauses_of_train_ids_while_the_control_nodes_are_down_cost_no_train(rig):
+    detector = TaggedDetector(rig, buffer_s=3)
+    hall, run = detector.hall, detector.start_run()
+    detector.await_saved(run)
+    with faults.paused(hall, *hall.spec.nodes("control")):
+        first = len(detector.sent_at) + 10
+        detector.pauses |= {first: 4, first + 10: 3}
+        wait_for("later trains", lambda: len(detector.sent_at) > first + 30)
+    wait_for("verdicts", lambda: detector.ledger(run)[-1]["train_id"] > FIRST + first + 30)
+    hall.cli("run", "stop").ok()
+    stored = detector.stored(run)
+    assert not misplaced(stored)
+    times = {row["train_id"] - FIRST: row["triggered_at"] for row in detector.ledger(run)}
+    for trigger in (first + 5, first + 20):
+        assert (FIRST + trigger, 0) in stored
+        assert abs(times[trigger] - detector.sent_at[trigger]) < 2.5

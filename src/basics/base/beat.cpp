@@ -15,24 +15,25 @@ TrainId Beat::train_at(WallTime time) const {
     return TrainId{static_cast<std::uint64_t>(time.time_since_epoch() / period) * step};
   const auto next = std::ranges::upper_bound(anchors, time, {}, &Anchor::time);
   if (next == anchors.begin()) {
-    const std::uint64_t back = (next->time - time + period - 1ns) / period;
+    const std::uint64_t back = (next->time - time + pace_of(*next) - 1ns) / pace_of(*next);
     return next->train - std::min(back, raw(next->train) / step) * step;
   }
   const Anchor& last = *std::prev(next);
-  const TrainId train = last.train + (time - last.time) / period * step;
+  const TrainId train = last.train + (time - last.time) / pace_of(last) * step;
   return next == anchors.end() ? train : std::min(train, next->train - step);
 }
 
 WallTime Beat::trigger_of(TrainId train) const {
-  const auto span = [this](std::uint64_t trains) {
-    return period * static_cast<std::int64_t>(std::min<std::uint64_t>(trains, kFurthest / period));
+  const auto span = [this](const Anchor& from, std::uint64_t trains) {
+    const Duration pace = pace_of(from);
+    return pace * static_cast<std::int64_t>(std::min<std::uint64_t>(trains, kFurthest / pace));
   };
-  if (anchors.empty()) return WallTime{span(raw(train_from(train)) / step)};
+  if (anchors.empty()) return WallTime{span({}, raw(train_from(train)) / step)};
   const auto next = std::ranges::upper_bound(anchors, train, {}, &Anchor::train);
-  if (next == anchors.begin()) return next->time - span((next->train - train) / step);
+  if (next == anchors.begin()) return next->time - span(*next, (next->train - train) / step);
   const Anchor& last = *std::prev(next);
   const WallTime time =
-      last.time + span(train == last.train ? 0 : (train - last.train - 1) / step + 1);
+      last.time + span(last, train == last.train ? 0 : (train - last.train - 1) / step + 1);
   return next == anchors.end() ? time : std::min(time, next->time);
 }
 

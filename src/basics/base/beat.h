@@ -14,11 +14,16 @@ namespace trainline {
 struct Anchor {
   TrainId train{};
   WallTime time{};
+  Duration
+      pace{};  // From each later train to the next, if that has been found not to be the period.
   auto operator<=>(const Anchor&) const = default;
 };
 
 // IDs that leap further than this, or stay away for longer, end a run.
 inline constexpr Duration kLongestJump = 1min;
+
+// A pause from this length on is remembered until the catalog has it.
+inline constexpr Duration kNotablePause = 250ms;
 
 // How far trains may stray from the times that an anchor predicts, before they need a new one.
 inline Duration anchor_tolerance(Duration period) { return std::max<Duration>(period / 10, 10ms); }
@@ -41,6 +46,9 @@ struct Beat {
   void add(const Anchor& anchor);
   // The same from `train` on, without the anchors that only earlier trains need.
   [[nodiscard]] Beat from(TrainId train) const;
+  [[nodiscard]] Duration pace_of(const Anchor& anchor) const {
+    return anchor.pace > 0ns ? anchor.pace : period;
+  }
   auto operator<=>(const Beat&) const = default;
 };
 
@@ -53,6 +61,7 @@ struct Timing {
   // Of its newest whole train: the last frame's mode, and its frames.
   GainMode mode;
   FramePattern pattern;
+  std::vector<Anchor> resumptions;  // The anchors after its last few pauses, oldest first.
 };
 
 }  // namespace trainline

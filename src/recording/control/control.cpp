@@ -55,7 +55,9 @@ void Control::on_message(NodeId from, const Message& message, const Bytes& paylo
     if (from.role != Role::control) answer(from, *report);
   } else if (const auto* propose = std::get_if<Propose>(&message)) {
     std::vector<Command> commands = propose->commands;
-    std::erase_if(commands, [this](const Command& command) { return comes_too_late(command); });
+    std::erase_if(commands, [this](const Command& command) {
+      return comes_too_late(command) || comes_too_early(command);
+    });
     keeper_.feed().on_proposal(from);
     keeper_.propose(std::move(commands));
   } else if (const auto* subscribe = std::get_if<Subscribe>(&message)) {
@@ -92,12 +94,14 @@ Duration Control::on_tick() {
   coordinates_ = is_coordinator();
   const Timekeeper timekeeper(config_, view_, keeper_.catalog());
   if (coordinates_) keep_time(timekeeper);
+  const bool is_unsure = config_.detector.gives_train_ids() && !view_.knows_the_time();
+  mistimed_from_ = is_unsure ? TrainId{} : timekeeper.mistimed_from();
   readings_.on_tick(coordinates_, timekeeper.sure_until());
   const bool health_has_changed =
       health_.on_tick(std::bind_front(&TablePlanner::helps_to_relieve, &planner_));
   if (coordinates_) planner_.on_tick(health_has_changed);
   if (coordinates_) placer_.on_tick();
-  sweeper_.on_tick(coordinates_);
+  sweeper_.on_tick(coordinates_ && !mistimed_from_);
   if (coordinates_) room_.on_tick();
   exports_.on_tick(coordinates_);
   desk_.on_tick();
@@ -185,6 +189,13 @@ bool Control::comes_too_late(const Command& command) const {
   return retune != nullptr && !keeper_.catalog().open_runs().empty() &&
          retune->tuning.from <
              keeper_.catalog().beat_of(detector).train_at(view_.hall_time() - detector.buffer / 2);
+}
+
+// A verdict fixes its train's time. Its sender will repeat it.
+bool Control::comes_too_early(const Command& command) const {
+  const auto* decide = std::get_if<Decide>(&command);
+  return decide != nullptr && config_.detector.gives_train_ids() &&
+         ((mistimed_from_ && decide->verdict.train >= *mistimed_from_) || !view_.knows_the_time());
 }
 
 // Verdicts that the log replays after a restart are not news.

@@ -46,6 +46,7 @@ class Control : public Node {
  private:
   void keep_time(const Timekeeper& timekeeper);
   [[nodiscard]] bool comes_too_late(const Command& command) const;
+  [[nodiscard]] bool comes_too_early(const Command& command) const;
   void count(const Command& command);
   void send_report();
   [[nodiscard]] bool is_busy() const;
@@ -71,7 +72,8 @@ class Control : public Node {
   ExportDesk exports_;
   IdJudge judge_{config_.detector, host_.now(), host_.wall()};
   Duty duty_ = Duty::serving;
-  bool coordinates_ = false;  // As of the last tick.
+  bool coordinates_ = false;              // As of the last tick.
+  std::optional<TrainId> mistimed_from_;  // Likewise.
   Instant born_;
   Instant reported_{};
   Instant timing_proposed_{};

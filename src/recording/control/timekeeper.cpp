@@ -48,6 +48,7 @@ Timekeeper::Timekeeper(const Config& config, const HallView& view, const Catalog
     if (abs(skew) > kClockNoise) {
       timing.anchor.time -= skew;
       lately.newest.time -= skew;
+      for (Anchor& resumed : timing.resumptions) resumed.time -= skew;
     }
     voices_.push_back({node, timing, {period_, {timing.anchor}, step_}, lately});
   }
@@ -73,9 +74,30 @@ Timekeeper::Timekeeper(const Config& config, const HallView& view, const Catalog
 
 std::optional<FollowTiming> Timekeeper::correction() const {
   if (!majority_) return std::nullopt;
+  if (const std::optional<Anchor> resumed = missed_resumption()) return change(moved, *resumed);
   // A few trains between two pauses get their time before the second is announced.
   const bool had_resumed = catalog_.timing().paused && has_resumed(*majority_);
   return is_silent(*majority_) && !had_resumed ? on_silence(*majority_) : on_trains(*majority_);
+}
+
+std::optional<TrainId> Timekeeper::mistimed_from() const {
+  const std::optional<Anchor> resumed = missed_resumption();
+  return resumed ? std::optional(resumed->train) : std::nullopt;
+}
+
+// The end of a pause that the catalog knows of needs more care, and is left to `on_trains`.
+std::optional<Anchor> Timekeeper::missed_resumption() const {
+  const HallTiming& known = catalog_.timing();
+  if (!majority_ || known.paused || known.beat.anchors.empty() || known.beat.period != period_ ||
+      !is_in_step(*majority_, known.beat)) {
+    return std::nullopt;
+  }
+  for (const Anchor& resumed : majority_->timing.resumptions) {
+    if (resumed.train <= known.beat.anchors.back().train) continue;
+    const Duration pause = resumed.time - known.beat.trigger_of(resumed.train);
+    if (kNotablePause < pause && pause <= kLongestJump) return resumed;
+  }
+  return std::nullopt;
 }
 
 std::optional<FollowTiming> Timekeeper::on_trains(const Voice& voice) const {
@@ -99,13 +121,13 @@ std::optional<FollowTiming> Timekeeper::on_trains(const Voice& voice) const {
   if (!known.paused && off <= anchor_tolerance(period_)) return std::nullopt;
   Anchor anchor = is_news && seen.anchor.train > last.train
                       ? seen.anchor
-                      : Anchor{seen.newest, voice.beat.trigger_of(seen.newest)};
+                      : Anchor{seen.newest, voice.beat.trigger_of(seen.newest), seen.anchor.pace};
   if (!known.paused) return change(moved, anchor);
 
   if (!has_resumed(voice)) return std::nullopt;
   // The new time holds from the first train after the pause, even if that came too unsteadily to
   // be an anchor. Unless the IDs have jumped ahead, it would otherwise seem late by the pause.
-  const Anchor resumed{awaited, voice.beat.trigger_of(awaited)};
+  const Anchor resumed{awaited, voice.beat.trigger_of(awaited), seen.anchor.pace};
   if (resumed.train < anchor.train && resumed.time > before.trigger_of(awaited)) anchor = resumed;
   return change(moved, anchor);
 }
@@ -147,6 +169,8 @@ WallTime Timekeeper::heard_until() const {
 }
 
 WallTime Timekeeper::sure_until() const {
+  if (const auto train = mistimed_from())
+    return catalog_.timing().beat.trigger_of(*train) - period_;
   const WallTime heard = heard_until();
   // A front-end needs three trains to notice a change, and reports it a moment later.
   return heard == WallTime::max() ? heard : heard - 3 * period_ - kClockNoise;

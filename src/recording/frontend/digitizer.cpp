@@ -99,7 +99,9 @@ void Digitizer::on_peek(NodeId builder, const Peek& peek) {
   if (!catalog_.open_runs().empty()) return samples_.refuse(builder, peek);
   samples_.add(builder, peek);
   for (const PackedTrain& stray : strays_) answer_peeks(stray);
-  for (const auto& [since, train] : waiting_) answer_peeks(train);
+  for (const auto& [since, train] : waiting_) {
+    if (!train.run) answer_peeks(train);
+  }
   host_.tick_within({});
 }
 
@@ -298,6 +300,7 @@ bool Digitizer::is_after_interruption(const PackedTrain& delivery) {
 
 // Waiting trains use only the room that fragments leave.
 void Digitizer::sort_waiting() {
+  take_back_cut_trains();
   for (PackedTrain& delivery : ids_.release(host_.now(), buffer_.free_slots())) {
     if (!delivery.run) answer_peeks(delivery);
     waiting_.emplace_back(host_.now(), std::move(delivery));
@@ -310,35 +313,78 @@ void Digitizer::sort_waiting() {
         ids_.follower().has_shifted(it->second.train, beat, host_.now() - detector_.buffer / 4)) {
       break;
     }
-    const bool is_over = try_to_place(it->second) || host_.now() - it->first > detector_.buffer;
+    const bool is_last_chance = host_.now() - it->first > detector_.buffer ||
+                                waiting_.size() > std::max<std::size_t>(buffer_.free_slots(), 1);
+    const bool is_over = try_to_place(it->second, is_last_chance) || is_last_chance;
     it = is_over ? waiting_.erase(it) : std::next(it);
   }
-  while (waiting_.size() > std::max<std::size_t>(buffer_.free_slots(), 1)) waiting_.pop_front();
+}
+
+void Digitizer::take_back_cut_trains() {
+  const auto run_of = [this](const PackedTrain& placed) {
+    return catalog_.find(placed.run.value());
+  };
+  for (; !placed_.empty(); placed_.pop_back()) {
+    const Run* run = run_of(placed_.back());
+    if (run == nullptr || run->contains(placed_.back().train)) break;
+    waiting_.emplace_front(host_.now(), std::move(placed_.back()));
+  }
+  for (; !placed_.empty(); placed_.pop_front()) {
+    const Run* run = run_of(placed_.front());
+    if (run != nullptr && !run->has_verdict(placed_.front().train) &&
+        placed_.size() <= detector_.slots()) {
+      break;
+    }
+  }
 }
 
 // False if the train must wait on.
-bool Digitizer::try_to_place(PackedTrain& delivery) {
+bool Digitizer::try_to_place(PackedTrain& delivery, bool is_last_chance) {
   const TrainId train = delivery.train;
   const WallTime arrived = delivery.arrived.value_or(host_.wall());
   for (const Demand::Window& window : demand_.windows | std::views::reverse) {
-    // Frames that were packed for one run cannot go to another.
-    if (!window.contains(train) || delivery.run.value_or(window.run) != window.run) continue;
+    if (!window.contains(train)) continue;
     const Run* run = catalog_.find(window.run);
     if (run == nullptr || !run->contains(train)) continue;
+    if (ids_.standing().is_across_jump({train, arrived},
+                                       run->settings.beat.trigger_of(run->first))) {
+      continue;
+    }
     // A module whose IDs are far from the others' is not believed. But if a builder is waiting for
-    // this very train, it is our clock that is off.
+    // this very train, it is our clock that is off. And the control nodes may be unable to note a
+    // pause.
     const Fragment* asked = buffer_.find({window.run, train});
     if (abs(arrived - run->settings.beat.trigger_of(train)) > detector_.buffer &&
-        (asked == nullptr || asked->state != Fragment::State::expected)) {
+        (asked == nullptr || asked->state != Fragment::State::expected) &&
+        !(is_last_chance &&
+          ids_.follower().follows_pause({train, arrived}, run->settings.beat, detector_.buffer))) {
       continue;
     }
     TrainId& newest = newest_by_run_[window.run];
-    if (train <= newest) continue;
+    if (train <= newest || !repack_for(*run, delivery)) continue;
     newest = train;
+    placed_.push_back(delivery);
     take_into_run({window.run, train}, std::move(delivery));
     return true;
   }
   return false;
+}
+
+// The run's builders have only its own offsets.
+bool Digitizer::repack_for(const Run& run, PackedTrain& delivery) const {
+  PackingReference& used = delivery.reference;
+  if (delivery.run != run.id && delivery.outcome == PackedTrain::Outcome::whole &&
+      !used.constants.empty() &&
+      (used.crc != references_.for_run(run).crc || used.pulses != run.settings.pulses)) {
+    FragmentLabel label{{{}, delivery.train}, host_.self().index, detector_.shape};
+    label.shape.frames = delivery.pattern.frames;
+    std::optional<PackedStream> stream = without_reference(delivery.stream, label, used);
+    if (!stream) return false;
+    delivery.stream = std::move(*stream);
+    used = {};
+  }
+  delivery.run = run.id;
+  return true;
 }
 
 void Digitizer::take_into_run(TrainKey train, PackedTrain delivery) {

@@ -81,7 +81,9 @@ class Digitizer {
   void follow_id(PackedTrain delivery);
   bool is_after_interruption(const PackedTrain& delivery);
   void sort_waiting();
-  bool try_to_place(PackedTrain& delivery);
+  void take_back_cut_trains();
+  bool try_to_place(PackedTrain& delivery, bool is_last_chance);
+  bool repack_for(const Run& run, PackedTrain& delivery) const;
   void take_into_run(TrainKey train, PackedTrain delivery);
   void sort_strays();
   void answer_peeks(const PackedTrain& delivery);
@@ -105,6 +107,9 @@ class Digitizer {
   // For a detector that gives its own IDs, which takes the place of the strays: trains wait here,
   // oldest first, until the catalog knows both their run and that their time has come.
   std::deque<std::pair<Instant, PackedTrain>> waiting_;
+  // Those that have gone to a run, until their verdicts. That run may have been stopped before
+  // them, and the next begun.
+  std::deque<PackedTrain> placed_;
   IdCheck ids_;
   struct Arrival {
     TrainId train{};

@@ -8,6 +8,8 @@ namespace {
 
 constexpr std::size_t kTrainsToAnchor = 3;  // Fewer may just have been held up on their way.
 constexpr Duration kLongestHoldUp = 500ms;
+constexpr std::size_t kMostResumptions = 16;
+constexpr std::size_t kPacesToBelieve = 3;
 
 }  // namespace
 
@@ -25,7 +27,8 @@ IdFollower::Belief IdFollower::hear(const Train& train, Instant now) {
     if (belief.in_doubted) {
       if (is_jump) {
         jumped_from_ = newest_->arrival.train;
-        anchor_ = doubted->arrival;
+        anchor_ = {doubted->arrival.train, doubted->arrival.time, anchor_.value_or(Anchor{}).pace};
+        resumptions_.clear();
         shifted_at_ = now;
       }
       believe(*doubted, now);
@@ -56,12 +59,20 @@ void IdFollower::advance(Instant now) {
 
 std::optional<Timing> IdFollower::timing(Instant now) const {
   if (!anchor_ || !newest_) return std::nullopt;
-  return Timing{*anchor_, jumped_from_, newest_->arrival.train, now - heard_at_};
+  return Timing{*anchor_, jumped_from_, newest_->arrival.train, now - heard_at_, {},
+                {},       resumptions_};
 }
 
 bool IdFollower::has_shifted(TrainId train, const Beat& beat, Instant since) const {
   return anchor_ && shifted_at_ > since && train >= anchor_->train &&
          abs(lateness({train, beat.trigger_of(train)}, *anchor_)) > anchor_tolerance(period_);
+}
+
+bool IdFollower::follows_pause(const Anchor& arrival, const Beat& beat, Duration within) const {
+  const auto next = std::ranges::upper_bound(resumptions_, arrival.train, {}, &Anchor::train);
+  if (next == resumptions_.begin() || beat.anchors.empty()) return false;
+  const Anchor& resumed = *std::prev(next);
+  return resumed.train > beat.anchors.back().train && abs(lateness(arrival, resumed)) <= within;
 }
 
 // By their IDs. 0 if those do not rise by whole steps.
@@ -107,10 +118,9 @@ void IdFollower::follow_stamps(const Train& train, Instant now) {
   const Duration pause = lateness({train.arrival.train, by_stamps}, newest_->arrival);
   const Duration late = lateness(train.arrival, *anchor_);
   if (std::min(pause, late) <= anchor_tolerance(period_)) return;
-  anchor_ = {train.arrival.train, train.arrival.time - std::max(late - pause, 0ns)};
-  jumped_from_ = {};
+  move_anchor(
+      {train.arrival.train, train.arrival.time - std::max(late - pause, 0ns), anchor_->pace});
   shifted_at_ = now;
-  off_beat_.clear();
 }
 
 void IdFollower::keep_time(const Anchor& train) {
@@ -125,8 +135,35 @@ void IdFollower::keep_time(const Anchor& train) {
 
 // Data can be late but never early, so the earliest of them tells the time best.
 void IdFollower::anchor_off_beat() {
-  Anchor anchor = off_beat_.front();
-  for (const Anchor& other : off_beat_) anchor.time += std::min(0ns, lateness(other, anchor));
+  const auto earliest_at = [this](Duration pace) {
+    Anchor anchor{off_beat_.front().train, off_beat_.front().time, pace};
+    for (const Anchor& other : off_beat_) anchor.time += std::min(0ns, lateness(other, anchor));
+    return anchor;
+  };
+  Anchor anchor = earliest_at(anchor_.value_or(Anchor{}).pace);
+  if (anchor_ && anchor.train > anchor_->train) {
+    // Hold-ups move the anchor to and fro. Another rate moves it the same way each time.
+    const auto trains = std::max<std::int64_t>((anchor.train - anchor_->train) / step_, 1);
+    paces_.push_back((anchor.time - anchor_->time) / trains);
+    if (paces_.size() > kPacesToBelieve) paces_.erase(paces_.begin());
+    const auto [low, high] = std::ranges::minmax(paces_);
+    const Duration pace = (low + high) / 2;
+    const Duration change = abs(pace - Beat{period_}.pace_of(*anchor_));
+    const bool is_steady = paces_.size() == kPacesToBelieve && high - low < change / 2 &&
+                           abs(pace - period_) <= period_ / 9;
+    if (is_steady) anchor = earliest_at(pace);
+  }
+  move_anchor(anchor);
+}
+
+void IdFollower::move_anchor(const Anchor& anchor) {
+  const Duration pause = anchor_ ? lateness(anchor, *anchor_) : 0ns;
+  if (pause > kLongestJump || pause < -kNotablePause) {
+    resumptions_.clear();
+  } else if (pause > kNotablePause) {
+    resumptions_.push_back(anchor);
+    if (resumptions_.size() > kMostResumptions) resumptions_.erase(resumptions_.begin());
+  }
   anchor_ = anchor;
   jumped_from_ = {};
   off_beat_.clear();

@@ -35,6 +35,8 @@ class IdFollower {
   // Whether a jump or a pause after `since` has given the train another time than `beat` has for
   // it.
   [[nodiscard]] bool has_shifted(TrainId train, const Beat& beat, Instant since) const;
+  // Whether pauses that `beat` lacks explain when the train has arrived.
+  [[nodiscard]] bool follows_pause(const Anchor& arrival, const Beat& beat, Duration within) const;
 
  private:
   [[nodiscard]] std::uint64_t trains_between(const Train& earlier, const Train& later) const;
@@ -46,6 +48,7 @@ class IdFollower {
   void follow_stamps(const Train& train, Instant now);
   void keep_time(const Anchor& train);
   void anchor_off_beat();
+  void move_anchor(const Anchor& anchor);
   [[nodiscard]] Duration lateness(const Anchor& train, const Anchor& since) const;
 
   Duration period_;
@@ -56,6 +59,8 @@ class IdFollower {
   std::optional<Train> doubted_;
   std::optional<Anchor> anchor_;
   TrainId jumped_from_{};
+  std::vector<Anchor> resumptions_;    // As in Timing.
+  std::vector<Duration> paces_;        // From each of the last anchors to the next.
   std::optional<Instant> shifted_at_;  // When the anchor last moved for a jump or a pause.
   std::vector<Anchor>
       off_beat_;  // The latest trains, if they agree with each other but not with it.

@@ -29,6 +29,10 @@ std::uint64_t IdStanding::add(const Anchor& train, std::int64_t leap,
                 .frames = count ? frames : 0,
                 .first_frame = count ? count->number : 0,
                 .off_by = leap};
+    if (train.train <= passed_on_) {
+      stretch_.repeats = passed_on_;
+      went_back_ = {passed_on_, train.time};
+    }
     first_train_ = train.train;
     prompt_.clear();
   }
@@ -61,12 +65,16 @@ void IdStanding::hear(const IdRuling& ruling, Instant now) {
     cost_before_ = ruling.serial > checked_ ? first_train_ : stretch_.newest.train;
   }
   checked_ = ruling.serial;
+  if (ruling.serial == stretch_.serial && ruling.repeats >= first_train_) {
+    went_back_ = {ruling.repeats, stretch_.began};
+  }
   if (ruling.taken != TrainId{}) std::tie(yielded_, yielded_from_) = std::tie(ruling, first_train_);
 }
 
 bool IdStanding::pass_on(TrainId train, std::uint64_t serial) {
   if (serial == yielded_.serial && train <= yielded_.taken) return false;
   if (serial == stretch_.serial) stretch_.passed_on = train;
+  passed_on_ = train;
   return true;
 }
 
@@ -82,6 +90,14 @@ IdStretch::Standing IdStanding::of(std::uint64_t serial) const {
   using enum IdStretch::Standing;
   if (is_refuted_) return refuted;
   return serial > checked_ ? unchecked : believed;
+}
+
+// Trains that are further from the jump are kept out of a run by their times.
+bool IdStanding::is_across_jump(const Anchor& train, WallTime moment) const {
+  return train.train <= went_back_.train &&
+         went_back_.time - due(train.train, went_back_) <= 2 * buffer_ &&
+         abs(train.time - went_back_.time) <= buffer_ &&
+         (train.time < went_back_.time) != (moment < went_back_.time);
 }
 
 std::optional<ReadoutFault> IdStanding::objection(TrainId train) const {

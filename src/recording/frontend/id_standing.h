@@ -14,7 +14,7 @@ namespace trainline {
 class IdStanding {
  public:
   explicit IdStanding(const DetectorConfig& detector)
-      : period_(detector.beat.period), step_(detector.beat.step) {}
+      : period_(detector.beat.period), buffer_(detector.buffer), step_(detector.beat.step) {}
 
   // Returns the serial of the train's stretch. `leap` is its ID, less the one that was due.
   std::uint64_t add(const Anchor& train, std::int64_t leap, const std::optional<FrameCount>& count,
@@ -30,6 +30,8 @@ class IdStanding {
   // Its IDs were wrong, and a later one has taken its place.
   [[nodiscard]] bool is_void(std::uint64_t serial) const { return serial < void_before_; }
   [[nodiscard]] bool awaits_ruling() const { return stretch_.serial > checked_; }
+  // Whether the IDs went back between the train and that moment, so that its ID was given twice.
+  [[nodiscard]] bool is_across_jump(const Anchor& train, WallTime moment) const;
   // Why the module's frames of the hall's train were left out, if they were.
   [[nodiscard]] std::optional<ReadoutFault> objection(TrainId train) const;
 
@@ -40,9 +42,12 @@ class IdStanding {
   [[nodiscard]] WallTime due(TrainId train, const Anchor& since) const;
 
   Duration period_;
+  Duration buffer_;
   std::uint32_t step_;
   IdStretch stretch_;
   TrainId first_train_{};
+  TrainId passed_on_{};
+  Anchor went_back_;           // From which train the IDs last did, and when.
   IdStretch believed_;         // The last earlier one that was.
   std::deque<Anchor> prompt_;  // Recent trains, each less late than all that came after it.
   std::uint64_t checked_ = 0;

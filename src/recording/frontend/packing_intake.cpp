@@ -157,7 +157,8 @@ void PackingIntake::deliver(TrainId train, PackedTrain::Outcome outcome,
                        .pattern = std::move(state.pattern),
                        .previous = std::exchange(previous_, train),
                        .lost_before = state.lost_before,
-                       .count = state.count};
+                       .count = state.count,
+                       .reference = state.packer.reference()};
   const bool can_wait = state.run && !group_.ends_with(train);
   forget_train(train);
   {

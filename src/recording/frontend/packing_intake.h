@@ -36,6 +36,7 @@ class PackingIntake final : public Intake {
     std::optional<TrainId> previous;  // Delivered before it, with no interruption between them.
     std::optional<std::uint64_t> lost_before;
     std::optional<FrameCount> count;
+    PackingReference reference;  // That run's.
   };
 
   // `on_delivery` is called on the source's thread. Within a run it is called only for the last

@@ -213,4 +213,30 @@ bool FragmentUnpacker::unpack(const Bytes& record, const FrameSink& sink) {
   return false;
 }
 
+std::optional<PackedStream> without_reference(const PackedStream& stream,
+                                              const FragmentLabel& label,
+                                              const PackingReference& reference) {
+  FragmentUnpacker unpacker(label, reference);
+  FragmentPacker packer(label);
+  std::optional<std::uint8_t> cell;
+  GainMode mode;
+  Bytes previous;
+  const auto pack = [&](std::span<const std::byte> frame) {
+    const Bytes copy = Bytes::allocate(frame.size());
+    std::ranges::copy(frame, copy.data());
+    packer.add(copy.span(), std::exchange(cell, std::nullopt), mode);
+    previous = copy;
+  };
+  const FrameSink sink{.on_frame = pack,
+                       .on_cell = [&](std::uint8_t named) { cell = named; },
+                       .on_mode = [&](GainMode named) { mode = named; }};
+  auto progress = FragmentUnpacker::Progress::more;
+  while (progress == FragmentUnpacker::Progress::more && unpacker.offset() < stream.size()) {
+    const std::size_t offset = unpacker.offset();
+    progress = unpacker.add(offset, stream.slice(offset, stream.size()), stream.size(), sink);
+  }
+  if (progress != FragmentUnpacker::Progress::whole) return std::nullopt;
+  return packer.finish();
+}
+
 }  // namespace trainline

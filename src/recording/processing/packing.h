@@ -52,6 +52,7 @@ class FragmentPacker {
            GainMode mode = {});
 
   [[nodiscard]] unsigned frames() const { return frames_; }
+  [[nodiscard]] const PackingReference& reference() const { return reference_; }
   // Call once. With frames missing, the stream is of use only to `first_frames_of`.
   PackedStream finish();
 
@@ -110,5 +111,10 @@ class FragmentUnpacker {
   std::size_t gathered_ = 0;
   Bytes previous_;
 };
+
+// The same frames, packed against no offsets. Nothing if the stream is not as `label` says.
+std::optional<PackedStream> without_reference(const PackedStream& stream,
+                                              const FragmentLabel& label,
+                                              const PackingReference& reference);
 
 }  // namespace trainline

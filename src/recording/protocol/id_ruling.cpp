@@ -171,6 +171,10 @@ std::optional<IdRuling> rule_on_ids(const DetectorConfig& detector,
   for (std::size_t at = 0; at < witnesses.size(); ++at) {
     const std::optional<IdStretch>& other = witnesses[at].ids;
     const std::optional<std::int64_t>& offset = offsets[at];
+    const Duration skew = witnesses[own].clock_ahead - witnesses[at].clock_ahead;
+    if (other && offset == 0 && ids.began - skew - other->began <= detector.buffer) {
+      ruling.repeats = std::max(ruling.repeats, other->repeats);
+    }
     const bool is_rival =
         offset && *offset != 0 && -within_reach <= *offset && *offset <= within_reach;
     const bool may_be = !offset && ids.standing == Standing::unchecked && ids.off_by != 0;

@@ -23,6 +23,7 @@ struct IdStretch {
   // If it is refuted: as in IdRuling. Otherwise its first ID, less the one that was due.
   std::int64_t off_by = 0;
   TrainId passed_on{};  // Its newest train that may have been stored. 0 if there is none.
+  TrainId repeats{};    // If the IDs went back as it began, the last that had been passed on.
 };
 
 // From a front-end to a builder, which answers with an IdRuling if it can tell.
@@ -36,6 +37,7 @@ struct IdRuling {
   std::uint64_t serial = 0;
   std::int64_t off_by = 0;  // The module's ID for a trigger, less the others'.
   TrainId taken{};  // Up to this one, trains may have another trigger's frames of a refuted module.
+  TrainId repeats{};  // As in IdStretch, by the word of modules that saw more.
 };
 
 }  // namespace trainline
