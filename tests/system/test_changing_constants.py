@@ -1,9 +1,12 @@
 """What a run, a reader or a deletion does with constants that do not fit, or no longer do."""
 
 import expect
+import numpy as np
 import pytest
-from gain_stages import UNKNOWN
-from udp_scenes import HIGH_GAIN, Scenes, level, planes
+import science
+from device_halls import trainline
+from gain_stages import UNKNOWN, write
+from udp_scenes import HIGH_GAIN, SIDE, Scenes, level, planes
 
 from trainline_check.rig.waiting import wait_for
 
@@ -37,3 +40,26 @@ def test_a_train_with_one_cell_that_has_no_constants_keeps_its_other_counts(rig)
     detector.hall.cli("run", "stop").ok()
     detector.hall.cli("run", "wait", run["run"])
     assert detector.medians(run) == {2, 3, UNKNOWN}
+
+
+def test_no_reader_counts_photons_of_an_unknown_energy(rig, tmp_path):
+    detector = Scenes(rig, level(4000))
+    detector.take(pedestal=PEDESTAL)
+    run = detector.record()
+    refusal = detector.hall.cli("fetch", run["run"], tmp_path / "out", "--as", "photons")
+    assert refusal.code == 2 and "wavelength_angstrom" in refusal.text
+    detector.hall.cli("fetch", run["run"], tmp_path / "plain").ok()
+    with pytest.raises(ValueError, match="wavelength"):
+        trainline.open_run(tmp_path / "plain").frames(run["last_train"], calibrated=True)
+
+
+def test_a_deleted_import_does_not_come_back_with_a_later_dark_run(rig, tmp_path):
+    hall = science.start(rig, dark=True, modules=1, frames=1, rows=SIDE, cols=SIDE)
+    hall.cli("constants", "import", write(tmp_path / "mask.h5", mask=np.eye(SIDE)[None])).ok()
+    hall.take_dark()
+    hall.cli("constants", "use", 1).ok()
+    hall.cli("run", "delete", 2, "--yes").ok()
+    refusal = hall.cli("constants", "use", 3)
+    assert refusal.code != 0 and "run 2, which was deleted" in refusal.text
+    hall.cli("run", "delete", 1, "--yes").ok()
+    assert hall.cli("run", "start", "--trains", 1, "--processing", "offset").code == 3

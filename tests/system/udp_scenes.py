@@ -43,6 +43,8 @@ class Scenes:
     def __init__(self, rig, scene, cells=(15,), toml="", modules=1, rate_hz=10, **keys):
         keys |= {"source": "udp", "udp_port": rig.base_port}
         sizes = {"modules": modules, "frames": len(cells), "rows": SIDE, "cols": SIDE}
+        if "buffer_s" in keys:
+            sizes["buffer_s"] = keys.pop("buffer_s")
         spec = rig.spec(
             synthetic=True, extra_toml=toml, detector_keys=keys, rate_hz=rate_hz, **sizes
         )

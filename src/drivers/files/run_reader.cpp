@@ -209,7 +209,8 @@ void RunReader::read_photons(const Train& train, std::span<float> out, unsigned 
   }
   if (gains_misfit_) {
     throw std::invalid_argument(
-        fmt::format("the gains of run {} are for another wavelength, so it cannot be calibrated",
+        fmt::format("the gains of run {} are for another wavelength, or it has none, so it cannot "
+                    "be calibrated",
                     raw(index_.run)));
   }
   const std::vector<const Calibrator*> calibrators = calibrators_of(train);

@@ -124,9 +124,14 @@ std::vector<std::string> warnings(const RunSummary& summary) {
   std::vector<std::string> lines;
   if (const auto why = text_of(run.end_cause).sentence; !why.empty()) lines.emplace_back(why);
   if (run.settings.dark && run.finished() && !run.has_constants()) {
-    lines.emplace_back(run.settings.imported
-                           ? "The import has not finished, so it gives no constants."
-                           : "No train was saved, so this dark run gives no constants.");
+    if (run.settings.imported) {
+      lines.emplace_back("The import has not finished, so it gives no constants.");
+    } else if (run.tally.lost == run.tally.total()) {
+      lines.emplace_back("No train was saved, so this dark run gives no constants.");
+    } else {
+      lines.emplace_back(
+          "This dark run was given up, and gives constants only once all storage nodes are back.");
+    }
   }
   for (const auto& [device, trains] : run.silent_devices) {
     lines.push_back(

@@ -351,6 +351,11 @@ bool Catalog::execute(const DeleteRun& command) {
   run->readings.clear();
   run->exports.clear();
   run->placements.erase(run->placements.begin(), run->placements.find(RangeKey::kConstants));
+  if (command.uid && run->has_constants()) {
+    for (Run& other : state_.runs | std::views::values) {
+      if (may_have_parts_of(other, run->id)) other.deleted_sources.push_back(run->id);
+    }
+  }
 
   // The constants in use may have taken over by way of this run's. Older logs have no `uid`.
   if (command.uid && in_use != nullptr && in_use != run &&
@@ -395,7 +400,8 @@ bool Catalog::execute(const ReviseVerdict& command) {
   const Verdict& verdict = command.verdict;
   Run* run = live_run(command.run);
   if (run == nullptr || !run->is_given_up(verdict.train) ||
-      !verdict.has_more_than(run->verdicts.at(verdict.train)) ||
+      (command.is_final ? run->verdicts.at(verdict.train).has_more_than(verdict)
+                        : !verdict.has_more_than(run->verdicts.at(verdict.train))) ||
       !is_well_formed(verdict, run->settings.shape.modules) || !run->is_in_tune(verdict)) {
     return false;
   }

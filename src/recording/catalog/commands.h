@@ -133,12 +133,14 @@ struct GiveUp {
 struct LengthenRun {
   RunId run{};
   TrainId last{};
+  bool is_final = false;  // Instead, every storage node has said that it has none beyond `last`.
 };
 
 // Storage has more of a train that was given up, after all.
 struct ReviseVerdict {
   RunId run{};
   Verdict verdict;
+  bool is_final = false;  // Instead, every storage node has said that it has no more.
 };
 
 // No run will get a number up to this one.

@@ -37,7 +37,10 @@ const ConstantsPart* gains_in_unit(const Run& dark, GainUnit unit) {
 }
 
 std::string why_gains_misfit(const Run& dark, const RunSettings& run) {
-  if (!run.geometry) return {};
+  if (!run.geometry) {
+    return run.gains_misfit ? "it began with no geometry.wavelength_angstrom, which its gains need"
+                            : "";
+  }
   const double wavelength = run.geometry->wavelength_angstrom;
   for (unsigned module = 0; module < dark.constants.size(); ++module) {
     for (const ConstantsPart& part : dark.constants[module].parts) {
@@ -51,11 +54,6 @@ std::string why_gains_misfit(const Run& dark, const RunSettings& run) {
     }
   }
   return {};
-}
-
-std::string why_not_in_photons(const Run& dark, const RunSettings& run) {
-  if (run.geometry || !run.gains_misfit) return why_gains_misfit(dark, run);
-  return "it began with no geometry.wavelength_angstrom, so the energy of a photon is not known";
 }
 
 std::vector<unsigned> cells_in_use(const RunSettings& run, const FramePattern& sent) {

@@ -15,9 +15,6 @@ const ConstantsPart* gains_in_unit(const Run& dark, GainUnit unit);
 // Why some of the dark run's gains do not count photons of the run's wavelength. Empty if all do.
 std::string why_gains_misfit(const Run& dark, const RunSettings& run);
 
-// Likewise, but for a run that has begun, whose `gains_misfit` may be for want of a wavelength.
-std::string why_not_in_photons(const Run& dark, const RunSettings& run);
-
 // The cells that a train named, or else the run's, in rising order.
 std::vector<unsigned> cells_in_use(const RunSettings& run, const FramePattern& sent);
 

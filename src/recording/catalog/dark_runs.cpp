@@ -111,7 +111,7 @@ const Run* last_chosen(const Catalog& catalog, const Shape& shape) {
   const Run* chosen = nullptr;
   for (const Run& run : catalog.runs() | std::views::values) {
     if (run.choice.number > (chosen == nullptr ? 0 : chosen->choice.number) &&
-        is_dark_of(run, shape)) {
+        is_dark_of(run, shape) && why_unusable(run).empty()) {
       chosen = &run;
     }
   }
@@ -135,6 +135,11 @@ std::string why_unusable(const Run& dark) {
   if (dark.by_reason.contains(Reason::given_up)) return "some of its trains were given up";
   if (dark.may_be_longer()) return "it was closed without the storage nodes that know its end";
   if (!dark.has_constants()) return dark.finished() ? "no train was saved" : "it has not finished";
+  for (const RunId source : dark.deleted_sources) {
+    if (may_have_parts_of(dark, source)) {
+      return fmt::format("it has parts of the constants of run {}, which was deleted", raw(source));
+    }
+  }
   for (const ModuleConstants& module : dark.constants) {
     if (module.only_fixed_gain) {
       return "its frames were taken in fixed gain (fixg1 or fixg2), for which there are no "
@@ -220,18 +225,23 @@ RunId dark_to_renew(const Catalog& catalog, const Shape& shape) {
   return in_use != nullptr && is_renewed_by_next_dark(*in_use) ? in_use->id : RunId{};
 }
 
-const Run* heir_in_use(const Catalog& catalog, const Run& dark) {
-  const Run* in_use = dark_in_use(catalog, dark.settings.shape);
-  if (in_use == nullptr || in_use->id == dark.id) return nullptr;
-  for (const ModuleConstants& module : in_use->constants) {
+bool may_have_parts_of(const Run& heir, RunId source) {
+  if (!heir.settings.dark || heir.id == source) return false;
+  if (!heir.has_constants()) return heir.settings.dark_run != RunId{};
+  for (const ModuleConstants& module : heir.constants) {
     for (const ConstantsPart& part : module.parts) {
       // Nominal gains come from the configuration.
       const bool is_nominal =
           part.kind == ConstantsPart::Kind::gains && part.unit == GainUnit::nominal;
-      if (part.run == dark.id && !is_nominal) return in_use;
+      if (part.run == source && !is_nominal) return true;
     }
   }
-  return nullptr;
+  return false;
+}
+
+const Run* heir_in_use(const Catalog& catalog, const Run& dark) {
+  const Run* in_use = dark_in_use(catalog, dark.settings.shape);
+  return in_use != nullptr && may_have_parts_of(*in_use, dark.id) ? in_use : nullptr;
 }
 
 bool can_be_renewed(const Catalog& catalog, const Shape& shape, RunId dark) {

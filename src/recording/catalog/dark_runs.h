@@ -47,6 +47,9 @@ inline bool is_renewed_by_next_dark(const Run& dark) {
 // Whose constants a dark run would renew now, or 0.
 RunId dark_to_renew(const Catalog& catalog, const Shape& shape);
 
+// Whether `heir` has taken over parts of that dark run's constants, or may be about to.
+bool may_have_parts_of(const Run& heir, RunId source);
+
 // The dark run in use, if it has taken over parts of this other one's constants.
 const Run* heir_in_use(const Catalog& catalog, const Run& dark);
 

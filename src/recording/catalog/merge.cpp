@@ -330,7 +330,14 @@ bool Catalog::execute(const CancelRunNumberGap& /*command*/) {
 
 bool Catalog::execute(const LengthenRun& command) {
   Run* run = live_run(command.run);
-  if (run == nullptr || !run->may_be_longer() || !lengthen(*run, command.last)) return false;
+  if (run == nullptr || !run->may_be_longer()) return false;
+  if (command.is_final) {
+    if (run->last != command.last || !run->all_decided()) return false;
+    run->gives_up = false;
+    close_what_is_decided(*run, command.last);
+    return true;
+  }
+  if (!lengthen(*run, command.last)) return false;
   run->in_doubt_through = std::max(run->in_doubt_through, run->last);
   open_runs_.insert(run->id);
   return true;

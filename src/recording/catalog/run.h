@@ -159,6 +159,7 @@ struct Run {
   // The newest that this catalog, or one that was merged into it, has called saved. The run never
   // ends before it. 0 for runs that began under release 0.3.1 or earlier.
   TrainId newest_saved{};
+  std::vector<RunId> deleted_sources;  // Deleted dark runs, of whose constants it may have parts.
 
   // Null if the coordinator has not published one.
   [[nodiscard]] const StorageTable* table_at(TrainId train) const;

@@ -100,7 +100,7 @@ RunSettings settings_for(const Config& config, const Catalog& catalog,
     settings.dark_run = dark_to_renew(catalog, settings.shape);
   } else if (dark != nullptr) {
     (settings.needs_constants() ? settings.dark_run : settings.measured_with) = dark->id;
-    settings.gains_misfit = !why_gains_misfit(*dark, settings).empty();
+    settings.gains_misfit = gains_misfit(config, *dark, settings);
   } else if (const Run* first = pending_dark(catalog, settings.shape)) {
     settings.measured_with = first->id;
   }

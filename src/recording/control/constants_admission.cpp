@@ -19,8 +19,7 @@ std::string why_energy_is_unknown(const Config& config, const Run& dark,
     return "the gains are in ADU a keV; give geometry.wavelength_angstrom";
   }
   const bool counts = settings.processing == Processing::photons;
-  if (counts && !settings.geometry && config.processing.follows_wavelength &&
-      gains_in_unit(dark, GainUnit::nominal) != nullptr) {
+  if (counts && !settings.geometry && gains_misfit(config, dark, settings)) {
     return "the gains are nominal, and the energy of a photon is not known; give "
            "geometry.wavelength_angstrom or processing.adu_per_photon";
   }
@@ -51,6 +50,13 @@ std::string why_photons_are_lost(const Config& config, const HallView& view,
 }
 
 }  // namespace
+
+bool gains_misfit(const Config& config, const Run& dark, const RunSettings& settings) {
+  if (settings.geometry) return !why_gains_misfit(dark, settings).empty();
+  return gains_in_unit(dark, GainUnit::per_kev) != nullptr ||
+         (config.processing.follows_wavelength &&
+          gains_in_unit(dark, GainUnit::nominal) != nullptr);
+}
 
 std::string why_offsets_misfit(const Catalog& catalog, const HallView& view,
                                const RunSettings& settings) {
