@@ -116,4 +116,12 @@ Two other forms failed in the unit tests. Half of the idle time is too little be
 the hall rebuilt 0.4 trains a second while five links were a fifth idle. The links would allow about 3. A rebuild took 2 to 48 s, by helper, and an asker that has two trains under way soon waits for the slowest.
 Choosing helpers by their speed is the next step. All askers must still agree, or each train is rebuilt twice.
 
+More trains under way do not cure it. A model tried that in the simulator, with 16 modules on 8 nodes, and counted the pieces restored in 19 s of beam, of 608:
+
+| Trains under way in a pass | 1 | 2 | 4 | 8 |
+|---|---|---|---|---|
+| Refill, links 48% full | 65 | 84 | 120 | 154 |
+| Refill, 71% | 39 | 41 | 46 | 48 |
+| A dead node's share, 71% before its death | 47 | 60 | 61 | 47 |
+
 Beside a run at 85%, a refill can take minutes. The benchmark used to record until it ended, and two such runs side by side used up the machine's memory. Each row now lasts about 10 s.

@@ -74,6 +74,19 @@ TEST_P(Salvaged, ParityGoesRoundAFullMachine) {
   EXPECT_EQ(run.tally.complete, kTrains);
 }
 
+TEST_P(Salvaged, PiecesOfEverNewAttemptsKeepNoRunOpenOnFullDisks) {
+  const auto& run = crash_before_parity(2);
+  hall->disks[1].capacity = hall->disks[1].used_bytes();
+  start_all();
+  Piece piece = hall->disks[0].image().files.begin()->second.records.begin()->second.piece;
+  for (std::uint64_t attempt = 1; attempt * 1s < 2 * patience && !run.all_decided(); ++attempt) {
+    piece.info.key.attempt = AttemptId{attempt};
+    hall->disks[0].store({&piece, 1});
+    hall->wait(1s);
+  }
+  EXPECT_TRUE(run.all_decided());
+}
+
 TEST_P(Salvaged, TheyWaitUntilStorageCanWriteAgain) {
   const auto& run = crash_before_parity();
   start_all();

@@ -64,9 +64,15 @@ unsigned count_absent(const HallView& view, Role role) {
   });
 }
 
+// Of the attempt that has most. Builders that keep trying add pieces, but get no further.
 std::size_t count_pieces(const Survey& survey, TrainId train) {
-  return std::distance(survey.pieces.lower_bound({survey.range, train, {}, {}}),
-                       survey.pieces.lower_bound({survey.range, train + 1, {}, {}}));
+  std::map<AttemptId, std::size_t> counts;
+  std::size_t most = 0;
+  for (auto it = survey.pieces.lower_bound({survey.range, train, {}, {}});
+       it != survey.pieces.end() && it->first.train == train; ++it) {
+    most = std::max(most, ++counts[it->first.attempt]);
+  }
+  return most;
 }
 
 }  // namespace
