@@ -8,7 +8,7 @@ A model that had not written the code found this, on real processes of 0.3.1. A 
 
 ## Fix
 
-`Motor` has bluesky's `pause` and `resume`. `resume` gives the move again, and returns on arrival. A move that the plan itself or an earlier plan stopped is not revived.
+`Motor` has bluesky's `pause`, which puts the move among the messages that the RunEngine will repeat, unless it is there. A move that the plan itself or an earlier plan stopped is not revived.
 
 ## Tests
 
@@ -16,4 +16,7 @@ A model that had not written the code found this, on real processes of 0.3.1. A 
 
 ## Cost, and what was tried
 
-Motors resume one after another, and before a suspender's `post_plan`. Leaving the status pending would not help, because the RunEngine forgets a group when its wait is cancelled. No public interface tells a device whether its move will be repeated.
+Leaving the status pending would not help, because the RunEngine forgets a group when its wait is cancelled.
+
+The first fix made the whole move in `resume`. A model that tested it found that neither Ctrl-C, a pause nor a suspension could stop that move, since the RunEngine was still paused. `test_a_resumed_move_can_be_paused_again` shows it.
+No public interface tells a device whether its move will be repeated, so the fix reaches into the RunEngine. If a release of bluesky moves those messages, resuming fails with the reason.

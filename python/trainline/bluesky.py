@@ -5,9 +5,9 @@ import re
 import threading
 import time
 import warnings
+from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future
-from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, ClassVar, Self
 
@@ -124,16 +124,18 @@ def _present_plan() -> object:
         return None
 
 
-async def _finish(action: Action) -> None:
-    while not action.done:
-        await asyncio.sleep(0.02)
-    action.wait()
+def _messages_to_repeat(plan: Any) -> deque[Any] | None:
+    """Those since the last checkpoint. The RunEngine has no public way to them."""
+    try:
+        messages = plan.get_coro().cr_frame.f_locals["self"]._msg_cache
+    except (AttributeError, KeyError):
+        return None
+    return messages if isinstance(messages, deque) else None
 
 
 @dataclass
 class _Move(_Write):
     plan: object = None
-    stop: Action | None = None
 
 
 class Motor(Signal):
@@ -143,11 +145,11 @@ class Motor(Signal):
         super().__init__(device, "actualPosition", name or re.sub(r"\W+", "_", device.name))
         self._move: _Move | None = None  # Given since the last `stop`.
         self._stopped: _Move | None = None  # Cut short by the last `stop`.
-        self._owed: _Move | None = None  # Cut short by a pause.
+        self._abandoned: _Move | None = None  # Cut short by a pause, and not to be repeated.
 
     def set(self, value: Any) -> Status:
         self._move = _Move(value, self.device.set("targetPosition", value), plan=_present_plan())
-        self._stopped = self._owed = None
+        self._stopped = self._abandoned = None
         return Status(self._move.wait)
 
     def locate(self) -> dict[str, float]:
@@ -159,29 +161,28 @@ class Motor(Signal):
         self._stopped = move = move if move and success and not move.action.done else None
         if move:
             move.pardoned = True
-        stop = self.device.call("stop")
-        if move:
-            move.stop = stop
+        self.device.call("stop")
 
     def pause(self) -> None:
-        """The RunEngine calls this just after the `stop` of a pause or a suspension."""
-        move = self._stopped or self._owed
-        self._owed = move if move and move.plan is _present_plan() else None
+        """Has the RunEngine repeat the move that its `stop` has just cut short, also if that is
+        from before the last checkpoint. A move in `resume` could not be paused."""
+        from bluesky import Msg
+
+        move, self._stopped = self._stopped, None
+        if not move or move.plan is not _present_plan():
+            return
+        messages = _messages_to_repeat(move.plan)
+        if messages is None:
+            self._abandoned = move
+        elif not any(it.command == "set" and it.obj is self for it in messages):
+            group = f"resumed move of {self.name}"
+            messages.appendleft(Msg("wait", group=group))
+            messages.appendleft(Msg("set", self, move.value, group=group))
 
     async def resume(self) -> None:
-        """Completes the move that the pause cut short, and raises if the motor does not arrive.
-
-        The RunEngine itself repeats only the moves since its last checkpoint.
-        """
-        if not (move := self._owed):
-            return
-        if move.stop:
-            with suppress(TrainlineError):
-                await _finish(move.stop)
-        action = self.device.set("targetPosition", move.value)
-        self._move = _Move(move.value, action, plan=move.plan)
-        await _finish(action)
-        self._owed = None
+        move = self._abandoned
+        if move and isinstance(move.plan, asyncio.Task) and not move.plan.done():
+            raise Failed(f"{self.name} was stopped on its way to {move.value}, and cannot go on")
 
 
 @dataclass

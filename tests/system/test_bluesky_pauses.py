@@ -1,13 +1,14 @@
 """A move that a pause cut short does not count as arrived."""
 
 import asyncio
+from concurrent.futures import ThreadPoolExecutor
 
 import device_halls
 import pytest
 from bluesky import RunEngine
 from bluesky import plan_stubs as stubs
 from bluesky.utils import RunEngineInterrupted
-from device_halls import MOTOR
+from device_halls import MOTOR, await_value
 
 
 @pytest.fixture
@@ -40,6 +41,34 @@ def test_a_paused_move_arrives_before_the_plan_goes_on(motor, checkpoint):
 
     pause_and_resume(RunEngine(), motor, plan())
     assert positions == [4]
+
+
+@pytest.mark.parametrize("checkpoint", [True, False])
+def test_a_resumed_move_can_be_paused_again(motor, checkpoint):
+    def plan():
+        yield from stubs.abs_set(motor, 4, group="move")
+        if checkpoint:
+            yield from stubs.checkpoint()
+        yield from stubs.pause()
+        yield from stubs.wait("move")
+
+    def pause_again():
+        try:
+            await_value(motor.device, "state", "MOVING")
+            engine.request_pause()
+            await_value(motor.device, "state", "ON")
+        finally:
+            motor.device.set("speed", 10)
+
+    engine = RunEngine()
+    with pytest.raises(RunEngineInterrupted):
+        engine(plan())
+    with ThreadPoolExecutor() as pool, pytest.raises(RunEngineInterrupted):
+        pool.submit(pause_again)
+        engine.resume()
+    assert motor.device.actualPosition < 1
+    engine.resume()
+    assert motor.device.actualPosition == 4
 
 
 def test_a_suspended_move_arrives_before_the_plan_goes_on(motor):

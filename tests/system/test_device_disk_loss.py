@@ -127,3 +127,22 @@ def test_a_folder_that_was_taken_over_replaces_the_whole_copy(rig, tmp_path):
             shutil.copytree(contents, folder)
         hall.revive(SERVER)
         assert motor.lockedBy == ""
+
+
+def test_a_disk_that_is_mounted_late_undoes_no_newer_setting(rig, tmp_path):
+    hall, devices = start_with_valve(rig)
+    motor, folder = devices["MOTOR"], hall.folders[SERVER]
+    faults.kill(hall, "control-1", "control-2")
+    for speed in range(1, 6):
+        motor.speed = speed
+    faults.kill(hall, SERVER)
+    disk = shutil.move(folder, tmp_path / "disk")
+    hall.revive("control-1", "control-2")
+    hall.revive(SERVER)
+    motor.speed = 77
+    lock_and_await_copy(hall, motor, "my-scan")
+    faults.kill(hall, SERVER)
+    hall.wipe(SERVER)
+    shutil.move(disk, folder)
+    hall.revive(SERVER)
+    assert (motor.speed, motor.lockedBy) == (77, "my-scan")

@@ -14,6 +14,7 @@ namespace {
 // Stored under a name that no device can have.
 constexpr const char* kOwner = "*";
 constexpr const char* kRound = "copy round";
+constexpr std::int64_t kRoundsPerLife = std::int64_t{1} << 36;
 
 constexpr std::size_t kMostPerCall = 100;
 constexpr std::size_t kFullCallBytes = 100'000;  // One value of 64 KiB may come on top.
@@ -101,14 +102,17 @@ void SettingsCopy::reconcile(std::map<std::string, SettingsStore::Values>& store
   const auto* mark = std::get_if<std::int64_t>(&stored[kOwner][kRound]);
   const std::int64_t disks_round = mark != nullptr ? *mark : 0;
   std::int64_t round = disks_round;
+  for (const auto& [name, copy] : copies) round = std::max(round, copy.round);
+  round += kRoundsPerLife - round % kRoundsPerLife;
+  registry_.put_copies(server_, {{kOwner, to_archive(Copy{round})}});
+  copies.erase(kOwner);
   std::map<std::string, SettingsStore::Values> missed;
   for (const auto& [name, copy] : copies) {
-    round = std::max(round, copy.round);
     if (copy.round <= disks_round) continue;
     stored[copy.device][copy.property] = missed[copy.device][copy.property] = copy.value;
   }
   for (const auto& [device, values] : missed) store(device, values);
-  if (round != disks_round) store(kOwner, {{kRound, round}});
+  store(kOwner, {{kRound, round}});
   if (!missed.empty()) {
     spdlog::warn(
         "its folder is empty or old, so {} device(s) get their settings and locks from the control "

@@ -18,7 +18,9 @@ namespace trainline::devices {
 // disk is lost or replaced by an old one.
 //
 // Values are copied in numbered rounds, and a round's number is on the disk before any of it is
-// sent. So a copy with a higher number than the disk's is one that this disk has never had.
+// sent. So a copy with a higher number than the disk's is one that this disk has never had. Each
+// life reserves its numbers in the registry, since an absent disk may have rounds that it never
+// sent.
 class SettingsCopy {
  public:
   SettingsCopy(const Config& config, std::string server, SettingsStore& settings);
