@@ -179,8 +179,8 @@ class Device:
         if trains is not None:
             if len(trains) != 2:
                 raise Invalid("trains must be two IDs: the first and the last")
-            beat = self._hall._config.beat()
             begin, after = (max(0, min(2**64 - 1, it)) for it in (trains[0], trains[1] + 1))
+            beat = self._hall._config.beat_of_train(begin)
             span = (beat.trigger_of(begin), beat.trigger_of(after) - 1)
         first, last = (int(max(0, min(_LAST_NS, ns))) for ns in span)
         return self._hall._core.history(self.name, name, first, last, self._hall.timeout)

@@ -6,7 +6,7 @@ import pytest
 import science
 from device_halls import trainline
 from gain_stages import UNKNOWN, write
-from udp_scenes import HIGH_GAIN, SIDE, Scenes, level, planes
+from udp_scenes import HIGH_GAIN, SIDE, Scenes, beam, level, planes
 
 from trainline_check.rig.waiting import wait_for
 
@@ -63,3 +63,22 @@ def test_a_deleted_import_does_not_come_back_with_a_later_dark_run(rig, tmp_path
     assert refusal.code != 0 and "run 2, which was deleted" in refusal.text
     hall.cli("run", "delete", 1, "--yes").ok()
     assert hall.cli("run", "start", "--trains", 1, "--processing", "offset").code == 3
+
+
+def test_live_photons_between_runs_follow_a_new_wavelength(rig):
+    device = '[[devices]]\nname = "D"\nclass = "detector"\n'
+    detector = Scenes(rig, level(3000 + 10 * 254), toml=beam(1.0) + device)
+    detector.take("--gain-unit", "kev", pedestal=PEDESTAL, gain=planes(41, -1.439, -0.1145))
+    config = detector.hall.cli.config
+    live = trainline.connect(config)["D"]
+
+    def photons():
+        live.measure(3).wait(30)
+        return round((live.meanIntensity or 0) / SIDE**2)
+
+    config.write_text(config.read_text().replace(beam(1.0), beam(2.0)))
+    detector.hall.cli("reload").ok()
+    wait_for("the reloaded wavelength", lambda: photons() == 10)
+    config.write_text(config.read_text().replace(beam(2.0), beam(1.0)))
+    detector.record()
+    wait_for("the run's wavelength", lambda: photons() == 5)

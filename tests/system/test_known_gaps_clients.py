@@ -10,7 +10,6 @@ from test_known_gaps_catalog import tiny
 from test_known_requests import known
 from test_lasting_clients import MOTOR
 from test_true_reading import LAB, Lab
-from udp_scenes import SIDE, Scenes, beam, level, planes
 
 from trainline_check.rig.preloads import WrongClock
 
@@ -39,21 +38,6 @@ def test_a_large_integer_stays_exact_when_runs_are_joined(rig, tmp_path):
     first, second = runs
     assert int(second["LAB", "stamp"].ndarray()[-1]) == stamp
     assert int(first.union(second)["LAB", "stamp"].ndarray()[-1]) == stamp
-
-
-@known("between runs, a builder goes by the geometry that it read as it started")
-def test_live_photons_between_runs_follow_a_new_wavelength(rig):
-    detector = Scenes(rig, level(3000 + 10 * 254), toml=beam(1.0) + DETECTOR)
-    constants = {"pedestal": planes(3000, 14000, 15000), "gain": planes(41, -1.439, -0.1145)}
-    detector.take("--gain-unit", "kev", **constants)
-    config = detector.hall.cli.config
-    config.write_text(config.read_text().replace(beam(1.0), beam(2.0)))
-    detector.hall.cli("reload").ok()
-    assert detector.counts() == {10}
-    detector.show(level(3000 + 10 * 254))
-    device = trainline.connect(config)["D"]
-    device.measure(3).wait(30)
-    assert round(device.meanIntensity / SIDE**2) == 10
 
 
 SKIPPED = """

@@ -7,7 +7,7 @@ import device_halls
 import pytest
 import science
 from device_halls import trainline
-from test_lasting_clients import MOTOR, SMALL, with_another_rate
+from test_lasting_clients import MOTOR, SMALL
 
 from trainline_check.rig import faults
 from trainline_check.rig.preloads import WrongClock
@@ -73,15 +73,6 @@ def test_a_stream_with_a_fast_clock_has_the_devices_values(rig, tmp_path):
     clock, path = WrongClock(tmp_path, 2), f"PYTHONPATH={device_halls.BUILD / 'python'}"
     argv = [*clock.wrapper, path, sys.executable, "-c", VALUES, hall.cli.config]
     assert int(subprocess.check_output(argv, timeout=120)) < 3
-
-
-@known("history finds a train's time by the present timing, not by that of its run")
-def test_history_by_train_outlasts_a_change_of_timing(rig):
-    hall, connection = with_motor(rig)
-    run = connection.start_run(2).wait()
-    connection["X"].speed = 7
-    history = with_another_rate(hall)["X"].history("speed", trains=(run.first_train,) * 2)
-    assert [it.value for it in history] == [10]
 
 
 @known("a client asks only the storage nodes that its file had")

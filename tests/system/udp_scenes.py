@@ -51,6 +51,7 @@ class Scenes:
         self.rig, self.hall, self._scene = rig, rig.start(spec, dark=False), scene
         self._train, self._closed = FIRST_TRAIN, threading.Event()
         self.cells = cells  # It may be changed to as many others.
+        self.id_offset = 0
         sender = threading.Thread(target=self._send)
         sender.start()
         rig.stack.callback(sender.join)
@@ -65,7 +66,8 @@ class Scenes:
                 cells = self.cells
                 for module, at in itertools.product(range(spec.shape.modules), range(len(cells))):
                     words, flags = self._scene(train, cells[at])
-                    frame = (train * len(cells) + at, 10, 0, struct.pack("<Q", train), 0, module)
+                    bunch_id = struct.pack("<Q", train + self.id_offset)
+                    frame = (train * len(cells) + at, 10, 0, bunch_id, 0, module)
                     header = HEADER.pack(*frame, 0, 0, 0, cells[at] << 8 | flags, 0, 3, 2)
                     out.sendto(header + words.tobytes(), ("127.0.0.1", self.rig.base_port + module))
 

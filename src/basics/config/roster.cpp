@@ -32,8 +32,8 @@ std::string Roster::fingerprint() const {
 }
 
 Roster roster_of(const Config& config) {
-  return {config.hall.builders, config.hall.storage,        config.hall.control,
-          config.hosts,         config.hall.device_servers, config.devices};
+  return {config.hall.builders,       config.hall.storage, config.hall.control, config.hosts,
+          config.hall.device_servers, config.devices,      config.geometry};
 }
 
 void reload_roster(const Config& config, NodeId self,
@@ -59,7 +59,10 @@ void reload_roster(const Config& config, NodeId self,
   }
   const bool same_devices =
       devices_fingerprint(next) == fingerprint_of(before.device_servers, before.devices);
-  if (same_devices && roster_of(next).fingerprint() == before.fingerprint()) return;
+  // Only builders use the geometry, and a run may have given them another since.
+  if (self.role != Role::builder && same_devices &&
+      roster_of(next).fingerprint() == before.fingerprint())
+    return;
   if (!same_devices) check_devices(next);
 
   RosterBoard& board = *config.roster_board;
@@ -83,6 +86,7 @@ bool adopt_roster(Config& config) {
   config.hosts = std::move(roster.hosts);
   config.hall.device_servers = roster.device_servers;
   config.devices = std::move(roster.devices);
+  config.geometry = std::move(roster.geometry);
   return true;
 }
 

@@ -10,8 +10,8 @@
 
 namespace trainline {
 
-// The part of a configuration that may change while the hall runs: its nodes, where they are, and
-// its devices.
+// The part of a configuration that may change while the hall runs: its nodes, where they are,
+// its devices, and the geometry of live frames between runs.
 struct Roster {
   unsigned builders = 0;
   unsigned storage = 0;
@@ -19,6 +19,7 @@ struct Roster {
   std::map<NodeId, std::string> hosts;
   unsigned device_servers = 0;
   std::vector<DeviceGroup> devices;
+  std::optional<Geometry> geometry;
 
   // Equal for equal nodes and hosts, on any machine.
   [[nodiscard]] std::string fingerprint() const;

@@ -8,4 +8,7 @@ namespace trainline {
 // throws ClientError if they do not answer or have seen none.
 Beat current_beat(const Config& config);
 
+// Likewise, but for a train from before a jump of the IDs or a change of rate, that of its run.
+Beat beat_of_train(const Config& config, TrainId train);
+
 }  // namespace trainline

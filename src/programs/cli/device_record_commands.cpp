@@ -164,7 +164,9 @@ std::string on_one_line(const std::string& text) {
 }
 
 Exit history(const Invocation& invocation, Client& client, const Lookup& lookup) {
-  const Beat beat = current_beat(invocation.config());
+  const Beat beat = lookup.trains.empty()
+                        ? current_beat(invocation.config())
+                        : beat_of_train(invocation.config(), TrainId{lookup.trains.front()});
   const devices::History found = client.whole_history(plan(lookup, beat));
   const auto print = [&](WallTime time, json fields, const std::string& text) {
     const auto train = raw(beat.train_at(time));

@@ -47,7 +47,13 @@ PYBIND11_MODULE(_core, module) {
       });
   py::class_<Config>(module, "Config")
       .def(py::init(&load_config))
-      .def("beat", current_beat, py::call_guard<python::WithoutGil>());
+      .def("beat", current_beat, py::call_guard<python::WithoutGil>())
+      .def(
+          "beat_of_train",
+          [](const Config& config, std::uint64_t train) {
+            return beat_of_train(config, TrainId{train});
+          },
+          py::call_guard<python::WithoutGil>());
   python::bind_devices(module);
   python::bind_reader(module);
   python::bind_runs(module);

@@ -30,14 +30,13 @@ std::unique_ptr<Assembly> Analyst::begin(const Run& run, TrainId train) const {
 std::unique_ptr<Assembly> Analyst::begin_sample(TrainId train, unsigned frames,
                                                 const FramePattern& sending) const {
   const Run* dark = catalog_.find(constants_.newest_loaded());
-  const RunSettings settings{
-      .shape = config_.detector.shape,
-      .beat = catalog_.beat_of(config_.detector).from(train),
-      .conversion =
-          conversion_for(config_.processing.conversion, config_.processing.follows_wavelength,
-                         config_.detector.shape, config_.geometry, dark),
-      .pulses = pulses_sent(config_.detector.shape, dark, sending),
-      .measured_with = constants_.newest_loaded()};
+  const RunSettings settings{.shape = config_.detector.shape,
+                             .beat = catalog_.beat_of(config_.detector).from(train),
+                             .conversion = conversion_for(config_.processing.conversion,
+                                                          config_.processing.follows_wavelength,
+                                                          config_.detector.shape, geometry_, dark),
+                             .pulses = pulses_sent(config_.detector.shape, dark, sending),
+                             .measured_with = constants_.newest_loaded()};
   const Tuning& tuning = catalog_.tuning_at(train, tuning_horizon(config_.detector.beat, train));
   return begin({{{}, train}, settings, tuning, frames});
 }

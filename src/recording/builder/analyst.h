@@ -31,6 +31,8 @@ class Analyst {
   // For a train's first frames, between runs.
   [[nodiscard]] std::unique_ptr<Assembly> begin_sample(TrainId train, unsigned frames,
                                                        const FramePattern& sending) const;
+  // The geometry of those.
+  void set_geometry(const std::optional<Geometry>& geometry) { geometry_ = geometry; }
   // These modules are whole, and no other will come.
   std::shared_ptr<const Findings> conclude(Assembly& assembly, ModuleSet present);
 
@@ -46,6 +48,7 @@ class Analyst {
   const ConstantsLoader& constants_;
   LiveDesk& desk_;
   StageRunner* stages_;
+  std::optional<Geometry> geometry_ = config_.geometry;
   mutable std::weak_ptr<const Corrections> last_corrections_;
 };
 

@@ -378,6 +378,8 @@ void Builder::on_command(const Command& command) {
     const TrainKey train{decide->run, decide->verdict.train};
     if (decide->verdict.saved()) progress_.note(train);
     close(train);
+  } else if (const auto* start = std::get_if<StartRun>(&command)) {
+    if (mirror_.synced()) analyst_.set_geometry(start->settings.geometry);
   } else if (std::holds_alternative<StopRun>(command)) {
     drop_closed();
   } else if (std::holds_alternative<Retune>(command)) {

@@ -29,6 +29,7 @@ class Builder : public Node {
   void on_message(NodeId from, const Message& message, const Bytes& payload) override;
   void on_link(NodeId peer, bool up) override;
   Duration on_tick() override;
+  void on_roster() override { analyst_.set_geometry(config_.geometry); }
   Bytes landing(NodeId from, const Message& message, std::size_t size) override {
     return receiver_.landing(from, message, size);
   }
