@@ -88,6 +88,19 @@ std::vector<RunId> take_back_dark_runs(std::map<RunId, Run>& runs,
   return taken;
 }
 
+// Deleted dark runs that were kept only in case, and whose constants the other side has removed.
+void drop_spent_dark_runs(std::map<RunId, Run>& runs, const Catalog& other) {
+  std::erase_if(runs, [&](const auto& entry) {
+    const RunId id = entry.first;
+    const auto needs_it = [id](const Run& run) {
+      return !run.deleted && (run.settings.dark_run == id ||
+                              (run.settings.measured_with == id && !run.all_decided()));
+    };
+    return entry.second.deleted && other.deleted_runs().contains(id) && other.find(id) == nullptr &&
+           std::ranges::none_of(runs | std::views::values, needs_it);
+  });
+}
+
 }  // namespace
 
 bool Catalog::covers(const Catalog& other) const {
@@ -131,6 +144,7 @@ bool Catalog::execute(const Restore& command) {
   if (have_parted && !as_of_old) {
     for (const RunId dark : take_back_dark_runs(state_.runs, other->runs()))
       execute(DeleteRun{dark});
+    drop_spent_dark_runs(state_.runs, *other);
   }
   for (const auto& [writer, index] : other->state_.last_index_by_writer) {
     std::uint64_t& known = state_.last_index_by_writer[writer];

@@ -183,7 +183,12 @@ TEST(Merge, ADeletedDarkRunKeepsItsConstantsWhileAbsentNodesMayKnowOfMoreRuns) {
   side.save(kOne, 0);
   ASSERT_TRUE(side.apply(RecordConstants{kOne, 0, {.digest = {8, 8}}}));
   side.seal(kOne, RangeKey::kConstants);
+  Side deleter(2, side.catalog);
+  ASSERT_TRUE(deleter.apply(DeleteRun{kOne}));
   side.confirm(0s, /*provisional=*/true);
+  for (const Catalog& catalog : merged(side, deleter)) {
+    EXPECT_TRUE(catalog.runs().empty()) << "those constants have been removed already";
+  }
   side.start(1);
   const RunId later = side.catalog.newest_run();
   side.save(later, 0);
