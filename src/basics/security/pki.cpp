@@ -2,11 +2,13 @@
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
+#include <openssl/core_names.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
 
+#include <array>
 #include <cstring>
 #include <stdexcept>
 
@@ -16,6 +18,8 @@ namespace {
 // Neither a wrong clock nor a forgotten renewal may stop a hall.
 constexpr const char* kValidFrom = "20000101000000Z";
 constexpr const char* kValidUntil = "99991231235959Z";
+
+constexpr std::size_t kExchangeBytes = 32;
 
 void require(bool done) {
   if (done) return;
@@ -140,6 +144,57 @@ std::string sha256_of(const Certificate& certificate) {
   std::string digest(SHA256_DIGEST_LENGTH, '\0');
   require(X509_digest(certificate.get(), EVP_sha256(), space(digest), nullptr) == 1);
   return digest;
+}
+
+std::string sha256_of(std::string_view bytes) {
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  require(SHA256(octets(bytes), bytes.size(), space(digest)) != nullptr);
+  return digest;
+}
+
+Key new_exchange_key() { return own(EVP_PKEY_Q_keygen(nullptr, nullptr, "X25519"), EVP_PKEY_free); }
+
+std::string public_half(const Key& exchange_key) {
+  std::string half(kExchangeBytes, '\0');
+  std::size_t size = half.size();
+  require(EVP_PKEY_get_raw_public_key(exchange_key.get(), space(half), &size) == 1);
+  return half;
+}
+
+std::string shared_secret(const Key& exchange_key, std::string_view theirs) {
+  const Key other(
+      EVP_PKEY_new_raw_public_key(EVP_PKEY_X25519, nullptr, octets(theirs), theirs.size()),
+      EVP_PKEY_free);
+  const auto context = own(EVP_PKEY_CTX_new(exchange_key.get(), nullptr), EVP_PKEY_CTX_free);
+  std::string secret(kExchangeBytes, '\0');
+  std::size_t size = secret.size();
+  const bool good = other && EVP_PKEY_derive_init(context.get()) == 1 &&
+                    EVP_PKEY_derive_set_peer(context.get(), other.get()) == 1 &&
+                    EVP_PKEY_derive(context.get(), space(secret), &size) == 1;
+  ERR_clear_error();
+  return good ? secret : "";
+}
+
+Mac::Mac(std::string_view key)
+    : context_(
+          own(EVP_MAC_CTX_new(own(EVP_MAC_fetch(nullptr, "HMAC", nullptr), EVP_MAC_free).get()),
+              EVP_MAC_CTX_free)) {
+  std::string digest = "SHA256";
+  const std::array settings{
+      OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest.data(), 0),
+      OSSL_PARAM_construct_end()};
+  require(EVP_MAC_init(context_.get(), octets(key), key.size(), settings.data()) == 1);
+}
+
+std::string Mac::of(std::initializer_list<std::string_view> parts) {
+  const auto context = own(EVP_MAC_CTX_dup(context_.get()), EVP_MAC_CTX_free);
+  for (const std::string_view part : parts) {
+    require(EVP_MAC_update(context.get(), octets(part), part.size()) == 1);
+  }
+  std::string code(SHA256_DIGEST_LENGTH, '\0');
+  std::size_t size = 0;
+  require(EVP_MAC_final(context.get(), space(code), &size, code.size()) == 1);
+  return code;
 }
 
 std::string random_bytes(std::size_t size) {

@@ -39,7 +39,24 @@ Certificate parse_certificate(std::string_view pem);
 bool belong_together(const Identity& identity);
 
 std::string sha256_of(const Certificate& certificate);
+std::string sha256_of(std::string_view bytes);
 std::string random_bytes(std::size_t size);
+
+// X25519, by which two ends that swap the public halves of new keys come to share a secret.
+Key new_exchange_key();
+std::string public_half(const Key& exchange_key);
+// Empty if `theirs` is no usable key.
+std::string shared_secret(const Key& exchange_key, std::string_view theirs);
+
+// HMAC-SHA256 under one key, for one thread.
+class Mac {
+ public:
+  explicit Mac(std::string_view key);
+  std::string of(std::initializer_list<std::string_view> parts);
+
+ private:
+  std::shared_ptr<EVP_MAC_CTX> context_;
+};
 
 inline constexpr std::size_t kMaxSignatureBytes = 72;
 std::string sign(const Key& key, std::string_view text);

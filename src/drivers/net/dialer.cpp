@@ -150,7 +150,7 @@ void Dialer::greet() {
     if (!objection.empty()) return fail(objection);
   }
   state_ = State::greeting;
-  handshake_.caller = greeting_between(self_, peer_, credentials_.get());
+  handshake_.caller = greeting_between(self_, peer_, credentials_.get(), &exchange_key_);
   if (for_messages_) handshake_.caller.hello.lane = Lane::bulk;
   asio::async_write(socket_, asio::buffer(&handshake_.caller, handshake_.caller.size()),
                     then([] {}));
@@ -172,7 +172,7 @@ void Dialer::on_hello() {
 
 void Dialer::on_fingerprint() {
   const std::string objection = expected_hall_.objection_to(their_fingerprint_);
-  objection.empty() ? succeed() : fail(objection);
+  objection.empty() ? succeed({}) : fail(objection);
 }
 
 void Dialer::on_challenge() {
@@ -189,14 +189,19 @@ void Dialer::on_challenge() {
 }
 
 void Dialer::on_proof() {
-  if (handshake_.is_proven(Handshake::End::listener, their_proof_, *credentials_)) return succeed();
-  fail(kUnproven);
+  Signers signers;
+  if (handshake_.is_proven(Handshake::End::listener, their_proof_, *credentials_)) {
+    signers = handshake_.signers_at(Handshake::End::caller, exchange_key_);
+  }
+  if (!signers.sending) return fail(kUnproven);
+  succeed(std::move(signers));
 }
 
-void Dialer::succeed() {
+void Dialer::succeed(Signers signers) {
+  Connection made{std::move(socket_), std::move(signers)};
   ++attempt_;
   if (!for_messages_ && carries_beam(self_, peer_)) {
-    for_messages_ = std::move(socket_);
+    for_messages_ = std::move(made);
     return connect();
   }
   state_ = State::idle;
@@ -204,9 +209,9 @@ void Dialer::succeed() {
   is_slow_path_ = false;
   logged_cause_.clear();
   split_.clear();
-  std::optional<Socket> first = std::exchange(for_messages_, std::nullopt);
-  hooks_.on_connected(first ? Connections{std::move(*first), std::move(socket_)}
-                            : Connections{std::move(socket_)});
+  std::optional<Connection> first = std::exchange(for_messages_, std::nullopt);
+  hooks_.on_connected(first ? Connections{std::move(*first), std::move(made)}
+                            : Connections{std::move(made)});
 }
 
 void Dialer::fail(const std::string& cause) {
@@ -221,7 +226,7 @@ void Dialer::fail(const std::string& cause) {
   state_ = State::idle;
   is_slow_path_ = false;
   reset(socket_);
-  if (for_messages_) reset(*for_messages_);
+  if (for_messages_) reset(for_messages_->socket);
   for_messages_.reset();
   if (hooks_.on_failed) hooks_.on_failed(cause);
 }

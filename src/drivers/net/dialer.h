@@ -43,7 +43,7 @@ class Dialer {
   void on_fingerprint();
   void on_challenge();
   void on_proof();
-  void succeed();
+  void succeed(Signers signers);
   void fail(const std::string& cause);
   template <class Step>
   auto then(Step step);
@@ -62,8 +62,8 @@ class Dialer {
   std::optional<Instant> next_lookup_;  // None for a numeric address, or during a lookup.
 
   Socket socket_;
-  std::optional<Socket> for_messages_;  // While the bulk connection is being made.
-  std::optional<Socket> late_call_;     // Unanswered in time, but it may only be in a long queue.
+  std::optional<Connection> for_messages_;  // While the bulk connection is being made.
+  std::optional<Socket> late_call_;  // Unanswered in time, but it may only be in a long queue.
   Instant late_since_{};
   bool is_slow_path_ = false;  // This attempt began with a late call.
   State state_ = State::idle;
@@ -71,6 +71,7 @@ class Dialer {
   Instant now_{};
   Instant began_{};
   Handshake handshake_;
+  security::Key exchange_key_;
   HallFingerprint their_fingerprint_;
   Proof own_proof_;
   Proof their_proof_;

@@ -20,13 +20,15 @@ std::string signed_text(const Handshake& handshake, Handshake::End end) {
 
 }  // namespace
 
-Greeting greeting_between(NodeId sender, NodeId receiver, const security::Credentials* own) {
+Greeting greeting_between(NodeId sender, NodeId receiver, const security::Credentials* own,
+                          security::Key* exchange_key) {
   Greeting greeting{.hello = Hello::between(sender, receiver)};
   if (own == nullptr) return greeting;
   greeting.hello.magic = Hello::kSecuredMagic;
   greeting.challenge = {.hall = own->hall, .rank = raw(own->rank)};
-  auto& nonce = greeting.challenge.nonce;
-  std::ranges::copy(security::random_bytes(nonce.size()), nonce.begin());
+  const security::Key key = security::new_exchange_key();
+  std::ranges::copy(security::public_half(key), greeting.challenge.nonce.begin());
+  if (exchange_key != nullptr) *exchange_key = key;
   return greeting;
 }
 
@@ -50,6 +52,16 @@ Proof Handshake::prove(End end, const security::Credentials& own) const {
   Proof proof{.size = static_cast<std::uint32_t>(signature.size())};
   std::ranges::copy(signature, proof.signature.begin());
   return proof;
+}
+
+Signers Handshake::signers_at(End end, const security::Key& exchange_key) const {
+  const End other = end == End::caller ? End::listener : End::caller;
+  const auto& theirs = (other == End::caller ? caller : listener).challenge.nonce;
+  const std::string secret = security::shared_secret(exchange_key, {theirs.data(), theirs.size()});
+  if (secret.empty()) return {};
+  security::Mac keys(secret);
+  return {FrameSigner(keys.of({signed_text(*this, end)})),
+          FrameSigner(keys.of({signed_text(*this, other)}))};
 }
 
 bool Handshake::is_proven(End end, const Proof& proof, const security::Credentials& own) const {

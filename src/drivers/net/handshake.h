@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 
+#include "net/frame_signer.h"
 #include "net/wire.h"
 #include "security/credentials.h"
 
@@ -12,11 +13,11 @@ namespace trainline::net {
 // In a hall without credentials, the listener's hello is followed by its HallFingerprint.
 //
 // In a hall with credentials a challenge follows each hello. Then the caller sends its proof and,
-// if that holds, the listener its own. What comes after is neither encrypted nor signed.
+// if that holds, the listener its own. What comes after is signed, but not encrypted.
 struct Challenge {
   std::uint32_t hall = 0;
   std::uint32_t rank = 0;
-  std::array<char, 32> nonce{};
+  std::array<char, 32> nonce{};  // The public half of an exchange key that is made for this call.
 };
 
 // A signature of both hellos and both challenges, and of which end made it.
@@ -34,8 +35,9 @@ struct Greeting {
 };
 static_assert(sizeof(Greeting) == 68 && sizeof(Proof) == 76);
 
-// `own` is null in a hall without credentials.
-Greeting greeting_between(NodeId sender, NodeId receiver, const security::Credentials* own);
+// `own` is null in a hall without credentials. Otherwise the greeting's key goes to `exchange_key`.
+Greeting greeting_between(NodeId sender, NodeId receiver, const security::Credentials* own,
+                          security::Key* exchange_key = nullptr);
 
 // Why it is no use asking this peer for a proof. Empty if it is.
 std::string objection_to_challenge(const Greeting& theirs, const security::Credentials& own);
@@ -48,6 +50,8 @@ struct Handshake {
   [[nodiscard]] Proof prove(End end, const security::Credentials& own) const;
   // The challenge of that end must have met with no objection.
   [[nodiscard]] bool is_proven(End end, const Proof& proof, const security::Credentials& own) const;
+  // Empty if the other end's nonce is no key.
+  [[nodiscard]] Signers signers_at(End end, const security::Key& exchange_key) const;
 };
 
 inline constexpr const char* kUnproven = "it does not have the key that it claims";

@@ -7,6 +7,11 @@
 #include "net/wire.h"
 
 namespace trainline::net {
+namespace {
+
+constexpr std::string_view kAltered = "a message was altered on its way";
+
+}  // namespace
 
 std::array<std::span<std::byte>, 2> Inbox::space() {
   return {body_.span().subspan(body_filled_), std::span(window_).subspan(window_filled_)};
@@ -23,17 +28,17 @@ std::optional<std::string_view> Inbox::received(std::size_t size) {
 }
 
 std::optional<std::string_view> Inbox::parse(std::span<const std::byte>& unread) {
-  constexpr std::string_view kUndecodable = "it sent a message that cannot be decoded";
   while (true) {
     if (!body_.empty()) {
       if (!fill_body(unread)) return std::nullopt;
       const Bytes body = std::exchange(body_, {});
       body_filled_ = 0;
       if (message_) {
+        if (signer_ && !signer_->accepts(body.span())) return kAltered;
         sink_.deliver(*message_, body);
         message_.reset();
-      } else if (!begin_message(body.span())) {
-        return kUndecodable;
+      } else if (const auto error = begin_message(body.span())) {
+        return error;
       }
       continue;
     }
@@ -54,7 +59,9 @@ std::optional<std::string_view> Inbox::parse(std::span<const std::byte>& unread)
       continue;
     }
     if (unread.size() < head_bytes) return std::nullopt;
-    if (!begin_message(unread.subspan(sizeof prefix, prefix.message_bytes))) return kUndecodable;
+    if (const auto error = begin_message(unread.subspan(sizeof prefix, prefix.message_bytes))) {
+      return error;
+    }
     unread = unread.subspan(head_bytes);
   }
 }
@@ -67,18 +74,21 @@ bool Inbox::fill_body(std::span<const std::byte>& unread) {
   return body_filled_ == body_.size();
 }
 
-bool Inbox::begin_message(std::span<const std::byte> encoded) {
-  auto message = decode_message({reinterpret_cast<const char*>(encoded.data()), encoded.size()});
-  if (!message) return false;
+std::optional<std::string_view> Inbox::begin_message(std::span<const std::byte> encoded) {
+  const std::string_view whole(reinterpret_cast<const char*>(encoded.data()), encoded.size());
+  const auto text = signer_ ? signer_->open(whole, payload_bytes_) : whole;
+  if (!text) return kAltered;
+  auto message = decode_message(*text);
+  if (!message) return "it sent a message that cannot be decoded";
   if (payload_bytes_ == 0) {
     sink_.deliver(*message, {});
-    return true;
+    return std::nullopt;
   }
   body_ = sink_.landing(*message, payload_bytes_);
   if (body_.empty()) body_ = Bytes::allocate(payload_bytes_);
   check(body_.size() == payload_bytes_, "a landing has the size of its payload");
   message_ = std::move(message);
-  return true;
+  return std::nullopt;
 }
 
 }  // namespace trainline::net

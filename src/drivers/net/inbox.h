@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/bytes.h"
+#include "net/frame_signer.h"
 #include "protocol/messages.h"
 
 namespace trainline::net {
@@ -29,7 +30,10 @@ class Inbox {
     virtual void deliver(const Message& message, const Bytes& payload) = 0;
   };
 
-  Inbox(Sink& sink, Limits limits) : sink_(sink), limits_(limits) {}
+  Inbox(Sink& sink, Limits limits, std::optional<FrameSigner> signer = {})
+      : sink_(sink), limits_(limits), signer_(std::move(signer)) {
+    if (signer_) limits_.message_bytes += FrameSigner::kMostAddedBytes;
+  }
 
   // Where the next bytes go, in this order. The second span is never empty.
   std::array<std::span<std::byte>, 2> space();
@@ -39,10 +43,11 @@ class Inbox {
  private:
   std::optional<std::string_view> parse(std::span<const std::byte>& unread);
   bool fill_body(std::span<const std::byte>& unread);
-  bool begin_message(std::span<const std::byte> encoded);
+  std::optional<std::string_view> begin_message(std::span<const std::byte> encoded);
 
   Sink& sink_;
   Limits limits_;
+  std::optional<FrameSigner> signer_;
   std::array<std::byte, kWindow> window_{};
   std::size_t window_filled_ = 0;  // Zero while there is a body.
 

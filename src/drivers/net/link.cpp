@@ -16,9 +16,12 @@ std::array<asio::mutable_buffer, 2> space_in(Inbox& inbox) {
 
 }  // namespace
 
-Link::Link(Owner& owner, NodeId peer, Socket socket, Inbox::Limits limits)
-    : owner_(owner), peer_(peer), socket_(std::move(socket)) {
-  inbox_.emplace(static_cast<Inbox::Sink&>(*this), limits);
+Link::Link(Owner& owner, NodeId peer, Connection connection, Inbox::Limits limits)
+    : owner_(owner),
+      peer_(peer),
+      socket_(std::move(connection.socket)),
+      outbox_(std::move(connection.signers.sending)) {
+  inbox_.emplace(static_cast<Inbox::Sink&>(*this), limits, std::move(connection.signers.receiving));
 }
 
 void Link::start() {

@@ -24,7 +24,7 @@ class Link final : public std::enable_shared_from_this<Link>, private Inbox::Sin
     virtual void on_broken(NodeId peer, std::string_view cause) = 0;
   };
 
-  Link(Owner& owner, NodeId peer, Socket socket, Inbox::Limits limits);
+  Link(Owner& owner, NodeId peer, Connection connection, Inbox::Limits limits);
 
   void start();
   // All that is sent in one turn of the loop goes out together.

@@ -113,9 +113,10 @@ void Listener::on_challenge(const Call& call) {
 
 void Listener::on_proof(const Call& call) {
   const Handshake& handshake = call->handshake;
-  if (!handshake.is_proven(Handshake::End::caller, call->proof, *credentials_)) {
-    return refuse(call, kUnproven);
+  if (handshake.is_proven(Handshake::End::caller, call->proof, *credentials_)) {
+    call->signers = handshake.signers_at(Handshake::End::listener, call->exchange_key);
   }
+  if (!call->signers.sending) return refuse(call, kUnproven);
   const Proof own = handshake.prove(Handshake::End::listener, *credentials_);
   ErrorCode ignored;
   call->socket.send(asio::buffer(&own, sizeof own), 0, ignored);
@@ -125,7 +126,7 @@ void Listener::on_proof(const Call& call) {
 // A new socket has room for the whole handshake. If it is broken, the next read says so.
 void Listener::answer(const Call& call, NodeId addressee) {
   Greeting& own = call->handshake.listener;
-  own = greeting_between(self_, addressee, credentials_.get());
+  own = greeting_between(self_, addressee, credentials_.get(), &call->exchange_key);
   ErrorCode ignored;
   const std::array parts{asio::buffer(&own, own.size()),
                          asio::buffer(&fingerprint_, credentials_ ? 0 : sizeof fingerprint_)};
@@ -137,7 +138,7 @@ void Listener::admit(const Call& call, security::Rank rank) {
   const Hello& hello = call->handshake.caller.hello;
   const NodeId peer = hello.sender();
   if (!carries_beam(self_, peer)) {
-    return on_connected_(peer, {std::move(call->socket)}, call->order, rank);
+    return on_connected_(peer, {call->release()}, call->order, rank);
   }
   // After a pause, calls that the peer has given up are still waiting to be read.
   const auto first = awaiting_bulk_.find(peer);
@@ -146,8 +147,7 @@ void Listener::admit(const Call& call, security::Rank rank) {
     awaiting_bulk_[peer] = call;
   } else if (first != awaiting_bulk_.end()) {
     const Call messages = awaiting_bulk_.extract(first).mapped();
-    on_connected_(peer, {std::move(messages->socket), std::move(call->socket)}, messages->order,
-                  rank);
+    on_connected_(peer, {messages->release(), call->release()}, messages->order, rank);
   }
 }
 

@@ -41,6 +41,10 @@ class Listener {
     std::uint64_t order = 0;
     Handshake handshake;
     Proof proof;
+    security::Key exchange_key;
+    Signers signers;
+
+    Connection release() { return {std::move(socket), std::move(signers)}; }
   };
   using Call = std::shared_ptr<Stranger>;
 

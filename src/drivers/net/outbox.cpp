@@ -21,6 +21,12 @@ constexpr std::size_t kSpansPerWrite = 64;
 }  // namespace
 
 bool Outbox::push(Frame frame) {
+  std::string signed_message;
+  if (signer_) {
+    frame.message = signed_message =
+        signer_->sign(frame.message, frame.payload.span(), frame.signs_payload);
+    if (frame.signs_payload) frame.checked = false;  // A change would now cost the link.
+  }
   const std::string_view message = frame.message;
   Bytes payload = std::move(frame.payload);
   const FramePrefix prefix{static_cast<std::uint32_t>(message.size()),

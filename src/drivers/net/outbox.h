@@ -9,6 +9,7 @@
 #include <system_error>
 
 #include "base/bytes.h"
+#include "net/frame_signer.h"
 
 namespace trainline::net {
 
@@ -24,7 +25,11 @@ class Outbox {
     Bytes payload;
     // Its receiver would notice if the payload's memory were reused too early (splicer.h).
     bool checked = false;
+    bool signs_payload = true;
   };
+
+  Outbox() = default;
+  explicit Outbox(std::optional<FrameSigner> signer) : signer_(std::move(signer)) {}
 
   // False, and nothing is queued, if that would pass a limit.
   [[nodiscard]] bool push(Frame frame);
@@ -45,6 +50,7 @@ class Outbox {
   ssize_t copy_some(int socket);
   void consume(std::size_t size);
 
+  std::optional<FrameSigner> signer_;
   std::deque<Segment> segments_;
   std::size_t written_ = 0;  // Of the first segment.
   std::size_t message_bytes_ = 0;

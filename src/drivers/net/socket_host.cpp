@@ -37,6 +37,12 @@ constexpr Duration kTrimEvery = 30s;
 constexpr net::Inbox::Limits kFromNodes{SocketHost::kMaxMessageBytes, SocketHost::kMaxPayloadBytes};
 constexpr net::Inbox::Limits kFromClients{SocketHost::kMaxClientBytes, SocketHost::kMaxClientBytes};
 
+// Nodes send too much of these payloads to sign them.
+bool carries_frames(const Message& message) {
+  return is_bulk(message) || std::holds_alternative<FramesReply>(message) ||
+         std::holds_alternative<PeekData>(message);
+}
+
 }  // namespace
 
 class SocketHost::Loop final : public net::Link::Owner {
@@ -77,7 +83,10 @@ class SocketHost::Loop final : public net::Link::Owner {
           "a frame is within the size limits");
     const bool bulk = is_bulk(message);
     net::Link& link = bulk ? peer->second.for_bulk() : *peer->second.links.front();
-    link.send({.message = encoded, .payload = std::move(payload), .checked = bulk});
+    link.send({.message = encoded,
+               .payload = std::move(payload),
+               .checked = bulk,
+               .signs_payload = self_.role == Role::client || !carries_frames(message)});
   }
 
   [[nodiscard]] bool linked(NodeId peer) const { return peer == self_ || peers_.contains(peer); }
@@ -224,14 +233,14 @@ class SocketHost::Loop final : public net::Link::Owner {
       on_broken(peer, "it has called again");
     }
     auto& links = peers_.emplace(peer, Peer{{}, order, rank}).first->second.links;
-    const auto open = [&](net::Socket socket) {
+    const auto open = [&](net::Connection connection) {
       const auto limits = peer.role == Role::client ? kFromClients : kFromNodes;
-      links.emplace_back(std::make_shared<net::Link>(*this, peer, std::move(socket), limits))
+      links.emplace_back(std::make_shared<net::Link>(*this, peer, std::move(connection), limits))
           ->start();
     };
     open(std::move(connections.messages));
     if (connections.bulk) {
-      net::widen_send_buffer(connections.bulk->native_handle());
+      net::widen_send_buffer(connections.bulk->socket.native_handle());
       open(std::move(*connections.bulk));
     }
     spdlog::debug("link to {} is up", node_name(peer));

@@ -4,6 +4,8 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <optional>
 
+#include "net/frame_signer.h"
+
 namespace trainline::net {
 
 namespace asio = boost::asio;
@@ -12,10 +14,16 @@ using Endpoint = asio::ip::tcp::endpoint;
 // Naming the executor spares every operation a type-erased call.
 using Socket = asio::basic_stream_socket<asio::ip::tcp, asio::io_context::executor_type>;
 
-// The connections of one link, once they have shaken hands.
+// One that has shaken hands.
+struct Connection {
+  Socket socket;
+  Signers signers;
+};
+
+// Those of one link.
 struct Connections {
-  Socket messages;
-  std::optional<Socket> bulk;
+  Connection messages;
+  std::optional<Connection> bulk;
 };
 
 // Sets the options that every link has. Accepted sockets inherit them from their listener.

@@ -189,9 +189,9 @@ TEST_F(SocketHostTest, StrayAndSilentConnectionsAreDropped) {
 TEST_F(SocketHostTest, AnOversizedOrUndecodableFrameBreaksTheLink) {
   for (const net::FramePrefix prefix : {net::FramePrefix{~0U, 0}, {4, ~0U}, {0, 0}}) {
     net::Connections link = link_to_frontend();
-    asio::write(link.messages, asio::buffer(&prefix, sizeof prefix));
-    EXPECT_TRUE(is_dropped(link.messages));
-    EXPECT_TRUE(is_dropped(link.bulk.value()));
+    asio::write(link.messages.socket, asio::buffer(&prefix, sizeof prefix));
+    EXPECT_TRUE(is_dropped(link.messages.socket));
+    EXPECT_TRUE(is_dropped(link.bulk.value().socket));
   }
   EXPECT_TRUE(frontend->seen().messages.empty());
 }
@@ -213,10 +213,10 @@ TEST_F(SocketHostTest, AMessageDoesNotWaitBehindBulkBytes) {
   frontend->send(kBuilder, Drain{});
   HallFingerprint fingerprint;
   net::FramePrefix prefix;
-  asio::read(link.messages, std::array{asio::buffer(&fingerprint, sizeof fingerprint),
-                                       asio::buffer(&prefix, sizeof prefix)});
+  asio::read(link.messages.socket, std::array{asio::buffer(&fingerprint, sizeof fingerprint),
+                                              asio::buffer(&prefix, sizeof prefix)});
   std::string message(prefix.message_bytes, '\0');
-  asio::read(link.messages, asio::buffer(message));
+  asio::read(link.messages.socket, asio::buffer(message));
   EXPECT_EQ(message, encode_message(Drain{}));
 }
 
