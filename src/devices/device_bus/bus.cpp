@@ -100,7 +100,7 @@ void Bus::receive(std::string_view subject, std::string_view bytes) {
   auto envelope = decode_envelope(bytes);
   if (!envelope || !is_endpoint_name(envelope->from.name)) return;
   // So that a broker's permissions on subjects decide who may say what.
-  if (subject != subject_of(*envelope, subject.substr(subject.rfind('.') + 1))) return;
+  if (subject != subject_of(*envelope, name_)) return;
   handler_(envelope->from, std::move(envelope->messages));
 }
 

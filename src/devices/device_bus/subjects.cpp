@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/hex.hpp>
+
+#include "security/pki.h"
 
 namespace trainline::devices {
 namespace {
@@ -39,7 +42,8 @@ std::string client_name(Rank rank, std::uint64_t id) {
 }
 
 std::string client_subject(std::string_view name) {
-  return subject(name.starts_with(kObserverPrefix) ? "view" : "data", name);
+  if (!name.starts_with(kObserverPrefix)) return subject("data", name);
+  return subject("view", boost::algorithm::hex(security::sha256_of(name).substr(0, 12)));
 }
 
 std::vector<std::string> server_subjects(std::string_view name) { return {subject("*", name)}; }

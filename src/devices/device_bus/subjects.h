@@ -17,6 +17,9 @@ namespace trainline::devices {
 //
 // A receiver drops what is on the wrong channel. So an observer, whom the brokers keep to the first
 // row, can neither command, nor pose as a server, nor have an answer sent to an operator.
+//
+// Observers can read each other's subjects, but not each other's questions. So on `view`, NAME is a
+// digest of the name, and no observer learns a name under which it could speak for another.
 std::string subject_of(const Envelope& envelope, std::string_view to);
 
 std::string client_name(security::Rank rank, std::uint64_t id);
