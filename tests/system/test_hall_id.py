@@ -25,7 +25,7 @@ def from_python(hall, statement):
     return subprocess.run(argv, env=env, capture_output=True, text=True)
 
 
-@pytest.mark.parametrize("known_by", ["its data", "a failed start", "its id"])
+@pytest.mark.parametrize("known_by", ["its data", "a failed start", "its id", "having no id"])
 def test_no_command_reaches_another_hall(rig, known_by):
     other = rig.configure(
         spec_of(rig, id="b") if known_by == "its id" else spec_of(rig), folder="b"

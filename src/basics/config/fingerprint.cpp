@@ -49,15 +49,15 @@ ExpectedHall::ExpectedHall(const Config& config, NodeId peer)
 
 std::string ExpectedHall::objection_to(const HallFingerprint& theirs) const {
   if (theirs.path == own_.path || (own_.folder != 0 && theirs.folder == own_.folder)) return {};
-  // A configuration with no data of its own is a copy of the hall's, unless its ID differs.
-  if (peer_folder_.empty() && theirs.id == own_.id) return {};
+  // A configuration with no data of its own is a copy of the hall's if its ID says so.
+  const bool has_id = own_.id != hash_of("");
+  if (peer_folder_.empty() && has_id && theirs.id == own_.id) return {};
+  std::string sign =
+      has_id ? "it has another hall.id" : "it has another data_dir, and this file has no hall.id";
+  if (!peer_folder_.empty()) sign = "it does not store in " + peer_folder_.parent_path().string();
   return fmt::format(
       "{}: {}; use that hall's own configuration file, or change hall.base_port in {}",
-      kAnotherHall,
-      peer_folder_.empty()
-          ? "it has another hall.id"
-          : fmt::format("it does not store in {}", peer_folder_.parent_path().string()),
-      file_.string());
+      kAnotherHall, sign, file_.string());
 }
 
 }  // namespace trainline
