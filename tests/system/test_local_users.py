@@ -132,10 +132,16 @@ def test_a_plain_user_owns_a_hall_that_root_can_use_and_stop(rig):
 
 
 def test_the_nodes_folders_are_closed_to_others(rig):
-    (hall := configure(rig)).start()
-    folders = list(hall.folder.glob("data/*-[0-9]"))
-    assert len(folders) == len(hall.cli.status())
-    assert {stat.S_IMODE(folder.stat().st_mode) for folder in folders} == {0o700}
+    hall = configure(rig, disks=["disk"])
+    (hall.folder / "disk").mkdir()
+    hall.start()
+    folders = [hall.folder / "data" / node for node in hall.cli.status()]
+    folders += [hall.folder / "disk" / node for node in hall.spec.nodes("storage")]
+
+    def is_closed(folder):
+        return folder.exists() and stat.S_IMODE(folder.stat().st_mode) == 0o700
+
+    wait_for("closed folders", lambda: all(map(is_closed, folders)))
 
 
 def test_the_bridge_serves_no_other_user(rig):

@@ -111,8 +111,10 @@ void keep_private(const Config& config, const std::filesystem::path& folder) {
   if (spans_hosts(config) || !config.hall.users.empty()) return;
   using std::filesystem::perms;
   std::error_code has_no_modes;
-  std::filesystem::permissions(folder, perms::group_all | perms::others_all,
-                               std::filesystem::perm_options::remove, has_no_modes);
+  constexpr perms kOfOthers = perms::group_all | perms::others_all;
+  if ((status(folder, has_no_modes).permissions() & kOfOthers) == perms::none) return;
+  std::filesystem::permissions(folder, kOfOthers, std::filesystem::perm_options::remove,
+                               has_no_modes);
 }
 
 }  // namespace trainline::security

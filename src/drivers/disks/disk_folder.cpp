@@ -70,6 +70,7 @@ Sighting inspect(const fs::path& folder, LabelFile<DiskLabel>& label, const Expe
   if (found->node != expected.node) {
     return {foreign, fmt::format("has the folder of {}", node_name(storage_node(found->node)))};
   }
+  if (expected.keep_private) expected.keep_private(folder);
   return {own, {}, space_at(folder), found->disk, *stamp, mount_point_of(folder)};
 }
 

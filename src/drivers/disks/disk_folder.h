@@ -18,6 +18,7 @@ struct Expectation {
   std::optional<std::filesystem::path> mount_point;  // Of the last disk that was there.
   // Throws if the system's own settings show that the path's disk is yet to be mounted.
   std::function<void(const std::filesystem::path&)> require_mounted;
+  std::function<void(const std::filesystem::path&)> keep_private;  // Is given the node's folders.
 };
 
 struct DiskSpace {

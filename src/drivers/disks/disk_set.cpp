@@ -135,7 +135,8 @@ void DiskSet::tend_look(Disk& disk, Instant now) {
   disk.look_began = now;
   Expectation expected{.node = options_.node,
                        .mount_point = roll_.mount_point_of(disk.folder),
-                       .require_mounted = options_.require_mounted};
+                       .require_mounted = options_.require_mounted,
+                       .keep_private = options_.keep_private};
   if (owner_) {
     expected.hall = owner_->hall;
     expected.may_label = disk.duty == Duty::listed && owner_->node == options_.node &&

@@ -26,6 +26,7 @@ struct DiskOptions {
   std::uint64_t keep_free_home_bytes = 0;  // On one that `home` is on too.
   std::uint64_t file_bytes = 0;            // The most that a file grows to.
   std::function<void(const std::filesystem::path&)> require_mounted;
+  std::function<void(const std::filesystem::path&)> keep_private;  // Is given the node's folders.
 };
 
 // Keeps track of which of a node's disks can be used. Thread-safe. Its own thread looks at each,

@@ -8,6 +8,7 @@
 #include "launch/boot.h"
 #include "launch/spare_room.h"
 #include "processing/piece.h"
+#include "security/local_users.h"
 
 namespace trainline {
 
@@ -32,6 +33,9 @@ std::unique_ptr<LabelledShelf> open_shelf(Config& config, NodeId storage) {
     adopt_roster(own);
     return storage_beside(own, storage.index);
   };
+  auto keep_private = [own = std::make_shared<const Config>(config)](const auto& folder) {
+    security::keep_private(*own, folder);
+  };
   return std::make_unique<DiskArray>(DiskOptions{
       .home = home,
       .folders = run_homes(config, storage),
@@ -40,7 +44,8 @@ std::unique_ptr<LabelledShelf> open_shelf(Config& config, NodeId storage) {
       .keep_free_bytes = std::exchange(config.hall.keep_free_bytes, 0).value_or(0),
       .keep_free_home_bytes = keep_free,
       .file_bytes = config.hall.trains_per_file * (max_piece_bytes(config.detector.shape) + kPage),
-      .require_mounted = require_mounted});
+      .require_mounted = require_mounted,
+      .keep_private = std::move(keep_private)});
 }
 
 }  // namespace trainline
