@@ -38,8 +38,8 @@ class SocketHostTest : public testing::Test {
     return hello;
   }
   net::Connections link_to_frontend() {
-    return {greet_frontend(builders_hello(net::Lane::messages)),
-            greet_frontend(builders_hello(net::Lane::bulk))};
+    return {net::Connection{greet_frontend(builders_hello(net::Lane::messages))},
+            net::Connection{greet_frontend(builders_hello(net::Lane::bulk))}};
   }
   static bool is_dropped(net::Socket& socket) {
     socket.non_blocking(true);
@@ -120,8 +120,8 @@ TEST_F(SocketHostTest, ANewerConnectionReplacesTheOlderButNotTheReverse) {
   net::Connections first = link_to_frontend();
   std::array late{call_frontend(), call_frontend()};
   const net::Connections third = link_to_frontend();
-  EXPECT_TRUE(is_dropped(first.messages));
-  EXPECT_TRUE(is_dropped(first.bulk.value()));
+  EXPECT_TRUE(is_dropped(first.messages.socket));
+  EXPECT_TRUE(is_dropped(first.bulk.value().socket));
   for (const net::Lane lane : {net::Lane::messages, net::Lane::bulk}) {
     Hello hello = builders_hello(lane);
     asio::write(late.at(raw(lane)), asio::buffer(&hello, sizeof hello));
