@@ -20,7 +20,7 @@ A model that tested it found that a server on an empty folder reused the numbers
 
 ## Cost, and what was tried
 
-Finishing a setting takes a write to etcd more, and finishing a move a sync and that write. While the control nodes choose a leader, or lose their majority, that takes up to 3.5 s, so a shell command with a shorter timeout ends as `unknown`.
+Finishing a setting takes a write to etcd more, and finishing a move a sync and that write. While the control nodes choose a leader, or lose their majority, that takes up to 3.5 s. In the first trial with 12,000 devices, four shell commands with a timeout of 1 s therefore ended as `unknown` while control nodes were paused and killed. A timeout under 4 s now also limits the wait for the copy.
 
 At first nothing waited for the copy, readings were left out, and the rate was 1 kB a second, in the belief that an idle hall never compacts etcd. It does: the control nodes' keep-alive entries lead to a snapshot. The limit now delays commands instead of leaving them unprotected.
 

@@ -107,3 +107,18 @@ the program that starts the commands. Each row is one run of 40 to 45 s, at 24,0
 
 So the time is the script's. It keeps a million parsed lines, and each full collection walks them all while every thread stands still. The hall delivered within 90 ms, and nothing in it was changed.
 The first script was not at hand, so this shows a cause that gives the same figures, and not that it was that script's. Its worst figure of 1.9 s was not reached.
+
+## The judges at full size, and a late `watch`
+
+A tester saw a `watch` of all devices get changes 0.6 to 1.5 s late on a crowded machine. That did not repeat. Each row is one run of the trials in `test_device_faults.py`, with 100,000 updates a second,
+100 subscribers and the `small` profile's detector, at a load of 80 to 125 on 32 cores, much of it from builds at a lower priority. The judges found no violation.
+
+| Devices | Faults | Slowest change outside an outage (ms) |
+|---|---|---|
+| 12,000 | Each broker paused and killed | 172 |
+| 12,000 | Brokers, servers and clients paused, killed and cut off | 156 |
+| 12,000 | Stalled syncs, a frozen file system, a server's power cut | 68 |
+| 100,000 | Each broker paused and killed | 66 |
+| 100,000 | Builders, storage and control nodes killed and paused, one straight after another | 99 |
+
+The only causes known to give such figures are those above: a reader that stands still, and a load of over 200.

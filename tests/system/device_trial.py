@@ -65,13 +65,13 @@ class Size:
 class Trial:
     """With `apart`, a broker, a server and a desk with two users have hosts of their own."""
 
-    def __init__(self, rig, size, apart):
+    def __init__(self, rig, size, apart, wrappers=None):
         self.size = size
         self._stack = rig.stack
         self.phases = []
         self._outages = defaultdict(list)  # By user; None has those of all.
         self._killed, self._latecomers = set(), set()
-        self._start_hall(rig, apart)
+        self._start_hall(rig, apart, dict(wrappers or {}))
         self.run = self.hall.record()
 
         desk = self.network.prefix(DESK) if apart else []
@@ -98,8 +98,8 @@ class Trial:
         self.at_desk = [self.watchers[2], self.commanders[2]]
         self._since = time.time()
 
-    def _start_hall(self, rig, apart):
-        size, wrappers = self.size, {}
+    def _start_hall(self, rig, apart, wrappers):
+        size = self.size
         self.servers = [f"device-server-{n}" for n in range(size.servers)]
         tables = device_halls.counters(size.devices, size.updates_per_s) + TABLES
         spec = rig.spec(extra_toml=tables, hall_keys={"device_servers": size.servers})
@@ -107,7 +107,7 @@ class Trial:
             need_privileges()
             self.network = Network([FAR_BROKER, FAR_SERVER, DESK])
             rig.stack.callback(self.network.close)
-            wrappers = {node: self.network.prefix(node) for node in (FAR_BROKER, FAR_SERVER)}
+            wrappers |= {node: self.network.prefix(node) for node in (FAR_BROKER, FAR_SERVER)}
             nodes = spec.nodes() + self.servers
             spec = replace(spec, hosts={n: self.network.addresses.get(n, HOME) for n in nodes})
         self.hall = rig.configure(spec, wrappers=wrappers)

@@ -1,6 +1,7 @@
 """A device server with an empty or old disk gets its settings and locks back."""
 
 import shutil
+import time
 from base64 import b64decode, b64encode
 from pathlib import Path
 
@@ -77,20 +78,20 @@ def start_with_valve(rig):
     return hall, trainline.connect(hall.cli.config, timeout=60)
 
 
-def was_held_up(hall):
-    """For seconds, which the promise excepts."""
-    log = (hall.folder / f"{SERVER}.log").read_text()
-    return "take no copy" in log or "the disk is slow" in log
+def was_held_up(since):
+    """For so long that the server may have stopped waiting for its disk or the control nodes."""
+    return time.monotonic() - since >= 2
 
 
 @pytest.mark.parametrize("change", CHANGES)
 def test_what_has_only_just_finished_outlives_the_disk(rig, change):
     hall, devices = start_with_valve(rig)
     device, name, value, make = CHANGES[change]
+    began = time.monotonic()
     devices["MOTOR"].speed = 8
     make(devices[device])
+    excused = was_held_up(began)
     faults.kill(hall, SERVER)
-    excused = was_held_up(hall)
     hall.wipe(SERVER)
     hall.revive(SERVER)
     assert devices[device].get(name) == value or excused
@@ -103,10 +104,11 @@ def test_the_end_of_a_move_outlives_a_power_cut(rig):
     disk = VolatileDisk(rig.folder / "hall/data" / SERVER, rig.folder / SERVER, 1 << 30)
     rig.stack.callback(disk.close)
     hall, devices = start_with_valve(rig)
+    began = time.monotonic()
     devices["MOTOR"].move(1)
+    excused = was_held_up(began)
     disk.cut_power()
     faults.kill(hall, SERVER)
-    excused = was_held_up(hall)
     disk.restore_power()
     hall.revive(SERVER)
     assert devices["MOTOR"].actualPosition == 1 or excused
@@ -119,6 +121,7 @@ def test_a_folder_that_was_taken_over_replaces_the_whole_copy(rig, tmp_path):
     faults.kill(hall, SERVER)
     other = shutil.copytree(folder, tmp_path / "other", ignore=shutil.ignore_patterns("owner"))
     hall.revive(SERVER)
+    motor = trainline.connect(hall.cli.config, timeout=60)["MOTOR"]  # It knows no earlier life.
     lock_and_await_copy(hall, motor, "before")
     for contents in other, None:
         faults.kill(hall, SERVER)
@@ -139,6 +142,7 @@ def test_a_disk_that_is_mounted_late_undoes_no_newer_setting(rig, tmp_path):
     disk = shutil.move(folder, tmp_path / "disk")
     hall.revive("control-1", "control-2")
     hall.revive(SERVER)
+    motor = trainline.connect(hall.cli.config, timeout=60)["MOTOR"]  # It knows no earlier life.
     motor.speed = 77
     lock_and_await_copy(hall, motor, "my-scan")
     faults.kill(hall, SERVER)

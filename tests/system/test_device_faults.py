@@ -4,8 +4,11 @@ import time
 
 import pytest
 from device_trial import DESK, FAR_BROKER, FAR_SERVER, Size, Trial
+from halls import need_privileges
 
 from trainline_check.rig import faults
+from trainline_check.rig.disks import VolatileDisk
+from trainline_check.rig.preloads import SickDisk
 
 FAULT_S = 2.5  # Past a command's deadline, the stale mark, and a broker's patience with a reader.
 RESUME_S = 2  # For updates to be on time again after a pause or restart.
@@ -58,6 +61,28 @@ def test_a_frozen_subscriber_of_a_busy_hall_delays_nobody_and_is_told_of_its_gap
     assert_held(trial)
     assert trial.marks["gap"]
     assert peak_mb < 150
+
+
+@pytest.mark.hall_only
+def test_the_promises_hold_while_servers_lose_power_and_their_disks_stall(rig):
+    need_privileges()
+    server, sick = "device-server-0", SickDisk(rig.folder)
+    folder = rig.folder / "hall/data" / server
+    disk = VolatileDisk(folder, rig.folder / "disk", 4 << 30)
+    rig.stack.callback(disk.close)
+    (folder / "applied.jsonl").symlink_to(rig.folder / "applied.jsonl")  # The judges need it whole.
+    trial = Trial(rig, HALL, apart=False, wrappers={"device-server-1": sick.wrapper})
+    with trial.phase("syncs stall"), sick.sick(3):
+        time.sleep(2 * FAULT_S)
+    with trial.phase("writes stall"), trial.outage(RESUME_S, server), disk.frozen():
+        time.sleep(FAULT_S)
+    trial.await_recovery()
+    with trial.phase("a power cut"), trial.outage(RESUME_S, server):
+        disk.cut_power()
+        faults.kill(trial.hall, server)
+        disk.restore_power()
+        trial.hall.revive(server)
+    assert_held(trial)
 
 
 @sizes

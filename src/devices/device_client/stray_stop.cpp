@@ -16,6 +16,10 @@ std::set<std::string> servers_in(const Directory& directory) {
   return servers;
 }
 
+bool lacks_device(const Outcome& outcome) {
+  return outcome.status == Status::invalid && outcome.cause.starts_with("its server has no device");
+}
+
 // Callbacks run one at a time.
 struct Search {
   Requester::Done done;
@@ -43,7 +47,7 @@ Requester::Done or_from_other_servers(Session& session, const Directory& directo
   search->servers.erase(server);
   return [&session, search, stop, deadline = boot_clock() + timeout](const Outcome& first,
                                                                      const Body&) {
-    if (first.status != Status::invalid || search->servers.empty()) return search->done(first, {});
+    if (!lacks_device(first) || search->servers.empty()) return search->done(first, {});
     search->otherwise = first;
     for (const std::string& other : std::set(search->servers)) {
       session.submit(other, stop, deadline - boot_clock(),

@@ -21,6 +21,13 @@ constexpr const char* kStoredLockEnd = "lock end";
 // For this long, a command's end waits for a disk that does not take its driver's readings.
 constexpr Duration kPatienceForReadings = 2s;
 
+// The failure of a control node must not outlast a client's short timeout, which it waits once more
+// for a setting to finish.
+std::optional<Duration> copy_due_for(const Command& command, Duration uptime) {
+  const Duration left = std::max(command.deadline, uptime) - uptime;
+  return left < 4s ? std::optional(uptime + left * 3 / 4) : std::nullopt;
+}
+
 // The refusal is the server's, though it passes through the driver.
 class Lapsed : public Refusal {
  public:
@@ -210,6 +217,7 @@ void HostedDevice::run(const CommandGate::Ticket& ticket, const Command& command
   const WallTime time = wall_clock();
   SettingsStore::Values to_store;
   const std::uint64_t remembered_before = remembered_;
+  const auto copy_due = copy_due_for(command, services_.uptime());
   Outcome outcome;
   if (std::string cause = obstacle(group_, command, state_, lock_); !cause.empty()) {
     outcome = {Status::refused, std::move(cause)};
@@ -238,15 +246,15 @@ void HostedDevice::run(const CommandGate::Ticket& ticket, const Command& command
       remembered_ != remembered_before && outcome.status == Status::done && !command.is_stop();
   std::function<void()> answer = [this, ticket, outcome] { services_.settle(ticket, outcome); };
   if (command.is_stop()) answer = services_.stop_mark.answer_when_kept(std::move(answer));
-  writes_.post([this, ticket, outcome, answer, has_readings, to_store = std::move(to_store),
-                record = std::move(record)] {
+  writes_.post([this, ticket, outcome, answer, has_readings, copy_due,
+                to_store = std::move(to_store), record = std::move(record)] {
     const std::string failure = store(to_store, record);
     if (outcome.underway()) {
       underway_record_ = record;
       underway_stored_ = to_store.empty() ? std::nullopt : std::optional(failure);
     } else if (!to_store.empty()) {
       if (failure.empty()) services_.settle(ticket, {.completion = Completion::storing});
-      return finish_when_stored(ticket, failure);
+      return finish_when_stored(ticket, failure, copy_due);
     } else if (has_readings) {
       services_.settle(ticket, {.completion = Completion::storing});
       return finish_after_readings(ticket);
@@ -256,13 +264,13 @@ void HostedDevice::run(const CommandGate::Ticket& ticket, const Command& command
 }
 
 // The hardware has acted whatever the disk does, so the command stays applied.
-void HostedDevice::finish_when_stored(const CommandGate::Ticket& ticket,
-                                      const std::string& failure) {
+void HostedDevice::finish_when_stored(const CommandGate::Ticket& ticket, const std::string& failure,
+                                      std::optional<Duration> copy_due) {
   const auto settle = [&settle = services_.settle, ticket](const std::string& cause) {
     if (cause.empty()) return settle(ticket, {});
     settle(ticket, {Status::done, "it may not survive a restart: " + cause, Completion::unknown});
   };
-  failure.empty() ? secure(settle) : settle(failure);
+  failure.empty() ? secure(settle, copy_due) : settle(failure);
 }
 
 // A sick disk must not keep a motor from being driven.
@@ -279,9 +287,13 @@ void HostedDevice::finish_after_readings(const CommandGate::Ticket& ticket) {
   });
 }
 
-void HostedDevice::secure(const Syncer::Done& done) {
-  services_.syncer.await([this, done](const std::string& failure) {
-    services_.settings_copy.await(name_, [done, failure] { done(failure); });
+void HostedDevice::secure(const Syncer::Done& done, std::optional<Duration> copy_due) {
+  services_.syncer.await([this, done, copy_due](const std::string& failure) {
+    const auto once = [done, failure, called = std::make_shared<std::atomic_flag>()] {
+      if (!called->test_and_set()) done(failure);
+    };
+    services_.settings_copy.await(name_, once);
+    if (copy_due) services_.executor.post_after(*copy_due - services_.uptime(), strand_, once);
   });
 }
 

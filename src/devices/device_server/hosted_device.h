@@ -102,11 +102,13 @@ class HostedDevice final : public Context {
   std::string store(const SettingsStore::Values& values,
                     const std::optional<CommandRecord>& command);
   void store_end(const Outcome& end);
-  void finish_when_stored(const CommandGate::Ticket& ticket, const std::string& failure);
+  void finish_when_stored(const CommandGate::Ticket& ticket, const std::string& failure,
+                          std::optional<Duration> copy_due = {});
 
   void finish_after_readings(const CommandGate::Ticket& ticket);
-  // Has what it has stored synced and copied at once.
-  void secure(const Syncer::Done& done);
+  // Has what it has stored synced and copied at once. `copy_due` is an uptime, after which `done`
+  // waits only for the disk.
+  void secure(const Syncer::Done& done, std::optional<Duration> copy_due = {});
 
   void show(Common property, std::string_view text);
   void update_alarm();
