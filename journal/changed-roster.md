@@ -5,7 +5,8 @@ A model that was testing the operator's tools of release 0.3.1 found these. The 
 | How it showed | Cause | Fix |
 |---|---|---|
 | A node "may be switched off", though it had the only files of runs that the catalog had forgotten | A drain counted only the runs that the catalog lists | It hands those over, and then exits with 1 and names the other folders. Without a ledger, no other node can take them |
+| A replaced machine booted with its old file, and spoke for its successor. When that died, its share was never rebuilt | A caller with the hall's secrets was believed about its name | Its challenge tells the host that its own file gives it, which must be the one in the listener's. Its IP address would not do, since a machine may call from any of several |
 | `reload` dropped a paused node that had not been drained | Only a node that had reported within 1 s counted as in use | A silent storage node counts while it is linked, or has a share of a redundant run |
 | Run 102 followed run 1 after two nodes were added while the hall was down | New nodes looked like lost disks | No numbers are skipped if all nodes are up, and all that the newest run knew have their folders |
 
-**Cost.** A dead storage node can be removed only once the others have rebuilt its share.
+**Cost.** A node with a new host is turned away until the others have reloaded, which `up` sees to. A dead storage node can be removed only once the others have rebuilt its share.

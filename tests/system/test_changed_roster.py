@@ -5,10 +5,10 @@ from dataclasses import replace
 
 import expect
 from test_known_gaps_catalog import record, tiny
-from test_membership import edit
+from test_membership import HOME, edit
 
 from trainline_check.rig import faults
-from trainline_check.rig.waiting import sleep_until
+from trainline_check.rig.waiting import sleep_until, wait_for
 
 
 def test_storage_nodes_that_are_added_while_the_hall_is_down_skip_no_run_number(rig):
@@ -46,3 +46,27 @@ def test_reload_does_not_drop_a_paused_storage_node(rig):
         edit(rig, hall, storage=2)
         sleep_until(since + 2)
         assert hall.cli("reload").code == 3
+
+
+def test_a_replaced_storage_machine_that_boots_does_not_stand_in_for_its_successor(rig):
+    soon = "[recovery]\nrepair_after_s = 3\n"
+    hall = rig.start(
+        tiny(rig, modules=2, storage=3, extra_toml=soon), dark=False, apart=["storage-2"]
+    )
+    run = record(hall)
+    faults.kill(hall, "storage-2")
+    old = rig.configure(hall.spec, folder="old")
+    old.wrappers = {"storage-2": hall.wrappers.pop("storage-2")}
+    shutil.rmtree(old.folder / "secrets", ignore_errors=True)
+    shutil.copytree(hall.folder / "secrets", old.folder / "secrets")
+    shutil.move(hall.folders["storage-2"], old.folder / "data/storage-2")
+    edit(rig, hall, hosts={**hall.spec.hosts, "storage-2": HOME})
+    hall.revive("storage-2")
+    wait_for("the successor's share", lambda: hall.cli("verify", run).code == 0, 60)
+
+    old.launch("storage-2")
+    faults.kill(hall, "storage-2")
+    expect.warning(hall, "a storage-2 with another host", timeout_s=60)
+    later = record(hall)
+    for each in (run, later):
+        wait_for("the rebuilt share", lambda it=each: hall.cli("verify", it).code == 0, 60)

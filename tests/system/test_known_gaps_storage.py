@@ -1,45 +1,16 @@
 """Open bugs of storage nodes that are replaced, dropped or full. See the README's known issues."""
 
-import shutil
-
 import archives
 from halls import need_privileges
-from test_known_gaps_catalog import HIGH, LOW, happens, record, tiny
+from test_known_gaps_catalog import HIGH, LOW, happens, tiny
 from test_known_requests import known
-from test_membership import edit
 from test_salvage import crash_before_parity
 from test_stale_catalog import copy_folders, put_back
 from test_survival import on
 from test_unreadable_disks import OBEYS_FILE_MODES
 
 from trainline_check.rig import disks, faults
-from trainline_check.rig.waiting import sleep_until, wait_for
-
-
-@known("a caller is believed about its name, whatever its address")
-def test_a_replaced_storage_machine_that_boots_does_not_stand_in_for_its_successor(rig):
-    hall = rig.start(tiny(rig, modules=2, **on(0, 1, 2)), dark=False)
-    run = record(hall)
-    faults.kill(hall, "storage-2")
-    old = rig.configure(hall.spec, folder="old")
-    shutil.move(hall.folders["storage-2"], old.folder / "data/storage-2")
-    edit(rig, hall, **on(0, 1, 3))
-    hall.cli("reload")
-    hall.revive("storage-2")
-    assert happens(lambda: hall.cli("verify", run).code == 0, 60)
-    old.launch("storage-2")
-    faults.kill(hall, "storage-2")
-    assert happens(lambda: hall.cli("verify", run).code == 0, 20), hall.cli("verify", run).text
-
-
-@known("reload takes a node that has been silent for 1 s for one that is off")
-def test_reload_does_not_drop_a_paused_storage_node(rig):
-    hall = rig.start(tiny(rig, modules=2, storage=3), dark=False)
-    record(hall)
-    with faults.paused(hall, "storage-2") as since:
-        edit(rig, hall, storage=2)
-        sleep_until(since + 2)
-        assert hall.cli("reload").code == 3
+from trainline_check.rig.waiting import wait_for
 
 
 @known("only the catalog notes that a range is freed")

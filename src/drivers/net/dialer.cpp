@@ -29,6 +29,7 @@ Dialer::Dialer(asio::io_context& context, const Config& config, NodeId self, Nod
                Hooks hooks)
     : self_(self),
       peer_(peer),
+      own_host_(self.role == Role::client ? 0 : host_mark(config, self)),
       hooks_(std::move(hooks)),
       credentials_(security::credentials_of(config)),
       users_(config),
@@ -151,6 +152,7 @@ void Dialer::greet() {
   }
   state_ = State::greeting;
   handshake_.caller = greeting_between(self_, peer_, credentials_.get(), &exchange_key_);
+  handshake_.caller.challenge.host = own_host_;
   if (for_messages_) handshake_.caller.hello.lane = Lane::bulk;
   asio::async_write(socket_, asio::buffer(&handshake_.caller, handshake_.caller.size()),
                     then([] {}));

@@ -50,6 +50,7 @@ class Dialer {
 
   NodeId self_;
   NodeId peer_;
+  std::uint32_t own_host_;
   Hooks hooks_;
   std::shared_ptr<const security::Credentials> credentials_;
   security::LocalUsers users_;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/crc.h"
+#include "config/addresses.h"
 #include "net/socket_host.h"
 
 namespace trainline::net {
@@ -30,6 +32,11 @@ Greeting greeting_between(NodeId sender, NodeId receiver, const security::Creden
   std::ranges::copy(security::public_half(key), greeting.challenge.nonce.begin());
   if (exchange_key != nullptr) *exchange_key = key;
   return greeting;
+}
+
+std::uint32_t host_mark(const Config& config, NodeId node) {
+  const std::string host = address_of(config, node).host;
+  return crc32c(std::as_bytes(std::span(host))) | 1U;
 }
 
 std::string objection_to_challenge(const Greeting& theirs, const security::Credentials& own) {

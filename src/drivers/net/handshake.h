@@ -18,6 +18,7 @@ struct Challenge {
   std::uint32_t hall = 0;
   std::uint32_t rank = 0;
   std::array<char, 32> nonce{};  // The public half of an exchange key that is made for this call.
+  std::uint32_t host = 0;        // A calling node's host_mark, by its own configuration.
 };
 
 // A signature of both hellos and both challenges, and of which end made it.
@@ -33,11 +34,14 @@ struct Greeting {
   [[nodiscard]] std::size_t size() const { return hello.secured() ? sizeof *this : sizeof hello; }
   [[nodiscard]] security::Rank rank() const { return static_cast<security::Rank>(challenge.rank); }
 };
-static_assert(sizeof(Greeting) == 68 && sizeof(Proof) == 76);
+static_assert(sizeof(Greeting) == 72 && sizeof(Proof) == 76);
 
 // `own` is null in a hall without credentials. Otherwise the greeting's key goes to `exchange_key`.
 Greeting greeting_between(NodeId sender, NodeId receiver, const security::Credentials* own,
                           security::Key* exchange_key = nullptr);
+
+// Stands for the node's host, and is never 0.
+std::uint32_t host_mark(const Config& config, NodeId node);
 
 // Why it is no use asking this peer for a proof. Empty if it is.
 std::string objection_to_challenge(const Greeting& theirs, const security::Credentials& own);

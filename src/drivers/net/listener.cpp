@@ -117,6 +117,18 @@ void Listener::on_proof(const Call& call) {
     call->signers = handshake.signers_at(Handshake::End::listener, call->exchange_key);
   }
   if (!call->signers.sending) return refuse(call, kUnproven);
+  // A machine that has been replaced still has its secrets, and would speak for its successor.
+  const NodeId caller = handshake.caller.hello.sender();
+  const std::uint32_t host = handshake.caller.challenge.host;
+  if (host != 0 && config_.has(caller) && host != host_mark(config_, caller)) {
+    split_ = fmt::format(
+        "{0} belongs at {1}, but a {0} with another host in its file is calling. Stop that one if "
+        "it "
+        "has been replaced, or else copy its file here and run `trainline reload`",
+        node_name(caller), address_of(config_, caller).host);
+    split_until_ = now_ + kHelloWithin;
+    return refuse(call, split_);
+  }
   const Proof own = handshake.prove(Handshake::End::listener, *credentials_);
   ErrorCode ignored;
   call->socket.send(asio::buffer(&own, sizeof own), 0, ignored);

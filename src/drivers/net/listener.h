@@ -30,7 +30,7 @@ class Listener {
   // Call it often.
   void poll(Instant now);
   void close();
-  // Why a node with other secrets was refused just now, if one was.
+  // Why a node with other secrets or another host was refused just now, if one was.
   [[nodiscard]] std::string split() const;
 
  private:
