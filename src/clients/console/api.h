@@ -16,7 +16,7 @@ struct Call {
   const RunDescriber& describer;
   DeviceWatch& devices;
   const DeviceCommands& device_commands;
-  const RecentFrames& frames;
+  RecentFrames& frames;
   Json arguments;  // An object. Those of a read are all texts.
 };
 

@@ -25,6 +25,14 @@ bool read_label(const std::string& name, const Json& value, SomeLabels& labels) 
   return true;
 }
 
+void refuse_other_keys(const Json& given, std::initializer_list<std::string_view> known) {
+  for (const auto& item : given.items()) {
+    if (std::ranges::count(known, item.key()) == 0) {
+      throw std::invalid_argument(fmt::format("this request has no option \"{:.40}\"", item.key()));
+    }
+  }
+}
+
 RunId run_named(const Json& run) {
   if (!run.is_number_unsigned() || run > UINT32_MAX)
     throw std::invalid_argument("run must be a run's number");
@@ -68,6 +76,7 @@ Json start_run(const Call& call) {
 }
 
 Json stop_run(const Call& call) {
+  refuse_other_keys(call.arguments, {"run"});
   std::optional<RunId> named;
   if (call.arguments.contains("run")) named = run_named(call.arguments.at("run"));
   const std::optional<Run> run = Client(call.config).stop_run(named);
@@ -88,6 +97,7 @@ Json tune(const Call& call) {
 
 // Values come as the operator typed them, and the device's server reads them as its types.
 devices::Command set(const Json& given) {
+  refuse_other_keys(given, {"device", "property", "value"});
   return {.verb = devices::Command::Verb::set,
           .device = given.at("device"),
           .name = given.at("property"),
@@ -96,6 +106,7 @@ devices::Command set(const Json& given) {
 }
 
 devices::Command call_device(const Json& given) {
+  refuse_other_keys(given, {"device", "command", "arguments"});
   const auto texts = given.value("arguments", std::vector<std::string>{});
   return {.verb = devices::Command::Verb::call,
           .device = given.at("device"),

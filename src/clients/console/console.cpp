@@ -246,6 +246,8 @@ class Console {
           respond);
     } catch (const Json::exception& error) {
       respond(failure(Status::invalid, error.what()));
+    } catch (const std::invalid_argument& error) {
+      respond(failure(Status::invalid, error.what()));
     }
   }
 

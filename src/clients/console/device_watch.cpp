@@ -64,6 +64,15 @@ std::shared_ptr<devices::Client> DeviceWatch::client() {
   return client;
 }
 
+std::shared_ptr<devices::Client> DeviceWatch::client_for(const std::string& device) {
+  auto connection = client();
+  const std::lock_guard lock(mutex_);
+  if (const auto found = by_name_.find(device); found != by_name_.end() && found->second->stale) {
+    throw devices::Error(devices::Status::refused, kOutOfReach);
+  }
+  return connection;
+}
+
 void DeviceWatch::list_devices() {
   if (!rows_.empty()) return;
   const std::vector<DeviceGroup>& groups = config_.devices;
@@ -159,7 +168,6 @@ Json DeviceWatch::alarms() {
 Json DeviceWatch::search(const std::string& words) {
   std::vector<std::string> patterns;
   boost::split(patterns, fold_case(words), boost::is_space(), boost::token_compress_on);
-  for (std::string& pattern : patterns) pattern = '*' + pattern + '*';
 
   want();
   std::unique_lock lock(mutex_);
@@ -174,7 +182,9 @@ Json DeviceWatch::search(const std::string& words) {
   std::size_t found = 0;
   for (const Row& row : rows_) {
     const auto fits = [&](const std::string& pattern) {
-      return devices::matches(pattern, row.folded) || devices::matches(pattern, row.condition());
+      // "locked" is no way to spell "interlocked".
+      return devices::matches('*' + pattern + '*', row.folded) ||
+             devices::matches("* " + pattern + '*', ' ' + row.condition());
     };
     if (std::ranges::all_of(patterns, fits) && ++found <= kMostListed) listed.push_back(row.json());
   }

@@ -13,6 +13,8 @@
 
 namespace trainline::console {
 
+inline constexpr const char* kOutOfReach = "its server is out of reach";
+
 // Every device's state and alarm, from one subscription that lasts while somebody wants it.
 // Any thread may call it.
 class DeviceWatch {
@@ -22,6 +24,9 @@ class DeviceWatch {
   void want() { standby_.want(); }
   // The connection closes when its last user lets go.
   std::shared_ptr<devices::Client> client();
+  // Throws devices::Error if the device is known to be out of reach. A read of it would wait, and
+  // keep the browser's few connections from the other devices.
+  std::shared_ptr<devices::Client> client_for(const std::string& device);
 
   // The first devices whose name, class or condition has each of the words, and how many there are.
   // Case does not matter, and `*` matches anything.

@@ -103,7 +103,8 @@ class HallWatch final : public Node {
     const auto* decide = std::get_if<Decide>(&command);
     if (decide == nullptr) return;
     const Run* run = mirror_.catalog().find(decide->run);
-    timeline_.add(run == nullptr ? 0 : run->settings.fragment_bytes(), decide->verdict);
+    timeline_.add(run == nullptr ? 0 : run->settings.fragment_bytes(), decide->verdict,
+                  decide->run);
     losses_.add(decide->run, decide->verdict);
   }
 
@@ -112,7 +113,7 @@ class HallWatch final : public Node {
     timeline_.follow(mirror_.catalog().beat_of(config_.detector));
     for (const Run& run : mirror_.catalog().runs() | std::views::values) {
       for (const auto& [train, verdict] : run.verdicts) {
-        timeline_.add(run.settings.fragment_bytes(), verdict);
+        timeline_.add(run.settings.fragment_bytes(), verdict, run.id);
         losses_.add(run.id, verdict);
       }
     }

@@ -105,15 +105,16 @@ Json ledger(const Call& call) {
 Json search(const Call& call) { return call.devices.search(call.arguments.value("words", "")); }
 
 Json schema(const Call& call) {
-  return devices::as_json(call.devices.client()->describe(call.arguments.at("device"), kPatience));
+  const std::string device = call.arguments.at("device");
+  return devices::as_json(call.devices.client_for(device)->describe(device, kPatience));
 }
 
 Json values(const Call& call) {
-  const auto client = call.devices.client();
+  const auto client = call.devices.client_for(call.arguments.at("device"));
   const std::string device = client->locate(call.arguments.at("device")).name;
   auto readings = client->read({device});
   if (readings[device].empty()) {
-    throw devices::Error(devices::Status::refused, "its server is out of reach");
+    throw devices::Error(devices::Status::refused, kOutOfReach);
   }
   Json found = Json::object();
   for (const auto& [name, reading] : readings[device]) {
@@ -197,8 +198,20 @@ std::string detector_frame(const Call& call) {
   return call.frames.whole(TrainId{whole_number(call, "train", UINT64_MAX)});
 }
 
+// The one with this `number` if it is still there, and otherwise the newest.
+devices::Image wanted_image(const Call& call) {
+  const std::string device = call.arguments.at("device");
+  if (call.arguments.contains("number")) {
+    auto kept = call.frames.kept_image(device, whole_number(call, "number", UINT64_MAX));
+    if (kept) return std::move(*kept);
+  }
+  devices::Image image = call.devices.client_for(device)->image(device, kPatience);
+  if (std::max(image.rows, image.cols) > kLiveSide) call.frames.keep_image(device, image);
+  return image;
+}
+
 std::string camera_image(const Call& call) {
-  const devices::Image image = call.devices.client()->image(call.arguments.at("device"), kPatience);
+  const devices::Image image = wanted_image(call);
   if (image.pixels.empty()) throw devices::Error(devices::Status::failed, "its image is empty");
   const Panel upright{.area = {.rows = image.rows, .cols = image.cols},
                       .col_step = {-1, 0, 0},

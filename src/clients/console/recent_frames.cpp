@@ -12,7 +12,18 @@
 namespace trainline::console {
 namespace {
 
-constexpr std::size_t kKept = 6;  // Over a second's worth.
+// Keeps over a second's worth, and up to half a minute's for viewers behind slow links.
+void trim(auto& newest_first, const auto& bytes_of) {
+  constexpr std::size_t kLeast = 6;
+  constexpr std::size_t kMost = 150;
+  constexpr std::size_t kMostBytes = 128 << 20;
+  std::size_t count = 0;
+  for (std::size_t bytes = 0; count < std::min(newest_first.size(), kMost); ++count) {
+    bytes += bytes_of(newest_first[count]);
+    if (count >= kLeast && bytes > kMostBytes) break;
+  }
+  newest_first.resize(count);
+}
 
 // None if the configuration does not say where the pixels are.
 std::vector<Panel> known_panels(const Config& config) try {
@@ -49,7 +60,7 @@ void RecentFrames::publish(LiveFrames frames) {
   {
     const std::lock_guard lock(mutex_);
     kept_.push_front(newest);
-    if (kept_.size() > kKept) kept_.pop_back();
+    trim(kept_, [](const auto& it) { return it->pixels().size_bytes(); });
   }
   const Picture picture = picture_of(*newest, kLiveSide);
   bulletin_.publish(Topic::image, picture.described(fields_of(*newest)), picture.bytes());
@@ -59,6 +70,25 @@ void RecentFrames::withdraw() {
   bulletin_.withdraw(Topic::image);
   const std::lock_guard lock(mutex_);
   kept_.clear();
+  images_.clear();
+}
+
+void RecentFrames::keep_image(const std::string& camera, const devices::Image& image) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(images_, [&](const auto& it) {
+    return it.first == camera && it.second.number == image.number;
+  });
+  images_.emplace_front(camera, image);
+  trim(images_, [](const auto& it) { return std::span(it.second.pixels).size_bytes(); });
+}
+
+std::optional<devices::Image> RecentFrames::kept_image(const std::string& camera,
+                                                       std::uint64_t number) const {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [name, image] : images_) {
+    if (name == camera && image.number == number) return image;
+  }
+  return std::nullopt;
 }
 
 std::string RecentFrames::whole(TrainId train) const {

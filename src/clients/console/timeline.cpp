@@ -14,8 +14,9 @@ std::int64_t second_of(WallTime time) { return time.time_since_epoch() / 1s; }
 
 }  // namespace
 
-void Timeline::add(std::size_t fragment_bytes, const Verdict& verdict) {
-  if (!outcomes_.emplace(verdict.train, verdict.outcome).second) return;
+void Timeline::add(std::size_t fragment_bytes, const Verdict& verdict, RunId run) {
+  const Decision decision{verdict.outcome, verdict.decided_at};
+  if (!decisions_.emplace(std::pair(run, verdict.train), decision).second) return;
   Second& second = seconds_[second_of(verdict.decided_at)];
   second.raw_bytes += verdict.present().size() * fragment_bytes;
   second.stored_bytes += stored_bytes(verdict);
@@ -32,28 +33,47 @@ void Timeline::forget_old(WallTime now) {
   const std::int64_t ended = second_of(now) - 1;
   if (ended > second_of(began_)) seconds_[ended].counted = true;
   seconds_.erase(seconds_.begin(), seconds_.lower_bound(ended - kSeconds));
-  const TrainId oldest = beat_.train_at(now) - (kCells + 1) * trains_per_cell() * beat_.step;
-  outcomes_.erase(outcomes_.begin(), outcomes_.lower_bound(oldest));
+  const WallTime oldest =
+      now - beat_.period * static_cast<std::int64_t>((kCells + 1) * trains_per_cell());
+  std::erase_if(decisions_, [&](const auto& it) { return it.second.at < oldest; });
 }
 
 std::uint64_t Timeline::trains_per_cell() const {
   return (kShortestCell + beat_.period - 1ns) / beat_.period;
 }
 
+// IDs can go back. A run that the present beat does not fit is placed by the time of its end.
+std::pair<TrainId, std::uint64_t> Timeline::newest_of(const Run& run, WallTime now) const {
+  const TrainId newest = beat_.train_at(now);
+  if (run.last) {
+    const WallTime ended = run.settings.beat.trigger_of(*run.last);
+    if (ended < now &&
+        abs(ended - beat_.trigger_of(*run.last)) > std::max(beat_.period, kShortestCell)) {
+      return {*run.last, (now - ended) / beat_.period * beat_.step};
+    }
+  }
+  const TrainId last = std::min(newest, run.last.value_or(newest));
+  return {last, newest - last};
+}
+
 Json Timeline::strip(const Catalog& catalog, WallTime now) const {
   const std::uint64_t width = trains_per_cell() * beat_.step;  // In IDs.
   const TrainId newest = beat_.train_at(now);
   const TrainId first{(raw(newest) / width + 1 - kCells) * width};
+  const std::uint64_t length = raw(newest) - raw(first);
   std::string cells(kCells, '.');
   for (const Run& run : catalog.runs() | std::views::values) {
-    const TrainId last = std::min(newest, run.last.value_or(newest));
-    for (TrainId train = run.train_from(first); train <= last; train = train + run.step()) {
+    const auto [last, age] = newest_of(run, now);
+    if (age > length) continue;
+    const std::uint64_t place = length - age;
+    for (TrainId train = run.train_from(last - std::min(raw(last), place)); train <= last;
+         train = train + run.step()) {
       char letter = run.has_verdict(train) ? '?' : 'w';
       if (letter == '?' && run.tally.total() == run.tally.complete) letter = 'C';
-      if (const auto seen = outcomes_.find(train); seen != outcomes_.end()) {
-        letter = std::string_view("CPL").at(raw(seen->second));
+      if (const auto seen = decisions_.find({run.id, train}); seen != decisions_.end()) {
+        letter = std::string_view("CPL").at(raw(seen->second.outcome));
       }
-      char& cell = cells[(train - first) / width];
+      char& cell = cells[(place - (last - train)) / width];
       if (kBestToWorst.find(letter) > kBestToWorst.find(cell)) cell = letter;
     }
   }

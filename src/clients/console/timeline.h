@@ -20,7 +20,7 @@ class Timeline {
   void follow(const Beat& beat) { beat_ = beat; }
 
   // A verdict may be repeated.
-  void add(std::size_t fragment_bytes, const Verdict& verdict);
+  void add(std::size_t fragment_bytes, const Verdict& verdict, RunId run = {});
   void add(TrainId train, const TrainResult& result);
   // Throughput from before `time` may be incomplete.
   void doubt_until(WallTime time) { began_ = time; }
@@ -41,12 +41,19 @@ class Timeline {
     std::uint64_t hits = 0;
   };
 
+  struct Decision {
+    Outcome outcome{};
+    WallTime at;
+  };
+
   [[nodiscard]] std::uint64_t trains_per_cell() const;
+  // The run's newest train, and how many IDs ago that was.
+  [[nodiscard]] std::pair<TrainId, std::uint64_t> newest_of(const Run& run, WallTime now) const;
 
   Beat beat_;
   WallTime began_;
   std::int64_t filling_ = 0;  // The next result's second. Its first few trains would mislead.
-  std::map<TrainId, Outcome> outcomes_;
+  std::map<std::pair<RunId, TrainId>, Decision> decisions_;
   std::map<std::int64_t, Second> seconds_;
 };
 

@@ -26,8 +26,8 @@ export const here = () => parse(location.hash);
 export const setting = (name) => here().settings.get(name) ?? "";
 
 // A value that is empty or false removes its setting, and a list repeats it.
-export function change(changes) {
-  history.replaceState(null, "", format(here(), changes));
+export function change(changes, chosen = here().chosen) {
+  history.replaceState({ at: Date.now() }, "", format({ ...here(), chosen: `${chosen}` }, changes));
   dispatchEvent(new Event("hashchange"));
 }
 
@@ -45,6 +45,24 @@ export const ticked = (name) => ({
 });
 
 const lastSeen = new Map(); // By page.
+
+// Takes a setting's value out of the present address, and out of those that Back or a tab leads to.
+export function retire(name, value) {
+  sessionStorage.setItem(`retired ${name}=${value}`, Date.now());
+  for (const [page, hash] of lastSeen) {
+    if (parse(hash).settings.get(name) === value) lastSeen.set(page, format(parse(hash), { [name]: "" }));
+  }
+  if (setting(name) === value) change({ [name]: "" });
+}
+
+function dropRetired() {
+  if (!history.state) history.replaceState({ at: Date.now() }, "");
+  for (const [name, value] of here().settings) {
+    if (history.state.at < sessionStorage.getItem(`retired ${name}=${value}`)) change({ [name]: "" });
+  }
+}
+addEventListener("hashchange", dropRetired);
+dropRetired();
 
 // The address of a page as it was last seen, but for what is given.
 export function link(page, chosen, changes = {}) {

@@ -34,7 +34,7 @@ function typed(event) {
 
 // With `onTrend`, a number's name is a button that calls it.
 export function DevicePanel({ id, device, schema, readings, error, note, trended, onTrend }) {
-  const [outcome, send] = useCommands();
+  const [outcome, send] = useCommands(device);
   function set(property, [value]) {
     send("device/set", { device, property, value }, { name: show(`set ${property} ${value}`), target: `set ${property}` });
   }
@@ -81,8 +81,8 @@ export function Camera({ device }) {
   const { data: image, error } = useRead("device/image", { device }, { every: every.current });
   if (!image) return null;
   every.current = Math.max(0.1, (image.pixels.length * image.bin ** 2) / CAMERA_PIXELS_PER_S);
-  return html`<${ImagePanel} title="Image" newest=${image} describe=${describe} prefix=${`${device}.`}
-    whole=${{ path: "device/image", query: { device, whole: true } }} stale=${error} />`;
+  return html`<${ImagePanel} title=${`Image of ${device}`} newest=${image} describe=${describe} prefix=${`${device}.`}
+    whole=${{ path: "device/image", query: { device, whole: true, number: image.number } }} stale=${error} />`;
 }
 
 // The cause of an applied command says how it has ended, if it took time.

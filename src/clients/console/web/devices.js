@@ -1,5 +1,6 @@
 import { bound, change, here, setting } from "./address.js";
 import { conditionOf, deviceLink, deviceTone } from "./alarms.js";
+import { OutcomesOfOthers } from "./commands.js";
 import { Camera, CommandLog, DevicePanel, canTrend, show, useDevice } from "./device.js";
 import { useRead } from "./reads.js";
 import { Trend } from "./trend.js";
@@ -52,6 +53,7 @@ export function DevicesPage({ chosen }) {
           </tr>`,
         )}
       <//>
+      <${OutcomesOfOthers} than=${[chosen, ...beside]} />
     <//>
     ${chosen ? html`<${Chosen} key=${chosen} device=${chosen} />` : html`<p class="empty">Choose a device.</p>`}
     ${beside.length > 0 && html`<div id="pinned" class="column">${beside.map((device) => html`<${Pinned} key=${device} device=${device} />`)}</div>`}

@@ -40,7 +40,9 @@ export function ImagePanel({ newest, whole, describe, prefix = "", modular, stal
   const [view, setView] = useState(WHOLE_VIEW);
   const [pointer, setPointer] = useState(null);
   const { data: unbinned, error } = useRead(held?.image.bin > 1 && held.whole.path, held?.whole.query);
-  const image = unbinned ?? held?.image ?? newest;
+  // The console gives its newest picture if it no longer has the held one, which then stays binned.
+  const isHeld = unbinned && ["train_id", "number"].every((name) => unbinned[name] === held.image[name]);
+  const image = isHeld ? unbinned : (held?.image ?? newest);
   const hold = () => setHeld(held ?? { image, whole });
 
   const log = setting(`${prefix}log`) !== "";

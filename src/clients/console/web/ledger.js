@@ -19,7 +19,7 @@ function Rows({ run, whole }) {
   const version = run.partial + run.lost + (losses ? 0 : run.complete);
   const { data: rows, error } = useRead("ledger", query, { version, paused: scrolled });
   function goTo({ target }) {
-    if (target.reportValidity()) change({ before: target.value && Number(target.value) + 1 });
+    if (target.reportValidity()) change({ before: target.value && Number(target.value) + 1 }, run.run);
   }
   const oldest = rows?.at(-1)?.train_id;
   const more = oldest > run.first_train && (!losses || rows.length === PAGE_ROWS);
@@ -30,7 +30,7 @@ function Rows({ run, whole }) {
         onChange=${() => change({ losses: !losses, before: "" })} /> only partial and lost trains</label>
       <input placeholder="go to train ID" aria-label="Go to train ID" class="long" ...${WHOLE_NUMBER} onChange=${goTo} />
       <button disabled=${!before} onClick=${() => change({ before: "" })}>Newest</button>
-      <button id="older" disabled=${!more} onClick=${() => change({ before: oldest })}>Older</button>
+      <button id="older" disabled=${!more} onClick=${() => change({ before: oldest }, run.run)}>Older</button>
     </div>
     <${Table} heads=${["Train", "Triggered", "Outcome", "Frames", "Stored", "Decided after", "Cause"]}
       onScroll=${({ target }) => setScrolled(target.scrollTop > 0)}>

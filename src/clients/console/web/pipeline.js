@@ -56,7 +56,8 @@ function verdictOn({ nodes, bottleneck }) {
   const out = frontends.filter(({ state }) => state !== "up").length;
   if (out === frontends.length) return ["bad", "No data: no front-end is up"];
   if (out > 0) return ["warn", `No data from ${out} of ${frontends.length} front-ends`];
-  return [/[PL]/.test(live.trains?.strip.cells ?? "") ? "muted" : "good", "No bottleneck"];
+  const lacking = nodes.some(({ role, state, warnings }) => role === "storage" && (state !== "up" || warnings.length > 0));
+  return [lacking || /[PL]/.test(live.trains?.strip.cells ?? "") ? "muted" : "good", "No bottleneck"];
 }
 
 export function Pipeline() {

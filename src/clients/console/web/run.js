@@ -1,7 +1,8 @@
-import { bound, change, setting, ticked } from "./address.js";
+import { bound, retire, ticked } from "./address.js";
 import { useCommands } from "./commands.js";
 import { LabelInputs, labelsIn } from "./labels.js";
 import { hallNow, live, staleness } from "./live.js";
+import { useRead } from "./reads.js";
 import { ForOperators } from "./session.js";
 import { Figure, Panel, WHOLE_NUMBER, bytes, count, html, span, useState } from "./ui.js";
 
@@ -30,7 +31,17 @@ async function start(event, send) {
   const describe = (run) => `Run ${run.run} started.`;
   const started = await send("run/start", request, { name: "Start", target: "run", describe });
   // A second dark run, taken with the beam on, would spoil the constants.
-  if (started && setting("mode") === "dark") change({ mode: "" });
+  if (started && request.dark) retire("mode", "dark");
+}
+
+// Enter ends a label. It does not start a run.
+const ignoreEnter = (event) => event.key === "Enter" && event.preventDefault();
+
+// A dark run can have all its trains, and still be of no use.
+function DarkWarnings({ run }) {
+  const { data, error } = useRead("run", { run }, { every: 2 });
+  const warnings = data?.warnings ?? [error ? `Whether it is used is unknown: ${error}` : "Asking whether it is used…"];
+  return html`<div id="dark-warnings">${warnings.map((warning) => html`<p class=${data || error ? "warn" : "muted"}>${warning}</p>`)}</div>`;
 }
 
 export function RunControl() {
@@ -59,9 +70,10 @@ export function RunControl() {
       <${Figure} label="lost" value=${count(run?.lost ?? 0)} tone=${run?.lost ? "bad" : ""} />
       <${Figure} label="stored" value=${bytes(run?.stored_bytes ?? 0)} />
     </div>
+    ${run?.dark && run.state === "finished" && html`<${DarkWarnings} run=${run.run} />`}
     <div id="room" class="muted">Room on disk: ${live.nodes?.recording_left ? `about ${live.nodes.recording_left} of recording` : "unknown"}</div>
     <${ForOperators}>
-      <div class="controls"><${LabelInputs} form="new-run" attributes=${bound} />
+      <div class="controls" onKeyDown=${ignoreEnter}><${LabelInputs} form="new-run" attributes=${bound} />
         <input name="pulses" form="new-run" placeholder="pulses" title="Such as 0-124/4" aria-label="Pulse IDs; empty for full trains" ...${bound("pulses")} />
         <input name="cells" form="new-run" placeholder="cells" title="Such as 1-32" aria-label="The pulses' memory cells; empty for the usual ones" ...${bound("cells")} /></div>
       <form id="new-run" class="controls" onSubmit=${(event) => start(event, send)}>

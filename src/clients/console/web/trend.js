@@ -17,7 +17,12 @@ export function Trend({ device, property, reading }) {
 
   const seen = useRef([]);
   const storedUntil = history?.times.at(-1) ?? 0;
-  if (reading && reading.time > (seen.current.at(-1)?.time ?? 0)) seen.current.push(reading);
+  const last = seen.current.at(-1);
+  const answered = useRef({});
+  if (reading && reading !== answered.current.reading) answered.current = { reading, time: Math.max(now, reading.time) };
+  if (reading && last?.gap) seen.current.push({ ...reading, time: Math.max(now, reading.time) });
+  else if (reading && reading.time > (last?.time ?? 0)) seen.current.push(reading);
+  else if (!reading && answered.current.time && !last?.gap) seen.current.push({ time: answered.current.time, gap: true });
   seen.current = seen.current.filter(({ time }) => time > storedUntil).slice(-MOST_SEEN);
   const points = [
     ...(history?.times.map((time, at) => ({ time, value: history.values[at] })) ?? []),
