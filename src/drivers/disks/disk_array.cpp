@@ -166,6 +166,9 @@ ShelfListing DiskArray::list_all(RangeKey range, const std::function<ShelfListin
     return joins_[range];
   };
   ShelfListing all{.is_astray = neighbours_.has_found(range)};
+  all.lacks_a_disk = std::ranges::any_of(disks_.report().disks, [](const DisksReport::Disk& it) {
+    return !it.in_use && it.state != "waiting";
+  });
   std::map<PieceKey, PieceInfo> pieces;
   for (int tries = 0; tries < kMostListings; ++tries) {
     const std::uint64_t before = joins();

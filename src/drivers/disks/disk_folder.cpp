@@ -30,7 +30,8 @@ std::string absence_of(const fs::path& folder, const Expectation& expected) {
   }
   if (!expected.mount_point) return {};
   // Both are the folder or lie above it, so the shorter is further up.
-  if (mount_point_of(folder).native().size() < expected.mount_point->native().size()) {
+  if (mount_point_of(folder).native().size() <
+      fs::weakly_canonical(*expected.mount_point).native().size()) {
     return fmt::format("is not mounted on {}", expected.mount_point->string());
   }
   return fs::exists(folder.parent_path()) ? "" : "is gone";
@@ -86,7 +87,7 @@ DiskSpace space_at(const fs::path& path) {
 }
 
 fs::path mount_point_of(const fs::path& path) {
-  fs::path point = nearest_existing(path);
+  fs::path point = fs::canonical(nearest_existing(path));
   const std::uint64_t device = device_of(point);
   while (point != point.parent_path() && device_of(point.parent_path()) == device) {
     point = point.parent_path();

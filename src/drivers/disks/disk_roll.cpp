@@ -19,6 +19,7 @@ DiskRoll DiskRoll::read(const fs::path& node_dir) {
   if (!fs::exists(node_dir / kName)) return roll;
   try {
     const Json json = Json::parse(std::ifstream(node_dir / kName));
+    roll.home = json.value("home", "");
     for (const Json& disk : json.at("disks")) {
       Entry entry{DiskId{std::stoull(disk.at("disk").get<std::string>(), nullptr, 16)},
                   disk.at("folder").get<std::string>(), disk.at("mount_point").get<std::string>()};
@@ -42,7 +43,9 @@ void DiskRoll::write(const fs::path& node_dir) const {
                      {"mount_point", entry.mount_point.string()}});
     if (entry.missing_since) disks.back()["missing_since"] = to_seconds(*entry.missing_since);
   }
-  write_text_file(node_dir / kName, Json{{"disks", disks}}.dump(2) + "\n");
+  write_text_file(node_dir / kName, Json{{"disks", disks}, {"home", home.string()}}.dump(
+                                        2, ' ', false, Json::error_handler_t::replace) +
+                                        "\n");
 }
 
 void DiskRoll::note_present(Entry entry) {

@@ -23,6 +23,7 @@ struct DiskRoll {
     bool operator==(const Entry&) const = default;
   };
   std::vector<Entry> entries;  // The one that came last is last.
+  std::filesystem::path home;  // The node's own folder. Empty from releases up to 0.3.1.
 
   // Empty if there is none, or if it is damaged.
   static DiskRoll read(const std::filesystem::path& node_dir);

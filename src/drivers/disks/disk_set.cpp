@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "files/run_folders.h"
 
@@ -54,6 +55,7 @@ DiskSet::DiskSet(DiskOptions options)
   for (const fs::path& folder : options_.folders) add(folder, Duty::listed);
   add(options_.home, Duty::keeping);
   for (const DiskRoll::Entry& entry : roll_.entries) add(entry.folder, Duty::leaving);
+  roll_.home = options_.home;
   update_neighbours();
   watcher_ = std::jthread([this](const std::stop_token& stop) { watch(stop); });
   await_looks();
@@ -84,7 +86,7 @@ void DiskSet::await_looks() {
 
 void DiskSet::watch(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  DiskRoll written = roll_;
+  DiskRoll written;
   Instant write_at{};
   while (!stop.stop_requested()) {
     for (Disk& disk : disks_) {
@@ -143,8 +145,14 @@ void DiskSet::tend_look(Disk& disk, Instant now) {
                          !disk.in_use() && (!disk.volume || now - disk.out_since > kLabelAfter);
   }
   disk.look = threads_.start([folder = disk.folder, label = disk.label, expected,
+                              home = options_.home, is_new = !disk.in_use(),
                               is_home = is_home(disk), leaves = disk.duty == Duty::leaving] {
     if (is_home) return std::pair(Sighting{.space = space_at(folder)}, true);
+    if (const auto other =
+            is_new ? (leaves ? other_user_of : running_user_of)(folder, home) : std::nullopt) {
+      return std::pair(
+          Sighting{Sighting::Kind::foreign, "is used by the node in " + other->string()}, true);
+    }
     Sighting seen = inspect(folder, *label, expected);
     RunFolders runs(folder);
     const auto has_files = [&runs](RunId run) { return !runs.ranges_of(run).empty(); };
@@ -323,6 +331,17 @@ void DiskSet::end_write(const Volume& volume, std::uint64_t bytes, bool of_train
 
 // ---- Telling
 
+// All nodes have their own folders on one disk. If that is one of several that are listed, its loss
+// must be survived like theirs.
+DiskSet::Duty DiskSet::duty_of(const Disk& disk) const {
+  if (disk.duty != Duty::keeping) return disk.duty;
+  std::set<std::uint64_t> devices;
+  for (const Disk& other : disks_) {
+    if (other.duty == Duty::listed && other.in_use()) devices.insert(other.space.device);
+  }
+  return devices.size() > 1 && devices.contains(home_device_) ? Duty::leaving : Duty::keeping;
+}
+
 // A file that went on on another disk is joined up when it is sealed, which takes room.
 std::uint64_t DiskSet::kept_for_joining(const Disk& disk) const {
   return std::min(options_.file_bytes, disk.space.capacity_bytes / kMostKeptOneIn);
@@ -360,7 +379,7 @@ DiskSet::View DiskSet::view(RangeKey range) {
   const std::vector<unsigned> nodes = neighbours_.members();
   for (const Disk& disk : disks_) {
     if (!disk.in_use()) continue;
-    view.members.push_back({disk.volume, disk.duty, offer_of(disk)});
+    view.members.push_back({disk.volume, duty_of(disk), offer_of(disk)});
     DiskOffer& offer = view.members.back().offer;
     for (Turns turns{0, neighbours_.size()}; turns.place < turns.nodes; ++turns.place) {
       const bool is_its = turns.is_own(range, index_of(disk), options_.folders.size());
@@ -445,7 +464,8 @@ DisksReport DiskSet::report() {
   for (const Disk& disk : disks_) {
     const bool is_listed = disk.duty == Duty::listed;
     if (is_listed && (disk.in_use() || disk.state == "waiting")) report.has_none = false;
-    if (is_listed || (disk.duty == Duty::leaving && disk.in_use())) {
+    const bool is_there = disk.in_use() || disk.state == "failed" || disk.state == "hung";
+    if (is_listed || (disk.duty == Duty::leaving && is_there)) {
       report.disks.push_back(describe(disk));
     }
   }

@@ -9,6 +9,7 @@
 #include "disks/disk_folder.h"
 #include "disks/disk_roll.h"
 #include "disks/home_backup.h"
+#include "disks/other_halls.h"
 #include "disks/spare_threads.h"
 #include "disks/volume.h"
 #include "disks/write_meter.h"
@@ -129,11 +130,13 @@ class DiskSet {
     return disk.duty == Duty::listed && !is_home(disk);
   }
   [[nodiscard]] std::size_t index_of(const Disk& disk) const { return &disk - disks_.data(); }
+  [[nodiscard]] Duty duty_of(const Disk& disk) const;
   [[nodiscard]] std::uint64_t kept_for_joining(const Disk& disk) const;
   [[nodiscard]] DiskOffer offer_of(const Disk& disk) const;
   [[nodiscard]] DisksReport::Disk describe(const Disk& disk) const;
 
   const DiskOptions options_;
+  const Descriptor home_lock_ = lock_home(options_.home);
   const std::uint64_t home_device_;
   SpareThreads threads_;
 

@@ -9,6 +9,7 @@
 #include "catalog/replay.h"
 #include "disks/disk_folder.h"
 #include "disks/disk_roll.h"
+#include "disks/other_halls.h"
 #include "disks/spare_threads.h"
 #include "files/disk_catalog_file.h"
 #include "files/part_file.h"
@@ -79,12 +80,14 @@ Backup read_backup(const fs::path& folder) {
   return backup;
 }
 
-std::map<HallId, std::vector<Backup>> read_backups(std::span<const fs::path> folders, unsigned node,
+std::map<HallId, std::vector<Backup>> read_backups(const fs::path& home,
+                                                   std::span<const fs::path> folders, unsigned node,
                                                    Duration patience) {
   SpareThreads threads;
   std::vector<std::future<Backup>> reads;
   for (const fs::path& folder : folders) {
-    reads.push_back(threads.start([folder] { return read_backup(folder); }));
+    reads.push_back(threads.start(
+        [folder, home] { return running_user_of(folder, home) ? Backup{} : read_backup(folder); }));
   }
   const Instant deadline = std::chrono::steady_clock::now() + patience;
   std::map<HallId, std::vector<Backup>> by_hall;
@@ -121,7 +124,7 @@ void take_furthest(const fs::path& home, HallId hall, const std::vector<Backup>&
 }
 
 void restore_blank_home(const fs::path& home, std::span<const fs::path> folders, unsigned node) {
-  const auto by_hall = read_backups(folders, node, kPatienceIfBlank);
+  const auto by_hall = read_backups(home, folders, node, kPatienceIfBlank);
   if (by_hall.size() != 1) return;
   const auto& [hall, backups] = *by_hall.begin();
   if (2 * backups.size() < folders.size()) return;
@@ -180,7 +183,8 @@ void restore_home(const fs::path& home, std::span<const fs::path> folders, unsig
   if (!label && RunFolders(home).runs().empty()) restore_blank_home(home, folders, node);
   if (!label || label->node != node) return;
   try {
-    std::vector<Backup> backups = std::move(read_backups(folders, node, kPatience)[label->hall]);
+    std::vector<Backup> backups =
+        std::move(read_backups(home, folders, node, kPatience)[label->hall]);
     backups.push_back(read_backup(home));
     take_furthest(home, label->hall, backups);
   } catch (const std::runtime_error& error) {

@@ -31,6 +31,7 @@ struct HoldingsReply {
   bool pending = false;               // The node is still looking, and will reply again.
   bool more = false;                  // There is another page, to be asked for.
   bool failed = false;                // It could not look, so it may have more than it says.
+  bool lacks_a_disk = false;          // It has looked, but one of its disks is out of use.
 };
 
 // Between storage nodes. It is answered like a HoldingsRequest, with the rebuilt pieces, which can

@@ -69,6 +69,7 @@ bool Surveyor::on_message(NodeId from, const Message& message) {
   }
   if (!reply->problems.empty()) survey.problems[from.index] = reply->problems;
   if (reply->failed) survey.failed.insert(from.index);
+  if (reply->lacks_a_disk) survey.withholding.insert(from.index);
   if (reply->more) {
     pending.waiting[from.index] = host_.now();
     host_.send(from, HoldingsRequest{.token = reply->token, .range = survey.range, .more = true});

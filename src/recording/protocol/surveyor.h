@@ -19,7 +19,7 @@ struct Survey {
   StorageSet failed;  // Answered only that they could not look.
   std::map<PieceKey, Holding> pieces;
   std::map<unsigned, std::vector<std::string>> problems;  // By node.
-  StorageSet withholding;  // Listed a piece, which then did not come.
+  StorageSet withholding;  // Lacks a disk, or listed a piece which then did not come.
 
   // The copies of this verdict's attempt, leaving out those whose checksum is not the verdict's.
   [[nodiscard]] Copies copies_of(const Verdict& verdict) const;

@@ -312,7 +312,8 @@ void PieceServer::step(std::list<Listing>::iterator listing) {
           send_page(listing->from, {.token = listing->request.token,
                                     .pieces = std::move(held->pieces),
                                     .problems = std::move(held->problems),
-                                    .failed = *failed});
+                                    .failed = *failed,
+                                    .lacks_a_disk = held->lacks_a_disk});
         }
         if (found->has_value() || !host_.linked(listing->from)) listings_.erase(listing);
         resume();

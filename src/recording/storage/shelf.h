@@ -33,7 +33,8 @@ struct ShelfListing {
   std::map<FileKey, State> files;
   std::vector<PieceInfo> pieces;      // Fsynced, and each key once.
   std::vector<std::string> problems;  // Damage that was found, each naming its file.
-  bool is_astray = false;  // Some file should go to another disk, which sealing it sees to.
+  bool is_astray = false;     // Some file should go to another disk, which sealing it sees to.
+  bool lacks_a_disk = false;  // One that is out of use may have more.
 };
 
 // The newest catalog that release 0.1.0 acted on with this disk, by its last entry. It is only
