@@ -1,11 +1,24 @@
-// What storage nodes do about a run after its last train.
+// What the hall makes of a storage node that has been away.
 
 #include "sim/script.h"
 
 namespace trainline::sim {
 namespace {
 
-class StorageUpkeep : public Script {};
+using testing::HasSubstr;
+
+class StorageUpkeep : public Script {
+ protected:
+  std::string complaints_after(Fault (*fault)(Hall&)) {
+    Hall& hall = open();
+    start(400);
+    for (int time = 0; time < 3; ++time) {
+      suffer(fault(hall), 2s);
+      hall.wait(4s);
+    }
+    return warnings(Role::control);
+  }
+};
 
 TEST_P(StorageUpkeep, ConstantsDoNotWaitForANodeThatReturnsWhileTheyAreMade) {
   Hall& hall = open();
@@ -23,6 +36,17 @@ TEST_P(StorageUpkeep, ConstantsDoNotWaitForANodeThatReturnsWhileTheyAreMade) {
   hall.network.tap = nullptr;
   until([&] { return run.finished(); });
   EXPECT_FALSE(run.placement(RangeKey::kConstants)->nodes.contains(1));
+}
+
+TEST_P(StorageUpkeep, NoLinkIsBlamedForANodeThatKeepsRestarting) {
+  EXPECT_THAT(complaints_after([](Hall& hall) { return crash(hall, storage_node(1)); }),
+              testing::Not(HasSubstr(limp_name(Limp::link))));
+}
+
+TEST_P(StorageUpkeep, NoLinkIsBlamedForADiskThatKeepsFailing) {
+  EXPECT_THAT(
+      complaints_after([](Hall& hall) { return spoil_disk(hall, 1, Disk::Health::failing); }),
+      HasSubstr(limp_name(Limp::disk)));
 }
 
 INSTANTIATE_TEST_SUITE_P(Sim, StorageUpkeep, kScriptSeeds);

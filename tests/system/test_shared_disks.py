@@ -134,6 +134,8 @@ def test_any_disk_can_be_lost_after_changes_in_random_order(rig, seed):
 
     changes = [replace_a_disk, remove_a_disk, drain_a_node, lambda: add(rig, hall, "storage")]
     runs = record_through(hall, chance.sample(changes, len(changes)))
+    for node in hall.spec.nodes("storage"):
+        survives_nodes(hall, [node], runs)
     survives_disk(hall, chance.choice(disks), *runs)
 
 
@@ -166,10 +168,14 @@ def test_any_machine_can_be_lost_after_changes_in_random_order(rig, seed):
         await_claim(hall, run, MACHINE)
     for machine in sorted(set(machines)):
         nodes = [f"storage-{index}" for index, it in enumerate(machines) if it == machine]
-        faults.kill(hall, *nodes)
-        for run in runs:
-            expect.reads_back(hall, run)
-        hall.revive(*nodes)
+        survives_nodes(hall, nodes, runs)
+
+
+def survives_nodes(hall, nodes, runs):
+    faults.kill(hall, *nodes)
+    for run in runs:
+        expect.reads_back(hall, run)
+    hall.revive(*nodes)
 
 
 def record_through(hall, changes):

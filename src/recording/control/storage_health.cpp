@@ -216,6 +216,7 @@ void StorageHealth::review(unsigned node, bool is_late, const Means& recent, Dur
   const HallView::Peer& peer = view_.peer(storage_node(node));
   if (!view_.is_up(storage_node(node)) || peer.report.stalled) {
     if (standing.phase != Phase::away && beam_time > 0ns) enter(standing, Phase::away);
+    if (view_.is_up(storage_node(node))) standing.away_for = Limp::disk;
     return;
   }
   const Duration waited = now - standing.since;
@@ -230,6 +231,7 @@ void StorageHealth::review(unsigned node, bool is_late, const Means& recent, Dur
       // A node that has been restarted was not slow, and is taken at its word the first time.
       if (peer.report.uptime > waited) return strike(node, false);
       standing.strikes = 0;
+      standing.away_for = Limp::pauses;
       if (now - std::exchange(standing.cleared, now) < kRemembered) return strike(node, false);
       return enter(standing, Phase::sound);
     case Phase::relieved:
@@ -280,12 +282,14 @@ void StorageHealth::strike(unsigned node, bool was_measured) {
   if (pace.bottleneck != Limp::pauses && standing.disk_was_slower != 0ns) {
     standing.limp = standing.disk_was_slower > 0ns ? Limp::disk : Limp::link;
   }
+  if (!was_measured) standing.limp = standing.away_for.value_or(standing.limp);
   enter(standing, Phase::relieved);
 }
 
 void StorageHealth::enter(Standing& standing, Phase phase) {
   if (phase == Phase::sound) standing.strikes = 0;
   if (phase == Phase::away) standing.bytes_per_s = 0;
+  standing.away_for.reset();
   standing.phase = phase;
   standing.since = host_.now();
   standing.passed = standing.failed = {};

@@ -63,6 +63,7 @@ class StorageHealth {
     // For how much longer its disk than its link was the slower, lately and while pieces queued.
     // Without a queue, the link always seems to be.
     Duration disk_was_slower{};
+    std::optional<Limp> away_for;  // If the cause of its last absence is known.
     Limp limp = Limp::link;
   };
   // By node.
