@@ -13,10 +13,14 @@ struct Greeting {
   std::string objection;
 };
 
-Greeting greeting_of(const Address& server, const security::LocalUsers& users) {
-  boost::asio::ip::tcp::iostream stream;
+void call(boost::asio::ip::tcp::iostream& stream, const Address& server) {
   stream.expires_after(2s);
   stream.connect(boost::asio::ip::tcp::v4(), server.host, std::to_string(server.port));
+}
+
+Greeting greeting_of(const Address& server, const security::LocalUsers& users) {
+  boost::asio::ip::tcp::iostream stream;
+  call(stream, server);
   if (!stream) return {};
   const std::string objection = users.objection_to_server(stream.socket().native_handle());
   if (objection.starts_with(kAnotherHall)) return {.objection = objection};
@@ -35,6 +39,14 @@ std::optional<HallFingerprint> hall_in(const std::string& line) {
 }
 
 }  // namespace
+
+std::optional<Duration> time_to_greeting(const Address& broker) {
+  const Instant began = std::chrono::steady_clock::now();
+  boost::asio::ip::tcp::iostream stream;
+  call(stream, broker);
+  if (char first = 0; !stream.get(first)) return std::nullopt;
+  return std::chrono::steady_clock::now() - began;
+}
 
 BrokerHall::BrokerHall(const Config& config, NodeId control)
     : hall_(config, control),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "config/addresses.h"
@@ -28,5 +29,8 @@ class BrokerHall {
   security::LocalUsers users_;
   std::uint16_t key_port_;
 };
+
+// How long a broker takes to greet a new caller, which is two round trips. Nothing after 2 s.
+std::optional<Duration> time_to_greeting(const Address& broker);
 
 }  // namespace trainline::devices

@@ -92,6 +92,7 @@ struct Letter {
 struct BrokerLink::Shared : std::enable_shared_from_this<Shared> {
   void run(const BrokerHall& hall, const std::vector<std::string>& subjects);
   bool may_enter(const BrokerHall& hall, natsOptions* options);
+  bool allow_for_distance(natsOptions* options);
   void pump(Connection& connection, const std::string& called);
 
   std::shared_ptr<const security::Credentials> credentials;
@@ -230,19 +231,33 @@ bool BrokerLink::Shared::may_enter(const BrokerHall& hall, natsOptions* options)
          natsOptions_SetToken(options, entry.password.c_str()) == NATS_OK;
 }
 
+// A call is given up soon, since the kernel repeats a lost SYN ever more slowly. But logging in
+// takes four round trips, for which a far broker needs longer. False if the broker is silent.
+bool BrokerLink::Shared::allow_for_distance(natsOptions* options) {
+  std::unique_lock lock(mutex);
+  const Address called = address;
+  lock.unlock();
+  const std::optional<Duration> greeting = time_to_greeting(called);
+  if (greeting) natsOptions_SetTimeout(options, kConnectTimeoutMs + 2 * *greeting / 1ms);
+  return greeting.has_value();
+}
+
 void BrokerLink::Shared::run(const BrokerHall& hall, const std::vector<std::string>& subjects) {
   const Options options = make_options(credentials.get());
   prepared.count_down();
-  while (true) {
+  for (bool timed_out = false;;) {
     {
       const std::string called = [this] {
         const std::lock_guard lock(mutex);
         return url;
       }();
       Connection connection;
-      bool ready = !called.empty() && may_enter(hall, options.get()) &&
+      const Instant began = std::chrono::steady_clock::now();
+      bool ready = !called.empty() && (!timed_out || allow_for_distance(options.get())) &&
+                   may_enter(hall, options.get()) &&
                    natsOptions_SetURL(options.get(), called.c_str()) == NATS_OK &&
                    connection.open(options.get());
+      timed_out = !ready && std::chrono::steady_clock::now() - began > kConnectTimeoutMs * 1ms / 2;
       for (const auto& subject : subjects) {
         ready = ready && connection.subscribe(subject, shared_from_this());
       }

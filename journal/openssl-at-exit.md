@@ -1,0 +1,6 @@
+# nats.c and OpenSSL: still open
+
+A model found both by reading. nats.c 3.4.1 reads and writes one TLS connection from two threads with no lock. And if Python has started OpenSSL first, its exit handler can run beside a broker link's thread.
+
+The crash did not repeat in 280 Python programs that used `ssl` first, 120 of which had a daemon thread reading or connecting as they exited. So no fix could be shown to work, and none was made.
+The lock comes with nats.c 3.11, which Debian 12 lacks. It ships no static library whose calls could be wrapped. What is left is to build a newer nats.c, or to replace it.
