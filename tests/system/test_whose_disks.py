@@ -1,9 +1,11 @@
 """A hall uses only its own disks, and tells of each that still has its files."""
 
+import json
 import shutil
 import subprocess
 
 import expect
+import pytest
 from halls import need_privileges
 from test_catalog_copies import listed, record, start
 from test_several_disks import disks_of
@@ -25,10 +27,13 @@ def await_state(hall, disk, state):
     wait_for(state, lambda: disks_of(hall, "storage-0").get(disk, {}).get("state") == state)
 
 
-def test_a_restored_copy_leaves_the_originals_disks_alone(rig):
+@pytest.mark.parametrize("is_older", [False, True])
+def test_a_restored_copy_leaves_the_originals_disks_alone(rig, is_older):
     hall = start(rig)
     record(hall)
     hall.cli("down").ok()
+    for roll in paths_in(hall.folder, "*/*/disks.json") if is_older else []:
+        roll.write_text(json.dumps({"disks": json.loads(roll.read_text())["disks"]}))
     files = paths_in(hall.folder, "?/*/runs/*/*")
     copy = rig.configure(hall.spec, folder="copy")
     shutil.copytree(hall.folder / "data", copy.folder / "data", dirs_exist_ok=True)

@@ -26,6 +26,7 @@ DiskRoll DiskRoll::read(const fs::path& node_dir) {
       if (disk.contains("missing_since")) {
         entry.missing_since = WallTime{from_seconds(disk.at("missing_since").get<double>())};
       }
+      entry.is_inherited = disk.value("inherited", roll.home.empty());
       roll.entries.push_back(std::move(entry));
     }
   } catch (const std::exception& error) {
@@ -41,6 +42,7 @@ void DiskRoll::write(const fs::path& node_dir) const {
     disks.push_back({{"disk", in_hex(entry.disk)},
                      {"folder", entry.folder.string()},
                      {"mount_point", entry.mount_point.string()}});
+    if (entry.is_inherited) disks.back()["inherited"] = true;
     if (entry.missing_since) disks.back()["missing_since"] = to_seconds(*entry.missing_since);
   }
   write_text_file(node_dir / kName, Json{{"disks", disks}, {"home", home.string()}}.dump(
@@ -70,6 +72,11 @@ std::optional<fs::path> DiskRoll::mount_point_of(const fs::path& folder) const {
     if (entry.folder == folder) return entry.mount_point;
   }
   return std::nullopt;
+}
+
+bool DiskRoll::is_inherited(const fs::path& folder) const {
+  return std::ranges::all_of(
+      entries, [&](const Entry& it) { return it.folder != folder || it.is_inherited; });
 }
 
 WallTime DiskRoll::lacks_until() const {

@@ -20,6 +20,8 @@ struct DiskRoll {
     std::filesystem::path folder;  // DISK/NODE, where it was last seen.
     std::filesystem::path mount_point;
     std::optional<WallTime> missing_since;
+    // Only a release that did not note `home` has used it, so this roll may be a copy of its own.
+    bool is_inherited = false;
     bool operator==(const Entry&) const = default;
   };
   std::vector<Entry> entries;  // The one that came last is last.
@@ -37,6 +39,7 @@ struct DiskRoll {
   // Of the last disk that was there.
   [[nodiscard]] std::optional<std::filesystem::path> mount_point_of(
       const std::filesystem::path& folder) const;
+  [[nodiscard]] bool is_inherited(const std::filesystem::path& folder) const;
   // When the last of the missing disks went.
   [[nodiscard]] WallTime lacks_until() const;
   bool operator==(const DiskRoll&) const = default;

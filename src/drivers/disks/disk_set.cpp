@@ -33,6 +33,9 @@ constexpr Duration kBackUpEvery = 2s;
 constexpr double kBackupBytesPerS = 1e6;
 constexpr double kMuchFaster = 2;
 constexpr std::uint64_t kMostKeptOneIn = 16;
+constexpr const char* kMayBeTheOriginals =
+    "still has files, and may belong to a hall of which this is a copy. If not, put it back in "
+    "hall.disks for one start";
 
 Instant now() { return std::chrono::steady_clock::now(); }
 
@@ -169,6 +172,10 @@ void DiskSet::on_sighting(Disk& disk, const Sighting& seen, bool has_files) {
   if (seen.kind == Sighting::Kind::missing) return put_out(disk, "missing", seen.cause);
   if (seen.kind == Sighting::Kind::foreign) return put_out(disk, "foreign", seen.cause);
   if (!disk.is_own) return put_out(disk, "waiting", {});
+  if (disk.duty == Duty::leaving && has_files && roll_.is_inherited(disk.folder)) {
+    disk.is_own = false;
+    return put_out(disk, "foreign", kMayBeTheOriginals);
+  }
   if (disk.in_use() && disk.volume->label_stamp != seen.label_stamp) {
     put_out(disk, "waiting", {});
   }
@@ -464,7 +471,8 @@ DisksReport DiskSet::report() {
   for (const Disk& disk : disks_) {
     const bool is_listed = disk.duty == Duty::listed;
     if (is_listed && (disk.in_use() || disk.state == "waiting")) report.has_none = false;
-    const bool is_there = disk.in_use() || disk.state == "failed" || disk.state == "hung";
+    const bool is_there = disk.in_use() || disk.state == "failed" || disk.state == "hung" ||
+                          disk.cause == kMayBeTheOriginals;
     if (is_listed || (disk.duty == Duty::leaving && is_there)) {
       report.disks.push_back(describe(disk));
     }
