@@ -10,6 +10,9 @@ And a module that had missed some trains before the jump filled them with frames
 **Fix.** The front-end notes when the IDs went back, and from where. A train whose ID was given twice goes only to a run that began on its own side of that moment.
 A module that missed the jump, or whose front-end restarted, learns of it from the others, in the ruling on its IDs.
 
+**Wrong guesses.** Rulings first passed on jumps of the others' earlier stretches too, which hid the present one at 100 Hz. Letting a module's own word win instead broke the case in which it had seen only part of the jump.
+And the coordinator could go by the module that had missed the jump, take it for a pause, and let the run go on. It now prefers one that saw it.
+
 **Considered.** Dropping all repeated IDs is simpler, but costs the new run its first trains.
 
 **Tests.** The last two of `tests/system/test_udp_id_offsets.py`.

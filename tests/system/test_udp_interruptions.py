@@ -1,6 +1,7 @@
 """Trains of a UDP detector are kept when packets or nodes are held up around them."""
 
 import threading
+import time
 
 import pytest
 from tagged_detector import FIRST, FRAMES, TaggedDetector, misplaced
@@ -61,3 +62,34 @@ def test_pauses_of_train_ids_while_the_control_nodes_are_down_cost_no_train(rig)
     for trigger in (first + 5, first + 20):
         assert (FIRST + trigger, 0) in stored
         assert abs(times[trigger] - detector.sent_at[trigger]) < 2.5
+
+
+def test_a_front_ends_restart_as_the_detector_pauses_costs_no_later_train(rig):
+    detector = TaggedDetector(rig)
+    hall, run = detector.hall, detector.start_run()
+    detector.await_saved(run)
+    faults.kill(hall, "frontend-0")
+    detector.is_on = False
+    hall.revive("frontend-0")
+    wait_for("the pause", lambda: "no train has come" in hall.cli("status").text)
+    later = FIRST + len(detector.sent_at) + 5
+    detector.is_on = True
+
+    def is_saved():
+        return any(
+            it["train_id"] > later and it["outcome"] != "lost" for it in detector.ledger(run)
+        )
+
+    wait_for("a later train", is_saved)
+    hall.cli("run", "stop").ok()
+    assert not misplaced(detector.stored(run))
+
+
+def test_no_run_starts_while_another_awaits_its_last_trains(rig):
+    detector = TaggedDetector(rig)
+    last = detector.start_run("--trains", 50)["last_train"] - FIRST
+    detector.pauses[last] = 1000
+    wait_for("the pause", lambda: len(detector.sent_at) == last)
+    time.sleep(0.2)
+    assert detector.hall.cli("run", "start").code == 3
+    detector.hall.cli("run", "stop").ok()

@@ -14,6 +14,9 @@ using enum FollowTiming::Event;
 constexpr Duration kSilentAfter = 500ms;  // On top of two periods, or less at low rates.
 constexpr Duration kClockNoise = 250ms;   // As in HallView.
 
+// From the last train before a pause to the next, until that has come.
+Duration put_off_by(Duration period) { return kLongestJump + 2 * period + kSilentAfter; }
+
 std::string other_ids(NodeId frontend, TrainId own, TrainId theirs) {
   return fmt::format("{} gets train ID {} when the other modules get {}", node_name(frontend),
                      raw(own), raw(theirs));
@@ -28,6 +31,11 @@ Timekeeper::Timekeeper(const Config& config, const HallView& view, const Catalog
       step_(config.detector.beat.step) {
   if (!config.detector.gives_train_ids()) return;
   now_ = view.hall_time();
+  hall_up_since_ = now_;
+  for (const auto& [node, peer] : view.peers()) {
+    if (view.is_up(node)) hall_up_since_ = std::min(hall_up_since_, now_ - peer.report.uptime);
+  }
+  bool any_has_ids = false;
   for (const NodeId node : view.up(Role::frontend)) {
     const HallView::Peer& peer = view.peer(node);
     ++frontends_;
@@ -35,6 +43,8 @@ Timekeeper::Timekeeper(const Config& config, const HallView& view, const Catalog
       complaints_.push_back(fmt::format("at {}, {}", node_name(node), peer.report.complaint));
     }
     const std::optional<IdStretch>& ids = peer.report.ids;
+    if (!ids) vain_listening_ = std::max(vain_listening_, peer.report.uptime);
+    any_has_ids |= ids.has_value();
     if (ids && ids->standing == IdStretch::Standing::refuted) {
       const TrainId own = ids->newest.train;
       refuted_.push_back(other_ids(node, own, own - static_cast<std::uint64_t>(ids->off_by)) +
@@ -52,6 +62,7 @@ Timekeeper::Timekeeper(const Config& config, const HallView& view, const Catalog
     }
     voices_.push_back({node, timing, {period_, {timing.anchor}, step_}, lately});
   }
+  if (any_has_ids) vain_listening_ = {};
   const auto silent = [this](const Voice& voice) { return is_silent(voice); };
   if (!std::ranges::all_of(voices_, silent)) std::erase_if(voices_, silent);
   // Of equal camps, the one that is nearest to the catalog wins.
@@ -63,6 +74,13 @@ Timekeeper::Timekeeper(const Config& config, const HallView& view, const Catalog
     if (!majority_ || rank > best) std::tie(majority_, best) = std::tie(voice, rank);
   }
   if (!majority_) return;
+  // To a module that has missed some trains, a jump back can look like a pause.
+  const auto saw_jump_back = [&](const Voice& voice) {
+    return agree(*majority_, voice) && voice.timing.anchor.train <= voice.timing.jumped_from &&
+           abs(lag(*majority_, catalog.timing().beat)) > period_ / 2;
+  };
+  if (const auto it = std::ranges::find_if(voices_, saw_jump_back); it != voices_.end())
+    majority_ = *it;
   for (const Voice& voice : voices_) {
     if (agree(*majority_, voice) && voice.timing.newest > majority_->timing.newest) {
       majority_->timing.newest = voice.timing.newest;
@@ -73,11 +91,12 @@ Timekeeper::Timekeeper(const Config& config, const HallView& view, const Catalog
 }
 
 std::optional<FollowTiming> Timekeeper::correction() const {
-  if (!majority_) return std::nullopt;
+  if (!majority_) return on_no_voice();
   if (const std::optional<Anchor> resumed = missed_resumption()) return change(moved, *resumed);
   // A few trains between two pauses get their time before the second is announced.
   const bool had_resumed = catalog_.timing().paused && has_resumed(*majority_);
-  return is_silent(*majority_) && !had_resumed ? on_silence(*majority_) : on_trains(*majority_);
+  return is_silent(*majority_) && !had_resumed ? on_silence(majority_->timing)
+                                               : on_trains(*majority_);
 }
 
 std::optional<TrainId> Timekeeper::mistimed_from() const {
@@ -147,9 +166,8 @@ bool Timekeeper::has_resumed(const Voice& voice) const {
 
 // Until IDs come again, nobody can tell whether the timing system counts on. So the next train is
 // put off as far as a run will wait for it, and gets no verdict meanwhile.
-std::optional<FollowTiming> Timekeeper::on_silence(const Voice& voice) const {
+std::optional<FollowTiming> Timekeeper::on_silence(const Timing& seen) const {
   const HallTiming& known = catalog_.timing();
-  const Timing& seen = voice.timing;
   const bool is_awaited = std::ranges::any_of(catalog_.open_runs(), [&](RunId id) {
     const Run& run = *catalog_.find(id);
     return catalog_.follows_timing(run) && run.last.value_or(kNoHorizon) > seen.newest;
@@ -159,7 +177,24 @@ std::optional<FollowTiming> Timekeeper::on_silence(const Voice& voice) const {
   if (seen.silence > kLongestJump + period_)
     return change(stopped, {seen.newest, heard}, seen.newest);
   if (known.paused) return std::nullopt;
-  return change(paused, {seen.newest + step_, heard + kLongestJump + 2 * period_ + kSilentAfter});
+  return change(paused, {seen.newest + step_, heard + put_off_by(period_)});
+}
+
+// The front-ends have restarted, and have heard nothing since. Only the catalog knows what came
+// before. If the whole hall was down, the sweeper closes the run instead.
+std::optional<FollowTiming> Timekeeper::on_no_voice() const {
+  if (vain_listening_ <= longest_rest() || catalog_.open_runs().empty()) return std::nullopt;
+  const Run& run = *catalog_.find(*catalog_.open_runs().rbegin());
+  if (!catalog_.follows_timing(run)) return std::nullopt;
+  const Beat& beat = run.settings.beat;
+  if (catalog_.timing().paused) {
+    const Anchor& awaited = beat.anchors.back();
+    return on_silence(
+        {.newest = awaited.train - step_, .silence = now_ - awaited.time + put_off_by(period_)});
+  }
+  if (beat.trigger_of(run.undecided) < hall_up_since_) return std::nullopt;
+  return on_silence(
+      {.newest = run.train_from(run.newest_decided + 1) - step_, .silence = vain_listening_});
 }
 
 WallTime Timekeeper::heard_until() const {
@@ -194,6 +229,13 @@ std::string Timekeeper::hindrance() const {
       majority_->ids.newest.time - known.beat.trigger_of(majority_->ids.newest.train) <=
           std::max(period_ / 2, kClockNoise);
   if (!is_known) return "the detector's train IDs have just changed their timing";
+  for (const RunId id : catalog_.open_runs()) {
+    const Run& run = *catalog_.find(id);
+    if (catalog_.follows_timing(run) && run.last > majority_->timing.newest &&
+        run.last >= run.first && known.beat.trigger_of(run.last.value()) <= now_) {
+      return fmt::format("the last train IDs of run {} have yet to come", raw(id));
+    }
+  }
   for (const Voice& voice : voices_) {
     if (std::string cause = doubt(voice); !cause.empty()) return cause;
   }
@@ -229,11 +271,13 @@ std::optional<TrainId> Timekeeper::last_train_at(const Beat& beat, WallTime aske
 
 void Timekeeper::add_warnings(std::vector<std::string>& warnings) const {
   warnings.insert(warnings.end(), refuted_.begin(), refuted_.end());
-  if (!majority_) return;
   if (catalog_.timing().paused && !catalog_.open_runs().empty()) {
-    warnings.push_back(fmt::format("no train has come since {}, and the run waits for the next",
-                                   raw(majority_->timing.newest)));
+    warnings.push_back(
+        fmt::format("no train has come since {}, and the run waits for the next",
+                    raw(majority_ ? majority_->timing.newest
+                                  : catalog_.timing().beat.anchors.back().train - step_)));
   }
+  if (!majority_) return;
   for (const Voice& voice : voices_) {
     if (agree(*majority_, voice)) continue;
     const TrainId own = voice.timing.newest;
@@ -244,7 +288,11 @@ void Timekeeper::add_warnings(std::vector<std::string>& warnings) const {
 
 // A pause must be announced before the train that is due counts as lost.
 bool Timekeeper::is_silent(const Voice& voice) const {
-  return voice.timing.silence > period_ + std::min(period_, kSilentAfter) + kSilentAfter;
+  return voice.timing.silence > longest_rest();
+}
+
+Duration Timekeeper::longest_rest() const {
+  return period_ + std::min(period_, kSilentAfter) + kSilentAfter;
 }
 
 // How much later the voice has its newest train than `behind` has.

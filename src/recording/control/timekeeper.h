@@ -43,13 +43,15 @@ class Timekeeper {
 
   [[nodiscard]] std::string doubt(const Voice& voice) const;
   [[nodiscard]] bool is_silent(const Voice& voice) const;
+  [[nodiscard]] Duration longest_rest() const;
   [[nodiscard]] bool has_resumed(const Voice& voice) const;
   [[nodiscard]] Duration lag(const Voice& voice, const Beat& behind) const;
   [[nodiscard]] bool is_in_step(const Voice& voice, const Beat& beat) const;
   [[nodiscard]] bool agree(const Voice& one, const Voice& other) const;
   [[nodiscard]] std::optional<Anchor> missed_resumption() const;
   [[nodiscard]] std::optional<FollowTiming> on_trains(const Voice& voice) const;
-  [[nodiscard]] std::optional<FollowTiming> on_silence(const Voice& voice) const;
+  [[nodiscard]] std::optional<FollowTiming> on_silence(const Timing& seen) const;
+  [[nodiscard]] std::optional<FollowTiming> on_no_voice() const;
   [[nodiscard]] FollowTiming change(FollowTiming::Event event, Anchor anchor,
                                     TrainId last = {}) const;
 
@@ -58,8 +60,10 @@ class Timekeeper {
   Duration period_;
   std::uint32_t step_;
   WallTime now_;
+  WallTime hall_up_since_;
   std::vector<Voice> voices_;  // Of the modules that send, or of all if none does.
   std::optional<Voice> majority_;
+  Duration vain_listening_{};            // The longest that a front-end has been up with no ID.
   std::vector<std::string> complaints_;  // Of the front-ends.
   std::vector<std::string> refuted_;     // A warning for each module that is left out.
   std::size_t frontends_ = 0;            // That are up.

@@ -113,7 +113,16 @@ void IdFollower::believe(const Train& train, Instant now) {
 
 // A train that is late by the module's own clock too was not held up, so one is enough.
 void IdFollower::follow_stamps(const Train& train, Instant now) {
-  if (!anchor_ || !newest_ || !periods_by_stamps(*newest_, train)) return;
+  if (!anchor_ || !newest_ || !newest_->stamp || !train.stamp) return;
+  if (!periods_by_stamps(*newest_, train)) {
+    // A new acquisition has a beat of its own.
+    if (train.stamp < newest_->stamp &&
+        abs(lateness(train.arrival, *anchor_)) > anchor_tolerance(period_)) {
+      move_anchor({train.arrival.train, train.arrival.time, anchor_->pace});
+      shifted_at_ = now;
+    }
+    return;
+  }
   const WallTime by_stamps = newest_->arrival.time + (*train.stamp - *newest_->stamp);
   const Duration pause = lateness({train.arrival.train, by_stamps}, newest_->arrival);
   const Duration late = lateness(train.arrival, *anchor_);

@@ -65,7 +65,8 @@ void IdStanding::hear(const IdRuling& ruling, Instant now) {
     cost_before_ = ruling.serial > checked_ ? first_train_ : stretch_.newest.train;
   }
   checked_ = ruling.serial;
-  if (ruling.serial == stretch_.serial && ruling.repeats >= first_train_) {
+  if (ruling.serial == stretch_.serial &&
+      ruling.repeats >= std::max(first_train_, stretch_.repeats)) {
     went_back_ = {ruling.repeats, stretch_.began};
   }
   if (ruling.taken != TrainId{}) std::tie(yielded_, yielded_from_) = std::tie(ruling, first_train_);
@@ -92,12 +93,11 @@ IdStretch::Standing IdStanding::of(std::uint64_t serial) const {
   return serial > checked_ ? unchecked : believed;
 }
 
-// Trains that are further from the jump are kept out of a run by their times.
 bool IdStanding::is_across_jump(const Anchor& train, WallTime moment) const {
-  return train.train <= went_back_.train &&
-         went_back_.time - due(train.train, went_back_) <= 2 * buffer_ &&
-         abs(train.time - went_back_.time) <= buffer_ &&
-         (train.time < went_back_.time) != (moment < went_back_.time);
+  if (train.train > went_back_.train || abs(train.time - went_back_.time) > buffer_) return false;
+  if (train.time < went_back_.time) return moment >= went_back_.time;
+  // After a longer jump its time keeps it out of the old run, and our clock may be ahead.
+  return moment < went_back_.time && went_back_.time - due(train.train, went_back_) <= 2 * buffer_;
 }
 
 std::optional<ReadoutFault> IdStanding::objection(TrainId train) const {

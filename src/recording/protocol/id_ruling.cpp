@@ -172,7 +172,8 @@ std::optional<IdRuling> rule_on_ids(const DetectorConfig& detector,
     const std::optional<IdStretch>& other = witnesses[at].ids;
     const std::optional<std::int64_t>& offset = offsets[at];
     const Duration skew = witnesses[own].clock_ahead - witnesses[at].clock_ahead;
-    if (other && offset == 0 && ids.began - skew - other->began <= detector.buffer) {
+    if (other && offset == 0 && ids.began - skew - other->began <= detector.buffer &&
+        other->newest.time + beat.period > ids.began - skew) {
       ruling.repeats = std::max(ruling.repeats, other->repeats);
     }
     const bool is_rival =

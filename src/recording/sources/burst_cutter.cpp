@@ -43,8 +43,10 @@ void BurstCutter::add(const jungfrau::Header& header, const Packet& packet) {
   const Moment moment{static_cast<std::int64_t>(header.frame % kFrameNumbers), packet.arrived,
                       header.time};
   const Instant now = packet.arrived;
+  const bool begins_anew = moment.frame == 1 && now - heard_ > kMostReordering && !past_.empty() &&
+                           past_.front().first > 1;
   for (const Past& past : past_) {
-    if (now - past.at > 2 * patience_) break;
+    if (begins_anew || now - past.at > 2 * patience_) break;
     if (past.first <= moment.frame && moment.frame < past.end) return sink_(packet, past.cut);
   }
   // The counter has been set back, so nothing will follow the frames that are held.
@@ -52,6 +54,7 @@ void BurstCutter::add(const jungfrau::Header& header, const Packet& packet) {
          now - heard_ > kMostReordering) {
     cut_before(start_of(held_.begin()->first) + length_, now);
   }
+  if (begins_anew) past_.clear();
   heard_ = now;
   if (held_.empty()) held_since_ = now;
   const auto [frame, is_new] = held_.try_emplace(moment.frame, Frame{moment});

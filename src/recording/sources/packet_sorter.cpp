@@ -43,6 +43,10 @@ void PacketSorter::add(std::span<const std::byte> datagram, unsigned port, Insta
     cabling_.forget_sender();
   }
   if (!cabling_.accepts(header, port)) return add_stranger(header, port, arrived);
+  if (header.frame == 1 && arrived - heard_ > kMostReordering && !closed_.empty() &&
+      closed_.back().frames.first > 1) {
+    acquisition_began_ = arrived;
+  }
   numbering_.hear(header);
   if (numbering_.counts_frames()) {
     heard_ = arrived;
@@ -202,7 +206,7 @@ bool PacketSorter::add_to_closed(TrainId id, const Header& header, unsigned port
   }
   const auto burst = std::ranges::find_if(closed_, [&](const Burst& it) {
     return belongs(it, id, header, now) && it.sender.can_have_sent(header, port) &&
-           now - it.heard < 2 * detector_.buffer;
+           it.heard >= acquisition_began_ && now - it.heard < 2 * detector_.buffer;
   });
   if (burst == closed_.end()) return false;
   if (note(*burst, header, port, now)) {

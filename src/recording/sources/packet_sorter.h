@@ -119,10 +119,11 @@ class PacketSorter {
   Cabling cabling_;
   TrainNumbering numbering_;
   BurstCutter cutter_;
-  unsigned first_packet_ = 0;  // As in the last burst that was stored.
-  std::list<Open> open_;       // Oldest first.
-  std::deque<Burst> closed_;   // The last few, oldest first.
-  Instant heard_{};            // The module's last packet that had an ID.
+  unsigned first_packet_ = 0;    // As in the last burst that was stored.
+  std::list<Open> open_;         // Oldest first.
+  std::deque<Burst> closed_;     // The last few, oldest first.
+  Instant heard_{};              // The module's last packet that had an ID.
+  Instant acquisition_began_{};  // The bursts from before then may have the same numbers.
   std::array<std::optional<Stranger>, 2> strangers_;
   std::optional<Burst> strangers_burst_;
   std::optional<Reject> reject_;

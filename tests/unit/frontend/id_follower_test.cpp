@@ -37,6 +37,15 @@ TEST(IdFollower, TriggerTimesFollowARateThatIsOff) {
   }
 }
 
+TEST(IdFollower, ANewAcquisitionHasItsOwnTimeAtOnce) {
+  IdFollower follower(Beat{1s});
+  for (unsigned train = 1; train <= 5; ++train) {
+    follower.hear({{TrainId{train}, WallTime{1s * train}}, 0, 1s * train}, {});
+  }
+  follower.hear({{TrainId{6}, WallTime{6800ms}}, 0, 1ms}, {});
+  EXPECT_EQ(follower.timing({}).value().anchor, (Anchor{TrainId{6}, WallTime{6800ms}}));
+}
+
 TEST(IdFollower, HoldUpsAreNotTakenForAnotherRate) {
   for (const Duration hold_up : {15ms, 120ms, 450ms}) {
     EXPECT_LE(worst_error(100ms, hold_up, 1) / 1us, 1000) << hold_up / 1ms;

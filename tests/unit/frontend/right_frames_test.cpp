@@ -389,6 +389,22 @@ TEST(RightFrames, PausesAndJumpsCostNothingWhileTheControlNodesAreDown) {
   script.check();
 }
 
+TEST(RightFrames, AShortAcquisitionsSuccessorIsNotTakenForRepeatedPackets) {
+  for (const unsigned frames : {1, 4}) {
+    PacketHall hall(1, frames, 100ms);
+    for (unsigned trigger = 0; trigger < 20; ++trigger) {
+      for (unsigned at = 0; at < frames; ++at) {
+        const Duration taken = 100ms * (trigger % 10) + 20us * (at + 1);
+        hall.send(1s + 1500ms * (trigger / 10) + taken,
+                  {.frame = trigger % 10 * frames + at + 1,
+                   .time = static_cast<std::uint64_t>(taken / 100ns)},
+                  {trigger, at});
+      }
+    }
+    EXPECT_EQ(hall.run().size(), 20) << frames << " frames";
+  }
+}
+
 TEST(RightFrames, SingleShotsAreKeptWhileTheIdsCountOn) {
   Script script({});
   for (int shot = 0; shot < 5; ++shot) {
