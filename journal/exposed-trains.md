@@ -23,6 +23,8 @@ So such a train is saved, as promise 2 defines that, and nothing says that it su
 
 ## Open
 
+A machine whose disks are far too slow writes ever larger batches, until one takes 3 s and it counts as stalled. A limit on batches would keep it in use, but the trains that it cannot take would then be lost instead of saved on one machine. That was not built.
+
 A node whose own disks are out, full or slow still falls back on a neighbour's, and nodes that restart one by one with another list of disks can pick the same one at the same moment. Two remedies were weighed and not built.
 Moving an open file stops its writes for as long as gigabytes take to copy. Refusing the pieces makes a different node fail in each range, since the turns rotate, and risks trains that are saved today.
 
