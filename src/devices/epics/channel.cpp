@@ -217,14 +217,11 @@ void Channel::get(Listener done) {
       [this, done = std::move(done)](const ca::Event& event) { done(sample_of(event)); });
 }
 
-void Channel::get_limits(std::function<void(std::optional<Range>)> done) {
+void Channel::get_limits(std::function<void(std::optional<Limits>)> done) {
   if (!hindered().reached) return done(std::nullopt);
-  ask(ca::Form::limited_float64, 1, [done = std::move(done)](const ca::Event& event) {
+  ask(form_of_limits(field_), 1, [this, done = std::move(done)](const ca::Event& event) {
     if (event.status == ca::kDisconnected) return done(std::nullopt);
-    if (event.status != ca::kNormal) return done(Range{});
-    const auto& limits = *static_cast<const ca::LimitedFloat64*>(event.data);
-    const Range range{limits.control_low, limits.control_high};
-    done(range.low < range.high ? range : Range{});
+    done(decode_limits(field_, event));
   });
 }
 

@@ -25,8 +25,8 @@ class Channel {
   Channel& operator=(const Channel&) = delete;
 
   void get(Listener done);
-  // Nothing if the IOC did not answer. Without limits, the range is infinite.
-  void get_limits(std::function<void(std::optional<Range>)> done);
+  // Nothing if the IOC did not answer.
+  void get_limits(std::function<void(std::optional<Limits>)> done);
   // Asks for as little as possible, also of an IOC that is silent.
   void probe(std::function<void(bool answered)> done);
 

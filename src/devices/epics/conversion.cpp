@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
+#include <cstdlib>
 #include <cstring>
 #include <limits>
 
@@ -111,6 +113,48 @@ Sample decode(Type type, const ca::Event& event) {
   return sample;
 }
 
+Form form_of_limits(const Field& field) {
+  return field.form == Form::enumerated ? Form::labelled : Form::limited_float64;
+}
+
+Limits decode_limits(const Field& field, const ca::Event& event) {
+  Limits limits{field};
+  if (event.status != ca::kNormal) return limits;
+  if (event.form == Form::labelled) {
+    const auto& given = *static_cast<const ca::Labelled*>(event.data);
+    for (const auto& label : given.labels) {
+      if (limits.labels.size() == given.count) break;
+      limits.labels.emplace_back(label.data(), strnlen(label.data(), label.size()));
+    }
+    return limits;
+  }
+  const auto& given = *static_cast<const ca::LimitedFloat64*>(event.data);
+  if (given.control_low < given.control_high)
+    limits.range = {given.control_low, given.control_high};
+  return limits;
+}
+
+void check_limits(const Value& value, const Limits& limits) {
+  const Field& field = limits.field;
+  std::vector<double> numbers = numbers_in(value);
+  const auto* text = std::get_if<std::string>(&value);
+  if (text != nullptr && field.form != Form::string && !is_long_text(field) &&
+      std::ranges::count(limits.labels, *text) == 0) {
+    // The IOC reads it as a number or as a label's index, and a blank as 0.
+    char* rest = nullptr;
+    const double number = std::strtod(text->c_str(), &rest);
+    const bool is_all_read = rest[std::strspn(rest, " \t\r\n")] == '\0';
+    if (field.form == Form::enumerated ? is_all_read : !is_all_read || rest == text->c_str()) {
+      throw std::invalid_argument(fmt::format("cannot hold {:.100}", to_text(value)));
+    }
+    if (is_all_read) numbers = {fit(number, field)};
+  }
+  if (std::ranges::any_of(numbers, [&](double it) { return limits.range.excludes(it); })) {
+    throw std::invalid_argument(
+        fmt::format("is limited to between {} and {}", limits.range.low, limits.range.high));
+  }
+}
+
 Encoded encode(const Value& value, const Field& field) {
   if (const auto* text = std::get_if<std::string>(&value)) return encode_text(*text, field);
   std::vector<double> numbers;
@@ -118,6 +162,9 @@ Encoded encode(const Value& value, const Field& field) {
     numbers = *list;
   } else {
     numbers = {as_number(value).value_or(value == Value{true} ? 1 : 0)};
+  }
+  if (type_of(value) == Type::integer && std::abs(numbers.front()) >= kExactInDouble) {
+    throw std::invalid_argument("cannot be sent an integer of over 53 bits");
   }
   if (numbers.empty() || numbers.size() > field.count) {
     throw std::invalid_argument(fmt::format("takes 1 to {} elements", field.count));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "epics/libca.h"
 #include "epics/sample.h"
@@ -17,6 +18,18 @@ struct Field {
 std::string misfit(Type type, const Field& field);
 ca::Form form_to_read(Type type, const Field& field);
 Sample decode(Type type, const ca::Event& event);
+
+// What a PV says of the values that it takes.
+struct Limits {
+  Field field;
+  Range range;                      // Infinite if it has no control limits.
+  std::vector<std::string> labels;  // Of an enumeration.
+};
+
+ca::Form form_of_limits(const Field& field);
+Limits decode_limits(const Field& field, const ca::Event& event);
+// Throws std::invalid_argument if the value is outside them, or the IOC would take it for another.
+void check_limits(const Value& value, const Limits& limits);
 
 struct Encoded {
   ca::Form form{};

@@ -22,6 +22,7 @@ enum class Form : long {
   stamped_string = 14,
   stamped_byte = 18,
   stamped_float64 = 20,
+  labelled = 31,
   limited_float64 = 34,
 };
 
@@ -56,6 +57,13 @@ struct LimitedFloat64 {
   double control_high;
   double control_low;
   double value;
+};
+
+struct Labelled {
+  std::array<std::int16_t, 2> alarm;
+  std::uint16_t count;
+  std::array<std::array<char, 26>, 16> labels;
+  std::uint16_t value;
 };
 
 struct ConnectionEvent {

@@ -159,6 +159,7 @@ class MotorRecord final : public PvDriver {
     const bool resting = done.value != Value{0.0};
     const bool reached = done.reached && target_.latest().reached && position_.latest().reached;
     device().set_state(!reached ? State::error : resting ? State::on : State::moving);
+    device().rely_on("state", reached ? done.source : nullptr);
     if (!goal_) return;
     const std::optional<double> position = goal_->position;
     try {

@@ -124,12 +124,13 @@ void Pv::renew_monitor() {
 
 void Pv::check(const Value& value) {
   auto answer =
-      ask<std::optional<Range>>([](Channel& channel, auto done) { channel.get_limits(done); });
-  const std::optional<Range> limits = arrives(answer, kPatience) ? answer.get() : std::nullopt;
+      ask<std::optional<Limits>>([](Channel& channel, auto done) { channel.get_limits(done); });
+  const std::optional<Limits> limits = arrives(answer, kPatience) ? answer.get() : std::nullopt;
   if (!limits) throw Refusal(name_ + " is disconnected, or its IOC does not answer");
-  if (std::ranges::any_of(numbers_in(value), [&](double it) { return limits->excludes(it); })) {
-    throw Refusal(
-        fmt::format("{} is limited to between {} and {}", name_, limits->low, limits->high));
+  try {
+    check_limits(value, *limits);
+  } catch (const std::invalid_argument& error) {
+    throw Refusal(name_ + ' ' + error.what());
   }
 }
 

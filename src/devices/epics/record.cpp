@@ -25,6 +25,11 @@ constexpr std::array<IntegerType, 6> kDisguisedTypes{{{"CHAR", -0x1p7, 0x1p7},
                                                       {"INT64", -0x1p63, 0x1p63},
                                                       {"UINT64", 0, 0x1p64}}};
 constexpr std::array<std::string_view, 4> kArrayRecords{"aai", "aao", "subArray", "waveform"};
+constexpr std::array<std::string_view, 9> kLoopRecords{
+    "ao", "bo", "dfanout", "int64out", "longout", "lso", "mbbo", "mbboDirect", "stringout"};
+// How the fields of a multi-bit record's states begin.
+constexpr std::array kStates{"ZR", "ON", "TW", "TH", "FR", "FV", "SX", "SV",
+                             "EI", "NI", "TE", "EL", "TV", "TT", "FT", "FF"};
 
 // Empty if the link is absent, a constant or in JSON.
 std::string pv_in(const std::string& link) {
@@ -59,14 +64,33 @@ Value Record::require(const std::string& name, Type type) {
   throw Error(fmt::format("a write to {} depends on {}, which {}", pv_.name(), name, sample.fault));
 }
 
+std::string Record::kind() {
+  const Value value = connected(name_ + ".RTYP", Type::text).latest().value;
+  return type_of(value) == Type::text ? std::get<std::string>(value) : "";
+}
+
+bool Record::has_state(const std::string& kind, double index) {
+  if (index == 0 || index == 1) return true;
+  if (kind == "bo") return false;
+  if (kind != "mbbo") return true;
+  if (index < 0 || index > UINT16_MAX) return false;
+  // One that defines no states outputs any number as it is.
+  if (require<Refusal>(name_ + ".SDEF", Type::number) == Value{0.0}) return true;
+  if (index >= kStates.size()) return false;
+  const std::string state = name_ + '.' + kStates.at(static_cast<std::size_t>(index));
+  return require<Refusal>(state + "ST", Type::text) != Value{std::string()} ||
+         require<Refusal>(state + "VL", Type::number) != Value{0.0};
+}
+
 void Record::check_fits(const Value& value) {
   const std::vector<double> numbers = numbers_in(value);
   if (numbers.empty() || field_of(pv_.name()) != "VAL") return;
-  const Value known_kind = connected(name_ + ".RTYP", Type::text).latest().value;
-  const auto* kind = std::get_if<std::string>(&known_kind);
-  if (kind == nullptr) return;
-  std::string held = kind->starts_with("int64") ? "INT64" : "";
-  if (std::ranges::count(kArrayRecords, *kind) != 0) {
+  const std::string record = kind();
+  if (!has_state(record, numbers.front())) {
+    throw Refusal(fmt::format("{} has no state {}", pv_.name(), numbers.front()));
+  }
+  std::string held = record.starts_with("int64") ? "INT64" : "";
+  if (std::ranges::count(kArrayRecords, record) != 0) {
     held = std::get<std::string>(require<Refusal>(name_ + ".FTVL", Type::text));
   }
   const auto* type = std::ranges::find(kDisguisedTypes, held, &IntegerType::name);
@@ -90,6 +114,10 @@ void Record::confirm_enabled() {
   };
   if (number(source.empty() ? name_ + ".DISA" : source) == number(name_ + ".DISV")) {
     throw Unconfirmed(pv_.name() + " was sent the value, but is disabled");
+  }
+  if (std::ranges::count(kLoopRecords, kind()) != 0 && number(name_ + ".OMSL") != 0 &&
+      !pv_in(std::get<std::string>(require<Unconfirmed>(name_ + ".DOL$", Type::text))).empty()) {
+    throw Unconfirmed(pv_.name() + " was sent the value, but is in closed loop");
   }
 }
 

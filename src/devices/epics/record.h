@@ -14,13 +14,17 @@ class Record {
   Record(Context& device, Pv& pv);
 
   // Throws Refusal if the field would wrap or cut a number. Channel Access shows unsigned and
-  // 64-bit integers as wider types, and both kinds of byte as one.
+  // 64-bit integers as wider types, and both kinds of byte as one. Likewise if the record has no
+  // such state.
   void check_fits(const Value& value);
   // After a write. Throws Unconfirmed if the record is scanned and disabled: the write has not
-  // processed it, so its alarm does not show that yet.
+  // processed it, so its alarm does not show that yet. Likewise if its next scan will replace the
+  // value.
   void confirm_enabled();
 
  private:
+  std::string kind();  // Empty if it has no RTYP.
+  bool has_state(const std::string& kind, double index);
   Pv& open(const std::string& name, Type type);
   Pv& connected(const std::string& name, Type type);
   template <class Error>

@@ -1,0 +1,43 @@
+"""Writes that an IOC would take for another value, or never output."""
+
+import pytest
+from device_halls import await_value, trainline
+from epics_ioc import record
+from test_epics_truth import plain_table, start, writable
+
+READY = {"VAL": 1, "PINI": "YES"}
+
+
+def test_a_value_that_the_ioc_would_take_for_another_is_not_sent(rig, monkeypatch):
+    database = record("mbbo", "GAIN", ZRST="1", ONST="2", TWST="4", THST="8", FVVL=9, **READY)
+    database += record("mbbo", "BITS", **READY) + record("bo", "BIT", **READY)
+    database += record("int64out", "BIG", **READY) + record("ao", "V", DRVH=10, **READY)
+    cases = {  # A property's PV and type, a value that it takes, and some that it does not.
+        "label": ("GAIN", "text", "4", ["3", ""]),
+        "index": ("GAIN", "integer", 5, [4, 16]),
+        "bits": ("BITS", "integer", 77, [-1]),
+        "bit": ("BIT", "integer", 0, [5]),
+        "big": ("BIG", "integer", 2**53 - 1, [2**53 + 1]),
+        "volts": ("V", "text", "7", ["99", ""]),
+    }
+    table = plain_table(**{name: writable(*it[:2]) for name, it in cases.items()})
+    ioc, _, devices = start(rig, monkeypatch, database, table)
+    await_value(devices["D"], "status", "")
+    for name, (pv, _, good, bad) in cases.items():
+        devices["D"].set(name, good, timeout=60)
+        held = ioc.get(pv)
+        for value in bad:
+            with pytest.raises(trainline.Failed):
+                devices["D"].set(name, value, timeout=60)
+        assert ioc.get(pv) == held
+
+
+def test_a_write_that_the_next_scan_replaces_is_not_applied(rig, monkeypatch):
+    scanned = READY | {"SCAN": "Event", "EVNT": "never"}
+    database = record("ao", "AUTO", **READY) + record("ao", "V", DOL="AUTO", **scanned)
+    ioc, _, devices = start(rig, monkeypatch, database, plain_table(volts=writable("V")))
+    await_value(devices["D"], "volts", 1)
+    devices["D"].set("volts", 2, timeout=60)
+    ioc.put("V.OMSL", "closed_loop")
+    with pytest.raises(trainline.Unknown):
+        devices["D"].set("volts", 3, timeout=60)
