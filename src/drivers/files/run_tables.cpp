@@ -30,6 +30,12 @@ using hdf5::write_array;
 
 constexpr double kUnknown = std::numeric_limits<double>::quiet_NaN();
 constexpr std::int64_t kExactInFloat = std::int64_t{1} << std::numeric_limits<double>::digits;
+// EXtra-data would repeat a single column across the width of a run that it is joined with.
+constexpr std::size_t kLeastWidth = 2;
+constexpr std::size_t kNumbersAtOnce = 1 << 17;
+// Older releases gave no unit until they had asked for it, so in their runs a stretch with none
+// counts as in the one that follows.
+constexpr unsigned kFormatWithAllUnits = 5;
 
 std::uint64_t nanoseconds(WallTime time) { return time.time_since_epoch().count(); }
 
@@ -79,50 +85,61 @@ Column spread(const Run& run, const std::vector<Stretch>& stretches) {
   return column;
 }
 
-// A property's values in one unit.
+using Form = TableForm::Values;
+
+// A property's values in one unit, and of types that one dataset can hold.
 struct Measure {
-  std::string unit;
+  Form form;
   Column column;
 };
 
-// The last unit comes first. Older releases gave no unit until they had asked for it, so a stretch
-// with none counts as in the one that follows.
-std::vector<Measure> split_by_unit(const Run& run, const std::vector<Stretch>& stretches) {
+bool needs_64_bits(const Reading* reading) {
+  const auto* whole = reading != nullptr ? std::get_if<std::int64_t>(&reading->value) : nullptr;
+  return whole != nullptr && (*whole > kExactInFloat || *whole < -kExactInFloat);
+}
+
+// The last comes first. They include the forms that the folder's other files have.
+std::vector<Measure> split_by_form(const Run& run, const std::vector<Stretch>& stretches,
+                                   const std::vector<Form>& others) {
   const Column whole = spread(run, stretches);
+  const bool keeps_integers = std::ranges::any_of(whole, needs_64_bits) ||
+                              std::ranges::any_of(others, &Form::needs_64_bits);
   std::vector<Measure> measures;
+  const auto column_for = [&](const Form& form) -> Column& {
+    auto found = std::ranges::find_if(measures, [&](const Measure& it) {
+      return it.form == Form{form.unit, form.is_text, form.needs_64_bits, it.form.width};
+    });
+    if (found == measures.end()) found = measures.insert(found, {form, Column(whole.size())});
+    found->form.width = std::max(found->form.width, form.width);
+    return found->column;
+  };
   std::string unit;
+  std::string last_unit;
   for (auto stretch = stretches.rbegin(); stretch != stretches.rend(); ++stretch) {
-    if (!stretch->series->unit.empty()) unit = stretch->series->unit;
-    auto measure = std::ranges::find(measures, unit, &Measure::unit);
-    if (measure == measures.end()) measure = measures.insert(measure, {unit, Column(whole.size())});
+    if (!stretch->series->unit.empty() || run.settings.ledger_format >= kFormatWithAllUnits) {
+      unit = stretch->series->unit;
+    }
+    if (last_unit.empty()) last_unit = unit;
     const TrainId last = std::min(stretch->last, *run.last);
-    for (TrainId train = std::max(stretch->first, run.first); train <= last;
-         train = train + run.step()) {
-      measure->column[run.trains_before(train)] = whole[run.trains_before(train)];
+    const TrainId first = std::max(stretch->first, run.first);
+    if (first > last) continue;
+    for (auto row = run.trains_before(last + 1); row-- > run.trains_before(first);) {
+      if (whole[row] == nullptr) continue;
+      const devices::Value& value = whole[row]->value;
+      const auto* text = std::get_if<std::string>(&value);
+      if (text != nullptr && text->find('\0') != std::string::npos) continue;  // HDF5 would cut it.
+      const auto* list = std::get_if<std::vector<double>>(&value);
+      column_for({unit, text != nullptr, keeps_integers && devices::type_of(value) == Type::integer,
+                  list != nullptr ? std::max(list->size(), kLeastWidth) : 0})[row] = whole[row];
     }
   }
+  for (const Form& form : others) column_for(form);
+  if (measures.empty()) column_for({last_unit});
   return measures;
 }
 
-using Form = TableForm::Values;
-
-Form widened(Form form, const Column& column) {
-  for (const Reading* reading : column) {
-    if (reading == nullptr) continue;
-    form.is_text |= devices::type_of(reading->value) == Type::text;
-    if (const auto* whole = std::get_if<std::int64_t>(&reading->value)) {
-      form.needs_64_bits |= *whole > kExactInFloat || *whole < -kExactInFloat;
-    }
-    if (const auto* list = std::get_if<std::vector<double>>(&reading->value)) {
-      form.width = std::max(form.width, list->size());
-    }
-  }
-  return form;
-}
-
 // Integers and booleans are stored as floats too, so that an unknown one can be NaN.
-void write_numbers(hid_t group, std::span<const Reading* const> column, std::size_t width) {
-  const std::size_t stride = std::max<std::size_t>(width, 1);
+std::vector<double> as_rows(std::span<const Reading* const> column, std::size_t stride) {
   std::vector<double> numbers(column.size() * stride, kUnknown);
   for (std::size_t row = 0; row < column.size(); ++row) {
     if (column[row] == nullptr) continue;
@@ -132,11 +149,26 @@ void write_numbers(hid_t group, std::span<const Reading* const> column, std::siz
                           [&](auto number) { *cell = static_cast<double>(number); }},
                column[row]->value);
   }
+  return numbers;
+}
+
+void write_numbers(hid_t group, std::span<const Reading* const> column, std::size_t width) {
+  const std::size_t stride = std::max<std::size_t>(width, 1);
   const std::array<hsize_t, 2> shape = {column.size(), width};
   Handle dataset =
       hdf5::create_dataset(group, "value", H5T_IEEE_F64LE, {shape.data(), width == 0 ? 1U : 2U},
                            hdf5::timeless(H5P_DATASET_CREATE));
-  checked(H5Dwrite(dataset, H5T_NATIVE_DOUBLE, H5S_ALL, H5S_ALL, H5P_DEFAULT, numbers.data()));
+  const Handle in_file(H5Dget_space(dataset));
+  const std::size_t most_rows = kNumbersAtOnce / stride + 1;
+  for (std::size_t row = 0; row < column.size(); row += most_rows) {
+    const std::array<hsize_t, 2> start = {row, 0};
+    const std::array<hsize_t, 2> count = {std::min(most_rows, column.size() - row), width};
+    checked(
+        H5Sselect_hyperslab(in_file, H5S_SELECT_SET, start.data(), nullptr, count.data(), nullptr));
+    const Handle in_memory(H5Screate_simple(width == 0 ? 1 : 2, count.data(), nullptr));
+    checked(H5Dwrite(dataset, H5T_NATIVE_DOUBLE, in_memory, in_file, H5P_DEFAULT,
+                     as_rows(column.subspan(row, count[0]), stride).data()));
+  }
   dataset.close();
 }
 
@@ -169,8 +201,7 @@ void write_property(hid_t group, std::span<const Reading* const> column, const F
                : write_numbers(group, column, form.width);
 }
 
-void write_measure(hid_t file, const std::string& path, const Run& run, const Measure& measure,
-                   const Form& form) {
+void write_measure(hid_t file, const std::string& path, const Run& run, const Measure& measure) {
   const Column& column = measure.column;
   WallTime first_time = run.settings.beat.trigger_of(run.first);
   for (const Reading* reading : column) {
@@ -178,25 +209,19 @@ void write_measure(hid_t file, const std::string& path, const Run& run, const Me
   }
   for (const auto& [root, rows] : {std::pair("CONTROL", column.size()), {"RUN", 1}}) {
     const Handle group = create_group(file, fmt::format("{}/{}", root, path));
-    write_property(group, {column.data(), rows}, form, first_time);
-    if (measure.unit.empty()) continue;
-    hdf5::set_attribute(group, "unitSymbol", measure.unit.c_str());
+    write_property(group, {column.data(), rows}, measure.form, first_time);
+    if (measure.form.unit.empty()) continue;
+    hdf5::set_attribute(group, "unitSymbol", measure.form.unit.c_str());
     hdf5::set_attribute(group, "metricPrefixSymbol", "");
   }
 }
 
 void write_measures(hid_t file, const std::string& path, const Run& run,
-                    std::vector<Measure> measures, std::vector<Form>& forms) {
-  const std::vector<Form> before = std::exchange(forms, {});
-  for (const Form& form : before) {
-    if (std::ranges::count(measures, form.unit, &Measure::unit) != 0) continue;
-    measures.push_back({form.unit, Column(run.trains_before(*run.last + 1))});
-  }
-  for (const Measure& measure : measures) {
+                    const std::vector<Stretch>& stretches, std::vector<Form>& forms) {
+  for (const Measure& measure : split_by_form(run, stretches, std::exchange(forms, {}))) {
     const std::string suffix = forms.empty() ? "" : fmt::format("-{}", forms.size());
-    const auto known = std::ranges::find(before, measure.unit, &Form::unit);
-    forms.push_back(widened(known == before.end() ? Form{measure.unit} : *known, measure.column));
-    write_measure(file, path + suffix, run, measure, forms.back());
+    forms.push_back(measure.form);
+    write_measure(file, path + suffix, run, measure);
   }
 }
 
@@ -225,8 +250,8 @@ fs::path export_readings(const fs::path& folder, const Run& run,
   return write_table(path, run, sequence, sources, [&](hid_t file) {
     for (auto& [device, properties] : form.devices) {
       for (auto& [property, forms] : properties) {
-        write_measures(file, fmt::format("{}/{}", device, property), run,
-                       split_by_unit(run, devices[device][property]), forms);
+        write_measures(file, fmt::format("{}/{}", device, property), run, devices[device][property],
+                       forms);
       }
     }
   });
