@@ -26,9 +26,12 @@ class Detector : public Driver {
       : device_(device),
         config_(std::move(config)),
         host_(*config_, SocketHost::new_client(), {.dial = LiveFeed::dials}),
-        feed_(host_, host_.config(), {.on_train = [this](const LiveTrain& train, bool newest) {
-                device_.after(0s, [this, train, newest] { take(train, newest); });
-              }}) {
+        feed_(host_, host_.config(),
+              {.clocks = true, .on_train = [this](const LiveTrain& train, bool newest) {
+                 device_.after(0s, [this, train, newest, lag = feed_.clock_lag()] {
+                   take(train, newest, lag);
+                 });
+               }}) {
     device_.publish("alignment", false);
     thread_ = std::jthread([this] { host_.run(feed_); });
   }
@@ -63,10 +66,10 @@ class Detector : public Driver {
     ModuleSet passed_over;  // From the trains since the last of those.
   };
 
-  void take(const LiveTrain& train, bool newest) {
+  void take(const LiveTrain& train, bool newest, Duration clock_lag) {
     if (!train.result) return;
     if (newest) show(train, *train.result);
-    if (!measurement_ || train.triggered <= measurement_->after) return;
+    if (!measurement_ || train.triggered <= measurement_->after + clock_lag) return;
     Measurement& sums = *measurement_;
     if (!train.result->missing.empty() && device_.value("allowMissingModules") != Value(true)) {
       sums.passed_over = sums.passed_over | train.result->missing;

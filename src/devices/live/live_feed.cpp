@@ -1,5 +1,7 @@
 #include "live/live_feed.h"
 
+#include <nlohmann/json.hpp>
+
 #include <algorithm>
 #include <numeric>
 
@@ -10,6 +12,7 @@ namespace {
 
 constexpr Duration kTick = 100ms;
 constexpr Duration kRenewEvery = 500ms;
+constexpr Duration kAskClocksEvery = 2s;
 // After this, a wish also tries a newer train. The first answer is still welcome.
 constexpr Duration kAskAnotherAfter = 700ms;
 // After this much silence any train counts as the newest, as the clock may have stepped back.
@@ -56,9 +59,23 @@ std::uint64_t LiveFeed::next_frames(FrameChoice choice, TrainId after, FramesHan
   return ticket;
 }
 
+Duration LiveFeed::clock_lag() const {
+  std::vector<Duration> ahead{0s};
+  for (const auto& [builder, lead] : clocks_ahead_) ahead.push_back(lead);
+  std::ranges::sort(ahead);
+  return std::max<Duration>(ahead[ahead.size() / 2], 0s);  // A late answer seems to be behind.
+}
+
 void LiveFeed::on_message(NodeId from, const Message& message, const Bytes& payload) {
   if (const auto* train = std::get_if<LiveTrain>(&message)) receive(from, *train);
   if (const auto* reply = std::get_if<FramesReply>(&message)) receive(*reply, payload);
+  if (const auto* status = std::get_if<StatusReply>(&message);
+      status != nullptr && options_.clocks) {
+    const auto fields = nlohmann::json::parse(status->json, nullptr, false);
+    if (const auto time = fields.find("time"); time != fields.end() && time->is_number()) {
+      clocks_ahead_[from] = WallTime(from_seconds(time->get<double>())) - host_.wall();
+    }
+  }
   ask();
 }
 
@@ -67,14 +84,20 @@ void LiveFeed::on_link(NodeId peer, bool up) {
   if (up) {
     ++builders_;
     host_.send(peer, watch());
+    if (options_.clocks) host_.send(peer, StatusRequest{});
   } else {
     --builders_;
+    clocks_ahead_.erase(peer);
     std::erase_if(questions_, [&](const auto& entry) { return entry.second.builder == peer; });
   }
 }
 
 Duration LiveFeed::on_tick() {
   if (host_.now() - renewed_ >= kRenewEvery) renew();
+  if (host_.now() - clocks_asked_ >= kAskClocksEvery) {
+    clocks_asked_ = host_.now();
+    for (const auto& [builder, lead] : clocks_ahead_) host_.send(builder, StatusRequest{});
+  }
   ask();
   if (options_.on_tick) options_.on_tick(builders_);
   return kTick;
@@ -93,6 +116,9 @@ void LiveFeed::receive(NodeId from, const LiveTrain& train) {
   const bool is_newest =
       !newest_ || train.train > newest_->train || host_.now() - newest_at_ > kForgetNewestAfter;
   if (is_newest) {
+    if (newest_ && train.train <= newest_->train) {  // The IDs have gone back.
+      for (auto& [ticket, wish] : wishes_) wish.after = {};
+    }
     newest_ = train;
     newest_holder_ = from;
     newest_at_ = host_.now();

@@ -48,6 +48,7 @@ class LiveFeed final : public Node {
   struct Options {
     bool frames = false;                 // next_frames will be used.
     bool align = false;                  // Keep the detector sampled between runs.
+    bool clocks = false;                 // clock_lag will be used.
     std::optional<std::uint32_t> group;  // As in Watch.
     // Called for every attempt at a train.
     std::function<void(NodeId builder, const LiveTrain&)> on_built;
@@ -71,6 +72,8 @@ class LiveFeed final : public Node {
   void cancel(std::uint64_t ticket) { wishes_.erase(ticket); }
 
   [[nodiscard]] const LiveTrain* newest() const { return newest_ ? &*newest_ : nullptr; }
+  // This machine's clock is at least so far behind the median of its own and the builders'.
+  [[nodiscard]] Duration clock_lag() const;
 
   void on_message(NodeId from, const Message& message, const Bytes& payload) override;
   void on_link(NodeId peer, bool up) override;
@@ -99,6 +102,8 @@ class LiveFeed final : public Node {
   const Config& config_;
   Options options_;
   Instant renewed_{};
+  Instant clocks_asked_{};
+  std::map<NodeId, Duration> clocks_ahead_;  // Of this machine's, by builder.
   unsigned builders_ = 0;
   std::map<TrainId, std::pair<RunId, WallTime>> seen_;  // With each one's run and trigger.
   std::optional<LiveTrain> newest_;

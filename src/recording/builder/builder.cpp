@@ -150,8 +150,7 @@ Duration Builder::on_tick() {
   constants_.on_tick();
   desk_.on_tick();
   recent_.on_tick(desk_.groups(), recent_.is_in_use() && is_behind());
-  sampler_.on_tick(mirror_.catalog().beat_of(config_.detector),
-                   desk_.wants_alignment() && mirror_.catalog().open_runs().empty());
+  sampler_.on_tick(mirror_.catalog(), desk_.wants_alignment());
   meter_.on_tick();
   timer_.on_tick();
   verdicts_.on_tick();

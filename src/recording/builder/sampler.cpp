@@ -13,12 +13,19 @@ constexpr std::size_t kBytesPerModule = 2 << 20;
 
 }  // namespace
 
-void Sampler::on_tick(const Beat& beat, bool wanted) {
+void Sampler::on_tick(const Catalog& catalog, bool wanted) {
   if (assembly_ && host_.now() - begun_ > kPatience) finish();
-  if (!wanted || assembly_) return;
+  if (!wanted || assembly_ || !catalog.open_runs().empty()) return;
+  const Beat& beat = catalog.beat_of(config_.detector);
   const std::uint64_t stride = (kShortestGap + beat.period - 1ns) / beat.period * beat.step;
   const std::uint64_t turn = raw(beat.train_at(host_.wall())) / stride;
   const TrainId train = beat.train_from(TrainId{turn * stride});
+  // Viewers ask for frames by the train's ID, so they would take the sample's for the run's.
+  if (const Run* run = catalog.find(catalog.newest_run());
+      run != nullptr && run->contains(train) &&
+      abs(run->settings.beat.trigger_of(train) - beat.trigger_of(train)) < beat.period / 2) {
+    return;
+  }
   if (turn % config_.hall.builders == host_.self().index && train != last_) begin(train);
 }
 

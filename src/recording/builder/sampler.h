@@ -13,7 +13,7 @@ class Sampler {
   Sampler(Host& host, const Config& config, Analyst& analyst)
       : host_(host), config_(config), analyst_(analyst) {}
 
-  void on_tick(const Beat& beat, bool wanted);
+  void on_tick(const Catalog& catalog, bool wanted);
   void on_data(unsigned module, const PeekData& data, const Bytes& payload);
 
  private:

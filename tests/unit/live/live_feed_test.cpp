@@ -65,6 +65,15 @@ TEST_F(Feed, GivesASlowViewerOnlyTheNewestTrain) {
   EXPECT_THAT(got, ElementsAre(50));
 }
 
+TEST_F(Feed, AWishThatIsWaitingOutlastsIdsThatGoBack) {
+  wish({.kind = FrameChoice::Kind::hits});
+  announce(10'000, 0);
+  time += 4s;
+  announce(5, 0, {1});
+  ASSERT_EQ(asked.size(), 1U);
+  EXPECT_EQ(asked[0].train, TrainId{5});
+}
+
 TEST_F(Feed, PassesOverTrainsWithoutHits) {
   wish({.kind = FrameChoice::Kind::hits, .most = 4});
   announce(1, 0);
