@@ -4,8 +4,10 @@ import math
 import operator
 import os
 import time
+from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from types import NoneType
 from typing import Any, Literal, Self
 
 import numpy as np
@@ -78,7 +80,7 @@ class Stream:
             positions=np.array(positions, np.int64),
             pulses=np.array(pulses, np.int64),
             missing_modules=tuple(missing),
-            values=values,
+            values={device: _with_unknown(it) for device, it in values.items()},
             skipped=skipped,
         )
 
@@ -115,6 +117,11 @@ class Stream:
         group = "" if self.group is None else f" of group {self.group!r}"
         closed = " (closed)" * self._closed
         return f"<Stream{group}: {self.taken} trains taken, {self.skipped} skipped{closed}>"
+
+
+def _with_unknown(values: dict[str, Any]) -> dict[str, Any]:
+    """Only a server that has answered has said which properties its device has."""
+    return defaultdict(NoneType, values) if values == {"state": None} else values
 
 
 def _selection(frames: Frames) -> tuple[bool, list[int] | None]:

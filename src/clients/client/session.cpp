@@ -42,7 +42,8 @@ void Session::perform(std::vector<Step> steps, std::function<void()> on_done) {
 void Session::on_message(NodeId from, const Message& message, const Bytes& payload) {
   if (const auto* beat = std::get_if<ControlBeat>(&message);
       beat != nullptr && beat->writable && beat->hall_time) {
-    // The greatest is of the message that was delayed least.
+    // The greatest is of the message that was delayed least. It fades, as a clock may be set.
+    if (hall_ahead_) *hall_ahead_ -= 10ms;
     hall_ahead_ = std::max(hall_ahead_, std::optional(*beat->hall_time - host_.wall()));
   }
   if (const auto* reply = std::get_if<Reply>(&message)) {
@@ -100,7 +101,10 @@ void Session::advance() {
 
 Session::Step Session::sync(Duration patience) {
   return [this, patience] {
-    if (mirror_.synced()) return true;
+    if (mirror_.synced()) {
+      if (!watcher_.is_too_late || !watcher_.is_too_late()) return true;
+      throw ClientError(ClientError::Kind::refused, "the control nodes did not answer in time");
+    }
     if (host_.now() - born_ >= patience)
       throw ClientError(ClientError::Kind::refused, why_cut_off());
     waiting_for("the control nodes");

@@ -22,6 +22,8 @@ struct Watcher {
   std::function<void(const Progress&)> on_progress;    // At most ten times a second.
   std::function<void(const std::string&)> on_waiting;  // What has held the call up for seconds.
   std::function<bool()> cancelled;  // Polled. If true, the call throws a ClientError.
+  // Asked once the control nodes have answered. If true, the call is refused before it has begun.
+  std::function<bool()> is_too_late;
 };
 
 }  // namespace trainline

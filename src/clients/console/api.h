@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "client/watcher.h"
 #include "console/device_commands.h"
 #include "console/device_watch.h"
 #include "console/json.h"
@@ -17,7 +18,8 @@ struct Call {
   DeviceWatch& devices;
   const DeviceCommands& device_commands;
   RecentFrames& frames;
-  Json arguments;  // An object. Those of a read are all texts.
+  Json arguments;   // An object. Those of a read are all texts.
+  Watcher watcher;  // Has a command's deadline.
 };
 
 // Blocks. It throws ClientError or devices::Error if the hall says no, and std::invalid_argument or

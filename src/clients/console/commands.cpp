@@ -46,7 +46,8 @@ Json edit_run(const Call& call) {
       throw std::invalid_argument(fmt::format("a run has no label \"{:.40}\"", name));
     }
   }
-  return run_json(Client(call.config).edit_labels(run_named(call.arguments.at("run")), labels));
+  return run_json(
+      Client(call.config, call.watcher).edit_labels(run_named(call.arguments.at("run")), labels));
 }
 
 Json start_run(const Call& call) {
@@ -72,14 +73,14 @@ Json start_run(const Call& call) {
       throw std::invalid_argument(fmt::format("a run has no option \"{:.40}\"", name));
     }
   }
-  return run_json(Client(call.config).start_run(request));
+  return run_json(Client(call.config, call.watcher).start_run(request));
 }
 
 Json stop_run(const Call& call) {
   refuse_other_keys(call.arguments, {"run"});
   std::optional<RunId> named;
   if (call.arguments.contains("run")) named = run_named(call.arguments.at("run"));
-  const std::optional<Run> run = Client(call.config).stop_run(named);
+  const std::optional<Run> run = Client(call.config, call.watcher).stop_run(named);
   return run ? Json(run_json(*run)) : Json{{"run", nullptr}};
 }
 
@@ -92,7 +93,7 @@ Json tune(const Call& call) {
     (name == "lit_photons" ? request.lit_photons : request.hit_percent) = value.get<double>();
   }
   if (call.arguments.empty()) throw std::invalid_argument("give a threshold to change");
-  return tuning_json(Client(call.config).retune(request));
+  return tuning_json(Client(call.config, call.watcher).retune(request));
 }
 
 // Values come as the operator typed them, and the device's server reads them as its types.

@@ -50,17 +50,30 @@ http::Response response_to(std::uint64_t id, const devices::Outcome& outcome) {
   return json_response(200, outcome_json(id, outcome));
 }
 
-double clock_seconds() { return to_seconds(devices::boot_clock().time_since_epoch()); }
+// That of /api/clock. It never steps, but begins at the time of day, so that a reading from before
+// the machine's reboot is not taken for a recent one.
+class Clock {
+ public:
+  [[nodiscard]] double seconds() const {
+    return first_ + to_seconds(devices::boot_clock() - born_);
+  }
 
-// When a command was given: when it reached this machine, or earlier if its `given_at` says so, by
-// /api/clock. Removes that argument.
-Instant take_given_at(Json& arguments, const http::Request& request) {
-  const double now = clock_seconds();
-  const double arrived = now - to_seconds(std::chrono::steady_clock::now() - request.arrived);
-  const double claimed = arguments.value("given_at", arrived);
-  arguments.erase("given_at");
-  return Instant(from_seconds(std::clamp(claimed, arrived - 3600, arrived)));
-}
+  [[nodiscard]] bool has_shown(double reading) const {
+    return first_ <= reading && reading <= seconds() + to_seconds(devices::kDefaultTimeout);
+  }
+
+  [[nodiscard]] double arrival_of(const http::Request& request) const {
+    return seconds() - to_seconds(std::chrono::steady_clock::now() - request.arrived);
+  }
+
+  [[nodiscard]] Instant instant_of(double reading) const {
+    return born_ + from_seconds(reading - first_);
+  }
+
+ private:
+  Instant born_ = devices::boot_clock();
+  double first_ = to_seconds(std::chrono::system_clock::now());
+};
 
 http::Response success(const Json& body) { return json_response(200, body); }
 http::Response success(std::string picture) {
@@ -171,7 +184,7 @@ class Console {
     }
     if (is_command) return command(request, respond);
     if (request.path == "/api/clock") {
-      return respond(json_response(200, {{"seconds", clock_seconds()}}));
+      return respond(json_response(200, {{"seconds", clock_.seconds()}}));
     }
     if (request.path == "/api/session") {
       return respond(
@@ -219,11 +232,15 @@ class Console {
       return respond(failure(Status::invalid, "the body must be a JSON object"));
     }
     try {
-      const Instant given_at = take_given_at(call.arguments, request);
+      // It was given when it reached this machine, or earlier if it says so.
+      const double arrived = clock_.arrival_of(request);
+      const double claimed = call.arguments.value("given_at", arrived);
+      call.arguments.erase("given_at");
+      const Instant given_at = clock_.instant_of(std::clamp(claimed, arrived - 3600, arrived));
       const std::string id = call.arguments.value("request_id", "");
       call.arguments.erase("request_id");
       if (!id.empty()) {
-        if (given_at < born_) {
+        if (!clock_.has_shown(claimed)) {
           return respond(failure(Status::unknown, "the console has restarted since it was given"));
         }
         respond = first_answers_.admit(id.substr(0, kLongestRequestId), request, respond);
@@ -238,10 +255,13 @@ class Console {
                                          respond(response_to(number, outcome));
                                        });
       }
+      call.watcher.is_too_late = [given_at] {
+        return devices::boot_clock() - given_at >= devices::kDefaultTimeout;
+      };
       commands_.add(
-          [call, given_at, endpoint = commands().at(request.path)] {
-            const bool late = devices::boot_clock() - given_at >= devices::kDefaultTimeout;
-            return late ? failure(Status::refused, kTooLate) : perform(endpoint, call);
+          [call, endpoint = commands().at(request.path)] {
+            return call.watcher.is_too_late() ? failure(Status::refused, kTooLate)
+                                              : perform(endpoint, call);
           },
           respond);
     } catch (const Json::exception& error) {
@@ -255,7 +275,7 @@ class Console {
   RunDescriber describer_;
   std::shared_ptr<const security::Credentials> credentials_;
   std::vector<std::string> names_;
-  const Instant born_ = devices::boot_clock();
+  const Clock clock_;
   FirstAnswers first_answers_;
   Bulletin bulletin_;
   RecentFrames frames_{config_, bulletin_};

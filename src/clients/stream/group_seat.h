@@ -26,12 +26,15 @@ class GroupSeat {
   // Does nothing if it is asking already.
   void ask();
   // The dealt train is ready, or cannot be had. After the second, it goes on asking.
+  // A worker that leaves may also fail a train that it has taken, which then goes to another.
   void take() { set_step(StreamWish::Step::taking); }
   void fail() { set_step(StreamWish::Step::failing); }
 
   // The train that it should be fetching or taking.
   [[nodiscard]] const std::optional<Dealt>& dealt() const { return dealt_; }
   [[nodiscard]] bool is_asking() const { return wish_.step == StreamWish::Step::asking; }
+  [[nodiscard]] bool is_taking() const { return wish_.step == StreamWish::Step::taking; }
+  [[nodiscard]] bool holds_train() const { return hand() != nullptr; }
   // Gives once, when the dealt train is this worker's for good, how many the group skipped before.
   std::optional<std::uint64_t> collect();
 

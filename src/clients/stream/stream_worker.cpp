@@ -64,7 +64,7 @@ Duration StreamWorker::on_tick() {
   session_.on_tick();
   feed_.on_tick();
   constants_.on_tick(job_ ? job_->dark : RunId{});
-  values_until_ = devices_.has_devices() ? devices_.advance(host_.wall()) : WallTime::max();
+  values_until_ = devices_.has_devices() ? devices_.advance(hall_time()) : WallTime::max();
   if (!seat_ && is_prepared()) seat_.emplace(host_, config_, *options_.group, options_.max_lag);
   if (seat_) seat_->on_tick();
   if (seat_ && !seat_->has_joined() && session_.cut_off_for() > options_.timeout) {
@@ -101,12 +101,24 @@ void StreamWorker::prepare_memory() {
 bool StreamWorker::is_prepared() {
   const Duration age = host_.now() - born_;
   return has_memory_ && (builders_ >= config_.hall.builders || age > kBuildersPatience) &&
-         (values_until_ > host_.wall() - kCurrentValues || age > kDevicesPatience) &&
+         (values_until_ > hall_time() - kCurrentValues || age > kDevicesPatience) &&
          (constants_.is_done() || age > kConstantsPatience);
+}
+
+void StreamWorker::leave(bool unused, std::function<void()> done) {
+  if (on_left_) return;
+  if (!seat_ || (!unused && !seat_->is_taking())) return done();
+  seat_->fail();
+  on_left_ = std::move(done);
+  leaves_by_ = host_.now() + kStreamLease;
 }
 
 void StreamWorker::advance() {
   if (!seat_) return;
+  if (on_left_) {
+    if (!seat_->holds_train() || host_.now() > leaves_by_) on_left_();
+    return;
+  }
   if (const std::optional<std::uint64_t> skipped = seat_->collect()) {
     job_->train.skipped = *skipped;
     hooks_.on_train(std::move(std::exchange(job_, {})->train));

@@ -30,7 +30,11 @@ class StreamWorker final : public Node {
                Hooks hooks);
 
   // Only once it has joined.
-  void ask() { seat_->ask(); }
+  void ask() {
+    if (!on_left_) seat_->ask();
+  }
+  // Gives back the train that it is taking, or its last one if that is `unused`. Then calls `done`.
+  void leave(bool unused, std::function<void()> done);
   void on_dial_failed(NodeId peer, const std::string& cause) {
     session_.on_dial_failed(peer, cause);
   }
@@ -65,6 +69,7 @@ class StreamWorker final : public Node {
   void note(NodeId builder, const LiveTrain& live);
   void prepare_memory();
   [[nodiscard]] bool is_prepared();
+  [[nodiscard]] WallTime hall_time() { return session_.hall_time().value_or(host_.wall()); }
   void advance();
   void begin(const Run& run, const Verdict& verdict);
   void render(const Run& run);
@@ -89,6 +94,8 @@ class StreamWorker final : public Node {
   std::optional<GroupSeat> seat_;
   std::shared_ptr<Job> job_;
   std::shared_ptr<TrainRenderer> renderer_;
+  std::function<void()> on_left_;  // Set while it gives a train back.
+  Instant leaves_by_{};
 };
 
 }  // namespace trainline

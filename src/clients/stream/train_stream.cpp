@@ -95,7 +95,11 @@ class TrainStream::Engine {
   }
 
   void close() {
-    host_.stop();
+    host_.post([this] {
+      bool unused = false;
+      publish([&] { unused = std::exchange(train_, {}).has_value(); });
+      worker_->leave(unused, [this] { host_.stop(); });
+    });
     std::unique_lock lock(mutex_);
     changed_.wait(lock, [this] { return ended_; });
   }

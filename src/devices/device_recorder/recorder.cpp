@@ -115,7 +115,7 @@ void Recorder::add_table(const std::vector<Directory::Entry>& entries,
   for (const Directory::Entry& entry : entries) {
     devices.push_back(entry.name);
     servers.push_back(entry.server);
-    timeline.add_device(entry.name, entry.server);
+    timeline.add_device(entry.name, entry.server, properties);
   }
   Subscription subscription = client_->watch(devices, {properties, true});
   tables_.push_back(

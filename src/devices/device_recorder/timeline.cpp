@@ -24,8 +24,10 @@ void Timeline::Track::drop_after(WallTime time) {
   while (!readings.empty() && readings.back().time > time) readings.pop_back();
 }
 
-void Timeline::add_device(const std::string& name, const std::string& server) {
+void Timeline::add_device(const std::string& name, const std::string& server,
+                          const std::vector<std::string>& properties) {
   devices_[name] = {server, {{"state", {}}}};
+  for (const std::string& property : properties) devices_[name].tracks.try_emplace(property);
   horizons_.try_emplace(server);
 }
 

@@ -23,8 +23,10 @@ class Timeline {
   // Only the last change before each of the beat's triggers is kept.
   explicit Timeline(Beat beat) : beat_(std::move(beat)) {}
 
-  // The subscription must include the property `state` of each device.
-  void add_device(const std::string& name, const std::string& server);
+  // The subscription must include the property `state` of each device. It and `properties` are
+  // listed even if the server never answers.
+  void add_device(const std::string& name, const std::string& server,
+                  const std::vector<std::string>& properties = {});
   // A server whose clock is well ahead of this one vouches for nothing.
   void on_clock(WallTime now);
   void on_event(const Event& event);

@@ -100,10 +100,13 @@ void StreamGroup::review_hands() {
     GroupState::Hand& hand = it->second;
     const auto worker = workers_.find(it->first);
     bool stays = worker != workers_.end() && worker->second.wish.turn <= hand.turn;
-    if (stays && !hand.taken) {
+    if (stays) {
       const StreamWish& wish = worker->second.wish;
       const bool is_meant = wish.turn == hand.turn && wish.train == hand.train;
-      if (is_meant && wish.step == Step::taking) {
+      if (hand.taken) {
+        stays = !is_meant || wish.step != Step::failing;
+        if (!stays) take_back(hand);
+      } else if (is_meant && wish.step == Step::taking) {
         std::erase(state_.open, hand.train);
         hand.taken = true;
         hand.skipped = std::exchange(state_.untold, 0);
@@ -122,6 +125,13 @@ void StreamGroup::review_hands() {
   }
 }
 
+// Its worker is leaving, and has not used the train.
+void StreamGroup::take_back(const GroupState::Hand& hand) {
+  state_.open.insert(state_.open.begin(), hand.train);
+  state_.untold += hand.skipped;
+  --state_.taken;
+}
+
 // Trains become open only as workers want them, so a backlog takes no room in the state.
 void StreamGroup::review_trains() {
   const auto is_in_hand = [&](TrainKey train) {
@@ -131,6 +141,7 @@ void StreamGroup::review_trains() {
   state_.changes += std::erase_if(state_.open, [&](TrainKey train) {
     if (is_in_hand(train)) return false;
     const Run* run = catalog_.find(train.run);
+    if (run == nullptr) count_skip();
     if (run == nullptr || settle_at_once(train, *run)) return true;
     hand_out(train, *run);
     return false;
@@ -147,6 +158,11 @@ void StreamGroup::review_trains() {
   for (auto it = state_.next.begin(); it != state_.next.end();) {
     auto& [id, next] = *it;
     const Run* run = catalog_.find(id);
+    if (run != nullptr && run->last) ends_[id] = {*run->last, run->step()};
+    if (const auto end = ends_.find(id); run == nullptr && end != ends_.end()) {
+      const auto [last, step] = end->second;
+      if (next <= last) count_skip((last - next) / step + 1);
+    }
     while (run != nullptr && next <= run->newest_decided && ++steps <= kMostStepsAtOnce) {
       if (!settle_at_once({id, next}, *run)) {
         const bool blocks_nobody = recent_.contains({id, next}) && !anyone_waits();
@@ -158,6 +174,7 @@ void StreamGroup::review_trains() {
       ++state_.changes;
     }
     const bool is_over = run == nullptr || (run->all_decided() && !run->contains(next));
+    if (is_over) ends_.erase(id);
     it = is_over ? state_.next.erase(it) : std::next(it);
   }
 }
@@ -194,9 +211,9 @@ bool StreamGroup::anyone_waits() const {
                              [&](const auto& it) { return is_waiting(it.first, it.second); });
 }
 
-void StreamGroup::count_skip() {
-  ++state_.skipped;
-  ++state_.untold;
+void StreamGroup::count_skip(std::uint64_t trains) {
+  state_.skipped += trains;
+  state_.untold += trains;
   ++state_.changes;
 }
 

@@ -45,13 +45,14 @@ class StreamGroup {
   void take_office();
   void begin();
   void review_hands();
+  void take_back(const GroupState::Hand& hand);
   void review_trains();
   // False if the train has to wait, for its verdict or for a worker.
   bool settle_at_once(TrainKey train, const Run& run);
   void hand_out(TrainKey train, const Run& run);
   [[nodiscard]] bool is_waiting(std::uint32_t id, const Worker& worker) const;
   [[nodiscard]] bool anyone_waits() const;
-  void count_skip();
+  void count_skip(std::uint64_t trains = 1);
   void tell_workers(bool all);
 
   Host& host_;
@@ -63,6 +64,9 @@ class StreamGroup {
   DealerTerm term_;
   Instant term_began_{};
   GroupState state_;
+  // The last train and the step of each run that it has yet to get through, in case that is
+  // deleted.
+  std::map<RunId, std::pair<TrainId, std::uint64_t>> ends_;
 };
 
 }  // namespace trainline
