@@ -39,11 +39,10 @@ std::vector<IdCheck::PackedTrain> IdCheck::release(Instant now, std::size_t room
   for (; !unruled_.empty(); unruled_.pop_front()) {
     Held& held = unruled_.front();
     if (standing_.is_void(held.stretch)) continue;
-    // Want of room ends the wait, unless more trains wait than even an empty buffer holds.
-    const bool is_crowded = unruled_.size() > room;
-    if (standing_.of(held.stretch) == unchecked &&
-        (detector_.shape.modules == 1 || (is_crowded && room < detector_.slots()) ||
-         now - held.since > detector_.buffer / 4)) {
+    // A full buffer is no ground to believe an ID, so the short wait for a ruling has its own room.
+    const bool is_unchecked = standing_.of(held.stretch) == unchecked;
+    const bool is_crowded = unruled_.size() > (is_unchecked ? detector_.slots() : room);
+    if (is_unchecked && (detector_.shape.modules == 1 || now - held.since > detector_.buffer / 4)) {
       standing_.assume_right(held.stretch);
     }
     if (standing_.of(held.stretch) == believed) {
