@@ -13,6 +13,7 @@ constexpr std::uint32_t kLargestPiece = 1U << 31U;
 // A transfer that stands still for this long gives its memory back. Its sender starts again.
 constexpr Duration kPatience = 5s;
 constexpr Duration kLongestQueue = 10s;
+constexpr Duration kLongestBacklog = 1min;  // Of one builder's pieces.
 // A client's one thread takes in what all storage nodes send, so others sum its large pieces.
 constexpr std::uint32_t kWorthAnotherThread = 1U << 20U;
 
@@ -54,13 +55,24 @@ void PieceReceiver::on_tick() {
   const Instant now = host_.now();
   std::vector<Id> stalled;
   for (const auto& [id, transfer] : transfers_) {
-    // What was asked for may wait long for its turn, while its sender is sending other pieces.
-    const Instant active =
-        id.second.role == Role::storage ? last_heard(id.second) : transfer.active;
-    if (!transfer.buffer.empty() && now - active > kPatience) stalled.push_back(id);
+    if (!transfer.buffer.empty() && now - last_progress(id.second, transfer) > kPatience) {
+      stalled.push_back(id);
+    }
   }
   for (const Id& id : stalled) refuse(id);
   grant();
+}
+
+// Bytes may wait long for their turn, while their sender is sending other pieces. If they were
+// refused for that, those already granted would fill the link and then be thrown away.
+Instant PieceReceiver::last_progress(NodeId sender, const Transfer& transfer) const {
+  if (sender.role == Role::storage) return last_heard(sender);
+  const auto found = builder_bytes_at_.find(sender.index);
+  if (sender.role != Role::builder || found == builder_bytes_at_.end() ||
+      transfer.received.size >= transfer.offer.info.digest.size) {
+    return transfer.active;
+  }
+  return std::clamp(found->second, transfer.active, transfer.active + kLongestBacklog);
 }
 
 Bytes PieceReceiver::landing(NodeId from, const Message& message, std::size_t size) {
@@ -107,6 +119,7 @@ void PieceReceiver::receive(NodeId from, const PieceData& data, const Bytes& pay
   if (fresh.data() != place) std::memcpy(place, fresh.data(), fresh.size());
   transfer.received.size += fresh.size();
   if (from.role == Role::storage) storage_bytes_at_ = host_.now();
+  if (from.role == Role::builder) builder_bytes_at_[from.index] = host_.now();
   if (host_.self().role != Role::client || transfer.buffer.size() < kWorthAnotherThread) {
     transfer.received.crc = crc32c(fresh.span(), transfer.received.crc);
     transfer.summed = transfer.received.size;

@@ -57,6 +57,7 @@ class PieceReceiver {
 
   void receive(NodeId from, const PieceOffer& offer);
   void receive(NodeId from, const PieceData& data, const Bytes& payload);
+  [[nodiscard]] Instant last_progress(NodeId sender, const Transfer& transfer) const;
   void admit(const Id& id, Transfer& transfer);
   void advance(const Id& id, Transfer& transfer);
   void sum_aside(const Id& id, Transfer& transfer);
@@ -75,6 +76,7 @@ class PieceReceiver {
   std::uint64_t received_bytes_ = 0;
   Instant storage_bytes_at_{};
   std::map<unsigned, Instant> heard_from_storage_;
+  std::map<unsigned, Instant> builder_bytes_at_;
 };
 
 }  // namespace trainline

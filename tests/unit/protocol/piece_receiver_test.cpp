@@ -7,7 +7,7 @@
 namespace trainline {
 namespace {
 
-class ClientHost final : public Host {
+class ClientHost : public Host {
  public:
   std::deque<PiecePull> pulls;
   std::deque<std::function<void()>> jobs;
@@ -72,6 +72,51 @@ TEST_F(ClientsReceiver, ALateChecksumDoesNotVouchForTheNextTransfer) {
   ASSERT_EQ(host.jobs.size(), 2);
   for (const auto& job : host.jobs) job();
   EXPECT_TRUE(ended == std::vector<std::string>(2, "none"));
+}
+
+class StorageHost final : public ClientHost {
+ public:
+  Duration elapsed{};
+
+  [[nodiscard]] NodeId self() const override { return storage_node(0); }
+  Instant now() override { return Instant{1h + elapsed}; }
+};
+
+class StoragesReceiver : public testing::Test {
+ protected:
+  StoragesReceiver() {
+    receiver.set_handler(Role::builder, {[](auto...) { return true; },
+                                         [this](NodeId, const PieceKey&, const auto& piece) {
+                                           ++(piece ? received : refused);
+                                         }});
+    for (std::uint64_t train = 1; train <= kPieces; ++train) {
+      const PieceInfo info{{.train = TrainId{train}}, digest_of(bytes)};
+      receiver.on_message(builder_node(0), PieceOffer{info, info.digest.size, true}, {});
+    }
+  }
+
+  static constexpr unsigned kPieces = 20;
+  const Bytes bytes = Bytes::copy_of(std::string(1000, 'x'));
+  StorageHost host;
+  PieceReceiver receiver{host, {}, 1'000'000};
+  unsigned received = 0;
+  unsigned refused = 0;
+};
+
+TEST_F(StoragesReceiver, KeepsPiecesThatQueueOnASlowLink) {
+  for (; !host.pulls.empty(); host.pulls.pop_front()) {
+    host.elapsed += 1s;
+    receiver.on_tick();
+    const auto [key, offset, size] = host.pulls.front();
+    receiver.on_message(builder_node(0), PieceData{key, offset}, bytes.slice(offset, size));
+  }
+  EXPECT_EQ(received, kPieces);
+}
+
+TEST_F(StoragesReceiver, GivesUpOnABuilderThatSendsNothing) {
+  host.elapsed += 6s;
+  receiver.on_tick();
+  EXPECT_EQ(refused, kPieces);
 }
 
 }  // namespace
