@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <csignal>
 #include <map>
 #include <thread>
@@ -17,6 +18,7 @@ constexpr Duration kPoll = 20ms;
 constexpr Duration kGiveUp = 30s;
 constexpr Duration kReapPatience = 1s;
 constexpr Duration kRestartWithin = 2s;
+constexpr Duration kAnswerWithin = 2s;
 
 Instant now() { return std::chrono::steady_clock::now(); }
 
@@ -36,6 +38,21 @@ void await_reaping(const std::map<pid_t, Instant>& pids) {
   }
 }
 
+// A node that has crashed has no process to stop. Signals of one kind merge, so each is awaited.
+void cancel_restarts(pid_t supervisor, const std::vector<NodeId>& nodes) {
+  static std::atomic<bool> has_answered = false;
+  std::signal(kLeaveDown, [](int /*number*/) { has_answered = true; });
+  for (const NodeId node : nodes) {
+    has_answered = false;
+    if (::sigqueue(supervisor, kLeaveDown, {.sival_int = signal_code(node)}) != 0) return;
+    const Instant deadline = now() + kAnswerWithin;
+    while (!has_answered) {
+      if (now() > deadline || ::kill(supervisor, 0) != 0) return;
+      std::this_thread::sleep_for(1ms);
+    }
+  }
+}
+
 }  // namespace
 
 void ask_to_stop(pid_t leader) {
@@ -46,7 +63,6 @@ void ask_to_stop(pid_t leader) {
 void force_to_stop(pid_t leader) { signal_with_group(leader, SIGKILL); }
 
 std::size_t stop_hall(const Config& config, const std::vector<NodeId>& only) {
-  const Instant start = now();
   const auto find_nodes = [&] {
     if (only.empty()) return running_nodes(config);
     std::vector<pid_t> pids;
@@ -56,6 +72,8 @@ std::size_t stop_hall(const Config& config, const std::vector<NodeId>& only) {
     return pids;
   };
   const std::size_t count = find_nodes().size();
+  for (const pid_t supervisor : running_supervisors(config)) cancel_restarts(supervisor, only);
+  const Instant start = now();
   std::map<pid_t, Instant> asked;
   Instant watch_until = start;
   while (true) {

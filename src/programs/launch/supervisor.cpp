@@ -27,7 +27,8 @@ Instant now() { return std::chrono::steady_clock::now(); }
 sigset_t watched_signals() {
   sigset_t signals;
   ::sigemptyset(&signals);
-  for (const int number : {SIGTERM, SIGINT, SIGHUP, SIGCHLD}) ::sigaddset(&signals, number);
+  for (const int number : {SIGTERM, SIGINT, SIGHUP, SIGCHLD, kLeaveDown})
+    ::sigaddset(&signals, number);
   return signals;
 }
 
@@ -112,9 +113,24 @@ std::vector<Supervisor::Crash> Supervisor::tend(Duration patience) {
 void Supervisor::await_signals(Duration patience) {
   const sigset_t signals = watched_signals();
   timespec timeout{.tv_sec = patience / 1s, .tv_nsec = (patience % 1s).count()};
-  for (int number = 0; (number = ::sigtimedwait(&signals, nullptr, &timeout)) > 0; timeout = {}) {
-    if (number != SIGCHLD) told_to_stop_ = true;
+  siginfo_t sent{};
+  for (int number = 0; (number = ::sigtimedwait(&signals, &sent, &timeout)) > 0; timeout = {}) {
+    if (number != SIGCHLD && number != kLeaveDown) told_to_stop_ = true;
+    if (number != kLeaveDown || sent.si_code != SI_QUEUE) continue;
+    dismiss(sent.si_value.sival_int);
+    if (sent.si_pid > 0) ::kill(sent.si_pid, kLeaveDown);
   }
+}
+
+void Supervisor::dismiss(int code) {
+  const auto found = std::ranges::find_if(
+      children_, [&](const auto& entry) { return signal_code(entry.first) == code; });
+  if (found == children_.end()) return;
+  auto& [node, child] = *found;
+  if (!child.pid) return forget(node);
+  child.is_dismissed = true;
+  // `down` cannot find one that has yet to take its lock.
+  if (running_pid(config_, node) != child.pid) ask_to_stop(child.pid.value());
 }
 
 std::vector<Supervisor::Crash> Supervisor::reap() {
@@ -132,7 +148,7 @@ std::vector<Supervisor::Crash> Supervisor::reap() {
                          fmt::format("{} {}{}{}", node_name(node), describe_end(status),
                                      said.empty() ? "" : ": ", said)});
     }
-    if (crashed && restart_) {
+    if (crashed && restart_ && !child.is_dismissed) {
       child.pid.reset();
       child.start = now() + child.backoff.after_life_of(now() - child.start);
     } else {

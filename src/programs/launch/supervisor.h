@@ -44,9 +44,11 @@ class Supervisor {
     Instant start;  // In the future while it has no pid.
     std::uintmax_t output_from = 0;
     Backoff backoff;
+    bool is_dismissed = false;  // By `down`.
   };
 
   void await_signals(Duration patience);
+  void dismiss(int code);
   std::vector<Crash> reap();
   [[nodiscard]] std::filesystem::path output_of(NodeId node) const;
 
