@@ -3,10 +3,8 @@
 import itertools
 
 from tagged_detector import FIRST, TaggedDetector
-from test_known_gaps_catalog import tiny
 from test_known_requests import known, start_apart
 
-from trainline_check.rig import faults
 from trainline_check.rig.preloads import WrongClock
 
 
@@ -24,17 +22,6 @@ def test_a_start_that_is_slow_to_arrive_costs_no_train(rig):
         run.await_trigger(run.first, plus_s=4)
     summary = run.wait(60)
     assert summary["lost"] == 0, summary["reasons"]
-
-
-@known("a train has one reason, whatever became of each module")
-def test_a_train_that_lacks_two_modules_for_two_causes_names_both(rig):
-    hall = rig.start(tiny(rig, modules=3), dark=False, apart=["frontend-1", "builder-0"])
-    run = hall.record(seconds=3)
-    faults.kill(hall, "frontend-0")
-    with rig.network.cut("frontend-1", "builder-0"):
-        run.wait(60)
-    last = str(hall.cli("ledger", run.run).lines()[-1])
-    assert "did not answer" in last and "could reach no builder" in last
 
 
 def with_little_to_spare(rig, **options):

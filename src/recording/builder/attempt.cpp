@@ -116,12 +116,11 @@ void Attempt::on_lack(unsigned module, const Lack& lack, bool is_new) {
   if (!unsettled().contains(module)) return;
   const Reason reason = lack.reason;
   if (lack.lost_packets != 0) lost_packets_[module] = lack.lost_packets;
-  if (!lack.detail.empty()) details_.try_emplace(reason, lack.detail);
   if (reason == Reason::overload || reason == Reason::builders_unreachable) pressed_.insert(module);
   // One that has only just started has not fallen behind, and the others' modules are worth saving.
   const bool was_down = is_new && reason == Reason::not_read_out;
   if (std::ranges::count(kNotKept, reason) != 0 && !was_down) overflowed_.insert(module);
-  do_without(module, reason);
+  do_without(module, reason, lack.detail);
   advance();
 }
 
@@ -306,11 +305,11 @@ void Attempt::ask_again(unsigned module) {
   asking_.insert(module);
 }
 
-void Attempt::do_without(unsigned module, Reason reason) {
+void Attempt::do_without(unsigned module, Reason reason, const std::string& detail) {
   stop_pulling(module);
   asking_.erase(module);
   lacking_.insert(module);
-  if (why_lacking_ == Reason::none) why_lacking_ = reason;
+  why_lacking_.add(module, reason, detail);
   delivery_->withdraw(module);
 }
 
@@ -325,7 +324,8 @@ void Attempt::advance() {
   // for all of them. Otherwise each would drop other trains, and all would be partial.
   if (phase_ <= Phase::processing && !overflowed_.empty() && most_are_pressed()) {
     is_shed_ = true;
-    abandon(std::ranges::count(kNoBuilder, why_lacking_) != 0 ? why_lacking_ : Reason::overload);
+    const Reason first = why_lacking_.reason();
+    abandon(std::ranges::count(kNoBuilder, first) != 0 ? first : Reason::overload);
   }
   if (phase_ == Phase::polling) advance_polling();
   if (phase_ == Phase::pulling) advance_pulling();
@@ -350,14 +350,15 @@ void Attempt::advance_polling() {
 // whole train is handed on.
 void Attempt::advance_pulling() {
   if (!unsettled().empty()) return;
-  if ((whole_ | checking_).empty()) return abandon(why_lacking_);
+  if ((whole_ | checking_).empty()) return abandon(why_lacking_.reason());
   context_.meter.note_train();
   phase_ = Phase::processing;
   context_.delivery.log.note_step(
       train_, lacking_.empty()
                   ? "had all modules"
                   : fmt::format("had all modules but {}: {}", fmt::join(lacking_.members(), ", "),
-                                explain(why_lacking_)));
+                                explain(Verdict{.reason = why_lacking_.reason(),
+                                                .detail = why_lacking_.detail()})));
   pulled_at_ = now();
   const Duration train_time =
       std::min(context_.meter.train_time().value_or(0ns), pulled_at_ - started_);
@@ -388,13 +389,13 @@ void Attempt::advance_storing() {
   context_.delivery.view.note_stored(pulled_at_);
   verdict_ = {.train = train_.train,
               .outcome = lacking_.empty() ? Outcome::complete : Outcome::partial,
-              .reason = why_lacking_,
+              .reason = why_lacking_.reason(),
               .attempt = id_,
               .frames = assembly_->piece(whole_.members().front()).frames(),
               .pieces = std::vector<Digest>(shape_.modules),
               .result = disowned_ ? std::nullopt : findings_->result};
   verdict_.lost_packets = lost_packets_;
-  verdict_.detail = details_[verdict_.reason];
+  verdict_.detail = why_lacking_.detail();
   verdict_.layout = *layout;
   for (const unsigned module : whole_.members()) {
     const PieceWriter& piece = assembly_->piece(module);

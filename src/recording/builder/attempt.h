@@ -9,6 +9,7 @@
 #include "builder/frame_queue.h"
 #include "builder/intake_meter.h"
 #include "builder/recent_pieces.h"
+#include "catalog/module_causes.h"
 #include "protocol/grant_scheduler.h"
 
 namespace trainline {
@@ -125,7 +126,7 @@ class Attempt {
   void pull(unsigned module);
   void stop_pulling(unsigned module);
   void ask_again(unsigned module);
-  void do_without(unsigned module, Reason reason);
+  void do_without(unsigned module, Reason reason, const std::string& detail = {});
   void abandon(Reason reason);
   void advance();
   void advance_polling();
@@ -160,8 +161,7 @@ class Attempt {
   ModuleSet pressed_;     // Their front-ends are short of room.
   ModuleSet delayed_;     // Their front-ends have said "later".
   ModuleSet overflowed_;  // Their front-ends could not keep the fragment.
-  Reason why_lacking_ = Reason::none;
-  std::map<Reason, std::string> details_;                // The first that came with each reason.
+  ModuleCauses why_lacking_;
   std::map<std::uint32_t, std::uint32_t> lost_packets_;  // By module.
   Instant outbid_until_{};
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/module_causes.h"
 #include "control/adoption.h"
 #include "control/room_forecast.h"
 #include "control/storage_word.h"
@@ -296,22 +297,30 @@ void Sweeper::decide(const Survey& survey, const std::vector<Orphan>& orphans) {
   keeper_.propose(std::move(commands));
 }
 
-// Its builder cannot be asked, so this goes by the front-end of the first module that it lacks.
-Reason Sweeper::why_partial(const Run& run, const Verdict& verdict) const {
-  const ModuleSet missing = ModuleSet::first(verdict.pieces.size()) - verdict.present();
-  const NodeId frontend = frontend_node(missing.members().front());
+// The train's builder cannot be asked, so this goes by the module's front-end.
+Reason Sweeper::why_missing(const Run& run, TrainId train, NodeId frontend) const {
   if (config_.has(frontend) && view_.is_up(frontend)) {
     for (const TrainSpan& span : view_.peer(frontend).report.trains | std::views::reverse) {
-      const bool is_its = span.first <= verdict.train && verdict.train <= span.last;
+      const bool is_its = span.first <= train && train <= span.last;
       if (is_its && span.dropped != Reason::none) return span.dropped;
     }
     // If it has been there ever since the train, it answers but no longer knows.
     const Duration uptime = view_.peer(frontend).report.uptime + view_.silence(frontend);
-    if (view_.hall_time() - uptime < run.settings.beat.trigger_of(verdict.train)) {
+    if (view_.hall_time() - uptime < run.settings.beat.trigger_of(train)) {
       return Reason::no_builder;
     }
   }
   return Reason::frontend_silent;
+}
+
+void Sweeper::explain_partial(const Run& run, Verdict& verdict) const {
+  const ModuleSet missing = ModuleSet::first(verdict.pieces.size()) - verdict.present();
+  ModuleCauses causes;
+  for (const unsigned module : missing.members()) {
+    causes.add(module, why_missing(run, verdict.train, frontend_node(module)));
+  }
+  verdict.reason = causes.reason();
+  verdict.detail = causes.detail();
 }
 
 std::optional<Command> Sweeper::decide(const Run& run, const Survey& survey, StorageSet heard,
@@ -338,9 +347,8 @@ std::optional<Command> Sweeper::decide(const Run& run, const Survey& survey, Sto
   if (adoption.safe && adoption.safe->outcome == Outcome::partial) {
     const bool was_interrupted =
         orphan.reason == Reason::hall_down && is_unfinished(survey, *adoption.safe);
-    adoption.safe->reason = is_unproven       ? Reason::given_up
-                            : was_interrupted ? Reason::hall_down
-                                              : why_partial(run, *adoption.safe);
+    adoption.safe->reason = is_unproven ? Reason::given_up : Reason::hall_down;
+    if (!is_unproven && !was_interrupted) explain_partial(run, *adoption.safe);
   }
   if (was_given_up) {
     const Verdict& so_far = run.verdicts.at(orphan.train);

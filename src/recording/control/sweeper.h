@@ -46,7 +46,8 @@ class Sweeper {
 
   void watch_storage();
   void prolong_salvage();
-  [[nodiscard]] Reason why_partial(const Run& run, const Verdict& verdict) const;
+  [[nodiscard]] Reason why_missing(const Run& run, TrainId train, NodeId frontend) const;
+  void explain_partial(const Run& run, Verdict& verdict) const;
   [[nodiscard]] bool is_cut_off() const;
   [[nodiscard]] Instant heard_enough_until() const;
   [[nodiscard]] std::vector<Orphan> find_orphans(const Run& run) const;
