@@ -74,7 +74,7 @@ if os.environ.get("TRAINLINE_ALL_MIXES"):
     )
 
 
-@pytest.mark.parametrize(("disks", "fault", "step"), MIXES, ids="".join)
+@pytest.mark.parametrize(("disks", "fault", "step"), list(MIXES), ids="".join)
 def test_a_fault_during_the_recovery_from_a_mix_of_disks_leaves_one_history(
     rig, disks, fault, step
 ):
