@@ -12,7 +12,7 @@ Models that read the merge had listed these, and later ones showed them on real 
 
 I first dropped the measurements of a train with another tuning. That changes a verdict that has been shown, so the tuning comes along instead.
 
-The simulator (seed 243) caught a mistake in the fix for dark runs: a merge kept one whose constants the other side had already removed, and its placement never settled. Such a run is now dropped.
+The simulator (seed 243) caught a mistake in the fix for dark runs: a merge kept one whose constants the other side had already removed, and its placement never settled. Such a run is now dropped, even if an open run would measure with it (seed 9005897).
 
 Copies of release 0.3.1 are merged as they were then, so that its logs give the same catalog. Its runs do not note their newest saved train.
 

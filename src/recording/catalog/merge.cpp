@@ -93,8 +93,7 @@ void drop_spent_dark_runs(std::map<RunId, Run>& runs, const Catalog& other) {
   std::erase_if(runs, [&](const auto& entry) {
     const RunId id = entry.first;
     const auto needs_it = [id](const Run& run) {
-      return !run.deleted && (run.settings.dark_run == id ||
-                              (run.settings.measured_with == id && !run.all_decided()));
+      return !run.deleted && run.settings.dark_run == id;
     };
     return entry.second.deleted && other.deleted_runs().contains(id) && other.find(id) == nullptr &&
            std::ranges::none_of(runs | std::views::values, needs_it);

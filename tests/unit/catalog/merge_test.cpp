@@ -201,6 +201,24 @@ TEST(Merge, ADeletedDarkRunKeepsItsConstantsWhileAbsentNodesMayKnowOfMoreRuns) {
   EXPECT_TRUE(side.catalog.runs().empty());
 }
 
+TEST(Merge, ARunThatOnlyMeasuresWithRemovedConstantsDoesNotKeepThem) {
+  Side stale(1);
+  stale.confirm();
+  stale.start(1, /*dark=*/true);
+  stale.save(kOne, 0);
+  ASSERT_TRUE(stale.apply(RecordConstants{kOne, 0, {.digest = {8, 8}}}));
+  stale.seal(kOne, RangeKey::kConstants);
+  RunSettings settings = stale.catalog.find(kOne)->settings;
+  settings.dark = false;
+  settings.measured_with = kOne;
+  Side deleter(2, stale.catalog);
+  ASSERT_TRUE(deleter.apply(DeleteRun{kOne}));
+  ASSERT_TRUE(deleter.apply(StartRun{7, settings, TrainId{200}, TrainId{200}}));
+  stale.confirm(0s, /*provisional=*/true);
+
+  for (const Catalog& catalog : merged(stale, deleter)) EXPECT_EQ(catalog.find(kOne), nullptr);
+}
+
 TEST(Merge, ARunWhoseLastRangeIsArchivedGrowsToWhatTheOtherSideSaved) {
   Side stopped(1);
   stopped.confirm();
