@@ -167,7 +167,7 @@ void IdFollower::anchor_off_beat() {
 
 void IdFollower::move_anchor(const Anchor& anchor) {
   const Duration pause = anchor_ ? lateness(anchor, *anchor_) : 0ns;
-  if (pause > kLongestJump || pause < -kNotablePause) {
+  if (pause > kLongestJump) {
     resumptions_.clear();
   } else if (pause > kNotablePause) {
     resumptions_.push_back(anchor);

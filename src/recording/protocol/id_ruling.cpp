@@ -104,8 +104,13 @@ std::optional<std::int64_t> offset_between(const DetectorConfig& detector, const
   } else if (by_stamps && are_concurrent) {
     // The modules' clocks may have begun at any time, so they must fit too well for chance.
     const double stamp_lag = *by_stamps - by_ids;
-    if (lag_shows(stamp_lag) && std::abs(std::remainder(stamp_lag, period)) < period / 100) {
-      return offset_if(*by_stamps);
+    // A leap that both they and the counters show needs no arrivals, which a hold-up could hide.
+    const std::int64_t offset = offset_if(*by_stamps);
+    const bool is_leap = share_frames && offset == offset_if(by_module) &&
+                         offset == difference(own.off_by, other.off_by);
+    if ((is_leap || lag_shows(stamp_lag)) &&
+        std::abs(std::remainder(stamp_lag, period)) < period / 100) {
+      return offset;
     }
   }
   // The arrivals tell whether the IDs are off, or the modules were only started at other times.

@@ -297,6 +297,14 @@ TEST(RightFrames, TimestampsShowASmallOffsetWhereTheCountersDiffer) {
   }
 }
 
+TEST(RightFrames, AHoldUpDoesNotHideALeapThatCountersAndTimestampsShow) {
+  Script script({.has_stamps = true});
+  script.trains(20);
+  script.quirks[0] = {.id_offset = 3, .delay = 300ms};
+  script.trains(30);
+  script.check();
+}
+
 TEST(RightFrames, TimestampsClearAModuleThatIsAsLateAsItsCounterIsAhead) {
   for (const Duration period : {100ms, 1ms}) {
     for (const std::int64_t trains : {1, 3}) {
