@@ -82,3 +82,18 @@ def test_live_photons_between_runs_follow_a_new_wavelength(rig):
     config.write_text(config.read_text().replace(beam(2.0), beam(1.0)))
     detector.record()
     wait_for("the run's wavelength", lambda: photons() == 5)
+
+
+def test_a_dark_run_that_was_given_up_gives_constants_once_all_nodes_are_back(rig):
+    hall = rig.start(rig.spec(builders=2, storage=4), dark=False)
+    hall.cli("run", "start", "--dark").ok()
+    wait_for("dark trains", lambda: hall.cli("run", "list").one()["complete"] >= 10)
+    hall.kill_everything()
+    late = ["storage-0", "storage-1"]
+    hall.revive(*(node for node in hall.spec.nodes() if node not in late))
+    expect.warning(hall, "stays open", timeout_s=60)
+    hall.cli("recover", "--give-up").ok()
+    wait_for("trains to be given up", lambda: hall.cli("run", "list").one()["lost"])
+    hall.revive(*late)
+    wait_for("constants", lambda: hall.cli("constants", "show").one()["dark_run"])
+    assert "in use" in hall.cli("run", "wait", 1, as_json=False).text

@@ -259,6 +259,9 @@ void Sweeper::find_given_up(std::map<RangeKey, std::vector<Orphan>>& due) {
         due.try_emplace(range);
       }
     }
+    if (run.settings.dark && run.may_be_longer() && !run.deleted) {
+      due.try_emplace(run.range_of(run.train_from(run.last.value() + 1)));
+    }
     if (!run.by_reason.contains(Reason::given_up)) continue;
     for (const TrainId train : run.verdicts | std::views::keys) {
       if (run.is_given_up(train)) due[run.range_of(train)].push_back({train, Reason::given_up});
@@ -286,6 +289,14 @@ void Sweeper::decide(const Survey& survey, const std::vector<Orphan>& orphans) {
   if (run == nullptr) return;
   if (const auto last = run->may_be_longer() ? readable_past_the_end(*run, survey) : std::nullopt) {
     keeper_.propose({LengthenRun{run->id, *last}});
+  } else if (run->settings.dark && run->may_be_longer()) {
+    // Its constants wait for the word of all.
+    const TrainId next = run->train_from(run->last.value() + 1);
+    const StorageSet sure = (speakers_for(view_, *run, next) & survey.answered) - survey.failed;
+    if (sure.size() >= config_.hall.storage && survey.range == run->range_of(next) &&
+        last_range_on_disk(view_, *run) <= survey.range.index) {
+      keeper_.propose({LengthenRun{run->id, run->last.value(), /*is_final=*/true}});
+    }
   }
   if (orphans.empty()) return;
   const StorageSet heard =
@@ -353,7 +364,12 @@ std::optional<Command> Sweeper::decide(const Run& run, const Survey& survey, Sto
   if (was_given_up) {
     const Verdict& so_far = run.verdicts.at(orphan.train);
     const Verdict best = adoption.readable.value_or(adoption.safe.value_or(so_far));
-    if (!best.has_more_than(so_far)) return {};
+    if (!best.has_more_than(so_far)) {
+      if (!run.settings.dark || heard.size() < config_.hall.storage) return {};
+      Verdict certain = so_far;
+      certain.reason = Reason::hall_down;
+      return ReviseVerdict{run.id, certain, /*is_final=*/true};
+    }
     if (!adoption.readable) return ReviseVerdict{run.id, best};
     salvage(run, survey, best);
     return {};
