@@ -9,7 +9,7 @@ Models that tested the console in a browser found these. `tests/system/test_cons
 | A move's outcome vanished with its panel, or under a typing error | It was the panel's state, and any later command replaced it | It is kept by device, until it has ended or the later command is applied |
 | Pinned devices of a dead server delayed the others | Their reads waited, on all of the browser's six connections | A device that is known to be stale is refused at once |
 | A long trend drew through an outage | Its history is read seldom, and the page noted only values in between | It notes the gap too |
-| Hold kept a later frame | The console kept six frames, and no camera's image | It keeps up to 150 or 128 MB. If the frame has gone, the binned one stays |
+| Hold kept a later frame | The console kept six frames, and no camera's image | It keeps 20, and 150 images, within 128 MB each. If the frame has gone, the binned one stays |
 | Older, Unpin and Go live acted twice, and a held Enter repeated | Only forms' buttons were guarded | All buttons are, and Enter |
 | Enter in a label started a run | The field belongs to the form | It is ignored there |
 | Back brought the dark mode back | Earlier addresses still had it | It is taken out of those from before the start |
@@ -19,4 +19,5 @@ Models that tested the console in a browser found these. `tests/system/test_cons
 | Device requests and stops ignored unknown keys | Nobody looked | They are refused |
 
 Keeping only the binned frame would have been enough to make Hold true, but a slow link would then never get single pixels. The cost is up to 256 MB in a console that is being watched.
+A first version kept 150 frames, and the test of frozen viewers rightly saw its memory grow.
 Quick clicks on Older now count as one.

@@ -180,16 +180,17 @@ def test_hold_keeps_the_detectors_frame_that_was_clicked(rig, page):
 
     def let_other_frames_come_first(route):
         with closing(viewers.ConsoleSocket(api)) as console:
-            for _ in range(10):
+            for _ in range(25):
                 console.next("image")
         route.continue_()
 
     page.route("**/api/frame?*", let_other_frames_come_first)
     page.goto(slow_url(rig, hall))
     expect(page.locator("#image .readout")).to_contain_text("binned")
-    with page.expect_request("**/api/frame?*") as asked:
-        page.click("#image .hold")
-    expect(page.locator("#image .readout")).not_to_contain_text("binned")
+    with page.expect_response("**/api/frame?*", timeout=90_000) as asked:
+        page.click("#image .hold", timeout=90_000)
+    asked.value.body()
+    page.wait_for_timeout(500)  # For a wrong frame to be drawn.
     assert asked.value.url.endswith("=" + page.get_attribute("#image canvas", "data-train"))
 
 

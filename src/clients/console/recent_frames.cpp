@@ -12,13 +12,15 @@
 namespace trainline::console {
 namespace {
 
-// Keeps over a second's worth, and up to half a minute's for viewers behind slow links.
-void trim(auto& newest_first, const auto& bytes_of) {
+// Some seconds' worth, for viewers behind slow links.
+constexpr std::size_t kMostFrames = 20;
+constexpr std::size_t kMostImages = 150;  // Of all cameras.
+
+void trim(auto& newest_first, std::size_t most, const auto& bytes_of) {
   constexpr std::size_t kLeast = 6;
-  constexpr std::size_t kMost = 150;
   constexpr std::size_t kMostBytes = 128 << 20;
   std::size_t count = 0;
-  for (std::size_t bytes = 0; count < std::min(newest_first.size(), kMost); ++count) {
+  for (std::size_t bytes = 0; count < std::min(newest_first.size(), most); ++count) {
     bytes += bytes_of(newest_first[count]);
     if (count >= kLeast && bytes > kMostBytes) break;
   }
@@ -60,7 +62,7 @@ void RecentFrames::publish(LiveFrames frames) {
   {
     const std::lock_guard lock(mutex_);
     kept_.push_front(newest);
-    trim(kept_, [](const auto& it) { return it->pixels().size_bytes(); });
+    trim(kept_, kMostFrames, [](const auto& it) { return it->pixels().size_bytes(); });
   }
   const Picture picture = picture_of(*newest, kLiveSide);
   bulletin_.publish(Topic::image, picture.described(fields_of(*newest)), picture.bytes());
@@ -79,7 +81,8 @@ void RecentFrames::keep_image(const std::string& camera, const devices::Image& i
     return it.first == camera && it.second.number == image.number;
   });
   images_.emplace_front(camera, image);
-  trim(images_, [](const auto& it) { return std::span(it.second.pixels).size_bytes(); });
+  trim(images_, kMostImages,
+       [](const auto& it) { return std::span(it.second.pixels).size_bytes(); });
 }
 
 std::optional<devices::Image> RecentFrames::kept_image(const std::string& camera,
