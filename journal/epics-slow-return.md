@@ -20,6 +20,8 @@ Further probes on the old connection would only queue behind the first. Reconnec
 
 The second version counted only a probe's answer as a sign of life. After a long freeze, PVs that were back were called silent again, or moved, so a device went to `ERROR` up to twice more and refused writes. A model that reviewed it found this in 16 of 16 freezes. A channel's connection now counts too, and `test_a_write_that_outlasts_a_freeze_does_not_block_its_ioc` requires that a PV comes back once.
 
+At first any unanswered write kept the PVs on the old connection, and so did every ramp. A probe now follows each write. The IOC takes requests in order, so its answer shows that the write has arrived (`test_epics_cut_writes.py`).
+
 ## Not fixed
 
-PVs still stay on the old connection while a write is unanswered. The kernel may hold that write and send it at any time, and a move could then follow a stop that was given on the new connection. Only resetting the socket would rule that out, and it is libca's.
+PVs still stay if the cut begins in the instant between the read that precedes a write and that answer, or just before a stop. The kernel may hold the write and send it at any time, and it could then follow one that was given on the new connection. Only resetting the socket would rule that out, and it is libca's.

@@ -227,10 +227,12 @@ void Channel::get_limits(std::function<void(std::optional<Limits>)> done) {
 
 void Channel::probe(std::function<void(bool)> done) {
   const WallTime asked = std::chrono::system_clock::now();
-  ask(field_.form, 1, [this, asked, done = std::move(done)](const ca::Event& event) {
-    if (event.status != ca::kDisconnected) note_heard(asked);
-    done(event.status != ca::kDisconnected);
-  });
+  ask(field_.form, 1,
+      [this, asked, writes = writes_sent_, done = std::move(done)](const ca::Event& event) {
+        if (event.status != ca::kDisconnected) note_heard(asked);
+        if (event.status == ca::kNormal) writes_received_ = writes;
+        done(event.status != ca::kDisconnected);
+      });
 }
 
 std::optional<Encoded> Channel::prepare(const Value& value,
@@ -255,6 +257,7 @@ void Channel::put(const Value& value, std::function<void(Receipt)> done) {
   const int status = ca::ca_array_put(it->form, it->count, handle_, it->bytes.data());
   if (status != ca::kNormal) return done(receipt_of(status, {}));
   ++plain_puts_;
+  ++writes_sent_;
   probe([this, done = std::move(done), sent = it->value](bool answered) {
     --plain_puts_;
     put_orphaned_ = !answered;
@@ -277,6 +280,8 @@ void Channel::put_and_await(const Value& value, std::function<void(Receipt)> don
         put_orphaned_ = event.status == ca::kDisconnected;
         done(receipt_of(event.status, sent));
       });
+  ++writes_sent_;
+  probe([](bool /*answered*/) {});
 }
 
 void Channel::on_exception(ca::Exception exception) {

@@ -42,9 +42,12 @@ class Channel {
   bool take_just_connected() { return std::exchange(just_connected_, false); }
   // Starts the monitor afresh, with the present value and alarm.
   void follow();
-  // It may yet reach the IOC, after one that is sent on a new connection.
   [[nodiscard]] bool has_write_pending() const {
     return awaiting_put_ || put_orphaned_ || plain_puts_ != 0;
+  }
+  // It may yet reach the IOC, after one that is sent on a new connection.
+  [[nodiscard]] bool has_write_on_its_way() const {
+    return has_write_pending() && writes_received_ != writes_sent_;
   }
   // Of a scout that is connected. All the IOC's channels then move to its connection.
   void lead() const { link_->attempt = attempt_; }
@@ -101,6 +104,8 @@ class Channel {
   bool put_orphaned_ = false;
   bool must_reopen_ = false;
   unsigned plain_puts_ = 0;
+  std::uint64_t writes_sent_ = 0;
+  std::uint64_t writes_received_ = 0;  // The IOC has answered a probe that followed so many.
   int put_status_ = ca::kNormal;
   // A string is cut to 39 bytes. A field that holds more is whole only as NAME.FIELD$.
   bool sought_long_form_ = false;

@@ -54,7 +54,7 @@ void Client::scout(Ioc& ioc, const Channel& silent) {
   if (ioc.scout) ioc.scout->on_tick(kTick, false);
   if (ioc.scout && ioc.scouted_for < kScoutLife) return;
   const auto is_writing = [&](const Channel& it) {
-    return it.has_write_pending() && it.ioc() == silent.ioc();
+    return it.has_write_on_its_way() && it.ioc() == silent.ioc();
   };
   if (ioc.scout && ioc.scout_heard && ioc.scout->ioc() == silent.ioc()) {
     if (std::ranges::none_of(channels_, is_writing)) ioc.scout->lead();
