@@ -51,12 +51,3 @@ def test_a_fetch_gives_the_saved_trains_behind_one_that_stays_open(rig):
         wait_for("later trains", lambda: listed(hall, run.run)["complete"] > 2 * before + 5, 20)
         reply = hall.cli("fetch", run.run, rig.folder / "out")
     assert json.loads(reply.out)["trains"] > before
-
-
-@pytest.mark.xfail(reason="a failed export's findings are withdrawn with it", strict=False)
-def test_a_run_is_no_longer_called_archived_once_an_export_has_missed_a_freed_file(rig):
-    hall, archive = archives.start(rig)
-    archives.free(hall, archives.record(hall))
-    min((archive / "r0001").glob(archives.FRAMES)).unlink()
-    assert hall.cli("export", 1, archive / "r0001").code == 1
-    assert not listed(hall, 1)["archived"]

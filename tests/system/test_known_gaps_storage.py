@@ -1,33 +1,14 @@
 """Open bugs of storage nodes that are replaced, dropped or full. See the README's known issues."""
 
-import archives
 from halls import need_privileges
-from test_known_gaps_catalog import HIGH, LOW, happens, tiny
+from test_known_gaps_catalog import HIGH, LOW, tiny
 from test_known_requests import known
 from test_salvage import crash_before_parity
-from test_stale_catalog import copy_folders, put_back
 from test_survival import on
 from test_unreadable_disks import OBEYS_FILE_MODES
 
-from trainline_check.rig import disks, faults
+from trainline_check.rig import faults
 from trainline_check.rig.waiting import wait_for
-
-
-@known("only the catalog notes that a range is freed")
-def test_verify_finds_freed_trains_after_older_catalogs_are_put_back(rig):
-    hall, _ = archives.start(rig)
-    archives.await_archived(hall, run := archives.record(hall))
-    with faults.paused(hall, *hall.spec.nodes("control", "storage")):
-        copy_folders(hall, hall.spec.nodes("control"))
-        copies = {it: it.read_bytes() for it in hall.folder.glob("data/storage-*/catalog-*")}
-    archives.free(hall, run)
-    hall.kill_everything()
-    put_back(hall, hall.spec.nodes("control"))
-    for path, then in copies.items():
-        disks.leave_free(path.parent, 2000 * archives.MB)
-        path.write_bytes(then)
-    hall.start()
-    assert happens(lambda: hall.cli("verify", run).code == 0, 5), hall.cli("verify", run).text
 
 
 @known("after patience_s, a train is adopted with whatever parity could be written")

@@ -18,6 +18,7 @@
 #include "client/run_facts.h"
 #include "client/run_wait.h"
 #include "client/verify.h"
+#include "config/addresses.h"
 #include "config/folders.h"
 #include "config/geometry_file.h"
 #include "config/load.h"
@@ -38,13 +39,35 @@ constexpr Duration kReadLinkPatience = 250ms;  // A read that fails is repeated 
 constexpr Duration kAuditLinkPatience = 2s;
 constexpr unsigned kMostImportTries = 64;  // One for each module, if all are imported at once.
 
+// Storage nodes may have been added since a notebook read its file. A file that is being edited,
+// or is now another hall's, changes nothing.
+Config with_added_storage(Config config) {
+  std::error_code unreadable;
+  if (!std::filesystem::is_regular_file(config.file, unreadable)) return config;
+  try {
+    const Config present = load_config(config.file);
+    const auto identity = [](const Config& it) {
+      return std::tuple(it.hall.id, it.hall.base_port, it.hall.data_dir, spans_hosts(it));
+    };
+    if (identity(present) != identity(config) || present.hall.storage <= config.hall.storage) {
+      return config;
+    }
+    config.hall.storage = present.hall.storage;
+    config.hosts.insert(present.hosts.begin(), present.hosts.end());
+    return config;
+  } catch (const ConfigError&) {
+    return config;
+  }
+}
+
 // One call's session on real sockets.
 class Call {
  public:
   enum class Reach : std::uint8_t { control, storage_too };
 
   Call(const Config& config, const Watcher& watcher, Reach reach = Reach::control)
-      : host_(config, SocketHost::new_client(),
+      : config_(reach == Reach::storage_too ? with_added_storage(config) : config),
+        host_(config_, SocketHost::new_client(),
               {.dial =
                    [reach](NodeId peer) {
                      return peer.role == Role::control ||
@@ -54,7 +77,7 @@ class Call {
                    [this](NodeId peer, const std::string& cause) {
                      session.on_dial_failed(peer, cause);
                    }}),
-        session(host_, config, watcher) {}
+        session(host_, config_, watcher) {}
 
   void perform(std::vector<Session::Step> steps) {
     session.perform(std::move(steps), [this] { host_.stop(); });
@@ -67,6 +90,7 @@ class Call {
   }
 
  private:
+  Config config_;
   SocketHost host_;
 
  public:

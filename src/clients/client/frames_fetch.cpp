@@ -337,8 +337,12 @@ void FramesFetch::give_up_on(const Verdict& verdict) {
     archives += "; nor can this machine read its archived copy in " + copy.folder;
   }
   const Survey& survey = *survey_.peek();
-  const StorageSet unheard = (StorageSet::first(session_.config().hall.storage) - survey.answered) |
-                             survey.failed | survey.withholding;
+  // The catalog may name nodes that were added after this client read its file.
+  const Placement* placement = session_.catalog().placement(range_);
+  const StorageSet nodes =
+      StorageSet::first(session_.config().hall.storage) |
+      (placement != nullptr && placement->version != 0 ? placement->nodes : verdict.layout.nodes());
+  const StorageSet unheard = (nodes - survey.answered) | survey.failed | survey.withholding;
   const std::string why =
       unheard.empty()
           ? "has no readable copy, and too little is left to rebuild it"

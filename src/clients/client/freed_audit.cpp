@@ -27,18 +27,31 @@ std::vector<std::string> find_flaws(const fs::path& folder, const RangeFiles& fi
                   folder.string(), error.what())};
 }
 
+// A catalog that has been put back does not know which archive a range was freed to.
+std::vector<fs::path> folders_for(const Run& run, std::uint32_t range) {
+  if (const Export* copy = freed_to(run, range)) return {copy->folder};
+  std::vector<fs::path> folders;
+  for (const Export& copy : run.exports) {
+    if (copy.archive != ArchiveId{}) folders.emplace_back(copy.folder);
+  }
+  return folders;
+}
+
 }  // namespace
 
 FreedAudit::FreedAudit(Session& session, RangeKey range, const LedgerBlock& verdicts,
                        bool read_all) {
   const Run& run = session.run(range.run);
-  findings_.start(session.host(), [folder = freed_to(run, range.index)->folder, read_all,
+  findings_.start(session.host(), [folders = folders_for(run, range.index), read_all,
                                    files = RangeFiles(run, range.index, verdicts)] {
     Findings findings;
     findings.trains = files.saved().size();
     for (const Verdict& verdict : files.saved()) findings.bytes += stored_bytes(verdict);
     using enum RangeFiles::Depth;
-    findings.shortfalls = find_flaws(folder, files, read_all ? every_byte : index);
+    for (const fs::path& folder : folders) {
+      findings.shortfalls = find_flaws(folder, files, read_all ? every_byte : index);
+      if (findings.shortfalls.empty()) break;
+    }
     return findings;
   });
 }

@@ -10,8 +10,10 @@
 #include "catalog/layout.h"
 #include "client/client.h"
 #include "client/error.h"
+#include "client/run_facts.h"
 #include "client/status.h"
 #include "config/roster.h"
+#include "config/survival.h"
 #include "protocol/present_rule.h"
 
 namespace trainline {
@@ -91,15 +93,24 @@ void refuse_if_a_run_needs_more(const std::vector<Run>& runs, std::size_t heirs)
   }
 }
 
-void refuse_to_leave_one_machine(const Config& config, const std::vector<Run>& runs, NodeId node,
-                                 const std::vector<NodeStatus>& heirs) {
+RunSettings strictest_rule(const Config& config, const std::vector<Run>& runs) {
   const auto strictest =
       std::ranges::find_if(runs, [](const Run& run) { return !run.settings.machines.empty(); });
-  const RunSettings rule = present_rule(
-      config, strictest == runs.end() ? RunSettings{.redundancy = config.hall.redundancy}
-                                      : strictest->settings);
-  StorageSet left;
-  for (const NodeStatus& heir : heirs) left.insert(heir.node.index);
+  return present_rule(config, strictest == runs.end()
+                                  ? RunSettings{.redundancy = config.hall.redundancy}
+                                  : strictest->settings);
+}
+
+StorageSet nodes_of(const std::vector<NodeStatus>& statuses) {
+  StorageSet nodes;
+  for (const NodeStatus& status : statuses) nodes.insert(status.node.index);
+  return nodes;
+}
+
+void refuse_to_leave_one_machine(const Config& config, const std::vector<Run>& runs, NodeId node,
+                                 const std::vector<NodeStatus>& heirs) {
+  const RunSettings rule = strictest_rule(config, runs);
+  const StorageSet left = nodes_of(heirs);
   StorageSet all = left;
   all.insert(node.index);
   if (spans_machines(rule, left) || !spans_machines(rule, all)) return;
@@ -127,16 +138,55 @@ void refuse_if_short_of_room(const Config& config, const std::vector<Run>& runs,
   }
 }
 
+// Of a run whose length is known.
+double bytes_to_come(const Run& run) {
+  const auto decided = static_cast<double>(run.tally.total());
+  const double trains = static_cast<double>(train_count(run).value_or(0)) - decided;
+  return std::max(0.0, trains) * static_cast<double>(run.stored_bytes) / std::max(1.0, decided);
+}
+
+// If two machines remain, each needs a whole copy, and neither can take any of the other's.
+void refuse_if_its_machine_lacks_room(const Config& config, const std::vector<Run>& runs,
+                                      NodeId node, const std::vector<NodeStatus>& heirs) {
+  const RunSettings rule = strictest_rule(config, runs);
+  const StorageSet left = nodes_of(heirs);
+  const StorageSet beside = storage_beside(config, node.index) & left;
+  if (beside.empty() || !spans_machines(rule, left) || failure_groups(rule, left).size() != 2) {
+    return;
+  }
+  double more = 0;
+  for (const Run& run : runs) {
+    if (!run.settings.redundancy) continue;
+    more += bytes_not_freed(run) / (beside.size() + 1);
+    if (!config.archive.exists()) more += bytes_to_come(run);
+  }
+  double free = 0;
+  for (const NodeStatus& heir : heirs) {
+    if (beside.contains(heir.node.index)) free += heir.fields.value("free_bytes", 0.0);
+  }
+  if (free >= more) return;
+  throw ClientError(Kind::refused,
+                    fmt::format("not enough room on disk: the rest of its machine ({}) has {:.3g} "
+                                "GB free, and would get {:.3g} GB; delete runs, or add a node",
+                                storage_names(beside), free / 1e9, more / 1e9));
+}
+
+// What the drain of a storage node was admitted on.
+struct Admission {
+  std::vector<Run> runs;
+  std::vector<NodeStatus> heirs;
+};
+
 std::size_t fewest_in_service(const Config& config, Role role) {
   return config.hall.redundancy && role != Role::builder ? 2 : 1;
 }
 
-void refuse_if_indispensable(const Config& config, NodeId node) {
+std::optional<Admission> refuse_if_indispensable(const Config& config, NodeId node) {
   std::size_t others = 0;
   std::vector<NodeStatus> heirs;
   for (const NodeStatus& status : ask_role(config, node.role)) {
     if (status.node == node) refuse_if_stranger(status);
-    if (status.node == node && status.says("draining")) return;
+    if (status.node == node && status.says("draining")) return std::nullopt;
     if (status.node == node || status.says("drained")) continue;
     ++others;
     if (status.state == NodeState::up && !status.says("draining")) heirs.push_back(status);
@@ -150,11 +200,13 @@ void refuse_if_indispensable(const Config& config, NodeId node) {
             "without {} the hall would have {} working {} nodes, and it needs {}; add one first",
             node_name(node), heirs.size(), role_name(node.role), needed));
   }
-  if (node.role != Role::storage) return;
+  if (node.role != Role::storage) return std::nullopt;
   const std::vector<Run> runs = Client(config).runs();
   refuse_if_a_run_needs_more(runs, heirs.size());
   refuse_to_leave_one_machine(config, runs, node, heirs);
   refuse_if_short_of_room(config, runs, heirs);
+  refuse_if_its_machine_lacks_room(config, runs, node, heirs);
+  return Admission{runs, heirs};
 }
 
 void set_draining(const Config& config, NodeId node, bool draining) {
@@ -166,17 +218,66 @@ void set_draining(const Config& config, NodeId node, bool draining) {
 }
 
 // Another drain may have passed its check at the same time. The later order sees the earlier one.
-void withdraw_if_too_many_drain(const Config& config, NodeId node) {
+void withdraw_if_too_many_drain(const Config& config, NodeId node,
+                                std::optional<Admission> admission) {
   const std::vector<NodeStatus> all = ask_role(config, node.role);
   const std::size_t staying = std::ranges::count_if(
       all, [node](const NodeStatus& it) { return it.node != node && !it.says("draining"); });
-  if (staying >= fewest_in_service(config, node.role)) return;
-  set_draining(config, node, false);
-  throw ClientError(
-      Kind::refused,
-      fmt::format("another drain has just begun, and the hall cannot do without {} too",
-                  node_name(node)));
+  try {
+    if (staying < fewest_in_service(config, node.role)) {
+      throw ClientError(
+          Kind::refused,
+          fmt::format("another drain has just begun, and the hall cannot do without {} too",
+                      node_name(node)));
+    }
+    if (!admission) return;
+    std::erase_if(admission->heirs, [&](const NodeStatus& heir) {
+      return std::ranges::find(all, heir.node, &NodeStatus::node)->says("draining");
+    });
+    refuse_if_a_run_needs_more(admission->runs, admission->heirs.size());
+    refuse_to_leave_one_machine(config, admission->runs, node, admission->heirs);
+  } catch (const ClientError&) {
+    set_draining(config, node, false);
+    throw;
+  }
 }
+
+// Notices that the other storage nodes have stopped copying, and that one of them says why.
+class HeirWatch {
+ public:
+  void fail_if_stuck(const Config& config, NodeId node, std::uint64_t ranges_left) {
+    if (std::chrono::steady_clock::now() < look_at_) return;
+    Sight sight{.ranges_left = ranges_left};
+    for (const NodeStatus& heir : ask_role(config, Role::storage)) {
+      if (heir.node == node) continue;
+      sight.written_bytes += heir.fields.value("written_bytes", std::uint64_t{0});
+      for (const auto& warning : heir.fields.value("warnings", std::vector<std::string>())) {
+        if (!warning.starts_with("cannot complete its share")) continue;
+        sight.obstacle = fmt::format("{} {}", node_name(heir.node), warning);
+      }
+    }
+    look_at_ = std::chrono::steady_clock::now() + kLongestFailure;
+    const Sight last = std::exchange(last_, sight);
+    if (sight.obstacle.empty() || last.obstacle.empty() || sight.ranges_left != last.ranges_left ||
+        sight.written_bytes != last.written_bytes) {
+      return;
+    }
+    throw ClientError(Kind::failed,
+                      fmt::format("{} cannot finish draining, because {}. Keep it running: the "
+                                  "drain goes on once that is mended, or the run is deleted",
+                                  node_name(node), sight.obstacle));
+  }
+
+ private:
+  struct Sight {
+    std::uint64_t ranges_left = 0;
+    std::uint64_t written_bytes = 0;
+    std::string obstacle;
+  };
+
+  Sight last_;
+  Instant look_at_ = std::chrono::steady_clock::now() + 2 * kPatience;
+};
 
 bool has_other_devices(const Config& config, const NodeStatus& status) {
   const std::string tables = devices_fingerprint(config);
@@ -250,13 +351,14 @@ void drain_node(const Config& config, NodeId node, const Watcher& watcher) {
                       "drained: no other node has a stand-in");
   }
   require_operator(config);
-  refuse_if_indispensable(config, node);
+  std::optional<Admission> admission = refuse_if_indispensable(config, node);
   set_draining(config, node, true);
-  withdraw_if_too_many_drain(config, node);
+  withdraw_if_too_many_drain(config, node, std::move(admission));
 
   Instant heard = std::chrono::steady_clock::now();
   Instant got_on = heard;
   std::uint64_t left_before = 0;
+  HeirWatch heirs;
   for (std::uint64_t most = 0;; std::this_thread::sleep_for(kAskEvery)) {
     const NodeStatus status = order(config, node, std::nullopt);
     const Instant now = std::chrono::steady_clock::now();
@@ -288,6 +390,7 @@ void drain_node(const Config& config, NodeId node, const Watcher& watcher) {
               "disk until `trainline verify` passes for each run",
               node_name(node), failure));
     }
+    if (node.role == Role::storage) heirs.fail_if_stuck(config, node, left);
     if (most != 0 && watcher.on_progress) {
       const std::uint64_t each = config.hall.trains_per_file;
       watcher.on_progress({Progress::Stage::draining, (most - left) * each, most * each});

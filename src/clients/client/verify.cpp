@@ -70,10 +70,25 @@ class Verification {
     session_.reader().survey(audit.range, read_all_, audit.survey.expect());
   }
 
+  // A catalog that has been put back does not know what has been freed since. But every node then
+  // has the range's ledger, and none has any of its frames.
+  [[nodiscard]] bool is_freed(Audit& audit) const {
+    const Run& run = session_.run(run_);
+    if (freed_to(run, audit.range.index) != nullptr) return true;
+    const Survey& found = *audit.survey.peek();
+    const auto ledger = found.pieces.find(ledger_key(audit.range));
+    return ledger != found.pieces.end() &&
+           (run.placement(audit.range.index)->nodes - ledger->second.nodes).empty() &&
+           std::ranges::any_of(run.exports,
+                               [](const Export& it) { return it.archive != ArchiveId{}; }) &&
+           std::ranges::all_of(audit.verdicts, [&](const Verdict& it) {
+             return !it.saved() || found.copies_of(it).empty();
+           });
+  }
+
   // Of a range that has been freed, only the ledger is then left to find on storage.
   bool has_read_archive(Audit& audit) {
-    if (audit.range.is_constants() || audit.verdicts.empty() ||
-        freed_to(session_.run(run_), audit.range.index) == nullptr) {
+    if (audit.range.is_constants() || audit.verdicts.empty() || !is_freed(audit)) {
       return true;
     }
     if (!audit.freed) audit.freed.emplace(session_, audit.range, audit.verdicts, read_all_);

@@ -29,9 +29,18 @@ Indexes find_unlisted(const Destination& destination, Indexes ranges) {
   return ranges;
 }
 
+void remove_jobs_drafts(const fs::path& folder) {
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
+    std::error_code still_in_use;
+    if (entry.path().filename().string().starts_with(kDraftsPrefix)) {
+      fs::remove_all(entry.path(), still_in_use);
+    }
+  }
+}
+
 // Reads back all but the frames, which have been, and ends the manifest.
 bool seal(const Destination& destination, const Manifest& manifest, ManifestWriter& writer,
-          bool is_whole) {
+          bool is_whole, bool is_alone) {
   const fs::path& folder = destination.folder();
   destination.require_whole_ranges(manifest);
   for (const Batch& batch : manifest.batches | std::views::values) {
@@ -43,12 +52,7 @@ bool seal(const Destination& destination, const Manifest& manifest, ManifestWrit
     }
   }
   clear_drafts(folder, manifest);
-  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
-    std::error_code still_in_use;
-    if (entry.path().filename().string().starts_with(kDraftsPrefix)) {
-      fs::remove_all(entry.path(), still_in_use);
-    }
-  }
+  if (is_alone) remove_jobs_drafts(folder);
   writer.end(is_whole);
   sync_folder(folder.parent_path());
   destination.require_open();
@@ -76,17 +80,25 @@ class CloseJob final : public Job {
       return std::nullopt;
     }
     if (sealed_.idle()) {
-      sealed_.start(session().host(),
-                    [destination = destination(), manifest = context.manifest,
-                     writer = context.writer, is_whole = listed_.size() == decided_ranges(run())] {
-                      return seal(destination, manifest, *writer, is_whole);
-                    });
+      sealed_.start(
+          session().host(),
+          [destination = destination(), manifest = context.manifest, writer = context.writer,
+           is_whole = listed_.size() == decided_ranges(run()), is_alone = is_alone()] {
+            return seal(destination, manifest, *writer, is_whole, is_alone);
+          });
     }
     if (sealed_.result() == nullptr) return std::nullopt;
     return {{FinishExport{order().run, order().id, tally_}}};
   }
 
  private:
+  [[nodiscard]] bool is_alone() const {
+    return std::ranges::none_of(run().exports, [this](const Export& other) {
+      return other.id != order().id && other.state == Export::State::writing &&
+             other.archive == ArchiveId{} && destination().folder() == other.folder;
+    });
+  }
+
   [[nodiscard]] std::vector<Command> list_again(const Indexes& ranges) const {
     std::vector<Command> commands;
     for (const std::uint32_t range : ranges) {

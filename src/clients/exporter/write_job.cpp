@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/exports.h"
 #include "exporter/job.h"
 #include "files/constants_files.h"
 
@@ -34,6 +35,7 @@ class WriteJob final : public Job {
     if (!frames_) {
       const std::optional<ModuleSet> wrong = check_files(destination().folder(), sight().there);
       if (!wrong) return std::nullopt;
+      if (Outcome loss = note_lost_only_copies(*wrong | (wanted() & sight().absent))) return loss;
       begin_drafts(*wrong | (wanted() - sight().there));
     }
     if (!has_drafts()) return std::nullopt;
@@ -59,12 +61,27 @@ class WriteJob final : public Job {
   struct Sight {
     std::map<unsigned, Bytes> constants;
     ModuleSet there;
+    ModuleSet absent;
   };
 
   const Range& range() { return ranges()->front(); }
   ModuleSet wanted() { return order().modules & range().files.modules(); }
   [[nodiscard]] const Sight& sight() const { return **looked_.result(); }
   [[nodiscard]] ModuleSet drafted() const { return frames_->manifest.selection.modules; }
+
+  // This export is going to fail and be forgotten, so the archive's own is told first. The job is
+  // then given again.
+  Outcome note_lost_only_copies(ModuleSet modules) {
+    const std::uint32_t index = range().files.range().index;
+    const Export* only = freed_to(run(), index);
+    if (modules.empty() || only == nullptr || destination().folder() != only->folder ||
+        !only->range(index).listed) {
+      return std::nullopt;
+    }
+    NoteExport loss = note(range(), NoteExport::Finding::missing, modules);
+    loss.id = only->id;
+    return {{loss}};
+  }
 
   // The first exporter to find the folder without its manifest or constants writes those.
   bool is_open() {
@@ -109,6 +126,7 @@ class WriteJob final : public Job {
         const std::string name = files.name_of(module);
         if (!stamp_of(destination.folder() / name)) {
           if (!must_work && has_draft(destination.folder(), name)) return std::nullopt;
+          known.absent.insert(module);
         } else if (!is_link(destination.folder() / name)) {
           known.there.insert(module);
         }

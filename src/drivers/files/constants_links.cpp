@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cstdlib>
 #include <fstream>
+#include <future>
+#include <thread>
 
 #include "files/archive_label.h"
 #include "files/replacement.h"
@@ -66,10 +68,8 @@ std::vector<fs::path> remember(const fs::path& folder, const Manifest& wanted) {
   return known;
 }
 
-}  // namespace
-
-std::vector<fs::path> fetched_folders(const fs::path& folder, const Manifest& wanted,
-                                      const std::set<fs::path>& exports) {
+std::vector<fs::path> find_fetched(const fs::path& folder, const Manifest& wanted,
+                                   const std::set<fs::path>& exports) {
   const auto is_the_halls = [&](const fs::path& it) {
     return exports.contains(it) || is_an_archive(it.parent_path());
   };
@@ -78,8 +78,23 @@ std::vector<fs::path> fetched_folders(const fs::path& folder, const Manifest& wa
   if (is_the_halls(real)) return {};
   std::vector<fs::path> others = remember(real, wanted);
   std::ranges::copy(folders_in(real.parent_path()), std::back_inserter(others));
-  std::erase_if(others, is_the_halls);
+  std::erase_if(others, [&](const fs::path& it) {
+    return is_the_halls(it) || !fs::exists(it / kManifestName, unreadable);
+  });
   return others;
+}
+
+}  // namespace
+
+// Any of them may hang, and the constants can be fetched instead.
+std::vector<fs::path> fetched_folders(const fs::path& folder, const Manifest& wanted,
+                                      const std::set<fs::path>& exports) {
+  constexpr Duration kLongestSearch = 10s;
+  std::packaged_task search(find_fetched);
+  auto found = search.get_future();
+  std::thread(std::move(search), folder, wanted, exports).detach();
+  if (found.wait_for(kLongestSearch) != std::future_status::ready) return {};
+  return found.get();
 }
 
 std::vector<fs::path> archived_folders(const fs::path& folder) {

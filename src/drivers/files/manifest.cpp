@@ -59,7 +59,7 @@ Manifest read_heading(const Json& line) {
   return manifest;
 }
 
-Manifest::Batch read_batch(const Json& line) {
+Manifest::Batch read_batch(const Json& line, ModuleSet modules) {
   Manifest::Batch batch{line.at("batch"), line.at("sequence"), line.at("first_train"),
                         line.at("last_train")};
   if (!line.contains("files")) return batch;
@@ -74,6 +74,10 @@ Manifest::Batch read_batch(const Json& line) {
     const fs::path name = file.at("name").get<std::string>();
     if (name.has_parent_path() && name.parent_path() != "calibration") {
       throw std::invalid_argument("it names a file outside the folder");
+    }
+    // Readers go by the heading, and would silently leave this module out.
+    if (const auto key = module_file_key(name); key && !modules.contains(key->part.index)) {
+      throw std::invalid_argument("it names a file of a module that the first line lacks");
     }
     batch.files->push_back({name, file.at("bytes"), file.at("crc32c")});
   }
@@ -211,7 +215,7 @@ std::optional<Manifest> read_manifest(const fs::path& folder, ManifestLines line
         manifest->has_been_complete = manifest->has_been_complete || manifest->complete;
         manifest->ended = true;
       } else {
-        manifest->add(read_batch(line));
+        manifest->add(read_batch(line, manifest->selection.modules));
       }
     } catch (const std::exception& error) {
       throw std::runtime_error(

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "files/names.h"
+#include "files/seal.h"
 
 namespace trainline {
 namespace {
@@ -26,13 +27,32 @@ fs::directory_iterator entries_of(const fs::path& folder) {
   return entries;
 }
 
+// Anybody's file may have a module's name. One that cannot be read counts as the node's.
+bool is_a_strangers(const fs::path& path, FileKey key) try {
+  const DiskFile file(path, DiskFile::Mode::read_only);
+  const std::optional<RunLabel> run = LabelFile<RunLabel>(path.parent_path()).get().label;
+  return run && !names_run(file, *run) && !read_seal(file, key) && !file.has_bad_sector();
+} catch (const std::runtime_error&) {
+  return false;
+}
+
 std::vector<RangeKey> ranges_in(const fs::path& folder, RunId run) {
   std::set<RangeKey> ranges;
+  std::vector<std::pair<fs::path, FileKey>> doubtful;
   for (const auto& file : entries_of(folder)) {
     const std::string name = file.path().filename();
     if (ranges.contains({run, range_index_in(name)})) continue;
     const auto key = parse_file_name(run, name);
-    if (key && !file.is_directory()) ranges.insert(key->range);
+    if (!key || file.is_directory()) continue;
+    if (is_exdf_name(name) && file.is_regular_file()) {
+      doubtful.emplace_back(file.path(), *key);
+    } else {
+      ranges.insert(key->range);
+    }
+  }
+  // A range nearly always has its ledger here, so few files are opened.
+  for (const auto& [path, key] : doubtful) {
+    if (!ranges.contains(key.range) && !is_a_strangers(path, key)) ranges.insert(key.range);
   }
   return {ranges.begin(), ranges.end()};
 }

@@ -71,11 +71,11 @@ void RangeRepair::on_listed() {
   resume();
 }
 
-// Only an operator's order makes a node leave a range to a single other machine.
+// Not even a drain leaves a range to a single other machine: it was admitted with more at work.
 bool RangeRepair::can_do_without_this_node() const {
   const RunSettings rule = present_rule(context_.config, context_.catalog, range_);
   StorageSet all = placement_.nodes;
-  if (context_.departure == Departure::none) all.insert(context_.host.self().index);
+  all.insert(context_.host.self().index);
   return can_stand_for(rule, placement_.nodes, all) && is_laid_out_for(rule, *run(), placement_);
 }
 
