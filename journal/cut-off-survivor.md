@@ -10,7 +10,7 @@ I first meant to compare etcd's cluster IDs, but a survivor keeps its cluster's.
 
 **A copy of a folder of release 0.3.1** had no note of its address, so its etcd started and called the original's members. etcd's store has each member as JSON, so the address is now read from there first.
 
-The tests are in `test_no_second_catalog.py`. It also tries mixes of current, old and empty disks, with a pause or a cut at three steps of the recovery.
+The tests are in `test_no_second_catalog.py`. It also tries mixes of current, old and empty disks, with a pause or a cut at three steps of the recovery. 108 of its 162 cases were run once, and all passed.
 
 **Cost.** A control node that hears no more than half of the control nodes waits 1 s before it serves. Reports are about 70 bytes longer.
 

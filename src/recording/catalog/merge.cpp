@@ -114,7 +114,8 @@ std::size_t Catalog::restored_bytes(Digest whole) const {
 std::optional<std::string> Catalog::add_part(Digest whole, std::uint64_t offset,
                                              std::string_view part) {
   if (offset != restored_bytes(whole)) return std::nullopt;
-  if ((state_.restoring[whole] += part).size() < whole.size) return std::nullopt;
+  state_.restoring[whole] += part;
+  if (restored_bytes(whole) < whole.size) return std::nullopt;
   std::string bytes = std::move(state_.restoring.extract(whole).mapped());
   if (digest_of(Bytes::copy_of(bytes)) != whole) return std::nullopt;
   return bytes;
