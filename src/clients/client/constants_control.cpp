@@ -64,12 +64,20 @@ ConstantsReport report_constants(const Catalog& catalog, const Run& dark) {
 }
 
 Session::Step await_constants_step(Session& session, const StartRequest& request) {
-  return [&session, request, until = session.host().now() + kLongestWaitForConstants] {
+  return [&session, request, awaited = std::optional<RunId>(),
+          until = session.host().now() + kLongestWaitForConstants]() mutable {
     const Run* dark = dark_to_await(session.catalog(), session.config().detector.shape,
                                     request.dark, request.processing, request.keep);
     const bool waits = dark != nullptr && session.host().now() < until &&
                        session.cut_off_for() < kLongestOutage &&
                        state_of(*dark, session.host().wall()) != RunState::recording;
+    if (waits) awaited = dark->id;
+    if (awaited && session.is_too_late()) {
+      throw ClientError(
+          ClientError::Kind::refused,
+          fmt::format("the constants of dark run {} were not ready in time; try again",
+                      raw(*awaited)));
+    }
     session.waiting_for(waits ? fmt::format("the constants of dark run {}", raw(dark->id)) : "");
     return !waits;
   };

@@ -102,7 +102,7 @@ void Session::advance() {
 Session::Step Session::sync(Duration patience) {
   return [this, patience] {
     if (mirror_.synced()) {
-      if (!watcher_.is_too_late || !watcher_.is_too_late()) return true;
+      if (!is_too_late()) return true;
       throw ClientError(ClientError::Kind::refused, "the control nodes did not answer in time");
     }
     if (host_.now() - born_ >= patience)

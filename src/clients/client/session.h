@@ -59,6 +59,7 @@ class Session final : public Node {
 
   // How long no control node has been able to keep the catalog up to date.
   [[nodiscard]] Duration cut_off_for() { return host_.now() - in_contact_at_; }
+  [[nodiscard]] bool is_too_late() const { return watcher_.is_too_late && watcher_.is_too_late(); }
   // By the hall's clocks, whatever this machine's says. Nothing until a control node has told it.
   [[nodiscard]] std::optional<WallTime> hall_time();
   [[nodiscard]] std::string why_cut_off() const;
