@@ -102,10 +102,12 @@ std::vector<Value> HostedDevice::take_over(const SettingsStore::Values& stored) 
                                                       : property.initial);
   }
   if (stored.contains(kStoredLock) && stored.contains(kStoredLockEnd)) {
-    const double left = as_number(stored.at(kStoredLockEnd)).value_or(0) - to_seconds(wall_clock());
+    const double end = as_number(stored.at(kStoredLockEnd)).value_or(0);
+    const double left = end - to_seconds(wall_clock());
     const auto* holder = std::get_if<std::string>(&stored.at(kStoredLock));
     lock_ = left > 0 && holder != nullptr ? *holder : "";
     lock_until_ = services_.uptime() + from_seconds(left);
+    if (holder != nullptr && *holder != lock_) doubtful_lock_.emplace(*holder, end);
     values[group_.find(Common::locked_by)] = lock_;
   }
   return values;
@@ -213,6 +215,7 @@ void HostedDevice::log(std::string_view event, const CommandGate::Ticket& ticket
 }
 
 void HostedDevice::run(const CommandGate::Ticket& ticket, const Command& command) {
+  if (doubtful_lock_ && !command.is_stop()) settle_doubtful_lock();
   watch_lock();
   const WallTime time = wall_clock();
   SettingsStore::Values to_store;
@@ -358,6 +361,14 @@ void HostedDevice::hold_lock(const std::string& name, Duration life) {
   lock_until_ = services_.uptime() + life;
   watch_lock();
   show(Common::locked_by, lock_);
+}
+
+// Once a command has passed it, it must never come back.
+void HostedDevice::settle_doubtful_lock() {
+  const auto [name, end] = *std::exchange(doubtful_lock_, std::nullopt);
+  const double left = end - to_seconds(wall_clock());
+  if (left > 0) return hold_lock(name, from_seconds(std::min<double>(left, kLongestLockSeconds)));
+  writes_.post([this] { store({{kStoredLock, std::string()}}, std::nullopt); });
 }
 
 // Ends the lock if it is due, and otherwise keeps one timer running for it.

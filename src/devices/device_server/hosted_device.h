@@ -89,6 +89,7 @@ class HostedDevice final : public Context {
                 SettingsStore::Values& to_store);
   void hold_lock(const std::string& name, Duration life);
   void watch_lock();
+  void settle_doubtful_lock();
   void break_down(const std::string& cause);
   void cut_short(Completion completion, std::string cause);
   // Returns what to store.
@@ -142,6 +143,8 @@ class HostedDevice final : public Context {
   std::uint64_t remembered_before_underway_ = 0;
   std::string lock_;
   Duration lock_until_{};  // Uptime.
+  // A stored lock that had ended by the clock as the server started, which may have been wrong.
+  std::optional<std::pair<std::string, double>> doubtful_lock_;  // With its end in Unix seconds.
   bool watching_lock_ = false;
 
   // Only in jobs of `writes_`. They also send the answers, each after what it relies on is written.

@@ -87,7 +87,6 @@ void LiveFeed::on_link(NodeId peer, bool up) {
     if (options_.clocks) host_.send(peer, StatusRequest{});
   } else {
     --builders_;
-    clocks_ahead_.erase(peer);
     std::erase_if(questions_, [&](const auto& entry) { return entry.second.builder == peer; });
   }
 }
