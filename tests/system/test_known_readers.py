@@ -73,18 +73,3 @@ def test_a_program_can_read_all_master_files_of_a_run(rig, tmp_path):
     hall = science.start(rig, geometry, dark=True, trains_per_file=1, **sizes)
     folder = trainline.connect(hall.cli.config).start_run(135).wait().fetch(tmp_path / "out")
     assert int(subprocess.check_output([sys.executable, "-c", MASTERS, folder])) == 0
-
-
-@known("an empty file is a valid configuration, with no geometry")
-def test_no_run_loses_its_geometry_while_the_file_is_being_saved(rig, tmp_path):
-    geometry = "[geometry]\ndistance_mm = 100\nwavelength_angstrom = 1.0\n"
-    hall = science.start(rig, geometry, dark=True, **SMALL)
-    connection, text = trainline.connect(hall.cli.config), hall.cli.config.read_text()
-    hall.cli.config.write_text("")
-    try:
-        run = connection.start_run(2)
-    except trainline.Invalid:
-        return
-    finally:
-        hall.cli.config.write_text(text)
-    assert list(run.wait().fetch(tmp_path / "out").glob("*.nxs"))

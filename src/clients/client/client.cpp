@@ -129,6 +129,14 @@ std::optional<Geometry> present_geometry(const Config& config) try {
   std::error_code unreadable;
   const bool can_reread = std::filesystem::is_regular_file(config.file, unreadable);
   const Config present = can_reread ? load_config(config.file) : config;
+  // An empty file is valid, but it describes the default hall and not this one.
+  const bool is_blank = !present.geometry && present.detector.shape == Shape{};
+  if (is_blank && (config.detector.shape != Shape{} ||
+                   (config.geometry && std::filesystem::is_empty(config.file, unreadable)))) {
+    throw ConfigError(
+        fmt::format("{} does not describe this hall now; if it is being saved, try again",
+                    config.file.string()));
+  }
   return with_file_read(present.geometry, present.detector.shape);
 } catch (const ConfigError& error) {
   throw ClientError(ClientError::Kind::bad_request, error.what());
