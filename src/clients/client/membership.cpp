@@ -186,7 +186,6 @@ std::optional<Admission> refuse_if_indispensable(const Config& config, NodeId no
   std::vector<NodeStatus> heirs;
   for (const NodeStatus& status : ask_role(config, node.role)) {
     if (status.node == node) refuse_if_stranger(status);
-    if (status.node == node && status.says("draining")) return std::nullopt;
     if (status.node == node || status.says("drained")) continue;
     ++others;
     if (status.state == NodeState::up && !status.says("draining")) heirs.push_back(status);
@@ -221,8 +220,9 @@ void set_draining(const Config& config, NodeId node, bool draining) {
 void withdraw_if_too_many_drain(const Config& config, NodeId node,
                                 std::optional<Admission> admission) {
   const std::vector<NodeStatus> all = ask_role(config, node.role);
-  const std::size_t staying = std::ranges::count_if(
-      all, [node](const NodeStatus& it) { return it.node != node && !it.says("draining"); });
+  const std::size_t staying = std::ranges::count_if(all, [node](const NodeStatus& it) {
+    return it.node != node && it.answered() && !it.says("draining");
+  });
   try {
     if (staying < fewest_in_service(config, node.role)) {
       throw ClientError(
@@ -351,9 +351,11 @@ void drain_node(const Config& config, NodeId node, const Watcher& watcher) {
                       "drained: no other node has a stand-in");
   }
   require_operator(config);
-  std::optional<Admission> admission = refuse_if_indispensable(config, node);
-  set_draining(config, node, true);
-  withdraw_if_too_many_drain(config, node, std::move(admission));
+  if (!order(config, node, std::nullopt).says("draining")) {
+    std::optional<Admission> admission = refuse_if_indispensable(config, node);
+    set_draining(config, node, true);
+    withdraw_if_too_many_drain(config, node, std::move(admission));
+  }
 
   Instant heard = std::chrono::steady_clock::now();
   Instant got_on = heard;
