@@ -5,41 +5,15 @@ import sys
 
 import pytest
 import science
-from device_halls import BUILD, trainline
+from device_halls import trainline
 from epics_ioc import record
 from test_epics_truth import plain_table, start, writable
 from test_lasting_clients import SMALL
-from test_stream_accounts import with_motor
-
-from trainline_check.rig.waiting import wait_for
 
 
 def known(reason):
     """Load could make any of these fail, or pass, in another way."""
     return pytest.mark.xfail(reason=reason, strict=False)
-
-
-POLLS_ONCE = """
-import signal, sys, trainline
-(stream := trainline.connect(sys.argv[1]).stream("g")).poll()
-signal.pause()
-"""
-
-
-@known("a train counts as taken before the worker's program has got it")
-def test_a_killed_worker_takes_no_train_with_it(rig):
-    hall, connection = with_motor(rig)
-    path = f"PYTHONPATH={BUILD / 'python'}"
-    with connection.stream("g", max_lag=60) as other:
-        connection.start_run()
-        with subprocess.Popen(
-            ["env", path, sys.executable, "-c", POLLS_ONCE, hall.cli.config]
-        ) as it:
-            try:
-                wait_for("its train", lambda: other.taken)
-            finally:
-                it.kill()
-        wait_for("the train to go back", lambda: other.taken == 0, 5)
 
 
 @known("Channel Access does not tell that a field is unsigned")

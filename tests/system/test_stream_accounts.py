@@ -30,6 +30,27 @@ def test_a_worker_that_leaves_takes_no_train_with_it(rig):
         wait_for("the sums", lambda: (steady.taken, steady.skipped) == (len(got), run.lost))
 
 
+POLLS_ONCE = """
+import signal, sys, trainline
+print((stream := trainline.connect(sys.argv[1]).stream("g")).poll(), flush=True)
+signal.pause()
+"""
+
+
+def test_a_worker_that_is_killed_between_polls_takes_no_train_with_it(rig):
+    hall, connection = with_motor(rig)
+    argv = ["env", f"PYTHONPATH={device_halls.BUILD / 'python'}", sys.executable, "-c", POLLS_ONCE]
+    with connection.stream("g", max_lag=60) as steady:
+        with subprocess.Popen([*argv, hall.cli.config], stdout=subprocess.PIPE) as doomed:
+            try:
+                assert doomed.stdout.readline() == b"None\n"
+                rows = list(connection.start_run(5).follow())
+            finally:
+                doomed.kill()
+        saved = {row.train_id for row in rows if row.outcome != "lost"}
+        assert saved and {wait_for("a train", steady.poll).id for _ in saved} == saved
+
+
 def test_a_stream_counts_the_trains_of_a_deleted_run(rig):
     hall, connection = with_motor(rig)
     with connection.stream(max_lag=60) as stream:

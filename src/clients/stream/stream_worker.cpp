@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kBusyTick = 5ms;
 constexpr Duration kRestingTick = 20ms;
+// The dealer would soon call the train skipped.
+constexpr Duration kLongestUntaken = 15s;
 constexpr std::size_t kMostSightings = 4096;
 // How long it puts off joining for each thing that its first train may need.
 constexpr Duration kBuildersPatience = 1s;
@@ -141,6 +143,7 @@ void StreamWorker::advance() {
 void StreamWorker::begin(const Run& run, const Verdict& verdict) {
   const RunSettings& settings = run.settings;
   job_ = std::make_shared<Job>();
+  job_->begun = host_.now();
   job_->train = {.key = {run.id, verdict.train},
                  .triggered = settings.beat.trigger_of(verdict.train),
                  .missing = ModuleSet::first(settings.shape.modules) - verdict.present()};
@@ -213,6 +216,8 @@ void StreamWorker::render(const Run& run) {
 void StreamWorker::finish(const Run& run) {
   StreamedTrain& train = job_->train;
   if (values_until_ < train.triggered) return;
+  // Until it is taken, it goes to another worker if this one dies.
+  if (!hooks_.offer() && host_.now() - job_->begun < kLongestUntaken) return;
   train.values = devices_.sample(run.settings.beat, train.key.train, train.key.train);
   seat_->take();
 }

@@ -21,6 +21,7 @@ class StreamWorker final : public Node {
  public:
   struct Hooks {
     std::function<void(const GroupState&)> on_group;  // First when it has joined.
+    std::function<bool()> offer;  // A train is ready. Is the program there for it?
     std::function<void(StreamedTrain)> on_train;
     std::function<void(const ClientError&)> on_unusable;  // The train is skipped. It still asks.
   };
@@ -64,6 +65,7 @@ class StreamWorker final : public Node {
     StreamedTrain train;
     RunId dark{};
     std::vector<std::uint32_t> hits;
+    Instant begun{};
   };
 
   void note(NodeId builder, const LiveTrain& live);

@@ -16,6 +16,8 @@
 namespace trainline {
 namespace {
 
+constexpr Duration kTimeToTake = 50ms;  // For a round trip to the dealer.
+
 // A stream without a group has one of its own, under a name that no other can have.
 StreamOptions checked(StreamOptions options, NodeId self, security::Rank rank) {
   const auto refuse = [](const std::string& cause) {
@@ -54,6 +56,12 @@ class TrainStream::Engine {
             [this](const GroupState& group) {
               publish([&] { counts_ = Counts{group.taken, group.skipped}; });
             },
+        .offer =
+            [this] {
+              const std::scoped_lock lock(mutex_);
+              offered_ = !wanted_;
+              return wanted_;
+            },
         .on_train = [this](StreamedTrain train) { publish([&] { train_ = std::move(train); }); },
         .on_unusable =
             [this](const ClientError& error) {
@@ -82,7 +90,11 @@ class TrainStream::Engine {
     std::unique_lock lock(mutex_);
     was_refused_ = false;
     if (!std::exchange(asked_, true)) host_.post([this] { worker_->ask(); });
-    changed_.wait_for(lock, timeout, [this] { return train_ || passing_error_ || ended_; });
+    const bool is_ready = std::exchange(offered_, false);
+    wanted_ = true;
+    changed_.wait_for(lock, is_ready ? std::max(timeout, kTimeToTake) : timeout,
+                      [this] { return train_ || passing_error_ || ended_; });
+    wanted_ = is_ready && !train_;
     was_refused_ = passing_error_ != nullptr;
     if (passing_error_) std::rethrow_exception(std::exchange(passing_error_, {}));
     asked_ = !train_;
@@ -133,6 +145,8 @@ class TrainStream::Engine {
   std::condition_variable changed_;
   std::optional<Counts> counts_;  // None until it has joined.
   bool asked_ = false;
+  bool wanted_ = false;       // A call is waiting, or has come for the train that is ready.
+  bool offered_ = false;      // A train has become ready since the last call.
   bool was_refused_ = false;  // The last call threw, so errors until the next are no news.
   std::optional<StreamedTrain> train_;
   std::exception_ptr passing_error_;
