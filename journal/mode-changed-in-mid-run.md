@@ -11,6 +11,6 @@ If some can, it is stored, since refusing it would lose good counts. Its other f
 
 **Considered.** Storing such trains raw would lose nothing, but a run's files have one meaning for their values.
 
-**Tests.** `tests/system/test_changing_constants.py`.
+**Tests.** `tests/system/test_outdated_constants.py`.
 
 **Cost.** None measured.

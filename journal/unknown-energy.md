@@ -1,6 +1,6 @@
 # Photons of an unknown energy, and a deleted import that came back
 
-The model that wrote the fixes in [constants-that-do-not-fit.md](constants-that-do-not-fit.md) listed both as their limits. The tests are in `tests/system/test_changing_constants.py`.
+The model that wrote the fixes in [constants-that-do-not-fit.md](constants-that-do-not-fit.md) listed both as their limits. The tests are in `tests/system/test_outdated_constants.py`.
 
 ## With no wavelength
 

@@ -1,99 +1,71 @@
-"""What a run, a reader or a deletion does with constants that do not fit, or no longer do."""
+"""Imports, dark runs and deletions give what the manual says, in any order."""
 
-import expect
+import gain_stages as stages
 import numpy as np
-import pytest
 import science
-from device_halls import trainline
-from gain_stages import UNKNOWN, write
-from udp_scenes import HIGH_GAIN, SIDE, Scenes, beam, level, planes
+from gain_stages import write
+from udp_scenes import SIDE, planes
 
 from trainline_check.rig.waiting import wait_for
 
-PEDESTAL, GAIN = planes(3000, 14000, 15000), planes(508, -17.8, -1.42)
+
+def calibrated_hall(rig):
+    return science.start(rig, dark=True, modules=1, frames=4, rows=SIDE, cols=SIDE)
 
 
-def counting_in_two_cells(rig):
-    detector = Scenes(rig, level(3000 + 2 * 508), cells=(0, 1))
-    detector.take(pedestal=PEDESTAL[:, :, None].repeat(2, 2), gain=GAIN)
-    run = detector.hall.cli("run", "start", "--processing", "photons").one()
-    wait_for("a train", lambda: detector.hall.cli("run", "show", run["run"]).one()["complete"])
-    return detector, run
+def take(hall, file, **datasets):
+    return hall.cli("constants", "import", write(file, **datasets))
 
 
-@pytest.mark.parametrize(("flags", "cells"), [(HIGH_GAIN, (0, 1)), (0, (2, 3))])
-def test_no_complete_train_has_only_unknown_counts(rig, flags, cells):
-    detector, run = counting_in_two_cells(rig)
-    detector.cells = cells
-    detector.show(level(3800, flags=flags))
-    detector.hall.cli("run", "stop").ok()
-    detector.hall.cli("run", "wait", run["run"])
-    assert UNKNOWN not in detector.medians(run)
-    assert "has no constants for" in detector.hall.cli("ledger", run["run"]).text
+def test_a_raw_run_is_measured_with_the_constants_that_it_began_with(rig, tmp_path):
+    hall = calibrated_hall(rig)
+    run = hall.cli("run", "start", "--processing", "raw").one()
+    take(hall, tmp_path / "mask.h5", mask=np.eye(SIDE)[None]).ok()
+
+    def saved():
+        return hall.cli("run", "show", run["run"]).one()["complete"]
+
+    before = saved()
+    wait_for("later trains", lambda: saved() > before + 10)
+    hall.cli("run", "stop").ok()
+    hall.cli("run", "wait", run["run"])
+    assert set(science.result(science.fetch(hall, run, tmp_path / "out"), "darkRun")) - {0} == {1}
 
 
-def test_a_train_with_one_cell_that_has_no_constants_keeps_its_other_counts(rig):
-    detector, run = counting_in_two_cells(rig)
-    detector.cells = (1, 2)
-    expect.warning(detector.hall, "has no constants for", "cell 2", timeout_s=30)
-    detector.show(level(3000 + 3 * 508))
-    detector.hall.cli("run", "stop").ok()
-    detector.hall.cli("run", "wait", run["run"])
-    assert detector.medians(run) == {2, 3, UNKNOWN}
-
-
-def test_no_reader_counts_photons_of_an_unknown_energy(rig, tmp_path):
-    detector = Scenes(rig, level(4000))
-    detector.take(pedestal=PEDESTAL)
-    run = detector.record()
-    refusal = detector.hall.cli("fetch", run["run"], tmp_path / "out", "--as", "photons")
-    assert refusal.code == 2 and "wavelength_angstrom" in refusal.text
-    detector.hall.cli("fetch", run["run"], tmp_path / "plain").ok()
-    with pytest.raises(ValueError, match="wavelength"):
-        trainline.open_run(tmp_path / "plain").frames(run["last_train"], calibrated=True)
-
-
-def test_a_deleted_import_does_not_come_back_with_a_later_dark_run(rig, tmp_path):
-    hall = science.start(rig, dark=True, modules=1, frames=1, rows=SIDE, cols=SIDE)
-    hall.cli("constants", "import", write(tmp_path / "mask.h5", mask=np.eye(SIDE)[None])).ok()
+def test_an_import_is_not_deleted_while_it_would_stay_in_use(rig, tmp_path):
+    hall = calibrated_hall(rig)
+    wrong = take(hall, tmp_path / "mask.h5", mask=np.eye(SIDE)[None]).one()["dark_run"]
     hall.take_dark()
-    hall.cli("constants", "use", 1).ok()
-    hall.cli("run", "delete", 2, "--yes").ok()
-    refusal = hall.cli("constants", "use", 3)
-    assert refusal.code != 0 and "run 2, which was deleted" in refusal.text
-    hall.cli("run", "delete", 1, "--yes").ok()
-    assert hall.cli("run", "start", "--trains", 1, "--processing", "offset").code == 3
+    refusal = hall.cli("run", "delete", wrong, "--yes")
+    assert refusal.code == 3 and f"delete run {wrong + 1}" in refusal.err
+    for run in (wrong + 1, wrong):
+        hall.cli("run", "delete", run, "--yes").ok()
+    assert hall.cli("constants", "show").one()["dark_run"] == 1
 
 
-def test_live_photons_between_runs_follow_a_new_wavelength(rig):
-    device = '[[devices]]\nname = "D"\nclass = "detector"\n'
-    detector = Scenes(rig, level(3000 + 10 * 254), toml=beam(1.0) + device)
-    detector.take("--gain-unit", "kev", pedestal=PEDESTAL, gain=planes(41, -1.439, -0.1145))
-    config = detector.hall.cli.config
-    live = trainline.connect(config)["D"]
-
-    def photons():
-        live.measure(3).wait(30)
-        return round((live.meanIntensity or 0) / SIDE**2)
-
-    config.write_text(config.read_text().replace(beam(1.0), beam(2.0)))
-    detector.hall.cli("reload").ok()
-    wait_for("the reloaded wavelength", lambda: photons() == 10)
-    config.write_text(config.read_text().replace(beam(2.0), beam(1.0)))
-    detector.record()
-    wait_for("the run's wavelength", lambda: photons() == 5)
+def test_impossible_pedestals_of_a_detector_with_one_gain_are_refused(rig, tmp_path):
+    hall = calibrated_hall(rig)
+    for adu in (0, -5000, 100_000):
+        refusal = take(hall, tmp_path / "c.h5", pedestal=planes(adu))
+        assert refusal.code == 2 and "pedestals" in refusal.err
+    take(hall, tmp_path / "c.h5", pedestal=planes(40_000)).ok()
 
 
-def test_a_dark_run_that_was_given_up_gives_constants_once_all_nodes_are_back(rig):
-    hall = rig.start(rig.spec(builders=2, storage=4), dark=False)
-    hall.cli("run", "start", "--dark").ok()
-    wait_for("dark trains", lambda: hall.cli("run", "list").one()["complete"] >= 10)
-    hall.kill_everything()
-    late = ["storage-0", "storage-1"]
-    hall.revive(*(node for node in hall.spec.nodes() if node not in late))
-    expect.warning(hall, "stays open", timeout_s=60)
-    hall.cli("recover", "--give-up").ok()
-    wait_for("trains to be given up", lambda: hall.cli("run", "list").one()["lost"])
-    hall.revive(*late)
-    wait_for("constants", lambda: hall.cli("constants", "show").one()["dark_run"])
-    assert "in use" in hall.cli("run", "wait", 1, as_json=False).text
+def test_misnamed_thresholds_are_refused(rig, tmp_path):
+    detector = stages.Detector("agipd", 1, 1, SIDE, SIDE)
+    hall = stages.start(rig, "agipd", detector.read_out(0), 1)
+    take(hall, tmp_path / "c.h5", **detector.constants()).ok()
+    refusal = take(
+        hall, tmp_path / "c.h5", pedestal=detector.pedestal, thresholds=detector.threshold
+    )
+    assert refusal.code == 2 and "/thresholds" in refusal.err
+
+
+def test_a_raw_run_masks_a_pixel_that_is_stuck_at_the_ceiling(rig, tmp_path):
+    frames = np.rint(np.random.default_rng(1).normal(5000, 9, (1, 44, SIDE, SIDE))).astype("u2")
+    frames[..., 5, 5] = 16383
+    hall = stages.start(rig, "none", frames, 4)
+    science.record(hall, 11, "--dark")
+    run = science.record(hall, 3, "--processing", "raw")
+    masks = np.concatenate(science.stored(science.fetch(hall, run, tmp_path / "out"), 0, "mask"))
+    assert masks[:, 5, 5].all()
