@@ -32,6 +32,22 @@ def test_a_run_is_no_longer_called_archived_once_an_export_has_missed_a_freed_fi
     hall.cli("verify", folder).ok()
 
 
+def test_a_former_archive_can_be_mended_after_an_export_has_missed_a_file(rig):
+    hall, archive = archives.start(rig)
+    archives.free(hall, archives.record(hall))
+    hall.kill_everything()
+    archives.move_archive(rig, hall, rig.folder / "new")
+    hall.start()
+    hall.cli("archive", "init").ok()
+    file = min((folder := archive / "r0001").glob(archives.FRAMES))
+    backup = file.rename(rig.folder / "backup")
+    assert hall.cli("export", 1, folder).code == 1
+    assert not listed(hall, 1)["archived"]
+    backup.rename(file)
+    hall.cli("export", 1, folder).ok()
+    assert listed(hall, 1)["archived"]
+
+
 def test_a_connection_reads_from_nodes_that_were_added_to_its_file(rig):
     hall = rig.start(light(rig, storage=2, modules=4), dark=False)
     connection = trainline.connect(hall.cli.config)

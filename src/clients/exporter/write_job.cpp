@@ -80,7 +80,9 @@ class WriteJob final : public Job {
     }
     NoteExport loss = note(range(), NoteExport::Finding::missing, modules);
     loss.id = only->id;
-    return {{loss}};
+    if (only->state == Export::State::writing) return {{loss}};
+    // There is nothing to write, and in a former archive nobody would close it again.
+    return {{loss, FinishExport{order().run, only->id, run().tally}}};
   }
 
   // The first exporter to find the folder without its manifest or constants writes those.
