@@ -97,9 +97,9 @@ def test_status_and_down_say_when_the_ports_are_another_halls(rig):
 
 
 def test_another_halls_runs_are_not_started_stopped_or_deleted(rig):
-    other = rig.start(dark=False, folder="other")
+    other = rig.start(rig.spec(hall_keys={"id": "a"}), dark=False, folder="other")
     other.cli("down").ok()
-    hall = rig.start(dark=False)
+    hall = rig.start(other.spec, dark=False)
     run = hall.record(seconds=1)
     run.wait()
     for words in ("run start --trains 1", "run stop", f"run delete {run.run} --yes"):
