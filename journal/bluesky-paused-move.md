@@ -19,4 +19,7 @@ A model that had not written the code found this, on real processes of 0.3.1. A 
 Leaving the status pending would not help, because the RunEngine forgets a group when its wait is cancelled.
 
 The first fix made the whole move in `resume`. A model that tested it found that neither Ctrl-C, a pause nor a suspension could stop that move, since the RunEngine was still paused. `test_a_resumed_move_can_be_paused_again` shows it.
-No public interface tells a device whether its move will be repeated, so the fix reaches into the RunEngine. If a release of bluesky moves those messages, resuming fails with the reason.
+No public interface tells a device whether its move will be repeated, so the fix reaches into the RunEngine.
+
+Another model found that the RunEngine drops those messages if any device's `pause` raises `NoReplayAllowed`, and the plan then went on with the motor short. So `Motor` notices whether they were taken.
+If they were not, or a release of bluesky has moved them, it makes the move in `resume`, where it cannot be paused.

@@ -6,7 +6,7 @@ import threading
 import time
 import warnings
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from dataclasses import dataclass
 from typing import Any, ClassVar, Self
@@ -124,13 +124,25 @@ def _present_plan() -> object:
         return None
 
 
-def _messages_to_repeat(plan: Any) -> deque[Any] | None:
+class _Messages(deque[Any]):
+    """Notices whether the RunEngine takes them. Any device's `NoReplayAllowed` makes it not."""
+
+    taken = False
+
+    def __iter__(self) -> Iterator[Any]:
+        self.taken = True
+        return super().__iter__()
+
+
+def _messages_to_repeat(plan: Any) -> _Messages:
     """Those since the last checkpoint. The RunEngine has no public way to them."""
     try:
-        messages = plan.get_coro().cr_frame.f_locals["self"]._msg_cache
+        engine = plan.get_coro().cr_frame.f_locals["self"]
+        if type(engine._msg_cache) is deque:
+            engine._msg_cache = _Messages(engine._msg_cache)
     except (AttributeError, KeyError):
-        return None
-    return messages if isinstance(messages, deque) else None
+        return _Messages()
+    return engine._msg_cache if isinstance(engine._msg_cache, _Messages) else _Messages()
 
 
 @dataclass
@@ -145,11 +157,11 @@ class Motor(Signal):
         super().__init__(device, "actualPosition", name or re.sub(r"\W+", "_", device.name))
         self._move: _Move | None = None  # Given since the last `stop`.
         self._stopped: _Move | None = None  # Cut short by the last `stop`.
-        self._abandoned: _Move | None = None  # Cut short by a pause, and not to be repeated.
+        self._owed: tuple[_Move, _Messages] | None = None  # Cut short by a pause.
 
     def set(self, value: Any) -> Status:
         self._move = _Move(value, self.device.set("targetPosition", value), plan=_present_plan())
-        self._stopped = self._abandoned = None
+        self._stopped = self._owed = None
         return Status(self._move.wait)
 
     def locate(self) -> dict[str, float]:
@@ -172,17 +184,28 @@ class Motor(Signal):
         if not move or move.plan is not _present_plan():
             return
         messages = _messages_to_repeat(move.plan)
-        if messages is None:
-            self._abandoned = move
-        elif not any(it.command == "set" and it.obj is self for it in messages):
+        if not any(it.command == "set" and it.obj is self for it in messages):
             group = f"resumed move of {self.name}"
             messages.appendleft(Msg("wait", group=group))
             messages.appendleft(Msg("set", self, move.value, group=group))
+        messages.taken = False
+        self._owed = move, messages
 
     async def resume(self) -> None:
-        move = self._abandoned
-        if move and isinstance(move.plan, asyncio.Task) and not move.plan.done():
-            raise Failed(f"{self.name} was stopped on its way to {move.value}, and cannot go on")
+        """Completes the move if the RunEngine is not going to repeat it."""
+        if not (owed := self._owed):
+            return
+        move, messages = owed
+        if messages.taken or not isinstance(move.plan, asyncio.Task) or move.plan.done():
+            return
+        self._move = _Move(
+            move.value, self.device.set("targetPosition", move.value), plan=move.plan
+        )
+        action = self._move.action
+        while not action.done:
+            await asyncio.sleep(0.02)
+        action.wait()
+        self._owed = None
 
 
 @dataclass

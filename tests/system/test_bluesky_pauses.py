@@ -7,7 +7,7 @@ import device_halls
 import pytest
 from bluesky import RunEngine
 from bluesky import plan_stubs as stubs
-from bluesky.utils import RunEngineInterrupted
+from bluesky.utils import NoReplayAllowed, RunEngineInterrupted
 from device_halls import MOTOR, await_value
 
 
@@ -67,6 +67,27 @@ def test_a_resumed_move_can_be_paused_again(motor, checkpoint):
         pool.submit(pause_again)
         engine.resume()
     assert motor.device.actualPosition < 1
+    engine.resume()
+    assert motor.device.actualPosition == 4
+
+
+def test_a_paused_move_arrives_although_another_device_forbids_a_replay(motor):
+    pause = motor.pause
+
+    def and_then_the_other_devices():
+        pause()
+        raise NoReplayAllowed
+
+    def plan():
+        yield from stubs.abs_set(motor, 4, group="move")
+        yield from stubs.pause()
+        yield from stubs.wait("move")
+
+    motor.pause = and_then_the_other_devices
+    engine = RunEngine()
+    with pytest.raises(RunEngineInterrupted):
+        engine(plan())
+    motor.device.set("speed", 10)
     engine.resume()
     assert motor.device.actualPosition == 4
 

@@ -62,11 +62,23 @@ def test_a_setting_that_was_never_copied_prevails_over_the_copy(rig):
     assert motor.speed == 3
 
 
-CHANGES = {
-    "a setting": ("MOTOR", "speed", 3, lambda it: it.set("speed", 3).wait()),
-    "a lock": ("MOTOR", "lockedBy", "mine", lambda it: it.lock("mine", 3600)),
-    "a position": ("MOTOR", "actualPosition", 1, lambda it: it.move(1)),
-    "an interlock": ("VALVE", "interlock", True, lambda it: it.simulateInterlock(True).wait()),
+def hold(device, name):
+    device.lock("mine", 3600)
+    if not name:
+        device.unlock()
+
+
+CHANGES = {  # A device, a property, its first and its new value, and what changes it.
+    "a setting": ("MOTOR", "speed", 10, 3, lambda it, to: it.set("speed", to).wait()),
+    "a lock": ("MOTOR", "lockedBy", "", "mine", hold),
+    "a position": ("MOTOR", "actualPosition", 0, 1, lambda it, to: it.move(to)),
+    "an interlock": (
+        "VALVE",
+        "interlock",
+        False,
+        True,
+        lambda it, to: it.simulateInterlock(to).wait(),
+    ),
 }
 
 
@@ -78,23 +90,28 @@ def start_with_valve(rig):
     return hall, trainline.connect(hall.cli.config, timeout=60)
 
 
-def was_held_up(since):
-    """For so long that the server may have stopped waiting for its disk or the control nodes."""
-    return time.monotonic() - since >= 2
+def change_promptly(devices, change):
+    """After 2 s the server may stop waiting for its disk or the control nodes, so a change that
+    took so long is undone and made again. Returns a probe of whether it holds."""
+    device, name, first, new, make = CHANGES[change]
+    for _ in range(5):
+        began = time.monotonic()
+        make(devices[device], new)
+        if time.monotonic() - began < 2:
+            return lambda: devices[device].get(name) == new
+        make(devices[device], first)
+    pytest.fail(f"{change} always takes 2 s")
 
 
 @pytest.mark.parametrize("change", CHANGES)
 def test_what_has_only_just_finished_outlives_the_disk(rig, change):
     hall, devices = start_with_valve(rig)
-    device, name, value, make = CHANGES[change]
-    began = time.monotonic()
     devices["MOTOR"].speed = 8
-    make(devices[device])
-    excused = was_held_up(began)
+    holds = change_promptly(devices, change)
     faults.kill(hall, SERVER)
     hall.wipe(SERVER)
     hall.revive(SERVER)
-    assert devices[device].get(name) == value or excused
+    assert holds()
 
 
 def test_the_end_of_a_move_outlives_a_power_cut(rig):
@@ -104,14 +121,29 @@ def test_the_end_of_a_move_outlives_a_power_cut(rig):
     disk = VolatileDisk(rig.folder / "hall/data" / SERVER, rig.folder / SERVER, 1 << 30)
     rig.stack.callback(disk.close)
     hall, devices = start_with_valve(rig)
-    began = time.monotonic()
-    devices["MOTOR"].move(1)
-    excused = was_held_up(began)
+    holds = change_promptly(devices, "a position")
     disk.cut_power()
     faults.kill(hall, SERVER)
     disk.restore_power()
     hall.revive(SERVER)
-    assert devices["MOTOR"].actualPosition == 1 or excused
+    assert holds()
+
+
+def test_a_short_timeout_does_not_wait_out_the_copy_of_a_reading(rig):
+    hall, devices = start_with_valve(rig)
+    devices["MOTOR"].speed = 8
+    others = ["control-1", "control-2"]
+
+    def is_confirmed():
+        faults.kill(hall, *others)
+        code = hall.cli("call", "VALVE", "simulateInterlock", "true", "--timeout", 1).code
+        hall.revive(*others)
+        devices["VALVE"].simulateInterlock(False).wait()
+        lock_and_await_copy(hall, devices["MOTOR"], f"at-{time.monotonic_ns()}")
+        devices["MOTOR"].unlock()
+        return code == 0
+
+    assert any(is_confirmed() for _ in range(6))  # A stall may outlast so short a timeout.
 
 
 def test_a_folder_that_was_taken_over_replaces_the_whole_copy(rig, tmp_path):

@@ -41,3 +41,27 @@ def test_a_write_that_the_next_scan_replaces_is_not_applied(rig, monkeypatch):
     ioc.put("V.OMSL", "closed_loop")
     with pytest.raises(trainline.Unknown):
         devices["D"].set("volts", 3, timeout=60)
+
+
+def test_a_state_without_a_label_may_output_zero(rig, monkeypatch):
+    database = record("mbbo", "RANGE", ZRVL=4, ONVL=2, TWVL=0, **READY)
+    table = plain_table(range=writable("RANGE", "integer"))
+    ioc, _, devices = start(rig, monkeypatch, database, table)
+    await_value(devices["D"], "range", 1)
+    devices["D"].set("range", 2, timeout=60)
+    with pytest.raises(trainline.Failed):
+        devices["D"].set("range", 3, timeout=60)
+    assert (devices["D"].range, ioc.get("RANGE.RVAL")) == (2, "0")
+
+
+def test_many_values_that_the_ioc_rounds_are_restored(rig, monkeypatch):
+    names = [f"v{n}" for n in range(9)]
+    database = "".join(record("ao", it, FLNK=f"{it}:R", **READY) for it in names)
+    for it in names:
+        database += record("calcout", f"{it}:R", INPA=it, CALC="NINT(A)", OUT=f"{it} NPP")
+    pvs = {it: f'{{ pv = "{it}", access = "setting", tolerance = 0.5 }}' for it in names}
+    _, _, devices = start(rig, monkeypatch, database, plain_table(**pvs))
+    await_value(devices["D"], "status", "")
+    devices.timeout = 60
+    devices.restore({"D": dict.fromkeys(names, 3.2)})
+    assert devices.save() == {"D": dict.fromkeys(names, 3)}

@@ -17,9 +17,16 @@ def start(rig):
 
 
 def test_a_stop_is_confirmed_while_the_disk_takes_no_write(rig):
-    hall, _, disks = start(rig)
-    with disks.capped(SERVERS[0], 1):
-        assert hall.cli("call", MOTOR, "stop", "--timeout", 15).code == 0
+    """Within 3 s, but for one or two that a stall of the whole machine may hold up."""
+    hall, devices, disks = start(rig)
+
+    def is_confirmed_within(seconds):
+        devices.set(MOTOR, "speed", 1, timeout=60)  # The disk has caught up.
+        with disks.capped(SERVERS[0], 1):
+            return hall.cli("call", MOTOR, "stop", "--timeout", seconds).code == 0
+
+    assert is_confirmed_within(15)
+    assert sum(is_confirmed_within(3) for _ in range(5)) >= 3
 
 
 MOVE = """

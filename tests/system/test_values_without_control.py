@@ -1,5 +1,8 @@
 """A run has its devices' values for a time in which no control node was alive."""
 
+import time
+from itertools import pairwise
+
 import device_halls
 from device_halls import MOTOR
 from extra_data import RunDirectory
@@ -19,6 +22,7 @@ def test_device_values_outlast_the_death_of_all_control_nodes(rig, tmp_path):
     died = faults.kill(hall, *controls)
     sleep_until(died + 5)
     hall.revive(*controls)
+    returned = time.time()
     devices.stop_run()
     data = RunDirectory(run.wait().fetch(tmp_path / "fetched"))
 
@@ -27,8 +31,14 @@ def test_device_values_outlast_the_death_of_all_control_nodes(rig, tmp_path):
     known, values = (data[MOTOR, f"actualPosition.{it}"] for it in ("known", "value"))
     rows = zip(known.train_id_coordinates(), known.ndarray(), values.ndarray(), strict=True)
     stored = {triggers[train]: value for train, is_known, value in rows if is_known}
-    meanwhile = {at: value for at, value in stored.items() if died < at < died + 5}
-    assert meanwhile  # Not all need be: a server that stalls vouches for nothing.
-    for at, value in meanwhile.items():
+    # The control nodes wait 0.7 s for a value, so they cannot have given up on any of these.
+    meanwhile = {at for at in triggers.values() if died - 0.7 < at < returned}
+    # A server that stalls for 150 ms vouches for nothing until up to 1 s later. The motor steps
+    # every 50 ms, so its history shows each such stall.
+    stalls = [(a.time, b.time) for a, b in pairwise(history[1:]) if b.time - a.time > 0.14]
+    for at in meanwhile - stored.keys():
+        assert any(began - 0.2 < at < ended + 1.5 for began, ended in stalls), at - died
+    assert any(died < at < died + 5 for at in stored)
+    for at in meanwhile & stored.keys():
         low, high = (max(it.value for it in history if it.time < at + by) for by in (-0.01, 0.01))
-        assert low <= value <= high
+        assert low <= stored[at] <= high

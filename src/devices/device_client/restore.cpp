@@ -13,7 +13,7 @@ namespace {
 
 constexpr std::size_t kUnansweredPerServer = 1024;
 constexpr Duration kPoll = 50ms;
-constexpr int kMostPasses = 8;
+constexpr int kMostPasses = 8;  // Not counting those that find one more value to be rounded.
 
 using Name = std::pair<std::string, std::string>;  // A device, and its property.
 
@@ -187,7 +187,8 @@ RestoreSummary restore_settings(Client& client, const SavedSettings& saved,
   Written written;
   // A write can change its device's other values, so those are then looked at again.
   SavedSettings unsure = saved;
-  for (int pass = 0; !unsure.empty(); ++pass) {
+  for (int pass = 0, last_pass = kMostPasses; !unsure.empty(); ++pass) {
+    const std::size_t rounded_before = written.rounded.size();
     std::vector<Difference> writes =
         compare_settings(client, unsure, [&](const Difference& each, const Error& error) {
           options.report(each, {pass == 0 ? error.status : Status::unknown, error.what()});
@@ -197,7 +198,8 @@ RestoreSummary restore_settings(Client& client, const SavedSettings& saved,
       if (each.moves && !options.move) targets_left.emplace(each.device, each.property);
       return (each.moves && !options.move) || written.is_as_its_write_left_it(each);
     });
-    if (pass == kMostPasses) {
+    if (written.rounded.size() > rounded_before) ++last_pass;
+    if (pass == last_pass) {
       for (const Difference& each : writes) {
         options.report(each, {Status::unknown, "its device's other values keep changing it"});
       }

@@ -260,7 +260,7 @@ void HostedDevice::run(const CommandGate::Ticket& ticket, const Command& command
       return finish_when_stored(ticket, failure, copy_due);
     } else if (has_readings) {
       services_.settle(ticket, {.completion = Completion::storing});
-      return finish_after_readings(ticket);
+      return finish_after_readings(ticket, copy_due);
     }
     answer();
   });
@@ -277,8 +277,13 @@ void HostedDevice::finish_when_stored(const CommandGate::Ticket& ticket, const s
 }
 
 // A sick disk must not keep a motor from being driven.
-void HostedDevice::finish_after_readings(const CommandGate::Ticket& ticket) {
-  const auto finish = [&settle = services_.settle, ticket] { settle(ticket, {}); };
+void HostedDevice::finish_after_readings(const CommandGate::Ticket& ticket,
+                                         std::optional<Duration> due) {
+  const auto finish = [&settle = services_.settle, ticket,
+                       called = std::make_shared<std::atomic_flag>()] {
+    if (!called->test_and_set()) settle(ticket, {});
+  };
+  if (due) services_.executor.post_after(*due - services_.uptime(), strand_, finish);
   const auto past_the_disk = std::make_shared<std::atomic_flag>();
   services_.executor.post_after(kPatienceForReadings, strand_, [this, finish, past_the_disk] {
     if (past_the_disk->test_and_set()) return;

@@ -106,7 +106,7 @@ class HostedDevice final : public Context {
   void finish_when_stored(const CommandGate::Ticket& ticket, const std::string& failure,
                           std::optional<Duration> copy_due = {});
 
-  void finish_after_readings(const CommandGate::Ticket& ticket);
+  void finish_after_readings(const CommandGate::Ticket& ticket, std::optional<Duration> due = {});
   // Has what it has stored synced and copied at once. `copy_due` is an uptime, after which `done`
   // waits only for the disk.
   void secure(const Syncer::Done& done, std::optional<Duration> copy_due = {});

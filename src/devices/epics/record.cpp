@@ -77,9 +77,20 @@ bool Record::has_state(const std::string& kind, double index) {
   // One that defines no states outputs any number as it is.
   if (require<Refusal>(name_ + ".SDEF", Type::number) == Value{0.0}) return true;
   if (index >= kStates.size()) return false;
-  const std::string state = name_ + '.' + kStates.at(static_cast<std::size_t>(index));
-  return require<Refusal>(state + "ST", Type::text) != Value{std::string()} ||
-         require<Refusal>(state + "VL", Type::number) != Value{0.0};
+  const auto has_label = [this](std::size_t state) {
+    return require<Refusal>(name_ + '.' + kStates.at(state) + "ST", Type::text) !=
+           Value{std::string()};
+  };
+  const auto has_raw_value = [this](std::size_t state) {
+    return require<Refusal>(name_ + '.' + kStates.at(state) + "VL", Type::number) != Value{0.0};
+  };
+  const auto wanted = static_cast<std::size_t>(index);
+  if (has_label(wanted) || has_raw_value(wanted)) return true;
+  // In a table without labels, the state that outputs 0 looks undefined.
+  for (std::size_t earlier = 0; earlier < wanted; ++earlier) {
+    if (has_label(earlier) || !has_raw_value(earlier)) return false;
+  }
+  return true;
 }
 
 void Record::check_fits(const Value& value) {
