@@ -9,6 +9,7 @@ In each case, all that held a train dies when its modules are on disk but its pa
 | One full disk of three cost 4 trains of 6. With one full machine of three, a train was saved that would not survive a machine | The missing pieces were asked of full nodes too | They go to the nodes with room |
 | On disks whose reads failed half of the time, a whole train was closed as partial | A listing that failed counted as an empty one | A survey that shows less than an earlier one decides nothing |
 | A run on full disks never ended (seed 91002750) | Each new piece gave salvage 3 s more, and builders kept storing new attempts | Only the fullest attempt counts |
+| `status` advised `recover --give-up` within seconds. Another model found this by reading these fixes | Each new piece erased when the salvage had begun, and how many modules had been seen | Both are kept |
 
 Tests: `tests/sim/salvage_test.cpp`, and `test_trains_wait_for_a_late_node_that_has_one_of_their_modules`.
 

@@ -27,3 +27,5 @@ The list can grow by an hour of scheduled changes. During a run a change keeps t
 With the control nodes cut off from the rest, `tune` exited with 0, and the builders went on discarding frames by the older tuning. No protocol can tell a builder that nobody reaches. It could keep all frames whenever it hears no control node, but a run that is sized for its hits would then overload storage in every outage, and lose whole trains.
 
 So `tune` now asks a control node first whether the run's builders are in reach, and is refused if not. After the change it waits until they report it, and otherwise ends as unknown. `tests/system/test_cut_off_control.py` shows the refusal. During a run, `tune` takes up to 0.2 s longer. A cut that begins in the second before a change can still make it late. The run then counts those trains, and `tune` exits with 4 if the cut lasts 5 s.
+
+At first `tune` asked only the control node that it followed. Another model cut one of three off from the builders and front-ends, and 6 changes of 15 were refused. Now all are asked, and the word of any one is enough. The test is in the same file.

@@ -9,6 +9,7 @@ A model that had not written the code found these by following the manual. The t
 | "Runs survive any one disk", while one had all earlier runs | Files in `data_dir` stayed there, even if it was on a listed disk | They are then moved, as from a `leaving` disk |
 | A read-only disk that was being removed vanished from `status`, and `fetch` called its files gone | Only `leaving` disks in use were shown, and listings did not say that a disk was out | It is shown as `failed`, and its trains are "out of reach" |
 | Runs went into a bare mount point behind a symbolic link | The link was taken for the mount point | Links are resolved |
+| After the first of these fixes, a disk that was taken out as `data_dir` was moved by copying kept its files, but was not listed, so it seemed safe to unmount | The old `data_dir` looked like an original | It is listed while it has files, unless that other node is running |
 
 ## Wrong guesses
 

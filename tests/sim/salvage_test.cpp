@@ -74,6 +74,15 @@ TEST_P(Salvaged, ParityGoesRoundAFullMachine) {
   EXPECT_EQ(run.tally.complete, kTrains);
 }
 
+TEST_P(Salvaged, NobodyIsToldToGiveUpWithinThePatience) {
+  const auto& run = crash_before_parity(2);
+  hall->disks[1].capacity = hall->disks[1].used_bytes();
+  start_all();
+  hall->wait(patience / 2);
+  ASSERT_FALSE(run.all_decided());
+  EXPECT_THAT(warnings(Role::control), testing::Not(HasSubstr("--give-up")));
+}
+
 TEST_P(Salvaged, PiecesOfEverNewAttemptsKeepNoRunOpenOnFullDisks) {
   const auto& run = crash_before_parity(2);
   hall->disks[1].capacity = hall->disks[1].used_bytes();

@@ -23,6 +23,16 @@ def test_a_tuning_that_cannot_reach_the_builders_is_refused_and_costs_no_hit(rig
     assert hall.cli("run", "wait", run, timeout_s=120).one()["filtered_by_older_tuning"] == 0
 
 
+def test_one_control_node_that_hears_no_builder_keeps_no_tuning_from_being_made(rig):
+    spec = rig.spec(modules=1, builders=2)
+    hall = rig.start(spec, apart=spec.nodes())
+    hall.cli("run", "start").ok()
+    with rig.network.cuts(itertools.product(spec.nodes("builder", "frontend"), ["control-2"])):
+        time.sleep(2)
+        for hit in range(12):  # A client follows any one of the three.
+            hall.cli("tune", "--hit", hit).ok()
+
+
 def test_a_node_that_keeps_crashing_holds_up_no_verdict(rig):
     hall = rig.start(rig.spec(modules=1), dark=False)
     run = hall.record(seconds=3)

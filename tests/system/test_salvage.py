@@ -93,6 +93,7 @@ def test_trains_wait_for_a_late_node_that_has_one_of_their_modules(rig):
     run.finishes_by(time.time() + 15)
     hall.revive("storage-1")
     expect.reads_back(hall, run)
+    expect.repaired(hall, run)
     expect.complete(run)
 
 

@@ -42,6 +42,23 @@ def test_a_restored_copy_leaves_the_originals_disks_alone(rig, is_older):
     assert files and paths_in(hall.folder, "?/*/runs/*/*") == files
 
 
+def test_a_disk_that_is_taken_out_as_data_dir_moves_is_listed_while_it_has_files(rig):
+    def spec_with(disks):
+        keys = {"disks": [str(rig.folder / it) for it in disks], "redundancy": False}
+        return rig.spec(storage=1, control=1, builders=1, hall_keys=keys)
+
+    hall = rig.start(spec_with("a"), dark=False)
+    hall.cli("run", "start", "--trains", 20, "--wait").ok()
+    hall.cli("down").ok()
+    moved = rig.configure(spec_with("b"), folder="moved")
+    shutil.copytree(hall.folder / "data", moved.folder / "data", dirs_exist_ok=True)
+    moved.start()
+    wait_for("its warning", lambda: f"{rig.folder}/a still has files" in moved.cli("status").text)
+    shutil.rmtree(hall.folder / "data")
+    wait_for("the files to move", lambda: not paths_in(rig.folder, "a/*/runs/*/*-S*"))
+    wait_for("the run to be whole", lambda: moved.cli("verify", 1).code == 0)
+
+
 def test_a_new_hall_does_not_take_the_disks_of_one_that_is_running(rig):
     keys = {"disks": [str(rig.folder / "a")], "redundancy": False}
     spec = rig.spec(storage=1, control=1, builders=1, modules=1, hall_keys=keys)

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "client/deadline.h"
-#include "protocol/retrier.h"
+#include "protocol/proposer.h"
 
 namespace trainline {
 namespace {
@@ -113,23 +113,30 @@ class Retuning {
   Deadline deadline_;
 };
 
-// `question` is called once, as the step begins.
+// `question` is called once, as the step begins. Every control node is asked, since one may be cut
+// off from the builders.
 Session::Step ask_about_builders(Session& session, std::function<TuningRequest()> question,
                                  const ClientError& otherwise) {
-  return [&session, question = std::move(question), otherwise, id = session.host().random(),
-          retrier = std::optional<Retrier>(), until = Instant{}]() mutable {
-    if (!retrier) {
-      TuningRequest request = question();
-      request.request = id;
-      retrier.emplace(session.host(), session.mirror(), request);
-      until = session.host().now() + kWaitForBuilders;
-    }
-    const std::optional<Reply> reply = session.take_reply(id);
-    if (reply && reply->result == Kind::done) return true;
-    if (session.host().now() > until) throw ClientError(otherwise);
-    retrier->pursue(reply.has_value(), kAskEvery);
-    return false;
-  };
+  return
+      [&session, question = std::move(question), otherwise, id = session.host().random(),
+       request = std::optional<TuningRequest>(), until = Instant{}, ask_at = Instant{}]() mutable {
+        Host& host = session.host();
+        if (!request) {
+          request = question();
+          until = host.now() + kWaitForBuilders;
+        }
+        const bool is_due = host.now() >= ask_at;
+        if (is_due) ask_at = host.now() + kAskEvery;
+        for (unsigned control = 0; control < session.mirror().control_nodes(); ++control) {
+          request->request = id + control;
+          const std::optional<Reply> reply = session.take_reply(request->request);
+          if (reply && reply->result == Kind::done) return true;
+          if (is_due && host.linked(control_node(control)))
+            host.send(control_node(control), *request);
+        }
+        if (host.now() > until) throw ClientError(otherwise);
+        return false;
+      };
 }
 
 }  // namespace

@@ -151,14 +151,18 @@ void DiskSet::tend_look(Disk& disk, Instant now) {
                               home = options_.home, is_new = !disk.in_use(),
                               is_home = is_home(disk), leaves = disk.duty == Duty::leaving] {
     if (is_home) return std::pair(Sighting{.space = space_at(folder)}, true);
-    if (const auto other =
-            is_new ? (leaves ? other_user_of : running_user_of)(folder, home) : std::nullopt) {
+    if (const auto other = is_new ? running_user_of(folder, home) : std::nullopt) {
       return std::pair(
           Sighting{Sighting::Kind::foreign, "is used by the node in " + other->string()}, true);
     }
-    Sighting seen = inspect(folder, *label, expected);
     RunFolders runs(folder);
     const auto has_files = [&runs](RunId run) { return !runs.ranges_of(run).empty(); };
+    // That other folder may also be where this node was before its data_dir moved.
+    if (is_new && leaves && other_user_of(folder, home)) {
+      const char* cause = std::ranges::any_of(runs.runs(), has_files) ? kMayBeTheOriginals : "";
+      return std::pair(Sighting{Sighting::Kind::foreign, cause}, true);
+    }
+    Sighting seen = inspect(folder, *label, expected);
     const bool is_empty = leaves && std::ranges::none_of(runs.runs(), has_files) &&
                           label->get().stamp == seen.label_stamp;
     return std::pair(std::move(seen), !is_empty);

@@ -64,8 +64,9 @@ bool RunDesk::on_message(NodeId from, const Message& message) {
     }
     host_.send(from, Reply{ask->request, result, ask->dark_run, {}});
   } else if (const auto* tuning = std::get_if<TuningRequest>(&message)) {
-    const bool is_safe = !is_measured(keeper_.catalog(), tuning->from, view_.hall_time()) ||
-                         builders_know(config_, view_, tuning->changes);
+    const bool has_no_run = keeper_.catalog().changes() >= tuning->changes &&
+                            !is_measured(keeper_.catalog(), tuning->from, view_.hall_time());
+    const bool is_safe = has_no_run || builders_know(config_, view_, tuning->changes);
     host_.send(from, Reply{tuning->request, is_safe ? Result::done : Result::refused, {}, {}});
   } else {
     return false;

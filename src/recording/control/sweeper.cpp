@@ -343,7 +343,8 @@ std::optional<Command> Sweeper::decide(const Run& run, const Survey& survey, Sto
   const std::size_t pieces = count_pieces(survey, orphan.train);
   if (const auto so_far = salvaging_.find({run.id, orphan.train});
       so_far != salvaging_.end() && pieces > so_far->second.pieces) {
-    so_far->second = {std::max(so_far->second.until, host_.now() + kTimeForNextPieces), pieces};
+    so_far->second.until = std::max(so_far->second.until, host_.now() + kTimeForNextPieces);
+    so_far->second.pieces = pieces;
   }
   // A train that cannot be spread over machines in time is still saved, and spread when it is
   // sealed.
