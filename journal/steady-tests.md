@@ -37,3 +37,7 @@ Linux shares the processor by session here, so `nice` does not rank one shell's 
 ## A folder that vanished under a poll
 
 `test_a_run_that_cannot_be_sealed_says_so_and_is_fetched_and_deleted` failed once in three runs of CI. It waited for a run's files to go with `Path.glob`, which raises if a folder is removed between being listed and being entered. Such polls now use `paths_in`, on `glob.glob`, with the same patterns and limits.
+
+## An added node that stands in
+
+A test said that a storage node which is added on the same disks gets no file of the open range. A model paused three of the other four for 1.2 s, and the node got five: a train needs two nodes. The test now allows that if a builder has logged that it parked pieces.
