@@ -45,7 +45,7 @@ EtcdProcess::~EtcdProcess() {
   }
 }
 
-bool EtcdProcess::is_walled_in() const { return gate_ && !exists(gate_->folder()); }
+bool EtcdProcess::is_walled_in() { return gate_ && gate_->has_lost_sockets(); }
 
 bool EtcdProcess::is_running() {
   if (pid_ != 0 && waitpid(pid_, nullptr, WNOHANG) != 0) pid_ = 0;

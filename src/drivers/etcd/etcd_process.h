@@ -24,8 +24,8 @@ class EtcdProcess {
 
   [[nodiscard]] pid_t pid() const { return pid_; }
   [[nodiscard]] bool is_running();
-  // Somebody has removed its sockets' folder.
-  [[nodiscard]] bool is_walled_in() const;
+  // Somebody has removed its sockets.
+  [[nodiscard]] bool is_walled_in();
 
  private:
   std::unique_ptr<Gate> gate_;

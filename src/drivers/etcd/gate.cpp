@@ -25,6 +25,7 @@ constexpr std::string_view kFolderPrefix = "trainline-gate-";
 constexpr long kMostConnections = 512;
 constexpr std::size_t kPassBytes = 64 << 10;
 constexpr std::time_t kLockedWithinS = 60;
+constexpr Duration kEndsWithin = 3s;  // Once etcd itself has removed its sockets.
 
 const char* socket_name(Service service) {
   return service == Service::etcd_peer ? "peers:0" : "clients:0";
@@ -50,14 +51,19 @@ void remove_abandoned_folders(const fs::path& parent) {
   }
 }
 
-fs::path new_folder() {
-  const fs::path parent = fs::temp_directory_path();
-  remove_abandoned_folders(parent);
-  std::string path = fs::absolute(parent / kFolderPrefix).string() + "XXXXXX";
-  if (::mkdtemp(path.data()) == nullptr) {
-    throw std::system_error(errno, std::generic_category(), "cannot make " + path);
+// $TMPDIR can end with a login or a batch job, and /tmp can be full or read-only.
+fs::path new_folder(const fs::path& last_resort) {
+  std::error_code missing;
+  std::string path;
+  int cause = 0;
+  for (const fs::path& parent : {fs::temp_directory_path(missing), fs::path("/tmp"), last_resort}) {
+    if (parent.empty()) continue;
+    remove_abandoned_folders(parent);
+    path = fs::absolute(parent / kFolderPrefix).string() + "XXXXXX";
+    if (::mkdtemp(path.data()) != nullptr) return path;
+    cause = errno;
   }
-  return path;
+  throw std::system_error(cause, std::generic_category(), "cannot make " + path);
 }
 
 struct Passage {
@@ -78,9 +84,11 @@ asio::awaitable<void> pass([[maybe_unused]] std::shared_ptr<Passage> owner, From
   to->shutdown(To::shutdown_send, error);
 }
 
-void let_through(const std::shared_ptr<Passage>& passage, const std::string& path) {
-  passage->inner.async_connect({path}, [passage](boost::system::error_code error) {
+void let_through(const std::shared_ptr<Passage>& passage, const std::string& path,
+                 std::atomic<bool>* reached) {
+  passage->inner.async_connect({path}, [passage, reached](boost::system::error_code error) {
     if (error) return;
+    *reached = true;
     const auto executor = passage->inner.get_executor();
     asio::co_spawn(executor, pass(passage, &passage->outer, &passage->inner), asio::detached);
     asio::co_spawn(executor, pass(passage, &passage->inner, &passage->outer), asio::detached);
@@ -89,8 +97,9 @@ void let_through(const std::shared_ptr<Passage>& passage, const std::string& pat
 
 }  // namespace
 
-Gate::Folder::Folder()
-    : path(new_folder()), lock(::open(path.c_str(), O_RDONLY | O_CLOEXEC), path.c_str()) {
+Gate::Folder::Folder(const fs::path& last_resort)
+    : path(new_folder(last_resort)),
+      lock(::open(path.c_str(), O_RDONLY | O_CLOEXEC), path.c_str()) {
   ::flock(lock.get(), LOCK_EX);  // It also keeps systemd-tmpfiles away.
 }
 
@@ -99,23 +108,30 @@ Gate::Folder::~Folder() {
   fs::remove_all(path, ignored);
 }
 
-Gate::Gate(const Config& config, NodeId self) {
+Gate::Gate(const Config& config, NodeId self) : folder_(config.node_dir(self)) {
   for (const Service service : {Service::etcd_client, Service::etcd_peer}) {
     // A socket's path must be short.
     const auto path = fmt::format("/proc/self/fd/{}/{}", folder_.lock.get(), socket_name(service));
     servers_.push_back(std::make_unique<security::StreamServer>(
         listen_address(config, self, service),
         security::Guard(config, self, security::Admit::nodes), kMostConnections,
-        [path](security::Stream stream, security::StreamServer::Seat seat) {
+        [this, path](security::Stream stream, security::StreamServer::Seat seat) {
           asio::local::stream_protocol::socket inner(stream.get_executor());
           let_through(std::make_shared<Passage>(Passage{stream.next_layer().release_socket(),
                                                         std::move(inner), std::move(seat)}),
-                      path);
+                      path, &was_reached_);
         }));
   }
 }
 
 Gate::~Gate() = default;
+
+bool Gate::has_lost_sockets() {
+  const Instant now = std::chrono::steady_clock::now();
+  const auto has = [this](Service service) { return exists(folder() / socket_name(service)); };
+  if (!was_reached_ || (has(Service::etcd_client) && has(Service::etcd_peer))) intact_at_ = now;
+  return !exists(folder()) || now - intact_at_ > kEndsWithin;
+}
 
 std::string Gate::inner_url(Service service) {
   return fmt::format("unix://{}", socket_name(service));
