@@ -39,6 +39,7 @@ std::uint64_t IdStanding::add(const Anchor& train, std::int64_t leap,
   if (count) {
     stretch_.newest_frame = count->number;
     stretch_.stamp = count->stamp;
+    if (count->stamp) watch_drift(train, *count->stamp);
   } else {
     stretch_.newest_frame += trains * stretch_.frames;
     if (stretch_.stamp) *stretch_.stamp += due(train.train, stretch_.newest) - stretch_.newest.time;
@@ -84,6 +85,10 @@ std::optional<IdStretch> IdStanding::report() const {
   IdStretch stretch = stretch_;
   stretch.standing = of(stretch.serial);
   if (is_refuted_) stretch.off_by = off_by_;
+  // A pace tells the judge that the timestamps have lately drifted.
+  if (abs(stretch.newest.time - drifted_.time) < buffer_ + period_) {
+    stretch.newest.pace = drifted_.pace;
+  }
   return stretch;
 }
 
@@ -120,6 +125,19 @@ bool IdStanding::counts_on(const IdStretch& stretch, TrainId train, const FrameC
 bool IdStanding::keeps_time(std::uint64_t trains, const FrameCount& count) const {
   return !count.stamp || !stretch_.stamp ||
          std::cmp_equal((*count.stamp - *stretch_.stamp + period_ / 2) / period_, trains);
+}
+
+void IdStanding::watch_drift(const Anchor& train, Duration stamp) {
+  if (train.train != first_train_) {
+    if (abs(WallTime{stamp} - due(train.train, by_stamps_)) <= period_ / 4) return;
+    const Duration took = WallTime{stamp} - by_stamps_.time;
+    const Duration pace =
+        took / std::max<std::int64_t>((train.train - by_stamps_.train) / step_, 1);
+    if (took < buffer_ + period_) {
+      drifted_ = {train.train, train.time, abs(pace - period_) <= period_ / 9 ? pace : period_};
+    }
+  }
+  by_stamps_ = {train.train, WallTime{stamp}};
 }
 
 WallTime IdStanding::due(TrainId train, const Anchor& since) const {

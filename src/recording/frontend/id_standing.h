@@ -39,6 +39,7 @@ class IdStanding {
   [[nodiscard]] bool counts_on(const IdStretch& stretch, TrainId train, const FrameCount& count,
                                unsigned frames) const;
   [[nodiscard]] bool keeps_time(std::uint64_t trains, const FrameCount& count) const;
+  void watch_drift(const Anchor& train, Duration stamp);
   [[nodiscard]] WallTime due(TrainId train, const Anchor& since) const;
 
   Duration period_;
@@ -50,6 +51,8 @@ class IdStanding {
   Anchor went_back_;           // From which train the IDs last did, and when.
   IdStretch believed_;         // The last earlier one that was.
   std::deque<Anchor> prompt_;  // Recent trains, each less late than all that came after it.
+  Anchor by_stamps_;  // The train from which the timestamps have kept the period, with its own.
+  Anchor drifted_;    // The last at which they had soon left it, with their pace if that is likely.
   std::uint64_t checked_ = 0;
   std::uint64_t void_before_ = 0;
   bool is_refuted_ = false;

@@ -19,6 +19,11 @@ bool has_ids_of_its_own(const IdStretch& ids, const Beat& beat) {
   return raw(ids.newest.train) / beat.step != (ids.newest_frame - 1) / ids.frames + 1;
 }
 
+// Modules are compared at different trains, so timestamps that drift can feign or hide an offset.
+bool stamps_drift(const IdStretch& one, const IdStretch& other) {
+  return one.newest.pace > 0ns || other.newest.pace > 0ns;
+}
+
 bool counters_agree(const Beat& beat, const IdStretch& one, const IdStretch& other) {
   const std::uint64_t ids = one.newest.train - other.newest.train;
   return one.frames != 0 && one.frames == other.frames &&
@@ -47,6 +52,7 @@ std::optional<std::int64_t> offset_between(const DetectorConfig& detector, const
   const Duration skew = abs(ahead) > kMostReportDelay ? ahead : 0ns;
   const Beat& beat = detector.beat;
   const double period = to_seconds(beat.period);
+  const double pace = to_seconds(beat.pace_of(own.newest));
   const double buffer = to_seconds(detector.buffer);
   const std::int64_t ids = difference(raw(own.newest.train), raw(other.newest.train));
   const double by_ids = static_cast<double>(ids) / beat.step * period;
@@ -100,22 +106,29 @@ std::optional<std::int64_t> offset_between(const DetectorConfig& detector, const
                                               : std::nullopt;
   if (offset_if(by_module) == 0) {
     if (!by_stamps || has_ids_of_its_own(own, beat)) return zero_if(share_frames);
+    // Between reports that are far apart, a rate that is a little off adds up to as much.
+    if (std::abs(*by_stamps - by_ids) <= std::abs(by_ids) / 9) return std::nullopt;
     by_module = *by_stamps;
   } else if (by_stamps && are_concurrent) {
     // The modules' clocks may have begun at any time, so they must fit too well for chance.
     const double stamp_lag = *by_stamps - by_ids;
     // A leap that both they and the counters show needs no arrivals, which a hold-up could hide.
-    const std::int64_t offset = offset_if(*by_stamps);
+    const std::int64_t offset = offset_if(*by_stamps / pace * period);
     const bool is_leap = share_frames && offset == offset_if(by_module) &&
                          offset == difference(own.off_by, other.off_by);
-    if ((is_leap || lag_shows(stamp_lag)) &&
-        std::abs(std::remainder(stamp_lag, period)) < period / 100) {
-      return offset;
-    }
+    const bool fits = stamps_drift(own, other)
+                          ? is_leap
+                          : std::abs(std::remainder(stamp_lag, period)) < period / 100;
+    if (fits && (is_leap || lag_shows(stamp_lag))) return offset;
   }
   // The arrivals tell whether the IDs are off, or the modules were only started at other times.
-  if (share_frames && lag_shows(by_module - by_ids)) return offset_if(by_module);
   const double half = std::abs(by_module - by_ids) / 2;
+  // At another rate, they may tell only once the two reports are closer together.
+  const double paced_lag = by_arrival - by_ids / period * pace;
+  if (own.newest.pace > 0ns && (std::abs(lag) < half) != (std::abs(paced_lag) < half)) {
+    return std::nullopt;
+  }
+  if (share_frames && lag_shows(by_module - by_ids)) return offset_if(by_module);
   return zero_if(are_concurrent && std::abs(lag) < std::min(half, buffer / 2));
 }
 
@@ -133,7 +146,7 @@ bool headers_agree(const Beat& beat, const IdStretch& one, const IdStretch& othe
   if (one.frames == 0) return false;
   const bool has_feed = has_ids_of_its_own(one, beat);
   if (has_feed && counters_agree(beat, one, other)) return true;
-  if (!one.stamp || !other.stamp) return false;
+  if (!one.stamp || !other.stamp || (has_feed && stamps_drift(one, other))) return false;
   // Modules are not started at quite the same moment. To outweigh the counters, the times must be
   // much closer.
   const Beat by_other{beat.period, {{other.newest.train, WallTime{*other.stamp}}}, beat.step};

@@ -316,6 +316,58 @@ TEST(RightFrames, TimestampsClearAModuleThatIsAsLateAsItsCounterIsAhead) {
   }
 }
 
+TEST(RightFrames, TriggersThatAreOffTheBeatCostNothing) {
+  for (const Duration period : {100ms, 10ms, 1ms}) {
+    for (const bool has_feed : {true, false}) {
+      for (const int per_mille : {-50, -25, -5, 0, 5, 50}) {
+        for (const int jitter : {0, 300}) {
+          SCOPED_TRACE(fmt::format("{} ms, feed {}, off by {} and up to {} per mille", period / 1ms,
+                                   has_feed, per_mille, jitter));
+          Script script({.period = period, .has_feed = has_feed, .has_stamps = true});
+          if (has_feed) script.quirks[0].counter_offset = 280;
+          std::minstd_rand random;
+          for (int train = 0; train < 2s / period + 40; ++train) {
+            const Duration late = period * static_cast<int>(random() % (2 * jitter + 1)) / 1000;
+            script.time += late;
+            script.trains(1);
+            script.time += period * per_mille / 1000 - late;
+          }
+          script.check();
+        }
+      }
+    }
+  }
+}
+
+TEST(RightFrames, ASilentModuleDoesNotOutvoteOneWhoseRateIsALittleOff) {
+  Script script({.modules = 2, .has_feed = false, .has_stamps = true});
+  for (int train = 0; train < 80; ++train) {
+    if (train == 20) script.quirks[0] = {.may_lack = true, .is_deaf = true};
+    script.trains(1);
+    script.time -= 4ms;
+  }
+  script.check();
+}
+
+TEST(RightFrames, ARateThatIsALittleOffNeitherFeignsNorHidesAnOffset) {
+  for (const Duration off : {-400us, 400us}) {
+    for (const std::int64_t trains : {-1, 1}) {
+      for (const bool ids_leap : {false, true}) {
+        SCOPED_TRACE(fmt::format("{} us, {} trains, IDs leap {}", off / 1us, trains, ids_leap));
+        Script script({.period = 10ms, .has_stamps = true});
+        script.counter += 4;
+        if (!ids_leap) script.quirks[0].counter_offset = 4 * trains;
+        for (int train = 0; train < 300; ++train) {
+          if (ids_leap && train == 150) script.quirks[0].id_offset = trains;
+          script.trains(1);
+          script.time += off;
+        }
+        script.check();
+      }
+    }
+  }
+}
+
 TEST(RightFrames, NoTrainMixesTriggersWhenMostModulesLeap) {
   for (const bool is_plugin : {false, true}) {
     for (const Duration period : {100ms, 20ms, 2ms}) {
