@@ -1,10 +1,13 @@
 """The history is in the order in which things happened, whatever its server's clock did."""
 
+import sqlite3
 import time
+from contextlib import closing
 
 import device_halls
 import pytest
 from device_halls import MOTOR, SERVERS
+from test_device_claims import SERVER, start
 
 from trainline_check.rig.preloads import WrongClock
 
@@ -23,3 +26,18 @@ def test_the_history_is_in_order_after_the_clock_was_wrong(rig, offset_s):
     assert motor.history("speed", time.time())[-1].value == 3
     commands = [it.command for it in motor.commands()]
     assert len(commands) == 3 and commands == sorted(commands)
+
+
+def test_an_older_releases_values_hold_until_it_last_wrote(rig):
+    hall, motor = start(rig)
+    motor.set("speed", 5, timeout=60)
+    assert motor.history("speed")
+    hall.cli("down", SERVER).ok()
+    resting = time.time()
+    time.sleep(0.1)  # Files' times are coarse.
+    with closing(sqlite3.connect(hall.folders[SERVER] / "history.sqlite")) as database:
+        database.execute("DROP TABLE eras")  # As 0.3.1 would have left it just now.
+    time.sleep(0.1)
+    away = time.time()
+    hall.revive(SERVER)
+    assert [motor.history("speed", at, at)[0].value for at in (resting, away)] == [5, None]

@@ -52,6 +52,16 @@ std::vector<Reading> readings_in(std::string_view bytes, const HistoryQuery& que
 
 std::int64_t nanoseconds(WallTime time) { return time.time_since_epoch().count(); }
 
+WallTime time_of_last_write(const std::filesystem::path& database) {
+  WallTime last{};
+  for (const char* suffix : {"", "-wal"}) {
+    std::error_code error;
+    const auto time = std::filesystem::last_write_time(database.string() + suffix, error);
+    if (!error) last = std::max<WallTime>(last, std::chrono::file_clock::to_sys(time));
+  }
+  return last;
+}
+
 }  // namespace
 
 // One answer, as it fills.
@@ -78,7 +88,10 @@ class HistoryStore::Page {
 
 HistoryStore::HistoryStore(const std::filesystem::path& file, std::vector<Name> slots,
                            std::uint64_t max_bytes)
-    : database_(file, kFormat, kSchema), slots_(std::move(slots)), max_bytes_(max_bytes) {}
+    : last_written_(time_of_last_write(file)),
+      database_(file, kFormat, kSchema),
+      slots_(std::move(slots)),
+      max_bytes_(max_bytes) {}
 
 void HistoryStore::add_slots(const std::vector<Name>& slots) {
   slots_.insert(slots_.end(), slots.begin(), slots.end());
@@ -136,8 +149,11 @@ std::int64_t HistoryStore::next_row() {
 void HistoryStore::insert(const BySlot& by_slot, WallTime through, Era& era) {
   const std::int64_t row = next_row();  // It starts at 1 again if every block was pruned.
   if (era.first_row == 0 && row > 1 && eras().back().first_row == 0) {
-    database_.run("INSERT INTO eras SELECT 0, ?, max(through_ns), 0 FROM blocks",
-                  {nanoseconds(WallTime::min())});
+    // An older release's blocks tell only of its last change, which may be long before its end.
+    // A file's time that lies ahead is of a wrong clock, and tells nothing.
+    const WallTime ended = last_written_ < era.first ? last_written_ : WallTime{};
+    database_.run("INSERT INTO eras SELECT 0, ?, max(max(through_ns), ?), 0 FROM blocks",
+                  {nanoseconds(WallTime::min()), nanoseconds(ended)});
   }
   if (era.first_row == 0 || era.first_row > row) era.first_row = row;
   era.through = std::max(era.through, through);

@@ -57,6 +57,7 @@ class HistoryStore {
   void add_changes(const Era& era, const HistoryQuery& query, WallTime after, Page& page);
   void prune();
 
+  WallTime last_written_;  // Before this object opened it.
   Database database_;
   std::vector<Name> slots_;
   std::uint64_t max_bytes_;
