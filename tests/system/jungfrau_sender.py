@@ -46,7 +46,7 @@ class Sender:
         vars(self).update(changes)
         self.train = first_train
         self.faults, self.ids, self.pauses = {}, {}, {}
-        self.sent_at = {}
+        self.due_at = {}
         self._closed = threading.Event()
         self._thread = threading.Thread(target=self._send)
         self._thread.start()
@@ -70,7 +70,7 @@ class Sender:
                 if self._closed.wait(due - time.time()):
                     return
                 train = self.train = self.ids.pop(self.train, self.train)
-                self.sent_at[train] = time.time()
+                self.due_at[train] = due
                 cables, change, every_burst = self.cables, self.frames, self.every_burst
                 bunch_id = struct.pack(self.encoding, train)
                 for module in range(modules):

@@ -56,3 +56,24 @@ def test_trigger_times_are_right_when_the_rate_more_than_doubles(rig):
     stored_after(detector, run, trigger + 40)
     (row,) = (it for it in detector.ledger(run) if it["train_id"] == FIRST + trigger - 10)
     assert abs(row["triggered_at"] - detector.sent_at[trigger - 10]) < 0.15
+
+
+@pytest.mark.xfail(reason="with no timing feed, two bursts with no rest between them are one")
+@pytest.mark.parametrize("has_stamps", [True, False])
+def test_two_bursts_that_come_close_together_are_kept(rig, has_stamps):
+    detector = TaggedDetector(rig, keys={"udp_train_id": "frame_number"}, has_stamps=has_stamps)
+    run = detector.start_run()
+    early = len(detector.sent_at) + 25
+    detector.pauses |= {early - 15: 0.09, early: -0.09}
+    assert early in {tags[0][0] for tags in stored_after(detector, run, early + 10).values()}
+
+
+@pytest.mark.xfail(reason="the catalog keeps the pace that the trains had before")
+def test_a_rate_that_changes_while_the_control_nodes_are_down_costs_no_train(rig):
+    detector = TaggedDetector(rig, buffer_s=1, period_s=0.109)
+    hall, run = detector.hall, detector.start_run()
+    detector.await_triggers(30)
+    with faults.paused(hall, *hall.spec.nodes("control")):
+        detector.period_s, late = 0.1, len(detector.sent_at) + 125
+        detector.await_triggers(145)
+    assert (FIRST + late, 0) in stored_after(detector, run, late + 30)

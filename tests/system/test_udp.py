@@ -212,7 +212,7 @@ def test_a_run_follows_ids_that_pause_jump_ahead_and_are_wrong_once(rig):
     assert {rows[train]["outcome"] for train in range(start + 30, start + 130)} == {"lost"}
     assert rows[start + 140]["missing_modules"] == [0]
     for train in (start + 5, start + 25, start + 145):
-        assert rows[train]["triggered_at"] == pytest.approx(sender.sent_at[train], abs=0.5)
+        assert rows[train]["triggered_at"] == pytest.approx(sender.due_at[train], abs=0.5)
 
 
 @pytest.mark.parametrize("late_s", [0.16, 0.45])
@@ -229,7 +229,7 @@ def test_the_first_trains_after_a_pause_may_be_held_up(rig, late_s):
 
     rows = ledger(hall, run)
     for train in (run.first + 14, run.first + 15, run.first + 16):
-        assert rows[train]["triggered_at"] == pytest.approx(sender.sent_at[train], abs=0.5)
+        assert rows[train]["triggered_at"] == pytest.approx(sender.due_at[train], abs=0.5)
 
 
 @pytest.mark.parametrize("by", [-12, -(10**9), 1000])

@@ -93,3 +93,15 @@ def test_no_run_starts_while_another_awaits_its_last_trains(rig):
     time.sleep(0.2)
     assert detector.hall.cli("run", "start").code == 3
     detector.hall.cli("run", "stop").ok()
+
+
+def test_trains_that_come_unsteadily_after_a_long_pause_are_kept(rig):
+    detector = TaggedDetector(rig, buffer_s=5, has_stamps=False)
+    run = detector.start_run()
+    detector.await_saved(run)
+    first = len(detector.sent_at) + 10
+    detector.pauses |= {first + it: 0.08 * (-1) ** it for it in range(1, 29)} | {first: 6}
+    wait_for("later trains", lambda: len(detector.sent_at) > first + 40)
+    detector.hall.cli("run", "stop").ok()
+    stored = detector.stored(run)
+    assert (FIRST + first + 20, 0) in stored and not misplaced(stored)

@@ -156,11 +156,13 @@ std::optional<FollowTiming> Timekeeper::on_trains(const Voice& voice) const {
 bool Timekeeper::has_resumed(const Voice& voice) const {
   const TrainId awaited = catalog_.timing().beat.anchors.back().train;
   const Anchor& newest = voice.ids.newest;
+  const Duration late = newest.time - voice.beat.trigger_of(newest.train);
   // Then only triggers were left out. At a low rate, the train would not outlast a wait for more.
-  const bool is_on_old_beat = abs(newest.time - voice.beat.trigger_of(newest.train)) <=
-                              std::max(anchor_tolerance(period_), kSilentAfter);
-  const auto held =
-      std::max<std::uint64_t>(config_.detector.buffer / 2 / period_, is_on_old_beat ? 1 : 2);
+  const bool is_on_old_beat = abs(late) <= std::max(anchor_tolerance(period_), kSilentAfter);
+  // The old time would save no train that is later than the buffer.
+  const Duration buffer = config_.detector.buffer;
+  const Duration wait = late > buffer ? buffer : buffer / 2;
+  const auto held = std::max<std::uint64_t>(wait / period_, is_on_old_beat ? 1 : 2);
   return voice.timing.anchor.train >= awaited || voice.timing.newest >= awaited + held * step_;
 }
 

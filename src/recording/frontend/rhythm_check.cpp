@@ -26,6 +26,7 @@ void RhythmCheck::hear(const Anchor& train, bool follows_loss) {
   samples_.push_back({train.time, trains_});
   trains_ = 0;
   if (samples_.size() > kTimesToBeSure + 1) samples_.pop_front();
+  wrong_rate_ = steady_rate();
 }
 
 std::optional<double> RhythmCheck::steady_rate() const {
@@ -40,8 +41,11 @@ std::optional<double> RhythmCheck::steady_rate() const {
   const auto [low, high] = std::ranges::minmax(rates);
   const double configured = 1 / to_seconds(period_);
   const bool is_off = low > configured * kMostDrift || high < configured / kMostDrift;
-  if (!is_off || high > 1.5 * low) return std::nullopt;
-  return trains / to_seconds(samples_.back().time - samples_.front().time);
+  const double mean = trains / to_seconds(samples_.back().time - samples_.front().time);
+  if (high <= 1.5 * low) return is_off ? std::optional(mean) : std::nullopt;
+  // A hold-up does not show that a wrong rate has been put right.
+  const bool is_off_on_average = mean > configured * kMostDrift || mean < configured / kMostDrift;
+  return is_off_on_average ? wrong_rate_ : std::nullopt;
 }
 
 std::string RhythmCheck::complaint(WallTime now) const {
@@ -54,9 +58,9 @@ std::string RhythmCheck::complaint(WallTime now) const {
     text = fmt::format("gives train IDs in steps of {}, and detector.train_id_step is {}",
                        static_cast<std::int64_t>(seen_step_), step_);
   }
-  if (const std::optional<double> rate = steady_rate()) {
+  if (wrong_rate_) {
     text += fmt::format("{}sends {:.3g} trains a second, and detector.train_rate_hz is {:.4g}",
-                        text.empty() ? "" : "; it ", *rate, 1 / to_seconds(period_));
+                        text.empty() ? "" : "; it ", *wrong_rate_, 1 / to_seconds(period_));
   }
   return text;
 }

@@ -35,6 +35,7 @@ class RhythmCheck {
   unsigned times_seen_ = 0;   // That step, in a row.
   std::uint64_t trains_ = 0;  // Since the last sample.
   std::deque<Sample> samples_;
+  std::optional<double> wrong_rate_;
 };
 
 }  // namespace trainline
