@@ -63,6 +63,8 @@ With σ 50 ADU, which is five times the pixels' noise:
 
 `peaks` misses the aim there at 5 and 7 photons a pixel. Such a chip has 27 or 4 pixels without a photon, too few to show that a
 shift up is not light, while a shift down still shows. No estimator that sees one chip can know.
+Fitting the whole histogram would move that limit only a little. Even light of λ photons looks like uneven light (a negative binomial) of λ - 1 on a chip that is shifted by one.
+Over 4,096 pixels, the Bhattacharyya coefficient of the two is 0.04 at λ = 7, 0.53 at 10 and 0.95 at 20, where 1 means that they are the same. I did not build such a fit.
 
 On the four measured JUNGFRAU frames, where photons share their charge between pixels, against plain rounding:
 

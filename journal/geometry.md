@@ -55,6 +55,9 @@ HDF5 keeps each source of a virtual dataset open once it has read from it, and r
 fetch's short files does not end that: 16 modules pass 1,024 files after 27 minutes. Nested virtual datasets stay open as well, and dxtbx reads only the one `signal` dataset, so
 links to several do not help. A folder with over 896 files therefore gets several masters, and none with the usual name, which a script would take for the whole run.
 
+A program that keeps several masters open still reaches its limit. I tried to make that an error, by mapping the virtual dataset onto external links in the master itself. With 60 files and a limit of 40,
+links to the datasets gave the fill value for 25, as direct mappings do. Links to their groups did the same in HDF5 1.12.2, 1.14.4 and 1.14.6. Only 2.0.0 failed, with "address undefined", which looks like an accident. So the layout stays.
+
 ## EXtra-data's JUNGFRAU
 
 That class wants other source names, and (train, cell, rows, cols). Renaming the sources would break programs and stored files, so a fetched file gets a second

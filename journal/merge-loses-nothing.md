@@ -16,7 +16,7 @@ The simulator (seed 243) caught a mistake in the fix for dark runs: a merge kept
 
 Copies of release 0.3.1 are merged as they were then, so that its logs give the same catalog. Its runs do not note their newest saved train.
 
-**Left open.**
+**Left open.** `test_known_gaps_catalog.py` shows the first, and `test_known_merges.py` the others.
 
 - The wider gap only moves the limit. A real cure is to renumber a run, but its number is in every piece's key and in its files.
 - A range that has been freed is not reopened, nor is a dark run that has given constants.

@@ -220,7 +220,7 @@ std::vector<Claim> Attempt::renew_claims(Duration finish) {
                           .stage = *claimed_stage_,
                           .need = Claim::Need::pulling,
                           .copy = is_copy_,
-                          .overloaded = most_are_pressed(),
+                          .overloaded = most_are_pressed() && stragglers_.empty(),
                           .whole = static_cast<std::uint8_t>((whole_ | checking_).size()),
                           .coming = static_cast<std::uint8_t>((unsettled() - unheard).size()),
                           .finish = finish,
@@ -263,6 +263,11 @@ Duration Attempt::waited() const { return phase_ > Phase::pulling ? now() - pull
 bool Attempt::is_overdue() const {
   if (phase_ <= Phase::pulling) return false;
   return now() > due_ || (!is_standby() && context_.delivery.view.is_stalled());
+}
+
+std::optional<unsigned> Attempt::last_awaited() const {
+  if (unsettled().size() != 1 || (whole_ | checking_).empty()) return std::nullopt;
+  return unsettled().members().front();
 }
 
 ModuleSet Attempt::silent_for(Duration span) const {
@@ -322,7 +327,7 @@ void Attempt::abandon(Reason reason) {
 void Attempt::advance() {
   // The shedding rule. When most front-ends are short of room, one that overflows sheds the train
   // for all of them. Otherwise each would drop other trains, and all would be partial.
-  if (phase_ <= Phase::processing && !overflowed_.empty() && most_are_pressed()) {
+  if (phase_ <= Phase::processing && !(overflowed_ - stragglers_).empty() && most_are_pressed()) {
     is_shed_ = true;
     const Reason first = why_lacking_.reason();
     abandon(std::ranges::count(kNoBuilder, first) != 0 ? first : Reason::overload);

@@ -64,6 +64,8 @@ class Attempt {
   // `is_new`: the link to that front-end is younger than the train.
   void on_lack(unsigned module, const Lack& lack, bool is_new);
   void on_later(unsigned module) { delayed_.insert(module); }
+  // The front-ends are short of room because this module keeps the builder's memory full.
+  void on_straggler(unsigned module) { stragglers_.insert(module); }
   void on_link(unsigned module, bool up);
   void on_outbid();
   void on_assign(unsigned module, Assignment assignment);
@@ -106,6 +108,8 @@ class Attempt {
   // It is a copy of a train that another builder still holds.
   [[nodiscard]] bool is_spare() const { return is_copy_ && most_assign(Assignment::second); }
   [[nodiscard]] bool most_are_pressed() const { return pressed_.size() * 2 > shape_.modules; }
+  // The one module that it still waits for, if it has pulled the others.
+  [[nodiscard]] std::optional<unsigned> last_awaited() const;
 
  private:
   // One module's packed fragment, as it arrives.
@@ -161,6 +165,7 @@ class Attempt {
   ModuleSet pressed_;     // Their front-ends are short of room.
   ModuleSet delayed_;     // Their front-ends have said "later".
   ModuleSet overflowed_;  // Their front-ends could not keep the fragment.
+  ModuleSet stragglers_;  // Their overflow is no sign of an overload.
   ModuleCauses why_lacking_;
   std::map<std::uint32_t, std::uint32_t> lost_packets_;  // By module.
   Instant outbid_until_{};

@@ -310,6 +310,19 @@ bool Builder::can_promise(const Offer& offer, const Quote& quote) const {
   return quote.room != Quote::Room::none && (wait <= 0ns || wait + train_time <= offer.keep);
 }
 
+// A module that alone is awaited by trains which hold half of the memory. Healthy front-ends then
+// queue for room, though the builders have time to spare.
+std::optional<unsigned> Builder::straggler() const {
+  std::map<unsigned, std::uint64_t> held;
+  for (const auto& [attempt, reserved] : attempts_ | std::views::values) {
+    const std::optional<unsigned> module = attempt.last_awaited();
+    if (!module) continue;
+    held[*module] += reserved;
+    if (2 * held[*module] + reserved > config_.hall.builder_memory_bytes) return module;
+  }
+  return std::nullopt;
+}
+
 // Copies give way to a new train, the newest first.
 void Builder::make_room(std::uint64_t bytes) {
   while (reserved_ + bytes > config_.hall.builder_memory_bytes) {
@@ -329,6 +342,7 @@ Builder::Attempts::iterator Builder::begin_attempt(const Run& run, TrainId train
                                  Open{Attempt(context_, run, train, is_copy), memory_for(run)})
                         .first;
   reserved_ += open->second.reserved;
+  if (const auto module = straggler()) open->second.attempt.on_straggler(*module);
   return open;
 }
 

@@ -59,6 +59,7 @@ class Builder : public Node {
 
   [[nodiscard]] bool can_build(const Run& run, TrainId train);
   [[nodiscard]] Quote quote();
+  [[nodiscard]] std::optional<unsigned> straggler() const;
   [[nodiscard]] bool can_promise(const Offer& offer, const Quote& quote) const;
   void make_room(std::uint64_t bytes);
   [[nodiscard]] std::uint64_t memory_for(const Run& run) const;

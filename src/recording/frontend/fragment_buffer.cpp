@@ -1,6 +1,16 @@
 #include "frontend/fragment_buffer.h"
 
 namespace trainline {
+namespace {
+
+// Its builder has all the other modules, and has not been sent any of this one.
+bool holds_up_its_train(const Fragment& fragment) {
+  return !fragment.being_pulled() && std::ranges::any_of(fragment.claimants, [](const auto& it) {
+    return it.second.claim.coming == 1 && it.second.claim.whole > 0;
+  });
+}
+
+}  // namespace
 
 FragmentBuffer::FragmentBuffer(Host& host, const Config& config, TrainLog& log)
     : host_(host),
@@ -72,6 +82,12 @@ std::optional<TrainKey> FragmentBuffer::choose_held_victim() const {
 std::optional<TrainKey> FragmentBuffer::choose_victim(bool catching_up) {
   ++overflows_;
   last_overflow_ = host_.now();
+  // Trains that wait only for this module fill the builders' memory, and so keep later ones out.
+  if (!catching_up && is_alone_in_falling_behind()) {
+    for (const auto& [train, fragment] : present_) {
+      if (holds_up_its_train(*fragment)) return train;
+    }
+  }
   auto victim = std::ranges::find_if(present_, [](const auto& entry) {
     return entry.second->claimants.empty() && !entry.second->search.offered_to;
   });

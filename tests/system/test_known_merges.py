@@ -1,0 +1,100 @@
+"""Open bugs of a run that went on in two catalogs. See the README's known issues."""
+
+import shutil
+import subprocess
+
+import archives
+from test_known_gaps_catalog import LOW, happens, record, tiny
+from test_known_requests import known
+from test_one_catalog import CONTROL, samples
+from test_stale_catalog import copy_folders
+
+from trainline_check.rig import faults
+from trainline_check.rig.archive import listed
+from trainline_check.rig.waiting import wait_for
+
+RESTORED = [*CONTROL, *LOW]
+
+
+def saved(hall):
+    return {row["train_id"] for row in hall.cli("ledger", 1).lines() if row["outcome"] != "lost"}
+
+
+def end_run_after_a_backup(hall, trains, *options):
+    """Returns the run's last train."""
+    hall.cli("run", "start", *options).ok()
+    wait_for("a train", lambda: saved(hall))
+    with faults.paused(hall, *RESTORED):
+        copy_folders(hall, RESTORED)
+    wait_for("more trains", lambda: len(saved(hall)) > trains)
+    hall.cli("run", "stop").ok()
+    return hall.cli("run", "wait", 1).one()["last_train"]
+
+
+def free(hall):
+    archives.free(hall, 1)
+    for node in hall.spec.nodes("storage"):
+        subprocess.run(["mount", "-o", "remount,size=2G", hall.folders[node]], check=True)
+
+
+def go_on_from_the_backup(hall, end):
+    """Returns trains that were saved beyond `end`. Only storage-2, which stays down, knows it."""
+    record(hall, "--sample", "forgotten")
+    hall.kill_everything()
+    for node in RESTORED:
+        shutil.rmtree(hall.folders[node], ignore_errors=True)  # It may be a mount point.
+        shutil.copytree(hall.folder / f"old-{node}", hall.folders[node], dirs_exist_ok=True)
+    hall.revive(*(node for node in hall.spec.nodes() if node != "storage-2"))
+    return wait_for("the run to go on", lambda: {it for it in saved(hall) if it > end}, 30)
+
+
+def merge(hall):
+    hall.revive("storage-2")
+    wait_for("the merge", lambda: "forgotten" in samples(hall))
+
+
+def keeps_trains_beyond(hall, end):
+    beyond = go_on_from_the_backup(hall, end)
+    hall.cli("run", "stop").ok()
+    merge(hall)
+    return happens(lambda: beyond <= saved(hall), 10)
+
+
+@known("a dark run that has given constants is not reopened")
+def test_a_merge_keeps_trains_beyond_the_end_of_a_dark_run(rig):
+    hall = rig.start(tiny(rig, storage=3), dark=False)
+    assert keeps_trains_beyond(hall, end_run_after_a_backup(hall, 60, "--dark", "--trains", 1000))
+
+
+@known("a range that has been freed is not reopened")
+def test_a_merge_keeps_trains_beyond_the_end_of_a_freed_run(rig):
+    hall, _ = archives.start(rig, rate_hz=10, trains_per_file=256)
+    end = end_run_after_a_backup(hall, 60)
+    free(hall)
+    assert keeps_trains_beyond(hall, end)
+
+
+@known("nothing keeps the weaker side's ledger of a sealed range")
+def test_a_merge_keeps_sealed_trains_that_the_other_side_calls_lost(rig):
+    """With one module, the parity that storage-2 keeps is enough to give them."""
+    hall = rig.start(tiny(rig, storage=3, trains_per_file=8), dark=False)
+    end = end_run_after_a_backup(hall, 24)
+    told = saved(hall)
+    go_on_from_the_backup(hall, end)
+    hall.cli("run", "wait", 1)
+    called_lost = told - saved(hall)
+    merge(hall)
+    assert happens(lambda: called_lost & saved(hall), 10)
+
+
+@known("the archive's file has trains that the prevailing ledger lacks")
+def test_a_run_that_both_sides_have_freed_in_part_is_archived_after_a_merge(rig):
+    hall, _ = archives.start(rig, rate_hz=10, trains_per_file=8)
+    end = end_run_after_a_backup(hall, 16)
+    free(hall)
+    go_on_from_the_backup(hall, end)
+    hall.cli("run", "wait", 1)
+    archives.shrink_disks(hall)
+    wait_for("the later ranges to be freed", lambda: listed(hall, 1)["freed_trains"] > 60, 20)
+    merge(hall)
+    assert happens(lambda: listed(hall, 1)["archived"], 10)
