@@ -10,3 +10,5 @@ A model that was testing the operator's tools of release 0.3.1 found these. The 
 | Run 102 followed run 1 after two nodes were added while the hall was down | New nodes looked like lost disks | No numbers are skipped if all nodes are up, and all that the newest run knew have their folders |
 
 **Cost.** A node with a new host is turned away until the others have reloaded, which `up` sees to. A dead storage node can be removed only once the others have rebuilt its share.
+
+**A slip in the second fix.** Another model, which was testing it, gave a machine another name in `[hosts]` while its nodes ran. `reload` succeeded, but their next calls were turned away, and runs hung. A caller had worked out its own host only once. It now does so again on each reload.

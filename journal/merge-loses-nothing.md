@@ -22,3 +22,5 @@ Copies of release 0.3.1 are merged as they were then, so that its logs give the 
 - A range that has been freed is not reopened, nor is a dark run that has given constants.
 - A train that the prevailing side calls lost stays so if either side has archived its range. `ReopenRange` could bring that side's ledger back, but nothing keeps the other's.
 - An export is still stuck if the two ledgers of a freed range name the same attempts for only some trains. The hall and the archive then each have part of the file, and no exporter can join them.
+
+The wider gap made one seed of the simulator time out, since its other hall has a folder for every run number. Leaving most of them out would also have left out those of forgotten runs. The cause was the simulated disk, which went through all its files to list one run's. It no longer does, and the workload is as it was.

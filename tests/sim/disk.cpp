@@ -1,6 +1,7 @@
 #include "sim/disk.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <stdexcept>
 #include <utility>
@@ -19,6 +20,14 @@ std::uint64_t bytes_of(const Disk::File& file) {
     bytes += Disk::kPageBytes + record.piece.bytes.size();
   }
   return bytes;
+}
+
+std::vector<RangeKey> ranges_in(const auto& files) {
+  std::vector<RangeKey> found;
+  for (const auto& [name, file] : files) {
+    if (found.empty() || found.back() != name.range) found.push_back(name.range);
+  }
+  return found;
 }
 
 }  // namespace
@@ -152,11 +161,7 @@ void Disk::begin_read() {
 
 std::vector<RangeKey> Disk::ranges() {
   begin_read();
-  std::vector<RangeKey> found;
-  for (const auto& [name, file] : image_.files) {
-    if (found.empty() || found.back() != name.range) found.push_back(name.range);
-  }
-  return found;
+  return ranges_in(image_.files);
 }
 
 void Disk::store(std::span<const Piece> pieces) {
@@ -319,9 +324,9 @@ std::vector<RunId> Disk::run_folders() {
 }
 
 std::vector<RangeKey> Disk::ranges_of(RunId run) {
-  std::vector<RangeKey> found = ranges();
-  std::erase_if(found, [run](RangeKey range) { return range.run != run; });
-  return found;
+  begin_read();
+  return ranges_in(std::ranges::subrange(image_.files.lower_bound({{run, 0}, {}}),
+                                         image_.files.lower_bound({{RunId{raw(run) + 1}, 0}, {}})));
 }
 
 std::optional<RunLabel> Disk::run_label(RunId run) {

@@ -55,10 +55,6 @@ Disk::Image another_halls(Hall& hall, unsigned node) {
   Disk::Image image{.label = DiskLabel{other, node, DiskId{1}}, .is_strangers = true};
   for (unsigned number = 1; number <= raw(hall.catalog().newest_run()) + 2; ++number) {
     const RangeKey range{RunId{number}, 0};
-    const Catalog& own = hall.catalog();
-    const bool was_skipped = range.run < own.newest_run() && own.find(range.run) == nullptr &&
-                             !own.deleted_runs().contains(range.run);
-    if (was_skipped && number > 1000) continue;  // `recover` skips tens of thousands.
     image.run_labels[range.run] = {other, RunUid{number}, first, 4};
     for (const PieceKey& key : {PieceKey{range, first, AttemptId{1}, module_part(0)},
                                 PieceKey{range, first, AttemptId{1}, parity_part(0)},

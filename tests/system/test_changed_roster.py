@@ -70,3 +70,19 @@ def test_a_replaced_storage_machine_that_boots_does_not_stand_in_for_its_success
     later = record(hall)
     for each in (run, later):
         wait_for("the rebuilt share", lambda it=each: hall.cli("verify", it).code == 0, 60)
+
+
+def test_running_nodes_whose_machine_gets_another_name_are_not_turned_away(rig):
+    hall = rig.start(tiny(rig), dark=False, apart=["storage-1"])
+    alias = HOME.replace(".0.", ".")  # The same address, in short.
+    hosts = {node: alias if host == HOME else host for node, host in hall.spec.hosts.items()}
+    edit(rig, hall, hosts=hosts)
+    wait_for("the reload", lambda: hall.cli("reload").code == 0, 60)
+    faults.kill(hall, "storage-0", "storage-1")  # So that the others must call them again.
+    hall.revive("storage-0", "storage-1")
+    hall.record_when_ready()
+    wait_for(
+        "a saved train",
+        lambda: any(row["outcome"] == "complete" for row in hall.cli("ledger", 1).lines()),
+        30,
+    )

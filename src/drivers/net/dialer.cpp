@@ -29,14 +29,13 @@ Dialer::Dialer(asio::io_context& context, const Config& config, NodeId self, Nod
                Hooks hooks)
     : self_(self),
       peer_(peer),
-      own_host_(self.role == Role::client ? 0 : host_mark(config, self)),
       hooks_(std::move(hooks)),
       credentials_(security::credentials_of(config)),
       users_(config),
       expected_hall_(config, peer),
       resolver_(context),
       socket_(context) {
-  redirect(address_of(config, peer));
+  redirect(config);
   // Nodes that share a machine can then be told apart by address, as a firewall needs.
   if (const auto own = config.hosts.find(self); own != config.hosts.end()) {
     if (const auto address = numeric(own->second); address && address->is_loopback()) {
@@ -45,7 +44,9 @@ Dialer::Dialer(asio::io_context& context, const Config& config, NodeId self, Nod
   }
 }
 
-bool Dialer::redirect(const Address& address) {
+bool Dialer::redirect(const Config& config) {
+  own_host_ = host_mark(config, self_);
+  const Address address = address_of(config, peer_);
   if (address.host == address_.host) return false;
   if (state_ != State::idle) fail("it has moved");
   late_call_.reset();

@@ -26,8 +26,8 @@ class Dialer {
 
   // Call it often for as long as there is no link to the peer.
   void poll(Instant now);
-  // Calls this address from now on. False if it already did.
-  bool redirect(const Address& address);
+  // Goes by this roster from now on, for both ends' hosts. True if the peer has moved.
+  bool redirect(const Config& config);
   // Why the last call failed, if the peer has other secrets.
   [[nodiscard]] const std::string& split() const { return split_; }
 
@@ -50,7 +50,7 @@ class Dialer {
 
   NodeId self_;
   NodeId peer_;
-  std::uint32_t own_host_;
+  std::uint32_t own_host_ = 0;
   Hooks hooks_;
   std::shared_ptr<const security::Credentials> credentials_;
   security::LocalUsers users_;

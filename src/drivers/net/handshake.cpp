@@ -35,6 +35,7 @@ Greeting greeting_between(NodeId sender, NodeId receiver, const security::Creden
 }
 
 std::uint32_t host_mark(const Config& config, NodeId node) {
+  if (node.role == Role::client) return 0;
   const std::string host = address_of(config, node).host;
   return crc32c(std::as_bytes(std::span(host))) | 1U;
 }

@@ -40,7 +40,7 @@ static_assert(sizeof(Greeting) == 72 && sizeof(Proof) == 76);
 Greeting greeting_between(NodeId sender, NodeId receiver, const security::Credentials* own,
                           security::Key* exchange_key = nullptr);
 
-// Stands for the node's host, and is never 0.
+// Stands for the node's host. Only a client's is 0.
 std::uint32_t host_mark(const Config& config, NodeId node);
 
 // Why it is no use asking this peer for a proof. Empty if it is.

@@ -149,7 +149,7 @@ class SocketHost::Loop final : public net::Link::Owner {
     node_->on_roster();
     std::vector<NodeId> gone;
     for (auto& [peer, dialer] : dialers_) {
-      if (dialer.redirect(address_of(config_, peer))) gone.push_back(peer);
+      if (dialer.redirect(config_)) gone.push_back(peer);
     }
     std::ranges::remove_copy_if(peers_ | std::views::keys, std::back_inserter(gone),
                                 std::bind_front(&Loop::belongs, this));
