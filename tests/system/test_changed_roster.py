@@ -25,7 +25,10 @@ def test_a_node_with_files_of_an_unlisted_run_is_not_called_drained(rig):
     record(hall)
     faults.kill(hall, "storage-2")
     unlisted = hall.folders["storage-2"] / "runs/r0009"
-    shutil.copytree(next(hall.folder.glob("data/storage-*/runs/r0001/*.h5")).parent, unlisted)
+    unlisted.mkdir(parents=True)
+    sealed = hall.stored_files(1)[0]  # Its running node may still remove other files.
+    for file in (sealed, *sealed.parent.glob("*.json")):
+        shutil.copy(file, unlisted)
     hall.revive("storage-2")
     expect.warning(hall, "r0009", timeout_s=60)
     drain = hall.cli("drain", "storage-2", as_json=False)
