@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import archives
 import expect
 from halls import need_privileges
-from test_survival import light, on, recorded
+from test_survival import light, on, recorded, restart
 
 from trainline_check.rig import faults
 from trainline_check.rig.archive import listed
@@ -64,3 +64,14 @@ def test_a_drain_that_a_destroyed_train_holds_up_says_so(rig):
     assert (reply.code, "too few pieces" in reply.text) == (1, True), reply.text
     hall.cli("run", "delete", run.run, "--yes").ok()
     hall.cli("drain", node).ok()
+
+
+def test_a_deleted_dark_run_keeps_no_machine_that_its_users_can_do_without(rig):
+    hall = rig.start(light(rig, **on(0, 0, 1, 1)))
+    hall.cli("drain", NODE).ok()
+    restart(rig, hall, **on(0, 0, 1))  # New runs are no longer to survive a machine.
+    run = recorded(hall, 4).run
+    hall.cli("run", "delete", 1, "--yes").ok()
+    hall.cli("drain", NEIGHBOUR, timeout_s=60).ok()
+    faults.kill(hall, NEIGHBOUR)
+    wait_for("the run to be whole", lambda: hall.cli("verify", run).code == 0)

@@ -19,6 +19,7 @@ RunSettings present_rule_for_constants(const Config& config, const Catalog& cata
                                        const Run& dark) {
   RunSettings strictest = dark.settings;
   strictest.redundancy = config.hall.redundancy || (strictest.redundancy && !dark.deleted);
+  if (dark.deleted) strictest.machines.clear();
   for (const Run& user : catalog.runs() | std::views::values) {
     if (user.deleted || user.settings.dark_run != dark.id) continue;
     strictest.redundancy |= user.settings.redundancy;
