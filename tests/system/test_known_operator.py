@@ -37,3 +37,12 @@ def test_a_freed_run_is_fetched_from_an_export_once_its_archive_is_gone(rig):
     hall.cli("export", 1, rig.folder / "export").ok()
     shutil.rmtree(archive / "r0001")
     assert hall.cli("fetch", 1, rig.folder / "out").code == 0
+
+
+@known("frames that no node has look like those that a forgotten freeing took")
+def test_verify_does_not_call_removed_frames_freed(rig):
+    hall, _ = archives.start(rig)
+    archives.await_archived(hall, run := archives.record(hall))
+    for file in (*hall.stored_files(run), *hall.folder.glob("data/*/runs/r0001/parity-*")):
+        file.unlink()
+    assert "has freed" not in hall.cli("verify", run, as_json=False).text
