@@ -173,8 +173,13 @@ void PacketSorter::add_stranger(const Header& header, unsigned port, Instant now
 
 void PacketSorter::end_strangers_burst() {
   const Burst burst = std::exchange(strangers_burst_, std::nullopt).value_or(Burst{});
+  // After a stall the ports are read in turns, so the second can repeat several IDs of the first.
+  const bool is_repeat = std::ranges::any_of(closed_, [&](const Burst& it) {
+    return it.id == burst.id &&
+           (&it == &closed_.back() || burst.began - it.began < detector_.buffer);
+  });
   if (heard_ > burst.began - detector_.beat.period / 4 || burst.placeless * 4 < packets_of(burst) ||
-      (!closed_.empty() && closed_.back().id == burst.id)) {
+      is_repeat) {
     return;
   }
   open_.push_back({burst});
