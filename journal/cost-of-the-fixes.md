@@ -10,3 +10,13 @@ The two commits took turns, 0.3.1 first. Every run saved 40 of 40 trains at 1.85
 
 Both medians lie inside the range of 0.3.1, which is too wide to show a change of under a tenth. This does not cover UDP input, `fetch`, devices, real disks or
 separate machines. Each fix's own entry gives its cost in delay or availability.
+
+The same was done again once commands waited for the catalog's copies, and etcd had its gate.
+
+| | CPU-seconds for each GB | Of those, the control nodes' | Trigger to saved, p99 (s) | Start to first trigger (s) |
+|---|---|---|---|---|
+| 0.3.1 (93543e5) | 1.86, 1.55, 1.50 | 0.091, 0.091, 0.087 | 0.58, 0.49, 0.46 | 0.25, 0.15, 0.16 |
+| da00f05 | 1.73, 1.59, 1.60 | 0.119, 0.122, 0.115 | 0.57, 0.56, 0.48 | 0.28, 0.33, 0.34 |
+
+The total and the p99 again lie inside the range of 0.3.1. The control nodes need about 30% more CPU, and a start takes about 0.16 s longer.
+A hall on one machine signs no messages, so that cost is not in these figures.
