@@ -10,6 +10,8 @@ namespace {
 constexpr std::size_t kMostWorkers = 128;  // Builders serve 256 viewers of all kinds.
 constexpr std::size_t kMostVerdicts = 20'000;
 constexpr Duration kLongestFetch = 30s;  // A train that a worker holds for longer is skipped.
+// After this node restarts, it must know the trains that were saved before it hears of a group.
+constexpr Duration kWorkersReturnWithin = 10s;
 constexpr Duration kOldest = 24h * 3650;
 
 }  // namespace
@@ -37,14 +39,14 @@ void StreamDealer::on_unlinked(NodeId peer) {
 
 void StreamDealer::on_command(const Command& command) {
   const auto* decide = std::get_if<Decide>(&command);
-  if (groups_.empty() || decide == nullptr || !decide->verdict.saved()) return;
+  if (decide == nullptr || !decide->verdict.saved()) return;
   recent_[{decide->run, decide->verdict.train}] = {decide->verdict, host_.now()};
   if (coordinates_) host_.tick_within(0s);
 }
 
 void StreamDealer::on_tick(bool coordinates) {
   coordinates_ = coordinates;
-  Duration keep{};
+  Duration keep = kWorkersReturnWithin;
   for (const StreamGroup& group : groups_ | std::views::values) {
     keep = std::max(keep, group.max_lag() + kLongestFetch);
   }

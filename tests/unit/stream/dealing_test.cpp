@@ -55,6 +55,21 @@ class World {
     return lost;
   }
 
+  // The dealer restarts, and learns of a saved train before the workers have found it again.
+  void save_one_as_the_dealer_restarts() {
+    for (unsigned step = 0; step < 50; ++step) advance();
+    const Beat beat{.period = 10 * kStep};
+    const TrainId train = beat.train_at(wall()) + 1;
+    apply(StartRun{
+        1, {.shape = {1, 1, 1, 1}, .beat = beat, .builders = 2, .storage = 3}, train, train});
+    dealers_.pop_front();
+    dealers_.emplace_front(ends_.front(), catalog_);
+    apply(Decide{RunId{1}, Verdict{train, Outcome::complete, {}, AttemptId{1}, 1, {{10, 1}}}});
+    time_ += 500ms;
+    dealers_.front().on_tick(true);
+    for (unsigned step = 0; step < 1000; ++step) advance();
+  }
+
   [[nodiscard]] const GroupState& group() const { return seats_.front().group(); }
   std::vector<TrainId> got;
   std::uint64_t told_skipped = 0;
@@ -161,6 +176,13 @@ TEST(Dealing, PatientWorkersGetEachSavedTrainOnceUnderRivalDealers) {
     expect_each_train_settled_once(world);
     EXPECT_EQ(world.group().skipped, lost);
   }
+}
+
+TEST(Dealing, ADealerThatRestartsSkipsNothingWhileItsWorkersReconnect) {
+  World world(0, kLongestStreamLag);
+  world.save_one_as_the_dealer_restarts();
+  EXPECT_EQ(world.got.size(), 1U);
+  EXPECT_EQ(world.group().skipped, 0U);
 }
 
 TEST(Dealing, WhatWaitsTooLongIsCountedOnce) {
