@@ -41,7 +41,7 @@ void StreamDealer::on_command(const Command& command) {
   const auto* decide = std::get_if<Decide>(&command);
   if (decide == nullptr || !decide->verdict.saved()) return;
   recent_[{decide->run, decide->verdict.train}] = {decide->verdict, host_.now()};
-  if (coordinates_) host_.tick_within(0s);
+  if (coordinates_ && !groups_.empty()) host_.tick_within(0s);
 }
 
 void StreamDealer::on_tick(bool coordinates) {
