@@ -15,3 +15,8 @@ A deletion now marks every such run, and they are never used again. Deletions in
 Refusing those deletions was considered. It would stop a script that deletes the oldest runs first. Refusing only the later steps could leave two runs that each forbid the other's deletion.
 
 The cost: a dark run that is under way while one of its sources is deleted is wasted, unless it replaces all of that one's parts.
+
+## `--keep hits` was refused with it
+
+A model found this by rerunning older cases. Admission read the run's new note as gains of another wavelength, so with nominal gains and no wavelength it refused `--keep hits`, which 0.3.1 took.
+It now compares wavelengths only if there is one. The run keeps its note, so no reader counts its photons. The test is `test_hits_are_kept_by_nominal_gains_with_no_wavelength`.

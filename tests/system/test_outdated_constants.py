@@ -97,3 +97,9 @@ def test_a_dark_run_that_was_given_up_gives_constants_once_all_nodes_are_back(ri
     hall.revive(*late)
     wait_for("constants", lambda: hall.cli("constants", "show").one()["dark_run"])
     assert "in use" in hall.cli("run", "wait", 1, as_json=False).text
+
+
+def test_hits_are_kept_by_nominal_gains_with_no_wavelength(rig):
+    detector = Scenes(rig, level(4000))
+    detector.take(pedestal=PEDESTAL)
+    assert len(detector.frames(detector.record("--keep", "hits"))) > 0

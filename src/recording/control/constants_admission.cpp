@@ -23,6 +23,7 @@ std::string why_energy_is_unknown(const Config& config, const Run& dark,
     return "the gains are nominal, and the energy of a photon is not known; give "
            "geometry.wavelength_angstrom or processing.adu_per_photon";
   }
+  if (!settings.geometry) return {};  // Hits are tuned by eye, so nominal gains do for them.
   const std::string misfit = why_gains_misfit(dark, settings);
   if (misfit.empty() || (!counts && settings.keep == Keep::all)) return {};
   return misfit + "; import gains for this one, or in ADU a keV";
