@@ -22,4 +22,5 @@ The first fix made the whole move in `resume`. A model that tested it found that
 No public interface tells a device whether its move will be repeated, so the fix reaches into the RunEngine.
 
 Another model found that the RunEngine drops those messages if any device's `pause` raises `NoReplayAllowed`, and the plan then went on with the motor short. So `Motor` notices whether they were taken.
-If they were not, or a release of bluesky has moved them, it makes the move in `resume`, where it cannot be paused.
+At first it then made the move in `resume`, and a third model found that Ctrl-C did not stop it. `resume` now puts the move on the RunEngine's stack of plans, which no device can clear.
+Only if a release of bluesky moves that stack too is the move made in `resume`, where it cannot be paused.

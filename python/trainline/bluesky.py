@@ -134,15 +134,31 @@ class _Messages(deque[Any]):
         return super().__iter__()
 
 
+def _engine_of(plan: Any) -> Any:
+    return plan.get_coro().cr_frame.f_locals["self"]
+
+
 def _messages_to_repeat(plan: Any) -> _Messages:
     """Those since the last checkpoint. The RunEngine has no public way to them."""
     try:
-        engine = plan.get_coro().cr_frame.f_locals["self"]
+        engine = _engine_of(plan)
         if type(engine._msg_cache) is deque:
             engine._msg_cache = _Messages(engine._msg_cache)
     except (AttributeError, KeyError):
         return _Messages()
     return engine._msg_cache if isinstance(engine._msg_cache, _Messages) else _Messages()
+
+
+def _run_next(plan: Any, messages: list[Any]) -> bool:
+    """Puts them before all else that the RunEngine is to do, as a suspender does with its own."""
+    try:
+        engine = _engine_of(plan)
+        plans, responses = engine._plan_stack, engine._response_stack
+    except (AttributeError, KeyError):
+        return False
+    plans.append(message for message in messages)
+    responses.append(None)
+    return True
 
 
 @dataclass
@@ -175,19 +191,21 @@ class Motor(Signal):
             move.pardoned = True
         self.device.call("stop")
 
+    def _messages_for(self, move: _Move) -> list[Any]:
+        from bluesky import Msg
+
+        group = f"resumed move of {self.name}"
+        return [Msg("set", self, move.value, group=group), Msg("wait", group=group)]
+
     def pause(self) -> None:
         """Has the RunEngine repeat the move that its `stop` has just cut short, also if that is
         from before the last checkpoint. A move in `resume` could not be paused."""
-        from bluesky import Msg
-
         move, self._stopped = self._stopped, None
         if not move or move.plan is not _present_plan():
             return
         messages = _messages_to_repeat(move.plan)
         if not any(it.command == "set" and it.obj is self for it in messages):
-            group = f"resumed move of {self.name}"
-            messages.appendleft(Msg("wait", group=group))
-            messages.appendleft(Msg("set", self, move.value, group=group))
+            messages.extendleft(reversed(self._messages_for(move)))
         messages.taken = False
         self._owed = move, messages
 
@@ -197,6 +215,9 @@ class Motor(Signal):
             return
         move, messages = owed
         if messages.taken or not isinstance(move.plan, asyncio.Task) or move.plan.done():
+            return
+        if _run_next(move.plan, self._messages_for(move)):
+            self._owed = None
             return
         self._move = _Move(
             move.value, self.device.set("targetPosition", move.value), plan=move.plan

@@ -20,6 +20,17 @@ def motor(rig):
     return Motor(devices[MOTOR], "x")
 
 
+def forbid_replay(motor):
+    """As a device does that the RunEngine pauses after the motor."""
+    pause = motor.pause
+
+    def and_then_the_other_devices():
+        pause()
+        raise NoReplayAllowed
+
+    motor.pause = and_then_the_other_devices
+
+
 def pause_and_resume(engine, motor, plan):
     with pytest.raises(RunEngineInterrupted):
         engine(plan)
@@ -43,8 +54,11 @@ def test_a_paused_move_arrives_before_the_plan_goes_on(motor, checkpoint):
     assert positions == [4]
 
 
-@pytest.mark.parametrize("checkpoint", [True, False])
-def test_a_resumed_move_can_be_paused_again(motor, checkpoint):
+@pytest.mark.parametrize(("checkpoint", "replay"), [(True, True), (False, True), (False, False)])
+def test_a_resumed_move_can_be_paused_again(motor, checkpoint, replay):
+    if not replay:
+        forbid_replay(motor)
+
     def plan():
         yield from stubs.abs_set(motor, 4, group="move")
         if checkpoint:
@@ -72,18 +86,12 @@ def test_a_resumed_move_can_be_paused_again(motor, checkpoint):
 
 
 def test_a_paused_move_arrives_although_another_device_forbids_a_replay(motor):
-    pause = motor.pause
-
-    def and_then_the_other_devices():
-        pause()
-        raise NoReplayAllowed
-
     def plan():
         yield from stubs.abs_set(motor, 4, group="move")
         yield from stubs.pause()
         yield from stubs.wait("move")
 
-    motor.pause = and_then_the_other_devices
+    forbid_replay(motor)
     engine = RunEngine()
     with pytest.raises(RunEngineInterrupted):
         engine(plan())
@@ -92,7 +100,10 @@ def test_a_paused_move_arrives_although_another_device_forbids_a_replay(motor):
     assert motor.device.actualPosition == 4
 
 
-def test_a_suspended_move_arrives_before_the_plan_goes_on(motor):
+@pytest.mark.parametrize("replay", [True, False])
+def test_a_suspended_move_arrives_before_the_plan_goes_on(motor, replay):
+    if not replay:
+        forbid_replay(motor)
     engine, released, positions = RunEngine(), asyncio.Event(), []
 
     async def hasten():
