@@ -1,5 +1,6 @@
 """The history is in the order in which things happened, whatever its server's clock did."""
 
+import os
 import sqlite3
 import time
 from contextlib import closing
@@ -41,3 +42,20 @@ def test_an_older_releases_values_hold_until_it_last_wrote(rig):
     away = time.time()
     hall.revive(SERVER)
     assert [motor.history("speed", at, at)[0].value for at in (resting, away)] == [5, None]
+
+
+def test_an_older_releases_values_do_not_hold_until_its_folder_was_copied(rig):
+    hall, motor = start(rig)
+    motor.set("speed", 5, timeout=60)
+    working = time.time()
+    motor.set("speed", 6, timeout=60)
+    assert motor.history("speed")
+    hall.cli("down", SERVER).ok()
+    with closing(sqlite3.connect(hall.folders[SERVER] / "history.sqlite")) as database:
+        database.execute("DROP TABLE eras")
+    away = time.time()
+    time.sleep(0.1)
+    for file in hall.folders[SERVER].iterdir():
+        os.utime(file)  # As `cp -r` does.
+    hall.revive(SERVER)
+    assert [motor.history("speed", at, at)[0].value for at in (working, away)] == [5, None]

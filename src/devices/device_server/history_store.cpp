@@ -52,17 +52,22 @@ std::vector<Reading> readings_in(std::string_view bytes, const HistoryQuery& que
 
 std::int64_t nanoseconds(WallTime time) { return time.time_since_epoch().count(); }
 
-WallTime time_of_last_write(const std::filesystem::path& database) {
-  WallTime last{};
-  for (const char* suffix : {"", "-wal"}) {
-    std::error_code error;
-    const auto time = std::filesystem::last_write_time(database.string() + suffix, error);
-    if (!error) last = std::max<WallTime>(last, std::chrono::file_clock::to_sys(time));
-  }
-  return last;
-}
-
 }  // namespace
+
+HistoryStore::FileTimes::FileTimes(const std::filesystem::path& database) {
+  const std::string name = database.filename();
+  for (const auto& entry : std::filesystem::directory_iterator(database.parent_path())) {
+    std::error_code error;
+    if (!entry.is_regular_file(error)) continue;
+    const auto written = entry.last_write_time(error);
+    if (error) continue;
+    const WallTime time = std::chrono::file_clock::to_sys(written);
+    oldest_in_folder = std::min(oldest_in_folder, time);
+    if (entry.path().filename() == name || entry.path().filename() == name + "-wal") {
+      last_written = std::max(last_written, time);
+    }
+  }
+}
 
 // One answer, as it fills.
 class HistoryStore::Page {
@@ -88,10 +93,30 @@ class HistoryStore::Page {
 
 HistoryStore::HistoryStore(const std::filesystem::path& file, std::vector<Name> slots,
                            std::uint64_t max_bytes)
-    : last_written_(time_of_last_write(file)),
+    : file_times_(file),
       database_(file, kFormat, kSchema),
       slots_(std::move(slots)),
-      max_bytes_(max_bytes) {}
+      max_bytes_(max_bytes) {
+  if (next_row() > 1 && eras().back().first_row == 0) end_older_releases_era();
+}
+
+// Its blocks tell only of its last change, which may be long before its end. The file's time tells
+// more, but only at the first opening, and not if it is of a wrong clock or of a copy. A server
+// writes some files only before its first change, so in a copy alone are all of them later.
+void HistoryStore::end_older_releases_era() {
+  WallTime changed{};
+  database_.run("SELECT max(through_ns) FROM blocks", {}, [&](const Database::Row& row) {
+    changed = WallTime(Duration(row.integer(0)));
+    return false;
+  });
+  const auto [written, oldest] = file_times_;
+  const bool tells = oldest <= changed && written < std::chrono::system_clock::now();
+  database_.run(
+      "INSERT INTO eras VALUES (0, ?, ?, 0) ON CONFLICT (first_row) "
+      "DO UPDATE SET through_ns = excluded.through_ns WHERE through_ns < ?",
+      {nanoseconds(WallTime::min()), nanoseconds(tells ? std::max(changed, written) : changed),
+       nanoseconds(changed)});
+}
 
 void HistoryStore::add_slots(const std::vector<Name>& slots) {
   slots_.insert(slots_.end(), slots.begin(), slots.end());
@@ -148,13 +173,6 @@ std::int64_t HistoryStore::next_row() {
 
 void HistoryStore::insert(const BySlot& by_slot, WallTime through, Era& era) {
   const std::int64_t row = next_row();  // It starts at 1 again if every block was pruned.
-  if (era.first_row == 0 && row > 1 && eras().back().first_row == 0) {
-    // An older release's blocks tell only of its last change, which may be long before its end.
-    // A file's time that lies ahead is of a wrong clock, and tells nothing.
-    const WallTime ended = last_written_ < era.first ? last_written_ : WallTime{};
-    database_.run("INSERT INTO eras SELECT 0, ?, max(max(through_ns), ?), 0 FROM blocks",
-                  {nanoseconds(WallTime::min()), nanoseconds(ended)});
-  }
   if (era.first_row == 0 || era.first_row > row) era.first_row = row;
   era.through = std::max(era.through, through);
   database_.run("DELETE FROM eras WHERE first_row >= ?", {era.first_row});

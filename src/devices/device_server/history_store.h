@@ -46,7 +46,13 @@ class HistoryStore {
     WallTime through = WallTime::min();
     bool continues = false;  // A step of the clock began it, so the last one's values still hold.
   };
+  struct FileTimes {
+    explicit FileTimes(const std::filesystem::path& database);
+    WallTime last_written{};
+    WallTime oldest_in_folder = WallTime::max();
+  };
 
+  void end_older_releases_era();
   std::int64_t next_row();
   void insert(const BySlot& by_slot, WallTime through, Era& era);
   std::vector<Era> eras();
@@ -57,7 +63,7 @@ class HistoryStore {
   void add_changes(const Era& era, const HistoryQuery& query, WallTime after, Page& page);
   void prune();
 
-  WallTime last_written_;  // Before this object opened it.
+  FileTimes file_times_;  // Before this object opened it.
   Database database_;
   std::vector<Name> slots_;
   std::uint64_t max_bytes_;

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "device_server/history_store.h"
 
@@ -23,9 +24,15 @@ class SteppedClock : public testing::Test {
     store_ = std::make_unique<HistoryStore>(folder_ / "history.sqlite",
                                             std::vector<HistoryStore::Name>{{"a", "x"}}, 1 << 30);
   }
-  void as_an_older_release_left_it() {
+  void as_an_older_release_left_it(std::optional<Duration> at = {}) {
     store_.reset();
     Database(folder_ / "history.sqlite", 1, "").run("DROP TABLE eras");
+    if (at) {
+      using std::chrono::file_clock;
+      std::ofstream(folder_ / "owner").close();
+      last_write_time(folder_ / "owner", file_clock::from_sys(WallTime(1s)));
+      last_write_time(folder_ / "history.sqlite", file_clock::from_sys(WallTime(*at)));
+    }
     restart();
   }
 
@@ -67,6 +74,15 @@ TEST_F(SteppedClock, WhatWasStampedAheadIsNotInForceLater) {
   EXPECT_EQ(read(105s, 115s), (Values{1, 2}));
   EXPECT_EQ(read(500s, 501s), Values{4});
   EXPECT_EQ(read(950s, 951s), Values{4});
+}
+
+TEST_F(SteppedClock, AStartThatNeverServedDoesNotMoveAnOlderReleasesEnd) {
+  for (const auto wall : {100s, 110s}) change_at(wall);
+  as_an_older_release_left_it(200s);
+  restart();
+  change_at(std::chrono::system_clock::now().time_since_epoch() + 1h);
+  EXPECT_EQ(read(150s, 150s), Values{2});
+  EXPECT_EQ(read(250s, 250s), Values{kUnknown});
 }
 
 TEST_F(SteppedClock, ALifeThatBeganInThePastHidesNothing) {
