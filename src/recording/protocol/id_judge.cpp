@@ -46,6 +46,11 @@ std::optional<IdRuling> IdJudge::rule(unsigned module, const IdReport& report, b
   own.ids = report.ids;
   own.clock_ahead.push_back(report.now - wall);
   if (own.clock_ahead.size() > kClockSamples) own.clock_ahead.pop_front();
+  const auto lead = own.ids ? counter_lead(detector_.beat, *own.ids) : std::nullopt;
+  if (std::exchange(own.lead, lead) != lead) {
+    own.right_since.reset();
+    own.is_proven = false;
+  }
   if (!own.ids) return std::nullopt;
   if (own.ids->standing != IdStretch::Standing::unchecked) {
     own.ruled = own.ids;
@@ -63,7 +68,31 @@ std::optional<IdRuling> IdJudge::rule(unsigned module, const IdReport& report, b
     if (each.clock_ahead.empty()) continue;
     witness = {each.ids, each.clock_ahead.back(), std::ranges::max(each.clock_ahead)};
   }
-  return rule_on_ids(detector_, witnesses, own_at, in_run);
+  const std::optional<IdRuling> ruling = rule_on_ids(detector_, witnesses, own_at, in_run);
+  return ruling && may_be_passing(own, ruling->off_by, now) ? std::nullopt : ruling;
+}
+
+// If two modules' counters differ, only the arrivals vouch for their IDs. Their reports are of
+// different trains, so a shift of all arrivals tells against one until both have been renewed.
+bool IdJudge::may_be_passing(Module& own, std::int64_t off_by, Instant now) {
+  if (off_by == 0) {
+    own.wrong_since.reset();
+    own.right_since = own.right_since.value_or(now);
+    own.is_proven = now - *own.right_since >= kReportsRenewedIn;
+    return false;
+  }
+  const Instant since = own.wrong_since.value_or(now);
+  own.wrong_since = since;
+  const auto may_explain = [&](const Module& other) {
+    if (!other.is_proven || !other.lead || !own.lead || other.lead == own.lead) return false;
+    // Counters need not differ by whole trains.
+    const std::uint64_t step = detector_.beat.step;
+    const std::uint64_t rest = *other.lead - *own.lead - static_cast<std::uint64_t>(off_by);
+    return rest + step <= 2 * step && other.heard - since < kReportsRenewedIn;
+  };
+  own.is_proven = own.is_proven && std::ranges::any_of(modules_, may_explain);
+  if (!own.is_proven) own.right_since.reset();
+  return own.is_proven;
 }
 
 }  // namespace trainline

@@ -23,9 +23,15 @@ class IdJudge {
   struct Module {
     Instant heard;
     std::optional<IdStretch> ids;
-    std::optional<IdStretch> ruled;    // The last that was believed or refuted.
-    std::deque<Duration> clock_ahead;  // By each of its last reports.
+    std::optional<IdStretch> ruled;      // The last that was believed or refuted.
+    std::deque<Duration> clock_ahead;    // By each of its last reports.
+    std::optional<std::uint64_t> lead;   // As by counter_lead.
+    std::optional<Instant> right_since;  // With that lead.
+    bool is_proven = false;              // It has been right for too long to be chance.
+    std::optional<Instant> wrong_since;
   };
+
+  bool may_be_passing(Module& own, std::int64_t off_by, Instant now);
 
   const DetectorConfig& detector_;
   std::vector<Module> modules_;

@@ -154,6 +154,11 @@ bool headers_agree(const Beat& beat, const IdStretch& one, const IdStretch& othe
          (has_feed ? beat.period / 10 : same_trigger_within(beat.period));
 }
 
+std::optional<std::uint64_t> counter_lead(const Beat& beat, const IdStretch& ids) {
+  if (ids.frames == 0 || !has_ids_of_its_own(ids, beat)) return std::nullopt;
+  return ids.newest_frame / ids.frames * beat.step - raw(ids.newest.train);
+}
+
 std::optional<IdRuling> rule_on_ids(const DetectorConfig& detector,
                                     std::span<const IdWitness> witnesses, std::size_t own,
                                     bool in_run) {

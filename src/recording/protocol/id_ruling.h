@@ -26,6 +26,10 @@ inline Duration same_trigger_within(Duration period) {
 // Whether the packets themselves show that two modules give each trigger the same ID.
 bool headers_agree(const Beat& beat, const IdStretch& one, const IdStretch& other);
 
+// The ID that the module's counter gives its trains, less their own, modulo 2^64. Nothing with no
+// timing feed.
+std::optional<std::uint64_t> counter_lead(const Beat& beat, const IdStretch& ids);
+
 // Whether `witnesses[own]` gives each trigger the ID that most modules give it. Nothing if too few
 // can be compared with it yet.
 //

@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t kMostPast = 64;
 constexpr Duration kLookEvery = 1ms;
 constexpr std::uint64_t kFrameNumbers = 1ULL << 62U;  // So that their differences fit.
+constexpr int kRestOverSpacing = 4;
 
 // These are for packets with no timestamps, where a hold-up on the way looks like a rest.
 constexpr unsigned kRestsToBelieve = 3;
@@ -148,6 +149,7 @@ std::optional<std::int64_t> BurstCutter::end_by_rests(Instant now) const {
   std::int64_t frames_before = 0;
   const Moment* rested = &first;
   bool is_ragged = false;  // Some rest was neither on the beat nor a pause.
+  Duration spacing{};      // The longest time between two frames so far.
   const Moment* last = &first;
   for (auto it = std::next(held_.begin()); it != held_.end(); ++it) {
     const Moment& next = it->second.moment;
@@ -155,7 +157,12 @@ std::optional<std::int64_t> BurstCutter::end_by_rests(Instant now) const {
     const bool is_hole = next.frame > before.frame + 1;
     if (is_hole && now - next.arrived <= kMostReordering) return std::nullopt;
     const bool is_in_place = start_of(next.frame) > before.frame;
-    if (!is_rest(before, next) && !(is_hole && is_in_place)) {
+    // Triggers that are close together leave little rest, but it stands out, and is where it is
+    // due.
+    const bool is_short_rest =
+        has_stamps_ && &before != &first && between(before, next) > kRestOverSpacing * spacing;
+    if (!is_rest(before, next) && !((is_hole || is_short_rest) && is_in_place)) {
+      spacing = std::max(spacing, between(before, next));
       const bool catches_up = odd != nullptr && !is_wary_ &&
                               between(first, *odd) < kLongestHoldUp &&
                               next.frame - rested->frame >= std::max(length_, odd->frame - start);
@@ -223,7 +230,9 @@ std::optional<std::int64_t> BurstCutter::end_in_long_burst(std::int64_t usual, I
   const std::int64_t frames = end - first.frame;
   if (end == usual || frames % length_ != 0) return usual;
   if (!past_.empty() && is_on_beat(gap)) {
-    if (steady_ >= kSurelyPrompt || std::cmp_equal(past_.front().cut.misfit, frames)) return end;
+    const bool is_early =
+        steady_ >= kSurelyPrompt && behind_ + period_ / 2 < period_ * (frames / length_ - 1);
+    if (is_early || std::cmp_equal(past_.front().cut.misfit, frames)) return end;
   } else if (gap < period_ * (frames / length_ + 2)) {
     return usual;
   }
@@ -259,6 +268,8 @@ void BurstCutter::cut_before(std::int64_t end, Instant now) {
   phase_ = end;
   const Instant began = held_.begin()->second.moment.arrived;
   steady_ = !past_.empty() && is_on_beat(began - past_.front().began) ? steady_ + 1 : 0;
+  if (lost_none) behind_ += began - past_.front().began - period_;
+  if (behind_ < period_ / 4 || behind_ > kLongestHoldUp) behind_ = {};
   past_.push_front({start, end, began, now, cut});
   if (past_.size() > kMostPast) past_.pop_back();
   while (!held_.empty() && held_.begin()->first < end) {

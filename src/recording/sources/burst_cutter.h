@@ -87,6 +87,7 @@ class BurstCutter {
   Instant spread_at_{};         // When the last such frame came.
   std::optional<Moment> last_;  // The frame that began last.
   unsigned steady_ = 0;         // Bursts in a row that have come a period after the one before.
+  Duration behind_{};           // What may be a hold-up, and has not been caught up.
   Instant heard_{};
   Instant looked_{};
   std::map<std::int64_t, Frame> held_;  // By number.

@@ -49,6 +49,8 @@ class PacketHall {
   // Trains come with no frame numbers or timestamps.
   void act_as_plugin() { is_plugin_ = true; }
   void stop_control() { has_control_ = false; }
+  // The front-ends take turns, so that their reports are of different trains.
+  void stagger_reports() { stagger_ = 3 * kTick; }
 
   std::vector<Stored> run() {
     const Duration end = events_.rbegin()->first + 5s;
@@ -104,7 +106,8 @@ class PacketHall {
     for (unsigned module = 0; module < frontends_.size(); ++module) {
       Front& front = *frontends_[module];
       front.sorter.advance(now());
-      if (has_control_ && (front.ids.standing().awaits_ruling() || elapsed_ % 200ms == 0s)) {
+      const bool is_due = (elapsed_ + stagger_ * module) % 200ms == 0s;
+      if (has_control_ && (front.ids.standing().awaits_ruling() || is_due)) {
         const IdReport report{wall() + clocks_ahead_[module], front.ids.standing().report()};
         if (const auto ruling = judge_.rule(module, report, true, now(), wall())) {
           front.ids.hear(*ruling, now());
@@ -123,6 +126,7 @@ class PacketHall {
   std::deque<std::vector<std::byte>> datagrams_;
   std::vector<Stored> stored_;
   Duration elapsed_{};
+  Duration stagger_{};
   IdJudge judge_{detector_, now(), wall()};
   bool has_control_ = true;
   bool is_plugin_ = false;

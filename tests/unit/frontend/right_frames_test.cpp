@@ -339,6 +339,88 @@ TEST(RightFrames, TriggersThatAreOffTheBeatCostNothing) {
   }
 }
 
+TEST(RightFrames, WithNoFeedTriggersThatComeCloseTogetherAreKept) {
+  for (const bool has_stamps : {true, false}) {
+    for (const unsigned frames : {2, 4, 16}) {
+      for (const Duration apart : {2ms, 10ms, 20ms, 27ms, 45ms}) {
+        SCOPED_TRACE(fmt::format("stamps {}, {} frames, {} ms", has_stamps, frames, apart / 1ms));
+        Script script({.frames = frames, .has_feed = false, .has_stamps = has_stamps});
+        script.trains(20);
+        script.time += 100ms - apart;
+        script.trains(15);
+        script.time -= 100ms - apart;
+        script.trains(20);
+        script.check();
+      }
+    }
+  }
+}
+
+// Each trigger is late by up to so many thousandths of a period.
+void jitter(Script& script, Duration period, unsigned per_mille, unsigned seed) {
+  std::minstd_rand random(seed);
+  for (int train = 0; train < 400; ++train) {
+    const Duration late = period * static_cast<int>(random() % per_mille) / 1000;
+    script.time += late;
+    script.trains(1);
+    script.time -= late;
+  }
+}
+
+TEST(RightFrames, WithNoFeedTriggersThatJitterByNearlyHalfAPeriodAreKept) {
+  for (const Duration period : {100ms, 10ms}) {
+    for (unsigned seed = 1; seed <= 6; ++seed) {
+      SCOPED_TRACE(fmt::format("{} ms, seed {}", period / 1ms, seed));
+      Script script(
+          {.modules = seed % 3 + 1, .period = period, .has_feed = false, .has_stamps = true});
+      script.hall.stagger_reports();
+      script.trains(2s / period);
+      jitter(script, period, 900, seed);
+      script.check();
+    }
+  }
+}
+
+TEST(RightFrames, ASteadyDelayOfAllPacketsThatEndsAtOnceCostsNothing) {
+  for (const bool has_feed : {true, false}) {
+    for (const Duration period : {100ms, 10ms}) {
+      for (const int periods : {1, 2, 3}) {
+        SCOPED_TRACE(fmt::format("feed {}, {} periods of {} ms", has_feed, periods, period / 1ms));
+        Script script({.period = period, .has_feed = has_feed});
+        if (has_feed) script.quirks[0].counter_offset = 4L * periods;
+        script.hall.stagger_reports();
+        for (int turn = 0; turn < 9; ++turn) {
+          script.trains(1600ms / period + turn);
+          // The last delayed train has come before the first that is not.
+          for (int left = turn % 2 == 0 ? 0 : periods; left > 0; --left) {
+            script.time -= period - 100us;
+            script.trains(1);
+          }
+          if (turn % 2 == 0) script.time += period * periods;
+        }
+        script.trains(20);
+        script.check();
+      }
+    }
+  }
+}
+
+TEST(RightFrames, JitterDoesNotRefuteAModuleWhoseCounterDiffersByAFewTrains) {
+  for (const bool has_stamps : {true, false}) {
+    for (const Duration period : {1000ms, 100ms, 10ms}) {
+      for (unsigned seed = 1; seed <= 8; ++seed) {
+        SCOPED_TRACE(fmt::format("stamps {}, {} ms, seed {}", has_stamps, period / 1ms, seed));
+        Script script({.modules = 2 + seed % 2, .period = period, .has_stamps = has_stamps});
+        script.quirks[0].counter_offset = 4;
+        script.hall.stagger_reports();
+        script.trains(3s / period);
+        jitter(script, period, seed <= 4 ? 600 : 900, seed);
+        script.check();
+      }
+    }
+  }
+}
+
 TEST(RightFrames, ASilentModuleDoesNotOutvoteOneWhoseRateIsALittleOff) {
   Script script({.modules = 2, .has_feed = false, .has_stamps = true});
   for (int train = 0; train < 80; ++train) {
