@@ -8,7 +8,7 @@ A model that had not written the code found both, by stalling the sender and the
 
 **Cause.** The front-ends had not yet found the new time, so the coordinator ended the pause with the old one, by which the trains were too late.
 
-**Fix.** If the old time would save none of them, it waits for a whole buffer of trains. A longer unsteady stretch still costs trains.
+**Fix.** If the old time would save none of them, it waits for a whole buffer of trains. For a longer unsteady stretch, see [times-off-the-beat.md](times-off-the-beat.md).
 
 **Test.** `test_trains_that_come_unsteadily_after_a_long_pause_are_kept`.
 

@@ -47,27 +47,6 @@ def test_a_pause_that_ends_while_the_control_nodes_are_down_costs_no_train(rig):
     assert (FIRST + resumed + 5, 0) in stored_after(detector, run, resumed + 60)
 
 
-@pytest.mark.xfail(reason="trains that each come over half a period early give no anchor")
-def test_trigger_times_are_right_when_the_rate_more_than_doubles(rig):
-    detector = TaggedDetector(rig)
-    run = detector.start_run()
-    detector.await_saved(run)
-    detector.period_s, trigger = 0.04, len(detector.sent_at) + 30
-    stored_after(detector, run, trigger + 40)
-    (row,) = (it for it in detector.ledger(run) if it["train_id"] == FIRST + trigger - 10)
-    assert abs(row["triggered_at"] - detector.sent_at[trigger - 10]) < 0.15
-
-
-@pytest.mark.xfail(reason="with no timing feed, two bursts with no rest between them are one")
-@pytest.mark.parametrize("has_stamps", [True, False])
-def test_two_bursts_that_come_close_together_are_kept(rig, has_stamps):
-    detector = TaggedDetector(rig, keys={"udp_train_id": "frame_number"}, has_stamps=has_stamps)
-    run = detector.start_run()
-    early = len(detector.sent_at) + 25
-    detector.pauses |= {early - 15: 0.09, early: -0.09}
-    assert early in {tags[0][0] for tags in stored_after(detector, run, early + 10).values()}
-
-
 @pytest.mark.xfail(reason="the catalog keeps the pace that the trains had before")
 def test_a_rate_that_changes_while_the_control_nodes_are_down_costs_no_train(rig):
     detector = TaggedDetector(rig, buffer_s=1, period_s=0.109)

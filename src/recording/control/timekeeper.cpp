@@ -227,6 +227,7 @@ std::string Timekeeper::hindrance() const {
   const bool is_known =
       !known.paused && !known.beat.anchors.empty() && known.beat.period == period_ &&
       is_in_step(*majority_, known.beat) &&
+      abs(known.beat.pace_of(known.beat.anchors.back()) - period_) <= period_ / 9 &&
       abs(lag(*majority_, known.beat)) <= std::max(period_ / 2, kClockNoise / 5) &&
       majority_->ids.newest.time - known.beat.trigger_of(majority_->ids.newest.train) <=
           std::max(period_ / 2, kClockNoise);

@@ -10,6 +10,12 @@ constexpr std::size_t kTrainsToAnchor = 3;  // Fewer may just have been held up 
 constexpr Duration kLongestHoldUp = 500ms;
 constexpr std::size_t kMostResumptions = 16;
 constexpr std::size_t kPacesToBelieve = 3;
+constexpr std::size_t kMostOffBeat = 2048;
+constexpr int kMostSpeedUp = 16;
+
+bool is_too_fast(Duration pace, Duration period) {
+  return pace > 0ns && pace < period - period / 9;
+}
 
 }  // namespace
 
@@ -53,7 +59,7 @@ bool IdFollower::believe_doubted(Instant heard) {
 void IdFollower::advance(Instant now) {
   if (anchor_ && !off_beat_.empty() && now - heard_at_ > kLongestHoldUp &&
       lateness(off_beat_.back(), *anchor_) > kLongestHoldUp) {
-    anchor_off_beat();
+    anchor_off_beat(agreeing_);
   }
 }
 
@@ -108,7 +114,7 @@ void IdFollower::believe(const Train& train, Instant now) {
   newest_ = train;
   triggers_ = 0;
   heard_at_ = now;
-  keep_time(train.arrival);
+  keep_time(train.arrival, train.stamp.has_value());
 }
 
 // A train that is late by the module's own clock too was not held up, so one is enough.
@@ -123,8 +129,11 @@ void IdFollower::follow_stamps(const Train& train, Instant now) {
     }
     return;
   }
-  const WallTime by_stamps = newest_->arrival.time + (*train.stamp - *newest_->stamp);
-  const Duration pause = lateness({train.arrival.train, by_stamps}, newest_->arrival);
+  const Duration interval = *train.stamp - *newest_->stamp;
+  follow_fast_triggers(train, interval, now);
+  const Anchor before{newest_->arrival.train, newest_->arrival.time,
+                      std::min(anchor_->pace, period_)};
+  const Duration pause = lateness({train.arrival.train, before.time + interval}, before);
   const Duration late = lateness(train.arrival, *anchor_);
   if (std::min(pause, late) <= anchor_tolerance(period_)) return;
   move_anchor(
@@ -132,21 +141,67 @@ void IdFollower::follow_stamps(const Train& train, Instant now) {
   shifted_at_ = now;
 }
 
-void IdFollower::keep_time(const Anchor& train) {
+// Only timestamps tell these from trains that catch up. Jitter cannot gain a whole period.
+void IdFollower::follow_fast_triggers(const Train& train, Duration interval, Instant now) {
+  if (!anchor_ || !newest_ || trains_between(*newest_, train) != 1) return;
+  const bool is_fast = is_too_fast(interval, period_);
+  fast_triggers_ = is_fast ? fast_triggers_ + 1 : 0;
+  fast_time_ = is_fast ? fast_time_ + interval : 0ns;
+  const WallTime expected = newest_->arrival.time - lateness(newest_->arrival, *anchor_);
+  Anchor anchor{train.arrival.train, std::min(train.arrival.time, expected + interval)};
+  if (is_fast) {
+    if (fast_triggers_ < 2 || period_ * fast_triggers_ - fast_time_ < period_ ||
+        abs(lateness(anchor, *anchor_)) <= anchor_tolerance(period_)) {
+      return;
+    }
+    anchor.pace = std::max(interval, period_ / kMostSpeedUp);
+  } else if (!is_too_fast(anchor_->pace, period_)) {
+    return;
+  }
+  move_anchor(anchor);
+  shifted_at_ = now;
+}
+
+void IdFollower::keep_time(const Anchor& train, bool has_stamp) {
   if (anchor_ && abs(lateness(train, *anchor_)) <= anchor_tolerance(period_)) {
     return off_beat_.clear();
   }
   const Duration jitter = std::max(period_ / 2, anchor_tolerance(period_));
-  if (!off_beat_.empty() && abs(lateness(train, off_beat_.back())) > jitter) off_beat_.clear();
+  // No hold-up makes a train early, so those need not keep time with each other.
+  const auto is_early = [&](const Anchor& it) { return anchor_ && lateness(it, *anchor_) < 0ns; };
+  const bool agrees = !off_beat_.empty() && (abs(lateness(train, off_beat_.back())) <= jitter ||
+                                             (is_early(train) && is_early(off_beat_.back())));
+  if (has_stamp && !agrees) off_beat_.clear();  // A pause would have shown in the timestamps.
+  agreeing_ = agrees ? agreeing_ + 1 : 1;
   off_beat_.push_back(train);
-  if (off_beat_.size() >= kTrainsToAnchor) anchor_off_beat();
+  if (off_beat_.size() > kMostOffBeat) off_beat_.pop_front();
+  const std::size_t trains = agreeing_ >= kTrainsToAnchor ? agreeing_ : trains_that_stay_late();
+  if (trains >= kTrainsToAnchor) anchor_off_beat(trains);
+}
+
+// The latest trains, if they are later than a hold-up makes them, and do not catch up.
+std::size_t IdFollower::trains_that_stay_late() const {
+  if (!anchor_) return 0;
+  std::size_t trains = 0;
+  Duration lately = Duration::max();
+  Duration earlier = Duration::max();
+  for (auto it = off_beat_.rbegin(); it != off_beat_.rend(); ++it, ++trains) {
+    const Duration late = lateness(*it, *anchor_);
+    if (late <= kLongestHoldUp) break;
+    Duration& least = off_beat_.back().time - it->time > kLongestHoldUp ? earlier : lately;
+    least = std::min(least, late);
+  }
+  return earlier - period_ / 2 <= lately ? trains : 0;
 }
 
 // Data can be late but never early, so the earliest of them tells the time best.
-void IdFollower::anchor_off_beat() {
-  const auto earliest_at = [this](Duration pace) {
-    Anchor anchor{off_beat_.front().train, off_beat_.front().time, pace};
-    for (const Anchor& other : off_beat_) anchor.time += std::min(0ns, lateness(other, anchor));
+void IdFollower::anchor_off_beat(std::size_t trains) {
+  auto first = off_beat_.end() - static_cast<std::ptrdiff_t>(trains);
+  const auto earliest_at = [&](Duration pace) {
+    Anchor anchor{first->train, first->time, pace};
+    for (auto it = first; it != off_beat_.end(); ++it) {
+      anchor.time += std::min(0ns, lateness(*it, anchor));
+    }
     return anchor;
   };
   Anchor anchor = earliest_at(anchor_.value_or(Anchor{}).pace);
@@ -161,6 +216,13 @@ void IdFollower::anchor_off_beat() {
     const bool is_steady = paces_.size() == kPacesToBelieve && high - low < change / 2 &&
                            abs(pace - period_) <= period_ / 9;
     if (is_steady) anchor = earliest_at(pace);
+    // The first trains after a pause may have been held up as well.
+    while (first != off_beat_.begin() && lateness(anchor, *anchor_) > 0ns) {
+      --first;
+      const Duration late = lateness(*first, anchor);
+      if (late < -anchor_tolerance(period_)) break;
+      anchor = {first->train, first->time - late, anchor.pace};
+    }
   }
   move_anchor(anchor);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -46,8 +47,10 @@ class IdFollower {
   [[nodiscard]] bool can_follow(const Train& earlier, const Train& later) const;
   void believe(const Train& train, Instant now);
   void follow_stamps(const Train& train, Instant now);
-  void keep_time(const Anchor& train);
-  void anchor_off_beat();
+  void follow_fast_triggers(const Train& train, Duration interval, Instant now);
+  void keep_time(const Anchor& train, bool has_stamp);
+  [[nodiscard]] std::size_t trains_that_stay_late() const;
+  void anchor_off_beat(std::size_t trains);
   void move_anchor(const Anchor& anchor);
   [[nodiscard]] Duration lateness(const Anchor& train, const Anchor& since) const;
 
@@ -62,8 +65,11 @@ class IdFollower {
   std::vector<Anchor> resumptions_;    // As in Timing.
   std::vector<Duration> paces_;        // From each of the last anchors to the next.
   std::optional<Instant> shifted_at_;  // When the anchor last moved for a jump or a pause.
-  std::vector<Anchor>
-      off_beat_;  // The latest trains, if they agree with each other but not with it.
+  std::deque<Anchor> off_beat_;        // The latest trains, as far as they do not agree with it.
+  std::size_t agreeing_ = 0;           // So many of the last of those agree with each other.
+  // The latest triggers, as far as their timestamps show a rate that is much too high.
+  std::int64_t fast_triggers_ = 0;
+  Duration fast_time_{};
 };
 
 }  // namespace trainline
