@@ -16,11 +16,6 @@ The simulator (seed 243) caught a mistake in the fix for dark runs: a merge kept
 
 Copies of release 0.3.1 are merged as they were then, so that its logs give the same catalog. Its runs do not note their newest saved train.
 
-**Left open.** `test_known_gaps_catalog.py` shows the first, and `test_known_merges.py` the others.
-
-- The wider gap only moves the limit. A real cure is to renumber a run, but its number is in every piece's key and in its files.
-- A range that has been freed is not reopened, nor is a dark run that has given constants.
-- A train that the prevailing side calls lost stays so if either side has archived its range. `ReopenRange` could bring that side's ledger back, but nothing keeps the other's.
-- An export is still stuck if the two ledgers of a freed range name the same attempts for only some trains. The hall and the archive then each have part of the file, and no exporter can join them.
+**Left open.** The wider gap only moves the limit, as `test_known_gaps_catalog.py` shows. A real cure is to renumber a run, but its number is in every piece's key and in its files. [merge-reopens-trains.md](merge-reopens-trains.md) has the trains that were still dropped.
 
 The wider gap made one seed of the simulator time out, since its other hall has a folder for every run number. Leaving most of them out would also have left out those of forgotten runs. The cause was the simulated disk, which went through all its files to list one run's. It no longer does, and the workload is as it was.

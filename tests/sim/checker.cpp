@@ -44,7 +44,7 @@ void Checker::on_command(const Command& command) {
           [&](const FreeRange& order) { saved.on_freed(order.range); },
           [&](const Retune& retune) { tunings_.push_back(retune.tuning); },
           [&](const LengthenRun& it) { finished_.erase(it.run); },
-          [&](const ReopenRange& it) { finished_.erase(it.range.run); },
+          [&](const ReopenRange&) { follow_restored_catalog(); },
           [&](const Place& place) {
             ++placings_[place.range];
             remember_ledger(place.range);

@@ -13,6 +13,8 @@
 #include "catalog/homes.h"
 #include "catalog/layout.h"
 #include "catalog/old_formats.h"
+#include "catalog/reopening.h"
+#include "catalog/run_sums.h"
 
 namespace trainline {
 namespace {
@@ -20,7 +22,6 @@ namespace {
 constexpr std::size_t kMostRemembered = 1024;  // Deleted requests, and withdrawn ones.
 constexpr std::size_t kMostTunings = 64;
 constexpr std::size_t kMostTables = 32;
-constexpr unsigned kNotesNewestSavedFrom = 5;  // Snapshots of earlier formats lack it.
 constexpr std::uint64_t kHistoryMultiplier = 0x9e3779b97f4a7c15;
 
 bool is_usable(const RunSettings& settings) {
@@ -51,39 +52,6 @@ bool is_well_formed(const Verdict& verdict, unsigned modules) {
 void remember(std::vector<std::uint64_t>& requests, std::uint64_t request) {
   if (requests.size() >= kMostRemembered) requests.erase(requests.begin());
   requests.push_back(request);
-}
-
-// With `times` -1, it takes the verdict out of the run's sums again.
-void count(Run& run, const Verdict& verdict, int times = 1) {
-  const auto add = [times](std::uint64_t& sum, std::uint64_t amount = 1) {
-    sum = times < 0 ? sum - amount : sum + amount;
-  };
-  if (verdict.outcome == Outcome::complete) {
-    add(run.tally.complete);
-  } else {
-    add(verdict.saved() ? run.tally.partial : run.tally.lost);
-    add(run.by_reason[verdict.reason]);
-    if (run.by_reason[verdict.reason] == 0) run.by_reason.erase(verdict.reason);
-  }
-  if (verdict.saved() && run.settings.ledger_format >= kNotesNewestSavedFrom) {
-    run.newest_saved = std::max(run.newest_saved, verdict.train);
-  }
-  for (unsigned module = 0; module < verdict.pieces.size(); ++module) {
-    add(run.stored_bytes, verdict.pieces[module].size);
-    if (verdict.pieces[module].size == 0) add(run.missing_by_module[module]);
-  }
-  if (run.tuning_of(verdict).revision != run.tuning_at(verdict.train).revision) {
-    add(run.filtered_by_older_tuning);
-  }
-  if (!verdict.result) return;
-  add(run.harvest.frames, verdict.result->frames);
-  add(run.harvest.hits, verdict.result->hits);
-  add(run.harvest.clipped, verdict.result->clipped);
-  add(run.harvest.uncalibrated, verdict.result->uncalibrated);
-  add(run.harvest.invalid, verdict.result->invalid);
-  for (const StageResult& stage : verdict.result->stages) {
-    if (stage.state != StageResult::State::done) add(run.harvest.stage_misses[stage.name]);
-  }
 }
 
 }  // namespace
@@ -481,7 +449,8 @@ bool Catalog::execute(const SetTable& command) {
 bool Catalog::execute(const Hold& command) {
   Placement* placement = find_placement(command.range);
   if (placement == nullptr || command.version != placement->version ||
-      !(placement->nodes - placement->holding).contains(command.node)) {
+      !(placement->nodes - placement->holding).contains(command.node) ||
+      is_contested(*find(command.range.run), command.range.index)) {
     return false;
   }
   placement->holding.insert(command.node);

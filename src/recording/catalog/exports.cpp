@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "catalog/catalog.h"
+#include "catalog/reopening.h"
 
 namespace trainline {
 namespace {
@@ -52,6 +53,11 @@ const Export* freed_to(const Run& run, std::uint32_t range) {
                                                         : find_export(run, placement->freed_for);
 }
 
+bool is_overdue(const Run& run, std::uint32_t range) {
+  return std::ranges::any_of(run.exports,
+                             [range](const Export& it) { return it.range(range).is_overdue; });
+}
+
 std::uint64_t trains_in_range(const Run& run, std::uint32_t range) {
   return run.trains_before(run.range_last(range) + 1) - run.trains_before(run.range_first(range));
 }
@@ -67,9 +73,9 @@ bool may_be_freed(const Run& run, std::uint32_t range, const Export& copy) {
   if (copy.archive == ArchiveId{} || range == RangeKey::kConstants) return false;
   const Export::Range done = copy.range(range);
   if (!done.listed || !run.is_placed(range) || run.placement(range)->is_freed()) return false;
-  if (run.range_to_reopen() == RangeKey{run.id, range}) return false;
+  if (awaits_ledger(run, range)) return false;
   // One that is overdue cannot be sealed until it is freed.
-  const bool is_final = run.archived(range) || (done.is_overdue && !run.may_change(range));
+  const bool is_final = run.archived(range) || (is_overdue(run, range) && !run.may_change(range));
   return is_final && (!run.settings.dark || run.has_constants());
 }
 

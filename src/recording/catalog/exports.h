@@ -15,6 +15,8 @@ const Export* export_in(const Run& run, std::string_view folder);  // The newest
 const Export* complete_export(const Run& run);
 // Where the range's frames are, if the hall has freed them.
 const Export* freed_to(const Run& run, std::uint32_t range);
+// It has been freed under another ledger. See Export::Range.
+bool is_overdue(const Run& run, std::uint32_t range);
 
 std::uint64_t trains_in_range(const Run& run, std::uint32_t range);
 

@@ -8,6 +8,7 @@
 #include "catalog/exports.h"
 #include "catalog/format.h"
 #include "catalog/joined_tuning.h"
+#include "catalog/reopening.h"
 
 namespace trainline {
 namespace {
@@ -51,15 +52,31 @@ TrainId newest_maybe_saved(const Run& run) {
   return newest;
 }
 
-// Moves the run's end up to `last`, unless that would change an archived range, or constants.
-bool lengthen(Run& run, TrainId last) {
-  if (!run.last || last <= *run.last || run.placements.contains(RangeKey::kConstants)) return false;
-  const std::uint32_t range = run.range_of(run.train_from(*run.last + 1)).index;
-  if (run.archived(range) || freed_to(run, range) != nullptr) return false;
-  run.placements.erase(range);
-  export_anew(run, range);
-  run.last = last;
-  return true;
+// Up to release 0.3.1, a run did not grow if that changed a freed range, or once it had constants.
+bool could_grow_of_old(const Run& run) {
+  return run.last && !run.placements.contains(RangeKey::kConstants) &&
+         freed_to(run, run.range_of(run.train_from(*run.last + 1)).index) == nullptr;
+}
+
+bool is_needed_by_any(const std::map<RunId, Run>& runs, RunId dark) {
+  return std::ranges::any_of(runs | std::views::values, [dark](const Run& run) {
+    return !run.deleted && run.settings.dark_run == dark;
+  });
+}
+
+// Those that runs of `side` have used must stay, though more trains would give other ones.
+void keep_used_constants(Run& run, const Catalog& side) {
+  const Run& other = *side.find(run.id);
+  if (run.has_constants() || !other.has_constants() ||
+      run.constants.size() != other.constants.size() || !is_needed_by_any(side.runs(), run.id)) {
+    return;
+  }
+  run.constants = other.constants;
+  Placement& placement = run.placements[RangeKey::kConstants];
+  const std::uint32_t used = placement.version;
+  placement = other.placements.at(RangeKey::kConstants);
+  placement.version = std::max(placement.version, used + 1);
+  placement.holding = {};
 }
 
 // Both sides may have used one number for different placements, and nodes hold or promise by it.
@@ -92,11 +109,8 @@ std::vector<RunId> take_back_dark_runs(std::map<RunId, Run>& runs,
 void drop_spent_dark_runs(std::map<RunId, Run>& runs, const Catalog& other) {
   std::erase_if(runs, [&](const auto& entry) {
     const RunId id = entry.first;
-    const auto needs_it = [id](const Run& run) {
-      return !run.deleted && run.settings.dark_run == id;
-    };
     return entry.second.deleted && other.deleted_runs().contains(id) && other.find(id) == nullptr &&
-           std::ranges::none_of(runs | std::views::values, needs_it);
+           !is_needed_by_any(runs, id);
   });
 }
 
@@ -204,11 +218,13 @@ void Catalog::settle_run_numbers(State& theirs) {
 }
 
 // For a run that has changed on both sides. The weightier account stands, with what the other
-// saved. Where that is only in a ledger block, the trains stay open, and are found on storage.
+// saved. Where that is only in a ledger block, the trains are opened, and are found on storage.
 void Catalog::merge_run(Run& run, Run other, bool as_of_old) {
   if (weight_of(other, run) > weight_of(run, other)) std::swap(run, other);
   run.newest_saved = std::max(run.newest_saved, other.newest_saved);
-  lengthen(run, std::max(newest_maybe_saved(other), run.newest_saved));
+  if (!as_of_old || could_grow_of_old(run)) {
+    lengthen(run, std::max(newest_maybe_saved(other), run.newest_saved));
+  }
   renumber_placements(run, other);
   for (const auto& [train, verdict] : other.verdicts) {
     const auto own = run.verdicts.find(train);
@@ -228,6 +244,7 @@ void Catalog::merge_run(Run& run, Run other, bool as_of_old) {
     }
   }
   merge_exports(run, other);
+  if (!as_of_old) contest_lost_trains(run, other);
   // Where the other side thought that the hall went down, it may have gone on until it came back.
   if (other.end_cause != EndCause::none) {
     const TrainId back = run.settings.beat.train_at(state_.confirmed_at);
@@ -276,7 +293,12 @@ void Catalog::take_in(const Catalog& other, bool by_proof, bool as_of_old) {
     if (own == nullptr || other.continues(own->last_change)) {
       state_.runs[id] = run;
     } else if (by_proof && !own->deleted && !run.deleted) {
-      merge_run(state_.runs.at(id), run, as_of_old);
+      Run account = run;
+      if (!as_of_old) {
+        keep_used_constants(account, *this);
+        keep_used_constants(state_.runs.at(id), other);
+      }
+      merge_run(state_.runs.at(id), std::move(account), as_of_old);
     }
   }
   std::vector<RunId> deleted;
@@ -351,7 +373,7 @@ bool Catalog::execute(const LengthenRun& command) {
     close_what_is_decided(*run, command.last);
     return true;
   }
-  if (!lengthen(*run, command.last)) return false;
+  if (!could_grow_of_old(*run) || !lengthen(*run, command.last)) return false;
   run->in_doubt_through = std::max(run->in_doubt_through, run->last);
   open_runs_.insert(run->id);
   return true;
@@ -359,17 +381,26 @@ bool Catalog::execute(const LengthenRun& command) {
 
 bool Catalog::execute(const ReopenRange& command) {
   Run* run = live_run(command.range.run);
-  if (run == nullptr || run->range_to_reopen() != command.range) return false;
+  if (run == nullptr || !awaits_ledger(*run, command.range.index)) return false;
   const auto block = add_part(placement(command.range)->ledger, command.offset, command.part);
   if (!block) return false;
   const auto verdicts = decode_ledger(Bytes::copy_of(*block));
   const auto readings = decode_readings(Bytes::copy_of(*block));
   if (!verdicts || !readings) return false;
+  const bool grows = run->range_to_reopen() == command.range;
+  find_placement(command.range)->sealed = true;
   for (const Verdict& verdict : *verdicts) run->verdicts[verdict.train] = verdict;
-  for (const Readings& some : *readings) run->readings[some.first] = some;
-  open_runs_.insert(run->id);
-  run->in_doubt_through = std::max(run->in_doubt_through, std::optional(run->newest_saved));
-  return lengthen(*run, run->newest_saved);
+  if (grows) {
+    run->in_doubt_through = std::max(run->in_doubt_through, std::optional(run->newest_saved));
+    lengthen(*run, run->newest_saved);
+  }
+  if (reopen_lost_trains(*run, command.range.index) || grows) {
+    for (const Readings& some : *readings) run->readings[some.first] = some;
+    open_runs_.insert(run->id);
+  } else {
+    for (const Verdict& verdict : *verdicts) run->verdicts.erase(verdict.train);
+  }
+  return true;
 }
 
 bool Catalog::execute(const GiveUp& command) {

@@ -38,9 +38,9 @@ bool Run::is_in_tune(const Verdict& verdict) const {
 }
 
 std::optional<RangeKey> Run::range_to_reopen() const {
-  if (!last || newest_saved <= *last || placements.contains(RangeKey::kConstants)) return {};
+  if (!last || newest_saved <= *last) return {};
   const RangeKey range = range_of(train_from(*last + 1));
-  if (!archived(range.index) || placement(range.index)->is_freed()) return {};
+  if (!archived(range.index)) return {};
   return range;
 }
 

@@ -69,8 +69,8 @@ class Planner {
     for (const auto& [range, placement] : run.placements) {
       const Export::Range done = copy.range(range);
       // A run that has ended may be waiting for the room to seal it.
-      const bool is_ready =
-          placement.version != 0 && (placement.sealed || run.all_decided() || done.is_overdue);
+      const bool is_ready = placement.version != 0 &&
+                            (placement.sealed || run.all_decided() || is_overdue(run, range));
       if (range == RangeKey::kConstants || done.listed || !is_ready) continue;
       if (done.written == all) {
         if (list.ranges.size() < kMostRangesInAJob) list.ranges.push_back(range);
@@ -136,9 +136,9 @@ std::vector<RangeKey> oldest_ranges(const Catalog& catalog, ArchiveId archive, c
   for (const auto& [id, run] : catalog.runs()) {
     const Export* copy = export_to(run, archive);
     if (copy == nullptr || left_out.contains(copy->id)) continue;
-    for (const auto& [range, done] : copy->ranges) {
+    for (const std::uint32_t range : copy->ranges | std::views::keys) {
       if (ranges.size() == kMostRangesInAJob) return ranges;
-      const bool is_wanted = done.is_overdue || (bytes > 0 && &run != in_use);
+      const bool is_wanted = is_overdue(run, range) || (bytes > 0 && &run != in_use);
       if (!is_wanted || !may_be_freed(run, range, *copy)) continue;
       ranges.push_back({id, range});
       bytes -= range_bytes(catalog, run);

@@ -9,6 +9,7 @@
 
 #include "catalog/layout.h"
 #include "catalog/limping.h"
+#include "catalog/reopening.h"
 #include "control/room_forecast.h"
 #include "protocol/present_rule.h"
 
@@ -110,6 +111,7 @@ void Placer::on_tick() {
       if (range.is_constants())
         rule = present_rule(config_, keeper_.catalog(), range);  // The last.
       if (placement.version == 0 && readings_.holds_back(run, index)) continue;
+      if (!placement.sealed && is_contested(run, index)) continue;
       if (proposed_at_.contains(range) ||
           (placement.sealed && placement.settled() && moving >= kMostMoving))
         continue;

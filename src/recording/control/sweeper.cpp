@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/exports.h"
 #include "catalog/module_causes.h"
 #include "control/adoption.h"
 #include "control/room_forecast.h"
@@ -381,10 +382,10 @@ std::optional<Command> Sweeper::decide(const Run& run, const Survey& survey, Sto
       adoption.modules() < so_far->second.modules) {
     return {};
   }
-  if (adoption.readable && !run.gives_up && is_unfinished(survey, *adoption.readable) &&
-      awaits_late_node(survey, {run.id, orphan.train})) {
-    return {};
-  }
+  const bool others_may_know_more =
+      is_overdue(run, survey.range.index) ||
+      (adoption.readable && !run.gives_up && is_unfinished(survey, *adoption.readable));
+  if (others_may_know_more && awaits_late_node(survey, {run.id, orphan.train})) return {};
   if (adoption.readable && salvage(run, survey, *adoption.readable)) return {};
   if (is_unproven && !run.gives_up) return {};
 
@@ -402,7 +403,7 @@ std::optional<Command> Sweeper::decide(const Run& run, const Survey& survey, Sto
   return Decide{run.id, adoption.safe.value_or(lost)};
 }
 
-// Such a node may have the modules that the others lack.
+// Such a node may have the modules that the others lack, or the ledger of freed trains.
 bool Sweeper::awaits_late_node(const Survey& survey, TrainKey train) const {
   const Duration patience = config_.recovery.patience;
   const StorageSet absent =

@@ -43,7 +43,7 @@ struct Job : std::enable_shared_from_this<Job> {
 
   void advance() {
     const Run* run = catalog.find(dark_run);
-    if (run == nullptr || run->deleted || run->settings.imported) {
+    if (run == nullptr || run->deleted || run->settings.imported || !run->all_decided()) {
       done(std::nullopt);
     } else if (pieces.size() < most_pieces && !due.empty()) {
       gather_next();

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "catalog/reopening.h"
+
 namespace trainline {
 namespace {
 
@@ -16,6 +18,10 @@ void RangeReopener::on_tick() {
   std::vector<RangeKey> ranges;
   for (const Run& run : catalog_.runs() | std::views::values) {
     if (const std::optional<RangeKey> range = run.range_to_reopen()) ranges.push_back(*range);
+    if (!run.in_doubt_through) continue;  // It has never been merged.
+    for (const std::uint32_t range : run.placements | std::views::keys) {
+      if (is_contested(run, range)) ranges.push_back({run.id, range});
+    }
   }
   if (ranges.empty()) return;
   // At random, so that a ledger which cannot be read holds up no other.
@@ -31,8 +37,9 @@ void RangeReopener::on_tick() {
 
 void RangeReopener::send_next_part(RangeKey range, const Piece& ledger) {
   const std::size_t offset = catalog_.restored_bytes(ledger.info.digest);
-  proposer_.pursue(
-      {ReopenRange{range, offset, std::string(ledger.bytes.text().substr(offset, kPartBytes))}});
+  mirror_.propose(
+      {ReopenRange{range, offset, std::string(ledger.bytes.text().substr(offset, kPartBytes))}},
+      tries_++);
 }
 
 }  // namespace trainline

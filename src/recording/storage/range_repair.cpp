@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>
 
+#include "catalog/reopening.h"
 #include "protocol/present_rule.h"
 #include "storage/calibration.h"
 
@@ -47,6 +48,7 @@ void RangeRepair::on_listed() {
     if (listing_.is_astray) return withdraw();
   }
   if (placement_.version == 0 || context_.catalog.placement(range_) == nullptr) return end();
+  if (awaits_ledger(*run(), range_.index)) return end();
   run_ = run()->uid;
   is_settled_ = placement_.settled() && can_do_without_this_node();
 
@@ -318,6 +320,9 @@ void RangeRepair::finish_files() {
 
 void RangeRepair::confirm() {
   if (!result_.obstacle.empty()) return end();
+  // A range that has been reopened counts its versions anew.
+  const Placement* latest = context_.catalog.placement(range_);
+  if (latest == nullptr || latest->ledger != placement_.ledger) return end();
   const unsigned self = context_.host.self().index;
   if (!placement_.holding.contains(self)) {
     result_.to_propose.emplace_back(Hold{range_, placement_.version, self});

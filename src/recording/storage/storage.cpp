@@ -78,6 +78,7 @@ Storage::Storage(Host& host, const Config& config, LabelledShelf& disk)
                      report.duty = duty();
                      report.position = guard_.position();
                      report.folder = folder_state();
+                     if (may_act()) freed_verdicts_.report(report.trains);
                      for (unsigned index = 0; index < config_.hall.builders; ++index) {
                        report.has_builders |= host_.linked(builder_node(index));
                      }
@@ -189,6 +190,7 @@ Duration Storage::tick() {
   if (std::exchange(must_check_everything_, false)) reconciler_.check_everything();
   sharing_.on_tick(disks_);
   reopener_.on_tick();
+  freed_verdicts_.on_tick();
   reconciler_.advance();
   if (reconciler_.is_working()) return kBusyTick;
   if (!receiver_.is_idle() || !rebuilder_.is_idle() || !server_.is_idle())
@@ -342,6 +344,8 @@ void Storage::on_stored(const PieceKey& key) {
 
 void Storage::review_everything() {
   ownership_.on_replaced();
+  reopener_.look_now();
+  freed_verdicts_.review();
   must_check_everything_ = true;
 }
 

@@ -3,6 +3,7 @@
 #include "protocol/catalog_mirror.h"
 #include "storage/catalog_guard.h"
 #include "storage/folder_ownership.h"
+#include "storage/freed_verdicts.h"
 #include "storage/pace_meter.h"
 #include "storage/piece_server.h"
 #include "storage/range_reopener.h"
@@ -82,6 +83,7 @@ class Storage : public Node {
   PieceServer server_;
   Salvage salvage_;
   RangeReopener reopener_{host_, mirror_, reader_};
+  FreedVerdicts freed_verdicts_{host_, mirror_, shelf_};
   SharingWatch sharing_{host_, config_, disk_,
                         [this](RangeKey range) { reconciler_.suspect(range); }};
   bool is_unreadable_ = false;                 // Its disk failed the last probe.

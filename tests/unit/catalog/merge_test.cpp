@@ -252,6 +252,96 @@ TEST(Merge, ARunWhoseLastRangeIsArchivedGrowsToWhatTheOtherSideSaved) {
   }
 }
 
+// Seals the run's first range, and returns what would give its ledger back.
+ReopenRange seal_first_range(Side& side) {
+  const std::string ledger(side.catalog.find(kOne)->ledger_bytes(0).text());
+  side.seal(kOne);
+  return {{kOne, 0}, 0, ledger};
+}
+
+TEST(Merge, ADarkRunGrowsAndKeepsItsConstantsWhicheverSideSavedMore) {
+  for (const unsigned more : {1, 3}) {
+    Side stopped(1);
+    stopped.confirm();
+    stopped.start(9, /*dark=*/true);
+    Side longer(2, stopped.catalog);
+    ASSERT_TRUE(stopped.apply(StopRun{kOne, TrainId{101}}));
+    for (const unsigned train : {0, 1}) stopped.save(kOne, train);
+    const ReopenRange reopen = seal_first_range(stopped);
+    ASSERT_TRUE(stopped.apply(RecordConstants{kOne, 0, {.digest = {8, 8}}}));
+    stopped.seal(kOne, RangeKey::kConstants);
+    RunSettings settings = stopped.catalog.find(kOne)->settings;
+    settings.dark = false;
+    settings.dark_run = kOne;
+    ASSERT_TRUE(stopped.apply(StartRun{7, settings, TrainId{200}, TrainId{200}}));
+    for (unsigned train = 2; train < 2 + more; ++train) longer.save(kOne, train);
+
+    for (const Catalog& catalog : merged(stopped, longer)) {
+      Side side(3, catalog);
+      side.apply(reopen);
+      const trainline::Run& run = *side.catalog.find(kOne);
+      EXPECT_EQ(run.last, TrainId{101 + more});
+      EXPECT_TRUE(run.has_constants());
+      EXPECT_EQ(run.constants[0].digest.size, 8U);
+    }
+  }
+}
+
+TEST(Merge, AFreedRangeGrowsAndIsFreedAgainOnlyWithNewFiles) {
+  Side stopped(1);
+  stopped.confirm();
+  stopped.start(9);
+  Side longer(2, stopped.catalog);
+  ASSERT_TRUE(stopped.apply(StopRun{kOne, TrainId{100}}));
+  stopped.save(kOne, 0);
+  const ReopenRange reopen = seal_first_range(stopped);
+  stopped.archive(kOne);
+  ASSERT_TRUE(stopped.free(kOne));
+  longer.save(kOne, 1);
+
+  for (const Catalog& catalog : merged(stopped, longer)) {
+    Side side(3, catalog);
+    ASSERT_TRUE(side.apply(reopen));
+    side.save(kOne, 1);
+    ASSERT_TRUE(side.apply(Place{reopen.range, 1, StorageSet::first(2)}));
+    EXPECT_FALSE(side.free(kOne));
+    side.archive(kOne);
+    EXPECT_TRUE(side.free(kOne));
+  }
+}
+
+TEST(Merge, WhatWasLostToAnOutageIsOpenedIfTheOtherSidesLedgerMayHaveIt) {
+  for (const bool is_sealed : {false, true}) {
+    Side winner(1);
+    winner.confirm();
+    winner.start(4);
+    Side other(2, winner.catalog);
+    for (const unsigned train : {2, 3}) winner.save(kOne, train);
+    winner.lose(kOne, 0, Reason::hall_down);
+    winner.lose(kOne, 1, Reason::overload);
+    const ReopenRange reopen = is_sealed ? seal_first_range(winner) : ReopenRange{};
+    other.save(kOne, 0);
+    for (const unsigned train : {1, 2, 3}) other.lose(kOne, train);
+    other.seal(kOne);
+
+    for (const Catalog& catalog : merged(winner, other)) {
+      Side side(3, catalog);
+      const trainline::Run& run = *side.catalog.find(kOne);
+      for (const unsigned node : {0, 1}) EXPECT_FALSE(side.apply(Hold{{kOne, 0}, 2, node}));
+      EXPECT_FALSE(run.finished());
+      EXPECT_EQ(side.apply(reopen), is_sealed);
+      EXPECT_FALSE(side.apply(reopen));
+      EXPECT_EQ(side.catalog.open_runs(), std::set{kOne});
+      side.save(kOne, 0);
+      side.seal(kOne);
+      EXPECT_TRUE(run.finished());
+      EXPECT_EQ(run.tally.complete, 3);
+      EXPECT_EQ(run.tally.lost, 1);
+      EXPECT_THAT(run.by_reason, testing::ElementsAre(testing::Pair(Reason::overload, 1)));
+    }
+  }
+}
+
 TEST(Merge, TheChangesOfTuningOfBothSidesAreJoined) {
   const auto region = [](const char* name) { return Region{name, 0, 0, 0, 1, 1}; };
   Side one(1);

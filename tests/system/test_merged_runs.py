@@ -1,11 +1,10 @@
-"""Open bugs of a run that went on in two catalogs. See the README's known issues."""
+"""A run that went on in two catalogs keeps what either of them saved."""
 
 import shutil
 import subprocess
 
 import archives
-from test_known_gaps_catalog import LOW, happens, record, tiny
-from test_known_requests import known
+from test_known_gaps_catalog import LOW, record, tiny
 from test_one_catalog import CONTROL, samples
 from test_stale_catalog import copy_folders
 
@@ -54,27 +53,34 @@ def merge(hall):
 
 
 def keeps_trains_beyond(hall, end):
-    beyond = go_on_from_the_backup(hall, end)
+    told = saved(hall) | go_on_from_the_backup(hall, end)
     hall.cli("run", "stop").ok()
     merge(hall)
-    return happens(lambda: beyond <= saved(hall), 10)
+    wait_for("the trains of both sides", lambda: told <= saved(hall), 90)
 
 
-@known("a dark run that has given constants is not reopened")
+def is_whole(hall):
+    hall.cli("run", "wait", 1, timeout_s=120).ok()
+    wait_for("the run to be whole", lambda: hall.cli("verify", 1).code == 0, 60)
+
+
 def test_a_merge_keeps_trains_beyond_the_end_of_a_dark_run(rig):
     hall = rig.start(tiny(rig, storage=3), dark=False)
-    assert keeps_trains_beyond(hall, end_run_after_a_backup(hall, 60, "--dark", "--trains", 1000))
+    keeps_trains_beyond(hall, end_run_after_a_backup(hall, 60, "--dark", "--trains", 1000))
+    last = max(saved(hall))
+    assert hall.cli("fetch", 1, rig.folder / "last", "--trains", f"{last}:{last}").one()["trains"]
 
 
-@known("a range that has been freed is not reopened")
 def test_a_merge_keeps_trains_beyond_the_end_of_a_freed_run(rig):
-    hall, _ = archives.start(rig, rate_hz=10, trains_per_file=256)
+    hall, archive = archives.start(rig, rate_hz=10, trains_per_file=256)
     end = end_run_after_a_backup(hall, 60)
     free(hall)
-    assert keeps_trains_beyond(hall, end)
+    keeps_trains_beyond(hall, end)
+    is_whole(hall)
+    wait_for("the archive", lambda: listed(hall, 1)["archived"], 90)
+    assert hall.cli("verify", archive / "r0001").one()["trains"] == len(saved(hall))
 
 
-@known("nothing keeps the weaker side's ledger of a sealed range")
 def test_a_merge_keeps_sealed_trains_that_the_other_side_calls_lost(rig):
     """With one module, the parity that storage-2 keeps is enough to give them."""
     hall = rig.start(tiny(rig, storage=3, trains_per_file=8), dark=False)
@@ -84,17 +90,21 @@ def test_a_merge_keeps_sealed_trains_that_the_other_side_calls_lost(rig):
     hall.cli("run", "wait", 1)
     called_lost = told - saved(hall)
     merge(hall)
-    assert happens(lambda: called_lost & saved(hall), 10)
+    wait_for("trains that were called lost", lambda: called_lost & saved(hall), 90)
 
 
-@known("the archive's file has trains that the prevailing ledger lacks")
 def test_a_run_that_both_sides_have_freed_in_part_is_archived_after_a_merge(rig):
-    hall, _ = archives.start(rig, rate_hz=10, trains_per_file=8)
+    hall, archive = archives.start(rig, rate_hz=10, trains_per_file=8)
     end = end_run_after_a_backup(hall, 16)
+    told = saved(hall)
     free(hall)
     go_on_from_the_backup(hall, end)
     hall.cli("run", "wait", 1)
+    told |= saved(hall)
     archives.shrink_disks(hall)
-    wait_for("the later ranges to be freed", lambda: listed(hall, 1)["freed_trains"] > 60, 20)
+    wait_for("the later ranges to be freed", lambda: listed(hall, 1)["freed_trains"] > 60, 60)
     merge(hall)
-    assert happens(lambda: listed(hall, 1)["archived"], 10)
+    wait_for("the archive", lambda: listed(hall, 1)["archived"], 90)
+    assert told <= saved(hall)
+    is_whole(hall)
+    assert hall.cli("verify", archive / "r0001").one()["trains"] == len(saved(hall))
