@@ -65,3 +65,19 @@ def test_many_values_that_the_ioc_rounds_are_restored(rig, monkeypatch):
     devices.timeout = 60
     devices.restore({"D": dict.fromkeys(names, 3.2)})
     assert devices.save() == {"D": dict.fromkeys(names, 3)}
+
+
+def test_a_value_that_an_unsigned_field_would_wrap_is_not_sent(rig, monkeypatch):
+    kinds = ["ao", "bi", "fanout", "mbbo", "mbboDirect"]
+    database = "".join(record(it, it, **READY) for it in kinds)
+    bits = {"mbbo.FFVL": 32, "mbbo.IVOV": 16, "mbboDirect.SHFT": 16, "mbboDirect.B1F": 8}
+    bits |= {"ao.ROFF": 32, "bi.SVAL": 32, "bi.TPRO": 8, "fanout.SELN": 16}
+    table = plain_table(**{f"v{n}": writable(pv, "integer") for n, pv in enumerate(bits)})
+    ioc, _, devices = start(rig, monkeypatch, database, table)
+    await_value(devices["D"], "status", "")
+    for n, pv in enumerate(bits):
+        devices["D"].set(f"v{n}", 1, timeout=60)
+        for value in -1, 2 ** bits[pv]:
+            with pytest.raises(trainline.Failed):
+                devices["D"].set(f"v{n}", value, timeout=60)
+        assert ioc.get(pv) == "1"

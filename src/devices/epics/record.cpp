@@ -1,6 +1,7 @@
 #include "epics/record.h"
 
 #include <fmt/format.h>
+#include <fnmatch.h>
 
 #include <algorithm>
 #include <array>
@@ -24,6 +25,16 @@ constexpr std::array<IntegerType, 6> kDisguisedTypes{{{"CHAR", -0x1p7, 0x1p7},
                                                       {"ULONG", 0, 0x1p32},
                                                       {"INT64", -0x1p63, 0x1p63},
                                                       {"UINT64", 0, 0x1p64}}};
+struct IntegerFields {
+  const char* pattern;  // Of RTYP.FIELD.
+  std::string_view type;
+};
+// Most records give such a field's range as its control limits. These of EPICS base's do not.
+constexpr std::array<IntegerFields, 4> kFieldsWithoutLimits{
+    {{"@(*.@(DISP|PROC|TPRO|UDF)|mbb[io]Direct.B?(1)[0-9A-F])", "UCHAR"},
+     {"@(mbb[io]?(Direct).SHFT|mbbo.IVOV|fanout.SELN|permissive.@(VAL|WFLG))", "USHORT"},
+     {"@(@(bi|mbb[io]?(Direct)).RVAL|?(mb)bi.SVAL|mbb[io].??VL|subArray.@(INDX|NELM))", "ULONG"},
+     {"int64*.@(VAL|SVAL|HIHI|HIGH|LOW|LOLO)", "INT64"}}};
 constexpr std::array<std::string_view, 4> kArrayRecords{"aai", "aao", "subArray", "waveform"};
 constexpr std::array<std::string_view, 9> kLoopRecords{
     "ao", "bo", "dfanout", "int64out", "longout", "lso", "mbbo", "mbboDirect", "stringout"};
@@ -37,6 +48,14 @@ std::string pv_in(const std::string& link) {
   char* after_number = nullptr;
   std::ignore = std::strtod(word.c_str(), &after_number);
   return *after_number == '\0' || word.starts_with('{') || word.starts_with('[') ? "" : word;
+}
+
+std::string_view type_of_field(const std::string& kind, const std::string& field) {
+  const std::string name = kind + '.' + field;
+  for (const auto& [pattern, type] : kFieldsWithoutLimits) {
+    if (fnmatch(pattern, name.c_str(), FNM_EXTMATCH) == 0) return type;
+  }
+  return {};
 }
 
 }  // namespace
@@ -95,13 +114,14 @@ bool Record::has_state(const std::string& kind, double index) {
 
 void Record::check_fits(const Value& value) {
   const std::vector<double> numbers = numbers_in(value);
-  if (numbers.empty() || field_of(pv_.name()) != "VAL") return;
+  if (numbers.empty()) return;
   const std::string record = kind();
-  if (!has_state(record, numbers.front())) {
+  const std::string field = field_of(pv_.name());
+  if (field == "VAL" && !has_state(record, numbers.front())) {
     throw Refusal(fmt::format("{} has no state {}", pv_.name(), numbers.front()));
   }
-  std::string held = record.starts_with("int64") ? "INT64" : "";
-  if (std::ranges::count(kArrayRecords, record) != 0) {
+  std::string held(type_of_field(record, field));
+  if (field == "VAL" && std::ranges::count(kArrayRecords, record) != 0) {
     held = std::get<std::string>(require<Refusal>(name_ + ".FTVL", Type::text));
   }
   const auto* type = std::ranges::find(kDisguisedTypes, held, &IntegerType::name);
