@@ -13,6 +13,7 @@ Settings and locks were on one disk.
 A command that changes a setting, a lock or a remembered reading finishes only once etcd has that device's values. That also closed a hole that needed no lost disk: a power cut just after a move had finished brought the motor back at an earlier position.
 Taking a folder over removes the old copy. A model that reviewed the first version saw that its other values would have come back with the next empty disk.
 A model that tested it found that a server on an empty folder reused the numbers of rounds that its absent disk had never sent, so that disk later undid newer settings. Each life now reserves its numbers in etcd.
+A model that followed up a reviewing model's lead found that the copy overruled a folder that was being taken over, if the first start was refused, as it is until a dead server is disowned. That start had already written `owner`. Such a folder now gets its owner only once the old copy is gone.
 
 ## Tests
 

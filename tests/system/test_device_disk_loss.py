@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from device_halls import trainline
 from halls import need_privileges
-from test_device_claims import SERVER, TABLE, start
+from test_device_claims import SERVER, TABLE, Twin, start
 from test_etcd_store import ask_etcd
 
 from trainline_check.rig import faults
@@ -182,3 +182,23 @@ def test_a_disk_that_is_mounted_late_undoes_no_newer_setting(rig, tmp_path):
     shutil.move(disk, folder)
     hall.revive(SERVER)
     assert (motor.speed, motor.lockedBy) == (77, "my-scan")
+
+
+def test_a_folder_is_taken_over_although_its_first_start_was_refused(rig):
+    hall, motor = start(rig, apart=[SERVER])
+    twin = Twin(rig, hall)
+    motor.set("speed", 2, timeout=60).wait()
+    faults.kill(hall, SERVER)
+    shutil.copytree(hall.folders[SERVER], twin.folder, ignore=shutil.ignore_patterns("owner"))
+    hall.revive(SERVER)
+    motor = trainline.connect(hall.cli.config, timeout=60)["MOTOR"]
+    motor.speed = 3
+    motor.lock("before", 3600)
+    faults.kill(hall, SERVER)
+
+    twin.assert_refused()
+    hall.cli("disown", SERVER, "--yes").ok()
+    with twin.running():
+        twin.await_up()
+        motor = trainline.connect(hall.cli.config, timeout=60)["MOTOR"]
+        assert (motor.speed, motor.lockedBy) == (2, "")

@@ -24,11 +24,12 @@ constexpr const char* kNoQuorum =
 
 ClaimKeeper::ClaimKeeper(const Config& config, const Directory& directory,
                          const std::string& server, Incarnation incarnation, ProcessIdentity holder,
-                         FolderOwner folder)
+                         FolderOwner folder, bool takes_over)
     : one_machine_(!spans_hosts(config)),
       server_(server),
       prefix_(fmt::format("{}/{:016x}/", server, raw(incarnation))),
       holder_(std::move(holder)),
+      takes_over_(takes_over),
       sets_{make_set(0, directory, directory.hosted_by(server))},
       folder_(std::move(folder)),
       registry_(config),
@@ -124,13 +125,19 @@ std::string ClaimKeeper::secure_all() {
 
 bool ClaimKeeper::owns_folder() {
   const std::lock_guard lock(registry_mutex_);
-  if (folder_checked_) return true;
+  if (!token_.empty()) return true;
   const bool unowned = folder_.token().empty();
   const std::string token = registry_.folder_token(
       server_, unowned ? fmt::format("{:016x}", random_id()) : folder_.token());
-  if (unowned) folder_.adopt(token);
-  folder_checked_ = token == folder_.token();
-  return folder_checked_;
+  if (!unowned && token != folder_.token()) return false;
+  if (unowned && !takes_over_) folder_.adopt(token);
+  token_ = token;
+  return true;
+}
+
+void ClaimKeeper::finish_takeover() {
+  const std::lock_guard lock(registry_mutex_);
+  folder_.adopt(token_);
 }
 
 // Of two servers that share a device, the one whose last claim is later sees all of the other's.

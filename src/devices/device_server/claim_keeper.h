@@ -26,10 +26,13 @@ class ClaimKeeper {
   };
 
   ClaimKeeper(const Config& config, const Directory& directory, const std::string& server,
-              Incarnation incarnation, ProcessIdentity holder, FolderOwner folder);
+              Incarnation incarnation, ProcessIdentity holder, FolderOwner folder, bool takes_over);
 
   // Once held, it stays so, whatever the network does, unless the server is disowned and replaced.
   [[nodiscard]] Status status();
+  // A folder that is taken over gets its owner only by this call, so that a start which fails
+  // earlier leaves the takeover to the next. Call once it is held. Throws std::runtime_error.
+  void finish_takeover();
   // Claims more devices, once it is held. Returns why they cannot be had for now, or "". Blocks.
   std::string extend(const Directory& directory, std::vector<Directory::Entry> devices);
   // Call when no driver is left, or ever will be. If the registry is out of reach, the claims stay.
@@ -57,11 +60,12 @@ class ClaimKeeper {
   const std::string server_;
   const std::string prefix_;  // Of this incarnation's keys.
   const ProcessIdentity holder_;
+  const bool takes_over_;
 
   std::mutex registry_mutex_;
   std::vector<ClaimSet> sets_;
   FolderOwner folder_;
-  bool folder_checked_ = false;
+  std::string token_;  // The registry's, once the folder has been checked against it.
   Registry registry_;
 
   std::mutex mutex_;

@@ -52,7 +52,8 @@ class Server::Parts {
     history_writer_.emplace(std::move(history), settings_, std::bind_front(&Parts::answer, this));
     bus_.emplace(config, Bus::Kind::server, name, std::bind_front(&Parts::on_messages, this));
     bus_->listen();
-    claim_keeper_.emplace(config, Directory(config), name, incarnation_, holder_, folder_owner_);
+    claim_keeper_.emplace(config, Directory(config), name, incarnation_, holder_, folder_owner_,
+                          takes_over_);
     ticker_ = std::jthread([this, first = std::move(added.devices)](const std::stop_token& stop) {
       keep_house(stop, first);
     });
@@ -97,6 +98,8 @@ class Server::Parts {
   // What earlier lives stored, until the devices have taken it.
   std::map<std::string, SettingsStore::Values> stored_ = settings_.load();
   StopMark stop_mark_;
+  // An operator has removed the owner of a folder that has some devices' values.
+  const bool takes_over_ = folder_owner_.token().empty() && stored_.size() > 1;
   SettingsCopy settings_copy_;
   Syncer syncer_{[this] { settings_copy_.sync(); }};
   AppliedLog applied_log_;
@@ -193,11 +196,10 @@ void Server::Parts::start(const std::vector<HostedDevice*>& devices) {
 
 // False if the control nodes are out of reach.
 bool Server::Parts::restore_settings() {
-  // An operator has removed the owner of a folder that has some devices' values.
-  const bool taken_over = folder_owner_.token().empty() && stored_.size() > 1;
   try {
     stop_mark_.reconcile();
-    settings_copy_.reconcile(stored_, taken_over);
+    settings_copy_.reconcile(stored_, takes_over_);
+    if (takes_over_) claim_keeper_->finish_takeover();
   } catch (const std::runtime_error& error) {
     const std::lock_guard lock(mutex_);
     copy_failure_ = error.what();
