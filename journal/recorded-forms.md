@@ -7,7 +7,9 @@ text was cut at a zero byte.
 One form was chosen for a whole column, and `known` did not depend on whether a value fitted it. Now each value goes to the column of its own unit and form, as
 a change of unit already did. Only runs of earlier releases still lend a unit to the stretch before. A text with a zero byte is unknown.
 
-`fetch` also spread an array over all trains in memory. It now writes a megabyte at a time. It still holds every *change* of the run.
+`fetch` also spread an array over all trains in memory. It now writes a megabyte at a time. It also held every *change* of the run, at up to 64 kB each, and so did an export.
+Beyond 16 MB, arrays now wait in a file with no name on the target's disk, each with a checksum (`tests/unit/files/array_spill_test.cpp`). Until DA01 is written, they take that much room there.
+A fetch of a run with 539 MB of arrays peaked at 199 MB instead of 640, and wrote the same bytes.
 
 Tests: `tests/system/test_recorded_forms.py`.
 

@@ -61,6 +61,7 @@ class TablesFetch final : public BatchFetch {
   bool read() {
     while (pending_readings_ || !pages_.finished()) {
       if (!pending_readings_) {
+        if (!make_room()) return false;
         std::optional<LedgerPage> page = pages_.next();
         if (!page) return false;
         range_ = page->range.index;
@@ -75,8 +76,23 @@ class TablesFetch final : public BatchFetch {
       std::optional<std::vector<Readings>> readings = pending_readings_->take();
       pending_readings_.reset();
       if (!readings) return is_unreadable_ = true;
+      arrays_->take_from(*readings);
       std::ranges::move(*readings, std::back_inserter(readings_));
     }
+    return true;
+  }
+
+  // True when the arrays so far take little memory.
+  bool make_room() {
+    if (flushed_.idle()) {
+      if (!arrays_->wants_flush()) return true;
+      flushed_.start(session_.host(), [arrays = arrays_, folder = folder()] {
+        arrays->flush(folder);
+        return true;
+      });
+    }
+    if (flushed_.result() == nullptr) return false;
+    flushed_ = {};
     return true;
   }
 
@@ -87,16 +103,19 @@ class TablesFetch final : public BatchFetch {
     part.last = batch().last;
     std::erase_if(verdicts_, [&](const Verdict& verdict) { return !part.contains(verdict.train); });
     TableForm form = has_neighbours() ? context().table_form.value_or(TableForm{}) : TableForm{};
-    written_.start(session_.host(), [folder = folder(), part = std::move(part),
-                                     sequence = batch().sequence, verdicts = std::move(verdicts_),
-                                     readings = std::move(readings_), form = std::move(form)] {
-      Tables tables{.form = form};
-      if (!readings.empty()) {
-        tables.files.push_back(export_readings(folder, part, readings, sequence, tables.form));
-      }
-      tables.files.push_back(export_ledger(folder, part, verdicts, sequence, tables.form));
-      return tables;
-    });
+    written_.start(
+        session_.host(), [folder = folder(), part = std::move(part), sequence = batch().sequence,
+                          verdicts = std::move(verdicts_), readings = std::move(readings_),
+                          arrays = arrays_, form = std::move(form)] {
+          Tables tables{.form = form};
+          if (!readings.empty()) {
+            tables.files.push_back(
+                export_readings(folder, part, readings, *arrays, sequence, tables.form));
+          }
+          arrays->clear();
+          tables.files.push_back(export_ledger(folder, part, verdicts, sequence, tables.form));
+          return tables;
+        });
   }
 
   Session& session_;
@@ -106,6 +125,8 @@ class TablesFetch final : public BatchFetch {
   bool is_unreadable_ = false;
   LedgerBlock verdicts_;
   std::vector<Readings> readings_;
+  std::shared_ptr<ArraySpill> arrays_ = std::make_shared<ArraySpill>();
+  DiskWork<bool> flushed_;
   DiskWork<Tables> written_;
 };
 

@@ -128,9 +128,11 @@ std::vector<Measure> split_by_form(const Run& run, const std::vector<Stretch>& s
       const devices::Value& value = whole[row]->value;
       const auto* text = std::get_if<std::string>(&value);
       if (text != nullptr && text->find('\0') != std::string::npos) continue;  // HDF5 would cut it.
-      const auto* list = std::get_if<std::vector<double>>(&value);
+      const auto* array = std::get_if<ArraySpill::Ticket>(&value);
+      const std::size_t width =
+          array != nullptr ? std::max(ArraySpill::length_of(*array), kLeastWidth) : 0;
       column_for({unit, text != nullptr, keeps_integers && devices::type_of(value) == Type::integer,
-                  list != nullptr ? std::max(list->size(), kLeastWidth) : 0})[row] = whole[row];
+                  width})[row] = whole[row];
     }
   }
   for (const Form& form : others) column_for(form);
@@ -139,20 +141,22 @@ std::vector<Measure> split_by_form(const Run& run, const std::vector<Stretch>& s
 }
 
 // Integers and booleans are stored as floats too, so that an unknown one can be NaN.
-std::vector<double> as_rows(std::span<const Reading* const> column, std::size_t stride) {
+std::vector<double> as_rows(std::span<const Reading* const> column, std::size_t stride,
+                            const ArraySpill& arrays) {
   std::vector<double> numbers(column.size() * stride, kUnknown);
   for (std::size_t row = 0; row < column.size(); ++row) {
     if (column[row] == nullptr) continue;
     double* cell = &numbers[row * stride];
     std::visit(Overloaded{[](std::monostate) {}, [](const std::string&) {},
-                          [&](const std::vector<double>& list) { std::ranges::copy(list, cell); },
+                          [&](const ArraySpill::Ticket& array) { arrays.copy(array, cell); },
                           [&](auto number) { *cell = static_cast<double>(number); }},
                column[row]->value);
   }
   return numbers;
 }
 
-void write_numbers(hid_t group, std::span<const Reading* const> column, std::size_t width) {
+void write_numbers(hid_t group, std::span<const Reading* const> column, std::size_t width,
+                   const ArraySpill& arrays) {
   const std::size_t stride = std::max<std::size_t>(width, 1);
   const std::array<hsize_t, 2> shape = {column.size(), width};
   Handle dataset =
@@ -167,7 +171,7 @@ void write_numbers(hid_t group, std::span<const Reading* const> column, std::siz
         H5Sselect_hyperslab(in_file, H5S_SELECT_SET, start.data(), nullptr, count.data(), nullptr));
     const Handle in_memory(H5Screate_simple(width == 0 ? 1 : 2, count.data(), nullptr));
     checked(H5Dwrite(dataset, H5T_NATIVE_DOUBLE, in_memory, in_file, H5P_DEFAULT,
-                     as_rows(column.subspan(row, count[0]), stride).data()));
+                     as_rows(column.subspan(row, count[0]), stride, arrays).data()));
   }
   dataset.close();
 }
@@ -182,7 +186,7 @@ void write_integers(hid_t group, std::span<const Reading* const> column) {
 }
 
 void write_property(hid_t group, std::span<const Reading* const> column, const Form& form,
-                    WallTime first_time) {
+                    WallTime first_time, const ArraySpill& arrays) {
   std::vector<std::uint8_t> known;
   std::vector<std::uint64_t> timestamps;
   std::vector<std::string> texts;
@@ -198,10 +202,11 @@ void write_property(hid_t group, std::span<const Reading* const> column, const F
   write_array(group, "timestamp", timestamps);
   if (form.needs_64_bits) return write_integers(group, column);
   form.is_text ? hdf5::write_text_column(group, "value", texts)
-               : write_numbers(group, column, form.width);
+               : write_numbers(group, column, form.width, arrays);
 }
 
-void write_measure(hid_t file, const std::string& path, const Run& run, const Measure& measure) {
+void write_measure(hid_t file, const std::string& path, const Run& run, const Measure& measure,
+                   const ArraySpill& arrays) {
   const Column& column = measure.column;
   WallTime first_time = run.settings.beat.trigger_of(run.first);
   for (const Reading* reading : column) {
@@ -209,7 +214,7 @@ void write_measure(hid_t file, const std::string& path, const Run& run, const Me
   }
   for (const auto& [root, rows] : {std::pair("CONTROL", column.size()), {"RUN", 1}}) {
     const Handle group = create_group(file, fmt::format("{}/{}", root, path));
-    write_property(group, {column.data(), rows}, measure.form, first_time);
+    write_property(group, {column.data(), rows}, measure.form, first_time, arrays);
     if (measure.form.unit.empty()) continue;
     hdf5::set_attribute(group, "unitSymbol", measure.form.unit.c_str());
     hdf5::set_attribute(group, "metricPrefixSymbol", "");
@@ -217,11 +222,12 @@ void write_measure(hid_t file, const std::string& path, const Run& run, const Me
 }
 
 void write_measures(hid_t file, const std::string& path, const Run& run,
-                    const std::vector<Stretch>& stretches, std::vector<Form>& forms) {
+                    const std::vector<Stretch>& stretches, const ArraySpill& arrays,
+                    std::vector<Form>& forms) {
   for (const Measure& measure : split_by_form(run, stretches, std::exchange(forms, {}))) {
     const std::string suffix = forms.empty() ? "" : fmt::format("-{}", forms.size());
     forms.push_back(measure.form);
-    write_measure(file, path + suffix, run, measure);
+    write_measure(file, path + suffix, run, measure, arrays);
   }
 }
 
@@ -235,8 +241,8 @@ std::string ledger_file_name(RangeKey sequence, Processing processing) {
 }
 
 fs::path export_readings(const fs::path& folder, const Run& run,
-                         const std::vector<Readings>& readings, std::uint32_t sequence,
-                         TableForm& form) {
+                         const std::vector<Readings>& readings, const ArraySpill& arrays,
+                         std::uint32_t sequence, TableForm& form) {
   std::map<std::string, std::map<std::string, std::vector<Stretch>>> devices;
   for (const Readings& part : readings) {
     for (const Series& series : part.series) {
@@ -251,7 +257,7 @@ fs::path export_readings(const fs::path& folder, const Run& run,
     for (auto& [device, properties] : form.devices) {
       for (auto& [property, forms] : properties) {
         write_measures(file, fmt::format("{}/{}", device, property), run, devices[device][property],
-                       forms);
+                       arrays, forms);
       }
     }
   });

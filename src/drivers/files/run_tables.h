@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "catalog/run.h"
+#include "files/array_spill.h"
 #include "files/table_form.h"
 
 namespace trainline {
@@ -19,9 +20,11 @@ std::string ledger_file_name(RangeKey sequence, Processing processing);    // â€
 
 // Both cover the trains from `run.first` to `run.last`, which a caller may narrow. Both
 // have all that `form` has, and widen it where their trains need more.
-// `readings` are in train order. Trains that they do not cover get unknown values.
+// `readings` are in train order, and `arrays` has taken theirs. Trains that they do not cover get
+// unknown values.
 std::filesystem::path export_readings(const std::filesystem::path& folder, const Run& run,
-                                      const std::vector<Readings>& readings, std::uint32_t sequence,
+                                      const std::vector<Readings>& readings,
+                                      const ArraySpill& arrays, std::uint32_t sequence,
                                       TableForm& form);
 // `verdicts` has one for each of those trains, in order.
 std::filesystem::path export_ledger(const std::filesystem::path& folder, const Run& run,
