@@ -143,7 +143,10 @@ std::optional<Catalog> Catalog::from_snapshot(std::string_view snapshot) {
       return entry.second.is_freed() && (copy == nullptr || copy->archive == ArchiveId{});
     };
     if (std::ranges::any_of(run.placements, is_astray)) return std::nullopt;
-    if (!run.all_decided()) catalog.open_runs_.insert(id);
+    for (const Verdict& verdict : run.verdicts | std::views::values) {
+      if (verdict.pieces.size() > modules) return std::nullopt;
+    }
+    if (!run.deleted && !run.all_decided()) catalog.open_runs_.insert(id);
   }
   return catalog;
 }

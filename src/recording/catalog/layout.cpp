@@ -47,7 +47,7 @@ class Loads {
     };
     std::optional<unsigned> best;
     for (unsigned step = 0; step < storage_; ++step) {
-      const auto node = static_cast<unsigned>((start + step) % storage_);
+      const auto node = static_cast<unsigned>((start % storage_ + step) % storage_);
       if (nodes_.contains(node) && (!best || rank(node) < rank(*best))) best = node;
     }
     return give(best.value());

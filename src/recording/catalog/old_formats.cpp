@@ -99,8 +99,10 @@ template <class T>
 void upgrade(T& /*value*/, unsigned /*format*/) {}
 void upgrade(RunSettings& settings, unsigned format) {
   if (format == 2) settings.ledger_format = 2;
-  if (format < 4 && settings.geometry)
-    upgrade_geometry(*settings.geometry, settings.shape, settings.detector_name);
+  if (format >= 4 || !settings.geometry) return;
+  const auto [shorter, longer] = std::minmax(settings.shape.rows, settings.shape.cols);
+  if (shorter == 0 || longer > UINT16_MAX) throw cereal::Exception("no release had such a module");
+  upgrade_geometry(*settings.geometry, settings.shape, settings.detector_name);
 }
 // The offsets were those of the last pedestals of stage 0 to be renewed, and high gain came last.
 void upgrade(ModuleConstants& module, unsigned /*format*/) {
