@@ -15,4 +15,4 @@ CI found this: `test_a_group_outlasts_its_dealer[killed]` failed in one of two r
 **Cost.** A copy of each verdict for 10 s. Trains that a restarted node learns of from a snapshot are still skipped, and counted.
 
 **A slip, and what it showed.** The first version also woke the coordinator for every verdict while there was no stream. That shifted the simulator's timing, and at ceeb286, built with clang and AddressSanitizer,
-`Sim/RepairRoom.TheFourthOfFourDisksIsRefilled/0` failed with "range 0 of run 1 has not settled". The needless wake-up is gone, but the fault in repair that it showed has not been traced.
+`Sim/RepairRoom.TheFourthOfFourDisksIsRefilled/0` failed with "range 0 of run 1 has not settled". The needless wake-up is gone, and [the fault in repair](share-handed-back-by-a-full-node.md) is fixed.

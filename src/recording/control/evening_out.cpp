@@ -10,7 +10,8 @@ Imbalance Imbalance::among(const std::map<unsigned, double>& rooms) {
   if (rooms.empty()) return {};
   const auto [least, most] =
       std::ranges::minmax_element(rooms, {}, [](const auto& entry) { return entry.second; });
-  Imbalance imbalance{.roomiest = most->first, .spare_bytes = most->second - 2 * least->second};
+  Imbalance imbalance{
+      .roomiest = most->first, .spare_bytes = most->second - 2 * least->second, .rooms = rooms};
   for (const auto& [node, room] : rooms) {
     if (2 * room < most->second) imbalance.crowded.insert(node);
   }
@@ -18,7 +19,7 @@ Imbalance Imbalance::among(const std::map<unsigned, double>& rooms) {
 }
 
 std::optional<Place> even_out(RangeKey range, const RunSettings& rule, const Placement& placement,
-                              const Imbalance& imbalance) {
+                              const Imbalance& imbalance, double share_bytes) {
   const unsigned taker = imbalance.roomiest;
   if (placement.homes.empty() || placement.is_freed() || taker >= rule.storage ||
       (placement.nodes & imbalance.crowded).empty()) {
@@ -47,7 +48,8 @@ std::optional<Place> even_out(RangeKey range, const RunSettings& rule, const Pla
     std::vector<Segment>& segments = place.homes[module];
     const unsigned giver = segments.front().node;
     if (segments.size() == 1 && imbalance.crowded.contains(giver) &&
-        load(giver) > (modules + nodes - 1) / nodes && load(taker) < modules / nodes) {
+        imbalance.rooms.at(giver) >= share_bytes && load(giver) > (modules + nodes - 1) / nodes &&
+        load(taker) < modules / nodes) {
       segments.front().node = taker;
     }
   }

@@ -204,13 +204,14 @@ std::optional<Place> Placer::next_place(RangeKey range, const Run& run, const Ru
 
 std::optional<Place> Placer::hand_back(RangeKey range, const Run& run, const RunSettings& rule,
                                        const Imbalance& imbalance) const {
-  std::optional<Place> place = even_out(range, rule, *run.placement(range.index), imbalance);
-  if (!place) return place;
+  if (!rule.redundancy || imbalance.crowded.empty()) return std::nullopt;
+  const Placement& placement = *run.placement(range.index);
+  StorageSet nodes = placement.nodes;
+  nodes.insert(imbalance.roomiest);
   const double share_bytes = expected_piece_footprint(keeper_.catalog(), rule, &run) *
-                             static_cast<double>(trains_in(run, range)) *
-                             parity_rows(rule, place->nodes);
-  return rule.redundancy && share_bytes * kMostMoving <= imbalance.spare_bytes ? place
-                                                                               : std::nullopt;
+                             static_cast<double>(trains_in(run, range)) * parity_rows(rule, nodes);
+  if (share_bytes * kMostMoving > imbalance.spare_bytes) return std::nullopt;
+  return even_out(range, rule, placement, imbalance, share_bytes);
 }
 
 // No node deletes anything until a placement has settled, so all that the former one named is still

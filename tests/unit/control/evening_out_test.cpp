@@ -23,5 +23,17 @@ TEST(EveningOut, ANodeJoinsThenTakesItsModuleBackAndThenAllStays) {
   EXPECT_FALSE(even_out({}, rule, placement, imbalance));
 }
 
+TEST(EveningOut, ANodeWithNoRoomForItsOwnParityKeepsTheModule) {
+  const RunSettings rule{.shape = {.modules = 4}, .storage = 4, .redundancy = true};
+  Placement placement{.version = 3, .nodes = StorageSet::first(4)};
+  for (const std::uint8_t node : {2, 1, 2, 3}) placement.homes.push_back({{0, node}});
+  const auto step_with = [&](double room) {
+    return even_out({}, rule, placement, Imbalance::among({{0, 100}, {1, 1}, {2, room}, {3, 1}}),
+                    5);
+  };
+  EXPECT_FALSE(step_with(4));
+  EXPECT_TRUE(step_with(5));
+}
+
 }  // namespace
 }  // namespace trainline
