@@ -213,7 +213,7 @@ bool Catalog::execute(const Barrier& /*command*/) { return true; }
 
 bool Catalog::execute(const StartRun& command) {
   const RunSettings& settings = command.settings;
-  if (!is_usable(settings) || command.first == TrainId{} ||
+  if (!is_usable(settings) || command.first == TrainId{} || next_run() <= newest_run() ||
       (command.last && *command.last < command.first)) {
     return false;
   }
@@ -269,8 +269,8 @@ Run& Catalog::add_run(std::uint64_t request, const RunSettings& settings, TrainI
 bool Catalog::execute(const BeginImport& command) {
   const RunSettings& settings = command.settings;
   if (!is_usable(settings) || !settings.dark || !settings.imported || raw(command.now) < 2 ||
-      command.constants.size() != settings.shape.modules || is_spent(command.request) ||
-      std::ranges::count(command.constants, 0U, &Digest::size) != 0 ||
+      next_run() <= newest_run() || command.constants.size() != settings.shape.modules ||
+      is_spent(command.request) || std::ranges::count(command.constants, 0U, &Digest::size) != 0 ||
       (!command.records.empty() && command.records.size() != settings.shape.modules)) {
     return false;
   }

@@ -55,6 +55,14 @@ TEST(Damage, AVerdictWithMorePiecesThanModulesIsRefused) {
   EXPECT_FALSE(with_open_run([](auto& run) { run.verdicts[run.first].pieces.resize(3); }));
 }
 
+TEST(Damage, RunNumbersDoNotWrapRound) {
+  Catalog catalog;
+  const RunSettings settings{.shape = {.modules = 2}, .builders = 2, .storage = 2};
+  catalog.apply(
+      encode_entry({1, {SkipRunNumbers{RunId{UINT32_MAX}}, StartRun{1, settings, TrainId{10}}}}));
+  EXPECT_THAT(catalog.runs(), testing::IsEmpty());
+}
+
 TEST(Damage, TheHighestTrainIdHasALayout) {
   const RunSettings rule{.shape = {.modules = 2}, .storage = 3};
   EXPECT_EQ(lay_out(rule, StorageSet::first(3), TrainId{UINT64_MAX}).parity, NodeList(1, 2));
