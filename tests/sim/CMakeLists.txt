@@ -71,7 +71,7 @@ plant_bug(withdraw_on_the_catalogs_word recording/storage/range_repair.cpp
   "extras_can_go_ = is_settled_ && is_promised"
   "extras_can_go_ = is_settled_"
   "no longer durable")
-plant_bug(adopt_without_redundancy recording/control/adoption.cpp
+plant_bug(adopt_without_redundancy recording/protocol/adoption.cpp
   "survives_any_node("
   "can_rebuild("
   "called saved, but not durable")

@@ -2,10 +2,10 @@
 // production corrector, so for those it tests the constants and the tuning, and not the arithmetic.
 
 #include "catalog/dark_runs.h"
-#include "control/adoption.h"
 #include "processing/constants.h"
 #include "processing/corrector.h"
 #include "processing/piece.h"
+#include "protocol/adoption.h"
 #include "sim/checker.h"
 #include "sim/detector.h"
 #include "sim/show.h"

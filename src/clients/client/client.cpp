@@ -11,6 +11,7 @@
 #include "client/copy_wait.h"
 #include "client/export_control.h"
 #include "client/fetch.h"
+#include "client/given_up_wait.h"
 #include "client/label_control.h"
 #include "client/ledger_feed.h"
 #include "client/retune.h"
@@ -304,7 +305,14 @@ RunSummary Client::wait(RunId run) const {
   Session& session = call.session;
   call.perform_for_good({session.sync(kWaitPatience), finish_step(session, run),
                          constants_in_use_step(session, run)});
-  return summarise(session, run);
+  if (!may_regain_trains(session.run(run))) return summarise(session, run);
+
+  Call wider(config_, watcher_, Call::Reach::storage_too);
+  Session& again = wider.session;
+  wider.perform_for_good({again.sync(kWaitPatience), again.link_storage(kAuditLinkPatience),
+                          given_up_back_step(again, run, finish_step(again, run)),
+                          constants_in_use_step(again, run)});
+  return summarise(again, run);
 }
 
 Run Client::edit_labels(RunId run, const SomeLabels& labels) const {
@@ -386,6 +394,7 @@ VerifyReport Client::verify(RunId run, bool read_all) const {
   Session& session = call.session;
   call.perform({session.sync(kReadPatience), drain_step(session, run),
                 session.link_storage(kAuditLinkPatience),
+                given_up_back_step(session, run, drain_step(session, run)),
                 verify_step(session, run, read_all, report)});
   return report;
 }

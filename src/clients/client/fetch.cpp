@@ -69,10 +69,11 @@ class Fetch {
     const Run& run = context_.session.run(context_.run);
     const TrainId end = wanted_end();
     cut_frames(run, end);
+    cut_frames_behind(end);
     cut_tables(run, end);
     join_short_batches(run, end);
     advance_batches();
-    if (is_idle() && frames_end_ < end) {
+    if (is_idle() && std::min(frames_end_, run.undecided) < end) {
       is_sealed_or_stuck_ = run_has_ended_();  // It also tells the user what is being waited for.
       return false;
     }
@@ -117,6 +118,9 @@ class Fetch {
     const bool has_triggers_to_come = state_of(run, soon) == RunState::recording &&
                                       manifest.selection.last > run.settings.beat.train_at(soon);
     if (!options_.follow && has_triggers_to_come) so_far_ = run.undecided;
+    if (so_far_ && is_left_open(run) && run.newest_decided >= plan().begin()) {
+      behind_end_ = plan().end_of_range(run.newest_decided);
+    }
     values_due_ = context_.session.host().now() + kValuesPatience;
     phase_ = Phase::constants;
   }
@@ -188,6 +192,21 @@ class Fetch {
     }
   }
 
+  // Unlike a train that is only under way, the oldest open one may never get a verdict by itself.
+  [[nodiscard]] bool is_left_open(const Run& run) const {
+    return run.undecided <= run.in_doubt_through &&
+           run.undecided < std::min(run.newest_decided, context_.manifest.selection.last);
+  }
+
+  // Their tables must wait, as those have a row for every train.
+  void cut_frames_behind(TrainId end) {
+    while (frames_end_ >= end && frames_end_ < std::min(behind_end_, plan().end())) {
+      const TrainId first = std::exchange(frames_end_, plan().end_of_range(frames_end_));
+      add(plan().batch(Batch::Kind::frames, first,
+                       frames_end_ - context_.session.run(context_.run).step()));
+    }
+  }
+
   // The trains before it have been fetched, or given up.
   [[nodiscard]] TrainId fetched_end(Batch::Kind kind) const {
     TrainId end = kind == Batch::Kind::frames ? frames_end_ : tables_end_;
@@ -203,7 +222,7 @@ class Fetch {
     // A join may change the form that new tables must have.
     if (context_.tables_are_outgrown || (join_ && join_->batch().kind == Batch::Kind::tables))
       return;
-    const TrainId fetched = fetched_end(Batch::Kind::frames);
+    const TrainId fetched = std::min(fetched_end(Batch::Kind::frames), run.undecided);
     const bool is_live = options_.follow && !run.all_decided();
     if (fetched <= tables_end_ || (fetched < end && !is_live)) return;
     add(plan().batch(Batch::Kind::tables, tables_end_, fetched - run.step()));
@@ -218,8 +237,9 @@ class Fetch {
     if (is_fetched && !std::exchange(is_last_pass_, true)) joined_end_ = plan().begin();
     const TrainId old =
         run.settings.beat.train_at(context_.session.host().wall() - kKeepShortFiles);
-    const TrainId due = std::min({is_fetched ? end : old, fetched_end(Batch::Kind::frames),
-                                  fetched_end(Batch::Kind::tables)});
+    TrainId due = std::min({is_fetched ? end : old, fetched_end(Batch::Kind::frames),
+                            fetched_end(Batch::Kind::tables)});
+    if (is_fetched && so_far_) due = frames_end_;
     const auto start = [this](Batch::Kind kind, TrainId first, TrainId after) {
       const std::optional<Batch> batch = plan().join(kind, first, after);
       if (!batch) return false;
@@ -313,19 +333,17 @@ class Fetch {
         so_far_ && end <= std::min(context_.manifest.selection.last, run.last.value_or(end));
     for (const Batch& batch : context_.manifest.batches | std::views::values) {
       if (!batch.files || batch.given_up == given_up_in(run, batch)) continue;
+      if (report_.more_to_come && batch.last >= end) continue;
       report_.losses.push_back(fmt::format(
           "those of trains {} to {} that had been given up, and have been found since; fetch again",
           raw(batch.first), raw(batch.last)));
       break;
     }
-    // Unlike a train that is only under way, this one may never get a verdict by itself.
-    if (report_.more_to_come && run.undecided <= run.in_doubt_through &&
-        run.undecided < std::min(run.newest_decided, context_.manifest.selection.last)) {
+    if (report_.more_to_come && is_left_open(run)) {
       report_.losses.push_back(fmt::format(
-          "trains {} to {}, because train {} has had no verdict since an outage; `trainline "
-          "status` "
-          "says what the run waits for",
-          raw(std::max(end, plan().begin())),
+          "{}trains {} to {}, because train {} has had no verdict since an outage; `trainline "
+          "status` says what the run waits for",
+          behind_end_ == TrainId{} ? "" : "DA01 and DA02 of ", raw(std::max(end, plan().begin())),
           raw(std::min(run.newest_decided, context_.manifest.selection.last)), raw(run.undecided)));
     }
     clear_drafts(context_.folder, context_.manifest);
@@ -354,6 +372,7 @@ class Fetch {
   TrainId frames_end_{};  // The trains before it are in some batch.
   TrainId tables_end_{};
   std::optional<TrainId> so_far_;  // Where it stops, if it does not wait for the run to end.
+  TrainId behind_end_{};  // Where its frames stop, if some lie behind a train that is left open.
   Instant cut_at_{};
   Instant values_due_{};
   bool is_sealed_or_stuck_ = false;

@@ -15,6 +15,11 @@ std::uint64_t given_up_in(const Run& run, const Manifest::Batch& batch) {
        it != run.verdicts.end() && it->first <= batch.last; ++it) {
     fragments += given_up_in(run, it->second);
   }
+  if (batch.kind != Manifest::Batch::Kind::frames) return fragments;
+  for (TrainId train = std::max(batch.first, run.undecided);
+       train <= batch.last && run.contains(train); train = train + run.step()) {
+    if (!run.has_verdict(train)) fragments += run.settings.shape.modules;
+  }
   return fragments;
 }
 

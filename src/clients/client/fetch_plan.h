@@ -7,7 +7,7 @@
 
 namespace trainline {
 
-// How many fragments the batch's trains lack because they were given up. It falls as they return.
+// How many fragments the batch's trains lack as given up or left open. It falls as they return.
 std::uint64_t given_up_in(const Run& run, const Manifest::Batch& batch);
 std::uint64_t given_up_in(const Run& run, const Verdict& verdict);
 // Exports by 0.3.1 and earlier noted no such count. If the batches without one lack saved frames,

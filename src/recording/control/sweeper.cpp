@@ -7,9 +7,9 @@
 
 #include "catalog/exports.h"
 #include "catalog/module_causes.h"
-#include "control/adoption.h"
 #include "control/room_forecast.h"
 #include "control/storage_word.h"
+#include "protocol/adoption.h"
 #include "protocol/present_rule.h"
 
 namespace trainline {

@@ -1,4 +1,4 @@
-#include "control/adoption.h"
+#include "protocol/adoption.h"
 
 #include <ranges>
 
