@@ -14,6 +14,7 @@
 
 #include "base/descriptor.h"
 #include "config/addresses.h"
+#include "launch/abstract_sockets.h"
 #include "security/local_users.h"
 
 namespace trainline {
@@ -44,12 +45,14 @@ class SocketName {
   [[nodiscard]] std::optional<ucred> listener() const {
     const Descriptor caller(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0),
                             "socket");
+    if (::connect(caller.get(), address(), size_) != 0) {
+      if (errno != EAGAIN) return std::nullopt;
+      // Earlier look-ups have filled the backlog of a process that is frozen.
+      return look_up_listener({address_.sun_path, size_ - offsetof(sockaddr_un, sun_path)});
+    }
     ucred peer{};
     socklen_t size = sizeof peer;
-    if (::connect(caller.get(), address(), size_) != 0 ||
-        ::getsockopt(caller.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) {
-      return std::nullopt;
-    }
+    if (::getsockopt(caller.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) return std::nullopt;
     return peer;
   }
 
