@@ -40,18 +40,20 @@ bool Descriptions::write(FetchContext& context, FetchReport& report) {
     const FetchedRun run{context.folder,    context.run,
                          settings,          context.manifest.selection.as_photons,
                          context.constants, context.session.config().geometry};
-    written_.start(
-        context.session.host(), [run, listed = batch.files.value_or(std::vector<FileSum>{})] {
-          auto [drafts, notes] = export_for_crystallography(run, drafts_folder(run.folder));
-          std::vector<FileSum> sums = renew_descriptions(run.folder, drafts, listed, notes);
-          const std::string geometry = run_folder_name(run.id) + ".geom";
-          if (sums.empty() && stamp_of(run.folder / geometry)) {
-            notes.push_back(geometry +
-                            " and its master file are not of this fetch. If release 0.2.0 wrote "
-                            "them, they may be a mirror image, and lack the gaps between chips.");
-          }
-          return std::pair(std::move(sums), std::move(notes));
-        });
+    // An export vouches for every file, and cannot tell an edit from damage.
+    const Edits edits = context.is_export ? Edits::are_set_aside : Edits::stay;
+    written_.start(context.session.host(), [run, edits,
+                                            listed = batch.files.value_or(std::vector<FileSum>{})] {
+      auto [drafts, notes] = export_for_crystallography(run, drafts_folder(run.folder));
+      std::vector<FileSum> sums = renew_descriptions(run.folder, drafts, listed, edits, notes);
+      const std::string geometry = run_folder_name(run.id) + ".geom";
+      if (sums.empty() && stamp_of(run.folder / geometry)) {
+        notes.push_back(geometry +
+                        " and its master file are not of this fetch. If release 0.2.0 wrote "
+                        "them, they may be a mirror image, and lack the gaps between chips.");
+      }
+      return std::pair(std::move(sums), std::move(notes));
+    });
   }
   if (written_.result() == nullptr) return false;
   const auto& [sums, notes] = *written_.result();

@@ -1,5 +1,7 @@
 #include <algorithm>
 #include <ranges>
+#include <regex>
+#include <set>
 
 #include "client/descriptions.h"
 #include "client/run_facts.h"
@@ -30,9 +32,12 @@ Indexes find_unlisted(const Destination& destination, Indexes ranges) {
 }
 
 void remove_jobs_drafts(const fs::path& folder) {
+  const std::regex job_number("[0-9a-f]{16}");
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
     std::error_code still_in_use;
-    if (entry.path().filename().string().starts_with(kDraftsPrefix)) {
+    const std::string name = entry.path().filename();
+    if (name.starts_with(kDraftsPrefix) &&
+        std::regex_match(name.substr(kDraftsPrefix.size()), job_number)) {
       fs::remove_all(entry.path(), still_in_use);
     }
   }
@@ -80,18 +85,29 @@ class CloseJob final : public Job {
       return std::nullopt;
     }
     if (sealed_.idle()) {
-      sealed_.start(
-          session().host(),
-          [destination = destination(), manifest = context.manifest, writer = context.writer,
-           is_whole = listed_.size() == decided_ranges(run()), is_alone = is_alone()] {
-            return seal(destination, manifest, *writer, is_whole, is_alone);
-          });
+      sealed_.start(session().host(),
+                    [destination = destination(), manifest = context.manifest,
+                     writer = context.writer, is_whole = is_whole(), is_alone = is_alone()] {
+                      return seal(destination, manifest, *writer, is_whole, is_alone);
+                    });
     }
     if (sealed_.result() == nullptr) return std::nullopt;
     return {{FinishExport{order().run, order().id, tally_}}};
   }
 
  private:
+  // An `export` into the archive may have put back a freed range that the archive's own has lost.
+  [[nodiscard]] bool is_whole() const {
+    std::set<std::uint32_t> listed(listed_.begin(), listed_.end());
+    for (const Export& other : run().exports) {
+      if (other.archive != ArchiveId{} || destination().folder() != other.folder) continue;
+      for (const auto& [range, done] : other.ranges) {
+        if (done.listed) listed.insert(range);
+      }
+    }
+    return listed.size() == decided_ranges(run());
+  }
+
   [[nodiscard]] bool is_alone() const {
     return std::ranges::none_of(run().exports, [this](const Export& other) {
       return other.id != order().id && other.state == Export::State::writing &&

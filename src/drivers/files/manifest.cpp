@@ -93,6 +93,13 @@ bool read_line(std::istream& in, const fs::path& path, std::string& text) {
   return false;
 }
 
+// Whether a crash can have left this of a first line. A power cut can leave zeros.
+bool is_torn_heading(std::string text) {
+  constexpr std::string_view kOpening = R"({"trainline_manifest":)";
+  std::erase(text, '\0');
+  return text.starts_with(kOpening) || kOpening.starts_with(text);
+}
+
 // Releases up to 0.3.1 could call a folder complete that lacked whole ranges.
 bool lacks_a_range(const Manifest& manifest) {
   using Batch = Manifest::Batch;
@@ -230,7 +237,12 @@ ManifestWriter::ManifestWriter(const fs::path& folder)
   if (!file_.try_lock()) throw FolderIsBusy("another process is writing " + folder.string());
   std::ifstream in(file_.path());
   std::uint64_t whole = 0;
-  for (std::string text; read_line(in, file_.path(), text);) whole += text.size() + 1;
+  std::string text;
+  while (read_line(in, file_.path(), text)) whole += text.size() + 1;
+  if (whole == 0 && !is_torn_heading(text)) {
+    throw std::runtime_error(file_.path().string() +
+                             " was not written by Trainline; move it, or choose another folder");
+  }
   file_.truncate(whole);
 }
 
@@ -249,6 +261,8 @@ void ManifestWriter::begin(const Manifest& manifest) {
               {"trains", all_trains ? Json() : Json::array({first, last})},
               {"as_photons", as_photons}}
              .dump());
+  // An export takes a folder that has lost this line for another machine's.
+  sync();
 }
 
 void ManifestWriter::note(const Manifest::Batch& batch) {

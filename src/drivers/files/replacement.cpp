@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <ranges>
+#include <regex>
 #include <set>
 
 #include "files/hdf5.h"
+#include "files/names.h"
 #include "files/part_file.h"
 #include "files/seal.h"
 
@@ -16,6 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 fs::path leaving_folder(const fs::path& folder) { return drafts_folder(folder) / "leaving"; }
+fs::path gone_folder(const fs::path& folder) { return drafts_folder(folder) / "gone"; }
 
 // Whether no edit would leave a file like that.
 bool is_wrecked(const fs::path& file) try {
@@ -55,6 +58,27 @@ void move_file(const fs::path& from, const fs::path& to) try {
   fs::copy_file(from, copy.disk().path(), fs::copy_options::overwrite_existing);
   copy.finish();
   fs::remove(from);
+}
+
+// A user may have a folder of the same name, so only what a fetch of this run writes is removed.
+void remove_drafts(const fs::path& drafts, RunId run) {
+  const std::regex own(fmt::format(
+      R"(((RAW|CORR)-R{:04}-\w+-S\d+\.h5|(offset|pixels)\.h5|{}(\.geom|(-\d+)?\.nxs))(\.part)?)",
+      raw(run), run_folder_name(run)));
+  for (const fs::directory_entry& entry : fs::directory_iterator(drafts)) {
+    const std::string name = entry.path().filename();
+    if (!fs::is_directory(entry.symlink_status())) {
+      if (std::regex_match(name, own)) fs::remove(entry.path());
+    } else if (name == "calibration" || name == "leaving" || name == "gone") {
+      remove_drafts(entry.path(), run);
+    }
+  }
+  if (fs::is_empty(drafts)) fs::remove(drafts);
+}
+
+[[noreturn]] void fail_as_in_the_way(const fs::path& path) {
+  throw std::runtime_error(path.string() +
+                           " is in the way, and is not as Trainline left it; move it elsewhere");
 }
 
 // Does all its reading when it is made, so that the files then change places in a moment.
@@ -165,9 +189,8 @@ Notes replace_files(const fs::path& folder, const std::vector<FileSum>& old,
   writer.sync();
   if (!is_listed) replacement.move_in_drafts();
   // Freeing their space is slow, and readers wait until this folder is gone.
-  const fs::path gone = drafts_folder(folder) / "gone";
-  fs::rename(leaving_folder(folder), gone);
-  fs::remove_all(gone);
+  fs::rename(leaving_folder(folder), gone_folder(folder));
+  fs::remove_all(gone_folder(folder));
   return replacement.notes();
 }
 
@@ -183,7 +206,9 @@ bool has_draft(const fs::path& folder, const std::string& name) {
 void clear_drafts(const fs::path& folder, const Manifest& manifest) {
   const fs::path drafts = drafts_folder(folder);
   const fs::path leaving = leaving_folder(folder);
-  if (!fs::exists(drafts)) return;
+  const fs::file_status found = fs::symlink_status(drafts);
+  if (!fs::exists(found)) return;
+  if (!fs::is_directory(found)) fail_as_in_the_way(drafts);
   for (const Manifest::Batch& batch : manifest.batches | std::views::values) {
     // A master file may name files that are gone, and each fetch writes it anew.
     if (!batch.files || batch.kind == Manifest::Batch::Kind::crystallography) continue;
@@ -194,11 +219,15 @@ void clear_drafts(const fs::path& folder, const Manifest& manifest) {
       sync_folder((folder / sum.name).parent_path());
     }
   }
-  fs::remove_all(drafts);
+  remove_drafts(drafts, manifest.run);
+  for (const fs::path& needed : {leaving, gone_folder(folder)}) {
+    if (fs::exists(fs::symlink_status(needed))) fail_as_in_the_way(needed);
+  }
 }
 
 std::vector<FileSum> renew_descriptions(const fs::path& folder, const std::vector<fs::path>& drafts,
-                                        const std::vector<FileSum>& listed, Notes& notes) {
+                                        const std::vector<FileSum>& listed, Edits edits,
+                                        Notes& notes) {
   const auto is_listed = [&](const FileSum& sum) { return std::ranges::count(listed, sum) != 0; };
   std::vector<FileSum> sums;
   for (const fs::path& draft : drafts) {
@@ -206,7 +235,7 @@ std::vector<FileSum> renew_descriptions(const fs::path& folder, const std::vecto
     const FileSum& fresh = sums.emplace_back(sum_file(draft.parent_path(), name));
     const FileSum found = stamp_of(folder / name) ? sum_file(folder, name) : fresh;
     if (found != fresh && !is_listed(found)) {
-      if (is_listed(fresh) && !is_wrecked(folder / name)) {
+      if (edits == Edits::stay && is_listed(fresh) && !is_wrecked(folder / name)) {
         notes.push_back(name +
                         " has changed since it was fetched, and is left as it is. To renew it, "
                         "move it away and fetch again.");

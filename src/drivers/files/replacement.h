@@ -35,14 +35,17 @@ bool is_replacing_files(const std::filesystem::path& folder);
 // Whether `clear_drafts` has a file of that name to put back.
 bool has_draft(const std::filesystem::path& folder, const std::string& name);
 // Puts back the listed files that a failed replacement has left among the drafts, and only then
-// removes the rest. The caller holds the ManifestWriter.
+// removes the other drafts. Files that no fetch writes stay. The caller holds the ManifestWriter.
 void clear_drafts(const std::filesystem::path& folder, const Manifest& manifest);
+
+enum class Edits : std::uint8_t { stay, are_set_aside };
 
 // Moves the drafts that describe the frames to crystallography programs into the folder, and
 // returns their sums. `listed` are the sums of those that were written before. A file that the user
-// has edited stays, unless it is out of date.
+// has edited is set aside in any case if it is out of date.
 std::vector<FileSum> renew_descriptions(const std::filesystem::path& folder,
                                         const std::vector<std::filesystem::path>& drafts,
-                                        const std::vector<FileSum>& listed, Notes& notes);
+                                        const std::vector<FileSum>& listed, Edits edits,
+                                        Notes& notes);
 
 }  // namespace trainline
