@@ -151,6 +151,7 @@ def test_a_run_outlasts_the_disks_and_its_freed_trains_are_found_in_the_archive(
     assert hall.cli("verify", run.run).one()["freed_trains"] == 960
     hall.cli("export", run.run, rig.folder / "copy").ok()
     is_right(hall, run, rig.folder / "copy")
+    shutil.rmtree(rig.folder / "copy")  # It would stand in for the archive.
     with unmounted(archive):
         assert len(run.read_ledger()) == 960
         for command in (["fetch", run.run, rig.folder / "none"], ["verify", run.run]):

@@ -6,6 +6,7 @@
 #include "catalog/exports.h"
 #include "client/batch_fetch.h"
 #include "client/file_lane.h"
+#include "client/freed_audit.h"
 #include "client/ledger_pages.h"
 #include "client/run_facts.h"
 #include "files/names.h"
@@ -19,6 +20,8 @@ namespace {
 // Bounds the requests that storage nodes must queue. Tiny trains share theirs, so more may go.
 constexpr std::size_t kMostTrainsInFlight = 32;
 
+using Folders = std::vector<std::filesystem::path>;
+
 // Why a train cannot be read from a folder.
 struct Flaw {
   ModuleSet modules;
@@ -28,6 +31,10 @@ struct Flaw {
 // Throws the cause, unless it is the piece of the verdict.
 Piece read_copy(const std::filesystem::path& folder, const std::string& name, FileKey key,
                 const Verdict& verdict) {
+  if (!std::filesystem::is_directory(folder)) {
+    throw std::runtime_error(
+        "this machine finds no such folder; it is not mounted here, or has been moved or removed");
+  }
   if (!stamp_of(folder / name)) throw std::runtime_error(name + " is missing there");
   const DiskFile file(folder / name, DiskFile::Mode::read_only);
   const std::optional<Seal> seal = read_seal(file, key);
@@ -45,22 +52,34 @@ Piece read_copy(const std::filesystem::path& folder, const std::string& name, Fi
   return *piece;
 }
 
-// A train's pieces from a fetched folder. If it throws, `suspects` are the modules that it is
-// about.
-RangeReader::Pieces read_copies(const std::filesystem::path& folder,
-                                const std::vector<FileSum>& files, const Verdict& verdict,
-                                ModuleSet modules, ModuleSet& suspects) {
-  suspects = ModuleSet::first(ModuleSet::kCapacity);
-  if (!std::filesystem::is_directory(folder)) {
-    throw std::runtime_error(
-        "this machine finds no such folder; it is not mounted here, or has been moved or removed");
+// From the first of these folders that has it. Throws what is wrong in the first.
+Piece read_any_copy(const Folders& folders, const std::string& name, FileKey key,
+                    const Verdict& verdict) {
+  std::exception_ptr first;
+  for (const std::filesystem::path& folder : folders) {
+    try {
+      return read_copy(folder, name, key, verdict);
+    } catch (const std::runtime_error&) {
+      if (!first) first = std::current_exception();
+    }
   }
+  std::rethrow_exception(first);
+}
+
+// A train's pieces from fetched folders. If it throws, `suspects` are the modules that it is about.
+RangeReader::Pieces read_copies(const Folders& folders, const std::vector<FileSum>& files,
+                                const Verdict& verdict, ModuleSet modules, ModuleSet& suspects) {
+  suspects = ModuleSet::first(ModuleSet::kCapacity);
+  const bool is_any_there = std::ranges::any_of(folders, [](const std::filesystem::path& folder) {
+    std::error_code unreadable;
+    return std::filesystem::is_directory(folder, unreadable);
+  });
   RangeReader::Pieces pieces;
   for (const FileSum& sum : files) {
     const std::optional<FileKey> key = module_file_key(sum.name);
     if (!key || !modules.contains(key->part.index)) continue;
-    (suspects = {}).insert(key->part.index);
-    pieces.emplace(key->part, read_copy(folder, sum.name, *key, verdict));
+    if (is_any_there) (suspects = {}).insert(key->part.index);
+    pieces.emplace(key->part, read_any_copy(folders, sum.name, *key, verdict));
   }
   suspects = modules;
   if (pieces.size() != modules.size()) throw std::runtime_error("a module has no file there");
@@ -90,8 +109,8 @@ class FramesFetch final : public BatchFetch {
   void open_files(LedgerBlock verdicts);
   bool have_survey();
   void ask(std::int64_t& room);
-  void ask_folder(std::filesystem::path folder, std::vector<FileSum> files, const Verdict& verdict,
-                  Gathering& train);
+  void ask_folders(Folders folders, std::vector<FileSum> files, const Verdict& verdict,
+                   Gathering& train);
   [[nodiscard]] const std::vector<FileSum>* short_files_with(TrainId train) const;
   [[nodiscard]] std::vector<FileSum> archived_files() const;
   void collect();
@@ -119,7 +138,7 @@ class FramesFetch final : public BatchFetch {
   std::size_t collected_ = 0;        // Trains of `saved_`.
   std::deque<Gathering> gathering_;  // The trains after those.
   std::uint64_t gathering_bytes_ = 0;
-  std::optional<std::string> archive_;  // Where the trains are read, once the hall has freed them.
+  std::optional<Folders> archive_;  // Where the trains are read, once the hall has freed them.
   // Where they are read although the catalog does not call them freed, and how many such archives
   // have been tried for the next train.
   std::optional<std::string> last_resort_;
@@ -141,9 +160,9 @@ std::optional<FramesFetch::Written> FramesFetch::write() {
     open_files(std::move(*page->verdicts));
   }
   collect();
-  if (const Export* copy = freed_to(session_.run(range_.run), range_.index);
-      copy != nullptr && gathering_.empty()) {
-    archive_ = copy->folder;
+  if (const Run& run = session_.run(range_.run);
+      freed_to(run, range_.index) != nullptr && gathering_.empty()) {
+    archive_ = folders_with(run, range_.index);
   }
   if (collected_ < saved_.size() && (archive_ || last_resort_ || have_survey())) {
     session_.reader().bundle([this] { ask(context().room); });
@@ -216,26 +235,26 @@ void FramesFetch::ask(std::int64_t& room) {
     room -= static_cast<std::int64_t>(train.bytes);
     const std::vector<FileSum>* copies = are_tiny ? nullptr : short_files_with(verdict.train);
     if (copies != nullptr) {
-      ask_folder(context().folder, *copies, verdict, train);
+      ask_folders({context().folder}, *copies, verdict, train);
     } else if (archive_) {
-      ask_folder(*archive_, archived_files(), verdict, train);
+      ask_folders(*archive_, archived_files(), verdict, train);
     } else if (last_resort_) {
-      ask_folder(*last_resort_, archived_files(), verdict, train);
+      ask_folders({*last_resort_}, archived_files(), verdict, train);
     } else {
       session_.reader().gather(survey_.peek(), verdict, std::move(wanted), train.pieces.expect());
     }
   }
 }
 
-void FramesFetch::ask_folder(std::filesystem::path folder, std::vector<FileSum> files,
-                             const Verdict& verdict, Gathering& train) {
+void FramesFetch::ask_folders(Folders folders, std::vector<FileSum> files, const Verdict& verdict,
+                              Gathering& train) {
   const auto pieces = std::make_shared<std::optional<RangeReader::Pieces>>();
   const auto suspects = std::make_shared<ModuleSet>();
   session_.host().offload(
       Host::Pool::read,
-      [pieces, suspects, folder = std::move(folder), files = std::move(files), verdict,
+      [pieces, suspects, folders = std::move(folders), files = std::move(files), verdict,
        modules = wanted_of(verdict)] {
-        *pieces = read_copies(folder, files, verdict, modules, *suspects);
+        *pieces = read_copies(folders, files, verdict, modules, *suspects);
       },
       [pieces, suspects, flaw = flaw_,
        done = train.pieces.expect()](const std::exception_ptr& failure) {
@@ -360,9 +379,10 @@ void FramesFetch::give_up_on_archive() {
   for (const unsigned module : flaw_->modules.members()) lanes_.erase(module);
   if (lanes_.empty()) collected_ = saved_.size();
   written_.whole = false;
-  report_.losses.push_back(fmt::format(
-      "the hall has freed {}, which are in the archive at {}, but {}",
-      trains_of(session_.run(range_.run), range_.index), archive_.value(), flaw_->cause));
+  report_.losses.push_back(
+      fmt::format("the hall has freed {}, which are in the archive at {}, but {}",
+                  trains_of(session_.run(range_.run), range_.index),
+                  archive_.value().front().string(), flaw_->cause));
 }
 
 ModuleSet FramesFetch::wanted_of(const Verdict& verdict) const {

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <ranges>
+
 #include "catalog/exports.h"
 #include "files/range_files.h"
 
@@ -10,50 +13,86 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::vector<std::string> find_flaws(const fs::path& folder, const RangeFiles& files,
-                                    RangeFiles::Depth depth) try {
+struct Flaws {
+  ModuleSet modules;
+  std::vector<std::string> causes;
+};
+
+Flaws find_flaws(const fs::path& folder, const RangeFiles& files, RangeFiles::Depth depth) try {
   if (!stamp_of(folder / kManifestName)) throw std::runtime_error("it is not there");
-  std::vector<std::string> flaws;
+  Flaws flaws;
   for (const unsigned module : files.modules().members()) {
     if (auto flaw = files.find_flaw(folder, module, depth)) {
-      flaws.push_back(*flaw + ", and the hall has freed its own copy");
+      flaws.modules.insert(module);
+      flaws.causes.push_back(*flaw + ", and the hall no longer has its own copy");
     }
   }
   return flaws;
 } catch (const std::runtime_error& error) {
   return {
-      fmt::format("the trains that the hall has freed are in the archive at {0}, which this "
-                  "machine cannot read ({1}); run `trainline verify {0}` where it is mounted",
-                  folder.string(), error.what())};
+      files.modules(),
+      {fmt::format("the trains that the hall no longer has are in the archive at {0}, which this "
+                   "machine cannot read ({1}); run `trainline verify {0}` where it is mounted",
+                   folder.string(), error.what())}};
 }
 
-// A catalog that has been put back does not know which archive a range was freed to.
-std::vector<fs::path> folders_for(const Run& run, std::uint32_t range) {
-  if (const Export* copy = freed_to(run, range)) return {copy->folder};
-  std::vector<fs::path> folders;
-  for (const Export& copy : run.exports) {
-    if (copy.archive != ArchiveId{}) folders.emplace_back(copy.folder);
-  }
-  return folders;
+// Nobody is told to keep an export or a former archive, so a copy there does not make all well.
+bool is_meant_to_keep(const Session& session, RangeKey range, const fs::path& folder) {
+  if (folder.parent_path() == session.config().archive.dir) return true;
+  const Run& run = session.run(range.run);
+  if (const Export* only = freed_to(run, range.index)) return folder == only->folder;
+  // A catalog that has been put back does not know which archive a range was freed to.
+  return std::ranges::any_of(run.exports, [&](const Export& copy) {
+    return copy.archive != ArchiveId{} && folder == copy.folder;
+  });
 }
 
 }  // namespace
 
+std::vector<fs::path> folders_with(const Run& run, std::uint32_t range) {
+  std::vector<fs::path> folders;
+  const auto add = [&](const fs::path& folder) {
+    if (std::ranges::count(folders, folder) == 0) folders.push_back(folder);
+  };
+  if (const Export* only = freed_to(run, range)) add(only->folder);
+  for (const Export& copy : run.exports | std::views::reverse) {
+    if (copy.archive != ArchiveId{}) add(copy.folder);
+  }
+  for (const Export& copy : run.exports | std::views::reverse) {
+    if (copy.range(range).listed) add(copy.folder);
+  }
+  return folders;
+}
+
 FreedAudit::FreedAudit(Session& session, RangeKey range, const LedgerBlock& verdicts,
                        bool read_all) {
   const Run& run = session.run(range.run);
-  findings_.start(session.host(), [folders = folders_for(run, range.index), read_all,
-                                   files = RangeFiles(run, range.index, verdicts)] {
-    Findings findings;
-    findings.trains = files.saved().size();
-    for (const Verdict& verdict : files.saved()) findings.bytes += stored_bytes(verdict);
-    using enum RangeFiles::Depth;
-    for (const fs::path& folder : folders) {
-      findings.shortfalls = find_flaws(folder, files, read_all ? every_byte : index);
-      if (findings.shortfalls.empty()) break;
-    }
-    return findings;
-  });
+  std::vector<std::pair<fs::path, bool>> folders;
+  for (const fs::path& folder : folders_with(run, range.index)) {
+    folders.emplace_back(folder, is_meant_to_keep(session, range, folder));
+  }
+  std::ranges::stable_partition(folders, [](const auto& folder) { return folder.second; });
+  findings_.start(
+      session.host(), [folders, read_all, files = RangeFiles(run, range.index, verdicts)] {
+        Findings findings;
+        findings.trains = files.saved().size();
+        for (const Verdict& verdict : files.saved()) findings.bytes += stored_bytes(verdict);
+        using enum RangeFiles::Depth;
+        ModuleSet lacking = files.modules();
+        for (const auto& [folder, is_keeper] : folders) {
+          const Flaws flaws = find_flaws(folder, files, read_all ? every_byte : index);
+          if (findings.shortfalls.empty() || (is_keeper && flaws.causes.empty())) {
+            findings.shortfalls = flaws.causes;
+          } else if (!(lacking - flaws.modules).empty()) {
+            findings.shortfalls.push_back(
+                fmt::format("keep {}, which has files that the archive lacks", folder.string()));
+          }
+          lacking = lacking & flaws.modules;
+          if (flaws.causes.empty()) break;
+        }
+        findings.is_readable = lacking.empty();
+        return findings;
+      });
 }
 
 }  // namespace trainline

@@ -4,6 +4,10 @@
 
 namespace trainline {
 
+// Where a range that the storage nodes no longer have may be: first where it was freed to, and
+// then in the run's other archives and exports.
+std::vector<std::filesystem::path> folders_with(const Run& run, std::uint32_t range);
+
 // Checks the archive's files of a range that the hall has freed.
 class FreedAudit {
  public:
@@ -11,6 +15,7 @@ class FreedAudit {
     std::uint64_t trains = 0;
     std::uint64_t bytes = 0;
     std::vector<std::string> shortfalls;
+    bool is_readable = false;  // If need be, from other folders than the archive.
   };
 
   // Without `read_all`, it takes the archive's word.

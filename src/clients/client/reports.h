@@ -55,7 +55,8 @@ struct FetchReport {
 struct VerifyReport {
   std::uint64_t trains = 0;  // Saved trains that were checked.
   std::uint64_t bytes = 0;
-  std::uint64_t freed_trains = 0;  // Of those, the ones that are only in the archive.
+  std::uint64_t freed_trains = 0;     // Of those, the ones that are only in the archive.
+  std::uint64_t vanished_trains = 0;  // Of those, the ones that the catalog does not call freed.
   std::uint64_t unreadable_trains = 0;
   std::uint64_t unprotected_trains = 0;  // Readable, but not after the loss of one more node.
   bool redundancy = false;               // Whether the run was recorded with it.

@@ -98,7 +98,10 @@ class Verification {
     report_.trains += findings->trains;
     report_.freed_trains += findings->trains;
     report_.bytes += findings->bytes;
-    if (!findings->shortfalls.empty()) report_.unreadable_trains += findings->trains;
+    if (freed_to(session_.run(run_), audit.range.index) == nullptr) {
+      report_.vanished_trains += findings->trains;
+    }
+    if (!findings->is_readable) report_.unreadable_trains += findings->trains;
     for (const std::string& shortfall : findings->shortfalls) note(shortfall);
     return true;
   }

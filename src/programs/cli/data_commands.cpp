@@ -99,9 +99,15 @@ std::string verify_text(RunId run, const VerifyReport& report) {
   std::string text;
   for (const std::string& problem : report.problems) text += problem + "\n";
   text += silence_text(report.silent);
-  if (report.freed_trains != 0) {
+  if (const std::uint64_t freed = report.freed_trains - report.vanished_trains; freed != 0) {
     text += fmt::format("The hall has freed {}, which only the archive has.\n",
-                        count_text(report.freed_trains, "train"));
+                        count_text(freed, "train"));
+  }
+  if (report.vanished_trains != 0) {
+    text += fmt::format(
+        "No storage node has the frames of {}, so the run depends on the archive. The nodes' files "
+        "were removed, or the catalog was put back to before a freeing.\n",
+        count_text(report.vanished_trains, "train"));
   }
   if (!report.problems.empty()) {
     return text + fmt::format("Run {} has {}. Of {}: {} unreadable, {} without redundancy.\n",

@@ -11,7 +11,7 @@ const MOST_PROBLEMS = 50;
 function safetyOf({ trains, freed_trains, unreadable_trains, unprotected_trains, redundancy, silent, problems }) {
   const all = `${count(trains)} saved trains`;
   const absent = silent && ` No answer from ${silent}.`;
-  const freed = freed_trains ? ` The hall has freed ${count(freed_trains)}, and keeps no copy of them outside the archive.` : "";
+  const freed = freed_trains ? ` The hall no longer has ${count(freed_trains)}, and keeps no copy of them outside the archive.` : "";
   const where = freed && " from this control node";
   if (unreadable_trains) return ["bad", `${count(unreadable_trains)} of ${all} cannot be read${where}.${freed}${absent}`];
   if (unprotected_trains) return ["warn", `${count(unprotected_trains)} of ${all} would not survive the loss of another storage node.${freed}${absent}`];
