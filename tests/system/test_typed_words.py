@@ -55,6 +55,7 @@ def test_leading_zeros_do_not_make_a_number_octal(rig, tmp_path):
 def test_brackets_and_negative_numbers_reach_the_device_as_typed(rig):
     hall = hall_with_motor(rig)
     assert "not 1" in hall.cli("call", MOTOR, "stop", "[1, 2.5]").err
+    assert "not 1" in hall.cli("call", MOTOR, "stop", "++").err
     hall.cli("set", MOTOR, "targetPosition", "-.5").ok()
     assert hall.cli("get", MOTOR, "targetPosition").one()["value"] == -0.5
 

@@ -29,7 +29,8 @@ void parse_as_typed(CLI::App& app, std::span<char* const> words) {
     if (has_options && word.starts_with("--") && word.find('=') == word.size() - 1) {
       given.insert(given.end(), {word.substr(0, word.size() - 1), ""});
     } else {
-      given.push_back(word.starts_with('[') || word.starts_with("-.") ? kShield + word : word);
+      const bool is_misread = word.starts_with('[') || word.starts_with("-.") || word == "++";
+      given.push_back(is_misread ? kShield + word : word);
     }
   }
   unshield_values(app);
