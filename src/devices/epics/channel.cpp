@@ -164,9 +164,10 @@ void Channel::on_tick(Duration tick, bool ioc_is_silent) {
 void Channel::follow() {
   if (subscription_ != nullptr) ca::ca_clear_subscription(std::exchange(subscription_, nullptr));
   if (!obstacle().empty()) return listener_(hindered());
-  const int status =
-      ca::ca_create_subscription(form_to_read(type_, field_), 0, handle_, ca::kOnValueAndAlarm,
-                                 on_change, this, &subscription_);
+  const bool is_label = type_ == Type::text && field_.form == ca::Form::enumerated;
+  const long events = ca::kOnValueAndAlarm | (is_label ? ca::kOnProperty : 0);
+  const int status = ca::ca_create_subscription(form_to_read(type_, field_), 0, handle_, events,
+                                                on_change, this, &subscription_);
   if (status == ca::kNormal) return;
   subscription_ = nullptr;
   listener_(decode(type_, {.status = status}));

@@ -31,6 +31,7 @@ inline constexpr int kPutFailed = 160;
 inline constexpr int kDisconnected = 192;
 inline constexpr int kNoWriteAccess = 376;
 inline constexpr long kOnValueAndAlarm = 5;
+inline constexpr long kOnProperty = 8;  // Such as an enumeration's labels.
 inline constexpr long kOperationPut = 1;
 inline constexpr long kConnectionUp = 6;
 inline constexpr int kCallbacksOnlyWhilePending = 0;

@@ -67,6 +67,7 @@ class MotorRecord final : public PvDriver {
  private:
   struct Goal {
     std::optional<double> position;  // None for a stop.
+    bool has_withdrawn = false;
   };
 
   // Returns what was sent. The record also reports an error after it has acted, as when one of its
@@ -170,6 +171,7 @@ class MotorRecord final : public PvDriver {
         return;
       }
       if (!resting) return;
+      if (!position && !std::exchange(goal_->has_withdrawn, true) && withdraw_target()) return;
       goal_.reset();
       const std::string cause = position ? shortfall(*position) : "";
       cause.empty() ? device().finish() : device().interrupt(cause);
@@ -177,6 +179,26 @@ class MotorRecord final : public PvDriver {
       goal_.reset();
       device().abandon(error.what());
     }
+  }
+
+  // A target that was given under Stop or Pause outlasts a stop, and Go would start its move.
+  // Returns whether there was one.
+  bool withdraw_target() {
+    if (number_of<Unconfirmed>(mode_) >= kFirstEnabledMode ||
+        number_of<Unconfirmed>(calibrating_) != 0) {
+      return false;
+    }
+    Pv dial_target(device(), record_of(done_.name()) + ".DVAL", Type::number, {});
+    Pv dial_position(device(), record_of(done_.name()) + ".DRBV", Type::number, {});
+    const Instant deadline = std::chrono::steady_clock::now() + kPatience;
+    for (Pv* pv : {&dial_target, &dial_position}) pv->await_connection(deadline);
+    const double here = number_of<Unconfirmed>(dial_position);
+    if (std::abs(number_of<Unconfirmed>(dial_target) - here) <= number_of<Unconfirmed>(deadband_))
+      return false;
+    // It takes both: VAL overwrites DVAL, unless it is that of the last move.
+    put(target_, number_of<Unconfirmed>(position_));
+    put(dial_target, here);
+    return true;
   }
 
   // Empty if the motor is there.

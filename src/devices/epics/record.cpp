@@ -112,7 +112,21 @@ bool Record::has_state(const std::string& kind, double index) {
   return true;
 }
 
+// A filter, as in NAME.[2], acts only on reads.
+void Record::check_is_whole() {
+  const std::size_t filter = pv_.name().find_first_of("[{", name_.size());
+  if (filter == std::string::npos) return;
+  if (pv_.name()[filter] == '{' && pv_.name().find("arr", filter) == std::string::npos) return;
+  const auto length_of = [this](const std::string& name) {
+    return numbers_in(require<Refusal>(name, Type::numbers)).size();
+  };
+  if (length_of(pv_.name()) != length_of(pv_.name().substr(0, filter))) {
+    throw Refusal(pv_.name() + " is a part of an array, and a write would replace all of that");
+  }
+}
+
 void Record::check_fits(const Value& value) {
+  check_is_whole();
   const std::vector<double> numbers = numbers_in(value);
   if (numbers.empty()) return;
   const std::string record = kind();

@@ -15,7 +15,7 @@ class Record {
 
   // Throws Refusal if the field would wrap or cut a number. Channel Access shows unsigned and
   // 64-bit integers as wider types, and both kinds of byte as one. Likewise if the record has no
-  // such state.
+  // such state, or if the PV is only a part of its array.
   void check_fits(const Value& value);
   // After a write. Throws Unconfirmed if the record is scanned and disabled: the write has not
   // processed it, so its alarm does not show that yet. Likewise if its next scan will replace the
@@ -24,6 +24,7 @@ class Record {
 
  private:
   std::string kind();  // Empty if it has no RTYP.
+  void check_is_whole();
   bool has_state(const std::string& kind, double index);
   Pv& open(const std::string& name, Type type);
   Pv& connected(const std::string& name, Type type);

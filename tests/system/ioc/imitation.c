@@ -23,7 +23,7 @@ static const double kStepSeconds = 0.02;
 static const double kSwitch = 8;
 
 static void halt(motorRecord* motor) {
-  motor->lval = motor->rbv;
+  motor->lval = motor->dval = motor->rbv;
   SHOW(val, motor->rbv)
   SHOW(movn, 0)
   SHOW(dmov, 1)
@@ -32,6 +32,12 @@ static void halt(motorRecord* motor) {
 static void step(epicsCallback* timer) {
   motorRecord* motor = timer->user;
   dbScanLock((dbCommon*)motor);
+  if (motor->held && motor->spmg >= motorModeMove) {
+    motor->held = 0;
+    motor->lval = motor->dval;
+    SHOW(val, motor->dval)
+    SHOW(dmov, 0)
+  }
   if (motor->wait > 0) {
     motor->wait -= kStepSeconds;
     SHOW(movn, 0)
@@ -43,6 +49,7 @@ static void step(epicsCallback* timer) {
     const double position = fmin(fmax(next, -kSwitch), kSwitch);
     recGblGetTimeStamp(motor);
     SHOW(rbv, position)
+    SHOW(drbv, position)
     SHOW(hls, position >= kSwitch)
     SHOW(lls, position <= -kSwitch)
     if (position != next || position == motor->lval) halt(motor);
@@ -65,7 +72,11 @@ static long process(dbCommon* record) {
   motorRecord* motor = (motorRecord*)record;
   if (motor->stop) {
     motor->stop = 0;
-    if (motor->wait <= 0) halt(motor);  // The real one forgets a stop while it turns round.
+    if (motor->held) {
+      SHOW(dmov, 1)  // The real one keeps a target for which it has not set off.
+    } else if (motor->wait <= 0) {
+      halt(motor);  // The real one forgets a stop while it turns round.
+    }
   } else if (motor->val != motor->lval) {
     SHOW(dmov, 0)
     const double approach = motor->val - motor->bdst;
@@ -75,6 +86,9 @@ static long process(dbCommon* record) {
     SHOW(rcnt, 0)
     if ((motor->val - motor->rbv) * (motor->lval - motor->rbv) < 0) motor->wait = motor->dly;
     motor->lval = motor->val;
+    // The real one does not pass on a VAL that is back at that of its last move.
+    if (!motor->held || motor->val != motor->rbv) motor->dval = motor->val;
+    motor->held = motor->spmg < motorModeMove && !motor->movn;
   }
   recGblGetTimeStamp(motor);
   const unsigned short alarm = recGblResetAlarms(motor);
