@@ -21,6 +21,15 @@ std::uint64_t device_of(const fs::path& path) {
   return status.st_dev;
 }
 
+bool is_mounted(const fs::path& folder, const fs::path& noted) {
+  const fs::path point = mount_point_of(folder);
+  // Both are the folder or lie above it, so the shorter is further up.
+  if (point.native().size() >= fs::weakly_canonical(noted).native().size()) return true;
+  // Releases up to 0.3.1 noted a link, which says only that it led to another file system.
+  return fs::is_symlink(noted) && point != mount_point_of(noted.parent_path()) &&
+         point != point.root_path();
+}
+
 // Why a folder without a label is not a new disk, or "" if it is.
 std::string absence_of(const fs::path& folder, const Expectation& expected) {
   try {
@@ -29,9 +38,7 @@ std::string absence_of(const fs::path& folder, const Expectation& expected) {
     return "is in /etc/fstab, but is not mounted";
   }
   if (!expected.mount_point) return {};
-  // Both are the folder or lie above it, so the shorter is further up.
-  if (mount_point_of(folder).native().size() <
-      fs::weakly_canonical(*expected.mount_point).native().size()) {
+  if (!is_mounted(folder, *expected.mount_point)) {
     return fmt::format("is not mounted on {}", expected.mount_point->string());
   }
   return fs::exists(folder.parent_path()) ? "" : "is gone";
