@@ -13,6 +13,16 @@ Models found these while they fixed [machines](machines-as-they-are.md) and [sha
 
 Tests: `tests/system/test_exposure.py`, and `test_a_run_whose_files_each_fit_on_a_disk_is_accepted`. `test_stored_exposed.py` opens three halls that 0.3.1's own program left exposed. That release fails all three, and this one mends them.
 
+## Shared disks that could be avoided
+
+A third model went through the cases that were left. The tests are in `tests/unit/disks/open_range_test.cpp`.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| For as long as a disk was out, new ranges shared a disk, although there was still one for each node | The turns counted that disk. Its node fell back on the others, which a neighbour with two had already taken | A node with several usable disks lends one to a node with none. Full and slow disks count as not usable |
+| A node that restarted without one of its disks moved its open files beside a neighbour's | A `leaving` disk took no writes | A file goes on growing there until it is sealed |
+| A file that left a full or slow disk could pass over a free one (by the code; no test) | Only new files looked at the neighbours' | Any file does so before it begins on a disk |
+
 ## What no fix can do
 
 Take two machines, of which one stops answering. Up to any moment, a pause looks the same as a death. A death must cost no train, so the train must at some time be called saved, with only one machine to hold it.
@@ -21,12 +31,15 @@ A pause that lasts longer than that time gives the same verdict. Waiting moves t
 If the other machine's disks are full, there is no second place at all. The train can be saved on one machine, called lost, or left open. The second loses a train that is readable. The third keeps the run from being deleted, which is how room is made.
 So such a train is saved, as promise 2 defines that, and nothing says that it survives a machine. The simulator's check was left as it is, and still objects in about 1 `--machines` seed of 1,000.
 
+With fewer working disks than nodes, two nodes must share one, or one must store nothing. The same holds for the rest of a range if a node's last disk goes, or a new node must stand in, when the others already have files on all the rest.
+Moving a neighbour's open file away stops its writes for as long as gigabytes take to copy. Refusing the pieces makes a different node fail in each range, since the turns rotate, and a stand-in is used only when too few others answer. Both would lose trains that are saved today.
+
 ## Open
 
 A machine whose disks are far too slow writes ever larger batches, until one takes 3 s and it counts as stalled. A limit on batches would keep it in use, but the trains that it cannot take would then be lost instead of saved on one machine. That was not built.
 
-A node whose own disks are out, full or slow still falls back on a neighbour's, and nodes that restart one by one with another list of disks can pick the same one at the same moment. Two remedies were weighed and not built.
-Moving an open file stops its writes for as long as gigabytes take to copy. Refusing the pieces makes a different node fail in each range, since the turns rotate, and risks trains that are saved today.
+Nodes that restart one by one with another list of disks disagree on the turns meanwhile, and can pick the same disk for a new range at the same moment. Keeping the old turns until all have restarted needs the old list, which is not stored.
+A lock between the nodes would make the first write of every range wait for the slowest neighbour, and the first to come could still take two disks. Neither was built.
 
 ## Cost
 

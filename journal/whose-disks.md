@@ -17,4 +17,4 @@ A lock on each disk's folder is the obvious guard, but an open descriptor keeps 
 
 ## Cost and what is left
 
-`disks.json` gains `home`. A disk that only an older release has used names no folder, so it is emptied only after it has been listed once. A read-only disk is still not read, since a file system usually turns read-only because it is failing.
+`disks.json` gains `home`. A disk that only an older release has used names no folder, so it is emptied only after it has been listed once. A read-only disk was not read until [later](read-only-disks.md).

@@ -83,13 +83,13 @@ def test_earlier_runs_are_spread_out_if_data_dir_is_on_one_of_the_disks(rig):
     expect.reads_back(hall, run)
 
 
-def test_files_on_a_read_only_disk_are_not_called_gone(rig):
-    mount(rig, "a")
+def test_files_on_a_failed_disk_are_not_called_gone(rig):
     hall = start(rig)
     hall.cli("run", "start", "--trains", 20, "--wait").ok()
     hall.cli("down").ok()
     with injected.lasting("disk"):
-        subprocess.run(["mount", "-o", "remount,ro", hall.folder / "a"], check=True)
+        (hall.folder / "a/storage-0/.probe").unlink(missing_ok=True)
+        (hall.folder / "a/storage-0/.probe").mkdir()  # So every probe fails.
         restart(rig, hall, hall_keys={"disks": list("bc"), "redundancy": False})
         await_state(hall, "a", "failed")
         reply = hall.cli("fetch", 1, rig.folder / "out", as_json=False, timeout_s=120)

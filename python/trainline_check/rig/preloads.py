@@ -36,6 +36,23 @@ class BadSector:
         self._order.write_bytes(struct.pack("qq64s", error, offset, there))
 
 
+class BadInodes:
+    """Start a node under `wrapper`, and single files can refuse to be opened."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+        library = _build("bad_inode", folder)
+        self.wrapper = ["env", f"LD_PRELOAD={library}", f"BAD_INODES={folder}"]
+
+    def spoil(self, file: Path, *calls: str) -> list[Path]:
+        """These of open, stat and rename fail with EIO, until the returned files are removed."""
+        status = file.stat()
+        orders = [self._folder / f"bad-{it}-{status.st_dev}-{status.st_ino}" for it in calls]
+        for order in orders:
+            order.touch()
+        return orders
+
+
 class SickDisk:
     """Start a node under `wrapper`, and its fsyncs obey this object."""
 

@@ -178,6 +178,7 @@ ShelfListing DiskArray::list_all(RangeKey range, const std::function<ShelfListin
     for (auto& [volume, listing] : call_all(disks_, view, work)) {
       const auto member = std::ranges::find(view.members, volume, &DiskSet::Member::volume);
       all.is_astray |= member->duty == DiskSet::Duty::leaving && !listing.files.empty();
+      all.has_broken_file |= listing.has_broken_file;
       std::set<FileKey> heads;
       for (const auto& [file, state] : listing.files) {
         if (head_of(file) == volume) heads.insert(file);
@@ -194,6 +195,7 @@ ShelfListing DiskArray::list_all(RangeKey range, const std::function<ShelfListin
     if (joins() == before) break;
   }
   std::ranges::copy(pieces | std::views::values, std::back_inserter(all.pieces));
+  all.is_astray &= !all.has_broken_file;  // It would move as an empty one.
   return all;
 }
 
@@ -254,6 +256,21 @@ std::vector<Piece> DiskArray::read_together(std::span<const PieceKey> keys) {
   }
 }
 
+std::vector<PieceInfo> DiskArray::list_stranded(RangeKey range) {
+  std::vector<PieceInfo> pieces;
+  for (const auto& files : disks_.stranded()) {
+    std::ranges::copy(files->list(disks_.threads(), range), std::back_inserter(pieces));
+  }
+  return pieces;
+}
+
+std::optional<Piece> DiskArray::read_stranded(const PieceKey& key) {
+  for (const auto& files : disks_.stranded()) {
+    if (std::optional<Piece> piece = files->read(disks_.threads(), key)) return piece;
+  }
+  return std::nullopt;
+}
+
 // ---- Writing
 
 void DiskArray::store(std::span<const Piece> pieces) {
@@ -266,7 +283,7 @@ void DiskArray::store(std::span<const Piece> pieces) {
   std::exception_ptr protection;
   while (true) {
     View view = disks_.view(file.range);
-    if (!head_of(file) && locate(file, view).empty()) neighbours_.correct_turns(file.range, view);
+    if (!head_of(file)) locate(file, view);
     std::erase_if(view.members, [&](const auto& it) { return refused.contains(it.volume); });
     const VolumePtr volume = choose_head(file, bytes, view);
     if (!volume && protection) std::rethrow_exception(protection);
@@ -285,12 +302,34 @@ void DiskArray::store(std::span<const Piece> pieces) {
   }
 }
 
-VolumePtr DiskArray::choose_head(FileKey file, std::uint64_t bytes, const View& view) {
-  const Lock lock(mutex_);
+VolumePtr DiskArray::choose_head(FileKey file, std::uint64_t bytes, View view) {
+  std::unique_lock lock(mutex_);
+  Choice choice = best_disk(file, bytes, view);
+  if (choice.is_new) {
+    lock.unlock();
+    neighbours_.correct_turns(file.range, view);
+    lock.lock();
+    choice = best_disk(file, bytes, view);
+  }
+  if (!choice.volume) return nullptr;
+  if (choice.is_new) {
+    if (is_of_train(file.part)) chosen_at_[choice.volume->disk] = ++choices_;
+    located_.erase(file);
+  }
+  heads_[file] = {choice.volume};
+  return choice.volume;
+}
+
+// A file goes on growing on a disk that is leaving, since the neighbours may have all the others.
+DiskArray::Choice DiskArray::best_disk(FileKey file, std::uint64_t bytes, const View& view) {
+  const auto head = heads_.find(file);
+  const bool has_head = head != heads_.end() && !head->second.volume->is_out;
+  const Volumes own = has_head ? Volumes{head->second.volume} : located_[file];
   Volumes volumes;
   std::vector<DiskOffer> offers;
   for (auto [volume, duty, offer] : view.members) {
-    if (duty != DiskSet::Duty::listed) continue;
+    const bool may_stay = duty == DiskSet::Duty::leaving && own == Volumes{volume};
+    if (duty != DiskSet::Duty::listed && !may_stay) continue;
     offer.chosen_at = chosen_at_[volume->disk];
     for (auto other = heads_.lower_bound({file.range, {}});
          other != heads_.end() && other->first.range == file.range; ++other) {
@@ -300,22 +339,13 @@ VolumePtr DiskArray::choose_head(FileKey file, std::uint64_t bytes, const View& 
     volumes.push_back(volume);
     offers.push_back(offer);
   }
-  const auto head = heads_.find(file);
-  const bool has_head = head != heads_.end() && !head->second.volume->is_out;
-  const auto present =
-      std::ranges::find_first_of(volumes, has_head ? Volumes{head->second.volume} : located_[file]);
+  const auto present = std::ranges::find_first_of(volumes, own);
   const std::optional<std::size_t> chosen =
       present == volumes.end() ? choose_disk(offers, bytes)
                                : choose_disk(offers, bytes, present - volumes.begin(),
                                              has_head && head->second.was_late);
-  if (!chosen) return nullptr;
-  const VolumePtr& volume = volumes[*chosen];
-  if (present == volumes.end() || *present != volume) {
-    if (is_of_train(file.part)) chosen_at_[volume->disk] = ++choices_;
-    located_.erase(file);
-  }
-  heads_[file] = {volume};
-  return volume;
+  if (!chosen) return {};
+  return {volumes[*chosen], present == volumes.end() || *present != volumes[*chosen]};
 }
 
 void DiskArray::write(FileKey file, const VolumePtr& volume, std::span<const Piece> pieces,

@@ -21,6 +21,8 @@ class DiskArray final : public LabelledShelf {
   void store(std::span<const Piece> pieces) override;
   std::optional<Piece> read(const PieceKey& key) override;
   std::vector<Piece> read_together(std::span<const PieceKey> keys) override;
+  std::vector<PieceInfo> list_stranded(RangeKey range) override;
+  std::optional<Piece> read_stranded(const PieceKey& key) override;
   ShelfListing list(RangeKey range, bool audit) override;
   ShelfListing audit_around_pieces(RangeKey range) override;
   void begin_changes(RangeKey range) override;
@@ -62,13 +64,19 @@ class DiskArray final : public LabelledShelf {
     bool was_late = false;
   };
 
+  struct Choice {
+    VolumePtr volume;
+    bool is_new = false;  // To the file.
+  };
+
   template <class Item, class Work>
   std::vector<Item> union_of(const Work& work);
   ShelfListing list_all(RangeKey range, const std::function<ShelfListing(Shelf&)>& work);
   Volumes locate(FileKey file, const View& view);
   Volumes last_located(FileKey file);
   VolumePtr head_of(FileKey file);
-  VolumePtr choose_head(FileKey file, std::uint64_t bytes, const View& view);
+  VolumePtr choose_head(FileKey file, std::uint64_t bytes, View view);
+  Choice best_disk(FileKey file, std::uint64_t bytes, const View& view);  // Under the mutex.
   void write(FileKey file, const VolumePtr& volume, std::span<const Piece> pieces,
              std::uint64_t bytes);
   // To be called on a disk before a file of the run is made there.

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "catalog/keys.h"
 
@@ -18,6 +19,11 @@ struct Turns {
   [[nodiscard]] bool is_own(RangeKey range, unsigned disk, unsigned disks) const;
 };
 
+// By disk, the disk whose turn it follows: as a rule, itself. But a node that has no usable disk is
+// lent one by a node that has several. No other turn shifts, so it does little harm if the nodes
+// disagree on what is usable.
+std::vector<unsigned> lend_turns(RangeKey range, unsigned nodes, const std::vector<bool>& usable);
+
 struct DiskOffer {
   std::uint64_t free_bytes = 0;
   std::uint64_t room_bytes = 0;  // The part of that which is not kept for sealing.
@@ -27,6 +33,8 @@ struct DiskOffer {
   unsigned files = 0;           // The range's other files that are being written to it.
   std::uint64_t chosen_at = 0;  // Rises with each choice.
   unsigned turn = 0;            // A node that it is in turn for.
+
+  [[nodiscard]] bool takes_files() const { return room_bytes != 0 && !is_slow; }
 };
 
 // The disk that would write these bytes soonest. Of equals, the one with the most room, so that

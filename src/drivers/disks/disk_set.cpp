@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "files/run_folders.h"
 
@@ -46,6 +47,11 @@ bool is_ready(const std::future<Result>& job) {
 
 std::uint64_t less(std::uint64_t bytes, std::uint64_t taken) {
   return bytes - std::min(bytes, taken);
+}
+
+bool means_read_only(const std::exception& error) {
+  const auto* known = dynamic_cast<const std::system_error*>(&error);
+  return known != nullptr && known->code() == std::errc::read_only_file_system;
 }
 
 }  // namespace
@@ -246,6 +252,7 @@ void DiskSet::put_out(Disk& disk, std::string_view state, const std::string& cau
 
 void DiskSet::tend_probe(Disk& disk, Instant now) {
   if (is_ready(disk.probe)) {
+    const std::shared_ptr<StrandedFiles> stranded = std::exchange(disk.stranded, nullptr);
     try {
       disk.quick_probes += disk.probe.get() < kQuickProbe ? 1 : 0;
       disk.has_passed = disk.probe_began > disk.out_since;
@@ -256,6 +263,9 @@ void DiskSet::tend_probe(Disk& disk, Instant now) {
     } catch (const std::exception& error) {
       disk.has_passed = false;
       put_out(disk, "failed", fmt::format("has failed: {}", error.what()));
+      if (means_read_only(error)) {
+        disk.stranded = stranded ? stranded : std::make_shared<StrandedFiles>(disk.folder);
+      }
     }
   }
   if (disk.probe.valid()) {
@@ -384,16 +394,32 @@ std::map<VolumePtr, std::shared_ptr<HomeBackup>> DiskSet::backups() {
   return backups;
 }
 
+std::vector<std::shared_ptr<StrandedFiles>> DiskSet::stranded() {
+  const Lock lock(mutex_);
+  std::vector<std::shared_ptr<StrandedFiles>> all;
+  for (const Disk& disk : disks_) {
+    if (disk.stranded && disk.is_own && !disk.in_use()) all.push_back(disk.stranded);
+  }
+  return all;
+}
+
 DiskSet::View DiskSet::view(RangeKey range) {
   const Lock lock(mutex_);
   View view{.changes = changes_, .self = options_.node, .neighbours = neighbours_};
   const std::vector<unsigned> nodes = neighbours_.members();
+  std::vector<bool> usable(options_.folders.size());
+  for (const Disk& disk : disks_) {
+    if (disk.duty != Duty::listed) continue;
+    usable[index_of(disk)] = disk.in_use() && offer_of(disk).takes_files();
+  }
+  const std::vector<unsigned> follows = lend_turns(range, nodes.size(), usable);
   for (const Disk& disk : disks_) {
     if (!disk.in_use()) continue;
     view.members.push_back({disk.volume, duty_of(disk), offer_of(disk)});
     DiskOffer& offer = view.members.back().offer;
+    const unsigned leader = disk.duty == Duty::listed ? follows[index_of(disk)] : index_of(disk);
     for (Turns turns{0, neighbours_.size()}; turns.place < turns.nodes; ++turns.place) {
-      const bool is_its = turns.is_own(range, index_of(disk), options_.folders.size());
+      const bool is_its = turns.is_own(range, leader, options_.folders.size());
       if (is_its) offer.turn = nodes[turns.place];
       if (nodes[turns.place] == options_.node) offer.in_turn = is_its;
     }

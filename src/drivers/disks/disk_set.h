@@ -11,6 +11,7 @@
 #include "disks/home_backup.h"
 #include "disks/other_halls.h"
 #include "disks/spare_threads.h"
+#include "disks/stranded_files.h"
 #include "disks/volume.h"
 #include "disks/write_meter.h"
 
@@ -66,6 +67,8 @@ class DiskSet {
   View view(RangeKey range = {});
   // Of the disks in use that keep one.
   std::map<VolumePtr, std::shared_ptr<HomeBackup>> backups();
+  // Of the node's own disks that are out of use because they are read-only.
+  std::vector<std::shared_ptr<StrandedFiles>> stranded();
   DisksReport report();
   // For new trains. Disks that are one file system count once. `heads` has the disk of each file
   // that is growing.
@@ -105,7 +108,8 @@ class DiskSet {
     bool is_own = false;
     std::future<Duration> probe;
     Instant probe_began{};
-    bool has_passed = false;  // A probe, since it went out.
+    bool has_passed = false;                  // A probe, since it went out.
+    std::shared_ptr<StrandedFiles> stranded;  // If the last probe found it read-only.
     std::uint64_t quick_probes = 0;
     std::vector<unsigned> outrun_by;  // How many probes each disk has passed during its own.
     std::shared_ptr<HomeBackup> backup;

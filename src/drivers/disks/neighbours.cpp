@@ -11,8 +11,6 @@ namespace {
 
 using Lock = std::scoped_lock<std::mutex>;
 
-bool can_take_files(const DiskOffer& offer) { return offer.room_bytes != 0 && !offer.is_slow; }
-
 }  // namespace
 
 Tenure::Tenure(const DiskSet::View& view, std::map<VolumePtr, StorageSet> tenants)
@@ -38,7 +36,7 @@ Tenure::Tenure(const DiskSet::View& view, std::map<VolumePtr, StorageSet> tenant
   for (const std::optional<unsigned> owner : {std::optional(self_), std::optional<unsigned>()}) {
     for (std::size_t disk = 0; disk < owners.size(); ++disk) {
       const DiskSet::Member& member = view.members[disk];
-      if (owners[disk] == owner && can_take_files(member.offer)) targets.push_back(member.volume);
+      if (owners[disk] == owner && member.offer.takes_files()) targets.push_back(member.volume);
     }
     if (!targets.empty()) break;
   }
@@ -67,10 +65,8 @@ bool Tenure::has_others(const VolumePtr& volume) const {
 }
 
 Tenure Neighbours::tenure_of(RangeKey range) {
-  Tenants tenants = find_tenants([range](RunFolders& folders) {
-    const bool has = std::ranges::binary_search(folders.ranges_of(range.run), range);
-    return std::vector(has ? 1 : 0, range);
-  });
+  Tenants tenants = find_tenants(
+      [range](RunFolders& folders) { return std::vector(folders.has(range) ? 1 : 0, range); });
   return {disks_.view(range), std::move(tenants[range])};
 }
 
@@ -80,7 +76,7 @@ void Neighbours::correct_turns(RangeKey range, DiskSet::View& view) {
   if (view.neighbours.size() < 2 || std::cmp_less(disks, view.neighbours.size())) return;
   const Tenure tenure = tenure_of(range);
   const auto is_free = [&](const Member& it) {
-    return it.duty == DiskSet::Duty::listed && can_take_files(it.offer) &&
+    return it.duty == DiskSet::Duty::listed && it.offer.takes_files() &&
            !tenure.has_others(it.volume);
   };
   if (std::ranges::none_of(view.members, is_free)) return;

@@ -106,6 +106,25 @@ std::optional<FileStamp> stamp_of(const std::filesystem::path& path) {
   return stamp_from(status);
 }
 
+bool is_broken(const std::filesystem::path& path) {
+  const auto fails = [&path] {
+    try {
+      open_path(path, O_RDONLY);
+      return false;
+    } catch (const std::system_error& error) {
+      return is_damage(error.code().value());
+    }
+  };
+  return fails() && disk_answers_near(path) && fails();
+}
+
+bool is_taken(const std::filesystem::path& path) try {
+  return stamp_of(path).has_value();
+} catch (const std::system_error&) {
+  if (!is_broken(path)) throw;
+  return true;
+}
+
 DiskFile::DiskFile(std::filesystem::path path, Mode mode)
     : path_(std::move(path)),
       descriptor_(open_path(path_, (mode == Mode::read_only ? O_RDONLY : O_RDWR) |

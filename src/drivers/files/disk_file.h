@@ -28,6 +28,12 @@ struct FileStamp {
 // Nothing unless there is a regular file at `path`.
 std::optional<FileStamp> stamp_of(const std::filesystem::path& path);
 
+// The file system reports damage when this file is opened, and again after the disk has read
+// another.
+bool is_broken(const std::filesystem::path& path);
+// There is a regular file, or a broken one.
+bool is_taken(const std::filesystem::path& path);
+
 // An open file whose reads and writes bypass the page cache. Failures throw std::system_error.
 class DiskFile {
  public:

@@ -141,9 +141,7 @@ ShelfListing DiskShelf::list(RangeKey range, bool audit) {
   // Trying each possible name costs the same however many files the run's folder has.
   const fs::path folder = files_->folders.path(range.run);
   const std::optional<std::multiset<FileKey>> seen = files_if_few(folder, range);
-  const auto is_there = [&](const std::string& name) {
-    return stamp_of(folder / name).has_value();
-  };
+  const auto is_there = [&](const std::string& name) { return is_taken(folder / name); };
   const auto exists = [&](FileKey file) {
     return seen ? seen->contains(file) : std::ranges::any_of(possible_names(file), is_there);
   };
@@ -165,10 +163,9 @@ ShelfListing DiskShelf::list(RangeKey range, bool audit) {
 bool DiskShelf::has(FileKey file) {
   const fs::path folder = files_->folders.path(file.range.run);
   const auto exists = [&, names = possible_names(file)] {
-    return std::ranges::any_of(
-        names, [&](const auto& name) { return stamp_of(folder / name).has_value(); });
+    return std::ranges::any_of(names, [&](const auto& name) { return is_taken(folder / name); });
   };
-  if (stamp_of(folder / open_name(file))) return true;  // This must not wait for a write to it.
+  if (is_taken(folder / open_name(file))) return true;  // This must not wait for a write to it.
   // A rename can slip between the look-ups.
   return (exists() || (files_->remembers(file) && exists())) && files_->get(file)->exists();
 }

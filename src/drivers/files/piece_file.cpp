@@ -98,13 +98,18 @@ std::vector<Piece> PieceFile::read_at_once(std::span<const PieceKey> keys) {
 
 void PieceFile::list(bool audit, ShelfListing& listing, bool may_have_twins) {
   Lock lock(mutex_);
-  seek_twins_ = seek_twins_ || may_have_twins;
+  seek_twins_ = seek_twins_ || may_have_twins || !broken_.empty();
   if (open_for(audit || has_unread_ ? Need::audit : Need::records, lock)) {
     listing.files[key_] = state();
     for (const auto& [key, record] : log_.records) listing.pieces.push_back(record.info);
   }
   listing.problems.insert(listing.problems.end(), problems_.begin(), problems_.end());
   if (!open_) problems_.clear();  // Otherwise they stand until the file is sealed again.
+  for (const std::string& name : broken_) {
+    listing.files.try_emplace(key_, State::open);
+    listing.problems.push_back((folder_ / name).string() + ": it cannot be opened");
+    listing.has_broken_file = true;
+  }
   if (state() == State::visible) return;
   for (const auto& [name, seen] : strangers_) {
     if (seen.second == FileOwner::another_run && stamp_of(folder_ / name) == seen.first) {
@@ -130,7 +135,7 @@ void PieceFile::seal(std::span<const PieceKey> keep, const std::optional<FileCon
   if (open() && seal_ && seal_->contents == encode_contents(contents) &&
       log_.records.size() == kept.size() && std::ranges::all_of(kept, holds)) {
     sync_name();
-    return;
+    return set_broken_aside();
   }
 
   open_for(Need::checked_records, lock);
@@ -166,6 +171,7 @@ void PieceFile::seal(std::span<const PieceKey> keep, const std::optional<FileCon
   seal_ = std::move(seal);
   problems_.clear();
   sync_name();
+  set_broken_aside();
 }
 
 void PieceFile::set_visible(bool visible) {
@@ -185,6 +191,7 @@ void PieceFile::remove() {
   problems_.clear();
   for (const std::string& name : names) fs::remove(folder_ / name);
   if (stamp_of(folder_ / copy_name(key_))) fs::remove(folder_ / copy_name(key_));
+  set_broken_aside();
   folders_.sync_removal(key_.range.run);
 }
 
@@ -201,9 +208,16 @@ PieceFile::State PieceFile::state() const {
 // Those under which this run's file is there.
 std::vector<std::string> PieceFile::find_names() {
   std::vector<std::string> names = possible_names(key_);
+  broken_.clear();
   std::erase_if(names, [this](const std::string& name) {
-    const std::optional<FileStamp> stamp = stamp_of(folder_ / name);
-    return !stamp || owner_under(name, *stamp) != FileOwner::this_run;
+    try {
+      const std::optional<FileStamp> stamp = stamp_of(folder_ / name);
+      return !stamp || owner_under(name, *stamp) != FileOwner::this_run;
+    } catch (const std::system_error&) {
+      if (!is_broken(folder_ / name)) throw;
+      broken_.insert(name);
+      return true;
+    }
   });
   return names;
 }
@@ -226,17 +240,58 @@ FileOwner PieceFile::owner_under(const std::string& name, const FileStamp& stamp
 // Call before the file takes this name. What has it now may be the file's own wreck.
 void PieceFile::make_way(const std::string& name) {
   const fs::path taken = folder_ / name;
+  if (broken_.contains(name)) {
+    if (name != open_name(key_)) return set_broken_aside();
+    // Nothing has replaced its pieces yet.
+    if (is_taken(folder_ / sealed_name(key_))) {
+      throw std::system_error(EIO, std::generic_category(), "cannot open " + taken.string());
+    }
+    fs::rename(taken, folder_ / sealed_name(key_));
+    broken_.erase(name);
+    broken_.insert(sealed_name(key_));
+    return;
+  }
   const std::optional<FileStamp> stamp = stamp_of(taken);
   const FileOwner owner = stamp ? owner_under(name, *stamp) : FileOwner::this_run;
   if (owner == FileOwner::this_run) return;
   if (owner == FileOwner::another_run) throw of_another_run(taken);
+  set_aside(name);
+}
+
+void PieceFile::set_aside(const std::string& name) {
+  const fs::path taken = folder_ / name;
+  const std::optional<FileStamp> stamp = stamp_of(taken);
+  if (!stamp) return;
   const std::string aside = fmt::format("{}.aside-{}", taken.string(), stamp->inode);
-  spdlog::warn("{} cannot be read as this run's file, and is kept as {}", taken.string(), aside);
   fs::rename(taken, aside);
+  spdlog::warn("{} cannot be read as this run's file, and is kept as {}", taken.string(), aside);
+}
+
+// A failure is the file's, and must not count against its disk.
+void PieceFile::set_broken_aside() {
+  for (; !broken_.empty(); broken_.erase(broken_.begin())) {
+    try {
+      set_aside(*broken_.begin());
+    } catch (const std::system_error& error) {
+      throw Unrecognised(
+          fmt::format("{} can be neither opened nor moved away: {}. Check its file system",
+                      (folder_ / *broken_.begin()).string(), error.code().message()));
+    }
+  }
 }
 
 // Brings what is remembered into line with the disk. Nothing if there is no file.
 std::optional<DiskFile> PieceFile::open(DiskFile::Mode mode) {
+  try {
+    return open_by_name(mode);
+  } catch (const std::system_error&) {
+    if (name_.empty() || !is_broken(path())) throw;
+  }
+  forget();
+  return open_by_name(mode);
+}
+
+std::optional<DiskFile> PieceFile::open_by_name(DiskFile::Mode mode) {
   // The file has many possible names. While it is as it was, only a listing tries the others.
   const bool is_known =
       !std::exchange(seek_twins_, false) && !name_.empty() && stamp_of(path()) == stamp_;

@@ -21,6 +21,9 @@ namespace trainline {
 //
 // A file that is not of the run which its folder's label names is left as it is. A call that needs
 // its name throws Unrecognised.
+//
+// A broken file (see is_broken) counts as one whose pieces are all damaged. It keeps one of its
+// names until another has been sealed in its place, so it is found again if the error passes.
 class PieceFile {
  public:
   PieceFile(RunFolders& folders, FileKey key);
@@ -53,6 +56,9 @@ class PieceFile {
   std::vector<std::string> find_names();
   FileOwner owner_under(const std::string& name, const FileStamp& stamp);
   void make_way(const std::string& name);
+  void set_aside(const std::string& name);
+  void set_broken_aside();
+  std::optional<DiskFile> open_by_name(DiskFile::Mode mode);
   std::optional<DiskFile> open(DiskFile::Mode mode = DiskFile::Mode::read_only);
   DiskFile open_or_create();
   std::optional<DiskFile> open_for(Need need, Lock& lock);
@@ -93,6 +99,7 @@ class PieceFile {
   bool has_unread_ = false;      // A bad sector may hide pieces, so each listing looks again.
   std::set<PieceKey> expected_;  // What it held before it changed behind our back.
   std::vector<std::string> problems_;
+  std::set<std::string> broken_;  // Names, as of the last search.
   std::map<std::string, std::pair<FileStamp, FileOwner>> strangers_;  // Under its other names.
 };
 

@@ -28,20 +28,28 @@ fs::directory_iterator entries_of(const fs::path& folder) {
 }
 
 // Anybody's file may have a module's name. One that cannot be read counts as the node's.
-bool is_a_strangers(const fs::path& path, FileKey key) try {
+// `proof` is the last that was the node's, which is not read again.
+bool is_a_strangers(const fs::path& path, FileKey key, FileStamp& proof) try {
+  if (stamp_of(path) == proof) return false;
   const DiskFile file(path, DiskFile::Mode::read_only);
   const std::optional<RunLabel> run = LabelFile<RunLabel>(path.parent_path()).get().label;
-  return run && !names_run(file, *run) && !read_seal(file, key) && !file.has_bad_sector();
+  if (!run) return false;
+  if (!names_run(file, *run) && !read_seal(file, key)) return !file.has_bad_sector();
+  proof = file.stamp();
+  return false;
 } catch (const std::runtime_error&) {
   return false;
 }
 
-std::vector<RangeKey> ranges_in(const fs::path& folder, RunId run) {
+std::vector<RangeKey> ranges_in(const fs::path& folder, RunId run,
+                                std::map<RangeKey, FileStamp>& proofs,
+                                std::optional<std::uint32_t> only = std::nullopt) {
   std::set<RangeKey> ranges;
   std::vector<std::pair<fs::path, FileKey>> doubtful;
   for (const auto& file : entries_of(folder)) {
     const std::string name = file.path().filename();
-    if (ranges.contains({run, range_index_in(name)})) continue;
+    const std::uint32_t index = range_index_in(name);
+    if (only.value_or(index) != index || ranges.contains({run, index})) continue;
     const auto key = parse_file_name(run, name);
     if (!key || file.is_directory()) continue;
     if (is_exdf_name(name) && file.is_regular_file()) {
@@ -50,9 +58,9 @@ std::vector<RangeKey> ranges_in(const fs::path& folder, RunId run) {
       ranges.insert(key->range);
     }
   }
-  // A range nearly always has its ledger here, so few files are opened.
   for (const auto& [path, key] : doubtful) {
-    if (!ranges.contains(key.range) && !is_a_strangers(path, key)) ranges.insert(key.range);
+    if (ranges.contains(key.range) || is_a_strangers(path, key, proofs[key.range])) continue;
+    ranges.insert(key.range);
   }
   return {ranges.begin(), ranges.end()};
 }
@@ -74,7 +82,8 @@ std::vector<RangeKey> RunFolders::ranges() {
     Listing& listing = listings[*run] = std::exchange(listings_[*run], {});
     if (listing.modified == modified) continue;
     const bool settled = fs::file_time_type::clock::now() - modified > kCoarsestFileTime;
-    listing = {settled ? std::optional(modified) : std::nullopt, ranges_in(folder, *run)};
+    listing.ranges = ranges_in(folder, *run, listing.proofs);
+    listing.modified = settled ? std::optional(modified) : std::nullopt;
   }
   listings_ = std::move(listings);
 
@@ -85,7 +94,15 @@ std::vector<RangeKey> RunFolders::ranges() {
   return ranges;
 }
 
-std::vector<RangeKey> RunFolders::ranges_of(RunId run) const { return ranges_in(path(run), run); }
+std::vector<RangeKey> RunFolders::ranges_of(RunId run) const {
+  std::map<RangeKey, FileStamp> proofs;
+  return ranges_in(path(run), run, proofs);
+}
+
+bool RunFolders::has(RangeKey range) const {
+  std::map<RangeKey, FileStamp> proofs;
+  return !ranges_in(path(range.run), range.run, proofs, range.index).empty();
+}
 
 std::vector<RunId> RunFolders::runs() const {
   std::vector<RunId> runs;

@@ -23,6 +23,8 @@ class RunFolders {
   // The ranges that any file is named after, in order. Reads only folders that have changed.
   std::vector<RangeKey> ranges();
   [[nodiscard]] std::vector<RangeKey> ranges_of(RunId run) const;
+  // Opens no other range's file.
+  [[nodiscard]] bool has(RangeKey range) const;
   // Those that have a folder, in order.
   [[nodiscard]] std::vector<RunId> runs() const;
 
@@ -44,6 +46,7 @@ class RunFolders {
   struct Listing {
     std::optional<std::filesystem::file_time_type> modified;
     std::vector<RangeKey> ranges;
+    std::map<RangeKey, FileStamp> proofs;  // Files that were opened, and are not a stranger's.
   };
 
   bool is_anchored(RunId run);

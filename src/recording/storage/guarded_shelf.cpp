@@ -281,6 +281,16 @@ std::vector<Piece> GuardedShelf::read_together(std::span<const PieceKey> keys) {
   return disk_.read_together(keys);
 }
 
+std::vector<PieceInfo> GuardedShelf::list_stranded(RangeKey range) {
+  require_readable(range.run);
+  return disk_.list_stranded(range);
+}
+
+std::optional<Piece> GuardedShelf::read_stranded(const PieceKey& key) {
+  require_readable(key.range.run);
+  return disk_.read_stranded(key);
+}
+
 ShelfListing GuardedShelf::list(RangeKey range, bool audit) {
   require_readable(range.run);
   return disk_.list(range, audit);

@@ -67,6 +67,8 @@ class GuardedShelf final : public Shelf {
   void store(std::span<const Piece> pieces) override;
   std::optional<Piece> read(const PieceKey& key) override;
   std::vector<Piece> read_together(std::span<const PieceKey> keys) override;
+  std::vector<PieceInfo> list_stranded(RangeKey range) override;
+  std::optional<Piece> read_stranded(const PieceKey& key) override;
   ShelfListing list(RangeKey range, bool audit) override;
   ShelfListing audit_around_pieces(RangeKey range) override;
   void begin_changes(RangeKey range) override { disk_.begin_changes(range); }

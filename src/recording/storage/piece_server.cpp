@@ -31,10 +31,25 @@ struct Answer {
 Answer read_answer(Shelf& shelf, const PieceRequest& request) {
   if (request.bundled.empty()) {
     const std::optional<Piece> piece = shelf.read(request.key);
-    return {piece, piece.has_value()};
+    return {piece ? piece : shelf.read_stranded(request.key), piece.has_value()};
   }
-  const std::vector<Piece> pieces = shelf.read_together(request.bundled);
-  return {bundle(request.key, pieces), pieces.size() == request.bundled.size()};
+  std::vector<Piece> pieces = shelf.read_together(request.bundled);
+  if (pieces.size() == request.bundled.size()) return {bundle(request.key, pieces), true};
+  for (const PieceKey& key : request.bundled) {
+    if (std::ranges::any_of(pieces, [&](const Piece& it) { return it.info.key == key; })) continue;
+    if (std::optional<Piece> piece = shelf.read_stranded(key)) pieces.push_back(std::move(*piece));
+  }
+  return {bundle(request.key, pieces), false};
+}
+
+// A stranded ledger may be out of date, and would hide the others' in a survey.
+void add_stranded(Shelf& shelf, RangeKey range, std::vector<PieceInfo>& pieces) {
+  std::vector<PieceInfo> stranded = shelf.list_stranded(range);
+  std::erase_if(stranded, [](const PieceInfo& it) { return !is_of_train(it.key.part); });
+  if (stranded.empty()) return;
+  pieces.insert(pieces.end(), stranded.begin(), stranded.end());
+  std::ranges::stable_sort(pieces, {}, &PieceInfo::key);
+  pieces.erase(std::ranges::unique(pieces, {}, &PieceInfo::key).begin(), pieces.end());
 }
 
 // The shelf tells of a removed file only while it remembers it.
@@ -289,10 +304,11 @@ void PieceServer::step(std::list<Listing>::iterator listing) {
   host_.offload(
       Host::Pool::read,
       [found, failed, ledger, audit = listing->audit, range = listing->request.range,
-       shelf = &shelf_] {
+       is_to_read = !listing->audit && listing->from.role != Role::control, shelf = &shelf_] {
         try {
           *found = audit ? audit->step(*shelf) : shelf->list(range, /*audit=*/false);
           if (audit && *found) *ledger = ledger_if_no_parity(*shelf, range, **found);
+          if (is_to_read) add_stranded(*shelf, range, (*found)->pieces);
         } catch (const std::exception& error) {
           found->emplace().problems.emplace_back(error.what());
           *failed = true;
@@ -309,11 +325,13 @@ void PieceServer::step(std::list<Listing>::iterator listing) {
               (*ledger && is_due_parity(catalog_, range, self, *held, **ledger))) {
             suspect_(range);
           }
+          // The coordinator would take a broken file's pieces for never stored.
+          *failed |= held->has_broken_file && listing->from.role == Role::control;
           send_page(listing->from, {.token = listing->request.token,
                                     .pieces = std::move(held->pieces),
                                     .problems = std::move(held->problems),
                                     .failed = *failed,
-                                    .lacks_a_disk = held->lacks_a_disk});
+                                    .lacks_a_disk = held->lacks_a_disk || held->has_broken_file});
         }
         if (found->has_value() || !host_.linked(listing->from)) listings_.erase(listing);
         resume();

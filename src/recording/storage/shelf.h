@@ -33,8 +33,9 @@ struct ShelfListing {
   std::map<FileKey, State> files;
   std::vector<PieceInfo> pieces;      // Fsynced, and each key once.
   std::vector<std::string> problems;  // Damage that was found, each naming its file.
-  bool is_astray = false;     // Some file should go to another disk, which sealing it sees to.
-  bool lacks_a_disk = false;  // One that is out of use may have more.
+  bool is_astray = false;        // Some file should go to another disk, which sealing it sees to.
+  bool lacks_a_disk = false;     // One that is out of use may have more.
+  bool has_broken_file = false;  // It cannot be opened, and is listed with no pieces.
 };
 
 // The newest catalog that release 0.1.0 acted on with this disk, by its last entry. It is only
@@ -96,6 +97,11 @@ class Shelf : public CatalogFile {
     }
     return pieces;
   }
+
+  // What a disk has that is out of use because it is read-only. These pieces may be served and
+  // copied, but nothing may count on their staying, so no other call knows of them.
+  virtual std::vector<PieceInfo> list_stranded(RangeKey /*range*/) { return {}; }
+  virtual std::optional<Piece> read_stranded(const PieceKey& /*key*/) { return std::nullopt; }
 
   // Notices files that were removed or replaced. Pieces in open files are read and checked, unless
   // this process wrote or checked them. With `audit`, every byte of every file is.
