@@ -17,4 +17,6 @@ Models found both by reading the code, and showed them with tests that were expe
 | A node that returns after `patience_s` finds its trains closed as partial | The run would have to stay open for one dead node, or a verdict change that no operator gave up |
 | A readable train without parity is lost on full disks | An open run cannot be deleted to make room ([salvage-limits.md](salvage-limits.md)) |
 | A cut leaves all front-ends with the control nodes, and all builders beyond it store their last trains | To the coordinator, that is the death of a machine with those nodes, after which the run must finish |
-| etcd exits when disks from before and after a survival meet | A survivor needs a new cluster ID, which `--force-new-cluster` does not give. No other way was tried |
+| etcd exits when disks from before and after a survival meet | A survivor needs a new cluster ID, which `--force-new-cluster` does not give. They meet only for the second until the next roll call |
+
+`test_known_control.py` shows the last two, the second of them in one try of two. It also shows builders whose links take 3 s for a train: in a run of 20 s they saved 25% to 40% of what those carry, and 30% to 38% under 0.3.1.

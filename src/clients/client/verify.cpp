@@ -24,6 +24,12 @@ class Verification {
 
   bool operator()() {
     const Run& run = session_.run(run_);
+    if (!run.all_decided()) {
+      throw ClientError(ClientError::Kind::failed,
+                        fmt::format("run {} is gaining trains from storage nodes that have "
+                                    "returned; verify it again",
+                                    raw(run_)));
+    }
     if (!pages_) begin(run);
     audits_.remove_if([this](Audit& audit) { return conclude(audit); });
     while (audits_.size() < kMostAudits) {
