@@ -5,6 +5,7 @@ Models that tested 0.3.1 found these, or named them as leads.
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | An `lso` record's text was shown and recorded cut to 39 bytes | That is all that a Channel Access string holds | The gateway also looks for `NAME.FIELD$`, and moves there if that holds more | `test_epics_long_texts.py` |
+| A plugin's unit or help that was not UTF-8 made its Python `Device` raise `RuntimeError` | Nothing checked a schema's texts | They are read as Latin-1, as EPICS texts are | `schema_texts_test.cpp` |
 | An array never raised its device's `alarm` | Limits were compared only with single numbers | Each element is compared | `test_array_alarms.py` |
 | `restore` was refused under the connection's own lock | It named no lock | It names each device's | `test_python_locks.py` |
 | A mistyped `unlock` made the connection forget its lock | It forgot before it asked | Another name makes it forget only on success | The same |

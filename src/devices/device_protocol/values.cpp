@@ -178,6 +178,16 @@ bool is_finite(const Value& value) {
   return std::ranges::all_of(numbers_in(value), [](double it) { return std::isfinite(it); });
 }
 
+std::string as_utf8(std::string text) {
+  if (is_utf8(text)) return text;
+  std::string converted;
+  for (const unsigned char c : text) {
+    if (c >= 0x80) converted += static_cast<char>(0xC0 | c >> 6);
+    converted += static_cast<char>(c >= 0x80 ? 0x80 | (c & 0x3F) : c);
+  }
+  return converted;
+}
+
 bool is_utf8(const std::string& text) {
   try {
     return !json(text).dump().empty();

@@ -31,6 +31,8 @@ std::vector<double> numbers_in(const Value& value);
 // False if it is, or holds, a NaN or an infinity.
 bool is_finite(const Value& value);
 bool is_utf8(const std::string& text);
+// What is not UTF-8 is mostly Latin-1, as in a unit with a micro sign.
+std::string as_utf8(std::string text);
 
 // Turns what a client sent into a value of the property's type and within its limits.
 // Throws std::invalid_argument, with a sentence for the user.

@@ -43,7 +43,18 @@ bool is_identifier(const std::string& name) {
   });
 }
 
+void convert_to_utf8(Schema& schema) {
+  const auto convert = [](auto&... texts) { ((texts = as_utf8(texts)), ...); };
+  convert(schema.help);
+  for (Property& property : schema.properties) convert(property.unit, property.help);
+  for (CommandSpec& command : schema.commands) {
+    convert(command.help);
+    for (Property& argument : command.arguments) convert(argument.unit, argument.help);
+  }
+}
+
 void complete(Schema& schema) {
+  convert_to_utf8(schema);
   const auto add = [&](const char* name, std::string_view initial, const char* help) {
     schema.properties.push_back(
         {.name = name, .type = Type::text, .initial = std::string(initial), .help = help});

@@ -20,17 +20,6 @@ constexpr double kExactInDouble = 0x1p53;
 // EPICS keeps a text of more than 39 bytes in an array of characters.
 bool is_long_text(const Field& field) { return field.form == Form::byte && field.count > 1; }
 
-// EPICS has no encoding. What is not UTF-8 is mostly Latin-1, as in a unit with a micro sign.
-std::string as_utf8(std::string text) {
-  if (is_utf8(text)) return text;
-  std::string converted;
-  for (const unsigned char c : text) {
-    if (c >= 0x80) converted += static_cast<char>(0xC0 | c >> 6);
-    converted += static_cast<char>(c >= 0x80 ? 0x80 | (c & 0x3F) : c);
-  }
-  return converted;
-}
-
 // Unknown if it is not of the type.
 Value value_of(Type type, const ca::Event& event) {
   const auto* bytes = static_cast<const char*>(event.data);
