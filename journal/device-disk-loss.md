@@ -30,4 +30,9 @@ Showing every remembered reading as unknown after a lost disk was not built. A d
 ## Not fixed
 
 A value that is set while the control nodes have no majority is lost if the disk is lost too before they are back (`test_known_devices.py`). In that test every machine that was alive at the time is gone, so nothing could know of the value, or even that there was one.
-The only remedy is never to finish such a setting, and 0.3.1 lets people drive on without a majority.
+The nodes that return are in the same state whether it was set or not, so they must give the same answer.
+
+The only remedy is never to finish such a setting. That was tried: with one control node left, the setting ended as `unknown`, and `wait()` had not returned after 5 minutes.
+`test_a_server_drives_on_without_a_quorum_and_returns_with_an_empty_disk` failed, and 0.3.1 lets people drive on so. Every loss of the majority would stop their scripts, and the value would still be lost with the disk.
+
+If the last control node outlives the server, it could hold the value meanwhile. Its etcd takes no write alone, and its broker stores nothing, so that needs a new message and a new file. It was not built.
