@@ -3,7 +3,6 @@
 import pytest
 from tagged_detector import FIRST, FRAMES, TaggedDetector, misplaced
 
-from trainline_check.rig import faults
 from trainline_check.rig.waiting import wait_for
 
 
@@ -33,26 +32,42 @@ def test_one_burst_of_twice_the_length_after_a_pause_is_not_stored(rig):
     assert long not in {tags[0][0] for tags in stored_after(detector, run, long + 10).values()}
 
 
-@pytest.mark.xfail(reason="builders take trains that the catalog has put off for too early")
-def test_a_pause_that_ends_while_the_control_nodes_are_down_costs_no_train(rig):
-    detector = TaggedDetector(rig, buffer_s=2)
-    hall, run = detector.hall, detector.start_run()
+@pytest.mark.xfail(reason="with no timestamps, it looks like one burst of twice the length")
+def test_a_trigger_that_comes_nearly_a_period_early_is_kept(rig):
+    detector = TaggedDetector(rig, keys={"udp_train_id": "frame_number"}, has_stamps=False)
+    run = detector.start_run()
+    detector.pauses[early := len(detector.sent_at) + 15] = -0.09
+    assert early in {tags[0][0] for tags in stored_after(detector, run, early + 10).values()}
+
+
+@pytest.mark.xfail(reason="with no timestamps, it is the same as a module whose IDs are behind")
+def test_a_module_that_is_as_late_as_its_counter_is_ahead_is_kept(rig):
+    def id_of(trigger, module):
+        """Module 2 sends the burst of three triggers ago, with the others' frame numbers."""
+        return FIRST + trigger - 3 * (module == 2)
+
+    detector = TaggedDetector(rig, 3, id_of=id_of, has_stamps=False)
+    assert 2 in {module for _, module in detector.stored(detector.start_run("--trains", 10))}
+
+
+def time_error(detector, run, trigger):
+    stored_after(detector, run, trigger + 10)
+    (row,) = (it for it in detector.ledger(run) if it["train_id"] == FIRST + trigger)
+    return abs(row["triggered_at"] - detector.sent_at[trigger])
+
+
+@pytest.mark.xfail(reason="the trains that show a pause come later than its first can wait")
+def test_trigger_times_are_right_just_after_a_short_pause_at_a_low_rate(rig):
+    detector = TaggedDetector(rig, rate_hz=2, buffer_s=2, has_stamps=False)
+    run = detector.start_run()
+    detector.pauses[trigger := len(detector.sent_at) + 4] = 0.3
+    assert time_error(detector, run, trigger) < 0.15
+
+
+@pytest.mark.xfail(reason="with no timestamps, a high rate looks like trains that catch up")
+def test_trigger_times_are_right_when_the_rate_more_than_doubles_with_no_timestamps(rig):
+    detector = TaggedDetector(rig, has_stamps=False)
+    run = detector.start_run()
     detector.await_saved(run)
-    detector.is_on = False
-    wait_for("the pause", lambda: "no train has come" in hall.cli("status").text)
-    resumed = len(detector.sent_at)
-    with faults.paused(hall, *hall.spec.nodes("control")):
-        detector.is_on = True
-        detector.await_triggers(45)
-    assert (FIRST + resumed + 5, 0) in stored_after(detector, run, resumed + 60)
-
-
-@pytest.mark.xfail(reason="the catalog keeps the pace that the trains had before")
-def test_a_rate_that_changes_while_the_control_nodes_are_down_costs_no_train(rig):
-    detector = TaggedDetector(rig, buffer_s=1, period_s=0.109)
-    hall, run = detector.hall, detector.start_run()
-    detector.await_triggers(30)
-    with faults.paused(hall, *hall.spec.nodes("control")):
-        detector.period_s, late = 0.1, len(detector.sent_at) + 125
-        detector.await_triggers(145)
-    assert (FIRST + late, 0) in stored_after(detector, run, late + 30)
+    detector.period_s = 0.04
+    assert time_error(detector, run, len(detector.sent_at) + 30) < 0.15

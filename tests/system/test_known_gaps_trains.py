@@ -2,7 +2,6 @@
 
 import itertools
 
-from tagged_detector import FIRST, TaggedDetector
 from test_known_requests import known, start_apart
 
 from trainline_check.rig.preloads import WrongClock
@@ -51,13 +50,3 @@ def test_one_front_ends_slow_link_costs_no_whole_train(rig):
     with rig.network.capped("frontend-0", hall.spec.shape.train_bytes * 2):
         summary = run.wait(60)
     assert summary["lost"] == 0, summary["reasons"]
-
-
-@known("with no timestamps, a short pause looks like a late packet")
-def test_trigger_times_are_right_just_after_a_short_pause(rig):
-    detector = TaggedDetector(rig, has_stamps=False)
-    run = detector.start_run("--trains", 40)
-    detector.pauses[trigger := len(detector.sent_at) + 15] = 0.3
-    summary_of(detector.hall, run)
-    (row,) = (it for it in detector.ledger(run) if it["train_id"] == FIRST + trigger)
-    assert abs(row["triggered_at"] - detector.sent_at[trigger]) < 0.15

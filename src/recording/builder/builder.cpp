@@ -17,7 +17,7 @@ constexpr Duration kTick = 20ms;
 constexpr Duration kStalledAfter = 3s;
 constexpr unsigned kStalledAfterTrains = 3;
 constexpr Duration kStalledFor = 10s;
-constexpr Duration kMostEarly = 5s;  // An offer from further ahead comes from a wrong clock.
+constexpr Duration kMostEarly = 5s;  // A clock that gives IDs from further ahead is wrong.
 constexpr std::size_t kMostOpenTrains = 20'000;
 
 // A front-end that cannot hear this builder goes on sending these, and serves no pull.
@@ -440,7 +440,8 @@ bool Builder::can_build(const Run& run, TrainId train) {
   const RunSettings& settings = run.settings;
   return settings.shape == config_.detector.shape &&
          (!settings.needs_constants() || constants_.find(settings.dark_run) != nullptr) &&
-         train <= settings.beat.train_at(host_.wall() + kMostEarly);
+         (config_.detector.gives_train_ids() ||
+          train <= settings.beat.train_at(host_.wall() + kMostEarly));
 }
 
 // Enough for pixels that do not compress, and for the parity that one more loss would need.

@@ -11,8 +11,9 @@ namespace {
 
 using enum FollowTiming::Event;
 
-constexpr Duration kSilentAfter = 500ms;  // On top of two periods, or less at low rates.
-constexpr Duration kClockNoise = 250ms;   // As in HallView.
+constexpr Duration kSilentAfter = 500ms;   // On top of two periods, or less at low rates.
+constexpr Duration kClockNoise = 250ms;    // As in HallView.
+constexpr Duration kLongestBacklog = 10s;  // Of a front-end's packets, beyond its buffer.
 
 // From the last train before a pause to the next, until that has come.
 Duration put_off_by(Duration period) { return kLongestJump + 2 * period + kSilentAfter; }
@@ -21,6 +22,19 @@ std::string other_ids(NodeId frontend, TrainId own, TrainId theirs) {
   return fmt::format("{} gets train ID {} when the other modules get {}", node_name(frontend),
                      raw(own), raw(theirs));
 }
+
+// The catalog has this anchor's time as it stands, so it was taken before a clock stepped.
+bool predates_step(const Timing& seen, const Beat& known) {
+  const Beat own{known.period, {seen.anchor}, known.step};
+  return !known.anchors.empty() &&
+         (seen.resumptions.empty() ||
+          seen.resumptions.back().train <= known.anchors.back().train) &&
+         seen.jumped_from == TrainId{} &&
+         abs(own.trigger_of(seen.newest) - known.trigger_of(seen.newest)) <= kClockNoise / 5;
+}
+
+// Its front-end's clock has stepped back since.
+bool is_in_future(const Anchor& anchor, WallTime now) { return anchor.time > now + 1s; }
 
 }  // namespace
 
@@ -56,7 +70,7 @@ Timekeeper::Timekeeper(const Config& config, const HallView& view, const Catalog
     IdStretch lately = *ids;
     const Duration skew = peer.report.now + view.silence(node) - now_;
     if (abs(skew) > kClockNoise) {
-      timing.anchor.time -= skew;
+      if (!predates_step(timing, catalog.timing().beat)) timing.anchor.time -= skew;
       lately.newest.time -= skew;
       for (Anchor& resumed : timing.resumptions) resumed.time -= skew;
     }
@@ -100,8 +114,18 @@ std::optional<FollowTiming> Timekeeper::correction() const {
 }
 
 std::optional<TrainId> Timekeeper::mistimed_from() const {
-  const std::optional<Anchor> resumed = missed_resumption();
-  return resumed ? std::optional(resumed->train) : std::nullopt;
+  if (const std::optional<Anchor> resumed = missed_resumption()) return resumed->train;
+  const HallTiming& known = catalog_.timing();
+  if (!majority_ || known.beat.anchors.empty() || is_silent(*majority_)) return std::nullopt;
+  const Timing& seen = majority_->timing;
+  if (known.paused) {
+    const TrainId awaited = known.beat.anchors.back().train;
+    return seen.newest >= awaited ? std::optional(awaited) : std::nullopt;
+  }
+  // The clocks have stepped ahead, and the front-ends have yet to find the new time.
+  const Duration late = now_ - seen.silence - known.beat.trigger_of(seen.newest);
+  if (late > config_.detector.buffer + kLongestBacklog) return seen.newest + step_;
+  return std::nullopt;
 }
 
 // The end of a pause that the catalog knows of needs more care, and is left to `on_trains`.
@@ -111,12 +135,28 @@ std::optional<Anchor> Timekeeper::missed_resumption() const {
       !is_in_step(*majority_, known.beat)) {
     return std::nullopt;
   }
-  for (const Anchor& resumed : majority_->timing.resumptions) {
-    if (resumed.train <= known.beat.anchors.back().train) continue;
-    const Duration pause = resumed.time - known.beat.trigger_of(resumed.train);
-    if (kNotablePause < pause && pause <= kLongestJump) return resumed;
+  const Timing& seen = majority_->timing;
+  for (auto it = seen.resumptions.begin(); it != seen.resumptions.end(); ++it) {
+    if (it->train <= known.beat.anchors.back().train || is_in_future(*it, now_)) continue;
+    const Duration pause = it->time - known.beat.trigger_of(it->train);
+    if (abs(pause) > kLongestJump && (pause < 0ns || !is_next_of_a_run(it->train))) continue;
+    const TrainId until = it + 1 == seen.resumptions.end() ? seen.newest : (it + 1)->train;
+    const Duration drift =
+        Beat{period_, {*it}, step_}.trigger_of(until) - known.beat.trigger_of(until) - pause;
+    if (std::max(pause, abs(drift)) > kNotablePause) return *it;
   }
   return std::nullopt;
+}
+
+// A step of the clocks leaves the IDs where a run has got to. A jump back would not.
+bool Timekeeper::is_next_of_a_run(TrainId train) const {
+  return std::ranges::any_of(catalog_.open_runs(), [&](RunId id) {
+    const Run& run = *catalog_.find(id);
+    const Beat& beat = run.settings.beat;
+    return catalog_.follows_timing(run) &&
+           abs(beat.trigger_of(train) - beat.trigger_of(std::max(run.first, run.newest_decided))) <
+               config_.detector.buffer + kLongestBacklog;
+  });
 }
 
 std::optional<FollowTiming> Timekeeper::on_trains(const Voice& voice) const {
@@ -124,6 +164,7 @@ std::optional<FollowTiming> Timekeeper::on_trains(const Voice& voice) const {
   const HallTiming& known = catalog_.timing();
   if (known.beat.anchors.empty() || known.beat.period != period_ || known.beat.step != step_)
     return change(jumped, seen.anchor);
+  if (!known.paused && is_in_future(seen.anchor, now_)) return std::nullopt;
 
   Beat before = known.beat;
   const TrainId awaited = before.anchors.back().train;
@@ -144,6 +185,8 @@ std::optional<FollowTiming> Timekeeper::on_trains(const Voice& voice) const {
   if (!known.paused) return change(moved, anchor);
 
   if (!has_resumed(voice)) return std::nullopt;
+  const auto first = std::ranges::find(seen.resumptions, awaited, &Anchor::train);
+  if (seen.resumptions.end() - first > 1) return change(moved, *first);  // It has paused again.
   // The new time holds from the first train after the pause, even if that came too unsteadily to
   // be an anchor. Unless the IDs have jumped ahead, it would otherwise seem late by the pause.
   const Anchor resumed{awaited, voice.beat.trigger_of(awaited), seen.anchor.pace};
@@ -159,6 +202,7 @@ bool Timekeeper::has_resumed(const Voice& voice) const {
   const Duration late = newest.time - voice.beat.trigger_of(newest.train);
   // Then only triggers were left out. At a low rate, the train would not outlast a wait for more.
   const bool is_on_old_beat = abs(late) <= std::max(anchor_tolerance(period_), kSilentAfter);
+  if (is_on_old_beat && is_silent(voice) && voice.timing.newest >= awaited) return true;
   // The old time would save no train that is later than the buffer.
   const Duration buffer = config_.detector.buffer;
   const Duration wait = late > buffer ? buffer : buffer / 2;

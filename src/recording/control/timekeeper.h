@@ -17,8 +17,9 @@ class Timekeeper {
 
   // Nothing if the catalog is right.
   [[nodiscard]] std::optional<FollowTiming> correction() const;
-  // The first train after a pause that the catalog has yet to learn of, as after an outage. A
-  // verdict would fix the wrong time for it, or for a later one.
+  // The first train after a pause, a change of rate or a step of the clocks that the catalog has
+  // yet to learn of, as after an outage. A verdict would fix the wrong time for it, or for a later
+  // one.
   [[nodiscard]] std::optional<TrainId> mistimed_from() const;
   // When the newest train came, if the catalog's map may have run on without the detector since.
   [[nodiscard]] WallTime heard_until() const;
@@ -49,6 +50,7 @@ class Timekeeper {
   [[nodiscard]] bool is_in_step(const Voice& voice, const Beat& beat) const;
   [[nodiscard]] bool agree(const Voice& one, const Voice& other) const;
   [[nodiscard]] std::optional<Anchor> missed_resumption() const;
+  [[nodiscard]] bool is_next_of_a_run(TrainId train) const;
   [[nodiscard]] std::optional<FollowTiming> on_trains(const Voice& voice) const;
   [[nodiscard]] std::optional<FollowTiming> on_silence(const Timing& seen) const;
   [[nodiscard]] std::optional<FollowTiming> on_no_voice() const;

@@ -52,6 +52,10 @@ std::pair<std::string, bool> uncounted(const RunSettings& run, const Run* dark, 
           are_all};
 }
 
+Duration lateness(const Beat& beat, const Anchor& arrival) {
+  return arrival.time - beat.trigger_of(arrival.train);
+}
+
 }  // namespace
 
 Digitizer::Digitizer(Host& host, const DetectorConfig& detector, Feed feed, const Catalog& catalog,
@@ -247,6 +251,7 @@ void Digitizer::state_demand() {
   // After a jump backwards two runs may have the same IDs, and they are then the newer run's.
   std::ranges::reverse(plans);
   std::erase_if(newest_by_run_, [this](const auto& it) { return !known_runs_.contains(it.first); });
+  std::erase_if(last_in_time_, [this](const auto& it) { return !known_runs_.contains(it.first); });
   intake_.set_plans(std::move(plans));
   demand_.samples = samples_.wanted();
   demand_.hall_overloaded = host_.now() - overloaded_at_ < detector_.buffer;
@@ -306,11 +311,13 @@ void Digitizer::sort_waiting() {
     waiting_.emplace_back(host_.now(), std::move(delivery));
   }
   const Beat& beat = catalog_.beat_of(detector_);
+  const Instant lately = host_.now() - detector_.buffer / 4;
   for (auto it = waiting_.begin(); it != waiting_.end();) {
     // Its verdict would fix the time that the catalog has for it so far. That is not worth losing
     // it for, by want of room or to a later train that goes first.
     if (!beat.anchors.empty() && waiting_.size() <= buffer_.free_slots() &&
-        ids_.follower().has_shifted(it->second.train, beat, host_.now() - detector_.buffer / 4)) {
+        (ids_.follower().has_shifted(it->second.train, beat, lately) ||
+         (it->first > lately && may_follow_short_pause(it->second)))) {
       break;
     }
     const bool is_last_chance = host_.now() - it->first > detector_.buffer ||
@@ -338,6 +345,39 @@ void Digitizer::take_back_cut_trains() {
   }
 }
 
+// With no timestamps, only the next trains show whether a late one was held up.
+bool Digitizer::may_follow_short_pause(const PackedTrain& delivery) const {
+  const auto last = last_in_time_.find(delivery.run.value_or(RunId{}));
+  if (last == last_in_time_.end() || (delivery.count && delivery.count->stamp)) return false;
+  const Run* run = catalog_.find(last->first);
+  if (run == nullptr || is_asked_for({run->id, delivery.train})) return false;
+  const Beat& beat = run->settings.beat;
+  const Duration usual = std::max(lateness(beat, last->second), 0ns) +
+                         std::max(kShortestPause, anchor_tolerance(beat.period));
+  const auto is_late = [&](const PackedTrain& it) {
+    return lateness(beat, {it.train, it.arrived.value_or(host_.wall())}) > usual;
+  };
+  return is_late(delivery) && is_late(waiting_.back().second);
+}
+
+// The control nodes may be unable to note a change of rate, a pause, or its end.
+bool Digitizer::is_in_time(const Run& run, const Anchor& arrival, bool is_last_chance) const {
+  const Beat& beat = run.settings.beat;
+  const Duration late = lateness(beat, arrival);
+  if (abs(late) <= detector_.buffer) return true;
+  if (is_last_chance && ids_.follower().follows_pause(arrival, beat, detector_.buffer)) return true;
+  const auto last = last_in_time_.find(run.id);
+  if (last == last_in_time_.end()) return false;
+  const Beat own{beat.period, {last->second}, beat.step};
+  return abs(late - lateness(beat, last->second)) <= detector_.buffer ||
+         (is_last_chance && abs(lateness(own, arrival)) <= detector_.buffer);
+}
+
+bool Digitizer::is_asked_for(TrainKey train) const {
+  const Fragment* asked = buffer_.find(train);
+  return asked != nullptr && asked->state == Fragment::State::expected;
+}
+
 // False if the train must wait on.
 bool Digitizer::try_to_place(PackedTrain& delivery, bool is_last_chance) {
   const TrainId train = delivery.train;
@@ -351,18 +391,13 @@ bool Digitizer::try_to_place(PackedTrain& delivery, bool is_last_chance) {
       continue;
     }
     // A module whose IDs are far from the others' is not believed. But if a builder is waiting for
-    // this very train, it is our clock that is off. And the control nodes may be unable to note a
-    // pause.
-    const Fragment* asked = buffer_.find({window.run, train});
-    if (abs(arrived - run->settings.beat.trigger_of(train)) > detector_.buffer &&
-        (asked == nullptr || asked->state != Fragment::State::expected) &&
-        !(is_last_chance &&
-          ids_.follower().follows_pause({train, arrived}, run->settings.beat, detector_.buffer))) {
-      continue;
-    }
+    // this very train, it is our clock that is off.
+    const bool in_time = is_in_time(*run, {train, arrived}, is_last_chance);
+    if (!in_time && !is_asked_for({window.run, train})) continue;
     TrainId& newest = newest_by_run_[window.run];
     if (train <= newest || !repack_for(*run, delivery)) continue;
     newest = train;
+    if (in_time) last_in_time_[window.run] = {train, arrived};
     placed_.push_back(delivery);
     take_into_run({window.run, train}, std::move(delivery));
     return true;

@@ -82,6 +82,9 @@ class Digitizer {
   bool is_after_interruption(const PackedTrain& delivery);
   void sort_waiting();
   void take_back_cut_trains();
+  [[nodiscard]] bool may_follow_short_pause(const PackedTrain& delivery) const;
+  [[nodiscard]] bool is_in_time(const Run& run, const Anchor& arrival, bool is_last_chance) const;
+  [[nodiscard]] bool is_asked_for(TrainKey train) const;
   bool try_to_place(PackedTrain& delivery, bool is_last_chance);
   bool repack_for(const Run& run, PackedTrain& delivery) const;
   void take_into_run(TrainKey train, PackedTrain delivery);
@@ -121,6 +124,7 @@ class Digitizer {
   GainMode mode_;  // These two are as in Timing.
   FramePattern pattern_;
   std::map<RunId, TrainId> newest_by_run_;
+  std::map<RunId, Anchor> last_in_time_;  // The arrival of each run's newest train that was.
   SourceState state_;
   TrainId newest_delivered_{};
   TrainId read_through_{};

@@ -78,7 +78,7 @@ bool IdFollower::follows_pause(const Anchor& arrival, const Beat& beat, Duration
   const auto next = std::ranges::upper_bound(resumptions_, arrival.train, {}, &Anchor::train);
   if (next == resumptions_.begin() || beat.anchors.empty()) return false;
   const Anchor& resumed = *std::prev(next);
-  return resumed.train > beat.anchors.back().train && abs(lateness(arrival, resumed)) <= within;
+  return resumed.train >= beat.anchors.back().train && abs(lateness(arrival, resumed)) <= within;
 }
 
 // By their IDs. 0 if those do not rise by whole steps.
@@ -110,6 +110,7 @@ bool IdFollower::can_follow(const Train& earlier, const Train& later) const {
 }
 
 void IdFollower::believe(const Train& train, Instant now) {
+  has_stopped_ |= newest_ && now - heard_at_ > kLongestJump;
   follow_stamps(train, now);
   newest_ = train;
   triggers_ = 0;
@@ -132,7 +133,7 @@ void IdFollower::follow_stamps(const Train& train, Instant now) {
   const Duration interval = *train.stamp - *newest_->stamp;
   follow_fast_triggers(train, interval, now);
   const Anchor before{newest_->arrival.train, newest_->arrival.time,
-                      std::min(anchor_->pace, period_)};
+                      is_too_fast(anchor_->pace, period_) ? anchor_->pace : period_};
   const Duration pause = lateness({train.arrival.train, before.time + interval}, before);
   const Duration late = lateness(train.arrival, *anchor_);
   if (std::min(pause, late) <= anchor_tolerance(period_)) return;
@@ -229,10 +230,14 @@ void IdFollower::anchor_off_beat(std::size_t trains) {
 
 void IdFollower::move_anchor(const Anchor& anchor) {
   const Duration pause = anchor_ ? lateness(anchor, *anchor_) : 0ns;
-  if (pause > kLongestJump) {
+  unnoted_ = std::max(unnoted_ + pause, 0ns);
+  // With no such silence, it is the clock that has stepped.
+  if (std::exchange(has_stopped_, false) && pause > kLongestJump) {
     resumptions_.clear();
-  } else if (pause > kNotablePause) {
+    unnoted_ = {};
+  } else if (unnoted_ > kNotablePause || (anchor_ && anchor.pace != anchor_->pace)) {
     resumptions_.push_back(anchor);
+    unnoted_ = {};
     if (resumptions_.size() > kMostResumptions) resumptions_.erase(resumptions_.begin());
   }
   anchor_ = anchor;

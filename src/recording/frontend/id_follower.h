@@ -59,11 +59,13 @@ class IdFollower {
   std::optional<Train> newest_;
   std::uint64_t triggers_ = 0;  // Since then, by the count of trains that came or were lost.
   Instant heard_at_{};
+  bool has_stopped_ = false;  // Since the anchor, for so long that a run would have ended.
   std::optional<Train> doubted_;
   std::optional<Anchor> anchor_;
   TrainId jumped_from_{};
-  std::vector<Anchor> resumptions_;    // As in Timing.
-  std::vector<Duration> paces_;        // From each of the last anchors to the next.
+  std::vector<Anchor> resumptions_;  // As in Timing, and those with a new pace.
+  Duration unnoted_{};               // What shorter pauses have added up to since the last of them.
+  std::vector<Duration> paces_;      // From each of the last anchors to the next.
   std::optional<Instant> shifted_at_;  // When the anchor last moved for a jump or a pause.
   std::deque<Anchor> off_beat_;        // The latest trains, as far as they do not agree with it.
   std::size_t agreeing_ = 0;           // So many of the last of those agree with each other.

@@ -101,6 +101,18 @@ TEST(IdFollower, ALongHoldUpThatIsSlowlyCaughtUpMovesNoTime) {
   }
 }
 
+TEST(IdFollower, AStepOfTheClockIsReportedLikeAPauseButALongSilenceIsNot) {
+  for (const Duration silence : {0s, 100s}) {
+    IdFollower follower(Beat{100ms});
+    for (unsigned train = 1; train <= 20; ++train) {
+      const int is_after = train > 10 ? 1 : 0;
+      follower.hear({{TrainId{train}, WallTime{100ms * train + 100s * is_after}}, 0, std::nullopt},
+                    Instant{100ms * train + silence * is_after});
+    }
+    EXPECT_EQ(follower.timing({}).value().resumptions.empty(), silence > 0s);
+  }
+}
+
 TEST(IdFollower, HoldUpsAreNotTakenForAnotherRate) {
   for (const Duration hold_up : {15ms, 120ms, 450ms}) {
     EXPECT_LE(worst_error(100ms, hold_up, 1) / 1us, 1000) << hold_up / 1ms;

@@ -1,0 +1,76 @@
+#include "control/timekeeper.h"
+
+#include <gtest/gtest.h>
+
+namespace trainline {
+namespace {
+
+using enum FollowTiming::Event;
+
+constexpr WallTime kNoon{1'800'000'000s};
+
+// A run from train 100 on, which was triggered at noon. It is now two seconds later.
+class Timekeeping : public testing::Test, public Host {
+ public:
+  [[nodiscard]] NodeId self() const override { return {Role::control, 0}; }
+  Instant now() override { return Instant{24h}; }
+  WallTime wall() override { return kNoon + 2s + all_ahead_; }
+  std::uint64_t random() override { return 0; }
+  void tick_within(Duration /*wait*/) override {}
+  void send(NodeId /*to*/, const Message& /*message*/, Bytes /*payload*/) override {}
+  [[nodiscard]] bool linked(NodeId /*peer*/) const override { return true; }
+  void offload(Pool /*pool*/, std::function<void()> /*work*/, Done /*done*/) override {}
+
+ protected:
+  Timekeeping() {
+    config_.detector.source = DetectorConfig::Source::udp;
+    config_.detector.shape.modules = 1;
+    config_.hall.storage = 2;
+    catalog_.apply(encode_entry({1, {FollowTiming{1, jumped, 100ms, seen_.anchor}}}));
+    const RunSettings settings{.beat = catalog_.timing().beat, .builders = 1, .storage = 2};
+    catalog_.apply(encode_entry({1, {StartRun{1, settings, TrainId{100}}}}));
+  }
+
+  Timekeeper after_reports(Duration frontend_ahead = {}) {
+    HallView view(*this, config_);
+    for (const unsigned node : {0, 1}) view.note(storage_node(node), {.now = wall()});
+    Report report{.now = wall() + frontend_ahead};
+    report.timing = seen_;
+    report.ids = {.newest = {seen_.newest, report.now}, .standing = IdStretch::Standing::believed};
+    view.note(frontend_node(0), report);
+    return {config_, view, catalog_};
+  }
+
+  Duration all_ahead_{};
+  Timing seen_{.anchor = {TrainId{100}, kNoon}, .newest = TrainId{120}};
+  Config config_;
+  Catalog catalog_;
+};
+
+TEST_F(Timekeeping, ARunGoesOnAfterAllClocksHaveSteppedAhead) {
+  all_ahead_ = 100s;
+  EXPECT_FALSE(after_reports(-100s).correction());
+  EXPECT_FALSE(after_reports().correction());
+  EXPECT_EQ(after_reports().mistimed_from(), TrainId{121});
+
+  seen_.anchor = {TrainId{118}, wall() - 200ms};
+  seen_.resumptions = {seen_.anchor};
+  const FollowTiming correction = after_reports().correction().value();
+  EXPECT_EQ(correction.event, moved);
+  EXPECT_EQ(correction.anchor, seen_.anchor);
+}
+
+TEST_F(Timekeeping, IdsThatStayedAwayForAsLongStillEndTheRun) {
+  all_ahead_ = 100s;
+  seen_.anchor = {TrainId{118}, wall() - 200ms};
+  EXPECT_EQ(after_reports().correction().value().event, jumped);
+}
+
+TEST_F(Timekeeping, AnAnchorFromBeforeItsFrontEndsClockSteppedMovesNothing) {
+  for (const Duration step : {300ms, -300ms, 100'000ms}) {
+    EXPECT_FALSE(after_reports(step).correction()) << step / 1ms;
+  }
+}
+
+}  // namespace
+}  // namespace trainline
