@@ -5,6 +5,7 @@
 
 #include "client/fetch_plan.h"
 #include "files/names.h"
+#include "files/run_tables.h"
 
 namespace trainline {
 
@@ -136,6 +137,11 @@ bool BatchFetch::replace() {
           old.push_back({visible_name({{context_.run, sequence}, module_part(module)},
                                       settings.processing, settings.detector_name)});
         }
+      } else if (batch_.kind == Kind::tables) {
+        // A fetch may have been killed between naming and listing them.
+        const Processing processing = context_.settings().processing;
+        old.push_back({readings_file_name({context_.run, sequence}, processing)});
+        old.push_back({ledger_file_name({context_.run, sequence}, processing)});
       }
     }
     // A master file would read the frames of files that are gone as its fill value.

@@ -90,6 +90,9 @@ class Fetch {
   [[nodiscard]] bool has_room_for_batch() const {
     return open_.size() < most_open_batches(context_.manifest.selection.modules);
   }
+  [[nodiscard]] WallTime hall_time() const {
+    return context_.session.hall_time().value_or(context_.session.host().wall());
+  }
   [[nodiscard]] FetchPlan plan() const {
     return {context_.manifest, context_.session.run(context_.run), had_doubles_};
   }
@@ -114,7 +117,7 @@ class Fetch {
         *end = std::max(*end, batch->last + run.step());
       }
     }
-    const WallTime soon = context_.session.host().wall() + kAboutToEnd;
+    const WallTime soon = hall_time() + kAboutToEnd;
     const bool has_triggers_to_come = state_of(run, soon) == RunState::recording &&
                                       manifest.selection.last > run.settings.beat.train_at(soon);
     if (!options_.follow && has_triggers_to_come) so_far_ = run.undecided;
@@ -235,8 +238,7 @@ class Fetch {
     const bool is_fetched = open_.empty() && tables_end_ >= end;
     // Any that could not be joined before get another try.
     if (is_fetched && !std::exchange(is_last_pass_, true)) joined_end_ = plan().begin();
-    const TrainId old =
-        run.settings.beat.train_at(context_.session.host().wall() - kKeepShortFiles);
+    const TrainId old = run.settings.beat.train_at(hall_time() - kKeepShortFiles);
     TrainId due = std::min({is_fetched ? end : old, fetched_end(Batch::Kind::frames),
                             fetched_end(Batch::Kind::tables)});
     if (is_fetched && so_far_) due = frames_end_;
