@@ -1,5 +1,7 @@
 #include "exporter/archive_watch.h"
 
+#include <unistd.h>
+
 #include "files/archive_label.h"
 
 namespace trainline::exporter {
@@ -7,6 +9,12 @@ namespace {
 
 constexpr Duration kReadEvery = 500ms;
 constexpr Duration kHangsAfter = 5s;
+
+std::string why_unwritable(const std::filesystem::path& dir) {
+  if (::access(dir.c_str(), W_OK) == 0) return {};
+  const std::string cause = std::generic_category().message(errno);
+  return "it cannot write to " + dir.string() + ": " + cause;
+}
 
 }  // namespace
 
@@ -16,8 +24,8 @@ bool ArchiveWatch::advance() {
   if (ended_.ready()) {
     try {
       if (const std::exception_ptr error = ended_.take()) std::rethrow_exception(error);
-      archive_ = *read_;
-      trouble_.clear();
+      archive_ = read_->archive;
+      trouble_ = read_->trouble;
     } catch (const std::runtime_error& error) {
       archive_ = {};
       trouble_ = error.what();
@@ -33,7 +41,7 @@ bool ArchiveWatch::advance() {
   session_.host().offload(
       Host::Pool::source,
       [read = read_, dir, hall = session_.catalog().hall()] {
-        *read = identify_archive(dir, hall);
+        *read = {identify_archive(dir, hall), why_unwritable(dir)};
       },
       ended_.expect());
   return has_looked;

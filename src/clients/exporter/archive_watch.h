@@ -14,13 +14,18 @@ class ArchiveWatch {
 
   // False until it has found the archive, or knows why it cannot.
   bool advance();
-  // Says which archive is there, or why none is.
+  // Says which archive is there, and why none is or it cannot be written.
   void fill_in(ExportPoll& poll) const;
 
  private:
+  struct Sight {
+    ArchiveId archive{};
+    std::string trouble;
+  };
+
   Session& session_;
   Pending<std::exception_ptr> ended_;
-  std::shared_ptr<ArchiveId> read_ = std::make_shared<ArchiveId>();
+  std::shared_ptr<Sight> read_ = std::make_shared<Sight>();
   Instant began_{};
   ArchiveId archive_{};
   std::string trouble_;

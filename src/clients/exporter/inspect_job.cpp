@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <future>
 
 #include "exporter/job.h"
@@ -10,6 +11,10 @@ namespace {
 
 namespace fs = std::filesystem;
 using Finding = NoteExport::Finding;
+
+constexpr unsigned kMostMisses = 3;
+constexpr Duration kLongestMissing = 10s;
+constexpr unsigned kMissesForEachRewrite = 16;  // Once they are beyond both of those.
 
 // Checks the indexes of files that have been written against the ledger. To list them, it then adds
 // them to the manifest. To free them, it first reads all their bytes, and the manifest must have
@@ -27,6 +32,7 @@ class InspectJob final : public Job {
       });
     }
     if (found_.result() == nullptr) return std::nullopt;
+    if (!frees()) require_progress(*found_.result());
     std::vector<Command> commands;
     for (const Range& range : *ranges()) {
       const std::optional<ModuleSet>& missing = found_.result()->at(commands.size());
@@ -48,6 +54,24 @@ class InspectJob final : public Job {
   using SoundFiles = std::map<std::string, FileStamp>;
 
   [[nodiscard]] bool frees() const { return order().kind == ExportJob::Kind::free; }
+
+  // A file that the archive lacks is written again. That never ends if its writer has it already.
+  void require_progress(const Findings& findings) {
+    if (std::ranges::any_of(findings, [](const auto& missing) { return !missing; })) {
+      shop().misses.erase(order().id);
+      return;
+    }
+    const Instant now = session().host().now();
+    auto& [since, count] =
+        shop().misses.try_emplace(order().id, Workshop::Misses{now}).first->second;
+    ++count;
+    if (count > kMostMisses && now - since > kLongestMissing &&
+        count % kMissesForEachRewrite != 0) {
+      throw std::runtime_error(
+          "it does not find the files that other storage nodes have written there; all of them "
+          "must have the same folder mounted");
+    }
+  }
 
   bool has_read_back() {
     bool have_ended = true;

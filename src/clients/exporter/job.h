@@ -16,6 +16,12 @@ struct Workshop {
   Session& session;
   std::int64_t room = 0;              // How many more bytes of frames may be asked for now.
   std::map<Digest, Bytes> constants;  // Those of the modules that were written last.
+  // The latest listings in a row that have missed files of all their ranges.
+  struct Misses {
+    Instant since;
+    unsigned count = 0;
+  };
+  std::map<ExportId, Misses> misses;
 };
 
 // Carries out one ExportJob.

@@ -90,7 +90,14 @@ std::pair<ArchiveId, StorageSet> ExportDesk::seen_archive() const {
     if (exporter.poll.archive != ArchiveId{}) by_archive[exporter.poll.archive].insert(node);
   }
   if (by_archive.empty() || !config_.archive.exists()) return {};
-  return *std::ranges::max_element(by_archive, {}, [](const auto& it) { return it.second.size(); });
+  const auto [archive, readers] =
+      *std::ranges::max_element(by_archive, {}, [](const auto& it) { return it.second.size(); });
+  StorageSet writers;
+  for (const unsigned node : readers.members()) {
+    if (for_archive_.exporters.at(node).poll.archive_trouble.empty()) writers.insert(node);
+  }
+  // If none can write to it, they can still free what it has.
+  return {archive, writers.empty() ? readers : writers};
 }
 
 std::string ExportDesk::seen_dir() const {
@@ -122,9 +129,10 @@ JobsByNode ExportDesk::plan_for(const Crew& crew) const {
   }
   StorageSet able;
   for (const unsigned node : crew.exporters | std::views::keys) able.insert(node);
-  OutOfReach out_of_reach{.archive = seen_archive().first};
-  for (const auto& [node, exporter] : for_archive_.exporters) {
-    if (exporter.poll.archive != out_of_reach.archive) out_of_reach.nodes.insert(node);
+  const auto [archive, at_archive] = seen_archive();
+  OutOfReach out_of_reach{.archive = archive};
+  for (const unsigned node : for_archive_.exporters | std::views::keys) {
+    if (!at_archive.empty() && !at_archive.contains(node)) out_of_reach.nodes.insert(node);
   }
   return plan_exports(keeper_.catalog(), {}, able, {}, crew.stuck(), out_of_reach);
 }
@@ -138,8 +146,8 @@ std::string ExportDesk::archive_trouble() const {
                        at_archive.empty()
                            ? "nothing is being archived or freed"
                            : node_name(storage_node(node)) + " leaves archiving to the others",
-                       poll.archive == ArchiveId{} ? poll.archive_trouble
-                                                   : "it has another archive mounted than they");
+                       !poll.archive_trouble.empty() ? poll.archive_trouble
+                                                     : "it has another archive mounted than they");
   }
   const bool are_silent = for_archive_.exporters.empty() && host_.now() - born_ > 2 * kSilentAfter;
   return are_silent ? "nothing is being archived or freed: no storage node's exporter answers" : "";
