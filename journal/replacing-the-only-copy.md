@@ -24,6 +24,9 @@ Wrong guess: that the manifest could always get its line first, as it must for n
 
 Another: that a draft can always be renamed. A model that tested this fix found that a fetch failed if `calibration/` was a link to another disk. Such a file is now copied, synced and then named (`test_linked_subfolders.py`).
 
+A third: that the manifest is there to say what must be put back. The manual tells operators to remove a damaged one. A model saw in the code that the only copies in `.drafts` then went with it.
+In an archive whose manifest lists no frames, whole ranges' files are now put back unlisted (`test_only_copies_among_the_drafts_outlast_the_manifest`).
+
 ## Cost
 
 A replaced file is read back once. Each batch syncs the folder once more. A folder that is fuller than the catalog is not freed until somebody moves it away.

@@ -2,11 +2,14 @@
 
 import json
 import shutil
+import time
 
 import archives
 from archives import FRAMES, damage_last_train, fetched, frames_in
 from test_only_copy import with_freed_run
 
+from trainline_check.rig import faults
+from trainline_check.rig.archive import listed, unmounted
 from trainline_check.rig.waiting import wait_for
 
 
@@ -63,3 +66,38 @@ def test_verify_does_not_call_removed_frames_freed(rig):
         return "No storage node has the frames" in text
 
     wait_for("verify to miss the frames", said)
+
+
+def test_an_archive_may_get_a_new_label_and_a_new_path(rig):
+    hall, folder, frames = with_freed_run(rig)
+    hall.kill_everything()
+    (folder.parent / "archive.json").unlink()
+    archives.move_archive(rig, hall, folder.parent.rename(rig.folder / "new"))
+    hall.start()
+    hall.cli("archive", "init").ok()
+    assert fetched(hall, 1, rig.folder / "out") == frames
+    hall.cli("verify", 1).ok()
+
+
+def test_verify_does_not_look_for_lost_trains_in_the_archive(rig):
+    hall, archive = archives.start(rig)
+    run = hall.record_when_ready()
+    faults.kill(hall, *hall.spec.nodes("frontend"))
+    time.sleep(1)  # The trains of several files.
+    hall.revive(*hall.spec.nodes("frontend"))
+    wait_for("a range of lost trains", lambda: listed(hall, 1)["lost"] >= 8)
+    hall.cli("run", "stop").ok()
+    run.wait()
+    archives.await_archived(hall, 1)
+    with unmounted(archive):
+        hall.cli("verify", 1).ok()
+
+
+def test_only_copies_among_the_drafts_outlast_the_manifest(rig):
+    hall, folder, frames = with_freed_run(rig)
+    (leaving := folder / ".drafts/leaving").mkdir(parents=True)  # As 0.3.1 could leave it.
+    for path in folder.glob(FRAMES):
+        path.rename(leaving / path.name)
+    (folder / "manifest.jsonl").unlink()
+    hall.cli("export", 1, folder).ok()
+    assert frames_in(folder) == frames

@@ -160,9 +160,8 @@ std::optional<FramesFetch::Written> FramesFetch::write() {
     open_files(std::move(*page->verdicts));
   }
   collect();
-  if (const Run& run = session_.run(range_.run);
-      freed_to(run, range_.index) != nullptr && gathering_.empty()) {
-    archive_ = folders_with(run, range_.index);
+  if (freed_to(session_.run(range_.run), range_.index) != nullptr && gathering_.empty()) {
+    archive_ = folders_with(session_, range_);
   }
   if (collected_ < saved_.size() && (archive_ || last_resort_ || have_survey())) {
     session_.reader().bundle([this] { ask(context().room); });

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "catalog/exports.h"
+#include "files/names.h"
 #include "files/range_files.h"
 
 namespace trainline {
@@ -19,6 +20,7 @@ struct Flaws {
 };
 
 Flaws find_flaws(const fs::path& folder, const RangeFiles& files, RangeFiles::Depth depth) try {
+  if (files.modules().empty()) return {};
   if (!stamp_of(folder / kManifestName)) throw std::runtime_error("it is not there");
   Flaws flaws;
   for (const unsigned module : files.modules().members()) {
@@ -49,17 +51,22 @@ bool is_meant_to_keep(const Session& session, RangeKey range, const fs::path& fo
 
 }  // namespace
 
-std::vector<fs::path> folders_with(const Run& run, std::uint32_t range) {
+std::vector<fs::path> folders_with(const Session& session, RangeKey range) {
+  const Run& run = session.run(range.run);
   std::vector<fs::path> folders;
   const auto add = [&](const fs::path& folder) {
     if (std::ranges::count(folders, folder) == 0) folders.push_back(folder);
   };
-  if (const Export* only = freed_to(run, range)) add(only->folder);
+  if (const Export* only = freed_to(run, range.index)) add(only->folder);
   for (const Export& copy : run.exports | std::views::reverse) {
     if (copy.archive != ArchiveId{}) add(copy.folder);
   }
   for (const Export& copy : run.exports | std::views::reverse) {
-    if (copy.range(range).listed) add(copy.folder);
+    if (copy.range(range.index).listed) add(copy.folder);
+  }
+  // An archive that has been given a new label and a new path passes for another one.
+  if (const auto& archive = session.config().archive; archive.exists()) {
+    add(archive.dir / run_folder_name(run.id));
   }
   return folders;
 }
@@ -68,7 +75,7 @@ FreedAudit::FreedAudit(Session& session, RangeKey range, const LedgerBlock& verd
                        bool read_all) {
   const Run& run = session.run(range.run);
   std::vector<std::pair<fs::path, bool>> folders;
-  for (const fs::path& folder : folders_with(run, range.index)) {
+  for (const fs::path& folder : folders_with(session, range)) {
     folders.emplace_back(folder, is_meant_to_keep(session, range, folder));
   }
   std::ranges::stable_partition(folders, [](const auto& folder) { return folder.second; });

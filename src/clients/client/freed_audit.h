@@ -6,7 +6,7 @@ namespace trainline {
 
 // Where a range that the storage nodes no longer have may be: first where it was freed to, and
 // then in the run's other archives and exports.
-std::vector<std::filesystem::path> folders_with(const Run& run, std::uint32_t range);
+std::vector<std::filesystem::path> folders_with(const Session& session, RangeKey range);
 
 // Checks the archive's files of a range that the hall has freed.
 class FreedAudit {

@@ -7,6 +7,7 @@
 #include <regex>
 #include <set>
 
+#include "files/archive_label.h"
 #include "files/hdf5.h"
 #include "files/names.h"
 #include "files/part_file.h"
@@ -74,6 +75,20 @@ void remove_drafts(const fs::path& drafts, RunId run) {
     }
   }
   if (fs::is_empty(drafts)) fs::remove(drafts);
+}
+
+// The manifest may have been removed since a failed replacement left only copies in `place`.
+void put_back_unlisted(const fs::path& place, const fs::path& folder, const Manifest& manifest) {
+  if (!fs::is_directory(place)) return;
+  for (const fs::directory_entry& entry : fs::directory_iterator(place)) {
+    const std::string name = entry.path().filename();
+    const std::optional<FileKey> key = module_file_key(name);
+    if (key && key->range.run == manifest.run && key->range.index < Manifest::Batch::kFirstShort &&
+        !stamp_of(folder / name)) {
+      move_file(entry.path(), folder / name);
+      sync_folder(folder);
+    }
+  }
 }
 
 [[noreturn]] void fail_as_in_the_way(const fs::path& path) {
@@ -218,6 +233,10 @@ void clear_drafts(const fs::path& folder, const Manifest& manifest) {
       move_file((goes_back ? leaving : drafts) / sum.name, folder / sum.name);
       sync_folder((folder / sum.name).parent_path());
     }
+  }
+  if (manifest.all(Manifest::Batch::Kind::frames).empty() &&
+      is_an_archive(fs::canonical(folder).parent_path())) {
+    for (const fs::path& place : {leaving, drafts}) put_back_unlisted(place, folder, manifest);
   }
   remove_drafts(drafts, manifest.run);
   for (const fs::path& needed : {leaving, gone_folder(folder)}) {
