@@ -214,7 +214,10 @@ class WriteJob final : public Job {
         fs::rename(drafts / name, folder / name);
       }
       fs::remove_all(drafts);
+      // Once files are called written, a folder with no manifest is taken for another one.
+      DiskFile(folder / kManifestName, DiskFile::Mode::read_only).sync();
       sync_folder(folder);
+      sync_folder(folder.parent_path());
       destination.require_open();
       return true;
     };

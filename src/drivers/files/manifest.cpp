@@ -261,8 +261,6 @@ void ManifestWriter::begin(const Manifest& manifest) {
               {"trains", all_trains ? Json() : Json::array({first, last})},
               {"as_photons", as_photons}}
              .dump());
-  // An export takes a folder that has lost this line for another machine's.
-  sync();
 }
 
 void ManifestWriter::note(const Manifest::Batch& batch) {
