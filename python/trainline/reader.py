@@ -100,7 +100,7 @@ class FetchedRun:
         calibrated: bool = False,
     ) -> NDArray[Any]:
         """One train as (frames, modules, rows, cols): the stored values, or float32 photons with
-        NaN for bad pixels. A module that the train lacks is 0, or NaN."""
+        NaN for bad pixels. A module that the train lacks is 0, or 65535 in counts, or NaN."""
         chosen = self.modules if modules is None else tuple(modules)
         frame_shape = self._frame_shape if calibrated else self._stored_shape
         stored_type = "int16" if self.processing == "offset" else "uint16"

@@ -200,6 +200,12 @@ void RunReader::read_stored(const Train& train, std::span<std::uint16_t> out, un
          is_large && !marks ? planes.join_past_cache(place) : planes.join(place);
          if (marks) calibrators[slot]->mark_masked(chunk, place);
        });
+  if (!marks) return;
+  const std::size_t words = planes_ * rows_ * cols_;
+  for (std::size_t image = 0; image * words < out.size(); ++image) {
+    if (train.modules[image % train.modules.size()].record) continue;
+    std::ranges::fill(out.subspan(image * words, words), kUnknownCount);
+  }
 }
 
 void RunReader::read_photons(const Train& train, std::span<float> out, unsigned threads) {

@@ -43,7 +43,7 @@ class RunReader {
   std::pair<std::uint32_t, std::vector<std::uint32_t>> frames_by_ledger(TrainId train);
 
   // `out` has each frame's modules in turn. A module that the train lacks is 0, or NaN.
-  // Counts have kUnknownCount in every masked pixel, so they need the folder's constants.
+  // Counts have kUnknownCount there and in every masked pixel, so they need the folder's constants.
   void read_stored(const Train& train, std::span<std::uint16_t> out, unsigned threads);
   void read_photons(const Train& train, std::span<float> out, unsigned threads);
 
