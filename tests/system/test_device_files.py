@@ -32,8 +32,9 @@ def test_restore_carries_on_past_a_dead_server_and_bad_values(rig, tmp_path):
     reply = hall.cli("settings", "restore", write_setpoints(tmp_path / "saved", 5, 30, **bad))
     outcomes = {row["device"]: row["outcome"] for row in map(json.loads, reply.out.splitlines())}
     expected = {f"LOAD/{n}": "refused" if n % 3 == 1 else "finished" for n in range(30)}
-    assert (reply.code, outcomes) == (3, expected | dict.fromkeys(bad, "invalid"))
+    assert (reply.code, outcomes) == (4, expected | dict.fromkeys(bad, "invalid"))
     assert having(devices, 5) == {name for name, it in outcomes.items() if it == "finished"}
+    assert hall.cli("settings", "restore", tmp_path / "saved").code == 3  # It now changes nothing.
 
 
 def test_an_interrupted_restore_lists_all_that_it_changed(rig, tmp_path):

@@ -74,8 +74,9 @@ def test_save_replaces_a_damaged_file_though_a_value_is_unknown(lab, tmp_path):
 def test_a_null_in_a_saved_array_spoils_only_that_value(lab, tmp_path):
     hall, devices = lab
     (file := tmp_path / "saved.json").write_text('{"S": {"curve": [1, null], "bias": 3}}')
-    assert hall.cli("settings", "restore", file).code == 2
+    assert hall.cli("settings", "restore", file).code == 4
     assert (devices["S"].bias, devices["S"].curve) == (3, [1, 2])
+    assert hall.cli("settings", "restore", file).code == 2  # It now changes nothing.
 
 
 def test_restore_lets_each_write_to_a_device_end_before_the_next(lab):

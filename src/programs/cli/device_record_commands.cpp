@@ -108,8 +108,12 @@ Exit compare(const Invocation& invocation, Client& client, const Settings& setti
 Exit restore(const Invocation& invocation, Client& client, const Settings& settings) {
   const devices::SavedSettings saved = read_settings(settings.file);
   Exit worst = Exit::done;
+  bool has_written = false;
   const auto report = [&](const Difference& each, const devices::Outcome& outcome) {
     worst = std::max(worst, exit_of_end(outcome));
+    has_written = has_written || outcome.status == devices::Status::done;
+    // The lower codes promise that nothing was applied.
+    if (has_written && worst != Exit::done) worst = Exit::unknown;
     if (invocation.json) {
       json line = row(each);
       line.update({{"outcome", end_name(outcome)}, {"cause", outcome.cause}});
