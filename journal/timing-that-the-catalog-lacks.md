@@ -1,6 +1,6 @@
 # Trains lost or mistimed while the catalog had an old timing
 
-Models that had not written the code found the first four. The model that fixed them found the last by reading, and then showed it on real processes.
+Models that had not written the code found the first four. The model that fixed them found the fifth by reading, and then showed it on real processes. It saw the sixth once in a soak.
 The tests are in `tests/system/test_udp_timing_changes.py` and `tests/unit/control/timekeeper_test.cpp`.
 
 ## A rate that changed while the control nodes were down
@@ -32,6 +32,15 @@ A second step of the only front-end's clock can still shift times or end the run
 ## A few trains between two pauses
 
 If the IDs counted on, the catalog ended a pause only after half a buffer of trains. Fewer were lost if the next pause outlasted the buffer. A silence after them now ends the first pause too.
+
+## A pause that one wrong module ended
+
+One module's IDs went 30 ahead during a pause. A run that started just then began 3 s late, and seven trains were lost as a control node died too.
+The likely cause is that this module reported first, and silent ones have no say. A minority now ends a pause only once its IDs are believed, which takes at most a quarter of `buffer_s`. Only the unit test has repeated it.
+
+## Not fixed: `draining` before a pause is announced
+
+A client goes by the catalog and its clock, and the catalog learns of a pause 0.7 s late. Showing `recording` until then would make the state wrong at the end of every other run.
 
 ## Not fixed: a start that takes over `buffer_s`
 

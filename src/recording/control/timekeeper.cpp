@@ -107,6 +107,11 @@ Timekeeper::Timekeeper(const Config& config, const HallView& view, const Catalog
 std::optional<FollowTiming> Timekeeper::correction() const {
   if (!majority_) return on_no_voice();
   if (const std::optional<Anchor> resumed = missed_resumption()) return change(moved, *resumed);
+  // The first module to report the end of a pause may be one whose IDs are wrong.
+  if (catalog_.timing().paused && 2 * voices_.size() < frontends_ && !is_silent(*majority_) &&
+      majority_->ids.standing == IdStretch::Standing::unchecked) {
+    return std::nullopt;
+  }
   // A few trains between two pauses get their time before the second is announced.
   const bool had_resumed = catalog_.timing().paused && has_resumed(*majority_);
   return is_silent(*majority_) && !had_resumed ? on_silence(majority_->timing)

@@ -72,5 +72,22 @@ TEST_F(Timekeeping, AnAnchorFromBeforeItsFrontEndsClockSteppedMovesNothing) {
   }
 }
 
+TEST_F(Timekeeping, OneModuleOfThreeEndsAPauseOnlyOnceItsIdsAreBelieved) {
+  using enum IdStretch::Standing;
+  config_.detector.shape.modules = 3;
+  catalog_.apply(encode_entry({1, {FollowTiming{2, paused, 100ms, {TrainId{105}, kNoon + 1min}}}}));
+  for (const IdStretch::Standing standing : {unchecked, believed}) {
+    HallView view(*this, config_);
+    Report report{.now = wall()};
+    report.timing = {.anchor = seen_.anchor, .newest = TrainId{104}, .silence = 1600ms};
+    report.ids = {.standing = believed};
+    for (const unsigned module : {0, 1}) view.note(frontend_node(module), report);
+    report.timing = {.anchor = {TrainId{150}, wall()}, .newest = TrainId{150}};
+    report.ids = {.newest = {TrainId{150}, wall()}, .standing = standing};
+    view.note(frontend_node(2), report);
+    EXPECT_EQ(Timekeeper(config_, view, catalog_).correction().has_value(), standing == believed);
+  }
+}
+
 }  // namespace
 }  // namespace trainline
