@@ -125,3 +125,6 @@ More trains under way do not cure it. A model tried that in the simulator, with 
 | A dead node's share, 71% before its death | 47 | 60 | 61 | 47 |
 
 Beside a run at 85%, a refill can take minutes. The benchmark used to record until it ended, and two such runs side by side used up the machine's memory. Each row now lasts about 10 s.
+
+Another model tried four trains in place of one on real processes, with four nodes whose links were 71% full, at a load average of about 50. In 27 s a refill got back 3.4 to 6.7 s of its share with one, and 5.1 to 9.8 s with four (four runs each). The link had 11 s to spare.
+But the slowest train took 0.28 to 0.38 s with one, and 0.30 to 0.82 s with four, so it was not kept. Repair seemed to pause for 10 s at a time, which was a wrong lead: `repaired_bytes` rises only when a pass ends. `tests/system/test_known_storage.py` has the expected failure.
