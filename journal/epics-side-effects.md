@@ -10,6 +10,7 @@ A model that had not written the code saw each of these once. Another repeated t
 
 The tests' imitation of the motor record had dropped such a target, and now keeps it as the real one does. The first fix wrote only `VAL`. It passed on the imitation, but the real record still moved, since it had kept `DVAL`.
 While `SET` is Set, a stop leaves `VAL` alone, since a write would redefine the position.
+A third model found that comparing lengths let a write to `W.[2]` of an empty array through, to become its first element. A first index above 0 is now always refused.
 Reading an array, changing one element and writing it all back was not built: it would undo another client's write in between.
 
 A stop takes one more read, and a few under Stop or Pause. A write to a PV with a filter takes two.

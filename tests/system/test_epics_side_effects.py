@@ -37,3 +37,13 @@ def test_a_state_that_is_renamed_shows_its_new_label(rig, monkeypatch):
     await_value(devices["D"], "label", "out")
     ioc.put("B.ZNAM", "parked")
     await_value(devices["D"], "label", "parked")
+
+
+def test_a_write_to_a_later_element_of_an_empty_array_does_not_become_its_first(rig, monkeypatch):
+    database = record("waveform", "W", FTVL="DOUBLE", NELM=3, PINI="YES")
+    table = plain_table(all=writable("W.[0:2]", "numbers"), last=writable("W.[2]"))
+    ioc, _, devices = start(rig, monkeypatch, database, table)
+    await_value(devices["D"], "status", "W.[2] cannot be read as the type number")
+    with pytest.raises(trainline.Failed, match="a part of an array"):
+        devices["D"].set("last", 9, timeout=60)
+    assert ioc.get("W.NORD") == "0"

@@ -120,7 +120,9 @@ void Record::check_is_whole() {
   const auto length_of = [this](const std::string& name) {
     return numbers_in(require<Refusal>(name, Type::numbers)).size();
   };
-  if (length_of(pv_.name()) != length_of(pv_.name().substr(0, filter))) {
+  // In an empty array, every part is as long as the whole.
+  const bool begins_later = std::strtol(&pv_.name()[filter + 1], nullptr, 10) > 0;
+  if (begins_later || length_of(pv_.name()) != length_of(pv_.name().substr(0, filter))) {
     throw Refusal(pv_.name() + " is a part of an array, and a write would replace all of that");
   }
 }
