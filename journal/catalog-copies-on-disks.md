@@ -10,7 +10,7 @@ Models that were testing and reviewing release 0.3.1 found three ways in which a
 
 Two copies may each have something that the other lacks. The one that must make way is then kept as `catalog-HALL.kept-CRC`, and has its turn at the node's next start. No test covers that.
 
-A read error on a node's copy, or on the notes beside etcd's data, passed for the file's end or for zero. Both now fail the read. That came from reading the code, and has no test.
+A read error on a node's copy, or on the notes beside etcd's data, passed for the file's end or for zero. Both now fail the read. That came from reading the code. Only the second has a test, `DataWhoseProgressCannotBeReadIsNotDiscarded`.
 
 **Cost.** Each renewal replays the copy. A disk that hangs delays a node's start by up to 5 s more.
 
