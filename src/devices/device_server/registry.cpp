@@ -14,6 +14,7 @@ using etcd::Json;
 // Running halls have their claims under this name.
 const std::string kRoot = "deeds/";
 constexpr Duration kTimeout = 1s;
+constexpr unsigned kMostTries = 4;
 
 std::string copies_root(const std::string& server) { return "device-settings/" + server + '/'; }
 
@@ -40,11 +41,29 @@ class Registry::Members {
     context_.restart();
     context_.run();
     try {
-      return answer.get();
+      Json reply = answer.get();
+      revision_ = etcd::number(etcd::field(reply, "header"), "revision");
+      return reply;
     } catch (const std::runtime_error&) {
       gateway_.reset();
       throw;
     }
+  }
+
+  // A request that timed out may lie in a paused node for any time. So each holds only while none
+  // of `guards`, which are keys or ranges, has been written since the last answer before it was
+  // sent.
+  void change(Json guards, const Json& changes) {
+    for (unsigned tried = 0; tried < kMostTries; ++tried) {
+      for (Json& guard : guards) {
+        guard["target"] = "MOD";
+        guard["result"] = "LESS";
+        guard["mod_revision"] = std::to_string(revision_ + 1);
+      }
+      const Json reply = post("txn", {{"compare", guards}, {"success", changes}});
+      if (etcd::field(reply, "succeeded") == true) return;
+    }
+    throw std::runtime_error("another process keeps changing the copy of its settings");
   }
 
   [[nodiscard]] unsigned count() const { return config_.hall.control; }
@@ -54,6 +73,7 @@ class Registry::Members {
   boost::asio::io_context context_;
   std::optional<etcd::Gateway> gateway_;
   unsigned turn_ = 0;
+  std::uint64_t revision_ = 0;
 };
 
 Registry::Registry(const Config& config) : members_(std::make_unique<Members>(config)) {}
@@ -93,18 +113,22 @@ std::string Registry::folder_token(const std::string& server, const std::string&
 
 void Registry::put_copies(const std::string& server, const Copies& copies) {
   Json puts = Json::array();
+  Json guards = Json::array();
+  guards.push_back({{"key", etcd::to_base64(copies_root(server) + kLife)}});
   for (const auto& [name, bytes] : copies) {
     const Json put{{"key", etcd::to_base64(copies_root(server) + name)},
                    {"value", etcd::to_base64(bytes)}};
     puts.push_back({{"request_put", put}});
+    guards.push_back({{"key", put.at("key")}});
   }
-  members_->post("txn", {{"success", std::move(puts)}});
+  members_->change(std::move(guards), puts);
 }
 
 void Registry::remove_copies(const std::string& server) {
   const std::string root = copies_root(server);
-  members_->post("deleterange",
-                 {{"key", etcd::to_base64(root)}, {"range_end", etcd::to_base64(root + '\xff')}});
+  const Json all{{"key", etcd::to_base64(root)}, {"range_end", etcd::to_base64(root + '\xff')}};
+  const Json removal{{"request_delete_range", all}};
+  members_->change(Json::array({all}), Json::array({removal}));
 }
 
 Registry::Copies Registry::copies_after(const std::string& server, const std::string& name,

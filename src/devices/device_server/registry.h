@@ -33,8 +33,10 @@ class Registry {
   // The token of that server's folder (folder_owner.h). If there is none yet, it becomes `offered`.
   std::string folder_token(const std::string& server, const std::string& offered);
 
-  // A server's copies, by name. One call takes up to 100, and 180 kB.
+  // A server's copies, by name. One call takes up to 100, and 180 kB. A change that takes effect
+  // late undoes no later put, and does nothing once the copy named kLife has been put anew.
   using Copies = std::map<std::string, std::string>;
+  static constexpr const char* kLife = "*";
   void put_copies(const std::string& server, const Copies& copies);
   void remove_copies(const std::string& server);
   // The first few whose names come after that one.

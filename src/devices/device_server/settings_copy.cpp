@@ -104,8 +104,8 @@ void SettingsCopy::reconcile(std::map<std::string, SettingsStore::Values>& store
   std::int64_t round = disks_round;
   for (const auto& [name, copy] : copies) round = std::max(round, copy.round);
   round += kRoundsPerLife - round % kRoundsPerLife;
-  registry_.put_copies(server_, {{kOwner, to_archive(Copy{round})}});
-  copies.erase(kOwner);
+  registry_.put_copies(server_, {{Registry::kLife, to_archive(Copy{round})}});
+  copies.erase(Registry::kLife);
   std::map<std::string, SettingsStore::Values> missed;
   for (const auto& [name, copy] : copies) {
     if (copy.round <= disks_round) continue;
