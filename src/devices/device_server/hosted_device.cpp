@@ -18,6 +18,9 @@ using Verb = Command::Verb;
 constexpr const char* kStoredLock = "lock name";
 constexpr const char* kStoredLockEnd = "lock end";
 
+// Python's drivers give this cause too.
+constexpr const char* kReplaced = "a later command replaced it";
+
 // For this long, a command's end waits for a disk that does not take its driver's readings.
 constexpr Duration kPatienceForReadings = 2s;
 
@@ -135,6 +138,11 @@ void HostedDevice::make_driver() {
   }
 }
 
+void HostedDevice::close() {
+  driver_.reset();
+  if (const auto write = std::exchange(underway_write_, std::nullopt)) leave_write(*write, false);
+}
+
 void HostedDevice::break_down(const std::string& cause) {
   spdlog::error("{}: {}", name_, cause);
   driver_.reset();
@@ -233,17 +241,13 @@ void HostedDevice::run(const CommandGate::Ticket& ticket, const Command& command
   } else {
     log("accepted", ticket, command, time);
     outcome = drive(ticket, command, to_store);
+    beginning_write_.reset();
   }
   CommandRecord record{time, command.who, summarise(command), outcome.status, outcome.cause};
   if (outcome.underway()) record.cause = SettingsStore::kUnderway;
   if (outcome.underway()) {
     underway_ = ticket;
     remembered_before_underway_ = remembered_before;
-    if (command.verb == Verb::set) {
-      const std::uint32_t property = require(command.name);
-      underway_value_ = {property, read(property).time};
-      set_reached(command.name, {});
-    }
   }
   const bool has_readings =
       remembered_ != remembered_before && outcome.status == Status::done && !command.is_stop();
@@ -312,6 +316,9 @@ Outcome HostedDevice::drive(const CommandGate::Ticket& ticket, const Command& co
     driver_.reset();
     ++generation_;
     abandon("its driver was reset");
+    for (const auto& [halted, stored] : std::exchange(before_ramp_, {})) {
+      if (group_.starts_with_stored_values) publish(group_.properties()[halted].name, stored);
+    }
     make_driver();
     log(driver_ ? "applied" : "refused");
     if (driver_) return {};
@@ -325,6 +332,7 @@ Outcome HostedDevice::drive(const CommandGate::Ticket& ticket, const Command& co
   const std::uint32_t property = set ? require(command.name) : 0;
   const bool is_setting = set && group_.properties()[property].access == Access::setting;
   Value before = is_setting ? read(property).value : Value{};
+  if (set) beginning_write_ = {property, read(property).time, std::nullopt};
   const auto doubt_value = [&] {
     if (set && publishes_writes_) set_reached(command.name, {});
   };
@@ -333,10 +341,9 @@ Outcome HostedDevice::drive(const CommandGate::Ticket& ticket, const Command& co
     const Progress progress = set ? driver_->write(command.name, command.arguments[0])
                                   : driver_->call(command.name, command.arguments);
     log("applied");
-    if (progress == Progress::underway) interrupt("a later command replaced it");
-    if (set && publishes_writes_) publish(command.name, command.arguments[0]);
+    if (progress == Progress::underway) interrupt(command.is_stop() ? "it was stopped" : kReplaced);
+    if (beginning_write_) publish_write(*beginning_write_, command.arguments[0], progress);
     if (is_setting) to_store[command.name] = command.arguments[0];
-    if (set && progress == Progress::finished) end_write(property, {}, Completion::finished);
     if (is_setting && progress == Progress::underway) {
       before_ramp_.try_emplace(property, std::move(before));
     }
@@ -519,6 +526,8 @@ void HostedDevice::set_state(State state) {
 void HostedDevice::remember(std::string_view property) {
   const SettingsStore::Values values{{std::string(property), value(property)}};
   ++remembered_;
+  const auto before = before_ramp_.find(require(property));
+  if (before != before_ramp_.end()) before->second = values.begin()->second;
   writes_.post([this, values] { store(values, std::nullopt); });
   writes_.await();
 }
@@ -535,30 +544,54 @@ void HostedDevice::cut_short(Completion completion, std::string cause) {
   end_underway({Status::done, std::move(cause), completion});
 }
 
-SettingsStore::Values HostedDevice::end_write(std::uint32_t property, WallTime time,
-                                              Completion completion) {
-  if (completion == Completion::finished) {
-    before_ramp_.erase(property);
-    services_.publisher_thread.with(
-        [&](Publisher& publisher) { publisher.mark_reached(first_slot_ + property); });
+void HostedDevice::publish_write(Write write, const Value& goal, Progress progress) {
+  const Property& property = group_.properties()[write.property];
+  const Reading shown = read(write.property);
+  const bool shows_a_step = progress == Progress::underway && property.access == Access::setting &&
+                            shown.time != write.time && type_of(shown.value) != Type::unknown;
+  if (publishes_writes_ && shows_a_step) write.withheld = goal;
+  if (publishes_writes_ && !shows_a_step) publish(property.name, goal);
+  if (progress == Progress::finished) return finish_write(write);
+  write.time = read(write.property).time;
+  set_reached(property.name, {});
+  underway_write_ = std::move(write);
+}
+
+void HostedDevice::finish_write(const Write& write) {
+  if (write.withheld && read(write.property).time == write.time) {
+    publish(group_.properties()[write.property].name, *write.withheld);
   }
-  if (completion != Completion::interrupted || !before_ramp_.contains(property)) return {};
-  // A restart must not complete a ramp that was stopped.
-  const std::string& name = group_.properties()[property].name;
-  Reading now = read(property);
-  if (now.time == time) return {{name, before_ramp_.at(property)}};
-  before_ramp_.erase(property);
-  return {{name, std::move(now.value)}};
+  before_ramp_.erase(write.property);
+  services_.publisher_thread.with(
+      [&](Publisher& publisher) { publisher.mark_reached(first_slot_ + write.property); });
+}
+
+// A restart must not complete a ramp that was halted, nor undo a setting that was merely followed
+// by something else while it settled.
+void HostedDevice::leave_write(const Write& write, bool halted) {
+  const auto before = before_ramp_.find(write.property);
+  if (before == before_ramp_.end()) return;
+  const auto keep = [&](const Value& value) {
+    const SettingsStore::Values values{{group_.properties()[write.property].name, value}};
+    writes_.post([this, values] { store(values, std::nullopt); });
+  };
+  const Reading shown = read(write.property);
+  const bool is_drivers = write.withheld || shown.time != write.time;
+  if (halted && !is_drivers) return keep(before->second);
+  before_ramp_.erase(before);
+  if (is_drivers && (halted || type_of(shown.value) != Type::unknown)) keep(shown.value);
 }
 
 void HostedDevice::end_underway(const Outcome& end) {
   if (!underway_) return;
-  const auto written = std::exchange(underway_value_, std::nullopt);
-  SettingsStore::Values to_store;
-  if (written) to_store = end_write(written->first, written->second, end.completion);
+  if (const auto write = std::exchange(underway_write_, std::nullopt)) {
+    const bool rewritten = beginning_write_ && beginning_write_->property == write->property;
+    const bool halted =
+        end.completion == Completion::interrupted && (end.cause != kReplaced || rewritten);
+    end.completion == Completion::finished ? finish_write(*write) : leave_write(*write, halted);
+  }
   const bool has_readings = remembered_ != remembered_before_underway_;
-  writes_.post([this, end, has_readings, to_store, ticket = *underway_] {
-    if (!to_store.empty()) store(to_store, std::nullopt);
+  writes_.post([this, end, has_readings, ticket = *underway_] {
     store_end(end);
     if (end.completion == Completion::finished && underway_stored_) {
       return finish_when_stored(ticket, *underway_stored_);

@@ -49,7 +49,7 @@ class HostedDevice final : public Context {
   void submit(const CommandGate::Ticket& ticket, Command command);
 
   // Ends the driver, none of whose calls may be running or run later.
-  void close() { driver_.reset(); }
+  void close();
 
   // Shows the state UNKNOWN until the driver's present call has returned.
   void mark_blocked();
@@ -79,6 +79,12 @@ class HostedDevice final : public Context {
   void set_reached(std::string_view property, Value value) override;
 
  private:
+  struct Write {
+    std::uint32_t property = 0;
+    WallTime time;                  // The property has another once its driver has published it.
+    std::optional<Value> withheld;  // Its goal, if the driver showed a step towards that instead.
+  };
+
   // Returns its first values.
   std::vector<Value> take_over(const SettingsStore::Values& stored);
   void have_copied(const SettingsStore::Values& values) const;
@@ -92,8 +98,10 @@ class HostedDevice final : public Context {
   void settle_doubtful_lock();
   void break_down(const std::string& cause);
   void cut_short(Completion completion, std::string cause);
-  // Returns what to store.
-  SettingsStore::Values end_write(std::uint32_t property, WallTime time, Completion completion);
+  void publish_write(Write write, const Value& goal, Progress progress);
+  void finish_write(const Write& write);
+  // `halted` says that the hardware is not meant to reach its goal.
+  void leave_write(const Write& write, bool halted);
   void end_underway(const Outcome& end);
   [[nodiscard]] std::string lapse() const;
   void log(std::string_view event, const CommandGate::Ticket& ticket, const Command& command,
@@ -135,9 +143,9 @@ class HostedDevice final : public Context {
   State state_ = State::init;
   bool publishes_writes_ = true;
   std::optional<CommandGate::Ticket> underway_;
-  std::optional<std::pair<std::uint32_t, WallTime>>
-      underway_value_;  // If it is a write: its property, and its value's time.
-  // By property, for settings whose last write has not finished: their values from before.
+  std::optional<Write> underway_write_;
+  std::optional<Write> beginning_write_;  // While drive() runs.
+  // By property, for settings whose last write is underway or was halted: their values from before.
   std::map<std::uint32_t, Value> before_ramp_;
   std::uint64_t remembered_ = 0;  // Counts the driver's calls of remember().
   std::uint64_t remembered_before_underway_ = 0;
