@@ -184,9 +184,10 @@ class Motor(Signal):
         return {"setpoint": self.device.targetPosition, "readback": self.device.actualPosition}
 
     def stop(self, success: bool = True) -> None:
-        """With `success`, as when a scan is paused, the move's status does not fail."""
+        """The move's status fails, unless its own plan stops it with `success`, as in a pause."""
         move, self._move = self._move, None
-        self._stopped = move = move if move and success and not move.action.done else None
+        intended = move and success and move.plan is _present_plan() and not move.action.done
+        self._stopped = move = move if intended else None
         if move:
             move.pardoned = True
         self.device.call("stop")

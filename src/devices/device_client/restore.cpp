@@ -20,14 +20,17 @@ using Name = std::pair<std::string, std::string>;  // A device, and its property
 // What the earlier passes of a restoration have done.
 struct Written {
   std::map<std::string, std::string> last;  // The property, by device, in the last pass.
+  std::map<Name, unsigned> times;
   std::map<Name, Value> rounded;
   std::set<std::string> failed;  // Devices.
 
-  // Hardware may round a value, and writing it again would not help.
+  // Hardware may round a value, and writing it again would not help. But a setting may as well have
+  // been changed by a write to another device, so it gets a second try.
   bool is_as_its_write_left_it(const Difference& each) {
     const auto latest = last.find(each.device);
     const Name name{each.device, each.property};
     if (latest != last.end() && latest->second == each.property) {
+      if (last.size() > 1 && !each.moves && times.at(name) == 1) return false;
       rounded[name] = each.now;
       return true;
     }
@@ -185,7 +188,7 @@ RestoreSummary restore_settings(Client& client, const SavedSettings& saved,
   RestoreSummary summary;
   std::set<Name> targets_left;
   Written written;
-  // A write can change its device's other values, so those are then looked at again.
+  // A write can change other values, of any device, so all are then looked at again.
   SavedSettings unsure = saved;
   for (int pass = 0, last_pass = kMostPasses; !unsure.empty(); ++pass) {
     const std::size_t rounded_before = written.rounded.size();
@@ -199,15 +202,19 @@ RestoreSummary restore_settings(Client& client, const SavedSettings& saved,
       return (each.moves && !options.move) || written.is_as_its_write_left_it(each);
     });
     if (written.rounded.size() > rounded_before) ++last_pass;
+    if (writes.empty()) break;
     if (pass == last_pass) {
       for (const Difference& each : writes) {
-        options.report(each, {Status::unknown, "its device's other values keep changing it"});
+        options.report(each, {Status::unknown, "other values keep changing it"});
       }
       break;
     }
     std::ranges::stable_sort(writes, {}, &Difference::moves);
     written.last.clear();
-    for (const Difference& each : writes) written.last[each.device] = each.property;
+    for (const Difference& each : writes) {
+      written.last[each.device] = each.property;
+      ++written.times[{each.device, each.property}];
+    }
     RestoreOptions watched = options;
     watched.report = [&](const Difference& each, const Outcome& outcome) {
       if (outcome.status != Status::done || outcome.completion != Completion::finished) {
@@ -217,11 +224,7 @@ RestoreSummary restore_settings(Client& client, const SavedSettings& saved,
     };
     summary.not_begun = Restoration(client, watched, given_at, std::move(writes)).run();
     if (options.interrupted()) break;
-    std::erase_if(unsure, [&](const auto& entry) {
-      const auto& [device, values] = entry;
-      return values.size() == 1 || !written.last.contains(device) ||
-             written.failed.contains(device);
-    });
+    std::erase_if(unsure, [&](const auto& entry) { return written.failed.contains(entry.first); });
   }
   summary.targets_left = targets_left.size();
   return summary;

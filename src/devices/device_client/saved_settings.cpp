@@ -41,10 +41,16 @@ const DeviceReadings& readings_of(const std::map<std::string, DeviceReadings>& d
   throw Error(Status::refused, fmt::format("the server of {} is out of reach", device));
 }
 
-const Value& current(const DeviceReadings& readings, const Property& property) {
-  const auto found = readings.find(property.name);
+const Value& given(const DeviceReadings& readings, const std::string& name) {
+  const auto found = readings.find(name);
   if (found != readings.end()) return found->second.value;
-  throw Error(Status::refused, fmt::format("its server has not given {}", property.name));
+  throw Error(Status::refused, fmt::format("its server has not given {}", name));
+}
+
+// The server keeps the settings, but only a driver knows where its hardware is.
+Value current(const DeviceReadings& readings, const Property& property) {
+  if (property.access == Access::target && !is_working(given(readings, "state"))) return {};
+  return given(readings, property.name);
 }
 
 // Fills in all of `difference` but its names.

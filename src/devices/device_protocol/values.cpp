@@ -162,6 +162,12 @@ std::string to_text(const Value& value) {
   return as_json(value).dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
+bool is_working(const Value& state) {
+  const auto* name = std::get_if<std::string>(&state);
+  return name != nullptr && *name != kUnknownState && *name != state_name(State::init) &&
+         *name != state_name(State::error);
+}
+
 std::optional<double> as_number(const Value& value) {
   if (const auto* number = std::get_if<double>(&value)) return *number;
   if (const auto* whole = std::get_if<std::int64_t>(&value)) return static_cast<double>(*whole);

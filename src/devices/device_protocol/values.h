@@ -14,6 +14,8 @@ std::string_view type_name(Type type);
 std::string_view access_name(Access access);
 std::string_view status_name(Status status);
 std::string_view completion_name(Completion completion);
+// Whether a device that shows this state has a driver that keeps its values current.
+bool is_working(const Value& state);
 
 // An unknown value is null, and so is a number that JSON cannot write.
 nlohmann::json as_json(const Value& value);

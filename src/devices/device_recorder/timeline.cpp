@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "control/readings_size.h"
-#include "device_sdk/schema.h"
+#include "device_protocol/values.h"
 
 namespace trainline::devices {
 namespace {
@@ -160,9 +160,7 @@ bool Timeline::in_view(const Device& device, WallTime time) const {
 }
 
 bool Timeline::working(const Device& device, WallTime time) const {
-  const auto* state = std::get_if<std::string>(&device.tracks.at("state").at(time).value);
-  return in_view(device, time) && state != nullptr && *state != kUnknownState &&
-         *state != state_name(State::init) && *state != state_name(State::error);
+  return in_view(device, time) && is_working(device.tracks.at("state").at(time).value);
 }
 
 void Timeline::sample(const Beat& beat, Readings& readings) const {

@@ -335,6 +335,7 @@ Outcome HostedDevice::drive(const CommandGate::Ticket& ticket, const Command& co
   if (set) beginning_write_ = {property, read(property).time, std::nullopt};
   const auto doubt_value = [&] {
     if (set && publishes_writes_) set_reached(command.name, {});
+    if (set) doubt_goal(property, command.arguments[0]);
   };
   try {
     require_wanted();
@@ -554,7 +555,13 @@ void HostedDevice::publish_write(Write write, const Value& goal, Progress progre
   if (progress == Progress::finished) return finish_write(write);
   write.time = read(write.property).time;
   set_reached(property.name, {});
+  if (!write.withheld) doubt_goal(write.property, goal);
   underway_write_ = std::move(write);
+}
+
+void HostedDevice::doubt_goal(std::uint32_t property, const Value& goal) {
+  services_.publisher_thread.with(
+      [&](Publisher& publisher) { publisher.mark_goal(first_slot_ + property, goal); });
 }
 
 void HostedDevice::finish_write(const Write& write) {

@@ -99,6 +99,7 @@ class HostedDevice final : public Context {
   void break_down(const std::string& cause);
   void cut_short(Completion completion, std::string cause);
   void publish_write(Write write, const Value& goal, Progress progress);
+  void doubt_goal(std::uint32_t property, const Value& goal);
   void finish_write(const Write& write);
   // `halted` says that the hardware is not meant to reach its goal.
   void leave_write(const Write& write, bool halted);

@@ -61,6 +61,11 @@ void Publisher::publish(std::uint32_t slot, Value value, WallTime wall) {
 }
 
 void Publisher::append(std::uint32_t slot, Value value, WallTime wall) {
+  const auto goal = open_goals_.find(slot);
+  if (goal != open_goals_.end() && goal->second == latest_[slot].reading.value &&
+      goal->second != value && type_of(value) != Type::unknown) {
+    open_goals_.erase(goal);
+  }
   time_ = std::max(time_ + 1ns, wall);
   latest_[slot] = {++head_, slot, pauses_.in_doubt(), {time_, std::move(value)}};
   log_.push_back(latest_[slot]);
@@ -179,8 +184,12 @@ void Publisher::add_changes(Stream& stream, Batch& batch) const {
 
 Change Publisher::current(std::uint32_t slot, const Selection& selection) const {
   Change change = latest_[slot];
-  const auto mark = selection.only_reached ? unreached_.find(slot) : unreached_.end();
-  if (mark != unreached_.end() && mark->second.time == change.reading.time) {
+  if (!selection.only_reached) return change;
+  const auto goal = open_goals_.find(slot);
+  const auto mark = unreached_.find(slot);
+  if (goal != open_goals_.end() && goal->second == change.reading.value) {
+    change.reading.value = {};
+  } else if (mark != unreached_.end() && mark->second.time == change.reading.time) {
     change.reading = mark->second;
   }
   return change;

@@ -42,8 +42,15 @@ class Publisher {
   // The hardware is not at the slot's value of that time, but at `instead`, which may be unknown.
   void mark_unreached(std::uint32_t slot, WallTime time, Value instead = {}) {
     unreached_[slot] = {time, std::move(instead)};
+    open_goals_.erase(slot);
   }
-  void mark_reached(std::uint32_t slot) { unreached_.erase(slot); }
+  // The hardware may not be at `goal`, however often the slot shows it, until it goes on to another
+  // known value or gets another mark.
+  void mark_goal(std::uint32_t slot, Value goal) { open_goals_[slot] = std::move(goal); }
+  void mark_reached(std::uint32_t slot) {
+    unreached_.erase(slot);
+    open_goals_.erase(slot);
+  }
   // The slot's value is vouched for only up to when `source` was last heard from.
   void rely_on(std::uint32_t slot, const std::shared_ptr<const LastHeard>& source);
 
@@ -124,6 +131,7 @@ class Publisher {
   WallTime vouched_{};  // All values held up to then, but for `doubts_`.
   std::vector<Doubt> doubts_;
   std::map<std::uint32_t, Reading> unreached_;
+  std::map<std::uint32_t, Value> open_goals_;
   std::map<std::shared_ptr<const LastHeard>, std::set<std::uint32_t>> slots_by_source_;
   std::map<std::pair<std::string, std::uint64_t>, Stream> streams_;
 };

@@ -29,7 +29,7 @@ class MotorRecord final : public PvDriver {
  public:
   MotorRecord(Context& device, const std::string& record)
       : PvDriver(device),
-        target_(add(record + ".VAL", Type::number, "targetPosition")),
+        target_(add(record + ".VAL", Type::number, "targetPosition", /*tells_each_value=*/true)),
         position_(add(record + ".RBV", Type::number, "actualPosition")),
         speed_(add(record + ".VELO", Type::number, "speed")),
         done_(add(record + ".DMOV", Type::number)),
@@ -138,6 +138,10 @@ class MotorRecord final : public PvDriver {
 
   void refresh() override {
     follow_goal();
+    // The monitor may still show a move that has just finished.
+    if (device().state() == State::moving && (goal_ || done_.read().value != Value{1.0})) {
+      return device().set_reached("targetPosition", {});
+    }
     // VAL can outlast a move that never arrived, whoever gave it.
     const auto target = as_number(target_.latest().trusted());
     const auto position = as_number(position_.latest().trusted());

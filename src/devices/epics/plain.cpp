@@ -12,6 +12,7 @@ namespace {
 // A target whose processing outlasts this is underway.
 constexpr Duration kPrompt = 200ms;
 constexpr Duration kPollEvery = 20ms;
+constexpr Duration kFollowUpEvery = 100ms;
 
 // Each property is one PV.
 class Plain final : public PvDriver {
@@ -51,23 +52,60 @@ class Plain final : public PvDriver {
   };
   struct Move {
     const Link* link;
-    std::future<Receipt> receipt;
+    std::shared_future<Receipt> receipt;
   };
 
   Progress put(const Link& link, const Value& value) {
-    std::future<Receipt> receipt = link.pv.put_and_await(value);
+    unconfirmed_.erase(&link);
+    const std::shared_future<Receipt> receipt = link.pv.put_and_await(value);
     if (link.declared.property.access == Access::target &&
         receipt.wait_for(kPrompt) != std::future_status::ready && holds(link, value)) {
       device().abandon("a later command is underway instead");
-      move_ = {&link, std::move(receipt)};
+      if (move_ && move_->link != &link) follow_up(*move_->link, move_->receipt);
+      move_ = {&link, receipt};
       poll(++moves_);
       refresh();
       return Progress::underway;
     }
-    confirm(link.pv, link.pv.require(std::move(receipt), link.declared.timeout),
-            link.declared.tolerance);
-    link.record.confirm_enabled();
+    Value sent;
+    try {
+      sent = link.pv.require(receipt, link.declared.timeout);
+    } catch (const Unconfirmed&) {
+      follow_up(link, receipt);
+      throw;
+    }
+    confirm_output(link, sent);
     return Progress::finished;
+  }
+
+  static void confirm_output(const Link& link, const Value& sent) {
+    confirm(link.pv, sent, link.declared.tolerance);
+    link.record.confirm_enabled();
+  }
+
+  // A write whose command has ended as unknown counts as reached if the IOC confirms it later.
+  void follow_up(const Link& link, const std::shared_future<Receipt>& receipt) {
+    unconfirmed_[&link] = receipt;
+    if (!std::exchange(following_up_, true)) poll_unconfirmed();
+  }
+
+  void poll_unconfirmed() {
+    device().after(kFollowUpEvery, [this] {
+      std::erase_if(unconfirmed_, [this](const auto& entry) {
+        const auto& [link, receipt] = entry;
+        if (receipt.wait_for(0s) != std::future_status::ready) return false;
+        try {
+          confirm_output(*link, link->pv.require(receipt));
+          const std::string& property = link->declared.property.name;
+          device().set_reached(property, device().value(property));
+        } catch (const std::runtime_error&) {
+          // It stays unknown.
+        }
+        return true;
+      });
+      following_up_ = !unconfirmed_.empty();
+      if (following_up_) poll_unconfirmed();
+    });
   }
 
   static bool holds(const Link& link, const Value& value) {
@@ -92,10 +130,10 @@ class Plain final : public PvDriver {
     device().after(kPollEvery, [this, move] {
       if (!move_ || move != moves_) return;
       if (move_->receipt.wait_for(0s) != std::future_status::ready) return poll(move);
-      Move ended = *std::exchange(move_, std::nullopt);
+      const Move ended = *std::exchange(move_, std::nullopt);
       refresh();
       try {
-        confirm(ended.link->pv, ended.link->pv.require(std::move(ended.receipt)),
+        confirm(ended.link->pv, ended.link->pv.require(ended.receipt),
                 ended.link->declared.tolerance);
         device().finish();
       } catch (const std::runtime_error& error) {
@@ -108,6 +146,8 @@ class Plain final : public PvDriver {
   std::map<std::string, Link, std::less<>> links_;  // Of the writable properties.
   std::optional<Move> move_;
   std::uint64_t moves_ = 0;
+  std::map<const Link*, std::shared_future<Receipt>> unconfirmed_;  // Each link's last write only.
+  bool following_up_ = false;
 };
 
 }  // namespace

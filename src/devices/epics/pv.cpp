@@ -13,8 +13,7 @@ namespace {
 // A monitor runs a little behind the answers to reads, and with a deadband it may never catch up.
 constexpr Duration kMonitorLag = 100ms;
 
-template <class Answer>
-bool arrives(const std::future<Answer>& answer, Duration patience) {
+bool arrives(const auto& answer, Duration patience) {
   return answer.wait_for(patience) == std::future_status::ready;
 }
 
@@ -73,7 +72,7 @@ void Pv::take(const Sample& sample) {
   }
   if (moved && !use_.property.empty()) device_.publish(use_.property, sample.trusted());
   if (sample.fault != before.fault || sample.alarm != before.alarm ||
-      (moved && use_.property.empty())) {
+      (moved && (use_.property.empty() || use_.tells_each_value))) {
     use_.on_change();
   }
   ++changes_;
@@ -142,16 +141,16 @@ std::future<Receipt> Pv::put_and_await(const Value& value) {
   return ask<Receipt>([value](Channel& channel, auto done) { channel.put_and_await(value, done); });
 }
 
-Value Pv::require(std::future<Receipt> receipt, Duration patience) const {
+Value Pv::require(const std::shared_future<Receipt>& receipt, Duration patience) const {
   if (!arrives(receipt, patience)) {
     throw Unconfirmed(
         fmt::format("{} did not confirm the write within {} s", name_, to_seconds(patience)));
   }
-  Receipt it = receipt.get();
+  const Receipt& it = receipt.get();
   if (it.kind == Receipt::Kind::rejected) throw Refusal(name_ + ' ' + it.cause);
   if (it.kind == Receipt::Kind::failed) throw PutFailed(name_ + ' ' + it.cause);
   if (it.kind == Receipt::Kind::lost) throw Unconfirmed(name_ + ' ' + it.cause);
-  return std::move(it.sent);
+  return it.sent;
 }
 
 }  // namespace trainline::devices::epics

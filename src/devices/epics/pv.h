@@ -30,6 +30,7 @@ class Pv {
     std::string property;  // If not empty, it shows the PV's value.
     // Called from another thread when the fault or alarm changes, or a value that is not shown.
     std::function<void()> on_change = [] {};
+    bool tells_each_value = false;  // Also one that is shown.
   };
 
   Pv(Context& device, std::string name, Type type, Use use);
@@ -53,7 +54,7 @@ class Pv {
   std::future<Receipt> put(const Value& value);
   std::future<Receipt> put_and_await(const Value& value);
   // Returns what was sent. Throws Refusal, or Unconfirmed if the write may have had an effect.
-  Value require(std::future<Receipt> receipt, Duration patience = kPatience) const;
+  Value require(const std::shared_future<Receipt>& receipt, Duration patience = kPatience) const;
 
  private:
   template <class Answer, class Ask>

@@ -30,7 +30,7 @@ bool agrees(const Value& held, const Value& sent, double tolerance) {
 
 }  // namespace
 
-Pv& PvDriver::add(std::string name, Type type, std::string property) {
+Pv& PvDriver::add(std::string name, Type type, std::string property, bool tells_each_value) {
   for (std::size_t at = 0; (at = name.find("{n}", at)) != std::string::npos;) {
     name.replace(at, 3, std::to_string(device_.index()));
   }
@@ -41,7 +41,8 @@ Pv& PvDriver::add(std::string name, Type type, std::string property) {
       refresh();
     });
   };
-  return pvs_.emplace_back(device_, std::move(name), type, Pv::Use{std::move(property), on_change});
+  return pvs_.emplace_back(device_, std::move(name), type,
+                           Pv::Use{std::move(property), on_change, tells_each_value});
 }
 
 void PvDriver::connect() {

@@ -14,7 +14,7 @@ class PvDriver : public Driver {
   explicit PvDriver(Context& device) : device_(device) {}
 
   // `{n}` in the name stands for the device's number.
-  Pv& add(std::string name, Type type, std::string property = {});
+  Pv& add(std::string name, Type type, std::string property = {}, bool tells_each_value = false);
   // Ends a constructor. A reachable IOC's values are there when the device leaves INIT.
   void connect();
   // Runs in turn with the driver's calls, after a change that Pv::Use describes.
