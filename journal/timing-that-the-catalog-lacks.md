@@ -16,6 +16,9 @@ The first version saved the trains of a slower rate with times that were 1.1 s o
 The catalog had put the next train off by a minute, so front-ends and builders took all later ones for too early. They are now handed on as above.
 Verdicts wait until the catalog has the pause's end.
 
+Another model, checking the manual against this, found that the first train after the pause was still lost every time, as an overload. The test asks only for some train of the stretch.
+That train waited for all of `buffer_s`, and then it and those behind it were one more than the buffer holds. They now go after three quarters of it. `tests/unit/frontend/unnoted_pause_test.cpp` counts every train.
+
 ## A short pause with no timestamps
 
 The first trains after it got their verdicts before three had shown the new time. A train that is suddenly over 50 ms late now waits until the next ones have caught up, the catalog has its time,

@@ -312,7 +312,8 @@ void Digitizer::sort_waiting() {
   }
   const Beat& beat = catalog_.beat_of(detector_);
   const Instant lately = host_.now() - detector_.buffer / 4;
-  for (auto it = waiting_.begin(); it != waiting_.end();) {
+  std::ptrdiff_t overtaken = trains_to_be_overtaken();
+  for (auto it = waiting_.begin(); it != waiting_.end(); --overtaken) {
     // Its verdict would fix the time that the catalog has for it so far. That is not worth losing
     // it for, by want of room or to a later train that goes first.
     if (!beat.anchors.empty() && waiting_.size() <= buffer_.free_slots() &&
@@ -322,7 +323,10 @@ void Digitizer::sort_waiting() {
     }
     const bool is_last_chance = host_.now() - it->first > detector_.buffer ||
                                 waiting_.size() > std::max<std::size_t>(buffer_.free_slots(), 1);
-    const bool is_over = try_to_place(it->second, is_last_chance) || is_last_chance;
+    // Those behind it follow at once, and the buffer must have room for them all.
+    const bool is_urgent =
+        is_last_chance || overtaken > 0 || host_.now() - it->first > detector_.buffer * 3 / 4;
+    const bool is_over = try_to_place(it->second, is_urgent) || is_last_chance;
     it = is_over ? waiting_.erase(it) : std::next(it);
   }
 }
@@ -361,16 +365,16 @@ bool Digitizer::may_follow_short_pause(const PackedTrain& delivery) const {
 }
 
 // The control nodes may be unable to note a change of rate, a pause, or its end.
-bool Digitizer::is_in_time(const Run& run, const Anchor& arrival, bool is_last_chance) const {
+bool Digitizer::is_in_time(const Run& run, const Anchor& arrival, bool is_urgent) const {
   const Beat& beat = run.settings.beat;
   const Duration late = lateness(beat, arrival);
   if (abs(late) <= detector_.buffer) return true;
-  if (is_last_chance && ids_.follower().follows_pause(arrival, beat, detector_.buffer)) return true;
+  if (is_urgent && ids_.follower().follows_pause(arrival, beat, detector_.buffer)) return true;
   const auto last = last_in_time_.find(run.id);
   if (last == last_in_time_.end()) return false;
   const Beat own{beat.period, {last->second}, beat.step};
   return abs(late - lateness(beat, last->second)) <= detector_.buffer ||
-         (is_last_chance && abs(lateness(own, arrival)) <= detector_.buffer);
+         (is_urgent && abs(lateness(own, arrival)) <= detector_.buffer);
 }
 
 bool Digitizer::is_asked_for(TrainKey train) const {
@@ -378,28 +382,43 @@ bool Digitizer::is_asked_for(TrainKey train) const {
   return asked != nullptr && asked->state == Fragment::State::expected;
 }
 
+bool Digitizer::fits(const Demand::Window& window, const PackedTrain& delivery,
+                     bool is_urgent) const {
+  const Anchor arrival{delivery.train, delivery.arrived.value_or(host_.wall())};
+  const Run* run = window.contains(arrival.train) ? catalog_.find(window.run) : nullptr;
+  if (run == nullptr || !run->contains(arrival.train) ||
+      ids_.standing().is_across_jump(arrival, run->settings.beat.trigger_of(run->first))) {
+    return false;
+  }
+  const auto newest = newest_by_run_.find(window.run);
+  if (newest != newest_by_run_.end() && arrival.train <= newest->second) return false;
+  // A module whose IDs are far from the others' is not believed. But if a builder is waiting for
+  // this very train, it is our clock that is off.
+  return is_in_time(*run, arrival, is_urgent) || is_asked_for({window.run, arrival.train});
+}
+
+// A run takes no train after a later one, so these have no time left.
+std::ptrdiff_t Digitizer::trains_to_be_overtaken() const {
+  const auto is_due = [this](const auto& waiting) {
+    return std::ranges::any_of(demand_.windows, [&](const Demand::Window& window) {
+      return fits(window, waiting.second, /*is_urgent=*/false);
+    });
+  };
+  const auto last_due = std::find_if(waiting_.rbegin(), waiting_.rend(), is_due);
+  return last_due == waiting_.rend() ? 0 : std::distance(last_due, waiting_.rend()) - 1;
+}
+
 // False if the train must wait on.
-bool Digitizer::try_to_place(PackedTrain& delivery, bool is_last_chance) {
-  const TrainId train = delivery.train;
-  const WallTime arrived = delivery.arrived.value_or(host_.wall());
+bool Digitizer::try_to_place(PackedTrain& delivery, bool is_urgent) {
+  const Anchor arrival{delivery.train, delivery.arrived.value_or(host_.wall())};
   for (const Demand::Window& window : demand_.windows | std::views::reverse) {
-    if (!window.contains(train)) continue;
-    const Run* run = catalog_.find(window.run);
-    if (run == nullptr || !run->contains(train)) continue;
-    if (ids_.standing().is_across_jump({train, arrived},
-                                       run->settings.beat.trigger_of(run->first))) {
-      continue;
-    }
-    // A module whose IDs are far from the others' is not believed. But if a builder is waiting for
-    // this very train, it is our clock that is off.
-    const bool in_time = is_in_time(*run, {train, arrived}, is_last_chance);
-    if (!in_time && !is_asked_for({window.run, train})) continue;
-    TrainId& newest = newest_by_run_[window.run];
-    if (train <= newest || !repack_for(*run, delivery)) continue;
-    newest = train;
-    if (in_time) last_in_time_[window.run] = {train, arrived};
+    if (!fits(window, delivery, is_urgent)) continue;
+    const Run& run = *catalog_.find(window.run);
+    if (!repack_for(run, delivery)) continue;
+    newest_by_run_[window.run] = arrival.train;
+    if (is_in_time(run, arrival, is_urgent)) last_in_time_[window.run] = arrival;
     placed_.push_back(delivery);
-    take_into_run({window.run, train}, std::move(delivery));
+    take_into_run({window.run, arrival.train}, std::move(delivery));
     return true;
   }
   return false;

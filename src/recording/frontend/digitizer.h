@@ -83,9 +83,12 @@ class Digitizer {
   void sort_waiting();
   void take_back_cut_trains();
   [[nodiscard]] bool may_follow_short_pause(const PackedTrain& delivery) const;
-  [[nodiscard]] bool is_in_time(const Run& run, const Anchor& arrival, bool is_last_chance) const;
+  [[nodiscard]] bool is_in_time(const Run& run, const Anchor& arrival, bool is_urgent) const;
   [[nodiscard]] bool is_asked_for(TrainKey train) const;
-  bool try_to_place(PackedTrain& delivery, bool is_last_chance);
+  [[nodiscard]] bool fits(const Demand::Window& window, const PackedTrain& delivery,
+                          bool is_urgent) const;
+  [[nodiscard]] std::ptrdiff_t trains_to_be_overtaken() const;
+  bool try_to_place(PackedTrain& delivery, bool is_urgent);
   bool repack_for(const Run& run, PackedTrain& delivery) const;
   void take_into_run(TrainKey train, PackedTrain delivery);
   void sort_strays();
