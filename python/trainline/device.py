@@ -132,11 +132,13 @@ class Device:
         self._hall._locks[self.name] = name
 
     def unlock(self, name: str | None = None) -> None:
-        options = self._options(lock=name)
-        if not name or name == self._hall._locks.get(self.name):  # Also if it has expired.
-            self._hall._locks.pop(self.name, None)
-        check(self._hall._core.unlock(self.name, options))
-        self._hall._locks.pop(self.name, None)
+        held, unreleased = self._hall._locks, self._hall._unreleased_locks
+        name = name or held.get(self.name) or unreleased.get(self.name)
+        if name and name == held.get(self.name):  # Also if it has expired.
+            unreleased[self.name] = held.pop(self.name)
+        check(self._hall._core.unlock(self.name, self._options(lock=name)))
+        held.pop(self.name, None)
+        unreleased.pop(self.name, None)
 
     @contextmanager
     def locked(self, seconds: float, name: str | None = None) -> Iterator[Self]:

@@ -36,6 +36,7 @@ class Hall:
         self._config = _core.Config(config)
         self._core = _core.Devices(self._config)
         self._locks: dict[str, str] = {}
+        self._unreleased_locks: dict[str, str] = {}  # Only another `unlock` names these.
         self._locked_blocks: list[tuple[str, str]] = []  # The device and lock of each open one.
 
     def __getitem__(self, name: str) -> Device:

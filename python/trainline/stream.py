@@ -4,7 +4,7 @@ import math
 import operator
 import os
 import time
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from types import NoneType
@@ -57,6 +57,7 @@ class Stream:
             raise Invalid(f"threads must be at least 1, not {threads}")
         self.group = group
         self._closed = False
+        self._unread: deque[Any] = deque()
         threads = threads or len(os.sched_getaffinity(0))
         self._core = _core.TrainStream(
             config, group, *_selection(frames), max_lag, threads, timeout
@@ -67,12 +68,17 @@ class Stream:
     def poll(self, timeout: float = 0) -> Train | None:
         """The next train, or None after `timeout` seconds. It is then kept for the next call."""
         deadline = time.monotonic() + timeout
-        while not (found := self._core.next(min(max(deadline - time.monotonic(), 0), POLL_S))):
-            if self._closed or time.monotonic() >= deadline:
+        while not self._unread:
+            wait = min(max(deadline - time.monotonic(), 0), POLL_S)
+            # Python raises KeyboardInterrupt as a call returns, and drops its result. So the train
+            # is put aside within one built-in call, and no call follows its removal.
+            self._unread.extend(filter(None, map(self._core.next, [wait])))
+            if not self._unread and (self._closed or time.monotonic() >= deadline):
                 return None
+        found = self._unread[0]
         train, run, triggered_at, pixels, shape, positions, pulses, missing, values, skipped = found
         data = np.frombuffer(pixels, np.float32) if shape[0] else np.empty(0, np.float32)
-        return Train(
+        result = Train(
             id=train,
             run=run,
             triggered_at=triggered_at,
@@ -83,6 +89,8 @@ class Stream:
             values={device: _with_unknown(it) for device, it in values.items()},
             skipped=skipped,
         )
+        del self._unread[0]
+        return result
 
     def __iter__(self) -> Self:
         return self

@@ -18,10 +18,13 @@ from test_unreached_values import lab  # noqa: F401
 from trainline_check.rig.waiting import wait_for
 
 
-def test_a_setpoint_that_is_read_back_is_not_thereby_reached(lab):  # noqa: F811
+def test_a_setpoint_that_is_read_back_or_remembered_is_not_thereby_reached(lab):  # noqa: F811
     class Supply(trainline.Driver):
         target, polls = trainline.Target(0.0), trainline.Property(0)
-        poll_s, setpoint = 0.05, 0.0
+        poll_s = 0.05
+
+        def __init__(self):
+            self.setpoint = self.target
 
         def poll(self):
             self.target = self.setpoint
@@ -33,7 +36,7 @@ def test_a_setpoint_that_is_read_back_is_not_thereby_reached(lab):  # noqa: F811
 
         @trainline.command
         def stop(self):
-            pass
+            self.remember("target")
 
     server, devices = lab
     with server(Supply):
@@ -42,7 +45,12 @@ def test_a_setpoint_that_is_read_back_is_not_thereby_reached(lab):  # noqa: F811
         polls = devices["S"].polls
         wait_for("a poll", lambda: devices["S"].polls > polls)
         assert devices.compare({"S": {"target": 5}})
+    with server(Supply):
+        assert devices["S"].target == 5 and devices.compare({"S": {"target": 5}})
         devices["S"].set("target", 1).wait(60)
+        devices["S"].stop()
+        assert not devices.compare({"S": {"target": 1}})
+    with server(Supply):
         assert not devices.compare({"S": {"target": 1}})
 
 

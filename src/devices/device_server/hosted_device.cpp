@@ -85,6 +85,15 @@ void HostedDevice::restore(const SettingsStore::Values& stored) {
     publisher.replace_first_values(first_slot_, take_over(stored));
   });
   have_copied(stored);
+  for (const auto& [name, value] : stored) {
+    const auto property = group_.find(name);
+    if (!property || group_.properties()[*property].access != Access::target) continue;
+    try {
+      if (services_.settings.was_left_unreached(name_, name, value)) doubt_goal(*property, value);
+    } catch (const std::runtime_error&) {
+      doubt_goal(*property, value);
+    }
+  }
   const std::lock_guard lock(mutex_);
   queue_ = CommandQueue(services_.stop_mark.before_start());
 }

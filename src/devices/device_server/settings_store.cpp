@@ -8,6 +8,7 @@
 
 #include "base/archive.h"
 #include "device_protocol/values.h"
+#include "device_server/command_checks.h"
 
 namespace trainline::devices {
 namespace {
@@ -153,6 +154,26 @@ void SettingsStore::take(const Backlog::Entries& entries) {
     database_.run("REPLACE INTO taken VALUES (0, ?)", {entries.rbegin()->first});
   });
   unsynced_ = true;
+}
+
+bool SettingsStore::was_left_unreached(const std::string& device, const std::string& property,
+                                       const Value& value) {
+  Command write{.verb = Command::Verb::set, .name = property};
+  const std::string of_any_value = summarise(write) + ' ';
+  write.arguments = {value};
+  bool unreached = false;
+  const auto lock = up_to_date();
+  database_.run(
+      "SELECT what, cause FROM commands WHERE device = ? AND instr(what, ?) = 1 "
+      "AND status IN (?, ?) ORDER BY time_ns DESC LIMIT 1",
+      {device, of_any_value, static_cast<std::int64_t>(Status::done),
+       static_cast<std::int64_t>(Status::unknown)},
+      [&](const Database::Row& row) {
+        unreached = row.bytes(0) == summarise(write) && !row.bytes(1).empty() &&
+                    row.bytes(1) != completion_name(Completion::finished);
+        return false;
+      });
+  return unreached;
 }
 
 History SettingsStore::commands(const HistoryQuery& query) {

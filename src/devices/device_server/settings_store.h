@@ -32,6 +32,10 @@ class SettingsStore {
   void sync();
 
   History commands(const HistoryQuery& query);
+  // Whether the property's last write that may have been applied was of this value, and did not
+  // finish.
+  bool was_left_unreached(const std::string& device, const std::string& property,
+                          const Value& value);
 
  private:
   [[nodiscard]] std::unique_lock<std::mutex> up_to_date();

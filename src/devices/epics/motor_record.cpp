@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <optional>
+#include <thread>
 
 #include "device_protocol/values.h"
 #include "epics/pv_driver.h"
@@ -14,6 +15,7 @@ namespace {
 constexpr double kFirstEnabledMode = 2;
 // In case a monitor misses the end of a short move.
 constexpr Duration kPollEvery = 500ms;
+constexpr Duration kAwaitStopEvery = 50ms;
 
 // A field's present value, whatever its record's alarm. Throws Error if there is none.
 template <class Error>
@@ -83,6 +85,12 @@ class MotorRecord final : public PvDriver {
 
   Progress move(double position) {
     target_.check(position);
+    // As it ends a stop, the record overwrites VAL with the position.
+    while (goal_ && !goal_->position) {
+      device().require_wanted();
+      follow_goal();
+      if (goal_) std::this_thread::sleep_for(kAwaitStopEvery);
+    }
     if (number_of<Refusal>(mode_) < kFirstEnabledMode) {
       throw Refusal(mode_.name() + " is Stop or Pause, so the motor would move only later");
     }
