@@ -112,9 +112,14 @@ Duration Control::on_tick() {
 }
 
 void Control::keep_time(const Timekeeper& timekeeper) {
-  if (!view_.knows_the_time() || host_.now() - timing_proposed_ < kReportEvery) return;
+  // One report may tell of several pauses, and verdicts wait for each.
+  const bool is_behind = keeper_.catalog().timing().revision >= timing_revision_ &&
+                         timekeeper.missed_resumption().has_value();
+  const bool is_due = is_behind || host_.now() - timing_proposed_ >= kReportEvery;
+  if (!view_.knows_the_time() || !is_due) return;
   if (const std::optional<FollowTiming> correction = timekeeper.correction()) {
     timing_proposed_ = host_.now();
+    timing_revision_ = correction->revision;
     keeper_.propose({*correction});
   }
 }

@@ -77,6 +77,7 @@ class Control : public Node {
   Instant born_;
   Instant reported_{};
   Instant timing_proposed_{};
+  std::uint64_t timing_revision_ = 0;  // That was proposed then.
   WallTime counting_since_;
   Tally counted_;  // Only rises, unlike the sum over runs, which can be deleted.
 };

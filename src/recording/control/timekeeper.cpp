@@ -148,7 +148,7 @@ std::optional<Anchor> Timekeeper::missed_resumption() const {
     const TrainId until = it + 1 == seen.resumptions.end() ? seen.newest : (it + 1)->train;
     const Duration drift =
         Beat{period_, {*it}, step_}.trigger_of(until) - known.beat.trigger_of(until) - pause;
-    if (std::max(pause, abs(drift)) > kNotablePause) return *it;
+    if (pause > anchor_tolerance(period_) || abs(drift) > kNotablePause) return *it;
   }
   return std::nullopt;
 }
@@ -255,11 +255,14 @@ WallTime Timekeeper::heard_until() const {
 }
 
 WallTime Timekeeper::sure_until() const {
-  if (const auto train = mistimed_from())
-    return catalog_.timing().beat.trigger_of(*train) - period_;
+  if (!majority_) return config_.detector.gives_train_ids() ? WallTime{} : WallTime::max();
+  const Beat& beat = catalog_.timing().beat;
+  if (const auto train = mistimed_from()) return beat.trigger_of(*train) - period_;
   const WallTime heard = heard_until();
-  // A front-end needs three trains to notice a change, and reports it a moment later.
-  return heard == WallTime::max() ? heard : heard - 3 * period_ - kClockNoise;
+  if (heard == WallTime::max()) return heard;
+  // A front-end needs three trains to notice a change, and reports it a moment later. If it is cut
+  // off or was paused, the silence is longer than it says.
+  return std::min(heard - kClockNoise, beat.trigger_of(majority_->timing.newest)) - 3 * period_;
 }
 
 std::string Timekeeper::hindrance() const {

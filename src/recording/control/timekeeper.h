@@ -17,6 +17,8 @@ class Timekeeper {
 
   // Nothing if the catalog is right.
   [[nodiscard]] std::optional<FollowTiming> correction() const;
+  // The oldest anchor that the front-ends remember and the catalog lacks.
+  [[nodiscard]] std::optional<Anchor> missed_resumption() const;
   // The first train after a pause, a change of rate or a step of the clocks that the catalog has
   // yet to learn of, as after an outage. A verdict would fix the wrong time for it, or for a later
   // one.
@@ -49,7 +51,6 @@ class Timekeeper {
   [[nodiscard]] Duration lag(const Voice& voice, const Beat& behind) const;
   [[nodiscard]] bool is_in_step(const Voice& voice, const Beat& beat) const;
   [[nodiscard]] bool agree(const Voice& one, const Voice& other) const;
-  [[nodiscard]] std::optional<Anchor> missed_resumption() const;
   [[nodiscard]] bool is_next_of_a_run(TrainId train) const;
   [[nodiscard]] std::optional<FollowTiming> on_trains(const Voice& voice) const;
   [[nodiscard]] std::optional<FollowTiming> on_silence(const Timing& seen) const;

@@ -8,7 +8,9 @@ namespace {
 
 constexpr std::size_t kTrainsToAnchor = 3;  // Fewer may just have been held up on their way.
 constexpr Duration kLongestHoldUp = 500ms;
-constexpr std::size_t kMostResumptions = 16;
+// Timestamps tell a shorter pause from a hold-up, but each costs an entry in the catalog's log.
+constexpr Duration kNotableStampedPause = 40ms;
+constexpr std::size_t kMostResumptions = 128;
 constexpr std::size_t kPacesToBelieve = 3;
 constexpr std::size_t kMostOffBeat = 2048;
 constexpr int kMostSpeedUp = 16;
@@ -70,15 +72,21 @@ std::optional<Timing> IdFollower::timing(Instant now) const {
 }
 
 bool IdFollower::has_shifted(TrainId train, const Beat& beat, Instant since) const {
-  return anchor_ && shifted_at_ > since && train >= anchor_->train &&
-         abs(lateness({train, beat.trigger_of(train)}, *anchor_)) > anchor_tolerance(period_);
+  if (!anchor_) return false;
+  const std::optional<Anchor> own = train >= anchor_->train ? anchor_ : resumption_before(train);
+  return own && shifted_at_ > since + abs(anchor_->time - own->time) &&
+         abs(lateness({train, beat.trigger_of(train)}, *own)) > anchor_tolerance(period_);
 }
 
 bool IdFollower::follows_pause(const Anchor& arrival, const Beat& beat, Duration within) const {
-  const auto next = std::ranges::upper_bound(resumptions_, arrival.train, {}, &Anchor::train);
-  if (next == resumptions_.begin() || beat.anchors.empty()) return false;
-  const Anchor& resumed = *std::prev(next);
-  return resumed.train >= beat.anchors.back().train && abs(lateness(arrival, resumed)) <= within;
+  const std::optional<Anchor> resumed = resumption_before(arrival.train);
+  return resumed && !beat.anchors.empty() && resumed->train >= beat.anchors.back().train &&
+         abs(lateness(arrival, *resumed)) <= within;
+}
+
+std::optional<Anchor> IdFollower::resumption_before(TrainId train) const {
+  const auto next = std::ranges::upper_bound(resumptions_, train, {}, &Anchor::train);
+  return next == resumptions_.begin() ? std::nullopt : std::optional(*std::prev(next));
 }
 
 // By their IDs. 0 if those do not rise by whole steps.
@@ -138,7 +146,8 @@ void IdFollower::follow_stamps(const Train& train, Instant now) {
   const Duration late = lateness(train.arrival, *anchor_);
   if (std::min(pause, late) <= anchor_tolerance(period_)) return;
   move_anchor(
-      {train.arrival.train, train.arrival.time - std::max(late - pause, 0ns), anchor_->pace});
+      {train.arrival.train, train.arrival.time - std::max(late - pause, 0ns), anchor_->pace},
+      kNotableStampedPause);
   shifted_at_ = now;
 }
 
@@ -228,14 +237,14 @@ void IdFollower::anchor_off_beat(std::size_t trains) {
   move_anchor(anchor);
 }
 
-void IdFollower::move_anchor(const Anchor& anchor) {
+void IdFollower::move_anchor(const Anchor& anchor, Duration notable_pause) {
   const Duration pause = anchor_ ? lateness(anchor, *anchor_) : 0ns;
   unnoted_ = std::max(unnoted_ + pause, 0ns);
   // With no such silence, it is the clock that has stepped.
   if (std::exchange(has_stopped_, false) && pause > kLongestJump) {
     resumptions_.clear();
     unnoted_ = {};
-  } else if (unnoted_ > kNotablePause || (anchor_ && anchor.pace != anchor_->pace)) {
+  } else if (unnoted_ > notable_pause || (anchor_ && anchor.pace != anchor_->pace)) {
     resumptions_.push_back(anchor);
     unnoted_ = {};
     if (resumptions_.size() > kMostResumptions) resumptions_.erase(resumptions_.begin());

@@ -51,7 +51,8 @@ class IdFollower {
   void keep_time(const Anchor& train, bool has_stamp);
   [[nodiscard]] std::size_t trains_that_stay_late() const;
   void anchor_off_beat(std::size_t trains);
-  void move_anchor(const Anchor& anchor);
+  void move_anchor(const Anchor& anchor, Duration notable_pause = kNotablePause);
+  [[nodiscard]] std::optional<Anchor> resumption_before(TrainId train) const;
   [[nodiscard]] Duration lateness(const Anchor& train, const Anchor& since) const;
 
   Duration period_;

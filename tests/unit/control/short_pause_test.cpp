@@ -48,5 +48,50 @@ TEST_F(ShortPause, NoLaterTrainGetsDeviceValuesUntilTheCatalogHasItsTime) {
   EXPECT_GT(Timekeeper(config, view, catalog).sure_until(), kNoon);
 }
 
+class Pauses : public ShortPause {
+ protected:
+  Pauses() {
+    config_.detector.source = DetectorConfig::Source::udp;
+    config_.detector.beat.period = kPeriod;
+    apply({1, FollowTiming::Event::jumped, kPeriod, first_});
+  }
+
+  void apply(const FollowTiming& timing) { catalog_.apply(encode_entry({1, {timing}})); }
+  Timekeeper after_report(const std::optional<Timing>& seen) {
+    Report report{.now = wall(), .uptime = 1min};
+    report.timing = seen;
+    if (seen) report.ids = IdStretch{.newest = {seen->newest, wall() - seen->silence}};
+    HallView view(*this, config_);
+    view.note(frontend_node(0), report);
+    return {config_, view, catalog_};
+  }
+
+  Anchor first_{TrainId{100}, kNoon - 10s};
+  Config config_;
+  Catalog catalog_;
+};
+
+TEST_F(Pauses, NoTrainGetsDeviceValuesBeforeAFrontEndHasSeenIt) {
+  const Timing stale{.anchor = first_, .newest = TrainId{150}, .silence = 200ms};
+  const Beat& beat = catalog_.timing().beat;
+  EXPECT_LE(beat.train_at(after_report(stale).sure_until()), stale.newest);
+  EXPECT_GT(beat.train_at(after_report(stale).sure_until()), TrainId{140});
+  EXPECT_LE(beat.train_at(after_report(std::nullopt).sure_until()), stale.newest);
+}
+
+TEST_F(Pauses, EachOfManyShortOnesReachesTheCatalog) {
+  Timing seen{.newest = TrainId{150}};
+  for (unsigned train = 5; train <= 50; train += 5) {
+    seen.anchor = {first_.train + train, first_.time + kPeriod * train + 100ms * (train / 5)};
+    seen.resumptions.push_back(seen.anchor);
+  }
+  for (const Anchor& resumed : seen.resumptions) {
+    EXPECT_EQ(after_report(seen).mistimed_from(), resumed.train);
+    apply(after_report(seen).correction().value());
+    EXPECT_EQ(catalog_.timing().beat.trigger_of(resumed.train), resumed.time);
+  }
+  EXPECT_FALSE(after_report(seen).correction());
+}
+
 }  // namespace
 }  // namespace trainline
