@@ -9,6 +9,21 @@ namespace {
 
 constexpr std::size_t kMostAnchors = 4096;  // Of the hall. A run keeps all of its own.
 
+// The IDs that tunings were set for mean nothing after a jump, so the newest holds from the start.
+// But a train that a user has named is still waited for, if it is ahead and within reach.
+void carry_tunings_over(const FollowTiming& jump, std::vector<Tuning>& tunings,
+                        std::set<TrainId>& named) {
+  if (tunings.empty() || tunings.back().from == TrainId{}) return;
+  const TrainId horizon = tuning_horizon({jump.period, {}, jump.step}, jump.anchor.train);
+  const bool may_wait =
+      jump.moves_tunings && jump.last != TrainId{} && tunings.back().from <= horizon;
+  const TrainId reached = may_wait ? std::max(jump.last, jump.anchor.train) : kNoHorizon;
+  named.erase(named.begin(), named.upper_bound(reached));
+  const auto waiting =
+      std::ranges::find_if(tunings, [&](const Tuning& it) { return named.contains(it.from); });
+  if (waiting != tunings.begin()) tunings.erase(tunings.begin(), std::prev(waiting))->from = {};
+}
+
 }  // namespace
 
 bool Catalog::follows_timing(const Run& run) const {
@@ -80,8 +95,7 @@ bool Catalog::execute(const FollowTiming& command) {
   }
   timing.paused = command.event == paused;
   timing.revision = command.revision;
-  // The IDs that tunings were set for mean nothing now, so the newest one holds from the start.
-  if (command.event == jumped && !state_.tunings.empty()) forget_tunings_beyond(TrainId{});
+  if (command.event == jumped) carry_tunings_over(command, state_.tunings, state_.named_trains);
   return true;
 }
 

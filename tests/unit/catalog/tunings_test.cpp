@@ -83,6 +83,26 @@ TEST_F(Tunings, NoneComesBackWhenTheCounterIsReset) {
   EXPECT_EQ(start(150).tuning_at(TrainId{150}).revision, 2U);
 }
 
+TEST_F(Tunings, ANamedTrainIsWaitedForIfAJumpLeavesItAhead) {
+  tune(100, 105);
+  tune(100, 198, true);
+  tune(100, 6000, true);
+  apply(FollowTiming{2, jumped, 100ms, {TrainId{195}, kNoon + 10s}, TrainId{200}, 1, true});
+  EXPECT_EQ(revision_at(195), 2U) << "train 198 had come";
+  const trainline::Run& run = start(196);
+  EXPECT_EQ(run.tuning_at(TrainId{5999}).revision, 2U);
+  EXPECT_EQ(run.tuning_at(TrainId{6000}).revision, 3U);
+}
+
+TEST_F(Tunings, TheDefaultsHoldUntilANamedTrainUnlessAJumpPutsItOutOfReach) {
+  follow(jumped, 100'000, kNoon + 1s);
+  tune(100'000, 106'000, true);
+  apply(FollowTiming{3, jumped, 100ms, {TrainId{99'000}, kNoon + 2s}, TrainId{100'010}, 1, true});
+  EXPECT_EQ(revision_at(99'000), 0U);
+  apply(FollowTiming{4, jumped, 100ms, {TrainId{1}, kNoon + 3s}, TrainId{99'010}, 1, true});
+  EXPECT_EQ(revision_at(1), 1U);
+}
+
 TEST_F(Tunings, AnOpenRunKeepsToTheTrainThatWasAnnounced) {
   const trainline::Run& run = start(100);
   tune(105, 110);
