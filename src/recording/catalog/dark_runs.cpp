@@ -13,6 +13,8 @@ constexpr double kMostNoiseRatio = 2.5;
 constexpr double kLeastNoiseAdu = 1;
 // In photons. More noise than this means light, or a detector that cannot count photons.
 constexpr double kSuspectNoise = 0.5;
+// Light that takes a JUNGFRAU into a later gain stage has more shot noise than this.
+constexpr double kSuspectLaterNoiseAdu = 25;
 
 // The fewest that any module has, of those that have some.
 unsigned trains_of(const Run& dark) {
@@ -87,12 +89,26 @@ std::string too_noisy(const Run& dark, ModuleSet noisy) {
                      listed(noisy), highest);
 }
 
+// Of frames that may renew these constants. `key` is as in LaterNoise. Imported pedestals have no
+// measured noise to compare with.
+std::optional<double> most_later_noise(const ModuleConstants& in_use, const Shape& shape,
+                                       std::uint8_t key) {
+  if (key % 3 == 0) return std::nullopt;
+  if (in_use.later_noise.contains(key)) return most_noise_after(in_use.later_noise.at(key));
+  const bool has_pedestals = std::ranges::any_of(in_use.parts, [&](const ConstantsPart& it) {
+    return it.kind == ConstantsPart::Kind::pedestals && it.stage == key % 3 &&
+           it.high_gain == (key > 3);
+  });
+  if (!has_pedestals || shape.gain_stages != GainStages::jungfrau) return std::nullopt;
+  return kSuspectLaterNoiseAdu;
+}
+
 // Empty unless a later gain stage has far more noise than it has in `in_use`.
 std::string noisy_later_stage(const Run& dark, const Run& in_use) {
   for (unsigned module = 0; module < dark.constants.size(); ++module) {
-    const LaterNoise& before = in_use.constants[module].later_noise;
     for (const auto& [key, noise] : dark.constants[module].later_noise) {
-      if (key % 3 != 0 && before.contains(key) && noise > most_noise_after(before.at(key))) {
+      const auto most = most_later_noise(in_use.constants[module], dark.settings.shape, key);
+      if (most && noise > *most) {
         return fmt::format(
             "the noise of module {} in gain stage {} is as high as {:.1f} ADU, as if light fell on "
             "the detector",
