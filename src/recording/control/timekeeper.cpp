@@ -74,7 +74,9 @@ Timekeeper::Timekeeper(const Config& config, const HallView& view, const Catalog
       lately.newest.time -= skew;
       for (Anchor& resumed : timing.resumptions) resumed.time -= skew;
     }
-    voices_.push_back({node, timing, {period_, {timing.anchor}, step_}, lately});
+    const bool is_reread =
+        peer.report.now - ids->newest.time > std::max(peer.report.uptime, longest_rest());
+    voices_.push_back({node, timing, {period_, {timing.anchor}, step_}, lately, is_reread});
   }
   if (any_has_ids) vain_listening_ = {};
   const auto silent = [this](const Voice& voice) { return is_silent(voice); };
@@ -267,7 +269,8 @@ WallTime Timekeeper::sure_until() const {
 
 std::string Timekeeper::hindrance() const {
   if (!config_.detector.gives_train_ids()) return {};
-  const bool is_silence = !majority_ || is_silent(*majority_);
+  const bool is_silence =
+      !majority_ || is_silent(*majority_) || std::ranges::all_of(voices_, &Voice::is_reread);
   if (!complaints_.empty() && (is_silence || complaints_.size() == frontends_)) {
     return "no train IDs are coming as configured: " + complaints_.front();
   }

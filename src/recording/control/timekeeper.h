@@ -40,8 +40,9 @@ class Timekeeper {
   struct Voice {
     NodeId frontend;
     Timing timing;
-    Beat beat;      // Of its anchor alone, on the hall's clock.
-    IdStretch ids;  // Its newest train shows a new time before the anchor does.
+    Beat beat;               // Of its anchor alone, on the hall's clock.
+    IdStretch ids;           // Its newest train shows a new time before the anchor does.
+    bool is_reread = false;  // That train came a while ago, before its front-end started.
   };
 
   [[nodiscard]] std::string doubt(const Voice& voice) const;

@@ -33,6 +33,8 @@ void renew_pedestals(const Shape& shape, FloatPlanes given, FloatPlanes& pedesta
     return;
   }
   if (given.cells > 1) widen_to_cell(shape, pedestal, given.cells - 1, kUnknown);
+  if (given.cells == 1 && pedestal.cells > 1 && shape.gain_stages == GainStages::jungfrau)
+    widen_to_cell(shape, pedestal, jungfrau::kCells - 1, kUnknown);
   for (unsigned cell = 0; cell < pedestal.cells && given.covers(cell); ++cell) {
     for (unsigned stage = 0; stage < given.planes; ++stage) {
       const std::span values = given.at(cell, stage);

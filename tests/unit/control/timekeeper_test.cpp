@@ -72,6 +72,23 @@ TEST_F(Timekeeping, AnAnchorFromBeforeItsFrontEndsClockSteppedMovesNothing) {
   }
 }
 
+TEST_F(Timekeeping, NoRunBeginsOnOldPacketsThatARestartedFrontEndReads) {
+  config_.detector.shape.modules = 2;
+  for (const Duration rest : {100ms, 6000ms}) {
+    all_ahead_ = rest;
+    HallView view(*this, config_);
+    Report report{.now = wall(), .uptime = 1h};
+    report.ids = {.newest = {seen_.newest, kNoon + 2s}, .standing = IdStretch::Standing::believed};
+    seen_.silence = rest;
+    report.timing = seen_;
+    view.note(frontend_node(0), report);
+    seen_.silence = report.uptime = 50ms;
+    report.timing = seen_;
+    view.note(frontend_node(1), report);
+    EXPECT_EQ(Timekeeper(config_, view, catalog_).hindrance().empty(), rest < 1s);
+  }
+}
+
 TEST_F(Timekeeping, OneModuleOfThreeEndsAPauseOnlyOnceItsIdsAreBelieved) {
   using enum IdStretch::Standing;
   config_.detector.shape.modules = 3;
