@@ -1,8 +1,13 @@
 #include "stream/group_seat.h"
 
+#include <algorithm>
+
 namespace trainline {
 
 using Step = StreamWish::Step;
+
+// Far older than any train that can be dealt. A dealer ignores the age that a leap of years gives.
+constexpr Duration kMostAgeByWall = 24h;
 
 GroupSeat::GroupSeat(Host& host, const Config& config, std::string group, Duration max_lag)
     : host_(host), config_(config), wish_{.group = std::move(group), .max_lag = max_lag} {
@@ -62,6 +67,9 @@ void GroupSeat::send() {
   sent_ = host_.now();
   wish_.sent = host_.wall();
   wish_.age = sent_ - born_;
+  if (has_joined()) {  // Only the wall clock counts this process's pauses.
+    wish_.age = std::max(wish_.age, std::min<Duration>(wish_.sent - born_by_wall_, kMostAgeByWall));
+  }
   const Message message = wish_;
   for (unsigned index = 0; index < config_.hall.control; ++index) {
     host_.send(control_node(index), message);

@@ -51,6 +51,7 @@ class GroupSeat {
   StreamWish wish_;
   std::optional<Dealt> dealt_;
   Instant born_ = host_.now();
+  WallTime born_by_wall_ = host_.wall();
   Instant sent_{};
   WallTime answered_{};  // When it sent the wish that its copy of the state answers.
 };

@@ -70,6 +70,14 @@ class World {
     for (unsigned step = 0; step < 1000; ++step) advance();
   }
 
+  // All workers are paused while a train is saved, and the dealer restarts.
+  void save_one_in_a_pause() {
+    for (unsigned step = 0; step < 50; ++step) advance();
+    for (unsigned at = 0; at < kWorkers; ++at) frozen_until_[{Role::client, at}] = time_ + 5s;
+    for (unsigned step = 0; step < 50; ++step) advance();
+    save_one_as_the_dealer_restarts();
+  }
+
   [[nodiscard]] const GroupState& group() const { return seats_.front().group(); }
   std::vector<TrainId> got;
   std::uint64_t told_skipped = 0;
@@ -181,6 +189,13 @@ TEST(Dealing, PatientWorkersGetEachSavedTrainOnceUnderRivalDealers) {
 TEST(Dealing, ADealerThatRestartsSkipsNothingWhileItsWorkersReconnect) {
   World world(0, kLongestStreamLag);
   world.save_one_as_the_dealer_restarts();
+  EXPECT_EQ(world.got.size(), 1U);
+  EXPECT_EQ(world.group().skipped, 0U);
+}
+
+TEST(Dealing, ADealerThatRestartsGivesWorkersTheTrainsOfTheirPause) {
+  World world(0, kLongestStreamLag);
+  world.save_one_in_a_pause();
   EXPECT_EQ(world.got.size(), 1U);
   EXPECT_EQ(world.group().skipped, 0U);
 }
