@@ -15,11 +15,11 @@ Storage leaves it alone, and that is what keeps the weaker side's ledger. A node
 **Tests.** `test_merged_runs.py`, whose four tests were expected failures, and three in `tests/unit/catalog/merge_test.cpp`.
 
 **Wrong guesses.** An earlier note said that no exporter can join a file from the hall and the archive. One already could, train by train.
-I expected the reopened dark run to be sealed again. But the test puts two storage disks back from a backup, which destroys some trains, and a range with such a train is never sealed.
+I expected the reopened dark run to be sealed again. But the test puts two storage disks back from a backup, which destroys some trains, and a range with such a train was [never sealed](reopened-range-never-sealed.md).
 
 **Rejected.** Opening every lost train. The new verdict would say that the hall was down, in place of a true reason.
 
-**Cost.** A train that is adopted from its pieces has no results. A reopened range that was freed needs an archive to be sealed again.
+**Cost.** A train that is adopted from its pieces has no results.
 
 **Open.**
 

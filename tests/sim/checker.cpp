@@ -44,7 +44,7 @@ void Checker::on_command(const Command& command) {
           [&](const FreeRange& order) { saved.on_freed(order.range); },
           [&](const Retune& retune) { tunings_.push_back(retune.tuning); },
           [&](const LengthenRun& it) { finished_.erase(it.run); },
-          [&](const ReopenRange&) { follow_restored_catalog(); },
+          [&](const ReopenRange& it) { on_reopened(it.range); },
           [&](const Place& place) {
             ++placings_[place.range];
             remember_ledger(place.range);
@@ -116,6 +116,23 @@ void Checker::on_revised(const Run& run, const Verdict& verdict) {
   finished_.erase(run.id);
   remember_ledger(run.range_of(verdict.train));
   on_verdict(run, verdict);
+}
+
+// Only what was lost to an outage may be decided again, and only in this range.
+void Checker::on_reopened(RangeKey range) {
+  const Run& run = *catalog_.find(range.run);
+  finished_.erase(run.id);
+  for (auto next = trains_.lower_bound({run.id, {}});
+       next != trains_.end() && next->first.run == run.id;) {
+    const auto entry = next++;
+    const Verdict& verdict = entry->second.verdict;
+    if (run.has_verdict(verdict.train)) continue;
+    if (verdict.saved() || run.range_of(verdict.train) != range ||
+        (verdict.reason != Reason::hall_down && verdict.reason != Reason::given_up)) {
+      return world_.fail("{} has lost its verdict", show(entry->first));
+    }
+    forgotten_.insert(trains_.extract(entry));
+  }
 }
 
 void Checker::read_pieces(const Run& run, Train& train) {

@@ -75,6 +75,7 @@ class Checker {
   void remember_ledger(RangeKey range);
   [[nodiscard]] std::optional<Verdict> verdict_in_catalog(const Run& run, TrainId train) const;
   void on_revised(const Run& run, const Verdict& verdict);
+  void on_reopened(RangeKey range);
   void on_start(const Run& run);
   void on_verdict(const Run& run, const Verdict& verdict);
   void on_constants(const RecordConstants& record);

@@ -4,7 +4,6 @@ import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import test_merged_runs as merges
 from test_known_gaps_catalog import HIGH, LOW, happens, tiny
 from test_known_requests import known, start_apart
 from test_no_second_catalog import cut_from_the_others
@@ -13,13 +12,6 @@ from test_stale_catalog import copy_folders, put_back
 
 from trainline_check.rig import faults
 from trainline_check.rig.waiting import wait_for
-
-
-@known("a range that has a destroyed train is never sealed")
-def test_a_run_that_a_merge_has_reopened_finishes_without_its_destroyed_trains(rig):
-    hall = rig.start(tiny(rig, storage=3), dark=False)
-    merges.keeps_trains_beyond(hall, merges.end_run_after_a_backup(hall, 20))
-    assert happens(lambda: hall.cli("run", "show", 1).one()["state"] == "finished", 5)
 
 
 @known("such a cut looks like the death of a machine, after which the run must finish")

@@ -146,6 +146,13 @@ class Verification {
     report_.unreadable_trains += findings.unreadable_trains;
     report_.unprotected_trains += findings.unprotected_trains;
     for (const std::string& shortfall : findings.shortfalls) note(shortfall);
+    for (const Export& copy : owner.exports) {
+      if (findings.unreadable_trains == 0 || !copy.range(audit.range.index).is_overdue) continue;
+      note(
+          fmt::format("keep {}, which has the trains that were freed before two catalogs were "
+                      "merged; `trainline fetch` reads them there",
+                      copy.folder));
+    }
     return true;
   }
 

@@ -25,6 +25,10 @@ void seal_as_it_is(Shelf& shelf, FileKey file, const ShelfListing& listing) {
   shelf.seal(file, keys, std::nullopt);
 }
 
+std::string too_few_pieces_of(TrainId train) {
+  return fmt::format("too few pieces of train {} are in reach", raw(train));
+}
+
 }  // namespace
 
 void RangeRepair::start() {
@@ -254,21 +258,29 @@ void RangeRepair::gather(const Errand& errand) {
   const Verdict& verdict = ledger_[errand.row];
   const std::uint64_t bytes = errand.parts.size() * std::ranges::max(verdict.pieces).size;
   bytes_in_hand_ += bytes;
-  context_.rebuilder.obtain(survey_, verdict, errand.parts,
-                            [self = shared_from_this(), train = verdict.train,
-                             bytes](std::optional<RangeReader::Pieces> got) {
-                              if (self->result_.is_superseded) return;
-                              self->bytes_in_hand_ -= bytes;
-                              if (got) {
-                                for (const Piece& piece : *got | std::views::values)
-                                  self->keep(piece);
-                              } else {
-                                self->result_.obstacle = fmt::format(
-                                    "too few pieces of train {} are in reach", raw(train));
-                              }
-                              --self->gathering_;
-                              self->resume();
-                            });
+  context_.rebuilder.obtain(
+      survey_, verdict, errand.parts,
+      [self = shared_from_this(), &verdict, bytes](std::optional<RangeReader::Pieces> got) {
+        if (self->result_.is_superseded) return;
+        self->bytes_in_hand_ -= bytes;
+        if (got) {
+          for (const Piece& piece : *got | std::views::values) self->keep(piece);
+        } else if (self->is_gone(verdict)) {
+          self->gone_.insert(verdict.train);
+        } else {
+          self->result_.obstacle = too_few_pieces_of(verdict.train);
+        }
+        --self->gathering_;
+        self->resume();
+      });
+}
+
+// A merge can reopen a range long after some of its trains were destroyed or freed.
+bool RangeRepair::is_gone(const Verdict& verdict) const {
+  const StorageSet heard = survey_->answered - survey_->failed - survey_->withholding;
+  return !placement_.sealed && run() != nullptr && verdict.train <= run()->in_doubt_through &&
+         (StorageSet::first(context_.config.hall.storage) - heard).empty() &&
+         !can_rebuild(verdict.present(), survey_->copies_of(verdict));
 }
 
 void RangeRepair::keep(const Piece& piece) {
@@ -293,10 +305,13 @@ void RangeRepair::keep(const Piece& piece) {
 void RangeRepair::finish_files() {
   weigh_extras();
   std::map<FileKey, std::vector<PieceKey>> whole;
+  const auto is_amiss = [this](const PieceInfo& it) {
+    return !holds(it) && !(is_of_train(it.key.part) && gone_.contains(it.key.train));
+  };
   for (const auto& [file, share] : share_) {
     if (std::ranges::all_of(share.pieces, [&](const PieceInfo& it) { return holds(it); })) {
       whole[file] = pieces_to_keep(file, share);
-    } else if (result_.obstacle.empty()) {
+    } else if (result_.obstacle.empty() && std::ranges::any_of(share.pieces, is_amiss)) {
       result_.obstacle = "a piece is not the one that the catalog names";
     }
   }
@@ -324,9 +339,13 @@ void RangeRepair::confirm() {
   const Placement* latest = context_.catalog.placement(range_);
   if (latest == nullptr || latest->ledger != placement_.ledger) return end();
   const unsigned self = context_.host.self().index;
-  if (!placement_.holding.contains(self)) {
-    result_.to_propose.emplace_back(Hold{range_, placement_.version, self});
+  const Hold hold{range_, placement_.version, self};
+  if (!gone_.empty()) {
+    result_.obstacle = too_few_pieces_of(*gone_.begin());
+    result_.hold_of_the_rest = hold;
+    return end();
   }
+  if (!placement_.holding.contains(self)) result_.to_propose.emplace_back(hold);
   verify_for_askers();
 }
 

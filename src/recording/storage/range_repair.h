@@ -49,6 +49,8 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
     std::string obstacle;             // Empty if the pass got through.
     bool is_superseded = false;       // By a newer placement, which gets a pass of its own.
     std::vector<Command> to_propose;  // Until the catalog shows them.
+    // Set if the only obstacle is trains that storage no longer has, as after a merge.
+    std::optional<Hold> hold_of_the_rest;
     std::vector<Handover::Asker> to_promise;
     std::optional<KeepRequest> to_ask;  // What this node must have promises for, to give it up.
     std::vector<std::string> damage;
@@ -85,6 +87,7 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   void get_constants(const PieceInfo& wanted);
   void survey_returned_nodes();
   void gather(const Errand& errand);
+  [[nodiscard]] bool is_gone(const Verdict& verdict) const;
   void keep(const Piece& piece);
   void finish_files();
   void withdraw();
@@ -120,6 +123,7 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   StorageSet absent_;
   Instant survey_again_at_{};
   std::deque<Errand> errands_;
+  std::set<TrainId> gone_;
   std::size_t gathering_ = 0;
   std::size_t storing_ = 0;
   std::uint64_t bytes_in_hand_ = 0;  // Being gathered or stored.

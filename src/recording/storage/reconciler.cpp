@@ -6,12 +6,14 @@
 #include <ranges>
 
 #include "base/overloaded.h"
+#include "catalog/exports.h"
 
 namespace trainline {
 namespace {
 
 constexpr std::size_t kPassesAtOnce = 2;  // From each queue.
 constexpr Duration kRetryAfter = 500ms;
+constexpr Duration kCallGoneAfter = 4s;
 constexpr Duration kBlockedAfter = 8s;
 constexpr Duration kYieldAtBacklog = 500ms;
 constexpr Duration kLongestYield = 60s;  // To a range that others may never manage to seal.
@@ -31,6 +33,14 @@ bool is_moot(const Catalog& catalog, const Command& command) {
 
 bool has_no_place(const Catalog& catalog, RangeKey range) {
   return is_deleted(catalog, range) || is_past_the_end(catalog, range);
+}
+
+// How long a range waits for trains that storage no longer has. An archive may free it again.
+Duration patience_for_gone_trains(const Config& config, const Catalog& catalog, RangeKey range) {
+  const Run* run = catalog.find(range.run);
+  const bool is_to_be_freed =
+      config.archive.exists() && run != nullptr && is_overdue(*run, range.index);
+  return is_to_be_freed ? config.recovery.patience : kCallGoneAfter;
 }
 
 }  // namespace
@@ -193,6 +203,12 @@ void Reconciler::collect_ended() {
     } else {
       Obstacle& obstacle = obstacles_.try_emplace(range, Obstacle{now, {}}).first->second;
       obstacle.cause = result->obstacle;
+      if (result->hold_of_the_rest &&
+          now - obstacle.since >
+              patience_for_gone_trains(context_.config, context_.catalog, range)) {
+        proposals_.erase(range);
+        proposals_.emplace(range, Proposal{{*result->hold_of_the_rest}, {host_, mirror_}});
+      }
       // The longer that it has failed, the less often it is tried.
       delayed_[range] = now + std::clamp<Duration>((now - obstacle.since) / 8, kRetryAfter, 10s);
     }
