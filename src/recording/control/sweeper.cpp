@@ -66,6 +66,21 @@ unsigned count_absent(const HallView& view, Role role) {
   });
 }
 
+// Only a front-end that has been up for a while can tell whether a detector has paused. With none,
+// a train may be yet to come until the longest pause is over.
+TrainId last_train_to_judge(const HallView& view, const Run& run) {
+  const Beat& beat = run.settings.beat;
+  const bool would_know = std::ranges::any_of(view.up(Role::frontend), [&](NodeId node) {
+    return view.peer(node).report.uptime > HallView::kGrace + beat.period;
+  });
+  if (beat.anchors.empty() || run.end_cause != EndCause::none || would_know) return kNoHorizon;
+  TrainId last = std::max(run.newest_decided, beat.train_at(view.hall_time() - kLongestJump));
+  for (const HallView::Peer& peer : view.peers() | std::views::values) {
+    if (peer.report.timing) last = std::max(last, peer.report.timing->newest);
+  }
+  return last;
+}
+
 // Of the attempt that has most. Builders that keep trying add pieces, but get no further.
 std::size_t count_pieces(const Survey& survey, TrainId train) {
   std::map<AttemptId, std::size_t> counts;
@@ -184,11 +199,13 @@ std::vector<Sweeper::Orphan> Sweeper::find_orphans(const Run& run) const {
 
   const Reason unreported =
       view_.up(Role::frontend).empty() ? Reason::frontend_silent : Reason::not_read_out;
+  const TrainId surely_sent = last_train_to_judge(view_, run);
   std::map<TrainId, Reason> orphans;
   for (TrainId train = run.undecided; train <= newest && orphans.size() < kMostOrphans;
        train = train + run.step()) {
     if (run.has_verdict(train)) continue;
     const bool in_the_dark = beat.trigger_of(train) < now - longest_uptime;
+    if (train > surely_sent && !in_the_dark) break;
     orphans[train] = in_the_dark ? Reason::hall_down : unreported;
   }
   // Each builder in turn would wait for room for the whole patience, so the limit is applied here.
