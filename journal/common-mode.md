@@ -64,7 +64,21 @@ With σ 50 ADU, which is five times the pixels' noise:
 `peaks` misses the aim there at 5 and 7 photons a pixel. Such a chip has 27 or 4 pixels without a photon, too few to show that a
 shift up is not light, while a shift down still shows. No estimator that sees one chip can know.
 Fitting the whole histogram would move that limit only a little. Even light of λ photons looks like uneven light (a negative binomial) of λ - 1 on a chip that is shifted by one.
-Over 4,096 pixels, the Bhattacharyya coefficient of the two is 0.04 at λ = 7, 0.53 at 10 and 0.95 at 20, where 1 means that they are the same. I did not build such a fit.
+Over 4,096 pixels, the Bhattacharyya coefficient of the two is 0.04 at λ = 7, 0.53 at 10 and 0.95 at 20, where 1 means that they are the same.
+
+`alternatives/common_mode_shot_noise.py` tries two such fits after `peaks`. A shift changes the mean count and not its variance. So *Poisson* subtracts the mean less the variance, in whole photons.
+*Bound* does that only where the difference is surely positive, which no pattern of light explains. A cell is the percentage of 400 chips that end over half a photon off, with `peaks`, Poisson and bound:
+
+| Light | Common mode, σ in ADU | 5 photons a pixel | 7 | 10 | 20 |
+|---|---|---|---|---|---|
+| even | 3 | 0, 0, 0 | 0, 0, 0 | 0, 2, 0 | 0, 27, 0 |
+| even | 40 | 14, 0, 0 | 40, 0, 16 | 45, 2, 24 | 44, 27, 42 |
+| uneven by 15% | 3 | 0, 68, 0 | 0, 100, 0 | 0, 100, 0 | 0, 100, 0 |
+| uneven by 15% | 40 | 13, 73, 10 | 26, 100, 26 | 41, 100, 41 | 39, 100, 39 |
+| 30% of photons shared | 3 | 0, 50, 50 | 0, 89, 89 | 0, 100, 97 | 0, 100, 98 |
+| 30% of photons shared | 40 | 49, 52, 60 | 40, 71, 73 | 42, 92, 89 | 44, 100, 99 |
+
+Both help under even light. But shared charge lowers the variance too, and both then take photons from most bright chips that `peaks` gets right. Neither is in use.
 
 On the four measured JUNGFRAU frames, where photons share their charge between pixels, against plain rounding:
 

@@ -121,4 +121,5 @@ def main() -> None:
         print(f"{name}: {change:+.2f}%, subtracting {rms / PHOTON:.3f} photons RMS")
 
 
-main()
+if __name__ == "__main__":
+    main()
