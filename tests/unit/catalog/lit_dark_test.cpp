@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "catalog/dark_runs.h"
@@ -21,6 +22,13 @@ TEST(LitDark, DoesNotReplacePedestalsWhoseNoiseIsUnknown) {
   EXPECT_TRUE(why_worse(with_stage_1({{1, 12.F}}), imported).empty());
   imported.constants[0].parts[0].stage = 0;
   EXPECT_TRUE(why_worse(with_stage_1({{1, 30.F}}), imported).empty()) << "it replaces nothing";
+}
+
+TEST(LitDark, KnownIssueItIsTakenForAStageWithNoPedestals) {
+  trainline::Run in_use = with_stage_1({});
+  in_use.constants[0].parts[0].stage = 0;
+  const auto objections = why_worse(with_stage_1({{1, 144.F}}), in_use);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(objections.empty()), "objections");
 }
 
 }  // namespace

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "catalog/catalog.h"
@@ -119,6 +120,12 @@ TEST(LongestRun, HasTriggersToCome) {
   Catalog catalog;
   catalog.apply(encode_entry({1, {StartRun{1, settings, first, first + 999'999'999}}}));
   EXPECT_NE(catalog.triggering_at(kNoon + 1h), nullptr);
+}
+
+TEST_F(Tunings, KnownIssueANamedTrainThatWasDueDuringALongRestIsNotWaitedFor) {
+  tune(100, 500, true);
+  apply(FollowTiming{2, jumped, 100ms, {TrainId{101}, kNoon + 100s}, TrainId{1099}, 1, true});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(revision_at(101), 0U), "revision_at");
 }
 
 }  // namespace

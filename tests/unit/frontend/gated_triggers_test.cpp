@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "frontend/id_follower.h"
@@ -21,6 +22,16 @@ TEST(GatedTriggers, EachPauseIsRememberedAndItsTrainsWaitForTheCatalog) {
   EXPECT_TRUE(follower.has_shifted(TrainId{394}, known, heard - 500ms));
   EXPECT_FALSE(follower.has_shifted(TrainId{300}, known, heard - 500ms)) << "it has waited enough";
   EXPECT_FALSE(follower.has_shifted(TrainId{394}, {10ms, resumed}, heard - 500ms));
+}
+
+TEST(GatedTriggers, KnownIssueAVeryShortPauseIsForgottenAtTheNext) {
+  IdFollower follower(Beat{10ms});
+  for (unsigned train = 0; train < 15; ++train) {
+    const Duration stamp = 10ms * train + 30ms * (train / 5);
+    follower.hear({{TrainId{100 + train}, WallTime{1h + stamp}}, 0, stamp}, {});
+  }
+  const auto resumptions = follower.timing({}).value().resumptions;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(resumptions.size(), 2U), "resumptions");
 }
 
 }  // namespace

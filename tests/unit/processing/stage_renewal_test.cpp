@@ -1,5 +1,6 @@
 #include "processing/stage_renewal.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -8,8 +9,8 @@
 namespace trainline {
 namespace {
 
-TEST(StageRenewal, OneStageWithoutCellsHoldsForAllCellsOfAJungfrau) {
-  const Shape shape{1, 4, 64, 64, GainStages::jungfrau};
+// All stages in four cells, and then the first stage with no cells.
+FloatPlanes after_two_imports(const Shape& shape) {
   const auto filled = [&](unsigned cells, float value) {
     const std::size_t pixels = shape.frame_pixels();
     return FloatPlanes{cells, 3, pixels, std::vector<float>(pixels * cells * 3, value)};
@@ -19,12 +20,20 @@ TEST(StageRenewal, OneStageWithoutCellsHoldsForAllCellsOfAJungfrau) {
   FloatPlanes first_stage = filled(1, NAN);
   std::ranges::fill(first_stage.at(0, 0), 3000);
   renew(shape, {.pedestal = first_stage}, made);
+  return made.modes[0].pedestal;
+}
 
-  const FloatPlanes& pedestal = made.modes[0].pedestal;
+TEST(StageRenewal, OneStageWithoutCellsHoldsForAllCellsOfAJungfrau) {
+  const FloatPlanes pedestal = after_two_imports({1, 4, 64, 64, GainStages::jungfrau});
   ASSERT_TRUE(pedestal.covers(15));
   EXPECT_EQ(pedestal.at(15, 0)[0], 3000);
   EXPECT_EQ(pedestal.at(3, 1)[0], 2000);
   EXPECT_TRUE(std::isnan(pedestal.at(15, 1)[0]));
+}
+
+TEST(StageRenewal, KnownIssueOneStageWithoutCellsMissesAnAgipdsHigherCells) {
+  const Shape shape{1, 4, 64, 64, GainStages::agipd};
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(after_two_imports(shape).covers(15)), "covers");
 }
 
 }  // namespace
