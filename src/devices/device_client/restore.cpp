@@ -22,6 +22,7 @@ struct Written {
   std::map<std::string, std::string> last;  // The property, by device, in the last pass.
   std::map<Name, unsigned> times;
   std::map<Name, Value> rounded;
+  std::set<Name> drifted;        // From how they were rounded, with no write to their devices.
   std::set<std::string> failed;  // Devices.
 
   // Hardware may round a value, and writing it again would not help. But a setting may as well have
@@ -34,7 +35,10 @@ struct Written {
       rounded[name] = each.now;
       return true;
     }
-    return rounded.contains(name) && rounded.at(name) == each.now;
+    if (!rounded.contains(name)) return false;
+    if (rounded.at(name) == each.now) return true;
+    // One that drifts a second time is read back with noise.
+    return latest == last.end() && !drifted.insert(name).second;
   }
 };
 

@@ -321,6 +321,7 @@ void HostedDevice::secure(const Syncer::Done& done, std::optional<Duration> copy
 Outcome HostedDevice::drive(const CommandGate::Ticket& ticket, const Command& command,
                             SettingsStore::Values& to_store) {
   const auto log = [&](std::string_view event) { this->log(event, ticket, command, wall_clock()); };
+  forget_overtaken_ramps();
   if (command.verb == Verb::call && command.name == kResetCommand) {
     driver_.reset();
     ++generation_;
@@ -558,7 +559,9 @@ void HostedDevice::publish_write(Write write, const Value& goal, Progress progre
   const Property& property = group_.properties()[write.property];
   const Reading shown = read(write.property);
   const bool shows_a_step = progress == Progress::underway && property.access == Access::setting &&
-                            shown.time != write.time && type_of(shown.value) != Type::unknown;
+                            shown.time != write.time && shown.value != goal &&
+                            type_of(shown.value) != Type::unknown;
+  halted_goals_.erase(write.property);
   if (publishes_writes_ && shows_a_step) write.withheld = goal;
   if (publishes_writes_ && !shows_a_step) publish(property.name, goal);
   if (progress == Progress::finished) return finish_write(write);
@@ -593,9 +596,20 @@ void HostedDevice::leave_write(const Write& write, bool halted) {
   };
   const Reading shown = read(write.property);
   const bool is_drivers = write.withheld || shown.time != write.time;
-  if (halted && !is_drivers) return keep(before->second);
+  if (halted && !is_drivers) {
+    halted_goals_[write.property] = shown.value;
+    return keep(before->second);
+  }
   before_ramp_.erase(before);
   if (is_drivers && (halted || type_of(shown.value) != Type::unknown)) keep(shown.value);
+}
+
+// What a driver has published since a ramp was halted is newer than the value from before it.
+void HostedDevice::forget_overtaken_ramps() {
+  for (const auto& [property, goal] : halted_goals_) {
+    const Value shown = read(property).value;
+    if (shown != goal && type_of(shown) != Type::unknown) before_ramp_.erase(property);
+  }
 }
 
 void HostedDevice::end_underway(const Outcome& end) {

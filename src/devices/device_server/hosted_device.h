@@ -103,6 +103,7 @@ class HostedDevice final : public Context {
   void finish_write(const Write& write);
   // `halted` says that the hardware is not meant to reach its goal.
   void leave_write(const Write& write, bool halted);
+  void forget_overtaken_ramps();
   void end_underway(const Outcome& end);
   [[nodiscard]] std::string lapse() const;
   void log(std::string_view event, const CommandGate::Ticket& ticket, const Command& command,
@@ -148,7 +149,8 @@ class HostedDevice final : public Context {
   std::optional<Write> beginning_write_;  // While drive() runs.
   // By property, for settings whose last write is underway or was halted: their values from before.
   std::map<std::uint32_t, Value> before_ramp_;
-  std::uint64_t remembered_ = 0;  // Counts the driver's calls of remember().
+  std::map<std::uint32_t, Value> halted_goals_;  // Of those among them that were halted.
+  std::uint64_t remembered_ = 0;                 // Counts the driver's calls of remember().
   std::uint64_t remembered_before_underway_ = 0;
   std::string lock_;
   Duration lock_until_{};  // Uptime.
