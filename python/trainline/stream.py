@@ -3,6 +3,7 @@
 import math
 import operator
 import os
+import threading
 import time
 from collections import defaultdict, deque
 from collections.abc import Iterable
@@ -57,7 +58,7 @@ class Stream:
             raise Invalid(f"threads must be at least 1, not {threads}")
         self.group = group
         self._closed = False
-        self._unread: deque[Any] = deque()
+        self._by_thread = threading.local()
         threads = threads or len(os.sched_getaffinity(0))
         self._core = _core.TrainStream(
             config, group, *_selection(frames), max_lag, threads, timeout
@@ -68,14 +69,15 @@ class Stream:
     def poll(self, timeout: float = 0) -> Train | None:
         """The next train, or None after `timeout` seconds. It is then kept for the next call."""
         deadline = time.monotonic() + timeout
-        while not self._unread:
+        unread: deque[Any] = vars(self._by_thread).setdefault("unread", deque())
+        while not unread:
             wait = min(max(deadline - time.monotonic(), 0), POLL_S)
             # Python raises KeyboardInterrupt as a call returns, and drops its result. So the train
             # is put aside within one built-in call, and no call follows its removal.
-            self._unread.extend(filter(None, map(self._core.next, [wait])))
-            if not self._unread and (self._closed or time.monotonic() >= deadline):
+            unread.extend(filter(None, map(self._core.next, [wait])))
+            if not unread and (self._closed or time.monotonic() >= deadline):
                 return None
-        found = self._unread[0]
+        found = unread[0]
         train, run, triggered_at, pixels, shape, positions, pulses, missing, values, skipped = found
         data = np.frombuffer(pixels, np.float32) if shape[0] else np.empty(0, np.float32)
         result = Train(
@@ -89,7 +91,7 @@ class Stream:
             values={device: _with_unknown(it) for device, it in values.items()},
             skipped=skipped,
         )
-        del self._unread[0]
+        del unread[0]
         return result
 
     def __iter__(self) -> Self:

@@ -88,12 +88,15 @@ class TrainStream::Engine {
   std::optional<StreamedTrain> next(Duration timeout) {
     if (!await_joining(timeout)) return std::nullopt;
     std::unique_lock lock(mutex_);
+    if (!changed_.wait_for(lock, timeout, [this] { return !is_awaited_; })) return std::nullopt;
     was_refused_ = false;
     if (!std::exchange(asked_, true)) host_.post([this] { worker_->ask(); });
     const bool is_ready = std::exchange(offered_, false);
-    wanted_ = true;
+    wanted_ = is_awaited_ = true;
     changed_.wait_for(lock, is_ready ? std::max(timeout, kTimeToTake) : timeout,
                       [this] { return train_ || passing_error_ || ended_; });
+    is_awaited_ = false;
+    changed_.notify_all();
     wanted_ = is_ready && !train_;
     was_refused_ = passing_error_ != nullptr;
     if (passing_error_) std::rethrow_exception(std::exchange(passing_error_, {}));
@@ -145,6 +148,7 @@ class TrainStream::Engine {
   std::condition_variable changed_;
   std::optional<Counts> counts_;  // None until it has joined.
   bool asked_ = false;
+  bool is_awaited_ = false;   // Threads that share the stream wait for its trains in turn.
   bool wanted_ = false;       // A call is waiting, or has come for the train that is ready.
   bool offered_ = false;      // A train has become ready since the last call.
   bool was_refused_ = false;  // The last call threw, so errors until the next are no news.
