@@ -81,3 +81,11 @@ def test_a_value_that_an_unsigned_field_would_wrap_is_not_sent(rig, monkeypatch)
             with pytest.raises(trainline.Failed):
                 devices["D"].set(f"v{n}", value, timeout=60)
         assert ioc.get(pv) == "1"
+
+
+def test_no_value_wraps_round_in_a_field_other_than_val(rig, monkeypatch):
+    database = record("mbbo", "M", VAL=0, PINI="YES")
+    _, _, devices = start(rig, monkeypatch, database, plain_table(shift=writable("M.SHFT")))
+    await_value(devices["D"], "status", "")
+    with pytest.raises(trainline.Failed):
+        devices["D"].set("shift", 70000, timeout=60)

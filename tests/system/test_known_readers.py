@@ -6,22 +6,12 @@ import sys
 import pytest
 import science
 from device_halls import trainline
-from epics_ioc import record
-from test_epics_truth import plain_table, start, writable
 from test_lasting_clients import SMALL
 
 
 def known(reason):
     """Load could make any of these fail, or pass, in another way."""
     return pytest.mark.xfail(reason=reason, strict=False)
-
-
-@known("Channel Access does not tell that a field is unsigned")
-def test_no_value_wraps_round_in_a_field_other_than_val(rig, monkeypatch):
-    database = record("mbbo", "M", VAL=0, PINI="YES")
-    _, _, devices = start(rig, monkeypatch, database, plain_table(shift=writable("M.SHFT")))
-    with pytest.raises(trainline.Failed):
-        devices["D"].set("shift", 70000)
 
 
 @known("a client asks only the storage nodes that its file had")
