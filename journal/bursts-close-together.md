@@ -13,4 +13,9 @@ With none, the cutter keeps count of up to 0.7 s by which the bursts have fallen
 
 **Tests.** `WithNoFeedTriggersThatComeCloseTogetherAreKept` and the two after it, in `tests/unit/frontend/right_frames_test.cpp`.
 
-**Cost.** With no timestamps, a single burst of twice the length is stored as two trains if the stream had fallen half a period behind, however long before.
+**A fault of the first fix.** Any earlier pause from half a period to 0.7 s let a long burst pass as two trains. Another model, which tested the fix, narrowed that:
+the burst after the clump must be back on the beat from before the delay. `ALongBurstIsNotTakenForTheEndOfADelayOfAnotherLength` shows it.
+Of 10,000 senders that stall for 50 to 700 ms, the same ones lose trains as before both changes.
+
+**Cost.** With no timestamps, a single burst of twice the length is stored as two trains if the stream had fallen about one period behind, however long before.
+A steady delay that ends only in part, and by whole periods, costs the trains of that clump.

@@ -229,9 +229,9 @@ std::optional<std::int64_t> BurstCutter::end_in_long_burst(std::int64_t usual, I
   const std::int64_t end = last_before_rest(first.frame).frame + 1;
   const std::int64_t frames = end - first.frame;
   if (end == usual || frames % length_ != 0) return usual;
+  const bool is_steady = steady_ >= kSurelyPrompt && is_on_beat(gap);
   if (!past_.empty() && is_on_beat(gap)) {
-    const bool is_early =
-        steady_ >= kSurelyPrompt && behind_ + period_ / 2 < period_ * (frames / length_ - 1);
+    const bool is_early = is_steady && behind_ + period_ / 2 < period_ * (frames / length_ - 1);
     if (is_early || std::cmp_equal(past_.front().cut.misfit, frames)) return end;
   } else if (gap < period_ * (frames / length_ + 2)) {
     return usual;
@@ -243,6 +243,11 @@ std::optional<std::int64_t> BurstCutter::end_in_long_burst(std::int64_t usual, I
   const std::int64_t next_end = last_before_rest(end).frame + 1;
   const Moment& next = held_.at(end).moment;
   if (!is_on_beat(between(first, next)) || next_end - end > frames) return usual;
+  // Had a steady delay ended, the next burst would be back on the beat from before it.
+  if (is_steady &&
+      !is_on_beat(behind_ + gap + between(first, next) - period_ * (frames / length_))) {
+    return end;
+  }
   const auto third = held_.lower_bound(next_end);
   const Duration rest = (third == held_.end() ? now : third->second.moment.arrived) - next.arrived;
   if (third == held_.end() && rest <= kLongestHoldUp) return std::nullopt;

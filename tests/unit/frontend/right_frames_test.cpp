@@ -405,6 +405,39 @@ TEST(RightFrames, ASteadyDelayOfAllPacketsThatEndsAtOnceCostsNothing) {
   }
 }
 
+TEST(RightFrames, ALongBurstIsNotTakenForTheEndOfADelayOfAnotherLength) {
+  for (const Duration period : {100ms, 10ms}) {
+    for (const int percent : {30, 60, 70, 100, 130, 160, 200, 250, 300, 690}) {
+      for (const int trains : {2, 3}) {
+        if (percent == 100 * (trains - 1)) continue;  // The packets are those of a delay that ends.
+        SCOPED_TRACE(fmt::format("{} trains, {}% of {} ms", trains, percent, period / 1ms));
+        Script script({.modules = 1, .period = period, .has_feed = false});
+        script.trains(20);
+        script.time += period * percent / 100;
+        script.trains(20);
+        script.trigger(4 * trains);
+        script.trains(20);
+        script.check();
+      }
+    }
+  }
+}
+
+TEST(RightFrames, WithNoFeedADelayOfAnyLengthMayEndAtOnce) {
+  for (Duration delay = 50ms; delay < 700ms; delay += 7ms) {
+    SCOPED_TRACE(delay / 1ms);
+    Script script({.modules = 1, .has_feed = false});
+    script.trains(20);
+    script.quirks[0].delay = delay;
+    script.trains(20);
+    script.quirks[0].delay = {};
+    script.held_from = script.time;
+    script.held_until = script.time - 99ms + delay;
+    script.trains(20);
+    script.check();
+  }
+}
+
 TEST(RightFrames, JitterDoesNotRefuteAModuleWhoseCounterDiffersByAFewTrains) {
   for (const bool has_stamps : {true, false}) {
     for (const Duration period : {1000ms, 100ms, 10ms}) {
