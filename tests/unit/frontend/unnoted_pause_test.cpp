@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "frontend/digitizer.h"
@@ -37,14 +38,14 @@ class UnnotedPause : public testing::Test, public Host {
   void offload(Pool /*pool*/, std::function<void()> /*work*/, Done /*done*/) override {}
 
  protected:
-  // Of kTrains. The sixth after the pause comes a little early.
-  unsigned trains_taken(Duration pause);
+  // Of kTrains. After the pause they come at `pace`, and the sixth a little early.
+  unsigned trains_taken(Duration pause, Duration pace = kPeriod);
 
  private:
   Duration elapsed_{};
 };
 
-unsigned UnnotedPause::trains_taken(Duration pause) {
+unsigned UnnotedPause::trains_taken(Duration pause, Duration pace) {
   Config config;
   config.detector.source = DetectorConfig::Source::udp;
   config.detector.shape = {.modules = 1, .frames = 1, .rows = 1, .cols = 1};
@@ -65,13 +66,18 @@ unsigned UnnotedPause::trains_taken(Duration pause) {
   digitizer.advance();
 
   unsigned taken = 0;
-  for (unsigned train = 0; train < kTrains; ++train, elapsed_ += kPeriod) {
+  const auto take = [&] {
+    digitizer.advance();
+    for (; !buffer.present().empty(); ++taken) buffer.forget(buffer.present().begin()->first);
+  };
+  for (unsigned train = 0; train<kTrains; ++train, elapsed_ += train> 10 ? pace : kPeriod) {
     if (train == 10) elapsed_ += pause;
     if (train == 15) elapsed_ -= 2ms;
     detector.send(kFirst + train, elapsed_);
-    digitizer.advance();
-    for (; !buffer.present().empty(); ++taken) buffer.forget(buffer.present().begin()->first);
+    take();
   }
+  // At another pace, the last trains are still waiting for the catalog to note it.
+  for (int tick = 0; pace != kPeriod && tick < 10; ++tick, elapsed_ += kPeriod) take();
   return taken;
 }
 
@@ -81,6 +87,16 @@ TEST_F(UnnotedPause, ItsTrainsAreHandedOnBeforeTheyFillTheBuffer) {
 
 TEST_F(UnnotedPause, NoneIsOvertakenIfItLastedAboutAsLongAsTheBuffer) {
   EXPECT_EQ(trains_taken(DetectorConfig{}.buffer + 1ms), kTrains);
+}
+
+TEST_F(UnnotedPause, NoneIsLostToAHigherRate) { EXPECT_EQ(trains_taken(0s, 40ms), kTrains); }
+
+TEST_F(UnnotedPause, NoneIsLostToALowerRate) { EXPECT_EQ(trains_taken(0s, 250ms), kTrains); }
+
+// The trains that wait for the catalog fill the buffer.
+TEST_F(UnnotedPause, KnownIssueATenfoldRateCostsTrains) {
+  const unsigned taken = trains_taken(0s, 10ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(taken, kTrains), "taken");
 }
 
 }  // namespace
