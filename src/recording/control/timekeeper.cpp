@@ -305,8 +305,10 @@ std::string Timekeeper::doubt(const Voice& voice) const {
   const Anchor& own = voice.ids.newest;
   const Beat theirs{period_, {majority_->ids.newest}, step_};
   const Duration off = own.time - theirs.trigger_of(own.train);
-  if (abs(off) <= same_trigger_within(period_) || headers_agree(theirs, voice.ids, majority_->ids))
-    return {};
+  // With no timing feed, all that the headers say counts from the module's own start.
+  const bool is_vouched_for =
+      counter_lead(theirs, voice.ids) && headers_agree(theirs, voice.ids, majority_->ids);
+  if (abs(off) <= same_trigger_within(period_) || is_vouched_for) return {};
   return fmt::format(
       "{} gets its train IDs {:.3g} s {} than the other modules, so trains might mix two triggers; "
       "check its timing feed and its clock, and start all modules together",

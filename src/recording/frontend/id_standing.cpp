@@ -12,13 +12,23 @@ constexpr Duration kPromptestOf = 1s;
 // Reports that are made while packets catch up can agree by chance, but not for this long.
 constexpr Duration kRightFor = 300ms;
 
+// Whether so much time is some frames more or less than whole trains, if frames come evenly.
+bool is_slip(Duration took, Duration period, unsigned frames) {
+  const Duration spacing = period / std::max(frames, 1U);
+  const std::int64_t steps = (took + spacing / 2) / spacing;
+  return frames > 1 && steps % frames != 0 && abs(took - spacing * steps) <= spacing / 1000;
+}
+
 }  // namespace
 
 std::uint64_t IdStanding::add(const Anchor& train, std::int64_t leap,
                               const std::optional<FrameCount>& count, unsigned frames) {
   const std::uint64_t trains = (train.train - stretch_.newest.train) / step_;
   const bool has_moved = count && !counts_on(stretch_, train.train, *count, frames);
-  if (stretch_.serial == 0 || leap != 0 || has_moved || (count && !keeps_time(trains, *count))) {
+  const bool has_slipped = count && count->stamp && stretch_.stamp &&
+                           is_slip(*count->stamp - *stretch_.stamp, period_, frames);
+  if (stretch_.serial == 0 || leap != 0 || has_moved || has_slipped ||
+      (count && !keeps_time(trains, *count))) {
     if (of(stretch_.serial) == IdStretch::Standing::believed) {
       believed_ = stretch_;
     } else if (has_moved && counts_on(believed_, train.train, *count, frames)) {

@@ -41,6 +41,29 @@ bool is_suspect(const Beat& beat, const IdStretch& one, const IdStretch& other, 
           (one.serial == 1 || began_later(beat, one, other, skew)));
 }
 
+// Whether one module's trains begin some frames after the other's, which is no whole train.
+// `by_stamps` and `by_arrival` say how much later `one` has each ID. Clocks that began at other
+// moments, and triggers that are off the beat, must not be able to fit by chance.
+bool has_slipped(const Beat& beat, const IdStretch& one, const IdStretch& other, Duration skew,
+                 double by_stamps, double by_arrival) {
+  const double spacing = to_seconds(beat.period) / one.frames;
+  if (std::abs(by_arrival - by_stamps) >= std::abs(by_stamps) / 2 ||
+      std::abs(std::remainder(by_stamps, spacing)) > spacing / 1000 ||
+      std::fmod(std::round(by_stamps / spacing), one.frames) == 0) {
+    return false;
+  }
+  const auto broke_off = [&](const IdStretch& it, const IdStretch& steady, Duration ahead) {
+    return it.standing == Standing::refuted ||
+           (it.standing == Standing::unchecked && it.serial > 1 &&
+            began_later(beat, it, steady, ahead));
+  };
+  if (broke_off(one, other, skew) || broke_off(other, one, -skew)) return !stamps_drift(one, other);
+  // Between two trains in a row, triggers that fit so well would have begun a new stretch.
+  const auto [first, last] = std::minmax(one.newest.train, other.newest.train);
+  return last - first <= beat.step &&
+         std::abs(by_stamps) >= to_seconds(anchor_tolerance(beat.period));
+}
+
 // The ID that `ours` gives a trigger, less the one that `theirs` gives it, if that can be told.
 // Times are in seconds, as IDs may be far apart.
 std::optional<std::int64_t> offset_between(const DetectorConfig& detector, const IdWitness& ours,
@@ -81,7 +104,14 @@ std::optional<std::int64_t> offset_between(const DetectorConfig& detector, const
   const auto zero_if = [](bool is_shown) {
     return is_shown ? std::optional<std::int64_t>(0) : std::nullopt;
   };
+  const std::optional<double> by_stamps = own.stamp && other.stamp
+                                              ? std::optional(to_seconds(*own.stamp - *other.stamp))
+                                              : std::nullopt;
 
+  if (are_counted && (are_concurrent || (share_frames && std::abs(by_arrival) < buffer)) &&
+      by_stamps && has_slipped(beat, own, other, skew, *by_stamps - by_ids, lag)) {
+    return offset_if(*by_stamps + std::copysign(period / 2, lag));  // That of its furthest frames.
+  }
   if (headers_agree(beat, own, other)) {
     return zero_if(counters_agree(beat, own, other) ? share_frames : are_concurrent);
   }
@@ -90,7 +120,9 @@ std::optional<std::int64_t> offset_between(const DetectorConfig& detector, const
     if (is_suspect(beat, own, other, skew) && lag_shows_ids(own.off_by)) return own.off_by;
     const std::int64_t behind = difference(0, static_cast<std::uint64_t>(other.off_by));
     if (is_suspect(beat, other, own, -skew) && lag_shows_ids(behind)) return behind;
-    const bool rejoins = in_run && own.serial == 1 && own.standing != Standing::believed &&
+    // Its front-end has, or the module itself, which leaves its counter far behind.
+    const bool has_restarted = own.serial == 1 || (are_counted && by_ids - by_module > buffer / 2);
+    const bool rejoins = in_run && has_restarted && own.standing != Standing::believed &&
                          began_later(beat, own, other, skew);
     const double unexplained = lag + to_seconds(skew - ours.clock_at_best + theirs.clock_at_best);
     if (rejoins && std::min(std::abs(lag), std::abs(unexplained)) >
@@ -101,9 +133,6 @@ std::optional<std::int64_t> offset_between(const DetectorConfig& detector, const
   if (!are_counted) {
     return zero_if(are_concurrent && own.frames == other.frames && std::abs(lag) < buffer / 2);
   }
-  const std::optional<double> by_stamps = own.stamp && other.stamp
-                                              ? std::optional(to_seconds(*own.stamp - *other.stamp))
-                                              : std::nullopt;
   if (offset_if(by_module) == 0) {
     if (!by_stamps || has_ids_of_its_own(own, beat)) return zero_if(share_frames);
     // Between reports that are far apart, a rate that is a little off adds up to as much.

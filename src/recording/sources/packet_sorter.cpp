@@ -214,6 +214,11 @@ bool PacketSorter::add_to_closed(TrainId id, const Header& header, unsigned port
            it.heard >= acquisition_began_ && now - it.heard < 2 * detector_.buffer;
   });
   if (burst == closed_.end()) return false;
+  // If every burst has the same frame numbers, they do not tell a repeat from the next trigger.
+  if (burst->stored && burst != closed_.begin() && std::prev(burst)->id != id &&
+      std::prev(burst)->frames == burst->frames.with(header.frame)) {
+    return false;
+  }
   if (note(*burst, header, port, now)) {
     ++(burst->stored ? counts_.repeated : counts_.late);
   } else {

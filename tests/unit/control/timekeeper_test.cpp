@@ -60,6 +60,27 @@ TEST_F(Timekeeping, ARunGoesOnAfterAllClocksHaveSteppedAhead) {
   EXPECT_EQ(correction.anchor, seen_.anchor);
 }
 
+TEST_F(Timekeeping, OnlyWithATimingFeedDoHeadersVouchForAModuleThatIsAPeriodLate) {
+  config_.detector.shape.modules = 3;
+  for (const bool has_feed : {false, true}) {
+    for (const Duration late : {0ms, 100ms}) {
+      HallView view(*this, config_);
+      for (const unsigned module : {0, 1, 2}) {
+        Report report{.now = wall()};
+        report.timing = seen_;
+        report.ids = {.newest = {seen_.newest, module == 2 ? wall() + late : wall()},
+                      .frames = 1,
+                      .newest_frame = has_feed ? 20 : raw(seen_.newest),
+                      .stamp = 2s,
+                      .standing = IdStretch::Standing::believed};
+        view.note(frontend_node(module), report);
+      }
+      const std::string cause = Timekeeper(config_, view, catalog_).hindrance();
+      EXPECT_EQ(cause.substr(0, 10), !has_feed && late > 0ms ? "frontend-2" : "") << cause;
+    }
+  }
+}
+
 TEST_F(Timekeeping, IdsThatStayedAwayForAsLongStillEndTheRun) {
   all_ahead_ = 100s;
   seen_.anchor = {TrainId{118}, wall() - 200ms};

@@ -84,9 +84,9 @@ class PacketHall {
 
   void take(unsigned module, const PacketSorter::Train& train) {
     Front& front = *frontends_[module];
-    // IdCheck passes `previous` on unread, so it can carry the number of the first frame.
+    // IdCheck passes `previous` on unread, so it can say which frames these are.
     std::optional<TrainId> label;
-    if (train.count) label = TrainId{train.count->number};
+    if (train.count) label = TrainId{front.frames.size()};
     for (const PacketSorter::Frame& frame : train.frames) {
       Tag& tag = front.frames[label.value()].emplace_back();
       std::memcpy(static_cast<void*>(&tag), frame.packets[0], sizeof tag);
