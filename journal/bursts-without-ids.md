@@ -25,3 +25,10 @@ And at first any three misplaced rests were believed, so a sender that stalled a
 ## Cost
 
 A train waits for the next one's first frame, or for a rest of at least 0.1 s. For bursts of exactly twice the length, see [doubled-bursts.md](doubled-bursts.md).
+
+## Still open
+
+A model that tested later changes ran 10,000 senders with no timestamps on a fake clock, each with stalls of 50 to 700 ms. One had trains stored with frames of two triggers.
+It stood still nearly throughout five seconds, mostly in the middle of bursts. One stall passed for a pause after a short burst, and later ones for the new acquisition's rests.
+Taking every long clump for trains that catch up would instead mix triggers if a hold-up follows a real short burst, so that was not done.
+`KnownIssueLongStallsWithinBurstsThatFollowEachOtherMixTriggers` shows it.

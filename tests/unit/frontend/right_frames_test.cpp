@@ -2,6 +2,7 @@
 // labelled.
 
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -626,6 +627,22 @@ TEST(RightFrames, WithNoFeedASenderThatStallsAgainAndAgainLosesNothing) {
               100)
         << "seed " << seed;
   }
+}
+
+// The second stall passes for a pause, and the later ones for the rests of a new acquisition.
+TEST(RightFrames, KnownIssueLongStallsWithinBurstsThatFollowEachOtherMixTriggers) {
+  std::map<unsigned, Duration> stalls{{30, 393ms},  {45, 694ms},  {67, 536ms},  {79, 339ms},
+                                      {111, 643ms}, {124, 619ms}, {130, 403ms}, {131, 241ms},
+                                      {135, 631ms}, {151, 104ms}, {156, 350ms}};
+  PacketHall hall(1, 4, 100ms);
+  Duration sent{};
+  for (unsigned frame = 0; frame < 400; ++frame) {
+    sent = std::max<Duration>(sent + 20us, 1s + 100ms * (frame / 4)) + stalls[frame];
+    hall.send(sent, {.frame = frame + 1}, {frame / 4, frame % 4});
+  }
+  const auto mixed =
+      std::ranges::count_if(hall.run(), [](const auto& it) { return it.frames[0].position != 0; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(mixed, 0), "mixed");
 }
 
 TEST(RightFrames, WithNoFeedEvenFramesAreCountedFromTheFirstHoweverTheyAreHeldUp) {
