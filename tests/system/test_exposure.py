@@ -2,6 +2,7 @@
 
 from glob import glob
 
+import expect
 from halls import need_privileges
 from test_maintenance import await_trains
 from test_membership import add
@@ -11,13 +12,34 @@ from test_survival import MACHINE, await_claim, light, on
 from test_unreadable_disks import OBEYS_FILE_MODES
 
 from trainline_check.rig import faults
+from trainline_check.rig.disks import small_disk
 from trainline_check.rig.waiting import paths_in, wait_for
 
 SECOND_MACHINE = ("storage-2", "storage-3")
+ONLY_A_NODE = {"node": True, "disk": False, "machine": False}
+
+
+def survives(hall):
+    return hall.cli("status").one()["survives"]
 
 
 def claims(hall, loss):
-    return hall.cli("status").one()["survives"][loss]
+    return survives(hall)[loss]
+
+
+def figures(hall, key):
+    return [node.get(key) for node in hall.cli.status().values()]
+
+
+def mount(rig, **file_systems):
+    """Makes each disk a link to a folder on the file system that is named for it."""
+    need_privileges()
+    for name in set(file_systems.values()):
+        rig.stack.enter_context(small_disk(rig.folder / name, 2_000_000_000))
+    (rig.folder / "hall").mkdir(exist_ok=True)
+    for disk, name in file_systems.items():
+        (rig.folder / name / disk).mkdir()
+        (rig.folder / "hall" / disk).symlink_to(rig.folder / name / disk)
 
 
 def has_parked(hall):
@@ -63,11 +85,31 @@ def test_no_machine_is_claimed_of_adopted_trains_whose_parity_the_other_one_refu
 
 
 def test_no_disk_is_claimed_while_two_nodes_have_open_files_on_one(rig):
+    mount(rig, a="x", b="y", c="z")
     hall = start_on(rig, "abc", trains_per_file=1024)
     await_trains(hall.record())
+    wait_for("the claim", lambda: claims(hall, "disk"), 30)
     (hall.folder / "a").rename(hall.folder / "away")
     (hall.folder / "a").touch()
     wait_for("the claim to go", lambda: not claims(hall, "disk"), 30)
+
+
+def test_no_disk_is_claimed_if_two_of_the_disks_are_one_file_system(rig):
+    mount(rig, a="x", b="x", c="y")
+    hall = start_on(rig, "abc")
+    wait_for("the count", lambda: any(figures(hall, "ranges_on_shared_disks")), 30)
+    wait_for("only a node to be claimed", lambda: survives(hall) == ONLY_A_NODE, 30)
+
+
+def test_no_machine_is_claimed_if_all_nodes_of_the_other_one_are_drained(rig):
+    hall = rig.start(light(rig, **on(0, 0, 1, 1)), dark=False)
+    hall.cli("down").ok()
+    for node in SECOND_MACHINE:
+        (hall.folders[node] / "drain").touch()  # As 0.3.1 allowed.
+    hall.start()
+    hall.take_dark()
+    assert not claims(hall, "machine")
+    expect.warning(hall, "the loss of one storage machine could destroy")
 
 
 def test_a_node_that_is_added_on_the_same_disks_gets_no_file_of_the_open_range(rig):

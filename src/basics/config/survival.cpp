@@ -53,6 +53,7 @@ Survival survival_of(const Config& config, Exposure exposure) {
   if (!config.hall.redundancy) {
     return {.text = "Runs have no redundancy, so the loss of any disk loses data."};
   }
+  if (exposure.node) return {.text = falls_short("storage node", kSomeWouldNot).text};
   if (!machines_to_survive(config).empty()) {
     if (exposure.machine) return falls_short("storage machine", kSomeWouldNot);
     if (exposure.is_unknown) {

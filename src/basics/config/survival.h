@@ -28,6 +28,7 @@ struct Survival {
 };
 // What the nodes have found some saved train to depend on, for now.
 struct Exposure {
+  bool node = false;  // A share is missing already, so parity may cover no further loss.
   bool machine = false;
   bool disk = false;
   bool is_unknown = false;  // No control node can say whether one depends on a machine.

@@ -1,6 +1,7 @@
 #include "client/status.h"
 
 #include <algorithm>
+#include <set>
 
 #include "client/status_probe.h"
 #include "config/addresses.h"
@@ -26,16 +27,29 @@ std::optional<double> recording_left_s(const std::vector<NodeStatus>& statuses) 
 }
 
 Exposure exposure_in(const std::vector<NodeStatus>& statuses) {
-  const auto any_counts = [&](const char* key) {
-    return std::ranges::any_of(statuses, [key](const NodeStatus& status) {
-      return status.fields.value(key, nlohmann::json(0)) != 0;
+  const auto any_counts = [&](Role role, const char* key) {
+    return std::ranges::any_of(statuses, [role, key](const NodeStatus& status) {
+      return status.node.role == role && status.fields.value(key, nlohmann::json(0)) != 0;
     });
   };
-  const auto knows = [](const NodeStatus& it) { return it.fields.contains("exposed_runs"); };
-  return {.machine = any_counts("exposed_runs"),
-          .disk = any_counts("ranges_on_shared_disks"),
-          .is_unknown = std::ranges::any_of(statuses, &NodeStatus::answered) &&
-                        std::ranges::none_of(statuses, knows)};
+  std::set<std::string> in_service;
+  for (const NodeStatus& status : statuses) {
+    if (status.fields.value("runs", nlohmann::json(0)) == 0) continue;
+    in_service.merge(status.fields.value("in_service", std::set<std::string>()));
+  }
+  const auto is_missed = [&](const NodeStatus& it) {
+    return it.node.role == Role::storage && !it.answered() &&
+           in_service.contains(node_name(it.node));
+  };
+  const auto knows = [](const NodeStatus& it) {
+    return it.node.role == Role::control && it.fields.contains("exposed_runs");
+  };
+  return {
+      .node = any_counts(Role::storage, "exposed_runs") || std::ranges::any_of(statuses, is_missed),
+      .machine = any_counts(Role::control, "exposed_runs"),
+      .disk = any_counts(Role::storage, "ranges_on_shared_disks"),
+      .is_unknown = std::ranges::any_of(statuses, &NodeStatus::answered) &&
+                    std::ranges::none_of(statuses, knows)};
 }
 
 void require_own_hall(const NodeStatus& status) {

@@ -327,7 +327,7 @@ DiskArray::Choice DiskArray::best_disk(FileKey file, std::uint64_t bytes, const 
   const Volumes own = has_head ? Volumes{head->second.volume} : located_[file];
   Volumes volumes;
   std::vector<DiskOffer> offers;
-  for (auto [volume, duty, offer] : view.members) {
+  for (auto [volume, duty, offer, device] : view.members) {
     const bool may_stay = duty == DiskSet::Duty::leaving && own == Volumes{volume};
     if (duty != DiskSet::Duty::listed && !may_stay) continue;
     offer.chosen_at = chosen_at_[volume->disk];

@@ -415,7 +415,7 @@ DiskSet::View DiskSet::view(RangeKey range) {
   const std::vector<unsigned> follows = lend_turns(range, nodes.size(), usable);
   for (const Disk& disk : disks_) {
     if (!disk.in_use()) continue;
-    view.members.push_back({disk.volume, duty_of(disk), offer_of(disk)});
+    view.members.push_back({disk.volume, duty_of(disk), offer_of(disk), disk.space.device});
     DiskOffer& offer = view.members.back().offer;
     const unsigned leader = disk.duty == Duty::listed ? follows[index_of(disk)] : index_of(disk);
     for (Turns turns{0, neighbours_.size()}; turns.place < turns.nodes; ++turns.place) {

@@ -48,6 +48,7 @@ class DiskSet {
     VolumePtr volume;
     Duty duty{};
     DiskOffer offer;
+    std::uint64_t device = 0;  // Of its file system.
   };
   struct View {
     std::uint64_t changes = 0;

@@ -51,7 +51,7 @@ VolumePtr place_to_join(const DiskSet::View& view, std::span<const FilePart> par
   std::pair<std::uint64_t, VolumePtr> best{UINT64_MAX, nullptr};
   std::vector<VolumePtr> others;
   std::vector<DiskOffer> offers;
-  for (const auto& [volume, duty, offer] : view.members) {
+  for (const auto& [volume, duty, offer, device] : view.members) {
     if (refused.contains(volume) || duty == DiskSet::Duty::leaving) continue;
     const bool is_listed = duty == DiskSet::Duty::listed;
     if (std::ranges::count(parts, volume, &FilePart::volume) != 0) {

@@ -11,6 +11,19 @@ namespace {
 
 using Lock = std::scoped_lock<std::mutex>;
 
+bool shares_a_file_system(const DiskSet::View& view,
+                          const std::map<VolumePtr, StorageSet>& tenants) {
+  std::map<std::uint64_t, StorageSet> by_device;
+  for (const DiskSet::Member& member : view.members) {
+    const auto here = tenants.find(member.volume);
+    if (here == tenants.end()) continue;
+    StorageSet& nodes = by_device[member.device];
+    nodes = nodes | here->second;
+    if (nodes.contains(view.self) && nodes.size() > 1) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Tenure::Tenure(const DiskSet::View& view, std::map<VolumePtr, StorageSet> tenants)
@@ -90,7 +103,9 @@ void Neighbours::correct_turns(RangeKey range, DiskSet::View& view) {
 DiskSharing Neighbours::survey() {
   DiskSharing found;
   for (auto& [range, tenants] : find_tenants(&RunFolders::ranges)) {
-    const Tenure tenure(disks_.view(range), std::move(tenants));
+    const DiskSet::View view = disks_.view(range);
+    if (shares_a_file_system(view, tenants)) ++found.exposed_ranges;
+    const Tenure tenure(view, std::move(tenants));
     if (tenure.is_shared()) ++found.shared_ranges;
     if (tenure.has_move()) found.to_move.insert(range);
   }

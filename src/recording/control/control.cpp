@@ -14,6 +14,23 @@ constexpr Duration kTick = 10ms;
 constexpr Duration kRestingTick = 50ms;
 constexpr Duration kReportEvery = 200ms;
 
+// The catalog does not say where a range lay before, so one that is on its way may need any node.
+// Until its range is sealed, a train lies as it was saved, which is anywhere if it was adopted.
+bool may_depend_on(const Run& run, unsigned node) {
+  const auto needs_it = [node](const Placement& placement) {
+    return placement.nodes.contains(node) || (placement.sealed && !placement.settled());
+  };
+  const auto lies_on_it = [&](const Verdict& verdict) {
+    const Placement* placement = run.placement(run.range_of(verdict.train).index);
+    if (!verdict.saved() || (placement != nullptr && placement->sealed)) return false;
+    const Layout& layout = verdict.layout;
+    return layout.modules.empty() || std::ranges::count(layout.modules, node) != 0 ||
+           std::ranges::count(layout.parity, node) != 0;
+  };
+  return std::ranges::any_of(run.placements | std::views::values, needs_it) ||
+         std::ranges::any_of(run.verdicts | std::views::values, lies_on_it);
+}
+
 }  // namespace
 
 Control::Control(Host& host, const Config& config, ReplicatedLog& log, CatalogFile& file,
@@ -247,11 +264,7 @@ void Control::answer(NodeId node, const Report& report) {
 bool Control::is_in_service(NodeId node) const {
   if (view_.peer(node).report.duty == Duty::drained) return false;
   if (view_.is_up(node) || node.role != Role::storage) return view_.is_up(node);
-  const auto has_a_share_of = [node](const Run& run) {
-    return run.settings.redundancy && std::ranges::any_of(run.placements, [node](const auto& it) {
-             return it.second.nodes.contains(node.index);
-           });
-  };
+  const auto has_a_share_of = [node](const Run& run) { return may_depend_on(run, node.index); };
   return host_.linked(node) ||
          std::ranges::any_of(keeper_.catalog().runs() | std::views::values, has_a_share_of);
 }

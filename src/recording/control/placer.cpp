@@ -306,18 +306,18 @@ std::optional<Place> Placer::relieve_full(RangeKey range, const Run& run,
 // The catalog does not say how a range lay before its present placement. So one that is on its way
 // counts, unless this coordinator has seen that it was safe.
 std::set<RunId> Placer::exposed_runs() const {
-  const StorageSet staying = StorageSet::first(config_.hall.storage) - view_.draining_storage();
+  const StorageSet all = StorageSet::first(config_.hall.storage);
   std::set<RunId> exposed;
   for (const auto& [id, run] : keeper_.catalog().runs()) {
     RunSettings rule = present_rule(config_, run.settings);
-    if (spans_machines(rule, staying) && has_exposed_train(rule, run)) exposed.insert(id);
+    if (spans_machines(rule, all) && has_exposed_train(rule, run)) exposed.insert(id);
     for (const auto& [index, placement] : run.placements) {
       const RangeKey range{id, index};
       if (range.is_constants()) rule = present_rule(config_, keeper_.catalog(), range);
       const auto safe = safe_moves_.find(range);
       const bool is_being_mended = placement.sealed && !placement.settled() &&
                                    (safe == safe_moves_.end() || safe->second != placement.version);
-      if (spans_machines(rule, staying) &&
+      if (spans_machines(rule, all) &&
           (is_being_mended || depends_on_a_machine(rule, run, placement))) {
         exposed.insert(id);
       }

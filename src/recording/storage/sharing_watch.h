@@ -21,7 +21,7 @@ class SharingWatch {
 
   void on_tick(const DisksReport& disks);
 
-  [[nodiscard]] std::size_t shared_ranges() const { return found_.shared_ranges; }
+  [[nodiscard]] std::size_t shared_ranges() const { return found_.exposed_ranges; }
   // Not 0 either while it has yet to look at the disks as they are now.
   [[nodiscard]] std::size_t ranges_to_move(const DisksReport& disks) const;
   void add_warnings(std::vector<std::string>& warnings) const;

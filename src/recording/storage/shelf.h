@@ -68,8 +68,9 @@ inline bool is_refusal(const std::error_code& error) {
 
 // How a node's files lie on the disks that it has in common with the other nodes of its host.
 struct DiskSharing {
-  std::size_t shared_ranges = 0;  // Of which one disk has files of this node and of another.
-  std::set<RangeKey> to_move;     // Sealing their files again would move some.
+  std::size_t shared_ranges = 0;   // Of which one disk has files of this node and of another.
+  std::size_t exposed_ranges = 0;  // Likewise, if the disks of one file system count as one.
+  std::set<RangeKey> to_move;      // Sealing their files again would move some.
 };
 
 // A storage node's disk, as its logic sees it: files of pieces, which can be added to, read and

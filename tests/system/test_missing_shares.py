@@ -1,0 +1,45 @@
+"""While a storage node's share is missing, the hall claims no redundancy and keeps the node."""
+
+from test_exposure import claims, survives
+from test_known_gaps_catalog import happens, record, tiny
+from test_membership import edit
+from test_survival import on
+
+from trainline_check.rig import faults
+from trainline_check.rig.waiting import wait_for
+
+SOON = "[recovery]\nrepair_after_s = 2\n"
+LATE = "[recovery]\nrepair_after_s = 600\n"
+
+
+def test_nothing_is_claimed_until_a_replaced_node_has_its_share_again(rig):
+    hall = rig.start(tiny(rig, modules=2, extra_toml=LATE, **on(0, 1, 2)), dark=False)
+    record(hall)
+    wait_for("the claim", lambda: claims(hall, "machine"), 60)
+    faults.kill(hall, "storage-1")
+    assert not any(survives(hall).values())
+
+
+def test_a_dead_node_is_dropped_and_the_claim_is_back_once_its_share_is_rebuilt(rig):
+    hall = rig.start(tiny(rig, modules=2, extra_toml=SOON, **on(0, 1, 2)), dark=False)
+    record(hall)
+    faults.kill(hall, "storage-2")
+    wait_for("the claim", lambda: claims(hall, "machine"), 60)
+    edit(rig, hall, **on(0, 1))
+    wait_for("the reload", lambda: hall.cli("reload").code == 0, 60)
+
+
+def test_reload_does_not_drop_a_dead_node_whose_share_cannot_be_rebuilt(rig):
+    spec = tiny(rig, modules=6, storage=3, extra_toml=SOON, hall_keys={"redundancy": False})
+    hall = rig.start(spec, dark=False)
+    share = hall.folders["storage-2"] / "runs"
+    wait_for("it to have frames", lambda: record(hall) and any(share.glob("*/*AGIPD*.h5")), 60)
+    faults.kill(hall, "storage-2")
+
+    def is_given_up():
+        lists = [it["in_service"] for it in hall.cli.status().values() if "in_service" in it]
+        return any("storage-2" not in it for it in lists)
+
+    assert not happens(is_given_up, 6)
+    edit(rig, hall, storage=2)
+    assert hall.cli("reload").code == 3
