@@ -15,7 +15,8 @@ def test_a_paused_control_node_brings_back_no_earlier_setting(rig):
         motor.speed = 50
         motor.speed = 2
     hall.await_up(["control-0"])
-    hall.record(seconds=1)  # The control nodes have caught up.
+    hall.record_when_ready("--trains", 10).wait()  # The control nodes have caught up.
+    motor.lock("after", 3600)  # It waits for the copy of the earlier settings too.
     faults.kill(hall, SERVER)
     hall.wipe(SERVER)
     hall.revive(SERVER)
