@@ -1,4 +1,4 @@
-"""Release 0.3.1 noted a disk's link as its mount point."""
+"""Disks that are named by symbolic links."""
 
 import json
 import shutil
@@ -8,9 +8,13 @@ import pytest
 from test_catalog_copies import record, start
 from test_whose_disks import await_state, mount
 
+from trainline_check.rig import namespaces
+from trainline_check.rig.waiting import wait_for
+
 
 @pytest.mark.parametrize("is_replaced", [True, False])
 def test_a_linked_disk_that_is_empty_after_the_upgrade_is_used_if_mounted(rig, is_replaced):
+    """Release 0.3.1 noted the link as its mount point."""
     mount(rig, ".", "other")
     link, disk = rig.folder / "hall/a", rig.folder / "hall/disk"
     disk.mkdir()
@@ -32,3 +36,16 @@ def test_a_linked_disk_that_is_empty_after_the_upgrade_is_used_if_mounted(rig, i
         (disk / "runs").mkdir()
     hall.start()
     await_state(hall, "a", "ok" if is_replaced else "missing")
+
+
+def test_a_second_hall_does_not_take_a_running_ones_disk_through_a_link(rig):
+    keys = {"disks": ["a"], "redundancy": False}
+    spec = rig.spec(storage=1, control=1, builders=1, modules=1, hall_keys=keys)
+    record(hall := rig.start(spec, dark=False))
+    roll = hall.folder / "a/storage-0/disks.json"
+    wait_for("its roll", lambda: roll.exists() and "/a/storage-0" in roll.read_text())
+    rig.base_port = rig.stack.enter_context(namespaces.own_ports())
+    second = rig.configure(spec, folder="second")
+    (second.folder / "a").symlink_to(hall.folder / "a")
+    second.launch(*spec.nodes())
+    wait_for("its warning", lambda: "is used by the node in" in second.cli("status").text)

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "disks/disk_roll.h"
+#include "files/label_file.h"
 
 namespace trainline {
 namespace {
@@ -14,6 +15,17 @@ namespace fs = std::filesystem;
 
 Descriptor open_folder(const fs::path& folder) {
   return {::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), folder.c_str()};
+}
+
+// A disk that was copied names the place of its original.
+bool names_place(const DiskRoll& roll, const fs::path& folder) {
+  if (std::ranges::count(roll.entries, folder, &DiskRoll::Entry::folder) != 0) return true;
+  // It may be named through a link. Only its own entry is looked up, since another disk may hang.
+  const std::optional<DiskLabel> label = LabelFile<DiskLabel>(folder).get().label;
+  return std::ranges::any_of(roll.entries, [&](const DiskRoll::Entry& it) {
+    std::error_code unreadable;
+    return label && it.disk == label->disk && fs::equivalent(it.folder, folder, unreadable);
+  });
 }
 
 }  // namespace
@@ -27,14 +39,11 @@ Descriptor lock_home(const fs::path& home) {
   return folder;
 }
 
-// A disk that was copied names the place of its original.
 std::optional<fs::path> other_user_of(const fs::path& folder, const fs::path& home) {
   const DiskRoll roll = DiskRoll::read(folder);
   std::error_code unreadable;
-  const auto is_here = [&](const DiskRoll::Entry& it) { return it.folder == folder; };
-  if (roll.home.empty() || std::ranges::none_of(roll.entries, is_here) ||
-      !fs::exists(roll.home / DiskRoll::kName, unreadable) ||
-      fs::equivalent(roll.home, home, unreadable)) {
+  if (roll.home.empty() || !fs::exists(roll.home / DiskRoll::kName, unreadable) ||
+      fs::equivalent(roll.home, home, unreadable) || !names_place(roll, folder)) {
     return std::nullopt;
   }
   return roll.home;
