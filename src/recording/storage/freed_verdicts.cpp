@@ -1,13 +1,24 @@
 #include "storage/freed_verdicts.h"
 
+#include <algorithm>
 #include <memory>
 
+#include "catalog/exports.h"
 #include "catalog/layout.h"
 
 namespace trainline {
 namespace {
 
 constexpr std::size_t kMostAtOnce = 64;
+
+bool has_frames(const ShelfListing& listing, const LedgerBlock& ledger) {
+  return std::ranges::any_of(listing.pieces, [&](const PieceInfo& piece) {
+    const PieceKey& key = piece.key;
+    const auto verdict = std::ranges::lower_bound(ledger, key.train, {}, &Verdict::train);
+    return is_of_train(key.part) && verdict != ledger.end() && verdict->saved() &&
+           verdict->key(key.range, key.part) == key;
+  });
+}
 
 }  // namespace
 
@@ -17,6 +28,16 @@ void FreedVerdicts::review() {
       for (const auto& [index, done] : copy.ranges) {
         if (done.is_overdue && is_open({id, index})) ledgers_.try_emplace({id, index});
       }
+    }
+  }
+}
+
+void FreedVerdicts::review_disk(const std::map<RunId, std::uint32_t>& last_ranges) {
+  for (const auto& [id, last] : last_ranges) {
+    const Run* run = catalog_.find(id);
+    if (run == nullptr || run->undecided > run->in_doubt_through) continue;
+    for (RangeKey range = run->range_of(run->undecided); range.index <= last; ++range.index) {
+      if (is_open(range)) ledgers_.try_emplace(range);
     }
   }
 }
@@ -53,9 +74,13 @@ void FreedVerdicts::read(RangeKey range) {
   const auto ledger = std::make_shared<LedgerBlock>();
   host_.offload(
       Host::Pool::read,
-      [ledger, range, shelf = &shelf_] {
-        if (const std::optional<Piece> piece = shelf->read(ledger_key(range))) {
-          *ledger = decode_ledger(piece->bytes).value_or(LedgerBlock{});
+      [ledger, range, shelf = &shelf_,
+       was_freed = is_overdue(*catalog_.find(range.run), range.index)] {
+        const std::optional<Piece> piece = shelf->read(ledger_key(range));
+        if (!piece) return;
+        LedgerBlock found = decode_ledger(piece->bytes).value_or(LedgerBlock{});
+        if (was_freed || !has_frames(shelf->list(range, /*audit=*/false), found)) {
+          *ledger = std::move(found);
         }
       },
       [this, ledger, range](const std::exception_ptr& /*error*/) {

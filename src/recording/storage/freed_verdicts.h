@@ -9,7 +9,7 @@
 
 namespace trainline {
 
-// A merge can leave trains open that the other catalog had saved and freed. No piece of them is
+// A merge or an old catalog can leave trains open that were saved and freed. No piece of them is
 // left to be found, so this proposes their verdicts from the ledger that the node still has.
 class FreedVerdicts {
  public:
@@ -18,6 +18,9 @@ class FreedVerdicts {
 
   // Call when the catalog may have opened trains.
   void review();
+  // Freeing goes on when no copy of the catalog can be written, so none may know of it. Takes the
+  // last range that the disk has of each open run.
+  void review_disk(const std::map<RunId, std::uint32_t>& last_ranges);
   void on_tick();
   // Adds the trains that the coordinator must not call lost yet.
   void report(std::vector<TrainSpan>& trains) const;

@@ -187,7 +187,10 @@ Duration Storage::tick() {
     must_check_everything_ = true;
     return std::min(until_write, kTick);
   }
-  if (std::exchange(must_check_everything_, false)) reconciler_.check_everything();
+  if (std::exchange(must_check_everything_, false)) {
+    reconciler_.check_everything();
+    if (config_.archive.exists()) freed_verdicts_.review_disk(guard_.folder_state().last_ranges);
+  }
   sharing_.on_tick(disks_);
   reopener_.on_tick();
   freed_verdicts_.on_tick();
