@@ -1,5 +1,7 @@
 """While a storage node's share is missing, the hall claims no redundancy and keeps the node."""
 
+import shutil
+
 from test_exposure import claims, survives
 from test_known_gaps_catalog import happens, record, tiny
 from test_membership import edit
@@ -18,6 +20,20 @@ def test_nothing_is_claimed_until_a_replaced_node_has_its_share_again(rig):
     wait_for("the claim", lambda: claims(hall, "machine"), 60)
     faults.kill(hall, "storage-1")
     assert not any(survives(hall).values())
+
+    # With a second share out of reach, the refill cannot end before the test has looked.
+    faults.kill(hall, "storage-2")
+    shutil.rmtree(hall.folders["storage-1"])
+    runs, away = hall.folders["storage-2"] / "runs", hall.folder / "away"
+    runs.rename(away)
+    hall.revive("storage-1", "storage-2")
+    assert not happens(lambda: any(survives(hall).values()), 2)
+
+    faults.kill(hall, "storage-2")
+    shutil.rmtree(runs, ignore_errors=True)
+    away.rename(runs)
+    hall.revive("storage-2")
+    wait_for("the claim", lambda: claims(hall, "machine"), 60)
 
 
 def test_a_dead_node_is_dropped_and_the_claim_is_back_once_its_share_is_rebuilt(rig):

@@ -90,7 +90,10 @@ void Reconciler::on_command(const Command& command) {
 void Reconciler::check_everything() {
   unlisted_.clear();
   for (const auto& [id, run] : context_.catalog.runs()) {
-    for (const std::uint32_t range : run.placements | std::views::keys) queue({id, range});
+    for (const std::uint32_t range : run.placements | std::views::keys) {
+      queue({id, range});
+      doubted_.insert({id, range});
+    }
   }
   queue_unplaced();
 }
@@ -131,6 +134,16 @@ void Reconciler::wind_down() {
 Duration Reconciler::rest() const {
   if (ranges_to_check() != 0 || !proposals_.empty() || search_again_at_) return {};
   return scrubber_.rest();
+}
+
+std::size_t Reconciler::exposed_runs(bool doubts_all) const {
+  if (!doubts_all && doubted_.empty()) return 0;
+  return std::ranges::count_if(context_.catalog.runs() | std::views::values, [&](const Run& run) {
+    return std::ranges::any_of(run.placements, [&](const auto& it) {
+      return it.second.holding.contains(host_.self().index) &&
+             (doubts_all || doubted_.contains({run.id, it.first}));
+    });
+  });
 }
 
 bool Reconciler::blocked() const {
@@ -185,6 +198,7 @@ void Reconciler::collect_ended() {
     pass.repair->resume();
     const RangeRepair::Result* result = pass.repair->result();
     if (result == nullptr) {
+      if (pass.repair->is_fetching()) doubted_.insert(range);
       if (pass.repair->is_getting_on()) obstacles_.erase(range);
       ++it;
       continue;
@@ -193,6 +207,7 @@ void Reconciler::collect_ended() {
     note_damage(result->damage);
     if (result->obstacle.empty()) {
       obstacles_.erase(range);
+      if (!routine_.contains(range) && !urgent_.contains(range)) doubted_.erase(range);
       unlisted_.note(range, result->unlisted, now);
       handover_.end_pass(range, result->to_promise, result->to_ask);
       proposals_.erase(range);
@@ -203,6 +218,7 @@ void Reconciler::collect_ended() {
     } else {
       Obstacle& obstacle = obstacles_.try_emplace(range, Obstacle{now, {}}).first->second;
       obstacle.cause = result->obstacle;
+      doubted_.insert(range);
       if (result->hold_of_the_rest &&
           now - obstacle.since >
               patience_for_gone_trains(context_.config, context_.catalog, range)) {

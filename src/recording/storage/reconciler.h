@@ -48,6 +48,9 @@ class Reconciler {
   [[nodiscard]] std::size_t ranges_to_check() const {
     return urgent_.size() + routine_.size() + delayed_.size() + passes_.size();
   }
+  // The runs of which it may lack pieces that the catalog says it holds. `doubts_all` is for while
+  // `check_everything` is due.
+  [[nodiscard]] std::size_t exposed_runs(bool doubts_all) const;
   // A range that has never been sealed has been out of reach for long.
   [[nodiscard]] bool blocked() const;
   [[nodiscard]] std::vector<std::string> warnings() const;
@@ -86,6 +89,7 @@ class Reconciler {
   Handover handover_;
   std::set<RangeKey> urgent_;  // Never sealed: `run wait` is waiting.
   std::set<RangeKey> routine_;
+  std::set<RangeKey> doubted_;           // Until a pass gets through.
   std::map<RangeKey, Instant> closing_;  // Placed at that time, but not yet sealed by all.
   std::map<RangeKey, Instant> delayed_;
   std::map<RangeKey, Pass> passes_;

@@ -257,6 +257,7 @@ void Storage::describe(nlohmann::json& status) {
                  {"written_bytes", store_.written_bytes()},
                  {"repaired_bytes", reconciler_.repaired_bytes()},
                  {"scrubbed_bytes", reconciler_.scrubbed_bytes()},
+                 {"exposed_runs", reconciler_.exposed_runs(must_check_everything_)},
                  {"ranges_on_shared_disks", sharing_.shared_ranges()},
                  {"ranges_to_check", reconciler_.ranges_to_check() +
                                          (may_act() ? sharing_.ranges_to_move(disks_) : 0)}});
