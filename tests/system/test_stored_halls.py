@@ -13,7 +13,7 @@ from trainline_check.history import RunHistory
 from trainline_check.judge.pixels import judge_pixels
 from trainline_check.judge.run_file import read_index
 
-RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.3.1"]
+RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.3.1", "0.4.0"]
 
 
 @pytest.mark.parametrize("version", RELEASES)
