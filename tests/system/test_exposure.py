@@ -20,7 +20,14 @@ ONLY_A_NODE = {"node": True, "disk": False, "machine": False}
 
 
 def survives(hall):
-    return hall.cli("status").one()["survives"]
+    """A client that stalls past its patience hears nobody, and goes by the configuration alone."""
+
+    def informed():
+        status = hall.cli("status").one()
+        knows = any(it["role"] == "control" and "exposed_runs" in it for it in status["nodes"])
+        return knows and status["survives"]
+
+    return wait_for("the coordinator's word", informed, 60)
 
 
 def claims(hall, loss):

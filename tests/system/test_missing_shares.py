@@ -16,23 +16,26 @@ LATE = "[recovery]\nrepair_after_s = 600\n"
 
 def test_nothing_is_claimed_until_a_replaced_node_has_its_share_again(rig):
     hall = rig.start(tiny(rig, modules=2, extra_toml=LATE, **on(0, 1, 2)), dark=False)
-    record(hall)
+    wait_for("a whole train", lambda: hall.cli("run", "show", record(hall)).one()["complete"], 60)
     wait_for("the claim", lambda: claims(hall, "machine"), 60)
     faults.kill(hall, "storage-1")
     assert not any(survives(hall).values())
 
-    # With a second share out of reach, the refill cannot end before the test has looked.
-    faults.kill(hall, "storage-2")
+    # With the other shares out of reach, the refill cannot end before the test has looked. One
+    # could be enough for it, since a node that has stood in for another keeps those pieces a while.
+    others = {node: hall.folders[node] / "runs" for node in ("storage-0", "storage-2")}
+    faults.kill(hall, *others)
     shutil.rmtree(hall.folders["storage-1"])
-    runs, away = hall.folders["storage-2"] / "runs", hall.folder / "away"
-    runs.rename(away)
-    hall.revive("storage-1", "storage-2")
+    for node, runs in others.items():
+        runs.rename(hall.folder / node)
+    hall.revive("storage-1", *others)
     assert not happens(lambda: any(survives(hall).values()), 2)
 
-    faults.kill(hall, "storage-2")
-    shutil.rmtree(runs, ignore_errors=True)
-    away.rename(runs)
-    hall.revive("storage-2")
+    faults.kill(hall, *others)
+    for node, runs in others.items():
+        shutil.rmtree(runs, ignore_errors=True)
+        (hall.folder / node).rename(runs)
+    hall.revive(*others)
     wait_for("the claim", lambda: claims(hall, "machine"), 60)
 
 
