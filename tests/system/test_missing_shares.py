@@ -39,6 +39,21 @@ def test_nothing_is_claimed_until_a_replaced_node_has_its_share_again(rig):
     wait_for("the claim", lambda: claims(hall, "machine"), 60)
 
 
+def test_nothing_is_claimed_while_a_replaced_node_has_yet_to_get_the_catalog(rig):
+    spec = tiny(rig, extra_toml=LATE)
+    hall = rig.start(spec, dark=False, apart=spec.nodes())
+    record(hall)
+    wait_for("the claim", lambda: claims(hall, "machine"), 60)
+    faults.kill(hall, "storage-1")
+    shutil.rmtree(hall.folders["storage-1"])
+    with rig.network.cuts(("storage-1", node) for node in spec.nodes() if node != "storage-1"):
+        hall.launch("storage-1")
+        wait_for("its answer", lambda: "exposed_runs" in hall.cli.status()["storage-1"], 60)
+        assert not any(survives(hall).values())
+    hall.await_up()
+    wait_for("the claim", lambda: claims(hall, "machine"), 60)
+
+
 def test_a_dead_node_is_dropped_and_the_claim_is_back_once_its_share_is_rebuilt(rig):
     hall = rig.start(tiny(rig, modules=2, extra_toml=SOON, **on(0, 1, 2)), dark=False)
     record(hall)

@@ -38,7 +38,7 @@ Exposure exposure_in(const std::vector<NodeStatus>& statuses) {
     in_service.merge(status.fields.value("in_service", std::set<std::string>()));
   }
   const auto is_missed = [&](const NodeStatus& it) {
-    return it.node.role == Role::storage && !it.answered() &&
+    return it.node.role == Role::storage && !it.says("ready") &&
            in_service.contains(node_name(it.node));
   };
   const auto knows = [](const NodeStatus& it) {
