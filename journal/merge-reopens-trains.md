@@ -25,4 +25,5 @@ I expected the reopened dark run to be sealed again. But the test puts two stora
 
 - A train stays as it is if the prevailing side calls it partial, or lost for another reason. That needs a node which has been running since the train's trigger and yet knew nothing of its verdict.
 - If both sides have made constants from different trains, only one side's are kept.
-- In 2 of about 30 runs of the test of sealed trains, they stayed lost and the run finished, though the node that had returned had their pieces. That test is therefore still an expected failure. The cause was not found. A guess: the other nodes' word is enough to call them lost again, before the coordinator counts that node.
+
+The test of sealed trains at first failed now and then, [by a race](merge-outran-its-witness.md).

@@ -347,6 +347,53 @@ TEST_P(LostControl, PiecesOfANodeThatKnowsMoreReviseNothingBeforeItsCopyIsMerged
   EXPECT_EQ(hall.catalog().find(id)->tally.complete, 26U);
 }
 
+TEST_P(LostControl, TrainsThatAMergeReopensWaitForTheNodeThatCausedIt) {
+  Plan plan = small_hall();
+  plan.config.detector.shape.modules = 1;  // So any one piece gives its train.
+  Hall& hall = open(plan);
+  const trainline::Run& run = start(200);
+  const RunId id = run.id;
+  hall.wait(50ms);
+  const ControlBackup backup = back_up_control(hall);
+  const std::array old_images{hall.disks[0].image(), hall.disks[1].image()};
+  hall.client().mirror().propose({StopRun{id, run.first + 23}});
+  until([&] { return run.finished(); });
+  rest();
+  std::set<TrainId> kept;
+  for (const auto& [name, file] : hall.disks[2].image().files) {
+    for (const auto& [key, record] : file.records) {
+      if (is_of_train(key.part)) kept.insert(key.train);
+    }
+  }
+  ASSERT_FALSE(kept.empty());
+
+  const NodeId late = storage_node(2);
+  on_all(hall, Role::storage, power_off);
+  for (const unsigned node : {0, 1}) hall.disks[node].replace(old_images.at(node));
+  suffer(lose_control_disks(hall, {.nodes = kAll, .power_cut = true}, backup), 0s);
+  for (const unsigned node : {0, 1}) hall.start(storage_node(node));
+  until([&] { return hall.checker.is_confirmed() && hall.catalog().find(id)->finished(); });
+  const auto is_saved = [&](TrainId it) { return verdict(*hall.catalog().find(id), it).saved(); };
+  ASSERT_TRUE(std::ranges::none_of(kept, is_saved));
+  ASSERT_GT(hall.catalog().find(id)->tally.complete, 24U) << "so this account prevails";
+
+  // The node is slow to accept the merged catalog.
+  hall.network.tap = [&](NodeId from, NodeId to, const Message& message) {
+    const auto* report = std::get_if<Report>(&message);
+    if (report == nullptr || from != late || !report->folder.is_checked) return true;
+    Report unchecked = *report;
+    unchecked.folder.is_checked = false;
+    hall.machine(from).process->send(to, unchecked, {});
+    return false;
+  };
+  hall.start(late);
+  hall.wait(15s);
+  hall.network.tap = nullptr;
+  EXPECT_FALSE(hall.catalog().find(id)->finished());
+  until([&] { return hall.catalog().find(id)->finished(); });
+  EXPECT_TRUE(std::ranges::all_of(kept, is_saved));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LostControl, kScriptSeeds);
 
 }  // namespace

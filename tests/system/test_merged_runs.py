@@ -5,7 +5,6 @@ import subprocess
 
 import archives
 from test_known_gaps_catalog import LOW, record, tiny
-from test_known_requests import known
 from test_one_catalog import CONTROL, samples
 from test_stale_catalog import copy_folders
 
@@ -82,7 +81,6 @@ def test_a_merge_keeps_trains_beyond_the_end_of_a_freed_run(rig):
     assert hall.cli("verify", archive / "r0001").one()["trains"] == len(saved(hall))
 
 
-@known("about once in 15 merges, the trains stay lost though the returned node has their pieces")
 def test_a_merge_keeps_sealed_trains_that_the_other_side_calls_lost(rig):
     """With one module, the parity that storage-2 keeps is enough to give them."""
     hall = rig.start(tiny(rig, storage=3, trains_per_file=8), dark=False)

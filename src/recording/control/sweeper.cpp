@@ -66,6 +66,15 @@ unsigned count_absent(const HallView& view, Role role) {
   });
 }
 
+StorageSet seen_with_own_folder(const HallView& view, StorageSet nodes) {
+  StorageSet seen;
+  for (const unsigned node : nodes.members()) {
+    const HallView::Peer& peer = view.peer(storage_node(node));
+    if (peer.reported && !peer.report.wrong_folder) seen.insert(node);
+  }
+  return seen;
+}
+
 // Only a front-end that has been up for a while can tell whether a detector has paused. With none,
 // a train may be yet to come until the longest pause is over.
 TrainId last_train_to_judge(const HallView& view, const Run& run) {
@@ -101,6 +110,12 @@ void Sweeper::on_tick(bool is_coordinator) {
     return;
   }
   swept_ = host_.now();
+  // A merge may have reopened what the last sweep decided, and brings a node that is yet to be
+  // asked.
+  if (const auto now = keeper_.catalog().last_restore(); std::exchange(last_restore_, now) != now) {
+    seen_.clear();
+    orphaned_.clear();
+  }
   const std::set<TrainKey> seen_before = std::exchange(seen_, {});
   std::map<TrainKey, Instant> orphaned_before = std::exchange(orphaned_, {});
   watch_storage();
@@ -402,7 +417,16 @@ std::optional<Command> Sweeper::decide(const Run& run, const Survey& survey, Sto
   const bool others_may_know_more =
       is_overdue(run, survey.range.index) ||
       (adoption.readable && !run.gives_up && is_unfinished(survey, *adoption.readable));
-  if (others_may_know_more && awaits_late_node(survey, {run.id, orphan.train})) return {};
+  const StorageSet unheard = StorageSet::first(config_.hall.storage) - survey.answered;
+  if (others_may_know_more && awaits_any_of(unheard | survey.failed, {run.id, orphan.train})) {
+    return {};
+  }
+  // A node whose catalog was merged in is surveyed only once it has accepted the result. The
+  // others' disks may be as old as their catalog was.
+  if (orphan.train <= run.in_doubt_through && adoption.modules() < run.settings.shape.modules &&
+      awaits_any_of(seen_with_own_folder(view_, unheard), {run.id, orphan.train})) {
+    return {};
+  }
   if (adoption.readable && salvage(run, survey, *adoption.readable)) return {};
   if (is_unproven && !run.gives_up) return {};
 
@@ -421,12 +445,10 @@ std::optional<Command> Sweeper::decide(const Run& run, const Survey& survey, Sto
 }
 
 // Such a node may have the modules that the others lack, or the ledger of freed trains.
-bool Sweeper::awaits_late_node(const Survey& survey, TrainKey train) const {
+bool Sweeper::awaits_any_of(StorageSet late, TrainKey train) const {
   const Duration patience = config_.recovery.patience;
-  const StorageSet absent =
-      StorageSet::first(config_.hall.storage) - (survey.answered - survey.failed);
   return host_.now() - orphaned_.at(train) < patience &&
-         std::ranges::any_of(absent.members(), [&](unsigned node) {
+         std::ranges::any_of(late.members(), [&](unsigned node) {
            return view_.silence(storage_node(node)) < patience;
          });
 }

@@ -58,7 +58,7 @@ class Sweeper {
   void decide(const Survey& survey, const std::vector<Orphan>& orphans);
   [[nodiscard]] std::optional<Command> decide(const Run& run, const Survey& survey,
                                               StorageSet heard, const Orphan& orphan);
-  [[nodiscard]] bool awaits_late_node(const Survey& survey, TrainKey train) const;
+  [[nodiscard]] bool awaits_any_of(StorageSet late, TrainKey train) const;
   bool salvage(const Run& run, const Survey& survey, const Verdict& verdict);
   [[nodiscard]] bool is_salvage_overdue(TrainKey train) const;
 
@@ -71,6 +71,7 @@ class Sweeper {
   std::set<TrainKey> seen_;  // Those of them that waited for no node in the last sweep.
   std::set<RangeKey> surveying_;
   std::map<TrainKey, Salvaging> salvaging_;
+  std::uint64_t last_restore_ = 0;  // As of the last sweep.
   Instant swept_{};
   Instant cut_off_at_{};         // The last sweep that found it so.
   bool is_storage_out_ = false;  // Too few nodes work to save a train.
