@@ -16,4 +16,5 @@ A model's review noted that storage nodes delete and free even when their copy o
 
 **Cost.** After a recovery, each node looks for the ledgers of the open ranges.
 
-**Open.** In 1 of 8 tries `verify RUN` kept failing afterwards, though every train was saved and the run archived. Probably a range had both freed trains and one that was still on storage, which `verify` does not expect.
+**`verify` afterwards.** In 1 of 8 tries it kept failing, though every train was saved and the run archived. The run had gone on, so its last freed range had gained trains, and `verify` turned to the archive only for a range with no frames on storage.
+With long files that happened every time, which the test now uses. In a run that has been in doubt, `verify` looks in the archive for the trains of which storage has nothing, once that lists the range. It checks the others on storage.

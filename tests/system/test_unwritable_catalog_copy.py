@@ -1,6 +1,7 @@
 """Storage nodes that can store frames, but not their copy of the catalog."""
 
 import archives
+import pytest
 import test_merged_runs as merges
 from test_merged_runs import saved
 from test_one_catalog import CONTROL
@@ -9,8 +10,9 @@ from trainline_check.rig.archive import listed
 from trainline_check.rig.waiting import wait_for
 
 
-def test_freeing_loses_no_train_if_the_control_nodes_then_lose_their_disks(rig):
-    hall, _ = archives.start(rig)
+@pytest.mark.parametrize("changes", [{}, {"trains_per_file": 1024}], ids=["short", "growing"])
+def test_freeing_loses_no_train_if_the_control_nodes_then_lose_their_disks(rig, changes):
+    hall, _ = archives.start(rig, **changes)
     hall.cli("run", "start").ok()
     blocks = []
     for node in hall.spec.nodes("storage"):
@@ -36,3 +38,7 @@ def test_freeing_loses_no_train_if_the_control_nodes_then_lose_their_disks(rig):
     hall.cli("run", "wait", 1, timeout_s=120).ok()
     assert told <= saved(hall)
     wait_for("the archive", lambda: listed(hall, 1)["archived"], 90)
+    merges.is_whole(hall)
+    report = hall.cli("verify", 1).one()
+    assert report["trains"] == len(saved(hall))
+    assert report["freed_trains"] >= len(told)

@@ -82,8 +82,6 @@ FreedAudit::FreedAudit(Session& session, RangeKey range, const LedgerBlock& verd
   findings_.start(
       session.host(), [folders, read_all, files = RangeFiles(run, range.index, verdicts)] {
         Findings findings;
-        findings.trains = files.saved().size();
-        for (const Verdict& verdict : files.saved()) findings.bytes += stored_bytes(verdict);
         using enum RangeFiles::Depth;
         ModuleSet lacking = files.modules();
         for (const auto& [folder, is_keeper] : folders) {

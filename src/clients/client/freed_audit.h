@@ -12,8 +12,6 @@ std::vector<std::filesystem::path> folders_with(const Session& session, RangeKey
 class FreedAudit {
  public:
   struct Findings {
-    std::uint64_t trains = 0;
-    std::uint64_t bytes = 0;
     std::vector<std::string> shortfalls;
     bool is_readable = false;  // If need be, from other folders than the archive.
   };

@@ -77,22 +77,32 @@ class Verification {
   }
 
   // A catalog that has been put back does not know what has been freed since. But every node then
-  // has the range's ledger, and none has any of its frames.
+  // has the range's ledger, and none has any of its frames. If the range has grown since, that goes
+  // only for some trains, and counts once the archive has the whole of it.
   [[nodiscard]] bool is_freed(Audit& audit) const {
     const Run& run = session_.run(run_);
     if (freed_to(run, audit.range.index) != nullptr) return true;
     const Survey& found = *audit.survey.peek();
     const auto ledger = found.pieces.find(ledger_key(audit.range));
+    const auto is_gone = [&](const Verdict& it) { return has_vanished(found, it); };
+    const bool is_all_gone = std::ranges::all_of(
+        audit.verdicts, [&](const Verdict& it) { return !it.saved() || is_gone(it); });
+    const bool may_have_grown =
+        run.in_doubt_through && std::ranges::any_of(audit.verdicts, is_gone);
     return ledger != found.pieces.end() &&
            (run.placement(audit.range.index)->nodes - ledger->second.nodes).empty() &&
-           std::ranges::any_of(run.exports,
-                               [](const Export& it) { return it.archive != ArchiveId{}; }) &&
-           std::ranges::all_of(audit.verdicts, [&](const Verdict& it) {
-             return !it.saved() || found.copies_of(it).empty();
+           std::ranges::any_of(run.exports, [&](const Export& it) {
+             const Export::Range copy = it.range(audit.range.index);
+             return it.archive != ArchiveId{} &&
+                    (is_all_gone || (may_have_grown && copy.listed && !copy.is_overdue));
            });
   }
 
-  // Of a range that has been freed, only the ledger is then left to find on storage.
+  static bool has_vanished(const Survey& found, const Verdict& verdict) {
+    return verdict.saved() && found.copies_of(verdict).empty();
+  }
+
+  // Of a range that has been freed, only the ledger and later trains are left to find on storage.
   bool has_read_archive(Audit& audit) {
     if (audit.range.is_constants() || audit.verdicts.empty() || !is_freed(audit)) {
       return true;
@@ -100,14 +110,19 @@ class Verification {
     if (!audit.freed) audit.freed.emplace(session_, audit.range, audit.verdicts, read_all_);
     const FreedAudit::Findings* findings = audit.freed->findings();
     if (findings == nullptr) return false;
-    audit.verdicts.clear();
-    report_.trains += findings->trains;
-    report_.freed_trains += findings->trains;
-    report_.bytes += findings->bytes;
-    if (freed_to(session_.run(run_), audit.range.index) == nullptr) {
-      report_.vanished_trains += findings->trains;
+    const bool is_known = freed_to(session_.run(run_), audit.range.index) != nullptr;
+    for (Verdict& verdict : std::exchange(audit.verdicts, {})) {
+      if (!verdict.saved()) continue;
+      if (!is_known && !has_vanished(*audit.survey.peek(), verdict)) {
+        audit.verdicts.push_back(std::move(verdict));
+        continue;
+      }
+      ++report_.trains;
+      ++report_.freed_trains;
+      report_.bytes += stored_bytes(verdict);
+      if (!is_known) ++report_.vanished_trains;
+      if (!findings->is_readable) ++report_.unreadable_trains;
     }
-    if (!findings->is_readable) report_.unreadable_trains += findings->trains;
     for (const std::string& shortfall : findings->shortfalls) note(shortfall);
     return true;
   }
