@@ -114,16 +114,18 @@ std::optional<FollowTiming> Timekeeper::correction() const {
       majority_->ids.standing == IdStretch::Standing::unchecked) {
     return std::nullopt;
   }
-  // A few trains between two pauses get their time before the second is announced.
-  const bool had_resumed = catalog_.timing().paused && has_resumed(*majority_);
-  return is_silent(*majority_) && !had_resumed ? on_silence(majority_->timing)
-                                               : on_trains(*majority_);
+  return is_at_rest(*majority_) ? on_silence(majority_->timing) : on_trains(*majority_);
+}
+
+// The trains between two pauses get their time before the second is announced.
+bool Timekeeper::is_at_rest(const Voice& voice) const {
+  return is_silent(voice) && (!catalog_.timing().paused || !has_resumed(voice));
 }
 
 std::optional<TrainId> Timekeeper::mistimed_from() const {
   if (const std::optional<Anchor> resumed = missed_resumption()) return resumed->train;
   const HallTiming& known = catalog_.timing();
-  if (!majority_ || known.beat.anchors.empty() || is_silent(*majority_)) return std::nullopt;
+  if (!majority_ || known.beat.anchors.empty() || is_at_rest(*majority_)) return std::nullopt;
   const Timing& seen = majority_->timing;
   if (known.paused) {
     const TrainId awaited = known.beat.anchors.back().train;

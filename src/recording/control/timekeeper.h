@@ -49,6 +49,7 @@ class Timekeeper {
   [[nodiscard]] bool is_silent(const Voice& voice) const;
   [[nodiscard]] Duration longest_rest() const;
   [[nodiscard]] bool has_resumed(const Voice& voice) const;
+  [[nodiscard]] bool is_at_rest(const Voice& voice) const;
   [[nodiscard]] Duration lag(const Voice& voice, const Beat& behind) const;
   [[nodiscard]] bool is_in_step(const Voice& voice, const Beat& beat) const;
   [[nodiscard]] bool agree(const Voice& one, const Voice& other) const;

@@ -60,6 +60,21 @@ TEST_F(Timekeeping, ARunGoesOnAfterAllClocksHaveSteppedAhead) {
   EXPECT_EQ(correction.anchor, seen_.anchor);
 }
 
+TEST_F(Timekeeping, TrainsBetweenTwoPausesGetNoVerdictBeforeTheirTimeIsCorrected) {
+  catalog_.apply(encode_entry({1, {FollowTiming{2, paused, 100ms, {TrainId{121}, kNoon + 3s}}}}));
+  all_ahead_ = 18s;
+  seen_.anchor = {TrainId{121}, kNoon + 8s};
+  seen_.resumptions = {seen_.anchor};
+  seen_.newest = TrainId{141};
+  seen_.silence = 10s;
+  EXPECT_EQ(after_reports().mistimed_from(), TrainId{121});
+
+  const FollowTiming correction = after_reports().correction().value();
+  EXPECT_EQ(correction.anchor, seen_.anchor);
+  catalog_.apply(encode_entry({1, {correction}}));
+  EXPECT_FALSE(after_reports().mistimed_from());
+}
+
 TEST_F(Timekeeping, OnlyWithATimingFeedDoHeadersVouchForAModuleThatIsAPeriodLate) {
   config_.detector.shape.modules = 3;
   for (const bool has_feed : {false, true}) {
