@@ -14,6 +14,18 @@ Models ran all of this on one machine of 32 cores, which builds and other halls 
 | One more upgrade of a running 0.3.1 hall | 11c4781 | Nothing differed |
 | The 157 scripts that showed the bugs of 0.3.1 | b50b4f6 | 156 pass. One could not bring about its trigger, a stop that leaves pieces beyond the run's end |
 
+## Clients' records against the promises
+
+Two models that had written none of the code recorded what clients sent and got while nodes were killed, paused, cut off and restarted.
+
+| Commit | Trains | Device commands | Faults | Broke |
+|---|---|---|---|---|
+| 76e1501 | About 16,000 | About 14,800 | About 440 | Trigger times and device values [between two pauses](verdicts-before-a-pauses-end.md), which is fixed. A run's state went back from `draining` |
+| 9354b7e | 9,798 | 12,541 | 324 | The same times after a gap in the IDs and a pause, in a control outage. A `run stop` during the false `draining` was ignored. Both are open, and no fix was tried |
+
+Neither lost a saved train or found a wrong pixel. Not traced: trigger times up to 70 ms off, two device values up to 21 ms old, one reason of "overload" after the whole hall was killed, and one refused edit.
+They did not try overload, clock steps, security or full scale.
+
 ## Seeds
 
 No seed from 1 to 100,000 failed at 7bdfc3c, and none from there to 220,000 at 36141da. There was no time for the rest of the million.

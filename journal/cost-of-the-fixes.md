@@ -20,3 +20,10 @@ The same was done again once commands waited for the catalog's copies, and etcd 
 
 The total and the p99 again lie inside the range of 0.3.1. The control nodes need about 30% more CPU, and a start takes about 0.16 s longer.
 A hall on one machine signs no messages, so that cost is not in these figures.
+
+And once more with the source of 0.4.0. Both medians again lie inside the range of 0.3.1.
+
+| | CPU-seconds for each GB | Of those, the control nodes' | Trigger to saved, p99 (s) | Start to first trigger (s) |
+|---|---|---|---|---|
+| 0.3.1 (93543e5) | 2.35, 1.57, 1.60 | 0.103, 0.086, 0.090 | 0.74, 0.49, 0.59 | 0.34, 0.33, 0.31 |
+| b50b4f6 | 1.87, 1.59, 1.58 | 0.133, 0.121, 0.119 | 0.69, 0.59, 0.49 | 0.29, 0.39, 0.25 |

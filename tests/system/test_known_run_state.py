@@ -20,3 +20,13 @@ def test_a_pause_before_the_last_trigger_does_not_turn_the_state_back(rig):
 
     wait_for("the run to finish", has_finished)
     assert states == sorted(states, key=ORDER.index)
+
+
+@pytest.mark.xfail(reason="a run that is draining by the clock counts as stopped", strict=False)
+def test_a_stop_during_a_pause_before_the_last_trigger_ends_the_run(rig):
+    detector = TaggedDetector(rig)
+    hall, run = detector.hall, detector.start_run("--trains", 20)
+    detector.pauses[run["last_train"] - FIRST - 1] = 4
+    wait_for("its end", lambda: hall.cli("run", "show", run["run"]).one()["state"] != "recording")
+    reply = hall.cli("run", "stop", as_json=False).ok()
+    assert "No run is recording" not in reply.text
