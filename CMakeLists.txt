@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(Trainline VERSION 0.4.0 LANGUAGES C CXX)
+project(Trainline VERSION 0.5.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -16,6 +16,7 @@ option(TRAINLINE_TESTS "Build the tests and benchmarks" ON)
 include(cmake/Dependencies.cmake)
 include(cmake/Component.cmake)
 
+trainline_add_folders(upgrade)
 foreach(layer IN ITEMS basics recording drivers devices clients programs)
   trainline_add_folders(src/${layer})
 endforeach()
@@ -29,4 +30,8 @@ if(TRAINLINE_TESTS)
   add_subdirectory(examples/devices)
   add_subdirectory(examples/sources)
   add_subdirectory(examples/stages)
+  add_custom_target(system_test_programs)
+  add_dependencies(system_test_programs trainline trainline_python awkward fickle unruly heater
+                   radial_profile test_pattern peer_node)
+  add_dependencies(unit_tests test_device_sim)
 endif()

@@ -1,4 +1,5 @@
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+add_custom_target(unit_tests)
 
 # Adds every folder under `parent` that has a CMakeLists.txt.
 function(trainline_add_folders parent)
@@ -9,10 +10,10 @@ function(trainline_add_folders parent)
   endforeach()
 endfunction()
 
-# Makes the library trainline_NAME from this folder's sources, linked to the remaining arguments,
+# Makes the library trainline_NAME from the sources under this folder, linked to the other arguments,
 # and the test program test_NAME from tests/unit/NAME.
 function(trainline_component name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.h)
   add_library(trainline_${name} STATIC ${sources})
   set_target_properties(trainline_${name} PROPERTIES LINKER_LANGUAGE CXX)
   # So a folder sees the headers of its own layer, and of the layers that it links to.
@@ -24,6 +25,7 @@ function(trainline_component name)
   if(TRAINLINE_TESTS AND tests)
     add_executable(test_${name} ${tests})
     target_link_libraries(test_${name} PRIVATE trainline_${name} GTest::gmock GTest::gtest_main)
+    add_dependencies(unit_tests test_${name})
     gtest_discover_tests(test_${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
   endif()
 endfunction()

@@ -18,7 +18,7 @@ install(PROGRAMS ${PROJECT_BINARY_DIR}/libexec/etcd ${PROJECT_BINARY_DIR}/libexe
 # The manual keeps its place beside the README and the examples, so that links between them work.
 install(DIRECTORY docs examples ${PROJECT_BINARY_DIR}/licenses
         DESTINATION share/doc/trainline COMPONENT runtime PATTERN __pycache__ EXCLUDE)
-install(FILES README.md LICENSE DESTINATION share/doc/trainline COMPONENT runtime)
+install(FILES README.md CHANGELOG.md LICENSE DESTINATION share/doc/trainline COMPONENT runtime)
 
 # `trainline chaos` finds the checker in lib/python, in the build folder as in an installed tree.
 install(DIRECTORY python/trainline_check DESTINATION lib/python COMPONENT runtime

@@ -66,7 +66,7 @@ The first exporter to start had been given every node's modules of four ranges, 
 Wrong guess: that the rest came from the model. It let one 5 MB read hold a 20 MB/s link for 0.25 s, and each file's few small reads waited behind those in turn. A network file system interleaves its requests, so the
 model now does too, and an export has 32 ranges and lasts 32 s. That alone gave only 67%, so the model was not the main cause. A new job's look for files that were already there
 waited in the reading threads' queue, behind whole files, while it counted as a writer. With that look on a thread of its own, and 8 jobs at once, it is 84%.
-[performance.md](../docs/performance.md#export-and-the-archive) has the present figures. A run still ends with a stretch in which files are only read back.
+[measurements.md](measurements.md#export-and-the-archive) has the later figures. A run still ends with a stretch in which files are only read back.
 
 ## With a node dead
 

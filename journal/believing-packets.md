@@ -35,12 +35,11 @@ band of packets in every frame, either centred or twice in a row.
 
 A burst that is too long is the hard case, as a train goes on the moment that it is whole. Waiting for more after every train would add three quarters of a period
 to each. So only the first train, and one after a long burst, waits and is judged by its own count. That replaces the 5 s of refusal. The price is that the first long burst
-in mid-stream is stored without its extra frames. Frames with the same ID that come a trigger later are another burst, and `IdFollower` discards it like any wrong ID.
+in mid-stream is stored without its extra frames. Frames with the same ID that come a trigger later are another burst, and `IdOrder` discards it like any wrong ID.
 
 ## No timing feed
 
-Bunch ID 0 can also be an unplugged cable, and invented IDs would then pass for the facility's. Frame numbers are therefore used only if the key says so, or if it is
-unset and no packet has ever had an ID. The second case warns. A feed that fails in mid-run is a pause, as before.
+Bunch ID 0 can also be an unplugged cable, and invented IDs would then pass for the facility's. Frame numbers are therefore used only if the key says so ([triggers.md](triggers.md)). A feed that fails in mid-run is a pause, as before.
 
 ## IDs in steps
 

@@ -67,7 +67,7 @@ All of CTest and pytest ran once on two cores of a busy machine, with the code o
 
 | Failure | Cause |
 |---|---|
-| Two trains lost after a pause of the timing system | [A real fault](train-ids.md#the-first-trains-after-a-pause) |
+| Two trains lost after a pause of the timing system | [A real fault](triggers.md#what-failed) |
 | "The control nodes have lost part of the catalog", with no fault injected | A real fault, found by reading. etcd had been without a leader, and so the catalog was confirmed anew. A client takes a lagging control node's snapshot from before that for a log that has gone back. It now ignores one whose last entry it has itself |
 | A train called "overload" just after the whole hall had restarted | An untrue reason |
 | Parity left after all ranges were freed | The test. A train that is in flight at the kill leaves unlisted pieces, which stay |

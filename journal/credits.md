@@ -162,3 +162,16 @@ Linux queues 1,000 packets or more for a card, and `bench/incast` already modell
 So this gain is the model's and not the program's. `bench/scale model --sender-queue-kib 256` gives the old one, which the tests and the other benchmarks keep.
 
 Bright frames did not gain: their p99 was 0.99 s with 8 MiB and 0.84 s with 256 KiB, in one run each. A builder's grants may wait behind its own pieces in the longer queue, but the machine's load was not ruled out.
+
+## The window and the turns in full, after 0.4.0
+
+The window starts just under `port_queue_kib`, shared by two senders, so it cannot overflow the queue. While it is used up and no packet is lost, it
+grows, and so does the number of senders, up to 16. A loss halves it. It then stays so for over a minute of sending, unless the port is left far from full.
+A sender's share always holds four whole packets, because TCP stalls when a packet does not fit its window.
+
+Messages wait in the switch's queue too. So a builder whose port has become very slow grants only about 80 ms of data at a time.
+
+Where the shortest round trip is 0.5 ms or more, as between cloud machines, there is no window, and 16 senders go at once.
+
+Turns go to the oldest train, and then to the lowest module. Repair gets a turn only within [its budget](../docs/architecture/storage.md#background-work). A sender that is silent for about 0.1 s loses its turn.
+Pieces that are read from storage go by the second in which they were offered, and then by train, so none waits for ever. While others' bytes arrive, a storage node that waits gets an empty grant twice a second, and keeps its offers open.

@@ -102,3 +102,22 @@ On a quiet Zen 3, 2a48821 took 2.79, 2.89, 3.13 and 3.13, and f3bd1d3 took 7.56,
 **The aim of 2.5 is missed.** What is left in that profile: pixels and packing 0.75; the kernel moving payloads 0.5; the loops' own bookkeeping 0.8, of which the allocator is 0.25;
 writing and sealing 0.4; control, at half a hall, 0.5. I had expected system calls for offers, grants and acknowledgements to dominate, but they already share packets: all `sendmsg`, `epoll_wait` and
 `getsockopt` in the loops are 0.17. One transfer for a bunch would aim at the bookkeeping, and was not built.
+
+## What trains share, after 0.4.0
+
+`T` is `recovery.takeover_s`.
+
+A message, a wake-up or an fsync costs the same for a small train as for a large one, so trains share them:
+
+| When | What is shared |
+|---|---|
+| Small trains come within `T / 4` of each other | They go to one builder as a *bunch*, of up to 128 MiB |
+| A builder has several trains at once | Each module's Huffman codes |
+| From 125 trains a second | A front-end handles the trains of 16 ms together |
+| From about 135 trains a second | A storage node gathers pieces for up to 30 ms before it writes |
+| Many verdicts come at once | A control node commits every 50 ms instead of every 10 ms |
+
+A short fault opens thousands of such trains, and work that grew with them would turn it into a lasting overload. So a node visits a train only when something happens to it or to a peer that it waits for, or a deadline comes.
+Of trains that wait for the same thing it watches only the oldest few, and the claims on the rest are renewed ever more seldom.
+
+A builder gets a new bunch only while under two are queued there. Front-ends that are short of room offer the newest bunch first, since the oldest would be shed half way.

@@ -50,6 +50,28 @@ Its round leaves the disks room for about 7 s, records, and sometimes lets anoth
 | The placer leaves nodes out as the forecast does, and widens a range early only if all have room | None in 100 s of the same, which is at most 8,000 seeds | |
 | The same, with more seeds | 5 of 12,000, bent likewise | With 7 or 8 nodes on a host, a node that had not yet seen whether they share its disk counted each write 8 times, and the run ended after 3 or 4 trains. Its report now counts only neighbours that it has seen writing. A script of this did not fail on the old code in 30 seeds, and was dropped |
 
+## A module that keeps moving
+
+With 1 to 3 modules on 5 to 20 nodes and no node's fault, none of about 2,400 seeds left a run unsealed. In 175 more, about half paused a module's node for 1 s
+every few seconds, and 7 of those were not sealed. Six of the seven had 5 or 6 nodes, where no room is kept for moves. But a node has only one file of a module in a range,
+so a module that returns to a node needs moves in any hall. Keeping that room in small halls too was not enough: one seed still failed ([the patch, with its script](alternatives/room-for-moves.patch)).
+
+No fixed reserve can be enough, since the moves that are owed grow with the range. So near the end the coordinator now places the open range on trial, as the placer would, and ends the run
+once a node would get more pieces than it has room for. The reserve has to cover only the trains that have no verdict yet.
+
+| With 1 to 3 modules on 5 to 20 nodes | Runs not sealed |
+|---|---|
+| Before | 8 of 300 |
+| The trial, and a reserve of 1 s | 2 of 300 |
+| No trial, and 2 s | 1 of 600 |
+| **The trial, and 2 s** | None of 1,200 |
+
+In the first 300 seeds the trial shortened runs with pauses by 1.6%, and the others not at all. The reserve comes on top.
+
+I had believed that only halls with more nodes than modules need the reserve. With 4 or 8 modules on 3 to 5 nodes, 9 of 450 runs were not sealed without it, and 1 with it. So every hall has it now.
+That one run is what is left of known issue 2.2. Two of its four nodes had room for over 170 pieces, yet each new placement gave the other two more than they could take.
+`choose_homes` is greedy, and counts neither the parity that a move displaces nor the reserve. A reserve for each of a node's modules was not tried: it would be 7 GB on each of three nodes with the default detector.
+
 ## Clocks that step back
 
 A start was refused with "run 1 still has triggers to come". Recording anyway would give two runs the same train IDs, which readers that join

@@ -83,5 +83,5 @@ One mapping for a whole file was a wrong guess. Its two sides differ in shape, a
 | **A set of modules, and a set of positions** | At most 56 bytes for 352 frames. It unpacks every pair of the two: 16 modules with a frame each make 256 of 5,632 |
 
 One clipped pixel a train took 0.2.0's `fetch` from 1.2 to 7.4 CPU-seconds (`bench/clipped --trains 8`, on a busy machine). Now it changes the time by −6% to +3%,
-which is noise, and one in each module by −2% to +4% ([the figures](../docs/performance.md#saturated-pixels)). A pixel that clips in every frame still makes `fetch`
+which is noise, and one in each module by −2% to +4% ([the figures](measurements.md#saturated-pixels)). A pixel that clips in every frame still makes `fetch`
 2.3 to 2.5 times slower. Only the pixels' own positions, stored with each frame, would end that.

@@ -39,3 +39,18 @@ they are short of room. One slow or paused front-end costs only its own module.
 A node that wakes from a pause sees all its timers expired before it has read its sockets, and
 would declare every peer dead. Timeouts therefore run on `AwakeClock`, which advances by at most
 100 ms between two readings.
+
+## The choice in full, after 0.4.0
+
+`T` is `recovery.takeover_s`.
+
+The front-ends have no time to discuss it. So module 0's chooses, and the builder's claim tells the others. If no claim has come after `T / 4`, or longer on slow links, they choose too, by the same rule.
+
+Builders take turns. A train's *owner* is builder `train × stride mod builders`. The stride is the first number from `3 × builders / 8` that shares no factor with `builders`, so successive trains avoid neighbours in a rack.
+Each builder also sends a *quote*: its time to take in a train, its backlog, and whether it has memory left.
+
+1. Consider the builders that are idle, or would have the train in before it leaves the buffer.
+2. Keep those that would finish within `T` of the quickest.
+3. Take the owner, or else the next in an order that all front-ends share. If there is none, the fragments wait, oldest first.
+
+A builder's time leaves out its waits for slow or silent front-ends. After 10 s without a train it is assumed to be quick, so that it gets measured again. Front-ends that are short of room prefer measured builders.

@@ -2,7 +2,7 @@
 
 A hall of several hosts had every port open to anyone. It needed three ranks that servers enforce, with
 no cost for each byte of detector data, and without breaking halls that are started from a shared folder
-with nothing but a TOML file. The figures are in [docs/performance.md](../docs/performance.md#credentials).
+with nothing but a TOML file. The figures are in [measurements.md](measurements.md#credentials).
 
 ## Links: a signed challenge
 

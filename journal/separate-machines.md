@@ -221,7 +221,7 @@ train first should drain the buffer faster than it fills, and has not been tried
 ## The whole hall at full size
 
 Everything above is about 0.1.0 on scale models. These runs had 738 MB trains on 78 machines, after packing, large grants and promised
-finish times had gone in. Today's figures are in [the manual](../docs/performance.md#the-hall-on-separate-machines). All 200 trains were
+finish times had gone in. Later figures are in [measurements.md](measurements.md#the-hall-on-separate-machines). All 200 trains were
 complete in each of these runs, at 7.38 GB/s.
 
 | Set of machines | Code | p50; p99 (s) | CPU-s per GB | What we learnt |
@@ -370,7 +370,7 @@ The eight front-ends and storage nodes that lost the most CPU time to their host
 |---|---|---|---|---|---|
 | Trainline, bright frames | 4.43 | 120 of 120 | 1.95; 3.38; 4.76 | Yes | 2.14 |
 | Trainline, 8 storage nodes | 4.06 | 110 of 110 | 1.33; 2.65; 2.79 | Yes | 1.37 |
-| [The peer](../docs/performance.md#cpu), with the same front-end memory | 5.17 | 140 of 140 | 2.16; 3.87; 3.92 | Yes | 2.27 |
+| [The peer](measurements.md#cpu), with the same front-end memory | 5.17 | 140 of 140 | 2.16; 3.87; 3.92 | Yes | 2.27 |
 | | 6.27 | 170 of 170 | 2.43; 3.76; 4.37 | Yes | 2.20 |
 | | 7.38 | 157 of 200 | 2.60; 3.78; 4.10 | No | 2.14 |
 

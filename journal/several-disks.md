@@ -10,7 +10,7 @@ A storage node had one disk, so a disk's fault was a node's fault, and one disk'
 | **The table names nodes, and `src/drivers/disks` spreads files beneath `Shelf`** | Chosen. To the node, a lost disk is some lost files, which repair already brings back. Builders and the catalog know nothing of disks |
 
 When one of 4 disks died during a run in `test_several_disks.py`, the node rebuilt 1,374,496 bytes of the 1,377,180 that it had written there.
-[performance.md](../docs/performance.md#several-disks) has the speed. The simulator replaces `Shelf`, so it sees none of this code: only unit and system tests do.
+[measurements.md](measurements.md#several-disks) has the speed. The simulator replaces `Shelf`, so it sees none of this code: only unit and system tests do.
 
 ## Within a node
 

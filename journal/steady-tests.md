@@ -41,3 +41,24 @@ Linux shares the processor by session here, so `nice` does not rank one shell's 
 ## An added node that stands in
 
 A test said that a storage node which is added on the same disks gets no file of the open range. A model paused three of the other four for 1.2 s, and the node got five: a train needs two nodes. The test now allows that if a builder has logged that it parked pieces.
+
+## Before 0.5.0
+
+After the redesigns, about one of the 1,640 system tests failed in each run, and seldom the same one twice. Three whole runs and a part of one, at a load of 90 to 490, were examined failure by failure, and the new tests were read for races.
+Forcing a suspected order with a pause found more than repeating a test did. The causes are in `bugs/`, and [another model checked each changed test](check-of-steadied-tests.md). Three kinds had nothing to do with the test that showed them:
+
+| Kind | Evidence | Remedy |
+|---|---|---|
+| Linux shares the processors among sessions. Each node is one, but all of pytest's workers had one between them, with their detectors and clients | On a full machine a worker waited 5 to 7 times as long as it ran. With its own session it was 1.8 times, in one sample at a somewhat lower load | Each worker calls `setsid` |
+| A strict expected failure of a bug that shows only most of the time | Repair met its aim in 2 of 32 trials | It must do so six times in a row |
+| An input that depends on the train ID, and so on the time of day | A replayed "dark" run had photons about one time in five | The source is dark |
+
+The last looked like a hang under load, and was first taken for one. A timeout should quote the last answer that it got.
+Making the suite cheaper was tried only as far as a profile, which was flat: no function had over 2%, and loading shared libraries had 3%. As many tests run at once as before.
+
+Two tests still failed afterwards, in a run beside the check of the promises. Each had failed before at a load over 250. Neither the tests nor the product were changed for them.
+
+| Test | Load | What is known |
+|---|---|---|
+| `test_150_percent_of_capacity_for_60_s[storage]` | 100 | It saved 89% of its capacity, where 90% is promised. One of the equally capped nodes had been found slow, as in known issues 3.2 and 3.3. Ten trials on a quieter machine gave 93% to 98.5% |
+| `test_a_slow_node_is_named_and_the_run_goes_round_it` | 410 | A capped link was called a slow disk. The shared disk may really have been slow. This was not traced |

@@ -52,3 +52,19 @@ PYTHONPATH=python TRAINLINE=build/bin/trainline build/venv/bin/python \
 
 That also checks every pixel. At b41d440 it gave 35 extra attempts, 53 parkings and a p99 of 3.7 s
 under noise, and 1.07 s for a killed builder and 1.27 and 1.39 s for stopped ones.
+
+## The thresholds, after 0.4.0
+
+`T` is `recovery.takeover_s`. These are the remedies for a builder that fails.
+
+| Remedy | When | Then |
+|---|---|---|
+| Takeover | It declines, loses its link, cannot hear a front-end, or is silent for `T` (up to `3 T` on full links). Or storage takes other trains but not its one, for its intake time plus `2 T` | Another builder gets the train |
+| Race | It needs over half of the buffer's time, or twice the usual time and at least `3 T`, and another is twice as quick. Never while the buffer overflows | Both try, and the one that falls behind gives up |
+| Copy | The train may leave the buffers unsaved, as when storage stalls or a front-end is late | An idle builder takes it in too, and stores it if the first fails or takes twice the usual time |
+
+One TCP timeout spoils a promise for a moment, so a race needs promises that stay late for a sixteenth of the buffer's time. An attempt that later trains overtake is judged by its progress instead.
+Copies are pulled after all other trains, and give up their memory to them.
+
+A coordinator that misses a builder may itself be cut off. It then needs the word of enough storage nodes if it also misses all front-ends, most storage nodes, or a front-end and enough storage nodes to save a train.
+It decides nothing while it hears no front-end and no builder, and storage does hear a builder.

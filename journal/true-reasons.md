@@ -104,3 +104,40 @@ In three cases the check was wrong:
 
 And it was too lenient. "No builder saved it in time" was excused by any builder's cut from any one control node, and both it and "overload" by any fault of any one control
 node. These now count only around a run's start, and for a builder only if it followed that node. Later on it takes a majority of the control nodes.
+
+## The last node of a machine
+
+Seeds 16923 and 71340 of `--machines` at cb2b4cf were listed as `trace` blaming storage wrongly. Replayed at that commit, both tell one story, and the reason was true.
+Some nodes were down, the disk of another hung, and the two that worked shared a machine. A builder does not go round a slow node if the train would then survive less.
+It waits for the coordinator to call that node stalled, which takes 3 s, and both seeds had drawn a `patience_s` of 2.
+
+The check knew only the floor, which the two working nodes met. It now also accepts that the train would have survived less without the failed nodes that it was offered to.
+Where the aim is the floor, that is the old rule. `Machines.StorageIsBlamedForTrainsThatWaitInVainForTheLastNodeOfOne` failed the old check on 5 of 5 seeds.
+
+The builder could instead settle for the floor just before its patience ends. That was not built: a machine that is only overloaded would then
+leave trains exposed, and with the default patience a hung one costs no train (`Machines.OneWhoseDisksHangCostsNoTrain`).
+
+## Overload as the default
+
+`overload` is what a front-end says when it knows no better. Two system tests failed now and then on that, on a crowded machine. Scripts with random timing then showed five cases.
+
+| When | Why it was untrue | Now |
+|---|---|---|
+| The buffer was full of trains that a builder held, and then a cut began | A silent builder's trains cannot be evicted after 0.3 s, but a cut is certain only after 0.9 s. New fragments were shed in between | A buffer that overflows without being pressed, while an answer is overdue, says "no builder saved it in time" |
+| The control nodes came back over `buffer_s` after the front-ends | Those then had a buffer's worth at once. If the next trigger came before a builder had taken one in, a train was shed | "The front-end heard of the run too late", while any of that backlog is in the buffer |
+| The builders came back later still | Catching up drops all unanswered questions, and so hid that there was no link | Having no link needs no question |
+| A front-end paused in a cut | Likewise | It stays in doubt until a builder answers |
+| A front-end with few slots paused as a cut healed (`--storms` 109375). This one said "could reach no builder" | So few trains never showed as catching up | The two clocks show the pause |
+
+| Script | Seeds with an overload before | After |
+|---|---|---|
+| Storage stalls, then a cut. In every second seed, also a pause | 21 of 80 | 10 of 300, each with a pause of over 0.9 s |
+| The roles restart up to 6 s apart | 8 of 80 | 1 of 300 |
+
+In the first script, 3 of 300 seeds with a pause blame the builder, as they did before. What is left is known issue 3.45.
+
+On real processes, with the control nodes started late, 5 of 24 restarts had an untrue overload before, and none of 48 after.
+
+The first remedy left a gap, and `test_cut_off_builder.py` still failed 2 of 12 times. Claims lapse about 0.1 s before a cut is certain, and the buffer then counts as pressed. That moment now counts as doubt too.
+
+**A wrong guess:** that only the trains from before the word of the run are lost to it. Builders often have those under way, and a newer one is refused instead.

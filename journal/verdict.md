@@ -55,3 +55,19 @@ included. The extra hop does not show beside the 0.63 s that a real train spends
 - A snapshot holds about 40 bytes for each range of 256 trains, so the catalog is not quite flat:
   a 12-hour shift adds about 70 KB until its run is deleted.
 - `decided_at` is stamped when the entry is appended, one etcd commit before anyone can see it.
+
+## A late verdict and a lesser attempt
+
+A stored train whose verdict is a lease late is built again. If front-ends are cut off by then, the second attempt has fewer modules, and its verdict can come first.
+Front-ends told such an attempt that it was surplus, but a builder goes by their majority. With two of three cut off, the train was called partial under 5 of 5 seeds (`tests/sim/late_verdict_test.cpp`).
+
+| Option | Against |
+|---|---|
+| Let a better verdict replace a worse one | A verdict would no longer be final |
+| Hold the lesser attempt back, as when it is outbid | It keeps a train's memory, and goes ahead once the last front-end is cut off too |
+| **Tell it how many modules are stored, before it gets any byte. It ends if it cannot have as many** | The train may wait to be adopted |
+
+A builder repeats its stored claims over a new link, since a front-end that lost them with the old one would offer the train as new.
+If no front-end that takes part can hear from the first builder, that one is as good as dead, and its train is not saved.
+
+The first version never decided a train whose first builder had died. Each lesser attempt began before the last had ended, so the front-end never let go of its fragment. They now take turns.

@@ -128,3 +128,26 @@ Beside a run at 85%, a refill can take minutes. The benchmark used to record unt
 
 Another model tried four trains in place of one on real processes, with four nodes whose links were 71% full, at a load average of about 50. In 27 s a refill got back 3.4 to 6.7 s of its share with one, and 5.1 to 9.8 s with four (four runs each). The link had 11 s to spare.
 But the slowest train took 0.28 to 0.38 s with one, and 0.30 to 0.82 s with four, so it was not kept. Repair seemed to pause for 10 s at a time, which was a wrong lead: `repaired_bytes` rises only when a pass ends. `tests/system/test_known_storage.py` has the expected failure.
+
+## The shares, after 0.4.0
+
+| Shared | While trains are coming in |
+|---|---|
+| The disk | One short read at a time, in gaps between writes. With no gaps, a sixteenth of the time |
+| The link out | Grants to builders must not queue, so data goes in slices: what the trains bring in 5 ms, or 128 KiB |
+| The link in | Repair gets the gaps between trains, and most of what slow builders leave. With neither, it gets a twelfth of the link, and down to a fiftieth as builders queue up |
+| Memory | Readers share 48 pieces of read-ahead. One that has none gets one more, so paused readers hold up nobody |
+| Room | See [full disks](../docs/operations/full-disks.md#what-recording-leaves-free) |
+
+## Rebuilds that nobody needs any more
+
+`NodesThatDieInTurnLeaveNoSealingBehind` began to fail on 4 of 13 seeds after changes that touch no repair. While a node is dead, a range is placed without it, and the others begin to rebuild its pieces.
+When it returns, the range is placed anew, but the rebuilds that had been ordered went on. A node whose link the run fills has only a trickle for repair. It spent that on 16 pieces for each such train, while the four pieces that the seal awaited took 35 s.
+
+| Change | Of the test's five seeds |
+|---|---|
+| None | 2 pass |
+| A rebuild is dropped once its range's placement changes, and its asker does not then do it alone. The version is noted at the next tick | 4 pass: a job that came just before the change was given the new version |
+| The version is noted when the job comes | 5 pass, and 8 further seeds |
+
+Not tried: sending the version in the order, which would also catch an order that arrives just after the change.

@@ -115,7 +115,7 @@ configure() {
 compile() {
   local folder=$1
   shift
-  flock "$folder" cmake --build "$folder" -j "$(job_count)" --target "${@:-all}" >&2
+  flock "$folder" cmake --build "$folder" -j "$(job_count)" --target "${@:-all}" -- -k 20 >&2
 }
 
 # Makes build/venv hold what scripts/requirements.txt lists.
@@ -168,6 +168,15 @@ run_ctest() {
     untimed) part=(--label-regex untimed) ;;
     timed) part=(--label-exclude untimed) ;;
   esac
-  ctest --test-dir "$1" -j "$(nproc)" --output-on-failure --no-tests=error --timeout 1200 \
-    "${part[@]}" "${@:2}"
+  ctest --test-dir "$1" -j "${CTEST_PARALLEL_LEVEL:-$(nproc)}" --output-on-failure \
+    --no-tests=error --timeout 1200 "${part[@]}" "${@:2}"
+}
+
+# run_pytest FOLDER [PYTEST_OPTION...]
+# Each test runs a small hall, which mostly waits for the beam and averages half a core.
+run_pytest() {
+  local cores
+  cores=$(nproc)
+  build/venv/bin/python -m pytest -ra -n "$((cores < 16 ? cores / 2 + 1 : cores * 2 / 3))" \
+    --dist worksteal --timeout 1200 "$@"
 }

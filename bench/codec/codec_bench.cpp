@@ -14,10 +14,10 @@
 
 #include "base/crc.h"
 #include "library_encoder.h"
-#include "processing/calibrator.h"
-#include "processing/constants.h"
-#include "processing/galois.h"
+#include "processing/calibration/constants.h"
+#include "processing/parity/galois.h"
 #include "processing/piece.h"
+#include "processing/reading/calibrator.h"
 #include "sources/synthetic.h"
 
 namespace trainline {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "input/open_frames.h"
-#include "processing/constants.h"
+#include "processing/calibration/constants.h"
 #include "processing/piece.h"
 
 namespace trainline::peer {

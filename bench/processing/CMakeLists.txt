@@ -7,5 +7,8 @@ target_link_libraries(bench_processing PRIVATE trainline_builder trainline_sourc
 add_executable(bench_packing packing_bench.cpp)
 target_link_libraries(bench_packing PRIVATE trainline_processing trainline_sources)
 
+add_executable(bench_spots spots_bench.cpp)
+target_link_libraries(bench_spots PRIVATE trainline_processing)
+
 add_executable(bench_stages stages_bench.cpp)
 target_link_libraries(bench_stages PRIVATE trainline_processing benchmark::benchmark)

@@ -14,9 +14,9 @@
 #include "base/crc.h"
 #include "base/frame_sum.h"
 #include "base/stream_copy.h"
-#include "processing/constants.h"
-#include "processing/difference_meter.h"
-#include "processing/packing.h"
+#include "processing/calibration/constants.h"
+#include "processing/calibration/difference_meter.h"
+#include "processing/packing/packing.h"
 #include "processing/piece.h"
 #include "sources/synthetic.h"
 
@@ -54,7 +54,8 @@ struct Trial {
   Cost& cost;
   Bytes staging = Bytes::allocate(2 * kFrame);
   Bytes message = Bytes::allocate(kMessageBytes);
-  Corrector corrector{kShape, module, constants, Processing::offset, {}, {}, path};
+  Corrector corrector{kShape, module, constants, Processing::offset, {.common_mode = false},
+                      {},     path};
   ChunkEncoder encoder{path};
   Bytes piece = Bytes::allocate(PieceWriter::buffer_bytes(kShape));
   std::size_t piece_size = 0;

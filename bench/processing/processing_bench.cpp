@@ -6,7 +6,7 @@
 
 #include "base/frame_sum.h"
 #include "builder/assembly.h"
-#include "processing/constants.h"
+#include "processing/calibration/constants.h"
 #include "sources/synthetic.h"
 
 namespace trainline {

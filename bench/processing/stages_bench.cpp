@@ -5,8 +5,8 @@
 
 #include <random>
 
-#include "processing/corrector.h"
-#include "processing/stage_renewal.h"
+#include "processing/calibration/corrector.h"
+#include "processing/calibration/stage_renewal.h"
 
 namespace trainline {
 namespace {

@@ -7,8 +7,8 @@
 #include <fstream>
 #include <random>
 
-#include "files/disk_shelf.h"
 #include "files/names.h"
+#include "files/store/disk_shelf.h"
 #include "processing/piece.h"
 
 namespace trainline {

@@ -29,6 +29,7 @@ class TestPattern final : public trainline::sources::Source {
       std::this_thread::sleep_until(Clock::time_point(trigger * period_));
       const std::uint64_t train = id_offset_ + trigger;
       sink.expect(train, frames_);
+      sink.describe(train, trigger * frames_, trigger * period_);
       for (unsigned position = 0; position < frames_; ++position) {
         const std::span<std::uint16_t> pixels = sink.room();
         std::iota(pixels.begin(), pixels.end(), static_cast<std::uint16_t>(train + position));

@@ -11,7 +11,8 @@ using namespace trainline::stages;
 
 class RadialProfile : public Stage {
  public:
-  explicit RadialProfile(const Setup& setup) : sum_(std::size_t{setup.rows} * setup.cols) {
+  explicit RadialProfile(const Setup& setup)
+      : sum_(std::size_t{setup.rows} * setup.cols), good_(sum_.size()) {
     const double bins = setup.number("bins", 64);
     if (bins < 1 || bins > kMostValues) throw std::invalid_argument("bins must be from 1 to 512");
     bins_ = static_cast<std::size_t>(bins);
@@ -34,15 +35,18 @@ class RadialProfile : public Stage {
     for (const unsigned module : train.modules) {
       // Adding up the frames first is many times faster than binning each.
       std::ranges::fill(sum_, 0);
+      std::ranges::fill(good_, 0);
       for (unsigned position = 0; position < train.frames; ++position) {
         const auto frame = train.frame(module, position);
-        for (std::size_t i = 0; i < frame.size(); ++i) sum_[i] += frame[i];
+        for (std::size_t i = 0; i < frame.size(); ++i) {
+          const bool is_good = frame[i] != kMasked;  // Each frame has its own mask.
+          sum_[i] += is_good ? frame[i] : 0;
+          good_[i] += is_good ? 1 : 0;
+        }
       }
-      const auto first = train.frame(module, 0);
-      for (std::size_t i = 0; i < first.size(); ++i) {
-        if (first[i] == kMasked) continue;
+      for (std::size_t i = 0; i < sum_.size(); ++i) {
         adu[bin_[i]] += sum_[i];
-        pixels[bin_[i]] += train.frames;
+        pixels[bin_[i]] += good_[i];
       }
     }
     std::vector<float> profile(bins_);
@@ -56,6 +60,7 @@ class RadialProfile : public Stage {
   std::size_t bins_ = 0;
   std::vector<unsigned> bin_;  // Of each pixel.
   std::vector<std::int32_t> sum_;
+  std::vector<std::int32_t> good_;  // How many frames are in each sum.
 };
 
 TRAINLINE_STAGE_PLUGIN(RadialProfile)

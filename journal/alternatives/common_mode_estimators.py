@@ -21,7 +21,7 @@ Estimator = Callable[[Array], Any]
 PHOTON, NOISE, PIXELS, CHIPS = 66, 9.5, 4096, 600
 FLUXES = [0.01, 0.1, 0.5, 1, 2, 5, 7, 10, 20, 50]
 BINDING = """
-#include "processing/common_mode.h"
+#include "processing/calibration/common_mode.h"
 extern "C" int estimate(const short* values, double photon) {
   return trainline::common_mode_of(trainline::SimdPath::portable, {values, 64, 64, 64}, photon);
 }

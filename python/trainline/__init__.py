@@ -6,9 +6,10 @@ from .driver import Driver, Property, Refusal, Setting, Target, command
 from .errors import Failed, Interrupted, Invalid, Refused, TrainlineError, Unknown
 from .hall import Hall, connect
 from .reader import FetchedRun, open_run
-from .records import CommandRecord, Difference, LedgerRow, Reading, Value
+from .records import CommandRecord, Difference, LedgerRow, Reading, SourceRow, Value
 from .run import Run
 from .server import Server, serve
+from .source import Receipt, Source
 from .stream import Stream, Train
 from .subscription import Subscription
 
@@ -27,11 +28,14 @@ __all__ = [
     "LedgerRow",
     "Property",
     "Reading",
+    "Receipt",
     "Refusal",
     "Refused",
     "Run",
     "Server",
     "Setting",
+    "Source",
+    "SourceRow",
     "Stream",
     "Subscription",
     "Target",

@@ -295,6 +295,15 @@ class Live(Signal):
                 self._changed.notify_all()
 
 
+def _label_in(document: dict[str, Any], name: str) -> Any:
+    value = document.get(name)
+    if isinstance(value, dict):
+        value = value.get("name", value)
+    return (
+        int(value) if name == "proposal" and isinstance(value, str) and value.isdecimal() else value
+    )
+
+
 class Detector:
     """Records one run for a whole scan. Each step names the `trains` trains after its trigger.
 
@@ -323,6 +332,7 @@ class Detector:
         self._allow_lost = allow_lost
         self._run_options = run_options
         self._staged = False
+        self._labels: dict[str, Any] | None = None  # Those that a scan has given the run.
         self._changed = threading.Condition()
         self._verdicts: dict[int, LedgerRow] = {}
         self._ended: Exception | None = None
@@ -334,7 +344,7 @@ class Detector:
 
     def stage(self) -> list[Self]:
         self.run = self._hall.start_run(**self._run_options)
-        self._staged = True
+        self._staged, self._labels = True, None
         self._clock_ahead = _core.clock_ahead(self._hall._config)
         self._verdicts, self._ended, self._next = {}, None, self.run.first_train
         self._follower = threading.Thread(target=self._follow, args=(self.run,), daemon=True)
@@ -353,15 +363,18 @@ class Detector:
 
     def take_labels(self, kind: str, document: dict[str, Any]) -> None:
         """After `RE.subscribe(detector.take_labels)`, a scan's metadata `sample`, `proposal` and
-        `comment` label its run. One that cannot be a label only gives a warning."""
+        `comment` label its run. One that cannot be a label only gives a warning.
+
+        If a plan stages the detector once for several scans, one with other labels gets a new run.
+        """
         if kind != "start" or not (self._staged and self.run):
             return
-        for name in ("sample", "proposal", "comment"):
-            value: Any = document.get(name)
-            if isinstance(value, dict):
-                value = value.get("name", value)
-            if name == "proposal" and isinstance(value, str) and value.isdecimal():
-                value = int(value)
+        labels = {name: _label_in(document, name) for name in ("sample", "proposal", "comment")}
+        if self._labels not in (None, labels):
+            self.unstage()
+            self.stage()
+        self._labels = labels
+        for name, value in labels.items():
             try:
                 if value is not None:
                     self.run.edit(**{name: value})

@@ -2,6 +2,7 @@ import json
 import math
 import time
 import uuid
+import warnings
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import cached_property
@@ -61,7 +62,12 @@ class Action:
         ):
             if time.monotonic() >= deadline:
                 raise TimeoutError(f"{self._what} is still underway")
+        self._conclude(outcome)
+
+    def _conclude(self, outcome: tuple[int, str, str]) -> None:
         check(outcome)
+        if caveat := outcome[2]:
+            warnings.warn(f"{self._what}: applied, but {caveat}", stacklevel=3)
 
     def __repr__(self) -> str:
         return f"<{self._what}: {(self._receipt.ended(0) or self._receipt.applied())[1]}>"
@@ -216,7 +222,8 @@ class Device:
         if name.startswith("_"):
             super().__setattr__(name, value)
         else:
-            check(self.set(name, value)._receipt.secured())
+            action = self.set(name, value)
+            action._conclude(action._receipt.secured())
 
     def __dir__(self) -> list[str]:
         try:

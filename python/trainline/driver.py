@@ -5,6 +5,7 @@ import operator
 from collections.abc import Callable, Sequence
 from dataclasses import KW_ONLY, dataclass
 from functools import partial
+from numbers import Integral, Real
 from typing import Any, ClassVar, TypeVar
 
 from . import _core
@@ -14,13 +15,38 @@ _Method = TypeVar("_Method", bound=Callable[..., Any])
 _Ends = tuple[float, float]
 
 _ANY = (-math.inf, math.inf)
+
+
+# Each gives None, which is unknown, for a value that its type would turn into another.
+
+
+def _as_integer(value: Any) -> int | None:
+    if isinstance(value, Real) and not isinstance(value, Integral):
+        return int(float(value)) if float(value).is_integer() else None
+    return operator.index(value)
+
+
+def _as_boolean(value: Any) -> bool | None:
+    if isinstance(value, str | bytes) or (isinstance(value, Real) and _as_integer(value) is None):
+        return None
+    return bool(value)
+
+
+def _as_text(value: Any) -> str:
+    return value.decode(errors="replace") if isinstance(value, bytes | bytearray) else str(value)
+
+
+def _as_numbers(value: Any) -> list[float] | None:
+    return None if isinstance(value, str) else [float(number) for number in value]
+
+
 # In the order of the server's own types, after "unknown".
 _CONVERSIONS: dict[type, Callable[[Any], Any]] = {
-    bool: bool,
-    int: operator.index,
+    bool: _as_boolean,
+    int: _as_integer,
     float: float,
-    str: str,
-    list: lambda numbers: [float(number) for number in numbers],
+    str: _as_text,
+    list: _as_numbers,
 }
 
 

@@ -1,3 +1,5 @@
+import os
+import threading
 import time
 import warnings
 from collections.abc import Iterable, Mapping
@@ -9,6 +11,7 @@ from .device import Action, Device, _plain
 from .errors import Invalid, TrainlineError, check
 from .records import Difference, Reading, Value
 from .run import Run, labels_of, pulse_list
+from .source import Source
 from .stream import Frames, Stream
 from .subscription import Subscription
 
@@ -35,6 +38,9 @@ class Hall:
         self._file = config
         self._config = _core.Config(config)
         self._core = _core.Devices(self._config)
+        self._path = os.path.abspath(config)
+        self._sources: dict[str, Source] = {}
+        self._sources_lock = threading.Lock()
         self._locks: dict[str, str] = {}
         self._unreleased_locks: dict[str, str] = {}  # Only another `unlock` names these.
         self._locked_blocks: list[tuple[str, str]] = []  # The device and lock of each open one.
@@ -106,7 +112,7 @@ class Hall:
         """The newest train triggered at a Unix time, or now by this machine's clock."""
         # A trigger's time, cut to microseconds and held in a float, still names its own train.
         nanoseconds = time.time_ns() if at is None else int(at * 1e9) + 1500
-        return self._config.beat().train_at(nanoseconds)
+        return self._config.beat_at(nanoseconds).train_at(nanoseconds)
 
     def start_run(
         self,
@@ -114,22 +120,29 @@ class Hall:
         *,
         dark: bool = False,
         processing: Literal["raw", "offset", "photons"] | None = None,
-        keep: Literal["all", "hits"] = "all",
+        keep: Literal["all", "hits", "spots"] = "all",
+        also_keep: float | None = None,
         pulses: Iterable[int] | None = None,
         cells: Iterable[int] | None = None,
         sample: str | None = None,
         proposal: int | None = None,
         comment: str | None = None,
+        sources: Iterable[str] | None = None,
     ) -> Run:
         """Without `trains`, the run lasts until `stop_run`.
 
         `pulses` are the IDs of the pulses that each train has, and `cells` their memory cells.
+        `also_keep` is the percentage of all frames that is kept whatever they hold.
+        `sources` are those of the `[[sources]]` to record: by default all, or none in a dark run.
         """
         if trains is not None and not 1 <= trains <= 10**9:
             raise Invalid("a run has from 1 to 1,000,000,000 trains")
         labels = labels_of(sample, proposal, comment)
         ids, in_cells = pulse_list("pulses", pulses), pulse_list("cells", cells)
-        run = _core.start_run(self._config, trains, dark, processing, keep, labels, ids, in_cells)
+        chosen = None if sources is None else _names(sources)
+        run = _core.start_run(
+            self._config, trains, dark, processing, keep, labels, ids, in_cells, also_keep, chosen
+        )
         return Run._of(self._config, run)
 
     def stop_run(self, number: int | None = None) -> Run | None:
@@ -146,6 +159,15 @@ class Hall:
 
     def run(self, number: int) -> Run:
         return Run._of(self._config, _core.run(self._config, number))
+
+    def source(self, name: str, *, memory_gb: float = 1) -> Source:
+        """One of the `[[sources]]`, to hand in its arrays. Until that is closed, each call gives
+        the same one. It keeps up to `memory_gb` of trains that are not saved yet."""
+        with self._sources_lock:
+            if name not in self._sources or self._sources[name].closed:
+                config = _core.Config(self._path)  # The source may be new, or reshaped.
+                self._sources[name] = Source(config, name, memory_gb, self.timeout)
+            return self._sources[name]
 
     def stream(
         self,

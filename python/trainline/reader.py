@@ -1,10 +1,11 @@
-"""Reads the frames of a fetched run, with no hall."""
+"""Reads the frames and arrays of a fetched run, with no hall."""
 
 import math
 import operator
 import os
 import warnings
 import weakref
+from bisect import bisect_left
 from collections import deque
 from collections.abc import Callable, Iterable
 from functools import cached_property
@@ -45,6 +46,13 @@ class FetchedRun:
         self._frame_shape = (rows, cols)
         self._stored_shape = (rows, cols) if planes == 1 else (planes, rows, cols)
         self._identity, is_fetched, gaps = self._reader.standing()
+        self.sources: dict[str, tuple[int, ...]] = {}
+        """The further sources, each with the IDs of the trains that it has, rising."""
+        for reader in self._reader.open_sources():
+            name, _, held, is_whole, lacking = reader.facts()
+            self.sources[name] = tuple(held)
+            is_fetched = is_fetched and is_whole
+            gaps += [it.replace("all modules", name, 1) for it in lacking]
         self.gaps = tuple(gaps)
         """A sentence for each stretch of trains whose files are missing or damaged."""
         self.complete = bool(is_fetched) and not gaps
@@ -68,7 +76,8 @@ class FetchedRun:
             )
 
     def __getstate__(self) -> dict[str, Any]:
-        return {name: it for name, it in vars(self).items() if name not in ("_reader", "_spare")}
+        local = ("_reader", "_source_readers", "_spare")
+        return {name: it for name, it in vars(self).items() if name not in local}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         vars(self).update(state, _spare=deque(maxlen=1))
@@ -98,16 +107,19 @@ class FetchedRun:
         train: int,
         modules: Iterable[int] | None = None,
         calibrated: bool = False,
+        *,
+        out_of_step: bool = False,
     ) -> NDArray[Any]:
         """One train as (frames, modules, rows, cols): the stored values, or float32 photons with
-        NaN for bad pixels. A module that the train lacks is 0, or 65535 in counts, or NaN."""
+        NaN for bad pixels. A module that the train lacks is 0, or 65535 in counts, or NaN.
+        So is one whose frames may be of another trigger, unless `out_of_step` asks for them."""
         chosen = self.modules if modules is None else tuple(modules)
         frame_shape = self._frame_shape if calibrated else self._stored_shape
         stored_type = "int16" if self.processing == "offset" else "uint16"
         dtype = np.dtype("float32" if calibrated else stored_type)
 
         def read(reader: _core.RunReader) -> NDArray[Any]:
-            stored = self._locate(train, chosen, reader)
+            stored = self._locate(train, chosen, reader, out_of_step)
             out = self._allocate((len(stored.positions), len(chosen), *frame_shape), dtype)
             reader.read(stored, out, self._threads or len(os.sched_getaffinity(0)))
             if stored.is_described:
@@ -116,6 +128,39 @@ class FetchedRun:
             return np.full((count, *out.shape[1:]), np.nan if calibrated else 0, dtype)
 
         return self._ask(read)
+
+    def arrays(self, source: str, train: int) -> dict[str, NDArray[Any]] | None:
+        """What a further source handed in for one train, or None if the folder has nothing."""
+        if source not in self.sources:
+            raise Invalid(f"the folder has no source {source!r}, only {list(self.sources)}")
+        held = self.sources[source]
+        place = bisect_left(held, train)
+        if held[place : place + 1] != (train,):
+            return None
+        try:
+            return self._read_arrays(source, held[place])
+        except Failed:  # A fetch may have moved the train into a longer file.
+            vars(self).pop("_reader", None)
+            vars(self).pop("_source_readers", None)
+            return self._read_arrays(source, held[place])
+
+    @cached_property
+    def _source_readers(self) -> "dict[str, tuple[_core.SourceReader, _core._ArraySpecs]]":
+        readers = {}
+        for reader in self._reader.open_sources():
+            name, specs, *_ = reader.facts()
+            readers[name] = (reader, specs)
+        return readers
+
+    def _read_arrays(self, source: str, train: int) -> dict[str, NDArray[Any]]:
+        reader, specs = self._source_readers.get(source, (None, []))
+        found = reader.read(train) if reader else []
+        if not found:
+            raise Failed(f"{self.folder} has lost train {train} of {source}")
+        return {
+            key: np.frombuffer(data, kind).reshape(shape)
+            for (key, kind, shape), data in zip(specs, found, strict=True)
+        }
 
     def positions(self, train: int) -> tuple[int, ...]:
         """Each stored frame's position in its train. They have gaps if the run kept only hits."""
@@ -142,6 +187,11 @@ class FetchedRun:
         stored = self._ask(lambda reader: self._locate(train, self.modules, reader))
         return tuple(stored.missing_modules)
 
+    def out_of_step_modules(self, train: int) -> tuple[int, ...]:
+        """The missing modules whose frames were kept, though they may be of another trigger."""
+        stored = self._ask(lambda reader: self._locate(train, self.modules, reader, True))
+        return tuple(it for it in self.missing_modules(train) if it not in stored.missing_modules)
+
     def _allocate(self, shape: tuple[int, ...], dtype: np.dtype[Any]) -> NDArray[Any]:
         """Fresh pages cost half as much as decoding into them, so it reuses the memory of results
         that nobody refers to any more."""
@@ -159,14 +209,18 @@ class FetchedRun:
         return flat.reshape(shape)
 
     def _locate(
-        self, train: int, modules: tuple[int, ...], reader: _core.RunReader
+        self,
+        train: int,
+        modules: tuple[int, ...],
+        reader: _core.RunReader,
+        out_of_step: bool = False,
     ) -> _core.StoredTrain:
         if not 0 <= operator.index(train) < 2**64:
             raise Invalid(f"{train} is not a train ID")
         for module in modules:
             if module not in self.modules:
                 raise Invalid(f"the folder has no module {module!r}, only {list(self.modules)}")
-        return reader.locate(train, modules)
+        return reader.locate(train, modules, out_of_step)
 
 
 def open_run(

@@ -29,9 +29,15 @@ class Difference(NamedTuple):
 
 class LedgerRow(NamedTuple):
     train_id: int
-    outcome: Literal["complete", "partial", "lost"]
+    outcome: Literal["complete", "partial", "lost", "unused"]
     missing_modules: tuple[int, ...]
     reason: str
     frames: int
     triggered_at: float
     decided_at: float
+
+
+class SourceRow(NamedTuple):
+    train_id: int
+    outcome: Literal["stored", "missing"]
+    reason: str

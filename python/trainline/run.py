@@ -12,7 +12,7 @@ from typing import Any, Literal, Self
 
 from . import _core
 from .errors import Failed, Invalid
-from .records import LedgerRow
+from .records import LedgerRow, SourceRow
 
 _MOST_PULSES = 2700
 
@@ -86,7 +86,9 @@ class Run:
     ) -> Self:
         """Changes the labels that are given. An empty text, or 0, removes one."""
         labels = labels_of(sample, proposal, comment)
-        return self._update(_core.edit_labels(self._config, self.number, labels))
+        edited = self._of(self._config, _core.edit_labels(self._config, self.number, labels))
+        self.sample, self.proposal, self.comment = edited.sample, edited.proposal, edited.comment
+        return self
 
     def wait(self) -> Self:
         """Returns when every train has its verdict and the files are sealed."""
@@ -97,6 +99,11 @@ class Run:
         rows: list[tuple[Any, ...]] = []
         _core.ledger(self._config, self.number, False, rows.extend, None)
         return [LedgerRow(*row) for row in rows]
+
+    def source_ledgers(self) -> dict[str, list[SourceRow]]:
+        """For each further source, the verdicts so far on the trains for which it is due."""
+        found = _core.source_ledgers(self._config, self.number)
+        return {name: [SourceRow(*row) for row in rows] for name, rows in found.items()}
 
     def follow(self) -> Generator[LedgerRow, None, None]:
         """The verdicts so far, then the rest as they are decided, until the run has them all."""
@@ -134,14 +141,11 @@ class Run:
     ) -> Path:
         """Gathers the trains that are saved so far, or with `follow` all until the run ends, for
         `open_run` or `extra_data.RunDirectory`. `trains` are the first and the last ID."""
-        bits = None
-        if modules is not None:
-            chosen = {int(module) for module in modules}
-            if not chosen <= set(range(64)):
-                raise Invalid(f"{sorted(chosen)} are not all numbers of modules")
-            bits = sum(1 << module for module in chosen)
+        chosen = None if modules is None else sorted({int(module) for module in modules})
+        if not all(0 <= module < 128 for module in chosen or ()):
+            raise Invalid(f"{chosen} are not all numbers of modules")
         losses, notes = _core.fetch(
-            self._config, self.number, folder, follow, trains, bits, as_photons
+            self._config, self.number, folder, follow, trains, chosen, as_photons
         )
         for note in notes:
             warnings.warn(note, stacklevel=2)

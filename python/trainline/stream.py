@@ -112,6 +112,11 @@ class Stream:
         """How many trains none of them will get."""
         return self._core.counts()[1]
 
+    @property
+    def unconfirmed(self) -> int:
+        """How many of those taken were with a worker as it died or fell silent."""
+        return self._core.counts()[2]
+
     def close(self) -> None:
         """Leaves the group, and ends the iteration. Any thread may call it."""
         self._core.close()

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "device_client/requester.h"
-#include "device_server/command_gate.h"
+#include "device_server/commands/command_gate.h"
 #include "wire.h"
 
 namespace trainline::devices {

@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "device_client/requester.h"
-#include "device_server/command_queue.h"
+#include "device_server/commands/command_queue.h"
 #include "wire.h"
 
 namespace trainline::devices {

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "device_client/feed.h"
-#include "device_server/publisher.h"
+#include "device_server/publishing/publisher.h"
 #include "wire.h"
 
 namespace trainline::devices {

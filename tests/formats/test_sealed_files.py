@@ -74,6 +74,8 @@ def test_names_and_attributes(run_folder):
                 "common_mode": 0,
                 "dark_run": run - 1,
                 "constants_crc32c": crc,
+                "identified_by": "clock",
+                "checked_by": "nothing",
             }
 
 

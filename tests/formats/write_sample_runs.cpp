@@ -4,9 +4,9 @@
 #include <cstring>
 #include <iostream>
 
-#include "files/disk_shelf.h"
-#include "files/export_file.h"
-#include "processing/constants.h"
+#include "files/folders/export_file.h"
+#include "files/store/disk_shelf.h"
+#include "processing/calibration/constants.h"
 #include "processing/piece.h"
 
 namespace trainline {

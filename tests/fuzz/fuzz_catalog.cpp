@@ -1,6 +1,6 @@
 // A snapshot, if any, and then commands, one a log entry.
 
-#include "base/archive.h"
+#include "base/fields.h"
 #include "catalog/catalog.h"
 #include "catalog/layout.h"
 #include "harness.h"
@@ -50,17 +50,17 @@ void consult(const Catalog& catalog) {
 
 std::vector<std::string> seeds() {
   std::vector<Command> rest = two_runs();
-  std::vector<std::string> stories{to_archive(Story{{}, rest})};
+  std::vector<std::string> stories{to_fields(Story{{}, rest})};
   for (Catalog catalog; !rest.empty();) {
     catalog.apply(encode_entry({1, {rest.front()}}));
     rest.erase(rest.begin());
-    stories.push_back(to_archive(Story{catalog.snapshot(), rest}));
+    stories.push_back(to_fields(Story{catalog.snapshot(), rest}));
   }
   return stories;
 }
 
 void run(std::string_view input) {
-  const auto story = from_archive<Story>(input);
+  const auto story = from_fields<Story>(input);
   if (!story) return;
   auto catalog = story->snapshot ? Catalog::from_snapshot(*story->snapshot) : Catalog();
   if (!catalog) return;

@@ -4,7 +4,7 @@
 #include <random>
 
 #include "harness.h"
-#include "processing/chunk_decoder.h"
+#include "processing/codec/chunk_decoder.h"
 #include "processing/piece.h"
 
 namespace trainline::fuzz {

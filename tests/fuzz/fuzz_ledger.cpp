@@ -1,4 +1,4 @@
-#include "base/archive.h"
+#include "base/fields.h"
 #include "catalog/verdict.h"
 #include "harness.h"
 
@@ -15,7 +15,7 @@ void run(std::string_view input) {
   if (!block) return;
   // Bit for bit, since a result may be NaN, which equals nothing.
   const auto again = decode_ledger(encode_ledger(*block));
-  check(again && to_archive(*again) == to_archive(*block), "a ledger survives storage");
+  check(again && to_fields(*again) == to_fields(*block), "a ledger survives storage");
   for (const Verdict& verdict : *block) {
     check(verdict.present().size() <= verdict.pieces.size(), "only its modules are present");
     check(!outcome_name(verdict.outcome).empty(), "each outcome has a name");

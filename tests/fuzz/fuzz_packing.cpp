@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "harness.h"
-#include "processing/bit_fields.h"
-#include "processing/packing.h"
+#include "processing/packing/bit_fields.h"
+#include "processing/packing/packing.h"
 
 namespace trainline::fuzz {
 namespace {

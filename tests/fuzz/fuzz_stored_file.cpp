@@ -5,7 +5,7 @@
 #include <sstream>
 
 #include "files/names.h"
-#include "files/piece_file.h"
+#include "files/store/piece_file.h"
 #include "harness.h"
 
 namespace trainline::fuzz {

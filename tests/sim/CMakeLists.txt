@@ -6,7 +6,7 @@ list(FILTER world EXCLUDE REGEX "(/main|_test)\\.cpp$")
 add_library(trainline_sim STATIC ${world})
 target_include_directories(trainline_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(trainline_sim PUBLIC trainline_frontend trainline_builder trainline_storage
-                                           trainline_control)
+                                           trainline_control trainline_supplier)
 
 add_library(sim_main OBJECT main.cpp)
 target_link_libraries(sim_main PUBLIC trainline_sim CLI11::CLI11)
@@ -23,10 +23,18 @@ foreach(first RANGE 1 3000 100)
   add_test(NAME Simulate.Seeds${first}To${last} COMMAND simulate --seeds ${first}..${last})
 endforeach()
 add_test(NAME Simulate.Outages COMMAND simulate --outages --seeds 1..200)
+foreach(first RANGE 1 1000 250)
+  math(EXPR last "${first} + 249")
+  add_test(NAME Simulate.Triggers${first}To${last} COMMAND simulate --triggers --seeds ${first}..${last})
+endforeach()
+add_test(NAME Simulate.RestartAsIdsJumpBack COMMAND simulate --triggers --seeds 356618)
 add_test(NAME Simulate.Machines COMMAND simulate --machines --seeds 1..100)
+add_test(NAME Simulate.DrainWithForgottenConstants COMMAND simulate --machines --seeds 112339)
+add_test(NAME Simulate.Sources COMMAND simulate --sources --seeds 1..200)
 
 # Builds the simulator with one wrong line in a copy of a production file, whose object takes the
-# place of the library's, and tests that some seed then fails with `symptom`.
+# place of the library's, and tests that some seed then fails with `symptom`. Further arguments go
+# to the simulator.
 function(plant_bug name source right wrong symptom)
   set(planted ${CMAKE_CURRENT_BINARY_DIR}/planted/${name}.cpp)
   set(script ${CMAKE_CURRENT_SOURCE_DIR}/plant.cmake)
@@ -42,7 +50,7 @@ function(plant_bug name source right wrong symptom)
   set_target_properties(planted_${name} PROPERTIES EXPORT_COMPILE_COMMANDS OFF
                         RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/planted)
   add_test(NAME Simulate.Catches.${name}
-           COMMAND planted_${name} --seeds 1..20000 --most-failures 1 --symptom ${symptom})
+           COMMAND planted_${name} --seeds 1..20000 --most-failures 1 --symptom ${symptom} ${ARGN})
   set_tests_properties(Simulate.Catches.${name} PROPERTIES
                        PASS_REGULAR_EXPRESSION "FAILED: [^\n]*${symptom}")
 endfunction()
@@ -59,7 +67,7 @@ plant_bug(early_release recording/frontend/frontend.cpp
   "dispatcher_.on_pull(builder, *fragment,"
   "pull.offset + sent == fragment->size() ? buffer_.drop(pull.key, Reason::no_builder) : dispatcher_.on_pull(builder, *fragment,"
   "one fault cost too much")
-plant_bug(no_compare_and_swap recording/catalog/catalog.cpp
+plant_bug(no_compare_and_swap recording/catalog/rules/verdicts.cpp
   "if (run->has_verdict(verdict.train)"
   "if (false"
   "has a second verdict")
@@ -71,20 +79,24 @@ plant_bug(withdraw_on_the_catalogs_word recording/storage/range_repair.cpp
   "extras_can_go_ = is_settled_ && is_promised"
   "extras_can_go_ = is_settled_"
   "no longer durable")
-plant_bug(adopt_without_redundancy recording/protocol/adoption.cpp
-  "survives_any_node("
-  "can_rebuild("
+plant_bug(gaps_without_a_note recording/storage/range_repair.cpp
+  "may_leave_gaps = is_loss_recorded()"
+  "may_leave_gaps = true"
+  "lacks a saved train")
+plant_bug(adopt_without_redundancy recording/catalog/layout.cpp
+  "protection.losses_survived(kind, pieces, present.size())"
+  "(pieces.size() < present.size() ? -1 : 8 + protection.losses_survived(kind, pieces, 1))"
   "called saved, but not durable")
-plant_bug(leaked_reservation recording/builder/builder.cpp
-  "reserved_ -= open->second.reserved"
-  ""
+plant_bug(leaked_reservation recording/builder/open_attempts.cpp
+  "list(train, all_.at(train), {})"
+  "list(train, all_.at(train), {.reserved = all_.at(train).listing.reserved})"
   "no progress after healing")
-plant_bug(deaf_to_witnesses recording/control/catalog_check.cpp
+plant_bug(deaf_to_witnesses recording/control/log/witnesses.cpp
   "position.hall != hall ||"
   "hall == catalog.hall() ||"
   "though a node knew of")
 plant_bug(displaced_parity_beside_its_module recording/catalog/layout.cpp
-  "loads.give_to_lightest(raw(train), takers, rows)"
+  "loads.give_to_lightest(raw(train), takers, most)"
   "wanted.modules.front()"
   "durable")
 plant_bug(blame_the_detector recording/frontend/fragment_buffer.cpp
@@ -95,16 +107,48 @@ plant_bug(blame_the_detector recording/frontend/fragment_buffer.cpp
 plant_bug(discard_past_the_end recording/storage/retention.cpp
   "return run->deleted &&"
   "return is_past_the_end(catalog, range) || run->deleted &&"
-  "with no keep promise")
+  "with no keep promise" --outages)
 plant_bug(drop_lost_trains recording/storage/retention.cpp
   "return Fate::unlisted"
   "return Fate::superseded"
-  "with no keep promise")
-plant_bug(lose_on_any_nodes_word recording/control/storage_word.cpp
-  "config.hall.storage - (config.hall.redundancy ? 1 : 0)"
-  "1"
-  "the catalog does not say so")
+  "with no keep promise" --outages)
+plant_bug(lose_on_any_nodes_word recording/control/runs/storage_word.cpp
+  "<= protection.floor.any"
+  "<= 99"
+  "the catalog does not say so" --outages)
+plant_bug(confirm_on_one_copy recording/control/log/quorum.cpp
+  "most_lost + 1"
+  "1U"
+  "without what was confirmed" --outages)
+plant_bug(restore_from_any_two recording/control/log/quorum.cpp
+  "std::max(all - std::min(all, most_lost), all / 2 + 1)"
+  "2U"
+  "without what was confirmed" --outages)
+plant_bug(use_a_folder_that_is_written_off recording/storage/catalog_guard.cpp
+  "(copy_.exists() ||"
+  "false && (copy_.exists() ||"
+  "was written off" --outages)
 plant_bug(free_what_is_not_archived recording/catalog/exports.cpp
   "!done.listed ||"
   ""
   "no longer durable")
+plant_bug(unchecked_timestamps recording/builder/step_proof.cpp
+  "have_clocks && follow_clocks(leg)"
+  "false && follow_clocks(leg)"
+  "mixes triggers" --triggers)
+plant_bug(any_witness recording/builder/step_proof.cpp
+  "value_or(margin_at(leg))"
+  "value_or(5ms)"
+  "mixes triggers" --triggers)
+plant_bug(forgotten_slip recording/builder/attempt.cpp
+  "!evidence.is_new || known"
+  "true || known"
+  "mixes triggers" --triggers)
+plant_bug(time_of_arrival recording/frontend/step_record.cpp
+  "time_of(entry.triggered, *stamp)"
+  "sighting.arrived"
+  "has a wrong time" --triggers)
+plant_bug(held_train_called_missing recording/control/runs/suppliers.cpp
+  "if (!is_held) orphans.push_back({train, reason})"
+  "orphans.push_back({train, Reason::not_sent})"
+  "was handed in in time" --sources)

@@ -93,8 +93,8 @@ class Causes::Past {
                any(Role::builder, [&](NodeId it) { return had(it, {wrong_clock}); }) ||
                (has_short_buffer() && is_cut_off(frontend));
       case Reason::no_storage:
-        return count(Role::storage, [&](NodeId node) { return !has_failed_to_store(node); }) <
-                   fewest_nodes(run.settings) ||
+        // A builder does not go round a slow node without which the train would survive less.
+        return !can_stand_for(run.settings, storing_nodes(), storing_nodes() | offered) ||
                have_most_failed(offered) ||
                any(Role::builder, [&](NodeId it) { return had(it, {slow_port}); }) ||
                config_.hall.storage_memory_bytes <
@@ -161,6 +161,14 @@ class Causes::Past {
            was_cut(builder, Role::storage) ||
            any(Role::frontend, [&](NodeId it) { return was_cut(builder, it) && !is_cut_off(it); });
   }
+  [[nodiscard]] StorageSet storing_nodes() const {
+    StorageSet nodes;
+    for (unsigned node = 0; node < config_.hall.storage; ++node) {
+      if (!has_failed_to_store(storage_node(node))) nodes.insert(node);
+    }
+    return nodes;
+  }
+
   [[nodiscard]] bool has_failed_to_store(NodeId node) const {
     using enum Trouble;
     return had(node, {stopped, slow, disk_full, disk_bad}) || was_cut(node, Role::builder) ||
@@ -318,7 +326,7 @@ void Causes::on_message(NodeId from, NodeId to, const Message& message, bool dro
 // A train has one reason, which must be true of at least one of the modules that it lacks.
 void Causes::check_reason(const char* where, const Run& run, TrainId train, ModuleSet missing,
                           Reason reason) {
-  if (reason == Reason::none) return;
+  if (reason == Reason::none || run.settings.has_own_ids()) return;
   look();
   const Duration age =
       std::max<Duration>(hall_.world.wall() - run.settings.beat.trigger_of(train), 0s);

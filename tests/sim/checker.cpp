@@ -4,17 +4,24 @@
 
 #include <algorithm>
 
+#include "base/fields.h"
 #include "base/overloaded.h"
-#include "processing/constants.h"
-#include "processing/parity.h"
+#include "processing/calibration/constants.h"
+#include "processing/parity/parity.h"
+#include "sim/programs.h"
 #include "sim/show.h"
 
 namespace trainline::sim {
 
 void count_in(Tally& tally, const Verdict& verdict) {
-  ++(verdict.outcome == Outcome::complete ? tally.complete
-     : verdict.saved()                    ? tally.partial
-                                          : tally.lost);
+  ++(verdict.outcome == Outcome::complete   ? tally.complete
+     : verdict.saved()                      ? tally.partial
+     : verdict.reason == Reason::no_trigger ? tally.unused
+                                            : tally.lost);
+}
+
+bool is_same(const Verdict& one, const Verdict& other) {
+  return one == other || to_fields(one) == to_fields(other);
 }
 
 void Checker::on_commit(std::string_view entry) {
@@ -26,8 +33,6 @@ void Checker::on_commit(std::string_view entry) {
 }
 
 void Checker::on_command(const Command& command) {
-  if (std::holds_alternative<Confirm>(command)) last_confirmation_ = world_.now();
-  has_given_up_ = has_given_up_ || std::holds_alternative<GiveUp>(command);
   if (world_.traces(Trace::events) && !std::holds_alternative<Barrier>(command)) {
     world_.note("LOG {}", show(command));
   }
@@ -36,21 +41,27 @@ void Checker::on_command(const Command& command) {
           [&](const StartRun&) { on_start(*catalog_.find(catalog_.newest_run())); },
           [&](const Decide& decide) { on_verdict(*catalog_.find(decide.run), decide.verdict); },
           [&](const Hold& hold) { check_range(hold.range); },
+          [&](const NoteLoss& note) { on_loss(note); },
           [&](const RecordConstants& record) { on_constants(record); },
           [&](const DeleteRun& deletion) {
-            deleted_.insert(deletion.run);
-            saved.on_deleted(catalog_.deleted_runs().at(deletion.run));
+            for (const auto& [id, uid] : catalog_.deleted_runs()) {
+              if (main_of(id) != deletion.run) continue;
+              deleted_.insert(id);
+              saved.on_deleted(uid);
+            }
           },
           [&](const FreeRange& order) { saved.on_freed(order.range); },
           [&](const Retune& retune) { tunings_.push_back(retune.tuning); },
-          [&](const LengthenRun& it) { finished_.erase(it.run); },
-          [&](const ReopenRange& it) { on_reopened(it.range); },
           [&](const Place& place) {
             ++placings_[place.range];
             remember_ledger(place.range);
           },
-          [&](const ReviseVerdict& it) { on_revised(*catalog_.find(it.run), it.verdict); },
-          [&](const Restore&) { follow_restored_catalog(); },
+          [&](const GiveUp&) { on_given_up(); },
+          [&](const BeginEpoch& begin) {
+            last_confirmation_ = world_.now();
+            on_epoch();
+            if (begin.copy) follow_restored_catalog();
+          },
           [](const auto&) {},
       },
       command);
@@ -62,10 +73,10 @@ void Checker::on_start(const Run& run) {
     world_.fail("run {} comes of a request that was refused or already met", raw(run.id));
   }
   newest_run_ = run.id;
-  deleted_.erase(run.id);
+  std::erase_if(deleted_, [&](RunId id) { return main_of(id) == run.id; });
   starts_[run.id] = last_start_ = world_.now();
   for (const auto& [id, other] : catalog_.runs()) {
-    if (id != run.id && !other.deleted && other.contains(run.first)) {
+    if (main_of(id) != run.id && !other.deleted && other.contains(run.first)) {
       world_.fail("runs {} and {} share a train", raw(id), raw(run.id));
     }
   }
@@ -78,9 +89,9 @@ void Checker::on_verdict(const Run& run, const Verdict& verdict) {
   if (!run.contains(verdict.train)) return world_.fail("{} is not of its run", show(key));
 
   const unsigned present = verdict.present().size();
-  const Outcome outcome = present == run.settings.shape.modules ? Outcome::complete
-                          : present == 0                        ? Outcome::lost
-                                                                : Outcome::partial;
+  const Outcome outcome = verdict.good().size() == run.settings.shape.modules ? Outcome::complete
+                          : present == 0                                      ? Outcome::lost
+                                                                              : Outcome::partial;
   if (verdict.outcome != outcome) world_.fail("{} misnames its outcome", show(key));
   if ((verdict.reason == Reason::none) != (outcome == Outcome::complete)) {
     world_.fail("{} is {}, with the wrong kind of reason", show(key), outcome_name(outcome));
@@ -89,50 +100,11 @@ void Checker::on_verdict(const Run& run, const Verdict& verdict) {
   if (!verdict.saved()) return;
 
   saved.on_saved(run, verdict);
-  StorageSet spread_over = verdict.layout.nodes();
-  if (spread_over.empty()) {  // It was adopted.
-    for (const unsigned module : verdict.present().members()) {
-      spread_over =
-          spread_over |
-          holders(verdict.key(run.range_of(verdict.train), module_part(module)), Count::intact);
-    }
-  }
-  // An operator may have moved its pieces to other machines, and adoption sees no destroyed ones.
-  const bool is_adopted = verdict.layout.modules.empty();
-  if (std::ranges::any_of(disks_, is_adopted ? &Disk::harmed : &Disk::exchanged)) spread_over = {};
   const std::string why = exposure(run, entry->second, StorageSet::first(disks_.size()),
-                                   Count::also_destroyed, spread_over);
+                                   Count::also_destroyed, due_at_verdict(run, verdict));
   if (!why.empty()) return world_.fail("called saved, but not durable: {}", why);
   read_pieces(run, entry->second);
   if (!world_.failed()) check_parity(run, entry->second);
-}
-
-void Checker::on_revised(const Run& run, const Verdict& verdict) {
-  auto old = trains_.extract({run.id, verdict.train});
-  if (!old || old.mapped().verdict.reason != Reason::given_up) {
-    return world_.fail("{} has a second verdict", show(TrainKey{run.id, verdict.train}));
-  }
-  forgotten_.emplace(old.key(), std::move(old.mapped()));
-  finished_.erase(run.id);
-  remember_ledger(run.range_of(verdict.train));
-  on_verdict(run, verdict);
-}
-
-// Only what was lost to an outage may be decided again, and only in this range.
-void Checker::on_reopened(RangeKey range) {
-  const Run& run = *catalog_.find(range.run);
-  finished_.erase(run.id);
-  for (auto next = trains_.lower_bound({run.id, {}});
-       next != trains_.end() && next->first.run == run.id;) {
-    const auto entry = next++;
-    const Verdict& verdict = entry->second.verdict;
-    if (run.has_verdict(verdict.train)) continue;
-    if (verdict.saved() || run.range_of(verdict.train) != range ||
-        (verdict.reason != Reason::hall_down && verdict.reason != Reason::given_up)) {
-      return world_.fail("{} has lost its verdict", show(entry->first));
-    }
-    forgotten_.insert(trains_.extract(entry));
-  }
 }
 
 void Checker::read_pieces(const Run& run, Train& train) {
@@ -144,7 +116,12 @@ void Checker::read_pieces(const Run& run, Train& train) {
     if (piece == nullptr) return world_.fail("{} was never stored as its verdict says", show(key));
     train.pieces[module] = piece->bytes;
   }
-  check_frames(run, train);
+  if (const auto& source = run.settings.source) {
+    saved_of_sources_.emplace(source->name, verdict.train);
+    if (train.pieces.front().text() == true_piece(*source, verdict.train).text()) return;
+    return world_.fail("{} has another train's arrays", show(TrainKey{run.id, verdict.train}));
+  }
+  if (!run.settings.has_own_ids()) check_frames(run, train);  // See triggers.cpp.
 }
 
 // Counting rows is enough only if they are the right rows, so this rebuilds a module from each.
@@ -202,7 +179,7 @@ void Checker::on_finished(const Run& run) {
                          std::ranges::all_of(disks_, [](const Disk& it) { return !it.harmed; });
   for (const auto& [range, placement] : run.placements) {
     if (!undamaged || placement.version != 1 || placings_[{run.id, range}] != 1 ||
-        range == RangeKey::kConstants)
+        range == RangeKey::kConstants || !placement.loss().is_nothing())
       continue;
     // A file is opened again to take in a train that was given up.
     const auto is_given_up = [](const Train* it) { return it->verdict.reason == Reason::given_up; };
@@ -211,7 +188,7 @@ void Checker::on_finished(const Run& run) {
     const std::string why = misfiled(run, range, placement.nodes);
     if (!why.empty()) world_.fail("run {} has finished, but {}", raw(run.id), why);
   }
-  if (tally.total() != *run.last + 1 - run.first) {
+  if (tally.total() != run.trains_before(*run.last + 1)) {
     world_.fail("run {} has finished, but not every ID has a verdict", raw(run.id));
   }
   if (tally.complete != run.tally.complete || tally.partial != run.tally.partial ||
@@ -237,8 +214,9 @@ void Checker::on_fetched(TrainKey key, unsigned module, const Bytes& piece) {
 void Checker::on_shown(RunId run, const Verdict& verdict) {
   const auto found = trains_.find({run, verdict.train});
   const auto [begin, end] = forgotten_.equal_range({run, verdict.train});
-  if ((found == trains_.end() || found->second.verdict != verdict) &&
-      std::none_of(begin, end, [&](const auto& it) { return it.second.verdict == verdict; })) {
+  if ((found == trains_.end() || !is_same(found->second.verdict, verdict)) &&
+      std::none_of(begin, end,
+                   [&](const auto& it) { return is_same(it.second.verdict, verdict); })) {
     world_.fail("a client saw another verdict on {}", show(TrainKey{run, verdict.train}));
   }
 }
@@ -247,8 +225,9 @@ std::vector<const Checker::Train*> Checker::trains_of(RangeKey range) const {
   std::vector<const Train*> found;
   const Run* run = catalog_.find(range.run);
   if (run == nullptr || range.is_constants()) return found;
-  const TrainId first = run->first + std::uint64_t{range.index} * run->settings.trains_per_file;
-  const auto end = trains_.lower_bound({range.run, first + run->settings.trains_per_file});
+  const std::uint64_t ids = run->settings.trains_per_file * run->step();
+  const TrainId first = run->first + range.index * ids;
+  const auto end = trains_.lower_bound({range.run, first + ids});
   for (auto entry = trains_.lower_bound({range.run, first}); entry != end; ++entry) {
     found.push_back(&entry->second);
   }

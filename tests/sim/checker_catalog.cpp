@@ -18,12 +18,12 @@ void Checker::on_unconfirmed_commit(std::string_view entry) {
   unconfirmed_->apply(entry, [&](const Command& command) {
     if (std::holds_alternative<Barrier>(command)) return;
     world_.note("LOG (unconfirmed) {}", show(command));
-    if (std::holds_alternative<Restore>(command)) {
+    if (replaces_the_catalog(command)) {
       known_changes = std::max(known_changes, known_to_starting_nodes);
     }
-    confirmed |= std::holds_alternative<Confirm>(command);
-    if (confirmed || std::holds_alternative<Restore>(command) ||
-        std::holds_alternative<SkipRunNumbers>(command)) {
+    confirmed |= std::holds_alternative<BeginEpoch>(command);
+    if (confirmed || std::holds_alternative<CallEpoch>(command) ||
+        std::holds_alternative<RestorePart>(command)) {
       return;
     }
     // A node that has not noticed yet may write to a log that lacks nothing.
@@ -42,7 +42,33 @@ void Checker::on_unconfirmed_commit(std::string_view entry) {
     world_.fail("the hall has lost its identity");
   }
   catalog_ = *std::exchange(unconfirmed_, std::nullopt);
+  on_epoch();
   follow_restored_catalog();
+}
+
+void Checker::on_epoch() {
+  check_nothing_is_forgotten();
+  for (unsigned node = 0; node < disks_.size(); ++node) {
+    if (catalog_.written_off_in(node) == catalog_.epoch()) on_given_up();
+  }
+}
+
+void Checker::on_given_up() {
+  has_given_up_ = true;
+  for (const RunId id : catalog_.open_runs_and_tracks()) {
+    if (const Run& run = *catalog_.find(id); run.gives_up) saved.on_given_up(run.uid);
+  }
+}
+
+void Checker::on_confirmed(Stamp change) {
+  confirmed_.on_told(change);
+  check_nothing_is_forgotten();
+}
+
+void Checker::check_nothing_is_forgotten() {
+  if (may_forget) confirmed_ = {};
+  const std::string missing = confirmed_.missing_from(catalog_);
+  if (!missing.empty()) world_.fail("a catalog is served without what was confirmed: {}", missing);
 }
 
 void Checker::remember_ledger(RangeKey range) {
@@ -58,7 +84,7 @@ std::optional<Verdict> Checker::verdict_in_catalog(const Run& run, TrainId train
   return *std::ranges::find(ledger, train, &Verdict::train);
 }
 
-// What no node in reach knew is forgotten, and comes back if a late node still has it. From here on
+// What no node in reach knew is forgotten, and such trains are decided again. From here on
 // it is an error to decide any other train again, or to use any other run number again. Forgetting
 // excuses no removal: SavedTrains does not follow the catalog.
 void Checker::follow_restored_catalog() {
@@ -76,8 +102,8 @@ void Checker::follow_restored_catalog() {
     const auto verdict = run == nullptr ? std::nullopt : verdict_in_catalog(*run, key.train);
     if (!verdict) continue;
     const auto [begin, end] = forgotten_.equal_range(key);
-    const auto given =
-        std::find_if(begin, end, [&](const auto& it) { return it.second.verdict == verdict; });
+    const auto given = std::find_if(
+        begin, end, [&](const auto& it) { return is_same(it.second.verdict, *verdict); });
     if (given == end) return world_.fail("{} has a verdict that no log gave it", show(key));
     trains_.emplace(key, std::move(forgotten_.extract(given).mapped()));
   }

@@ -4,18 +4,52 @@
 // is as strict as can be while all such pieces are on one node: that node is then the one that may
 // be lost. Scenarios therefore wait for rest, which counts only intact pieces, between such faults.
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/damage.h"
 #include "catalog/layout.h"
 #include "config/survival.h"
 #include "sim/checker.h"
+#include "sim/domains.h"
 #include "sim/show.h"
 
 namespace trainline::sim {
 
-std::vector<StorageSet> Checker::machines_of(const Run& run) const {
-  return run.settings.machines.empty() ? std::vector<StorageSet>{} : storage_machines(config_);
+Tolerance Checker::floor_of(const Run& run) const {
+  if (!run.settings.redundancy) return {};
+  return was_rearranged(run) ? Tolerance{1, Domain::node} : run.settings.protection.floor;
+}
+
+Tolerance Checker::due_at_verdict(const Run& run, const Verdict& verdict) const {
+  constexpr Tolerance kMachine{1, Domain::machine};
+  const Tolerance floor = floor_of(run);
+  if (!run.settings.protection.aim.covers(kMachine) || !kMachine.covers(floor) ||
+      was_rearranged(run)) {
+    return floor;
+  }
+  // Parity that has found no room for so long is done without, rather than lose the train.
+  const bool has_waited =
+      world_.wall() - run.settings.beat.trigger_of(verdict.train) > config_.recovery.patience;
+  const auto is_small = [](const Disk& disk) { return disk.capacity.has_value(); };
+  if (has_waited && std::ranges::any_of(disks_, is_small)) return floor;
+  const auto has_it_all = [&](StorageSet machine) {
+    return (verdict.layout.nodes() - machine).empty();
+  };
+  return std::ranges::any_of(domains_in(config_, Domain::machine), has_it_all) ? floor : kMachine;
+}
+
+bool Checker::was_rearranged(const Run& run) const {
+  const Protection& protection = run.settings.protection;
+  const bool has_moved =
+      std::ranges::any_of(disks_, &Disk::exchanged) ||
+      (protection.floor.of != Domain::node && protection.machines != storage_machines(config_));
+  const bool has_shrunk = std::ranges::any_of(
+      StorageSet::first(disks_.size()).members(),
+      [this](unsigned node) { return catalog_.written_off_in(node) != Epoch{}; });
+  return has_moved || has_shrunk;
 }
 
 StorageSet Checker::holders(const PieceKey& key, Count count) const {
@@ -41,16 +75,18 @@ const Piece* Checker::any_copy(const PieceKey& key, Digest digest) const {
 }
 
 std::string Checker::exposure(const Run& run, const Train& train, StorageSet up, Count count,
-                              StorageSet spread_over) const {
+                              Tolerance due) const {
   const Verdict& verdict = train.verdict;
   const RangeKey range = run.range_of(verdict.train);
   const ModuleSet present = verdict.present();
   std::vector<StorageSet> parts;
-  for (unsigned index = 0; index < run.settings.shape.modules; ++index) {
-    if (present.contains(index)) {
-      parts.push_back(holders(verdict.key(range, module_part(index)), count));
-    }
-    parts.push_back(holders(verdict.key(range, parity_part(index)), count));
+  for (const unsigned module : present.members()) {
+    parts.push_back(holders(verdict.key(range, module_part(module)), count));
+  }
+  const unsigned most_rows =
+      run.settings.shape.modules * catalog_.protection_of(run.settings).aim.any;
+  for (unsigned row = 0; row < most_rows; ++row) {
+    parts.push_back(holders(verdict.key(range, parity_part(row)), count));
   }
   // Any n different parts of a Reed-Solomon code give its n pieces of data.
   const auto enough = [&](StorageSet nodes) {
@@ -59,32 +95,22 @@ std::string Checker::exposure(const Run& run, const Train& train, StorageSet up,
   };
   const TrainKey key{run.id, verdict.train};
   if (!enough(up)) return fmt::format("{} cannot be rebuilt", show(key));
-  for (unsigned node = 0; node < disks_.size() && run.settings.redundancy; ++node) {
-    if (!enough(up - StorageSet{1ULL << node})) {
-      return fmt::format("{} would not survive storage-{}", show(key), node);
-    }
-  }
-  // While only one machine is to be had, nodes are counted instead.
-  for (const StorageSet machine : machines_of(run)) {
-    if (!(spread_over - machine).empty() && !(spread_over & machine).empty() &&
-        !enough(up - machine)) {
-      return fmt::format("{} would not survive the machine of storage-{}", show(key),
-                         machine.members().front());
-    }
-  }
-  return {};
+  const auto loss = fatal_loss(config_, due, [&](StorageSet lost) { return !enough(up - lost); });
+  return loss ? fmt::format("{} would not survive storage-{}", show(key),
+                            fmt::join(loss->members(), " and "))
+              : "";
 }
 
 std::string Checker::exposure(RangeKey range, StorageSet up, Count count) const {
   const Run* run = catalog_.find(range.run);
   if (run == nullptr) return {};
+  // At rest, all has been brought as near to the aim as the nodes that are up allow.
+  const Tolerance due =
+      count == Count::intact ? catalog_.protection_of(run->settings).best_on(up) : floor_of(*run);
   const auto too_few = [&](const PieceKey& key) {
     const StorageSet copies = holders(key, count) & up;
-    const auto has_all = [&](StorageSet machine) {
-      return (copies - machine).empty() && !(up - machine).empty();
-    };
-    return copies.size() < (run->settings.redundancy ? 2 : 1) ||
-           (count == Count::intact && std::ranges::any_of(machines_of(*run), has_all));
+    return fatal_loss(config_, due, [copies](StorageSet lost) { return (copies - lost).empty(); })
+        .has_value();
   };
   if (range.is_constants()) {
     const bool needed =
@@ -93,7 +119,14 @@ std::string Checker::exposure(RangeKey range, StorageSet up, Count count) const 
         });
     for (unsigned module = 0; module < run->settings.shape.modules; ++module) {
       const PieceKey key = constants_key(run->id, module);
-      if (needed && run->has_constants() && too_few(key)) return show(key) + " has too few copies";
+      if (!needed || !run->has_constants()) break;
+      if (!destroyed_constants(*run).contains(module)) {
+        if (too_few(key)) return show(key) + " has too few copies";
+      } else if (run->constants[module].digest.size != 0 &&
+                 holders(key, Count::also_destroyed).empty()) {
+        // They may have gone out of reach before they had a second copy, but the first must stay.
+        return show(key) + " has no copy";
+      }
     }
     return {};
   }
@@ -107,15 +140,13 @@ std::string Checker::exposure(RangeKey range, StorageSet up, Count count) const 
     const Placement* placement = run->placement(range.index);
     const bool may_be_freed = count != Count::intact || placement->is_freed();
     if (may_be_freed && saved.is_freed(range, train->verdict)) continue;
-    if (std::string why =
-            exposure(*run, *train, up, count, count == Count::intact ? up : StorageSet{});
-        !why.empty())
-      return why;
+    if (std::string why = exposure(*run, *train, up, count, due); !why.empty()) return why;
   }
   return {};
 }
 
 void Checker::check_range(RangeKey range) {
+  if (expects_losses) return;
   // A node that has carried out the deletion is still down, and nobody else knows of it. Constants
   // must stay all the same, while a run that nobody has deleted needs them.
   const auto needs_them = [&](const auto& entry) {
@@ -129,7 +160,55 @@ void Checker::check_range(RangeKey range) {
   if (!why.empty()) world_.fail("no longer durable: {}", why);
 }
 
+void Checker::on_proposed(const Propose& propose) {
+  for (const Command& command : propose.commands) {
+    if (std::holds_alternative<NoteLoss>(command) && std::ranges::any_of(disks_, &Disk::harmed)) {
+      notes_of_harm_.insert(show(command));
+    }
+  }
+}
+
+// While no disk has been harmed, all that is called lost must lie on a node that the note names.
+void Checker::on_loss(const NoteLoss& note) {
+  const Loss& loss = note.note.loss;
+  const bool is_new = !losses_[note.range].includes(loss);
+  losses_[note.range].add(loss);
+  if (!is_new || std::ranges::any_of(disks_, &Disk::harmed)) return;
+  if (notes_of_harm_.contains(show(Command{note}))) return;
+  const Run& run = *catalog_.find(note.range.run);
+  for (const Train* train : trains_of(note.range)) {
+    for (const unsigned module : loss.modules_at(row_of(run, train->verdict.train)).members()) {
+      const PieceKey key = train->verdict.key(note.range, module_part(module));
+      const StorageSet nodes = holders(key, Count::intact) & catalog_.roster().storage();
+      if (!nodes.empty() && (nodes & loss.unheard).empty()) {
+        return world_.fail("{} is wrongly called lost", show(key));
+      }
+    }
+  }
+}
+
 void Checker::on_dropped(unsigned node, RangeKey range, const std::vector<PieceKey>& sound) {
+  const Placement* placement = catalog_.placement(range);
+  const auto is_last_copy = [this](const PieceKey& key) {
+    const auto train = trains_.find({key.range.run, key.train});
+    return key.part.kind == Part::Kind::module && train != trains_.end() &&
+           train->second.verdict.attempt == key.attempt &&
+           holders(key, Count::also_destroyed).empty();
+  };
+  if (std::ranges::any_of(sound, is_last_copy)) {
+    if (catalog_.deleted_runs().contains(range.run) && !saved.was_freed(range)) {
+      confirmed_.on_deleted(range.run);
+    }
+    if (placement != nullptr && placement->is_freed()) confirmed_.on_freed(range);
+  }
+  for (const PieceKey& key : sound) {
+    const auto train = trains_.find({key.range.run, key.train});
+    if (key.part.kind == Part::Kind::module && key.attempt != kTrialAttempt &&
+        train != trains_.end() && train->second.verdict.saved() &&
+        !train->second.verdict.has({key.part}) && !deleted_.contains(range.run)) {
+      return world_.fail("storage-{} removes {}, which its partial train lacks", node, show(key));
+    }
+  }
   saved.on_removed(node, sound);
   check_range(range);
 }
@@ -168,7 +247,8 @@ std::string Checker::leftover(unsigned node, StorageSet up) const {
       const auto train = trains_.find({run->id, key.train});
       if (is_of_train(key.part) &&
           (train == trains_.end() || !train->second.verdict.saved() ||
-           (run->in_doubt_through && train->second.verdict.attempt != key.attempt))) {
+           ((run->in_doubt_through || train->second.verdict.outcome == Outcome::partial) &&
+            train->second.verdict.attempt != key.attempt))) {
         continue;
       }
       if (record.damaged) return complain("damage");
@@ -202,6 +282,9 @@ std::string Checker::unrest(StorageSet up) const {
     for (const auto& [range, placement] : run.placements) {
       if (!placement.settled() || !(placement.nodes - up).empty()) {
         return fmt::format("range {} of run {} has not settled", range, raw(id));
+      }
+      if (!placement.loss().is_nothing()) {
+        return fmt::format("range {} of run {} is still called damaged", range, raw(id));
       }
     }
   }

@@ -10,7 +10,8 @@ namespace trainline::sim {
 namespace {
 
 // What is wrong with a visible file of a range that has this ledger. Null if nothing is.
-const char* flaw_of(FileKey name, const Disk::File& file, const LedgerBlock& ledger) {
+const char* flaw_of(FileKey name, const Disk::File& file, const LedgerBlock& ledger,
+                    const Loss& noted) {
   const std::vector<TrainId>& listed = file.contents->trains;
   if (listed.empty()) return "lists no train";
   std::vector<TrainId> saved;
@@ -19,10 +20,16 @@ const char* flaw_of(FileKey name, const Disk::File& file, const LedgerBlock& led
     if (verdict.train < listed.front() || verdict.train > listed.back()) continue;
     if (verdict.saved()) saved.push_back(verdict.train);
     if (!verdict.present().contains(name.part.index)) continue;
-    ++pieces;
     const PieceKey key = verdict.key(name.range, name.part);
     const auto record = file.records.find(key);
-    if (record == file.records.end() || std::ranges::count(file.contents->unlisted, key) != 0 ||
+    if (record == file.records.end() &&
+        noted.modules_at(&verdict - ledger.data()).contains(name.part.index)) {
+      continue;
+    }
+    const bool is_shown = verdict.good().contains(name.part.index);
+    if (is_shown) ++pieces;
+    if (record == file.records.end() ||
+        std::ranges::count(file.contents->unlisted, key) != (is_shown ? 0 : 1) ||
         record->second.piece.info.digest != verdict.pieces[name.part.index]) {
       return "lacks a saved train";
     }
@@ -44,11 +51,15 @@ void Checker::on_visible(unsigned node, FileKey name, const Disk::File& file) {
   LedgerBlock ledger;
   for (const Train* train : trains_of(name.range)) ledger.push_back(train->verdict);
   const TrainId first = run->range_first(name.range.index);
-  const bool is_decided = ledger.size() == run->range_last(name.range.index) + 1 - first;
-  const char* flaw = is_decided ? flaw_of(name, file, ledger) : "has trains without a verdict";
+  const bool is_decided =
+      ledger.size() == (run->range_last(name.range.index) + run->step() - first) / run->step();
+  const Loss& noted = losses_[name.range];
+  const char* flaw =
+      is_decided ? flaw_of(name, file, ledger, noted) : "has trains without a verdict";
   // The node may be sealing by a ledger that a merge or a revision has just replaced.
   const auto fits = [&](const auto& other) {
-    return other.second.front().train == first && flaw_of(name, file, other.second) == nullptr;
+    return other.second.front().train == first &&
+           flaw_of(name, file, other.second, noted) == nullptr;
   };
   if (flaw != nullptr && std::ranges::none_of(ledgers_, fits)) wrong(flaw);
 }

@@ -2,10 +2,12 @@
 // production corrector, so for those it tests the constants and the tuning, and not the arithmetic.
 
 #include "catalog/dark_runs.h"
-#include "processing/constants.h"
-#include "processing/corrector.h"
+#include "processing/calibration/constants.h"
+#include "processing/calibration/corrector.h"
 #include "processing/piece.h"
-#include "protocol/adoption.h"
+#include "processing/spots/frame_notes.h"
+#include "processing/spots/spot_search.h"
+#include "protocol/survey/adoption.h"
 #include "sim/checker.h"
 #include "sim/detector.h"
 #include "sim/show.h"
@@ -27,8 +29,8 @@ std::vector<Frame> expected_frames(const Run& run, const Verdict& verdict, unsig
     if (constants.empty()) continue;
 
     Frame photons(settings.processing == Processing::photons ? frame.size() : 0);
-    const Corrector corrector(shape, module, constants, settings.processing, settings.conversion,
-                              run.tuning_of(verdict));
+    const Corrector corrector(shape, module, constants, settings.processing,
+                              settings.applied_conversion(), run.tuning_of(verdict));
     lit[position] += corrector.correct(std::as_bytes(std::span(frame)), position, {}, photons).lit;
     if (settings.processing == Processing::photons) frame = photons;
     if (settings.processing != Processing::offset) continue;
@@ -57,6 +59,69 @@ const char* flaw(const Bytes& piece, const std::vector<Frame>& frames,
   return nullptr;
 }
 
+// The spots that the modules of a train should show.
+struct ExpectedSpots {
+  explicit ExpectedSpots(const Shape& shape)
+      : by_module(shape.modules), counts(shape.frames), is_unjudged(shape.frames) {}
+
+  void add(const RunSettings& settings, TrainId train, unsigned module, const Bytes& constants,
+           const Tuning& tuning) {
+    const Corrector corrector(settings.shape, module, constants, settings.processing,
+                              settings.applied_conversion(), tuning);
+    const SpotSearch search(corrector, Sensor::flat, tuning.spots);
+    for (unsigned at = 0; at < counts.size(); ++at) {
+      Frame frame(settings.shape.frame_pixels()), photons(frame.size());
+      true_frame(train, module, at, false, frame);
+      const std::span bytes = std::as_bytes(std::span(frame));
+      const FrameSums sums = corrector.correct(bytes, at, {}, photons);
+      const auto found = search.find(bytes, pulse_at({}, at), {}, sums, photons);
+      if (found.doubt) is_unjudged[at] = true;
+      for (Spot spot : found.spots) {
+        spot.position = at;
+        spot.module = module;
+        by_module[module].push_back(spot);
+        ++counts[at];
+      }
+    }
+  }
+
+  std::vector<std::vector<Spot>> by_module;
+  std::vector<unsigned> counts;
+  std::vector<bool> is_unjudged;
+};
+
+// What is wrong with the piece's notes, or null. `first` are those of the train's first module.
+const char* flaw_in_notes(const RunSettings& settings, TrainId train, unsigned module,
+                          const Bytes& piece, const std::vector<Spot>& spots,
+                          std::optional<FrameNotes>& first) {
+  const PieceIndex index = read_piece_index(piece.span(), piece.size()).value();
+  const std::optional<Annex> annex = read_annex(piece, index);
+  if (!annex || annex->notes.reasons.size() != settings.frames()) return "no notes";
+  const FrameNotes& notes = annex->notes;
+  if (!first) first = notes;
+  if (notes.reasons != first->reasons || notes.counts != first->counts ||
+      notes.tuning != first->tuning) {
+    return "other decisions than the first module";
+  }
+  if (spots.size() <= most_listed_spots(settings.shape) && notes.spots != spots)
+    return "wrong spots";
+  auto original = annex->originals.begin();
+  for (unsigned at = 0; at < settings.frames(); ++at) {
+    const bool is_kept = std::ranges::count(index.chunks, at, &Chunk::position) != 0;
+    if (is_kept == (notes.reasons[at] == FrameReason::blank)) return "an untrue decision";
+    if (!settings.keeps_originals() || !settings.audits(train, at)) continue;
+    Frame read_out(settings.shape.frame_pixels()), stored(read_out.size());
+    true_frame(train, module, at, false, read_out);
+    if (original == annex->originals.end() ||
+        !decode_chunk(piece.span().subspan(original->offset, original->size), stored) ||
+        stored != read_out) {
+      return "lost bits of an audited frame";
+    }
+    ++original;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 void Checker::check_frames(const Run& run, const Train& train) {
@@ -72,8 +137,9 @@ void Checker::check_frames(const Run& run, const Train& train) {
   std::vector<std::vector<Frame>> frames(settings.shape.modules);
   std::vector<std::uint32_t> applied(settings.shape.modules);
   std::vector<std::uint32_t> lit(settings.shape.frames);
+  std::vector<Bytes> all_constants(settings.shape.modules);
   for (const unsigned module : present) {
-    Bytes constants;
+    Bytes& constants = all_constants[module];
     if (const Run* dark = catalog_.find(settings.dark_run)) {
       const Digest digest = dark->constants[module].digest;
       const Piece* copy = any_copy(constants_key(dark->id, module), digest);
@@ -102,25 +168,50 @@ void Checker::check_frames(const Run& run, const Train& train) {
   const PieceKey original{run.range_of(verdict.train), verdict.train, original_of(verdict),
                           module_part(present.front())};
   const bool is_copy = any_copy(original, verdict.pieces[present.front()]) != nullptr;
-  const bool may_have_seen_more =
-      is_copy || (!settings.redundancy && verdict.layout.modules.empty());
+  const bool may_have_seen_more = is_copy || (!settings.redundancy && !verdict.result);
   const Bytes& first = train.pieces[present.front()];
   const auto index = read_piece_index(first.span(), first.size());
+  ExpectedSpots spots(settings.shape);
+  for (const unsigned module : (settings.keep == Keep::spots ? seen : ModuleSet{}).members()) {
+    spots.add(settings, verdict.train, module, all_constants[module], *tuning);
+  }
   for (unsigned position = 0; position < settings.shape.frames; ++position) {
-    // At most, every pixel of the other modules is lit.
-    const std::size_t most_lit = lit[position] + (settings.shape.modules - seen.size()) * pixels;
-    if (may_have_seen_more && settings.keep == Keep::hits && index &&
-        !tuning->is_hit(lit[position], settings.shape.modules * pixels) &&
-        std::ranges::count(index->chunks, position, &Chunk::position) == 0) {
+    const bool is_dropped =
+        index && std::ranges::count(index->chunks, position, &Chunk::position) == 0;
+    if (settings.audits(verdict.train, position)) {
+      kept.push_back(position);
       continue;
     }
-    if (settings.keep == Keep::all || tuning->is_hit(most_lit, settings.shape.modules * pixels)) {
+    if (settings.keep == Keep::spots) {
+      const bool is_unseen =
+          seen.size() < settings.shape.modules && !(may_have_seen_more && is_dropped);
+      if (spots.counts[position] >= tuning->spots.min_spots || spots.is_unjudged[position] ||
+          is_unseen || verdict.frames == settings.shape.frames) {
+        kept.push_back(position);
+      }
+      continue;
+    }
+    // At most, every pixel of the other modules is lit.
+    const std::size_t most_lit = lit[position] + (settings.shape.modules - seen.size()) * pixels;
+    if (may_have_seen_more && settings.keep == Keep::hits && is_dropped &&
+        !tuning->is_hit(lit[position], settings.shape.modules * pixels)) {
+      continue;
+    }
+    // A builder that is in doubt about the tuning keeps all.
+    if (settings.keep == Keep::all || verdict.frames == settings.shape.frames ||
+        tuning->is_hit(most_lit, settings.shape.modules * pixels)) {
       kept.push_back(position);
     }
   }
   if (verdict.frames != kept.size()) return world_.fail("{} names a wrong number of frames", name);
+  std::optional<FrameNotes> notes;
   for (const unsigned module : present) {
-    if (const char* what = flaw(train.pieces[module], frames[module], kept, applied[module])) {
+    const Bytes& piece = train.pieces[module];
+    const char* what = flaw(piece, frames[module], kept, applied[module]);
+    if (what == nullptr && settings.has_frame_notes()) {
+      what = flaw_in_notes(settings, verdict.train, module, piece, spots.by_module[module], notes);
+    }
+    if (what != nullptr) {
       return world_.fail("module {} of {} has {}", module, name, what);
     }
   }

@@ -8,6 +8,12 @@ namespace {
 constexpr Duration kAskAgainAfter = 300ms;
 constexpr unsigned kTrainsAtOnce = 256;  // Storage refuses what its queue cannot hold.
 
+bool is_a_users(const Command& command) {
+  return std::holds_alternative<StartRun>(command) || std::holds_alternative<StopRun>(command) ||
+         std::holds_alternative<DeleteRun>(command) ||
+         std::holds_alternative<WithdrawStart>(command);
+}
+
 }  // namespace
 
 // Each step of a reading holds a share in it.
@@ -20,6 +26,7 @@ struct Client::Reading {
 
 Client::Client(Host& host, const Config& config, World& world, Checker& checker)
     : host_(host),
+      config_(config),
       world_(world),
       checker_(checker),
       mirror_(host, config.hall.control,
@@ -27,6 +34,9 @@ Client::Client(Host& host, const Config& config, World& world, Checker& checker)
                    [this](const Command& command) {
                      if (const auto* decide = std::get_if<Decide>(&command)) {
                        checker_.on_shown(decide->run, decide->verdict);
+                     } else if (is_a_users(command)) {
+                       unconfirmed_ = {host_.random(), mirror_.catalog().last_change()};
+                       asked_to_confirm_ = {};
                      }
                    }}),
       receiver_(host, config.network, 0),
@@ -36,6 +46,7 @@ Client::Client(Host& host, const Config& config, World& world, Checker& checker)
 }
 
 Client::Pending<Reply> Client::start(StartRequest request) {
+  request.sources = config_.sources;
   request.request = host_.random();
   const auto added = starts_.emplace(request.request, Start{{host_, mirror_, request}}).first;
   Pending<Reply> reply = added->second.reply;
@@ -73,6 +84,19 @@ void Client::pursue_requests(const Reply* heard) {
   const auto is_answered = [](const auto& entry) { return entry.second.reply->has_value(); };
   std::erase_if(starts_, is_answered);
   std::erase_if(stops_, is_answered);
+  seek_confirmation(heard);
+}
+
+void Client::seek_confirmation(const Reply* heard) {
+  if (!unconfirmed_) return;
+  if (heard != nullptr && heard->request == unconfirmed_->request) {
+    if (heard->result == Reply::Result::done) checker_.on_confirmed(unconfirmed_->change);
+    unconfirmed_.reset();
+  } else if (const auto feed = mirror_.feed();
+             feed && host_.now() - asked_to_confirm_ > kAskAgainAfter) {
+    asked_to_confirm_ = host_.now();
+    host_.send(*feed, *unconfirmed_);
+  }
 }
 
 Client::Pending<bool> Client::read_back(RunId run) {

@@ -4,9 +4,9 @@
 #include <memory>
 #include <optional>
 
-#include "protocol/catalog_mirror.h"
-#include "protocol/range_reader.h"
-#include "protocol/retrier.h"
+#include "protocol/mirror/catalog_mirror.h"
+#include "protocol/mirror/retrier.h"
+#include "protocol/survey/range_reader.h"
 #include "sim/checker.h"
 #include "sim/exporter.h"
 
@@ -54,11 +54,13 @@ class Client final : public Node {
   struct Reading;
 
   void pursue_requests(const Reply* heard = nullptr);
+  void seek_confirmation(const Reply* heard);
   void read_on();
   void read_range(RangeKey range, const LedgerBlock& block,
                   const std::shared_ptr<Reading>& reading);
 
   Host& host_;
+  const Config& config_;
   World& world_;
   Checker& checker_;
   CatalogMirror mirror_;
@@ -68,6 +70,8 @@ class Client final : public Node {
   std::map<std::uint64_t, Start> starts_;
   std::map<std::uint64_t, Stop> stops_;
   std::shared_ptr<Reading> reading_;
+  std::optional<CopyRequest> unconfirmed_;  // For the last change that a user has made.
+  Instant asked_to_confirm_{};
 };
 
 }  // namespace trainline::sim

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "sim/stale_catalog.h"
-
 namespace trainline::sim {
 namespace {
 
@@ -84,6 +82,31 @@ Fault lose_control_disks(Hall& hall, const ControlLoss& loss, const ControlBacku
   return fault;
 }
 
+Fault cut_from_control(Hall& hall, StorageSet nodes) {
+  std::vector<Action> heals;
+  for (const unsigned node : nodes.members()) {
+    heals.push_back(cut_from<Role::control>(hall, storage_node(node)).heal);
+  }
+  return {.heal = [heals] { std::ranges::for_each(heals, &Action::operator()); }};
+}
+
+void lose_control_behind_a_cut(Hall& hall, const Action& change) {
+  Random& random = hall.world.random;
+  const unsigned last = random.below(hall.disks.size());
+  const StorageSet hearing = random.percent(70) ? StorageSet::only(last) : StorageSet{};
+  const Fault deaf = cut_from_control(hall, hall.storage_up() - hearing);
+  hall.wait(random.between(0s, 2s));
+  change();
+  hall.wait(random.between(0s, 4s));
+  const IndexSet controls = IndexSet::first(hall.config.hall.control);
+  const Fault outage = lose_control_disks(
+      hall, {.nodes = controls, .power_cut = true, .late = storage_node(last)}, {});
+  deaf.heal();
+  outage.heal();
+  hall.wait(outage.heals_within + random.between(0s, 10s));
+  hall.start(storage_node(last));
+}
+
 Fault draw_unsettling_fault(Hall& hall) {
   Random& random = hall.world.random;
   const auto any = [&](Role role) { return NodeId{role, random.below(hall.config.count(role))}; };
@@ -109,7 +132,6 @@ void suffer_control_loss(Hall& hall, const std::vector<ControlBackup>& backups) 
   Random& random = hall.world.random;
   const unsigned controls = hall.config.hall.control;
   const StorageSet storage = hall.storage_up();
-  const unsigned absent = hall.config.hall.storage - storage.size();
 
   ControlLoss loss{.power_cut = random.percent(50)};
   for (const unsigned count = random.between(1, controls); loss.nodes.size() < count;) {
@@ -131,10 +153,6 @@ void suffer_control_loss(Hall& hall, const std::vector<ControlBackup>& backups) 
     hall.wait(random.between(0s, 15s));
     hall.start(*loss.late);
   }
-  // With two storage nodes gone for good, the hall waits for its operator.
-  if (absent < 2) return;
-  hall.wait(1s);
-  recover(hall);
 }
 
 }  // namespace trainline::sim

@@ -26,6 +26,10 @@ Fault lose_control_disks(Hall& hall, const ControlLoss& loss, const ControlBacku
 
 // Draws a loss of any number of disks, lets the hall suffer it, and starts every node again.
 void suffer_control_loss(Hall& hall, const std::vector<ControlBackup>& backups);
+// A user makes a change of which at most one storage node hears. Then all power fails, the control
+// disks are lost, and that node is the last to come back.
+void lose_control_behind_a_cut(Hall& hall, const Action& change);
+Fault cut_from_control(Hall& hall, StorageSet nodes);
 // A fault that stops no node, but splits trains or holds up their verdicts.
 Fault draw_unsettling_fault(Hall& hall);
 

@@ -2,7 +2,7 @@
 // to any verdict or run number that is given twice, and to any harm to a saved train.
 
 #include "sim/control_loss.h"
-#include "processing/parity.h"
+#include "processing/parity/parity.h"
 #include "sim/script.h"
 #include "sim/stale_catalog.h"
 
@@ -75,6 +75,26 @@ TEST_P(LostControl, ARunWithASavedTrainIsNotForgottenThoughItsStartWaitedForSlow
   expect_whole(hall, run, 1);
 }
 
+TEST_P(LostControl, ARunThatRestartedStorageKnewOnlyFromItsPeersIsNotForgotten) {
+  Hall& hall = open();
+  start(1);
+  rest();
+  const Fault deaf = cut_from_control(hall, kAll);
+  hall.network.tap = [](NodeId /*from*/, NodeId /*to*/, const Message& message) {
+    return !std::holds_alternative<CatalogOffer>(message);
+  };
+  const RunId run = start(10).id;
+  const Fault restart = on_all(hall, Role::storage, crash);
+  hall.network.tap = nullptr;
+  for (const Disk& disk : hall.disks) ASSERT_LT(catalog_in(disk.image().catalog).newest_run(), run);
+  suffer(restart, 100ms);
+  until([&] { return hall.catalog().find(run)->tally.complete == 10; });
+  const Fault outage = lose_control_disks(hall, {.nodes = kAll, .power_cut = true}, {});
+  deaf.heal();
+  suffer(outage, 0s);
+  expect_whole(hall, run, 10);
+}
+
 TEST_P(LostControl, ARunWhoseDeletionIsForgottenIsStillWhole) {
   Hall& hall = open();
   const RunId first = start(1).id;
@@ -128,40 +148,211 @@ TEST_P(LostControl, SurvivorsThatSleepThroughTheFenceDoNotChangeItEither) {
   expect_whole(hall, run, 100);
 }
 
-TEST_P(LostControl, ARunThatOnlyALateStorageNodeStillKnowsComesBackWithIt) {
+TEST_P(LostControl, AnOldStorageNodeIsOutrankedByACurrentOne) {
   Hall& hall = open();
-  const ControlBackup backup = back_up_control(hall);
-  const std::vector<std::string> old_copy = hall.disks[0].image().catalog;
+  const ControlBackup backup = old_disks(hall);
+  const Disk::Image old_image = hall.disks[0].image();
+  const Fault away = power_off(hall, storage_node(1));
+  hall.wait(2s);
   const RunId run = start(4).id;
-  rest();
-  const Fault down = on_all(hall, Role::storage, power_off);
-  for (const unsigned node : {0, 1}) {
-    Disk::Image image = hall.disks[node].image();
-    image.catalog = old_copy;
-    hall.disks[node].exchange(image);
-  }
-  suffer(lose_control_disks(hall, {.nodes = kAll, .power_cut = true}, backup), 0s);
-  for (const unsigned node : {0, 1}) hall.start(storage_node(node));
-  until([&] { return hall.checker.is_confirmed(); });
-  EXPECT_EQ(hall.catalog().find(run), nullptr);
-  EXPECT_EQ(hall.catalog().newest_run(), run) << "its folders keep its number from being used";
-  down.heal();
+  until([&] { return hall.catalog().find(run)->finished(); });
+  const Fault outage = lose_control_disks(hall, {.nodes = kAll, .power_cut = true}, backup);
+  hall.disks[0].replace(old_image);
+  away.heal();
+  suffer(outage, 0s);
   expect_whole(hall, run, 4);
 }
 
-TEST_P(LostControl, WithTwoStorageNodesAwayItWaitsForThemOrForTheOperator) {
+TEST_P(LostControl, WithTwoStorageNodesAwayItWaitsForThem) {
   Hall& hall = open();
   const ControlBackup backup = old_disks(hall);
   const RunId run = start(4).id;
   rest();
   for (const unsigned node : {1, 2}) hall.crash(storage_node(node));
   suffer(lose_control_disks(hall, {.nodes = kAll, .power_cut = true}, backup), 0s);
-  hall.wait(30s);
-  EXPECT_THAT(warnings(Role::control), HasSubstr("trainline recover"));
-  hall.machine(kClient).process->send(control_node(1), RecoverRequest{1}, {});
-  until([&] { return hall.checker.is_confirmed(); });
+  for (const StorageSet too_few : {StorageSet{}, StorageSet::only(1)}) {
+    hall.machine(kClient).process->send(control_node(1), RecoverRequest{1, too_few}, {});
+    hall.wait(15s);
+  }
+  EXPECT_FALSE(hall.checker.is_confirmed());
+  EXPECT_THAT(warnings(Role::control), HasSubstr("recover --without storage-1,storage-2"));
   for (const unsigned node : {1, 2}) hall.start(storage_node(node));
   expect_whole(hall, run, 4);
+}
+
+TEST_P(LostControl, AnEmptyFolderDoesNotCountAndServesAgainOnceItIsWrittenOff) {
+  Plan plan = small_hall();
+  plan.config.hall.storage = 2;
+  Hall& hall = open(plan);
+  const RunId run = start(4).id;
+  rest();
+  const Fault outage = on_all(hall, std::nullopt, power_off);
+  hall.disks[1].replace({});
+  suffer(outage, 1s);
+  hall.wait(30s);
+  EXPECT_THAT(warnings(Role::control), HasSubstr("recover --without storage-1`"));
+  recover(hall, StorageSet::only(1));
+  expect_whole(hall, run, 4);
+  EXPECT_EQ(hall.catalog().roster().storage(), StorageSet::first(2));
+}
+
+TEST_P(LostControl, AWrittenOffNodeThatHearsNoControlNodeAddsNothingToItsFolder) {
+  Plan plan = small_hall();
+  plan.config.hall.storage = 4;
+  Hall& hall = open(plan);
+  until_trigger(start(StartRequest{}).first + 5);
+  const Fault down = crash(hall, storage_node(0));
+  hall.wait(2s);
+  recover(hall, StorageSet::only(0));
+  const Disk::Image before = hall.disks[0].image();
+  const Fault deaf = cut_from_control(hall, StorageSet::only(0));
+
+  // As from a builder that has not heard of it either, before any peer has told the node.
+  hall.network.tap = [](NodeId /*from*/, NodeId /*to*/, const Message& message) {
+    return !std::holds_alternative<CatalogOffer>(message);
+  };
+  suffer(down, 0s);
+  hall.wait(3s);
+  bool is_refused = false;
+  hall.network.tap = [&](NodeId from, NodeId /*to*/, const Message& message) {
+    if (from == storage_node(0) && std::holds_alternative<PieceAck>(message)) is_refused = true;
+    EXPECT_FALSE(from == storage_node(0) && std::holds_alternative<Grant<PieceKey>>(message));
+    return !std::holds_alternative<CatalogOffer>(message);
+  };
+  PieceOffer offer{before.files.begin()->second.records.begin()->second.piece.info};
+  offer.info.key.attempt = AttemptId{7};
+  offer.max_size = offer.info.digest.size;
+  offer.whole = true;
+  hall.machine(builder_node(0)).process->send(storage_node(0), offer, {});
+  hall.wait(100ms);
+  hall.network.tap = nullptr;
+  EXPECT_TRUE(is_refused);
+
+  hall.await(hall.client().stop(), kLimit);
+  hall.wait(1s);
+  until_trigger(start(300).first + 200);
+  EXPECT_EQ(hall.disks[0].image().run_labels, before.run_labels);
+  EXPECT_EQ(hall.disks[0].image().files.size(), before.files.size());
+  EXPECT_EQ(hall.disks[0].image().catalog, before.catalog);
+  deaf.heal();
+}
+
+TEST_P(LostControl, WritingNodesOffSkipsRunNumbersOnlyIfTheyCanHaveRecordedAlone) {
+  Plan plan = small_hall();
+  plan.config.hall.storage = 6;
+  Hall& hall = open(plan);
+  for (const unsigned node : {0, 1}) hall.crash(storage_node(node));
+  hall.wait(2s);
+  recover(hall, StorageSet::first(2));
+  EXPECT_EQ(hall.catalog().next_run(), RunId{1});
+
+  for (const unsigned node : {2, 3}) hall.crash(storage_node(node));
+  suffer(on_all(hall, Role::control, crash), 1s);
+  recover(hall, StorageSet::first(4));
+  EXPECT_EQ(hall.catalog().next_run(), RunId{1001});
+}
+
+TEST_P(LostControl, AnUnconfirmedDeletionRemovesNothingAndIsDroppedWhenItsNodeIsLate) {
+  Hall& hall = open();
+  const ControlBackup backup = old_disks(hall);
+  const RunId run = start(4).id;
+  rest();
+  hall.wait(1s);
+  const Fault deaf = cut_from_control(hall, StorageSet::first(2));
+  hall.network.tap = [](NodeId /*from*/, NodeId /*to*/, const Message& message) {
+    return !std::holds_alternative<CatalogOffer>(message);
+  };
+  const std::size_t files = hall.disks[2].image().files.size();
+  hall.client().erase(run);
+  hall.wait(5s);
+  ASSERT_TRUE(catalog_in(hall.disks[2].image().catalog).deleted_runs().contains(run));
+  EXPECT_EQ(hall.disks[2].image().files.size(), files);
+
+  const NodeId late = storage_node(2);
+  const Fault outage =
+      lose_control_disks(hall, {.nodes = kAll, .power_cut = true, .late = late}, backup);
+  deaf.heal();
+  suffer(outage, 0s);
+  until([&] { return hall.checker.is_confirmed(); });
+  hall.start(late);
+  expect_whole(hall, run, 4);
+  EXPECT_TRUE(catalog_in(hall.disks[2].image().catalog).deleted_runs().empty());
+}
+
+// As if a second etcd cluster had asked for the promises.
+TEST_P(LostControl, NodesThatHavePromisedALaterEpochCopyNothingOfThisOneEvenAfterARestart) {
+  Hall& hall = open();
+  const RunId run = start(4).id;
+  rest();
+  const Epoch later{raw(hall.catalog().epoch()) + 1};
+  hall.network.tap = [&](NodeId from, NodeId to, const Message& message) {
+    const auto* report = std::get_if<Report>(&message);
+    if (report == nullptr || report->storage.promised != later) return true;
+    Report untold = *report;
+    untold.storage.promised = {};
+    hall.machine(from).process->send(to, untold, {});
+    return false;
+  };
+  for (const NodeId node : {storage_node(0), storage_node(1)}) {
+    hall.machine(control_node(0))
+        .process->send(node, PromiseRequest{hall.catalog().hall(), later}, {});
+    hall.wait(500ms);
+    suffer(crash(hall, node), 100ms);
+  }
+  hall.wait(2s);
+  const std::size_t files = hall.disks[2].image().files.size();
+  hall.client().erase(run);
+  hall.wait(5s);
+  ASSERT_EQ(hall.catalog().find(run), nullptr);
+  EXPECT_NE(catalog_in(hall.disks[0].image().catalog).find(run), nullptr);
+  EXPECT_EQ(hall.disks[2].image().files.size(), files);
+
+  hall.network.tap = nullptr;
+  rest();
+  EXPECT_GT(hall.catalog().epoch(), later);
+}
+
+TEST_P(LostControl, ANodeDoesNotConfirmAChangeThatItsPromisedEpochHasDropped) {
+  Hall& hall = open();
+  const RunId run = start(4).id;
+  rest();
+  hall.wait(1s);
+  const NodeId node = storage_node(0);
+  Process& control = *hall.machine(control_node(0)).process;
+  const Epoch later{raw(hall.catalog().epoch()) + 1};
+  Catalog rival = hall.catalog();
+  rival.apply(encode_entry({7, {CallEpoch{later, rival.called()}, BeginEpoch{later}}, 7}));
+  bool is_confirmed = false;
+  hall.network.tap = [&](NodeId from, NodeId /*to*/, const Message& message) {
+    const auto* reply = std::get_if<Reply>(&message);
+    is_confirmed |= from == node && reply != nullptr && reply->result == Reply::Result::done;
+    return from != node;
+  };
+  control.send(node, PromiseRequest{rival.hall(), later}, {});
+  hall.wait(50ms);
+  hall.client().erase(run);
+  hall.wait(200ms);
+  ASSERT_EQ(hall.catalog().find(run), nullptr);
+  control.send(node, CopyRequest{9, hall.catalog().last_change()}, {});
+  hall.wait(50ms);
+  control.send(node, CatalogSnapshot{}, Bytes::copy_of(rival.snapshot()));
+  hall.wait(200ms);
+  hall.network.tap = nullptr;
+  ASSERT_EQ(catalog_in(hall.disks[0].image().catalog).epoch(), later);
+  EXPECT_FALSE(is_confirmed);
+}
+
+TEST_P(LostControl, AControlNodeThatHearsNoOtherJoinsTheirEpoch) {
+  Hall& hall = open();
+  const Epoch epoch = hall.catalog().epoch();
+  hall.network.tap = [](NodeId from, NodeId to, const Message& /*message*/) {
+    return from.role != Role::control || to != control_node(2) || from == to;
+  };
+  suffer(pause(hall, control_node(2)), 1s);
+  hall.wait(3s);
+  EXPECT_TRUE(hall.status(control_node(2)).value("ready", false));
+  EXPECT_EQ(hall.catalog().epoch(), epoch);
+  hall.network.tap = nullptr;
 }
 
 TEST_P(LostControl, ASubscriptionThatComesBeforeTheCatalogIsServedIsKept) {
@@ -235,7 +426,7 @@ TEST_P(LostControl, APartialTrainWhoseParityIsAllOnTheAbsentNodeIsStillSaved) {
   EXPECT_TRUE(reads_back(*hall.catalog().find(train.run)));
 }
 
-TEST_P(LostControl, APartialAttemptThatTooFewNodesShowGivesWayToTheOneThatWasSaved) {
+TEST_P(LostControl, GivingUpIsFinalAndTheAttemptThatWasSavedStaysOnItsNodes) {
   Plan plan = small_hall();
   plan.config.hall.storage = 4;
   Hall& hall = open(plan);
@@ -252,6 +443,8 @@ TEST_P(LostControl, APartialAttemptThatTooFewNodesShowGivesWayToTheOneThatWasSav
   for (const unsigned node : {0, 1}) hall.power_off(storage_node(node));
   hall.network.tap = nullptr;
 
+  const Verdict saved = verdict(run, train.train);
+
   // The two that died had got an earlier attempt, with only module 0.
   const Bytes frames = hall.checker.trains().at(train).pieces[0];
   const Bytes parity = make_parity(std::vector{frames, Bytes(), Bytes()}, std::array{0U}).front();
@@ -266,17 +459,21 @@ TEST_P(LostControl, APartialAttemptThatTooFewNodesShowGivesWayToTheOneThatWasSav
   plant(3, parity_part(0), parity, ModuleSet::first(1));
 
   suffer(lose_control_disks(hall, {.nodes = kAll, .power_cut = true}, backup), 0s);
-  for (const unsigned node : {2, 3}) hall.start(storage_node(node));
+  for (const NodeId node : all(Role::storage)) hall.start(node);
+  until([&] { return hall.checker.is_confirmed(); });
+  for (const unsigned node : {0, 1}) hall.power_off(storage_node(node));
   until([&] { return asks_to_give_up(hall); });
   give_up(hall);
   until([&] { return hall.catalog().find(train.run)->finished(); });
-  EXPECT_EQ(hall.catalog().find(train.run)->tally.partial, 1U);
+  const Verdict given_up = hall.checker.trains().at(train).verdict;
+  EXPECT_EQ(given_up.outcome, Outcome::partial);
+  EXPECT_EQ(given_up.maybe_more_on, StorageSet::first(2));
   for (const unsigned node : {0, 1}) hall.start(storage_node(node));
   rest();
-  const trainline::Run& revised = *hall.catalog().find(train.run);
-  EXPECT_EQ(revised.tally.complete, 1U);
-  EXPECT_THAT(revised.missing_by_module, testing::Each(0U));
-  EXPECT_TRUE(reads_back(revised));
+  EXPECT_EQ(hall.checker.trains().at(train).verdict, given_up);
+  for (const auto& [part, node] : saved.layout.parts(saved.present())) {
+    EXPECT_NE(hall.disks[node].intact(saved.key({train.run, 0}, part)), nullptr);
+  }
 }
 
 TEST_P(LostControl, AnAdoptedTrainSurvivesTheLossOfAMachineWithTwoNodes) {
@@ -298,100 +495,6 @@ TEST_P(LostControl, AnAdoptedTrainSurvivesTheLossOfAMachineWithTwoNodes) {
   suffer(outage, 1s);
   rest();
   EXPECT_EQ(run.tally.complete, 1U);
-}
-
-TEST_P(LostControl, PiecesOfANodeThatKnowsMoreReviseNothingBeforeItsCopyIsMerged) {
-  Plan plan = small_hall();
-  plan.config.hall.storage = 4;
-  plan.config.recovery.repair_after = 1s;
-  Hall& hall = open(plan);
-  const trainline::Run& run = start(40);
-  const RunId id = run.id;
-  hall.wait(50ms);
-  for (const unsigned node : {2, 3}) hall.power_off(storage_node(node));
-  const ControlBackup backup = back_up_control(hall);
-  // A stop cuts off a train that is wholly stored, and whose verdict is still on its way.
-  const TrainId last = run.first + 25;
-  hall.network.tap = [&](NodeId /*from*/, NodeId /*to*/, const Message& message) {
-    return std::ranges::none_of(proposed(message),
-                                [&](const Decide& it) { return it.verdict.train > last; });
-  };
-  until_trigger(last + 2);
-  hall.client().mirror().propose({StopRun{id, last}});
-  until([&] { return run.finished(); });
-  hall.wait(1s);
-  for (const unsigned node : {0, 1}) hall.power_off(storage_node(node));
-  suffer(lose_control_disks(hall, {.nodes = kAll, .power_cut = true}, backup), 0s);
-  for (const unsigned node : {2, 3}) hall.start(storage_node(node));
-  recover(hall);
-  until([&] { return asks_to_give_up(hall); });
-  give_up(hall);
-  until([&] { return hall.catalog().find(id)->finished(); });
-
-  // Their disks are slow to give their copies, which their first reports therefore lack.
-  hall.network.tap = [&](NodeId from, NodeId to, const Message& message) {
-    if (const auto* report = std::get_if<Report>(&message);
-        report != nullptr && report->position && from.role == Role::storage && from.index < 2) {
-      Report without = *report;
-      without.position.reset();
-      hall.machine(from).process->send(to, without, {});
-      return false;
-    }
-    return true;
-  };
-  for (const unsigned node : {0, 1}) hall.start(storage_node(node));
-  hall.wait(8s);
-  hall.network.tap = nullptr;
-  rest();
-  EXPECT_EQ(hall.catalog().find(id)->last, last);
-  EXPECT_EQ(hall.catalog().find(id)->tally.complete, 26U);
-}
-
-TEST_P(LostControl, TrainsThatAMergeReopensWaitForTheNodeThatCausedIt) {
-  Plan plan = small_hall();
-  plan.config.detector.shape.modules = 1;  // So any one piece gives its train.
-  Hall& hall = open(plan);
-  const trainline::Run& run = start(200);
-  const RunId id = run.id;
-  hall.wait(50ms);
-  const ControlBackup backup = back_up_control(hall);
-  const std::array old_images{hall.disks[0].image(), hall.disks[1].image()};
-  hall.client().mirror().propose({StopRun{id, run.first + 23}});
-  until([&] { return run.finished(); });
-  rest();
-  std::set<TrainId> kept;
-  for (const auto& [name, file] : hall.disks[2].image().files) {
-    for (const auto& [key, record] : file.records) {
-      if (is_of_train(key.part)) kept.insert(key.train);
-    }
-  }
-  ASSERT_FALSE(kept.empty());
-
-  const NodeId late = storage_node(2);
-  on_all(hall, Role::storage, power_off);
-  for (const unsigned node : {0, 1}) hall.disks[node].replace(old_images.at(node));
-  suffer(lose_control_disks(hall, {.nodes = kAll, .power_cut = true}, backup), 0s);
-  for (const unsigned node : {0, 1}) hall.start(storage_node(node));
-  until([&] { return hall.checker.is_confirmed() && hall.catalog().find(id)->finished(); });
-  const auto is_saved = [&](TrainId it) { return verdict(*hall.catalog().find(id), it).saved(); };
-  ASSERT_TRUE(std::ranges::none_of(kept, is_saved));
-  ASSERT_GT(hall.catalog().find(id)->tally.complete, 24U) << "so this account prevails";
-
-  // The node is slow to accept the merged catalog.
-  hall.network.tap = [&](NodeId from, NodeId to, const Message& message) {
-    const auto* report = std::get_if<Report>(&message);
-    if (report == nullptr || from != late || !report->folder.is_checked) return true;
-    Report unchecked = *report;
-    unchecked.folder.is_checked = false;
-    hall.machine(from).process->send(to, unchecked, {});
-    return false;
-  };
-  hall.start(late);
-  hall.wait(15s);
-  hall.network.tap = nullptr;
-  EXPECT_FALSE(hall.catalog().find(id)->finished());
-  until([&] { return hall.catalog().find(id)->finished(); });
-  EXPECT_TRUE(std::ranges::all_of(kept, is_saved));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LostControl, kScriptSeeds);

@@ -52,7 +52,7 @@ void Disk::replace(Image image) {
 }
 
 Disk::Image Disk::exchange(Image image) {
-  harmed = exchanged = true;
+  harmed = true;
   ++place_;
   for (const Image* each : {&image_, &image}) {
     for (const auto& [name, file] : each->files) changed_.insert(name);
@@ -104,8 +104,26 @@ void Disk::rot(const PieceKey& key) {
 }
 
 void Disk::lose(FileKey file) {
-  mourn(change(file));
+  changed_.insert(file);
+  mourn(image_.files[file]);
   image_.files.erase(file);
+}
+
+void Disk::lose_drive(unsigned drive) {
+  world_.note("FAULT {} loses its drive {}", name_, drive);
+  for (const auto& [name, file] : std::map(image_.files)) {
+    if (file.drive == drive) lose(name);
+  }
+  lost_drives_.insert(drive);
+  report_.has_none = lost_drives_.size() == drives;
+  report_.lacks_until = world_.wall();
+  ++report_.changes;
+}
+
+void Disk::replace_drive(unsigned drive) {
+  lost_drives_.erase(drive);
+  report_.has_none = false;
+  ++report_.changes;
 }
 
 const Piece* Disk::Image::intact(const PieceKey& key) const {
@@ -133,7 +151,13 @@ std::uint64_t Disk::used_bytes() const {
 
 Disk::File& Disk::change(FileKey name) {
   changed_.insert(name);
-  return image_.files[name];
+  if (report_.has_none) throw std::runtime_error("none of its disks can be written to");
+  const auto [entry, is_new] = image_.files.try_emplace(name);
+  if (is_new) {
+    const std::vector<unsigned> working = (IndexSet::first(drives) - lost_drives_).members();
+    entry->second.drive = working[image_.files.size() % working.size()];
+  }
+  return entry->second;
 }
 
 bool Disk::write_fails(bool needs_room) {
@@ -205,7 +229,7 @@ std::optional<Piece> Disk::read(const PieceKey& key) {
 
 ShelfListing Disk::list(RangeKey range, bool audit) {
   begin_read();
-  ShelfListing listing;
+  ShelfListing listing{.lacks_a_disk = !lost_drives_.empty()};
   for (auto entry = image_.files.lower_bound({range, {}});
        entry != image_.files.end() && entry->first.range == range; ++entry) {
     File& file = entry->second;
@@ -325,8 +349,9 @@ std::vector<RunId> Disk::run_folders() {
 
 std::vector<RangeKey> Disk::ranges_of(RunId run) {
   begin_read();
-  return ranges_in(std::ranges::subrange(image_.files.lower_bound({{run, 0}, {}}),
-                                         image_.files.lower_bound({{RunId{raw(run) + 1}, 0}, {}})));
+  return ranges_in(
+      std::ranges::subrange(image_.files.lower_bound({{run, 0}, {}}),
+                            image_.files.upper_bound(file_of(constants_key(run, UINT8_MAX)))));
 }
 
 std::optional<RunLabel> Disk::run_label(RunId run) {

@@ -23,6 +23,7 @@ class Disk final : public LabelledShelf {
     ShelfListing::State state = ShelfListing::State::open;
     std::map<PieceKey, Record> records;
     std::optional<FileContents> contents;
+    unsigned drive = 0;
   };
   struct Image {
     std::map<FileKey, File> files;
@@ -62,6 +63,11 @@ class Disk final : public LabelledShelf {
   void uncover();
   void rot(const PieceKey& key);
   void lose(FileKey file);
+  // The node owns this many disks, and each file lies on one. Its label and catalog are on none.
+  unsigned drives = 1;
+  // That one is destroyed while the node runs, or is replaced by an empty one.
+  void lose_drive(unsigned drive);
+  void replace_drive(unsigned drive);
 
   // Lets another thread's calls come between two of this one's.
   Action between_calls = [] {};
@@ -77,7 +83,7 @@ class Disk final : public LabelledShelf {
   std::map<PieceKey, Piece> destroyed;
   std::optional<Image> aside;
   bool harmed = false;     // Since the hall was last at rest.
-  bool exchanged = false;  // Likewise.
+  bool exchanged = false;  // For another node's. Likewise.
   // The node has deleted pieces of this range, of which these were intact.
   std::function<void(RangeKey, const std::vector<PieceKey>&)> on_dropped;
   std::function<void(FileKey, const File&)> on_visible;
@@ -94,6 +100,7 @@ class Disk final : public LabelledShelf {
   void remove(FileKey file) override;
   std::uint64_t free_bytes() override;
   std::uint64_t device() override { return std::hash<std::string>{}(name_); }
+  DisksReport disks() override { return report_; }
   CatalogMark mark() override;
   std::vector<std::string> read_catalog() override;
   void replace_catalog(HallId hall, const std::string& snapshot) override;
@@ -121,6 +128,8 @@ class Disk final : public LabelledShelf {
   mutable std::set<FileKey> changed_;
   mutable std::map<FileKey, std::uint64_t> counted_;
   mutable std::uint64_t used_ = 0;
+  IndexSet lost_drives_;
+  DisksReport report_;
   std::uint64_t place_ = 0;
   std::optional<std::uint64_t> catalog_place_;  // Of the folder that has the copy last written.
   std::optional<unsigned> writes_left_;

@@ -1,5 +1,7 @@
 // A storage node is drained under the beam, while another node misbehaves.
 
+#include "sim/drains.h"
+#include "sim/programs.h"
 #include "sim/script.h"
 
 namespace trainline::sim {
@@ -17,6 +19,8 @@ class Draining : public Script {
   static void drain(Hall& hall, NodeId node) {
     hall.machine(node).process->node().set_draining(true);
   }
+
+  std::optional<Programs> programs;
 };
 
 TEST_P(Draining, OnceItSaysSoItCanBeDestroyedTogetherWithAnotherNode) {
@@ -38,6 +42,29 @@ TEST_P(Draining, OnceItSaysSoItCanBeDestroyedTogetherWithAnotherNode) {
   EXPECT_TRUE(reads_back(old));
   EXPECT_TRUE(reads_back(run));
   EXPECT_EQ(run.tally.complete, 150U);
+}
+
+TEST_P(Draining, ItEndsWhileSourcesAreRecorded) {
+  Plan plan = with_sources(small_hall(), world.random);
+  plan.config.hall.storage = 4;
+  Hall& hall = open(plan);
+  programs.emplace(hall);
+  const auto& run = start(400);
+  hall.wait(world.random.between(0s, 3s));
+  drain(hall, kLeaving);
+  hall.wait(2s);
+  unsigned offers = 0;
+  hall.network.tap = [&](NodeId from, NodeId to, const Message& message) {
+    offers +=
+        from.role == Role::client && to == kLeaving && std::holds_alternative<PieceOffer>(message)
+            ? 1
+            : 0;
+    return true;
+  };
+  until([&] { return run.tally.total() > 300; });
+  hall.network.tap = nullptr;
+  EXPECT_EQ(offers, 0U);
+  EXPECT_TRUE(hall.status(kLeaving).value("drained", false));
 }
 
 TEST_P(Draining, ItIsStillUsedIfTooFewOthersAreLeft) {
@@ -75,6 +102,32 @@ TEST_P(Draining, OnceDrainedItGetsNothingThoughTooFewOthersAreLeft) {
   EXPECT_TRUE(hall.status(kLeaving).value("drained", false));
   fault.heal();
   EXPECT_TRUE(reads_back(run));
+}
+
+TEST_P(Draining, AnEmptyReplacementServesThoughItFirstHearsOfTheDrain) {
+  constexpr NodeId kNode = storage_node(3);
+  Plan plan = small_hall();
+  plan.config.hall.storage = 4;
+  Hall& small = open(plan);
+  std::optional<RosterNews> outdated;
+  small.network.tap = [&](NodeId, NodeId, const Message& message) {
+    const auto* news = std::get_if<RosterNews>(&message);
+    if (news != nullptr && news->roster.duty_of(kNode) == Duty::draining) outdated = *news;
+    return true;
+  };
+  order_drain(small, kNode.index);
+  await_drained(small, kNode.index);
+  small.network.tap = nullptr;
+  suffer(crash(small, kNode), 1s);
+  small.wait(3s);
+  EXPECT_EQ(small.catalog().roster().duty_of(kNode), Duty::drained);
+
+  const Fault fault = swap_disk(small, kNode.index, {});
+  small.machine(kNode).drain_mark = 0;
+  fault.heal();
+  small.machine(kNode).process->node().on_message(control_node(1), outdated.value(), {});
+  EXPECT_NE(small.machine(kNode).drain_mark, 0U);
+  await_serving(small, kNode.index);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sim, Draining, kScriptSeeds);

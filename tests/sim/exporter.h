@@ -4,8 +4,8 @@
 #include <memory>
 
 #include "config/config.h"
-#include "protocol/catalog_mirror.h"
-#include "protocol/range_reader.h"
+#include "protocol/mirror/catalog_mirror.h"
+#include "protocol/survey/range_reader.h"
 #include "sim/archive.h"
 #include "sim/world.h"
 

@@ -39,6 +39,24 @@ TEST_P(FastTrains, SurviveACrashOfStorageWhilePiecesWaitToShareAWrite) {
   EXPECT_EQ(run.tally.complete, kTrains);
 }
 
+class ManyFastTrains : public Script {};
+
+TEST_P(ManyFastTrains, WaitForStalledStorageWhileBuildersHaveMemory) {
+  constexpr unsigned kMany = 32'000;
+  Plan plan = small_hall();
+  plan.config.detector.beat.period = 500us;
+  plan.config.hall.trains_per_file = 2048;
+  plan.config.hall.builders = 2;
+  plan.config.hall.builder_memory_bytes = Config().hall.builder_memory_bytes;
+  plan.config.recovery.patience = Config().recovery.patience;
+  Hall& hall = open(plan);
+  const auto& run = start(kMany);
+  until_trigger(run.first + 200);
+  suffer(on_all(hall, Role::storage, pause), 16s);
+  until([&] { return run.tally.total() == kMany; });
+  EXPECT_EQ(run.tally.complete, kMany);
+}
+
 TEST_P(FastTrains, SurviveAPauseOfAFrontend) {
   Hall& hall = open_at_a_kilohertz();
   const auto& run = start(kTrains);
@@ -48,7 +66,49 @@ TEST_P(FastTrains, SurviveAPauseOfAFrontend) {
   EXPECT_EQ(run.tally.complete, kTrains);
 }
 
+// In these, the buffers get so full that new fragments wait in the anteroom.
+TEST_P(FastTrains, SurviveAPauseOfAllBuildersThatNearlyFillsTheBuffers) {
+  Hall& hall = open_at_a_kilohertz();
+  const auto& run = start(2500);
+  until_trigger(run.first + 100);
+  suffer(on_all(hall, Role::builder, pause), 1600ms);
+  until([&] { return run.all_decided(); });
+  EXPECT_EQ(run.tally.complete, 2500U);
+}
+
+TEST_P(FastTrains, ThatHaveQueuedAreOfferedWithoutModule0) {
+  Hall& hall = open_at_a_kilohertz();
+  const auto& run = start(1700);
+  until_trigger(run.first);
+  const Fault stall = on_all(hall, Role::builder, pause);
+  hall.crash(frontend_node(0));
+  suffer(stall, 1800ms);
+  until([&] { return run.all_decided(); });
+  EXPECT_EQ(run.tally.lost, 0U);
+  EXPECT_EQ(run.missing_by_module[1] + run.missing_by_module[2], 0U);
+}
+
+TEST_P(FastTrains, ThatWereShedUnaskedGetTheirReasonAndLeaveNothingBehind) {
+  Hall& hall = open_at_a_kilohertz();
+  const auto& run = start(20'000);
+  until_trigger(run.first + 100);
+  const Fault stall = on_all(hall, Role::builder, pause);
+  hall.wait(4s);
+  ASSERT_EQ(hall.await(hall.client().stop(), kLimit).value().result, Reply::Result::done);
+  suffer(stall, 200ms);
+  rest();
+  EXPECT_GT(run.tally.lost, 1500U);
+  EXPECT_GT(run.tally.complete, 1500U);
+  for (TrainId train = run.first; train <= run.last.value(); ++train) {
+    ASSERT_NE(verdict(run, train).reason, Reason::not_read_out);
+  }
+  for (const NodeId node : all(Role::frontend)) {
+    EXPECT_EQ(hall.status(node)["free_slots"], hall.status(node)["slots"]);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Sim, FastTrains, kScriptSeeds);
+INSTANTIATE_TEST_SUITE_P(Sim, ManyFastTrains, testing::Values(0));
 
 }  // namespace
 }  // namespace trainline::sim

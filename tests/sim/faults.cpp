@@ -78,6 +78,9 @@ Fault isolate(Hall& hall, NodeId node, Way way) {
   std::vector<NodeId> peers = hall.config.nodes();
   std::erase(peers, node);
   peers.push_back(kClient);
+  for (unsigned index = 0; index < hall.config.sources.size(); ++index) {
+    if (program_node(index) != node) peers.push_back(program_node(index));
+  }
   return cut(hall, node, peers, way);
 }
 
@@ -126,6 +129,11 @@ Fault damage_disk(Hall& hall, unsigned node) {
     }
   }
   return {};
+}
+
+Fault lose_drive(Hall& hall, unsigned node, unsigned drive) {
+  hall.disks[node].lose_drive(drive);
+  return {[&hall, node, drive] { hall.disks[node].replace_drive(drive); }};
 }
 
 Fault on_all(Hall& hall, std::optional<Role> role, Fault (*fault)(Hall&, NodeId), Duration spread) {

@@ -34,6 +34,8 @@ Fault slow_disk(Hall& hall, unsigned node, Duration delay);
 Fault swap_disk(Hall& hall, unsigned node, Disk::Image image);
 // Flips bits in some pieces and removes some files, under the running node.
 Fault damage_disk(Hall& hall, unsigned node);
+// One of the disks of a running node. It heals by being replaced with an empty one.
+Fault lose_drive(Hall& hall, unsigned node, unsigned drive);
 // The same fault on every node of a role, or of the hall. They heal up to `spread` apart.
 Fault on_all(Hall& hall, std::optional<Role> role, Fault (*fault)(Hall&, NodeId),
              Duration spread = 0s);

@@ -3,8 +3,9 @@
 #include <algorithm>
 
 #include "catalog/layout.h"
-#include "control/admission.h"
-#include "control/room_forecast.h"
+#include "catalog/tracks.h"
+#include "control/placement/room_forecast.h"
+#include "control/runs/admission.h"
 #include "sim/show.h"
 #include "storage/room.h"
 
@@ -69,9 +70,11 @@ void shrink_disks(Hall& hall) {
   // Machines get equal shares, so the nodes of the smallest get most.
   const std::vector<StorageSet> groups = failure_groups(settings, hall.storage_up());
   const std::size_t nodes = groups.size() * std::ranges::min(groups, {}, &StorageSet::size).size();
-  const double needed = static_cast<double>(kShortestRun / settings.beat.period) *
-                        expected_piece_footprint(hall.catalog(), settings, nullptr) *
-                        (settings.shape.modules + parity_rows(settings, hall.storage_up())) /
+  const double train_bytes =
+      expected_piece_footprint(hall.catalog(), settings, nullptr) *
+          (settings.shape.modules + parity_rows(settings, hall.storage_up())) +
+      sources_footprint(hall.catalog(), settings, hall.storage_up(), nullptr, hall.config.sources);
+  const double needed = static_cast<double>(kShortestRun / settings.beat.period) * train_bytes /
                         static_cast<double>(nodes);
   const unsigned spread = random.pick({0U, 0U, 20U, 150U});
   for (Disk& disk : hall.disks) {
@@ -113,7 +116,11 @@ void record_until_full(Hall& hall, Schedule& schedule, bool storm) {
     return run.last && run.undecided <= run.in_doubt_through &&
            std::ranges::any_of(hall.disks, &Disk::harmed);
   };
-  if (!hall.await([&] { return run.all_decided(); }, kLimit) && !waits_for_room()) {
+  const auto has_ended = [&] {
+    return std::ranges::all_of(with_tracks(run),
+                               [&](RunId id) { return hall.catalog().find(id)->all_decided(); });
+  };
+  if (!hall.await(has_ended, kLimit) && !waits_for_room()) {
     world.fail("run {} does not end on full disks", raw(run.id));
   }
   if (!storm && !world.failed()) check_ending(hall, run, fills);

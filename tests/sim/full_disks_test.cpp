@@ -70,7 +70,45 @@ TEST_P(FullDisks, NodesThatWereJustFullTakeTheirShareOfTheNextRun) {
   }
 }
 
+using MovingModules = FullDisks;
+
+TEST_P(MovingModules, AreSealedOnFullDisksAtAnyRate) {
+  Plan plan = small_hall();
+  Random& random = world.random;
+  plan.config.detector.shape.modules = random.pick({1U, 1U, 2U, 3U});
+  plan.config.detector.beat.period = random.pick<Duration>({20ms, 50ms, 100ms, 200ms});
+  plan.config.hall.storage = random.between(5, 20);
+  plan.config.hall.trains_per_file = random.pick({32U, 256U, 256U, 1000U});
+  plan.network.one_host = random.percent(25);
+  plan.job_time = random.pick<Duration>({200us, 2ms, 10ms});
+  plan.log.latency = random.pick<Duration>({1ms, 5ms, 20ms});
+  const bool pauses = random.percent(50);
+  SCOPED_TRACE(pauses ? "with pauses" : "with no fault");
+  SCOPED_TRACE(fmt::format("{} modules on {} nodes, every {} ms, {} trains a file",
+                           plan.config.detector.shape.modules, plan.config.hall.storage,
+                           plan.config.detector.beat.period / 1ms,
+                           plan.config.hall.trains_per_file));
+  Hall& hall = open(plan);
+  shrink_disks(hall);
+  const unsigned spread = random.pick({0U, 100U, 400U});
+  for (Disk& disk : hall.disks) {
+    const std::uint64_t room = *disk.capacity - disk.used_bytes() - reserve_of(hall.config);
+    *disk.capacity += room * random.between(0, spread) / 100;
+  }
+  hall.wait(1s);
+  const trainline::Run& run = start(StartRequest{});
+  while (pauses && !run.last && !world.failed()) {
+    hall.wait(random.between(1s, 3s));
+    if (run.last || run.tables.empty()) break;
+    suffer(pause(hall, storage_node(run.tables.back().modules[0])), 1s);
+  }
+  expect_sealed_without_loss(hall, run);
+}
+
 INSTANTIATE_TEST_SUITE_P(Sim, FullDisks, kScriptSeeds);
+INSTANTIATE_TEST_SUITE_P(Sim, MovingModules, kScriptSeeds);
+INSTANTIATE_TEST_SUITE_P(OnceUnsealed, MovingModules,
+                         testing::Values(14, 45, 121, 149, 190, 212, 220, 267));
 
 }  // namespace
 }  // namespace trainline::sim

@@ -5,12 +5,18 @@
 
 #include <nlohmann/json.hpp>
 
+#include <memory>
+
 #include "builder/builder.h"
+#include "catalog/dark_runs.h"
 #include "catalog/exports.h"
 #include "control/control.h"
 #include "frontend/clocked_source.h"
 #include "frontend/frontend.h"
+#include "sim/drains.h"
+#include "sim/show.h"
 #include "storage/storage.h"
+#include "supplier/supplier.h"
 
 namespace trainline::sim {
 namespace {
@@ -31,6 +37,37 @@ class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mu
   void flush_() override {}
 
   const World& world_;
+};
+
+// A builder may keep frames that it knows are no hits only if it is out of touch with the catalog.
+class Doubts {
+ public:
+  void on_sent(const World& world, NodeId from, const Message& message) {
+    const auto* report = std::get_if<Report>(&message);
+    if (from.role == Role::builder &&
+        (report != nullptr ? !report->served : std::holds_alternative<CatalogQuery>(message))) {
+      until_ = world.wall() + kUntilNextSign;
+    }
+  }
+
+  void on_verdict(World& world, const Run& run, const Verdict& verdict) const {
+    if (run.settings.keep == Keep::all || !verdict.result) return;
+    const auto excused =
+        std::ranges::count_if(verdict.result->by_frame.reasons, [](FrameReason it) {
+          return it == FrameReason::audit || it == FrameReason::bad_readout ||
+                 it == FrameReason::crowded || it == FrameReason::no_constants;
+        });
+    if (verdict.outcome == Outcome::complete && verdict.frames == run.settings.shape.frames &&
+        verdict.result->hits + (run.settings.has_frame_notes() ? excused : 0) < verdict.frames &&
+        run.settings.beat.trigger_of(verdict.train) > until_) {
+      world.fail("{} keeps all frames, though no builder was in doubt of the tuning",
+                 show(TrainKey{run.id, verdict.train}));
+    }
+  }
+
+ private:
+  static constexpr Duration kUntilNextSign = 250ms;
+  WallTime until_{};
 };
 
 }  // namespace
@@ -57,15 +94,29 @@ Hall::Hall(World& world, Plan chosen)
   log.on_commit = [this](std::string_view entry) { checker.on_commit(entry); };
   log.on_roll_back = [this](const Log::Image& image) { checker.on_roll_back(image.entries); };
   log.take_snapshot = [this] { return checker.catalog_in_log().snapshot(); };
-  checker.on_decided = std::bind_front(&Causes::on_verdict, &causes_);
-  network.on_sent = [this](NodeId from, NodeId to, const Message& message, bool dropped) {
+  const auto doubts = std::make_shared<Doubts>();
+  checker.on_decided = [this, doubts](const Run& run, const Verdict& verdict) {
+    if (is_track(run.id)) return;
+    causes_.on_verdict(run, verdict);
+    // A module without constants could make any frame a hit.
+    const Run* dark = catalog().find(run.settings.dark_run);
+    if (dark != nullptr && modules_without_dark(*dark).empty()) {
+      doubts->on_verdict(this->world, run, verdict);
+    }
+  };
+  network.on_sent = [this, doubts](NodeId from, NodeId to, const Message& message, bool dropped) {
+    doubts->on_sent(this->world, from, message);
     causes_.on_message(from, to, message, dropped);
     checker.saved.on_sent(from, to, message);
+    if (const auto* propose = std::get_if<Propose>(&message)) checker.on_proposed(*propose);
   };
   control_disks.resize(config.hall.control);
 
   std::vector<NodeId> nodes = config.nodes();
   nodes.push_back(kClient);
+  for (unsigned index = 0; index < config.sources.size(); ++index) {
+    nodes.push_back(program_node(index));
+  }
   for (const NodeId node : nodes) {
     Machine& added = machines_[node] = {node, node_name(node)};
     added.byte_time = plan.byte_time;
@@ -97,18 +148,23 @@ std::unique_ptr<Node> Hall::make_node(Process& process) {
     case Role::frontend:
       return std::make_unique<Frontend>(
           process, config,
-          Feed{std::make_unique<ClockedSource>(process, config.detector, modules[index]),
+          Feed{plan.source_for
+                   ? plan.source_for(process)
+                   : std::make_unique<ClockedSource>(process, config.detector, modules[index]),
                [&process](Action task) { process.after({}, std::move(task)); }});
     case Role::builder:
       return std::make_unique<Builder>(process, config,
                                        constants_[plan.network.one_host ? 0 : index]);
     case Role::storage:
       disks[index].remount();
-      return std::make_unique<Storage>(process, config, disks[index]);
+      return with_duties(process, std::make_unique<Storage>(process, config, disks[index]));
     case Role::control:
       return std::make_unique<Control>(process, config, log.member_for(process),
                                        control_disks[index]);
     default:
+      if (index != 0) {
+        return std::make_unique<Supplier>(process, config, config.sources[index - 1], 1 << 20);
+      }
       return std::make_unique<Client>(process, config, world, checker);
   }
 }
@@ -206,7 +262,7 @@ std::string Hall::unrest() {
   }
   if (std::string why = checker.unrest(storage_up()); !why.empty()) return why;
   for (const auto& [node, host] : machines_) {
-    if (host.process == nullptr || node == kClient) continue;
+    if (host.process == nullptr || node.role == Role::client) continue;
     const nlohmann::json now = status(node);
     if (!now.value("ready", false)) return host.name + " is not ready";
     if (now.value("free_slots", 0) != now.value("slots", 0)) return host.name + " has lost a slot";

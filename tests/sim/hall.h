@@ -16,6 +16,7 @@
 #include "sim/log.h"
 #include "sim/network.h"
 #include "sim/process.h"
+#include "sources/source.h"
 
 namespace trainline::sim {
 
@@ -25,12 +26,16 @@ struct Plan {
   Log::Options log;
   Duration job_time = 2ms;
   Duration byte_time{};
+  // Empty: frames are made to order, by the clock.
+  std::function<std::unique_ptr<Source>(Process& frontend)> source_for;
 };
 
 // 3 modules of 2 tiny frames, 3 builders, 3 storage nodes and 3 control nodes, on default timeouts.
 Plan small_hall();
 
 inline constexpr NodeId kClient{Role::client, 0};
+// Where the program of one of the [[sources]] runs.
+constexpr NodeId program_node(unsigned source) { return {Role::client, source + 1}; }
 
 // The production nodes and one client, on simulated machines, under the checker's eye.
 class Hall {

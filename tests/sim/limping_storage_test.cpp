@@ -23,6 +23,7 @@ class LimpingStorage : public Script {
     const std::uint64_t train_bytes = plan.config.detector.shape.train_bytes();
     plan.config.hall.builders = 40;
     plan.config.hall.storage = storage;
+    plan.config.hall.survive = {1, Domain::node};  // What the links are sized for.
     plan.config.hall.trains_per_file = 128;
     plan.config.hall.builder_memory_bytes = 20 * train_bytes;
     plan.config.hall.storage_memory_bytes = 20 * train_bytes;
@@ -105,6 +106,18 @@ class LimpingStorage : public Script {
     fault_.heal();
     rest();
     EXPECT_TRUE(reads_back(*run));
+  }
+
+  std::set<std::string> named_until_the_end() {
+    std::set<std::string> named;
+    until([&] {
+      if (run->tables.empty()) return false;
+      for (const auto& [node, limp] : run->tables.back().limping) {
+        named.insert(fmt::format("{}: {}", node, limp_name(limp)));
+      }
+      return run->all_decided();
+    });
+    return named;
   }
 
   // From trigger to verdict, rising.
@@ -260,6 +273,48 @@ TEST_P(LimpingStorage, TwoSlowNodesEachCarryAPart) {
   mend();
 }
 
+TEST_P(LimpingStorage, TwoSlowDisksAreNeverCalledSlowLinks) {
+  open_capped(8);
+  run = &start(kTrains);
+  until_trigger(run->first + 20);
+  const double part = std::array{0.6, 0.8, 0.3}.at(GetParam() % 3);
+  const std::array both{narrow_disk(*hall, kLame, at(part)), narrow_disk(*hall, 6, at(part))};
+  EXPECT_THAT(named_until_the_end(), testing::ElementsAre("3: slow disk", "6: slow disk"));
+  for (const Fault& fault : both) fault.heal();
+  rest();
+}
+
+TEST_P(LimpingStorage, ALinkThatStumbledOnceIsNotCalledSlowAfterwards) {
+  open_capped(GetParam() % 2 == 0 ? 8 : 18);
+  run = &start(200);
+  until_trigger(run->first + 2);
+  suffer(narrow_link(*hall, kLame, at(0.3)), 400ms);
+  EXPECT_THAT(named_until_the_end(), testing::IsEmpty());
+  rest();
+}
+
+TEST_P(LimpingStorage, NoLinkIsBlamedForADiskThatIsSlowAtTimes) {
+  open_capped(8);
+  run = &start(300);
+  until_trigger(run->first + 20);
+  const Fault fault = recurring(
+      *hall, [&] { return narrow_disk(*hall, kLame, at(0.2)); }, 700ms, 1500ms);
+  EXPECT_THAT(named_until_the_end(), testing::Each("3: slow disk"));
+  fault.heal();
+  rest();
+}
+
+TEST_P(LimpingStorage, NoLinkIsBlamedForLongPauses) {
+  open_capped(8);
+  run = &start(200);
+  until_trigger(run->first + 20);
+  const Fault fault = recurring(
+      *hall, [&] { return pause(*hall, storage_node(kLame)); }, 2s, 5s);
+  EXPECT_THAT(named_until_the_end(), testing::Each("3: process that keeps pausing"));
+  fault.heal();
+  rest();
+}
+
 // Each link can take one piece of every train and some parity, but not two pieces.
 TEST_P(LimpingStorage, NoSoundNodeIsGivenMoreThanItCanTake) {
   open_capped(18);
@@ -301,6 +356,20 @@ TEST_P(LimpingStorage, ANodeThatRecoversTakesItsShareAgain) {
   EXPECT_THAT(warnings(Role::storage), Not(HasSubstr("slow link")));
   EXPECT_EQ(load_of(kLame, run->first + 40, 30), 0);
   EXPECT_GE(load_of(kLame, run->first + 256, 128), 2.3);
+  EXPECT_EQ(run->tally.complete, kTrains);
+  rest();
+}
+
+// The others then take in far more than a share, which is no measure for its trial.
+TEST_P(LimpingStorage, SoDoesOneWhoseReliefCalledForMoreParity) {
+  open_capped(GetParam() % 2 == 0 ? 3 : 4, 0.02);
+  run = &start(kTrains);
+  until_trigger(run->first + 20);
+  const Fault fault = narrow_link(*hall, 1, at(0.25));
+  until([&] { return run->tables.back().relieved.contains(1); });
+  fault.heal();
+  until([&] { return run->all_decided(); });
+  EXPECT_GT(load_of(1, run->first + 256, 128), 5);
   EXPECT_EQ(run->tally.complete, kTrains);
   rest();
 }

@@ -61,6 +61,9 @@ void Log::Member::start(Reader& reader) {
 
 // An append that has left the process commits even if the process dies.
 void Log::Member::append(std::string entry, std::function<void(bool)> done) {
+  if (log_.loses && log_.loses(entry)) {
+    return process_.after(kAppendTimeout, [done = std::move(done)] { done(false); });
+  }
   Append append{std::move(entry), std::move(done), log_.world_.now() + kAppendTimeout,
                 log_.roll_backs_};
   if (log_.world_.random.percent(log_.options_.flaky_percent) && !rewound_) {

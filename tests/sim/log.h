@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "control/replicated_log.h"
+#include "control/log/replicated_log.h"
 #include "sim/network.h"
 #include "sim/process.h"
 
@@ -47,6 +47,7 @@ class Log {
   void roll_back(Image image);
 
   std::function<void(std::string_view entry)> on_commit;
+  std::function<bool(std::string_view entry)> loses;  // Such an append times out.
   std::function<void(const Image&)> on_roll_back;
   std::function<std::string()> take_snapshot;  // For `compact_every`.
 

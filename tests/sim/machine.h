@@ -16,6 +16,7 @@ struct Machine {
   unsigned slot = 0;           // Its place among all machines.
   Process* process = nullptr;  // Null while the node is down.
   bool powered = true;         // Otherwise its peers' packets get no answer, not even a reset.
+  std::uint64_t drain_mark = 0;
 
   Duration clock_error{};
   bool slow = false;          // All its work and all its transfers take ten times as long.
@@ -28,6 +29,7 @@ struct Machine {
   Duration delayed_until{};  // When the last job that met `disk_delay` ends.
   Duration jammed_until{};   // When what had queued at its slow or narrow port has passed.
   bool lost_a_link = false;  // To a reset, since somebody last looked.
+  Duration busy_until{};     // When its processor will have done the work so far.
   Duration writing_until{};
   std::int64_t unpaid_bytes = 0;  // Stored by a job that has yet to take the time for them.
   Duration sending_until{};

@@ -1,5 +1,7 @@
 // Storage nodes that share machines, one of which is slow, returns, or gains a node.
 
+#include <set>
+
 #include "config/survival.h"
 #include "sim/limps.h"
 #include "sim/script.h"
@@ -13,8 +15,8 @@ std::string host_name(unsigned machine) { return fmt::format("127.0.1.{}", machi
 
 class Machines : public Script {
  protected:
-  void open_on(const std::vector<unsigned>& machines, unsigned trains_per_file = 4) {
-    Plan plan = small_hall();
+  void open_on(const std::vector<unsigned>& machines, unsigned trains_per_file = 4,
+               Plan plan = small_hall()) {
     plan.config.detector.shape.modules = 6;
     plan.config.hall.storage = machines.size();
     plan.config.hall.trains_per_file = trains_per_file;
@@ -110,6 +112,73 @@ TEST_P(Machines, OneWhoseDisksHangCostsNoTrain) {
   until([&] { return run.all_decided(); });
   EXPECT_EQ(run.tally.complete, 150U);
   for (const Fault& fault : faults) fault.heal();
+}
+
+// The builders' patience ends before the coordinator can tell that the disk hangs.
+TEST_P(Machines, StorageIsBlamedForTrainsThatWaitInVainForTheLastNodeOfOne) {
+  Plan plan = small_hall();
+  plan.config.recovery.patience = 2s;
+  open_on({0, 0, 1, 1}, 32, plan);
+  const Fault down = crash(*hall, storage_node(2));
+  hall->wait(1s);
+  const auto& run = start(8);
+  until_trigger(run.first + 5);
+  const Fault hung = slow_disk(*hall, 3, 10s);
+  std::set<Reason> given;
+  hall->network.tap = [&](NodeId /*from*/, NodeId /*to*/, const Message& message) {
+    if (const auto* abandon = std::get_if<Abandon>(&message)) given.insert(abandon->reason);
+    return true;
+  };
+  suffer(hung, 4s);
+  hall->network.tap = nullptr;
+  EXPECT_THAT(given, testing::Contains(Reason::no_storage));
+  down.heal();
+  rest();
+}
+
+TEST_P(Machines, TwoOfTwelveLoseTheirDisksUnderBeamAndThenTwoMore) {
+  open_on({0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}, 16);
+  for (const unsigned node : {0, 2}) {
+    const auto& run = start(60);
+    until_trigger(run.first + 30);
+    swap_disk(*hall, node, {});
+    hall->wait(world.random.between(0ms, 1000ms));
+    swap_disk(*hall, node + 1, {});
+    hall->wait(hall->config.recovery.repair_after);
+    suffer(pause(*hall, storage_node(5)), 3s);
+    rest();
+    EXPECT_EQ(run.tally.complete, 60U);
+    EXPECT_TRUE(reads_back(run));
+  }
+}
+
+TEST_P(Machines, NoTrainIsSavedOnOneIfTheFloorIsAMachine) {
+  Plan plan = small_hall();
+  plan.config.hall.at_least = {1, Domain::machine};
+  open_on({0, 0, 1, 1}, 32, plan);
+  const auto& run = start(60);
+  until_trigger(run.first + 20);
+  const std::array faults{pause(*hall, storage_node(2)), pause(*hall, storage_node(3))};
+  hall->wait(8s);
+  EXPECT_LE(run.tally.complete, 21U);
+  for (const Fault& fault : faults) fault.heal();
+  rest();
+}
+
+TEST_P(Machines, TrainsWhoseNodesMoveTogetherBeforeTheirVerdictsAreSavedWithMoreParity) {
+  open_on({0, 1, 2, 3, 4, 5});
+  bool holds_verdicts = true;
+  hall->network.tap = [&](NodeId /*from*/, NodeId /*to*/, const Message& message) {
+    return !holds_verdicts || proposed(message).empty();
+  };
+  const auto& run = start(5);
+  until_trigger(*run.last + 5);
+  hall->move_storage(1, host_name(0));
+  until([&] { return hall->catalog().roster().revision == 2; });
+  holds_verdicts = false;
+  rest();
+  EXPECT_EQ(run.tally.complete, 5U);
+  EXPECT_EQ(at_stake(run, 0), 0U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sim, Machines, kScriptSeeds);

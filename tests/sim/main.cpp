@@ -150,6 +150,11 @@ int main(int argc, char** argv) {
   app.add_flag_callback(
       "--machines", [&] { options.focus = Focus::machines; },
       "Play only halls whose storage nodes share machines");
+  app.add_flag_callback(
+      "--triggers", [&] { options.focus = Focus::triggers; },
+      "Play only detectors with IDs, counters and clocks of their own");
+  app.add_flag_callback(
+      "--sources", [&] { options.focus = Focus::sources; }, "Play only halls with further sources");
   CLI11_PARSE(app, argc, argv);
   return play(options);
 }

@@ -11,6 +11,7 @@ namespace {
 
 // Nodes that answer each other twice over would otherwise keep time from passing.
 constexpr std::size_t kMostQueued = 50'000;
+constexpr unsigned kBytesInATurn = 512 << 10;
 
 Trace level_of(const Message& message) {
   const bool routine = std::holds_alternative<Report>(message) ||
@@ -179,6 +180,13 @@ void Network::pump(Socket& socket, Lane& lane) {
     process.after({}, [this, &socket, &lane] { pump(socket, lane); });
     return;
   }
+  // As in a real loop, a link waits for the work so far, and then has a turn for what has come.
+  if (lane.turn_left == 0 && process.machine().busy_until > world_.now()) {
+    lane.turn_left = kBytesInATurn;
+    process.after(process.machine().busy_until - world_.now(),
+                  [this, &socket, &lane] { pump(socket, lane); });
+    return;
+  }
   Process::acting = &process;
   lane.pumping = false;
   const Machine& sender = socket.peer->process->machine();
@@ -194,9 +202,12 @@ void Network::pump(Socket& socket, Lane& lane) {
   } else {
     std::list<Packet> taken;
     taken.splice(taken.end(), lane.incoming, lane.incoming.begin());
+    const unsigned bytes = first.payload.empty() ? 64 : 2048;  // As with small frames.
     deliver(socket, first);
     first.payload = first.landing = {};
     spare_packets_.splice(spare_packets_.begin(), taken);
+    const bool has_more = !lane.incoming.empty() && lane.incoming.front().arrives <= world_.now();
+    lane.turn_left = has_more && lane.turn_left > bytes ? lane.turn_left - bytes : 0;
   }
   wake(socket, lane);
 }

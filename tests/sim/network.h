@@ -65,6 +65,7 @@ class Network {
     Bytes landing;  // Set while the payload is being received.
   };
   struct Lane {
+    unsigned turn_left = 0;
     bool pumping = false;  // An action will deliver the first of `incoming`.
     unsigned wakings = 0;  // Only the last counts.
     std::list<Packet> incoming;

@@ -26,6 +26,7 @@ void permute(Hall& hall, const std::vector<unsigned>& from) {
   for (unsigned node = 0; node < from.size(); ++node) {
     if (from[node] == node) continue;
     hall.disks[node].exchange(images[from[node]]);
+    hall.disks[node].exchanged = true;
     hall.disks[node].destroyed = destroyed[from[node]];
   }
 }
@@ -67,7 +68,8 @@ Disk::Image another_halls(Hall& hall, unsigned node) {
   }
   if (random.percent(50)) {
     Catalog catalog;
-    catalog.apply(encode_entry({0xf0e1, {Confirm{0xf0e1}}, 0xf0e1}));
+    catalog.apply(
+        encode_entry({0xf0e1, {CallEpoch{Epoch{1}}, BeginEpoch{Epoch{1}, other}}, 0xf0e1}));
     image.catalog = {catalog.snapshot()};
   }
   return random.percent(50) ? as_released(image) : image;

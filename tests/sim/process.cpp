@@ -16,6 +16,7 @@ void Process::run(std::unique_ptr<Node> node) {
 }
 
 void Process::tick_within(Duration wait) {
+  wait = std::max(wait, machine_.busy_until - world_.now());
   if (real_time() + wait >= tick_at_) return;
   tick_at_ = real_time() + wait;
   awake_.read(real_time());

@@ -54,6 +54,7 @@ class Process final : public Host {
 
   [[nodiscard]] NodeId self() const override { return machine_.id; }
   Instant now() override { return awake_.read(real_time()); }
+  Instant steady() override { return real_time(); }
   WallTime wall() override { return world_.wall() + machine_.clock_error; }
   std::uint64_t random() override { return world_.random.next(); }
   void tick_within(Duration wait) override;

@@ -1,5 +1,7 @@
 // The races that the design must get right, one script each.
 
+#include "base/fields.h"
+#include "catalog/format.h"
 #include "frontend/routing.h"
 #include "sim/process.h"
 #include "sim/script.h"
@@ -8,6 +10,12 @@ namespace trainline::sim {
 namespace {
 
 using Race = Script;
+
+template <class Kind>
+bool has(const LogEntry& entry) {
+  return std::ranges::any_of(entry.commands,
+                             [](const Command& it) { return std::holds_alternative<Kind>(it); });
+}
 
 TEST_P(Race, AWokenBuilderCannotDecideAnArchivedTrain) {
   Plan plan = small_hall();
@@ -245,6 +253,53 @@ TEST_P(Race, ARunClosesByItselfAfterAPowerCutDuringRecoveryFromAPowerCut) {
   EXPECT_TRUE(reads_back(run));
 }
 
+// For a run whose hall goes down now.
+TrainId latest_end(const Hall& hall, const trainline::Run& run) {
+  const Beat& beat = run.settings.beat;
+  return beat.train_at(beat.trigger_of(run.newest_decided) + hall.config.recovery.patience + 2s);
+}
+
+TEST_P(Race, ARunEndsWithItsPowerCutThoughTheLogLosesItsFirstStops) {
+  Hall& hall = open();
+  const auto& run = start(StartRequest{});
+  until([&] { return run.tally.complete >= 10; });
+  const TrainId latest = latest_end(hall, run);
+  unsigned stops = 0;
+  hall.log.loses = [&](std::string_view stored) {
+    const LogEntry entry = from_fields<LogEntry>(without_format_mark(stored).value()).value();
+    return has<StopRun>(entry) && !has<BeginEpoch>(entry) && ++stops <= 2;
+  };
+  suffer(on_all(hall, std::nullopt, power_off, 500ms), 4 * hall.config.recovery.patience);
+  rest();
+  EXPECT_GT(stops, 2U);
+  EXPECT_EQ(run.end_cause, EndCause::hall_down);
+  EXPECT_LE(run.last.value() - run.first, latest - run.first);
+  EXPECT_TRUE(reads_back(run));
+  hall.log.loses = nullptr;
+}
+
+TEST_P(Race, FrontendsThatStartFirstAndAreHeardLastAddNoTrainToARunFromBeforeAPowerCut) {
+  Plan plan = small_hall();
+  plan.config.detector.buffer = 8s;
+  Hall& hall = open(plan);
+  const auto& run = start(StartRequest{});
+  until([&] { return run.tally.complete >= 10; });
+  const TrainId latest = latest_end(hall, run);
+  for (const NodeId node : hall.config.nodes()) hall.power_off(node);
+  hall.wait(4 * hall.config.recovery.patience);
+  hall.network.tap = [&](NodeId from, NodeId, const Message& message) {
+    return run.last || from.role != Role::frontend || !std::holds_alternative<Report>(message);
+  };
+  for (const NodeId node : all(Role::frontend)) hall.start(node);
+  hall.wait(1s);
+  for (const NodeId node : hall.config.nodes()) {
+    if (node.role != Role::frontend) hall.start(node);
+  }
+  rest();
+  EXPECT_LE(run.last.value() - run.first, latest - run.first);
+  EXPECT_TRUE(reads_back(run));
+}
+
 TEST_P(Race, AWokenControlNodeStartsNoRunForAClientThatHasLeft) {
   Hall& hall = open();
   const NodeId asked = hall.client().mirror().feed().value();
@@ -283,6 +338,22 @@ TEST_P(Race, AClockThatIsWrongOnlyWhileReportsArriveShiftsNoRun) {
   suffer(*wrong, 3ms);
   const auto& run = start(1);
   EXPECT_LT(run.settings.beat.trigger_of(run.first), world.wall() + 1s);
+}
+
+TEST_P(Race, AControlNodeThatRestartsWithAWrongClockCostsNoTrain) {
+  Plan plan = small_hall();
+  plan.config.hall.control = 1;
+  Hall& hall = open(plan);
+  const auto& run = start(200);
+  for (int round = 0; round < 8; ++round) {
+    hall.wait(world.random.between(1500ms, 2s));
+    const Fault down = crash(hall, control_node(0));
+    const Fault wrong = skew_clock(hall, control_node(0), 17min);
+    suffer(down, 600ms);
+    suffer(wrong, 1s);
+  }
+  EXPECT_TRUE(reads_back(run));
+  EXPECT_EQ(run.tally.complete, 200U);
 }
 
 TEST_P(Race, AStartThatWasHeldUpStartsNoRunAfterItsRepeatWasRefused) {

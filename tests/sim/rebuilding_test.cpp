@@ -14,15 +14,15 @@ class Rebuilding : public Script {
   static constexpr unsigned kModules = 16;
 
   // A finished run in the real hall's layout. From then on, pieces are counted as they arrive.
-  const trainline::Run& record() {
+  const trainline::Run& record(unsigned trains = kTrains, unsigned storage = 8) {
     Plan plan = small_hall();
     plan.config.detector.shape.modules = kModules;
-    plan.config.hall.storage = 8;
+    plan.config.hall.storage = storage;
     plan.config.hall.trains_per_file = 256;
     plan.config.network.port_queue_bytes = 1024;  // Scaled down with the frames.
     plan.byte_time = 100us;
     hall = &open(plan);
-    const auto& run = start(kTrains);
+    const auto& run = start(trains);
     rest();
     hall->network.tap = [this](NodeId from, NodeId to, const Message& message) {
       if (const auto* offer = std::get_if<PieceOffer>(&message); offer != nullptr && from != to) {
@@ -59,6 +59,20 @@ TEST_P(Rebuilding, IsNotNeededByAReaderWhosePiecesWaitLongForTheirTurn) {
   EXPECT_TRUE(reads_back(run));
   EXPECT_GT(world.now() - began, 10s);
   EXPECT_EQ(most_taken_in(), kTrains * kModules + 1);  // And the ledger.
+}
+
+// A spare node takes over a module late in the range, and offers those pieces at once.
+TEST_P(Rebuilding, IsNotNeededByAReaderThatIsSlowToComeToANode) {
+  record(3, 18);
+  const auto& run = start(kTrains);
+  until_trigger(run.first + kTrains / 2);
+  const Fault fault = crash(*hall, kLost);
+  until([&] { return run.finished(); });
+  hall->machine(kClient).byte_time = 400us;
+  EXPECT_TRUE(reads_back(run));
+  EXPECT_EQ(taken_in[kClient], kTrains * kModules + 1);
+  suffer(fault, 1s);
+  rest();
 }
 
 TEST_P(Rebuilding, IsNotHeldUpByAReaderOnASlowLink) {

@@ -68,7 +68,23 @@ TEST_P(Returning, ARangeThatIsBeingRebuiltGoesBackToItsNode) {
   EXPECT_TRUE(reads_back(run));
 }
 
-// A new coordinator does not know where the range was.
+TEST_P(Returning, ItGoesBackUnderANewCoordinatorToo) {
+  Plan plan = capped_hall();
+  plan.config.recovery.repair_after = 2s;
+  Hall& hall = open(plan);
+  const auto& run = start(250);
+  rest();
+  const Homes homes = run.placement(0)->homes;
+  const Fault fault = isolate(hall, kAbsent, Way::both);
+  until([&] { return run.placement(0)->version == 2; });
+  suffer(crash(hall, control_node(0)), 100ms);
+  suffer(fault, 5s);
+  rest();
+  EXPECT_EQ(run.placement(0)->homes, homes);
+  EXPECT_EQ(hall.status(kAbsent)["repaired_bytes"], 0);
+}
+
+// The control nodes do not hear that it is back.
 TEST_P(Returning, ARepairThatIsUnderWayCopiesFromTheNodeThatItReplaces) {
   Plan plan = capped_hall();
   plan.config.recovery.repair_after = 2s;
@@ -77,7 +93,7 @@ TEST_P(Returning, ARepairThatIsUnderWayCopiesFromTheNodeThatItReplaces) {
   rest();
   const Fault fault = isolate(hall, kAbsent, Way::both);
   until([&] { return run.placement(0)->version == 2; });
-  suffer(on_all(hall, Role::control, crash), 100ms);
+  const Fault unheard = cut(hall, kAbsent, all(Role::control), Way::both);
   suffer(fault, 5s);
   unsigned copied = 0;
   hall.network.tap = [&](NodeId, NodeId to, const Message& message) {
@@ -86,6 +102,7 @@ TEST_P(Returning, ARepairThatIsUnderWayCopiesFromTheNodeThatItReplaces) {
   };
   until([&] { return run.placement(0)->settled() || run.placement(0)->version != 2; });
   EXPECT_GT(copied, 250U);
+  unheard.heal();
   rest();
   EXPECT_TRUE(reads_back(run));
 }

@@ -10,6 +10,7 @@ namespace {
 using testing::HasSubstr;
 
 constexpr unsigned kTrains = 6;
+constexpr unsigned kBacklog = 1500;
 
 class Salvaged : public Script {
  protected:
@@ -20,6 +21,17 @@ class Salvaged : public Script {
     for (unsigned node = 0; node < storage && on_machines; ++node) {
       plan.config.hosts[storage_node(node)] = fmt::format("127.0.1.{}", node / 2);
     }
+    return crash_before_parity(plan, kTrains);
+  }
+
+  const trainline::Run& crash_with_backlog() {
+    Plan plan = small_hall();
+    plan.config.detector.beat.period = 500us;
+    plan.config.hall.trains_per_file = 256;
+    return crash_before_parity(plan, kBacklog);
+  }
+
+  const trainline::Run& crash_before_parity(const Plan& plan, unsigned trains) {
     hall = &open(plan);
     patience = hall->config.recovery.patience;
     hall->network.tap = [](NodeId from, NodeId /*to*/, const Message& message) {
@@ -27,8 +39,8 @@ class Salvaged : public Script {
       return from.role != Role::builder || offer == nullptr ||
              offer->info.key.part.kind != Part::Kind::parity;
     };
-    const auto& run = start(kTrains);
-    until([&] { return stored_modules() == kTrains * run.settings.shape.modules; });
+    const auto& run = start(trains);
+    until([&] { return stored_modules() == std::size_t{trains} * run.settings.shape.modules; });
     for (const NodeId node : hall->config.nodes()) hall->crash(node);
     hall->network.tap = nullptr;
     hall->wait(3s);
@@ -130,6 +142,34 @@ TEST_P(Salvaged, NoFrontEndIsBlamedForAModuleOnANodeThatStaysAway) {
   until([&] { return run.all_decided(); });
   ASSERT_GT(run.tally.partial, 0U);
   EXPECT_THAT(run.by_reason, testing::ElementsAre(testing::Key(Reason::hall_down)));
+}
+
+TEST_P(Salvaged, ABacklogIsWorkedOffAtTheSpeedOfStorage) {
+  const auto& run = crash_with_backlog();
+  start_all();
+  const WallTime back = world.wall();
+  until([&] { return run.all_decided(); });
+  EXPECT_EQ(run.tally.complete, kBacklog);
+  EXPECT_LT((world.wall() - back) / 1ms, 10'000);
+}
+
+TEST_P(Salvaged, ABacklogThatOutlastsThePatienceCostsNoTrain) {
+  const auto& run = crash_with_backlog();
+  start_all();
+  std::vector<Fault> faults;
+  hall->network.tap = [&](NodeId /*from*/, NodeId /*to*/, const Message& message) {
+    while (std::holds_alternative<SalvageRequest>(message) && faults.size() < 3) {
+      faults.push_back(slow_disk(*hall, faults.size(), 200ms));
+    }
+    return true;
+  };
+  hall->wait(patience + 15s);
+  hall->network.tap = nullptr;
+  EXPECT_FALSE(run.all_decided());
+  EXPECT_THAT(warnings(Role::control), testing::Not(HasSubstr("--give-up")));
+  for (const Fault& fault : faults) fault.heal();
+  until([&] { return run.all_decided(); });
+  EXPECT_EQ(run.tally.complete, kBacklog);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sim, Salvaged, kScriptSeeds);

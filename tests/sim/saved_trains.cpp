@@ -76,7 +76,7 @@ bool SavedTrains::is_destroyed_by(const std::vector<PieceKey>& removed, RangeKey
 
 std::string SavedTrains::disowned(const std::function<ModuleSet(TrainKey)>& now) const {
   for (const auto& [train, saved] : saved_) {
-    if (now(train).size() < saved.verdict.present().size()) {
+    if (!given_up_.contains(saved.run) && now(train).size() < saved.verdict.present().size()) {
       return show(train) + " was saved, and the catalog does not say so";
     }
   }

@@ -26,6 +26,8 @@ class SavedTrains {
 
   void on_saved(const Run& run, const Verdict& verdict);
   void on_deleted(RunUid run);
+  // The catalog need no longer call its trains saved. Their pieces must stay all the same.
+  void on_given_up(RunUid run) { given_up_.insert(run); }
   void on_freed(RangeKey range) { freed_.insert(range); }
   [[nodiscard]] bool is_freed(RangeKey range, const Verdict& verdict) const {
     return freed_.contains(range) && archive.has(range, verdict);
@@ -51,9 +53,10 @@ class SavedTrains {
 
   World& world_;
   const std::deque<Disk>& disks_;
-  std::multimap<TrainKey, Saved> saved_;  // Logs that have parted may name different attempts.
+  std::multimap<TrainKey, Saved> saved_;  // A second verdict may name another attempt.
   std::set<RunUid> deleted_;  // A catalog that has forgotten the order may save more of them.
-  std::set<RangeKey> freed_;  // By any log.
+  std::set<RunUid> given_up_;
+  std::set<RangeKey> freed_;                                             // By any log.
   std::map<std::uint64_t, KeepRequest> requests_;                        // By token.
   std::multimap<std::pair<unsigned, RangeKey>, std::uint64_t> granted_;  // By the node that asked.
 };

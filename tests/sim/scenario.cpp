@@ -6,11 +6,14 @@
 #include "processing/piece.h"
 #include "sim/control_loss.h"
 #include "sim/control_outage.h"
+#include "sim/drains.h"
 #include "sim/full_disks.h"
 #include "sim/operator.h"
+#include "sim/programs.h"
 #include "sim/schedule.h"
 #include "sim/show.h"
 #include "sim/stale_catalog.h"
+#include "sim/triggers.h"
 
 namespace trainline::sim {
 namespace {
@@ -95,9 +98,25 @@ Plan with_archive(Plan plan, bool has_archive) {
   return plan;
 }
 
+// Racks, or any two machines or nodes.
+Plan with_higher_aim(Plan plan, Random& random) {
+  Config& config = plan.config;
+  config.hall.storage = random.between(5, 8);
+  config.hall.survive =
+      random.pick<Tolerance>({{1, Domain::rack}, {2, Domain::machine}, {2, Domain::node}});
+  const unsigned machines = random.between(4, config.hall.storage);
+  const unsigned racks = random.between(3, 4);
+  for (unsigned node = 0; node < config.hall.storage; ++node) {
+    config.hosts[storage_node(node)] = fmt::format("127.0.1.{}", node % machines);
+    config.racks[storage_node(node)] = std::to_string(node % machines % racks);
+  }
+  return plan;
+}
+
 Plan with_machines(Plan plan, Random& random, bool are_shared) {
   Config& config = plan.config;
   if (!are_shared || !config.hall.redundancy) return plan;
+  if (random.percent(50)) return with_higher_aim(std::move(plan), random);
   config.hall.storage = std::max(config.hall.storage, random.pick({4U, 4U, 5U, 6U}));
   const unsigned machines = random.between(config.hall.storage % 2 + 2, config.hall.storage - 1);
   for (unsigned node = 0; node < config.hall.storage; ++node) {
@@ -115,26 +134,37 @@ class Scenario {
         random_(world.random),
         weather_(draw_weather(random_, focus)),
         noise_(random_.percent(15) ? std::make_unique<PureNoise>() : nullptr),
-        hall_(world, with_archive(with_machines(draw_plan(random_, weather_), random_,
-                                                focus == Focus::machines),
-                                  has_archive)) {}
+        hall_(world,
+              with_archive(with_machines(focus == Focus::sources
+                                             ? with_sources(draw_plan(random_, weather_), random_)
+                                             : draw_plan(random_, weather_),
+                                         random_, focus == Focus::machines),
+                           has_archive)) {}
 
   Result play(Focus focus) {
     is_amid_faults_ = focus == Focus::outages;
     slow_builders_ports();
+    if (focus == Focus::machines) {
+      for (Disk& disk : hall_.disks) disk.drives = random_.between(1, 4);
+    }
     introduce();
     hall_.await_rest(kRestWithin);
-    for (unsigned rounds = random_.pick({1, 1, 1, 2, 2, 3}); rounds > 0; --rounds) {
+    // In its first 15 s, a hall calls no source's train missing.
+    if (focus == Focus::sources && random_.percent(70)) hall_.wait(15s);
+    stand_by();
+    for (unsigned rounds = random_.pick({1, 1, 1, 2, 2, 3}); rounds > 0 && !is_overruled_;
+         --rounds) {
       if (focus == Focus::outages) {
         if (!world_.failed()) play_outage();
         continue;
       }
       const std::vector<Disk::Image> backup = back_up();
       if (!world_.failed()) play_round(focus);
-      if (focus == Focus::storms) continue;
+      if (focus == Focus::storms || is_overruled_) continue;
       if (!world_.failed() && weather_ != Weather::calm && random_.percent(20)) blunder(backup);
       if (!world_.failed() && random_.percent(5)) run_out_of_room();
       if (!world_.failed() && weather_ != Weather::calm && random_.percent(6)) outlive_control();
+      if (!world_.failed() && focus == Focus::machines && random_.percent(30)) drain_a_node();
     }
     Result result{world_.failure(), world_.fingerprint(), world_.now(), {}, schedule_.count()};
     for (const auto& [key, train] : hall_.checker.trains()) count_in(result.trains, train.verdict);
@@ -155,6 +185,12 @@ class Scenario {
     for (unsigned builder = 0; builder < config.hall.builders; ++builder) {
       hall_.machine(builder_node(builder)).byte_time = byte_time;
     }
+  }
+
+  void stand_by() {
+    if (is_overruled_) return;
+    write_off_lost_folders(hall_);
+    world_.after(3s, [this] { stand_by(); });
   }
 
   void introduce() const {
@@ -242,9 +278,19 @@ class Scenario {
     if (random_.percent(20)) erase_a_run();
     if (random_.percent(25)) record_raw(trains);
     story->cut_power_and_start_early_nodes();
-    if (story->let_operator_act() && random_.percent(50)) record_raw(trains);
+    is_overruled_ = !hall_.checker.is_confirmed() && random_.percent(20);
+    if (is_overruled_) {
+      story->write_off_late_nodes();
+      if (story->can_record() && random_.percent(50)) record_raw(trains);
+      return story->check_that_late_folders_are_left_alone();
+    }
+    if (random_.percent(50)) {
+      story->lose_late_nodes_again();
+      if (story->can_record() && random_.percent(50)) record_raw(trains);
+    }
     story->start_late_nodes();
     settle();
+    hall_.checker.may_forget = false;
     if (random_.percent(30)) read_back();
   }
 
@@ -273,7 +319,14 @@ class Scenario {
       hall_.wait(random_.between(0s, span / 2));
       control_backups_.push_back(back_up_control(hall_));
       hall_.wait(random_.between(0s, span / 2));
-      suffer_control_loss(hall_, control_backups_);
+      if (random_.percent(15) && hall_.storage_up().size() == hall_.disks.size()) {
+        lose_control_behind_a_cut(hall_, [this] {
+          hall_.client().mirror().propose({WithdrawStart{random_.next()}});
+          erase_a_run();
+        });
+      } else {
+        suffer_control_loss(hall_, control_backups_);
+      }
       settle();
     }
     record(random_.between(1, 3));
@@ -330,6 +383,42 @@ class Scenario {
     settle();
   }
 
+  // At rest or during a run, and perhaps in a storm. The drain is cancelled, or else the node is
+  // replaced by an empty one.
+  void drain_a_node() {
+    const unsigned node = random_.below(hall_.disks.size());
+    if (hall_.storage_up().size() != hall_.disks.size() || !can_be_spared(hall_, node)) return;
+    world_.note("DRAIN'S ROUND");
+    const unsigned trains = random_.between(1, 30);
+    const Duration span = hall_.config.detector.beat.period * trains + 600ms;
+    schedule_.begin_round(span);
+    schedule_.spare_disks();
+    if (weather_ >= Weather::storm) storm(span);
+    if (weather_ == Weather::single) schedule_.add(span);
+    if (random_.percent(70)) record(trains);
+    hall_.wait(random_.between(0s, span));
+    order_drain(hall_, node);
+    if (random_.percent(30)) {
+      hall_.wait(random_.between(0s, 3s));
+      cancel_drain(hall_, node);
+    } else {
+      replace_once_drained(node);
+    }
+    await_serving(hall_, node);
+    record(random_.between(1, 3));
+    settle();
+    if (random_.percent(30)) read_back();
+  }
+
+  void replace_once_drained(unsigned node) {
+    await_drained(hall_, node);
+    hall_.await([&] { return schedule_.healed(); }, kRestWithin);
+    const Fault fault = swap_disk(hall_, node, {});
+    hall_.machine(storage_node(node)).drain_mark = 0;
+    settle();
+    fault.heal();
+  }
+
   void storm(Duration span) {
     for (unsigned faults = random_.between(2, 7); faults > 0; --faults) {
       schedule_.add(span + random_.pick<Duration>({0s, 1s, 3s, 8s}));
@@ -365,10 +454,13 @@ class Scenario {
     if (may_filter && random_.percent(30) && modules_without_dark(*dark).empty()) {
       request.processing = Processing::photons;
     }
-    if (may_filter && random_.percent(50)) request.keep = Keep::hits;
+    if (may_filter && random_.percent(50)) {
+      request.keep = trains % 2 == 0 ? Keep::hits : Keep::spots;
+      if (trains % 3 == 0) request.audited_per_million = kMillion / 5;
+    }
     start(request);
     if (world_.failed()) return;
-    if (request.keep == Keep::hits && random_.percent(60)) retune_during(trains);
+    if (request.keep != Keep::all && random_.percent(60)) retune_during(trains);
     if (!stopped) return;
     hall_.wait(random_.between(0s, hall_.config.detector.beat.period * trains + 400ms));
     stop();
@@ -394,9 +486,12 @@ class Scenario {
     const Duration late = random_.percent(50) ? 0s : random_.between(0s, 5s);
     world_.after(random_.between(0s, beat.period * trains) + late, [this, &beat, late] {
       CatalogMirror& mirror = hall_.client().mirror();
-      const Retune retune{{.revision = mirror.catalog().newest_tuning().revision + 1,
-                           .from = beat.train_at(world_.wall() - late) + random_.between(1, 4),
-                           .hit_percent = static_cast<double>(random_.between(0, 100))}};
+      Retune retune{{.revision = mirror.catalog().newest_tuning().revision + 1,
+                     .from = beat.train_at(world_.wall() - late) + random_.between(1, 4),
+                     .hit_percent = static_cast<double>(random_.between(0, 100))}};
+      // These frames are so noisy that only a high dispersion leaves them a background.
+      const auto strictness = static_cast<unsigned>(retune.tuning.hit_percent);
+      retune.tuning.spots = {1 + strictness % 2, 1, 1, 1 + strictness * 9.0};
       // It was held up on its way to a control node, or else on its way into the log.
       if (late == 0s || random_.percent(50)) return mirror.propose({retune});
       if (hall_.checker.is_confirmed())
@@ -458,18 +553,32 @@ class Scenario {
     hall_.await(
         [&] {
           if (asks_to_give_up(hall_)) give_up(hall_);
-          return hall_.checker.is_confirmed() && hall_.catalog().open_runs().empty();
+          return hall_.checker.is_confirmed() && hall_.catalog().open_runs_and_tracks().empty();
         },
         kRestWithin);
+  }
+
+  void check_cost_to_source(TrainKey key, const Checker::Train& train) {
+    const Run* track = hall_.catalog().find(key.run);
+    if (track != nullptr && !train.verdict.saved() &&
+        programs_.is_owed(track->settings.source.value(), key.train, train.committed)) {
+      world_.fail("{} was handed in in time, but is missing: {}", show(key),
+                  explain(train.verdict));
+    }
   }
 
   void check_cost(RunId after) {
     const Fault& allowed = schedule_.allowed();
     if (allowed.may_lose) return;
+    programs_.check_nothing_was_passed_over(after);
     const DetectorConfig& detector = hall_.config.detector;
     const ModuleSet due = ModuleSet::first(detector.shape.modules) - allowed.may_miss;
     for (const auto& [key, train] : hall_.checker.trains()) {
-      if (key.run <= after || key.run == allowed.may_lose_run) continue;
+      if (key.run <= after || main_of(key.run) == allowed.may_lose_run) continue;
+      if (is_track(key.run)) {
+        check_cost_to_source(key, train);
+        continue;
+      }
       if (!(due - train.verdict.present()).empty()) {
         world_.fail("one fault cost too much: {} is {}: {}", show(key),
                     outcome_name(train.verdict.outcome), explain(train.verdict.reason));
@@ -483,8 +592,8 @@ class Scenario {
       if (weather_ == Weather::calm && run.filtered_by_older_tuning != 0) {
         world_.fail("run {} has trains that their tuning did not filter", raw(id));
       }
-      if (id > after && id != allowed.may_lose_run && run.end_cause == EndCause::hall_down &&
-          !due.empty()) {
+      if (id > after && main_of(id) != allowed.may_lose_run &&
+          run.end_cause == EndCause::hall_down && !due.empty()) {
         world_.fail("one fault interrupted run {}", raw(id));
       }
     }
@@ -496,6 +605,8 @@ class Scenario {
     const StorageSet up = hall_.storage_up();
     if (up.size() < 3 || !hall_.config.hall.redundancy) return;
     const unsigned node = random_.pick(up.members());
+    const Protection& protection = hall_.catalog().roster().protection;
+    if (!protection.can_meet(protection.floor, up - StorageSet::only(node))) return;
     const Fault fault = swap_disk(hall_, node, {});
     if (random_.percent(50)) read_back();
     if (weather_ == Weather::storm) {
@@ -530,8 +641,10 @@ class Scenario {
   std::unique_ptr<PureNoise> noise_;
   Hall hall_;
   Schedule schedule_{hall_};
+  Programs programs_{hall_};
   std::vector<ControlBackup> control_backups_;
   bool erased_ = false;
+  bool is_overruled_ = false;  // That ends the scenario.
   bool is_amid_faults_ = false;
 };
 
@@ -539,6 +652,7 @@ class Scenario {
 
 Result simulate(std::uint64_t seed, Trace trace, Focus focus) {
   World world(seed, trace);
+  if (focus == Focus::triggers) return play_triggers(world);
   return Scenario(world, /*has_archive=*/seed % 8 == 7, focus).play(focus);
 }
 

@@ -21,6 +21,8 @@ enum class Focus : std::uint8_t {
   outages,   // Only rounds that lose control disks, each amid other faults.
   storms,    // Only storms and overloads, without the rounds that may follow them.
   machines,  // Only halls whose storage nodes share machines.
+  triggers,  // Only detectors with IDs, counters and clocks of their own.
+  sources,   // Only halls with further sources, whose programs have faults of their own.
 };
 
 // Draws a hall, its runs and its faults from the seed, and plays them out.

@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "config/survival.h"
+#include "config/roster.h"
+#include "sim/domains.h"
 #include "sim/limps.h"
 
 namespace trainline::sim {
@@ -23,7 +24,9 @@ Schedule::Schedule(Hall& hall) : hall_(hall), random_(hall.world.random) {
     }
     for (Ambush& ambush : ambushes_) {
       if (ambush.sprung || ambush.kind != message.index() || ambush.let_pass-- > 0) continue;
-      spring(ambush, from == kClient || (to != kClient && random_.percent(50)) ? to : from);
+      spring(ambush, from.role == Role::client || (to.role != Role::client && random_.percent(50))
+                         ? to
+                         : from);
     }
     return true;
   };
@@ -123,8 +126,9 @@ Fault Schedule::draw(std::optional<NodeId> target, Duration lasts) {
              : any(random_.pick({Role::frontend, Role::builder, Role::builder, Role::storage,
                                  Role::storage, Role::storage, Role::control}));
   if (node.role == Role::storage && roll < 55) return on_disk(node.index);
-  if (node.role == Role::storage && roll < 75 && !machines_to_survive(hall_.config).empty()) {
-    return on_machine(node.index);
+  if (node.role == Role::storage && roll < 75) {
+    const StorageSet lost = draw_loss(node.index);
+    if (lost.size() > 1) return on_storage(lost);
   }
   Fault fault = on_node(node, lasts);
   fault.may_delay = node.role != Role::builder;
@@ -166,16 +170,32 @@ Fault Schedule::on_node(NodeId node, Duration lasts) {
   return skew_clock(hall_, node, random_.between(-most, most));
 }
 
-Fault Schedule::on_machine(unsigned node) {
-  std::vector<Action> heals;
-  for (const unsigned each : storage_beside(hall_.config, node).members()) {
-    if (std::ranges::count(nodes_, storage_node(each)) == 0) continue;
-    heals.push_back(power_off(hall_, storage_node(each)).heal);
+StorageSet Schedule::draw_loss(unsigned node) {
+  const Protection protection = roster_of(hall_.config).protection;
+  const std::vector<StorageSet> domains = domains_in(hall_.config, protection.aim.of);
+  StorageSet up;
+  for (const NodeId each : nodes_) {
+    if (each.role == Role::storage) up.insert(each.index);
   }
+  StorageSet lost =
+      *std::ranges::find_if(domains, [node](StorageSet it) { return it.contains(node); });
+  for (unsigned count = 1; count < protection.best_on(up).any; ++count)
+    lost = lost | random_.pick(domains);
+  return protection.can_meet(protection.floor, up - lost) ? lost & up : StorageSet{};
+}
+
+Fault Schedule::on_storage(StorageSet nodes) {
+  std::vector<Action> heals;
+  for (const unsigned node : nodes.members())
+    heals.push_back(power_off(hall_, storage_node(node)).heal);
   return {.heal = [heals] { std::ranges::for_each(heals, &Action::operator()); }};
 }
 
 Fault Schedule::on_disk(unsigned node) {
+  if (const unsigned drives = hall_.disks[doomed_disk_].drives;
+      may_destroy_ && drives > 1 && random_.percent(25)) {
+    return lose_drive(hall_, doomed_disk_, random_.below(drives));
+  }
   if (random_.percent(25)) return draw_limp(hall_, node);
   switch (random_.below(may_destroy_ ? 6 : 3)) {
     case 0:

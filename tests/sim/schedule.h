@@ -44,7 +44,9 @@ class Schedule {
   NodeId any(Role role);
   Fault draw(std::optional<NodeId> target, Duration lasts);
   Fault on_node(NodeId node, Duration lasts);
-  Fault on_machine(unsigned node);
+  Fault on_storage(StorageSet nodes);
+  // All that the hall is to survive, with this node among it. None if it could then not record.
+  StorageSet draw_loss(unsigned node);
   Fault on_disk(unsigned node);
   Fault on_hall();
 

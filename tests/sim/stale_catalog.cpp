@@ -31,6 +31,36 @@ std::vector<std::string> oldest_copy_beside_files(const std::vector<std::string>
   return {present.begin(), end};
 }
 
+bool advises(Hall& hall, std::string_view option) {
+  return std::ranges::any_of(hall.config.nodes(), [&](NodeId node) {
+    return node.role == Role::control && hall.is_up(node) &&
+           hall.status(node)["warnings"].dump().find(option) != std::string::npos;
+  });
+}
+
+void order_recovery(Hall& hall, const RecoverRequest& order) {
+  for (unsigned node = 0; node < hall.config.hall.control; ++node) {
+    hall.machine(kClient).process->send(control_node(node), order, {});
+  }
+}
+
+std::set<PieceKey> pieces_in(const Disk::Image& image) {
+  std::set<PieceKey> keys;
+  for (const auto& [name, file] : image.files) {
+    for (const auto& [key, record] : file.records) keys.insert(key);
+  }
+  return keys;
+}
+
+// The disk itself drops a record that a power cut has torn, as soon as it is listed.
+bool has_same_pieces(const Disk::Image& then, const Disk::Image& now) {
+  const std::set<PieceKey> before = pieces_in(then);
+  return std::ranges::includes(before, pieces_in(now)) &&
+         std::ranges::all_of(before, [&](const PieceKey& key) {
+           return (then.intact(key) == nullptr) == (now.intact(key) == nullptr);
+         });
+}
+
 }  // namespace
 
 StaleCatalog::StaleCatalog(Hall& hall) : hall_(hall), by_pieces_(hall.world.random.percent(40)) {
@@ -40,6 +70,11 @@ StaleCatalog::StaleCatalog(Hall& hall) : hall_(hall), by_pieces_(hall.world.rand
     early_.insert(random.below(nodes));
   }
   if (nodes > 3 && early_.size() == 1) early_.insert((early_.members().front() + 1) % nodes);
+  const Protection& protection = hall.catalog().roster().protection;
+  while (!early_.empty() &&
+         !protection.can_meet(protection.floor, StorageSet::first(nodes) - early_)) {
+    early_.erase(early_.lowest());
+  }
   late_ = StorageSet::first(nodes) - early_;
 }
 
@@ -52,6 +87,7 @@ void StaleCatalog::kill_early_nodes() {
 
 void StaleCatalog::cut_power_and_start_early_nodes() {
   Random& random = hall_.world.random;
+  hall_.checker.may_forget = by_pieces_;
   for (const unsigned node : late_.members()) hall_.power_off(storage_node(node));
   for (const auto& [node, copy] : old_copies_) {
     hall_.world.note("FAULT storage-{} gets an old copy of the catalog", node);
@@ -66,16 +102,43 @@ void StaleCatalog::cut_power_and_start_early_nodes() {
   outage.heal();
   for (const unsigned node : early_.members()) hall_.start(storage_node(node));
   hall_.wait(outage.heals_within + random.between(0s, 12s));
+  wrong_clock_.heal();
 }
 
-bool StaleCatalog::let_operator_act() {
+void StaleCatalog::lose_late_nodes_again() {
   Random& random = hall_.world.random;
-  if (by_pieces_ || random.percent(70)) recover(hall_);
-  wrong_clock_.heal();
-  hall_.wait(random.between(by_pieces_ ? 5s : 0s, 8s));
-  if (!hall_.checker.is_confirmed()) return false;
+  for (const unsigned node : late_.members()) hall_.start(storage_node(node));
+  if (!hall_.await([this] { return hall_.checker.is_confirmed(); }, 60s)) {
+    return hall_.world.fail("the catalog is not served, though all storage nodes are back");
+  }
+  hall_.wait(random.between(0s, 500ms));
+  for (const unsigned node : late_.members()) hall_.power_off(storage_node(node));
+  hall_.wait(random.between(by_pieces_ ? 7s : 0s, 12s));
   if (by_pieces_ || random.percent(50)) give_up(hall_);
-  return early_.size() >= 2;
+}
+
+void StaleCatalog::write_off_late_nodes() {
+  hall_.checker.may_forget = true;
+  recover(hall_, late_);
+}
+
+void StaleCatalog::check_that_late_folders_are_left_alone() {
+  std::map<unsigned, Disk::Image> before;
+  for (const unsigned node : late_.members()) before[node] = hall_.disks[node].image();
+  start_late_nodes();
+  for (const auto& [id, run] : hall_.catalog().runs()) hall_.client().erase(id);
+  hall_.wait(5s);
+  for (const auto& [node, then] : before) {
+    const Disk::Image& now = hall_.disks[node].image();
+    if (!has_same_pieces(then, now) || now.catalog != then.catalog) {
+      hall_.world.fail("storage-{} has changed a folder that was written off", node);
+    }
+  }
+}
+
+bool StaleCatalog::can_record() const {
+  const Protection& protection = hall_.catalog().roster().protection;
+  return early_.size() >= 2 && protection.can_meet(protection.floor, early_);
 }
 
 void StaleCatalog::start_late_nodes() {
@@ -89,11 +152,12 @@ void StaleCatalog::start_late_nodes() {
   hall_.wait(2s);
 }
 
-void recover(Hall& hall) {
+void recover(Hall& hall, StorageSet without) {
+  const RecoverRequest order{hall.world.random.next(), without};
   const bool recovered = hall.await(
       [&] {
-        hall.machine(kClient).process->send(control_node(0), RecoverRequest{1}, {});
-        return hall.checker.is_confirmed();
+        order_recovery(hall, order);
+        return hall.checker.is_confirmed() && hall.catalog().last_order() == order.request;
       },
       60s);
   if (!recovered && !hall.world.failed()) hall.world.fail("`recover` does not bring the hall back");
@@ -104,11 +168,29 @@ void give_up(Hall& hall) {
   hall.client().mirror().propose({GiveUp{}});
 }
 
-bool asks_to_give_up(Hall& hall) {
-  return std::ranges::any_of(hall.config.nodes(), [&](NodeId node) {
-    return node.role == Role::control && hall.is_up(node) &&
-           hall.status(node)["warnings"].dump().find("--give-up") != std::string::npos;
-  });
+bool asks_to_give_up(Hall& hall) { return advises(hall, "--give-up"); }
+
+void write_off_lost_folders(Hall& hall) {
+  const Roster& roster = hall.catalog().roster();
+  StorageSet lost;
+  for (unsigned node = 0; node < hall.disks.size(); ++node) {
+    const Disk& disk = hall.disks[node];
+    const Disk::Image& image = disk.image();
+    if (disk.aside) continue;
+    if (image.catalog.empty() && image.files.empty() && !image.was_released) lost.insert(node);
+    if (hall.catalog().written_off_in(node) != Epoch{} && disk.harmed &&
+        hall.is_up(storage_node(node)) &&
+        hall.status(storage_node(node)).value("written_off", false)) {
+      swap_disk(hall, node, {}).heal();
+    }
+  }
+  lost = lost & roster.storage();
+  const bool is_too_many = roster.protection.can_meet(roster.protection.floor, lost) ||
+                           lost.size() > roster.most_lost() ||
+                           2 * lost.size() >= roster.storage().size();
+  if (lost.empty() || !is_too_many || !advises(hall, "--without")) return;
+  hall.world.note("the operator writes off {} folders", lost.size());
+  order_recovery(hall, {raw(hall.catalog().epoch()) + lost.low, lost});
 }
 
 }  // namespace trainline::sim

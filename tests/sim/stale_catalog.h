@@ -20,9 +20,14 @@ class StaleCatalog {
 
   void kill_early_nodes();
   void cut_power_and_start_early_nodes();
-  // The operator may run `recover`, and may give trains up. True if the hall can record now.
-  bool let_operator_act();
+  // The late nodes are back for only as long as it takes to begin an epoch. The operator may then
+  // give trains up.
+  void lose_late_nodes_again();
   void start_late_nodes();
+  // The operator goes on without the late nodes. Nothing but their folders is checked after that.
+  void write_off_late_nodes();
+  void check_that_late_folders_are_left_alone();
+  [[nodiscard]] bool can_record() const;
 
  private:
   Hall& hall_;
@@ -34,8 +39,11 @@ class StaleCatalog {
   Fault wrong_clock_;
 };
 
-// As `trainline recover` does. Fails the world if the catalog is not served after that.
-void recover(Hall& hall);
+// As `trainline recover --without` does. Fails the world if the catalog is not served after that.
+void recover(Hall& hall, StorageSet without);
+// Gives that order if the hall asks for it, and has lost more folders than it can do without. Gives
+// a node whose folder is written off an empty one.
+void write_off_lost_folders(Hall& hall);
 // As `trainline recover --give-up` does, once the catalog is served.
 void give_up(Hall& hall);
 // The coordinator asks for that, as a run waits for storage nodes.

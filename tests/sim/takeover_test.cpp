@@ -96,14 +96,18 @@ TEST_P(Takeover, ABuilderDiesFifteenSecondsIntoAStallOfAllStorage) {
 
 TEST_P(Takeover, ABuilderDiesWithTwentyHalfAssembledTrainsAtTenHertz) {
   Hall& hall = open_capped(4, 100ms);
-  const Fault late = skew_clock(hall, frontend_node(0), -6s);
   const auto& run = start(100);
+  until_trigger(run.first);
+  // They would tell it the time.
+  const Fault unheard = cut(hall, frontend_node(0), all(Role::control), Way::both);
+  const Fault late = skew_clock(hall, frontend_node(0), -6s);
   until([&] {
     return hall.status(builder_with_most(hall, "assembling_trains"))["assembling_trains"] >= 20;
   });
   hall.power_off(builder_with_most(hall, "assembling_trains"));
   expect_complete(run);
   late.heal();
+  unheard.heal();
 }
 
 TEST_P(Takeover, CopiesGiveTheirMemoryToNewTrains) {

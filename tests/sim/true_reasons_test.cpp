@@ -28,6 +28,26 @@ class TrueReasons : public Script {
     plan.config.hall.builder_memory_bytes = 1;
     return plan;
   }
+
+  Hall& open_with_one_module_and_builder() {
+    Plan plan = with_buffer(100ms, 2s, 1);
+    plan.config.detector.shape.modules = 1;
+    return open(plan);
+  }
+
+  // The whole hall loses its power, and all other roles come back.
+  static void restart_without(Hall& hall, std::initializer_list<Role> late) {
+    for (const NodeId node : hall.config.nodes()) hall.power_off(node);
+    hall.wait(1s);
+    for (const NodeId node : hall.config.nodes()) {
+      if (std::ranges::count(late, node.role) == 0) hall.start(node);
+    }
+  }
+
+  void start_after(Hall& hall, Duration time, Role role) {
+    hall.wait(time);
+    for (const NodeId node : all(role)) hall.start(node);
+  }
 };
 
 // At each moment of a period, in each direction.
@@ -108,6 +128,61 @@ TEST_P(TrueReasons, AFrontendThatWasDownCostsOnlyItsModuleWhileTheOthersCatchUp)
   suffer(stall, 400ms);
   rest();
   EXPECT_EQ(run.tally.lost, 0U);
+  EXPECT_FALSE(run.by_reason.contains(Reason::overload));
+}
+
+TEST_P(TrueReasons, ABufferThatIsFullAsACutBeginsIsNotCalledOverloaded) {
+  Hall& hall = open_with_one_module_and_builder();
+  for (Duration phase = 0ms; phase < 100ms; phase += 20ms) {
+    const auto& run = start(70);
+    until_trigger(run.first + 5);
+    const Fault stall = cut(hall, builder_node(0), all(Role::storage), Way::both);
+    hall.wait(2s + phase);
+    suffer(cut(hall, frontend_node(0), all(Role::builder), Way::both), 3s);
+    stall.heal();
+    rest();
+    EXPECT_GT(run.tally.lost, 0U);
+    EXPECT_FALSE(run.by_reason.contains(Reason::overload));
+  }
+}
+
+TEST_P(TrueReasons, AFrontendThatPausesInACutDoesNotThenCallItOverload) {
+  Hall& hall = open_with_one_module_and_builder();
+  const auto& run = start(70);
+  until_trigger(run.first + 5);
+  const Fault apart = cut(hall, frontend_node(0), all(Role::builder), Way::both);
+  hall.wait(1500ms);
+  suffer(pause(hall, frontend_node(0)), 1200ms);
+  suffer(apart, 3s);
+  rest();
+  EXPECT_GT(run.tally.lost, 0U);
+  EXPECT_FALSE(run.by_reason.contains(Reason::overload));
+}
+
+// The front-ends then have a buffer's worth of trains at once, and the next finds no room.
+TEST_P(TrueReasons, ControlNodesThatStartLastAreNoOverload) {
+  Hall& hall = open();
+  const auto& run = start(80);
+  until_trigger(run.first + 5);
+  restart_without(hall, {Role::control});
+  start_after(hall, 2500ms, Role::control);
+  slow_builders(hall, 150ms);
+  hall.wait(1s);
+  slow_builders(hall, 0s);
+  rest();
+  EXPECT_TRUE(run.by_reason.contains(Reason::run_unknown));
+  EXPECT_FALSE(run.by_reason.contains(Reason::overload));
+}
+
+TEST_P(TrueReasons, BuildersThatStartEvenLaterAreNoOverload) {
+  Hall& hall = open();
+  const auto& run = start(100);
+  until_trigger(run.first + 5);
+  restart_without(hall, {Role::control, Role::builder});
+  start_after(hall, 2500ms, Role::control);
+  start_after(hall, 3s, Role::builder);
+  rest();
+  EXPECT_TRUE(run.by_reason.contains(Reason::builders_unreachable));
   EXPECT_FALSE(run.by_reason.contains(Reason::overload));
 }
 

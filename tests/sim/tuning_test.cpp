@@ -51,6 +51,33 @@ TEST_P(Retuning, AVerdictFromTheOldTuningIsRefusedAndItsTrainIsBuiltAgain) {
   EXPECT_TRUE(reads_back(run));
 }
 
+TEST_P(Retuning, SpotsAreJudgedAlikeWhileBuildersDieAndSettingsChange) {
+  Plan plan = small_hall();
+  plan.config.detector.shape = {.modules = 2, .frames = 8, .rows = 12, .cols = 24};
+  Hall& hall = open(plan);
+  start({.trains = 9, .dark = true});
+  rest();
+  const auto& run = start({.trains = 60,
+                           .processing = Processing::photons,
+                           .keep = Keep::spots,
+                           .audited_per_million = kMillion / 10});
+  until_trigger(run.first + 10);
+  const Tuning lenient{.revision = 1, .from = run.first + 30, .spots = {1, 1, 1, 900}};
+  hall.log.commit(encode_entry({1, {Retune{lenient}}}));
+  until_trigger(run.first + 29);
+  suffer(crash(hall, builder_node(0)), 1s);
+  rest();
+  EXPECT_EQ(run.tally.complete, 60U);
+  std::set<FrameReason> reasons;
+  for (TrainId train = run.first; train <= run.last.value(); ++train) {
+    const std::optional<TrainResult>& result = verdict(run, train).result;
+    if (result) reasons.insert(result->by_frame.reasons.begin(), result->by_frame.reasons.end());
+  }
+  using enum FrameReason;
+  EXPECT_THAT(reasons, testing::ElementsAre(blank, hit, audit, crowded));
+  EXPECT_TRUE(reads_back(run));
+}
+
 TEST_P(Retuning, ALateOneCostsNoTrainThatOnlyABuilderHolds) {
   Hall& hall = open();
   const auto& run = start_calibrated(Keep::all);
@@ -84,10 +111,43 @@ TEST_P(Retuning, ALateOneCostsNoTrainOfARunThatKeepsHits) {
   for (unsigned later = 0; train + later <= run.last.value(); ++later) {
     const bool is_older = run.tuning_of(verdict(run, train + later)).revision == 0;
     EXPECT_TRUE(is_older ? later <= 30 : later >= 20) << later;
-    by_older_tuning += is_older ? 1 : 0;
+    by_older_tuning +=
+        is_older && verdict(run, train + later).frames < run.settings.frames() ? 1 : 0;
   }
   EXPECT_EQ(run.filtered_by_older_tuning, by_older_tuning);
   EXPECT_TRUE(reads_back(run));
+}
+
+TEST_P(Retuning, OneThatNoBuilderHearsOfCostsNoFrame) {
+  Hall& hall = open();
+  const auto& run = start_calibrated(Keep::hits, 150);
+  until_trigger(run.first + 20);
+  std::vector<Fault> cuts;
+  for (const NodeId control : all(Role::control)) {
+    for (const Role role : {Role::frontend, Role::builder, Role::storage}) {
+      cuts.push_back(cut(hall, control, all(role), Way::both));
+    }
+  }
+  const TrainId from = run.first + 30;
+  hall.log.commit(encode_entry({1, {all_hits_from(from)}}));
+  hall.wait(6s);
+  for (const Fault& fault : cuts) fault.heal();
+  rest();
+  EXPECT_EQ(run.tally.complete, 150U);
+  EXPECT_EQ(run.filtered_by_older_tuning, 0U);
+  for (TrainId train = from; train <= run.last.value(); ++train) {
+    EXPECT_EQ(verdict(run, train).frames, run.settings.frames()) << train - from;
+  }
+}
+
+TEST_P(Retuning, ABuilderThatIsInTouchKeepsOnlyTheHits) {
+  open();
+  const auto& run = start_calibrated(Keep::hits, 60);
+  rest();
+  EXPECT_LT(run.harvest.hits, run.harvest.frames);
+  for (TrainId train = run.first; train <= run.last.value(); ++train) {
+    EXPECT_EQ(verdict(run, train).frames, verdict(run, train).result.value().hits);
+  }
 }
 
 TEST_P(Retuning, OneThatReachesAControlNodeLateIsDropped) {

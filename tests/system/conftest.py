@@ -45,6 +45,10 @@ def _stop_halls_on_sigterm():
 
 def pytest_configure(config):
     _stop_halls_on_sigterm()
+    # Linux shares the processors among sessions, and each node is one. Together in a single one,
+    # the workers' detectors and clients would get a twentieth of a node's share.
+    if hasattr(config, "workerinput"):
+        os.setsid()
     cache = tempfile.TemporaryDirectory()  # Where `fetch` lists the folders that have constants.
     os.environ["XDG_CACHE_HOME"] = cache.name
     config.add_cleanup(cache.cleanup)

@@ -1,4 +1,4 @@
-"""The halls that the system tests run on, in two sizes."""
+"""The halls that the system tests run on, in two sizes and at a high rate."""
 
 import subprocess
 from dataclasses import dataclass, replace
@@ -31,6 +31,8 @@ PROFILES = {
     "hall": Profile(HallSpec(Shape(16, 352, 64, 64), 40, 8, trains_per_file=32), True),
 }
 PROFILES |= {f"{name}-udp": replace(it, emulated=True) for name, it in PROFILES.items()}
+# One-image trains, of which a short fault opens thousands.
+PROFILES["khz"] = Profile(HallSpec(Shape(4, 1, 32, 64), 4, 4, rate_hz=2000), False)
 
 
 class Rig:

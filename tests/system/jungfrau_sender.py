@@ -4,6 +4,8 @@ import socket
 import struct
 import threading
 import time
+from functools import lru_cache
+from itertools import chain, zip_longest
 
 # Frame number, exposure, packet number, bunch ID, time, module, row, column, 0, flags, 0, detector
 # type and header version.
@@ -63,24 +65,36 @@ class Sender:
         self._thread.join()
 
     def _send(self):
-        due, modules = time.time(), self._hall.spec.shape.modules
+        due, read = time.time(), lru_cache(1)(self._read)
         with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as out:
             while True:
+                read(self.ids.get(self.train, self.train))  # While there is time.
                 due += 1 / self.rate_hz + self.pauses.pop(self.train, 0)
                 if self._closed.wait(due - time.time()):
                     return
                 train = self.train = self.ids.pop(self.train, self.train)
                 self.due_at[train] = due
-                cables, change, every_burst = self.cables, self.frames, self.every_burst
-                bunch_id = struct.pack(self.encoding, train)
-                for module in range(modules):
-                    frames = change(*self._hall.truth.frames(module, [train], False))
-                    name, ports = self.names[module], len(cables) // modules
-                    burst = list(datagrams(frames, self.frame_number, bunch_id, name, ports))
-                    for port, datagram in self.faults.get((train, module), every_burst)(burst):
-                        out.sendto(datagram, ("127.0.0.1", cables[module, port]))
-                self.frame_number += len(frames)
+                # With no timestamps, only their arrivals show that the modules are in step.
+                side_by_side = chain(*zip_longest(*self._bursts(train, read(train))))
+                for port, datagram in filter(None, side_by_side):
+                    out.sendto(datagram, ("127.0.0.1", port))
                 self.train += self.step
+
+    def _read(self, train):
+        modules = range(self._hall.spec.shape.modules)
+        return [self._hall.truth.frames(module, [train], False)[0] for module in modules]
+
+    def _bursts(self, train, images):
+        """Each module's list of (UDP port, datagram)."""
+        cables, change, every_burst = self.cables, self.frames, self.every_burst
+        bunch_id, ports = struct.pack(self.encoding, train), len(cables) // len(images)
+        bursts = []
+        for module, frames in enumerate(map(change, images)):
+            burst = list(datagrams(frames, self.frame_number, bunch_id, self.names[module], ports))
+            sent = self.faults.get((train, module), every_burst)(burst)
+            bursts.append([(cables[module, port], datagram) for port, datagram in sent])
+        self.frame_number += len(frames)
+        return bursts
 
 
 def with_bunch_id(bunch_id):

@@ -42,10 +42,7 @@ def store(folder, base_port, stack):
             leave_free(hall.folders[node], 4 * archives.MB)
         archives.await_freed(hall, RUN)
         hall.cli("down").ok()
-    (folder / "data/control-0/etcd/sole-survivor").touch()
-    kept = ["input", "archive", "fetched", "data/control-0/etcd", "data/storage-*/runs"]
-    kept += ["data/storage-*/identity.json", "data/*/catalog-*"]
-    stored_halls.pack("0.3.1-archive", folder, kept)
+    stored_halls.pack_hall("0.3.1-archive", folder, ["input", "archive", "fetched"])
 
 
 if __name__ == "__main__":

@@ -9,8 +9,8 @@ from contextlib import closing
 from dataclasses import replace
 from pathlib import Path
 
+from storage.test_survival import on
 from stored_halls import pack
-from test_survival import on
 
 from trainline_check.history import Shape
 from trainline_check.rig.hall import OwnHall

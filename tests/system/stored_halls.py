@@ -69,6 +69,13 @@ def pack(name, folder, kept):
             archive.add(path, path.relative_to(folder))
 
 
+def pack_hall(name, folder, also):
+    # The other control nodes copy this one, so the hall may come back on any ports.
+    (folder / "data/control-0/etcd/sole-survivor").touch()
+    storage = ["data/storage-*/runs", "data/storage-*/identity.json"]
+    pack(name, folder, [*also, "data/control-0/etcd", *storage, "data/*/catalog-*"])
+
+
 def store(version, folder, base_port):
     write_replay(folder / "input", SHAPE, blocks=5, seed=1)
     with closing(OwnHall(spec_in(folder), folder, base_port)) as hall:
@@ -77,11 +84,7 @@ def store(version, folder, base_port):
         assert hall.record("--trains", TRAINS).wait()["complete"] == TRAINS
         (folder / "account.json").write_text(json.dumps(account(hall)))
         hall.cli("down").ok()
-
-    # The other control nodes copy this one, so the hall may come back on any ports.
-    (folder / "data/control-0/etcd/sole-survivor").touch()
-    kept = ["input", "account.json", "data/control-0/etcd", "data/storage-*/runs"]
-    pack(version, folder, [*kept, "data/storage-*/identity.json", "data/*/catalog-*"])
+    pack_hall(version, folder, ["input", "account.json"])
 
 
 if __name__ == "__main__":

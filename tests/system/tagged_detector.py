@@ -22,16 +22,20 @@ class TaggedDetector:
     `frames(trigger)` is the length of a burst, and `id_of(trigger, module)` its bunch ID.
     `pauses[trigger]` is the seconds before it. `counters` has each module's next frame number.
     `has_stamps` is whether the headers tell the time. `is_lost(trigger, module)` drops a burst.
+    `misses(trigger, module)` has a module ignore a trigger.
     """
 
-    def __init__(self, rig, modules=1, rate_hz=10, buffer_s=8, keys=None, **changes):
-        sizes = {"modules": modules, "frames": FRAMES, "rows": 64, "cols": 64}
+    def __init__(
+        self, rig, modules=1, rate_hz=10, buffer_s=8, keys=None, frames_per_train=FRAMES, **changes
+    ):
+        sizes = {"modules": modules, "frames": frames_per_train, "rows": 64, "cols": 64}
         spec = rig.spec(rate_hz=rate_hz, buffer_s=buffer_s, **sizes)
         self.hall = rig.start(rig.with_udp(spec, **keys or {}), dark=False)
-        self.frames = lambda trigger: FRAMES
+        self.frames = lambda trigger: frames_per_train
         self.id_of = lambda trigger, module: FIRST + trigger
         self.counters, self.pauses, self.period_s = [1] * modules, {}, 1 / rate_hz
-        self.has_stamps = True
+        self.has_stamps = self.is_understood = True
+        self.misses = lambda trigger, module: False
         self.is_lost = lambda trigger, module: False
         vars(self).update(changes)
         self.sent_at = []  # By trigger.
@@ -41,7 +45,16 @@ class TaggedDetector:
         thread.start()
         rig.stack.callback(thread.join)
         rig.stack.callback(self._closed.set)
-        await_train_ids(self.hall)
+        if self.is_understood:
+            await_train_ids(self.hall)
+
+    def expect_refusal(self, words):
+        def is_named():
+            result = self.hall.cli("run", "start", "--trains", 1)
+            assert result.code != 0, result
+            return words in result.text
+
+        wait_for(f"a refusal with {words}", is_named)
 
     def start_run(self, *options, **settings):
         return start_raw_run(self.hall, *options, **settings)
@@ -84,7 +97,7 @@ class TaggedDetector:
     def _send_burst(self, out, trigger, module, stamp):
         bunch_id = struct.pack("<Q", self.id_of(trigger, module))
         pixels = np.zeros(PIXELS, "<u2")
-        for position in range(self.frames(trigger)):
+        for position in range(0 if self.misses(trigger, module) else self.frames(trigger)):
             pixels[:2] = trigger, position
             taken = stamp + 100 * position if self.has_stamps else 0
             fields = (self.counters[module], 10, 0, bunch_id, taken, module)

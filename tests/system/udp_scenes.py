@@ -48,10 +48,12 @@ class Scenes:
         spec = rig.spec(
             synthetic=True, extra_toml=toml, detector_keys=keys, rate_hz=rate_hz, **sizes
         )
-        self.rig, self.hall, self._scene = rig, rig.start(spec, dark=False), scene
+        self.rig, self.hall = rig, rig.start(spec, dark=False)
         self._train, self._closed = FIRST_TRAIN, threading.Event()
         self.cells = cells  # It may be changed to as many others.
         self.id_offset = 0
+        self.exposure = 10  # In 100 ns. A change comes with the next scene.
+        self._shown = scene, self.exposure
         sender = threading.Thread(target=self._send)
         sender.start()
         rig.stack.callback(sender.join)
@@ -63,17 +65,17 @@ class Scenes:
         with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as out:
             while not self._closed.wait((due := due + 1 / spec.rate_hz) - time.time()):
                 train = self._train = self._train + 1
-                cells = self.cells
+                (scene, exposure), cells = self._shown, self.cells
                 for module, at in itertools.product(range(spec.shape.modules), range(len(cells))):
-                    words, flags = self._scene(train, cells[at])
+                    words, flags = scene(train, cells[at])
                     bunch_id = struct.pack("<Q", train + self.id_offset)
-                    frame = (train * len(cells) + at, 10, 0, bunch_id, 0, module)
+                    frame = (train * len(cells) + at, exposure, 0, bunch_id, 0, module)
                     header = HEADER.pack(*frame, 0, 0, 0, cells[at] << 8 | flags, 0, 3, 2)
                     out.sendto(header + words.tobytes(), ("127.0.0.1", self.rig.base_port + module))
 
     def show(self, scene):
         """Returns when the hall has heard of frames of this scene."""
-        self._scene, first = scene, self._train + 5
+        self._shown, first = (scene, self.exposure), self._train + 5
 
         def is_heard():
             status = self.hall.cli.status()

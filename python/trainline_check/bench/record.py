@@ -46,6 +46,7 @@ def make_parser(prog: str, description: str, faults: list[str]) -> argparse.Argu
     add("--storage", type=int, default=8, help="nodes")
     add("--control", type=int, default=3, help="nodes")
     add("--trains-per-file", type=int, default=256, help="of each module")
+    add("--survive", type=int, default=1, help="how many storage nodes may be lost")
     add("--builder-memory-gb", type=float, default=16, help="the most that one builder reserves")
     add("--source", choices=["synthetic", "replay"], default="synthetic", help="of frames")
     add("--bright", action="store_true", help="synthetic frames that shrink only 1.27 to 1")
@@ -106,7 +107,11 @@ def _run(options: argparse.Namespace, folder: Path, measure: Measure) -> Figures
         options.rate,
         trains_per_file=options.trains_per_file,
         replay_file=write_replay(folder, shape, _REPLAY_BLOCKS) if replay else None,
-        hall_keys={"builder_memory_gb": options.builder_memory_gb},
+        hall_keys={
+            "builder_memory_gb": options.builder_memory_gb,
+            "survive.any": options.survive,
+            "survive.of": "node",
+        },
         bright=options.bright,
     )
     work = Workload(

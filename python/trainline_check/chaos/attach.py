@@ -42,13 +42,15 @@ def describe(cli: Client) -> Hall:
     detector = settings.get("detector", {})
     sizes = {"frames_per_train": 352, "rows": 512, "cols": 128}
     replay = detector.get("source") == "replay"
+    rate_hz = detector.get("train_rate_hz", 10)
+    slots = max(node.get("slots", 0) for node in status.values())
     spec = HallSpec(
         Shape(count("frontend"), *(int(detector.get(key, size)) for key, size in sizes.items())),
         count("builder"),
         count("storage"),
         count("control"),
-        detector.get("train_rate_hz", 10),
-        detector.get("buffer_s", 2.0),
+        rate_hz,
+        detector.get("buffer_s", max(HallSpec.buffer_s, slots / rate_hz)),
         replay_file=str(cli.config.parent / detector["replay_file"]) if replay else None,
     )
     return Hall(spec, cli, detector.get("replay_dataset", "/data"))

@@ -55,7 +55,7 @@ _TRUE_IF: dict[str, Callable[[_Past, str], bool]] = {
         past.had(frontend, *_SILENT, "clock") or past.any_had("control", *_SILENT)
     ),
     "overload": _was_overload,
-    "its builder died": lambda past, _: past.any_had("builder", *_SILENT),
+    "its builder did not answer": lambda past, _: past.any_had("builder", *_SILENT),
     "no builder saved it": lambda past, _: (
         past.any_had("builder", *_SILENT) or past.any_had("storage", *_SILENT, "disk")
     ),

@@ -23,14 +23,19 @@ _FREEZE, _THAW = 0xC0045877, 0xC0045878  # FIFREEZE and FITHAW, from linux/fs.h.
 
 
 @contextmanager
-def small_disk(folder: Path, size_bytes: int) -> Iterator[None]:
+def memory_disk(folder: Path, size_bytes: int) -> Iterator[None]:
     own_mounts()
     _mount("none", folder, "tmpfs", f"size={size_bytes}")
     try:
-        with injected.lasting("disk"):
-            yield
+        yield
     finally:
         subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+@contextmanager
+def small_disk(folder: Path, size_bytes: int) -> Iterator[None]:
+    with memory_disk(folder, size_bytes), injected.lasting("disk"):
+        yield
 
 
 def leave_free(disk: Path, free_bytes: int) -> None:

@@ -60,6 +60,15 @@ int mkdir(const char* path, mode_t mode) { return fails(path, false) ? -1 : NEXT
 int remove(const char* path) { return fails(path, false) ? -1 : NEXT(remove)(path); }
 int rename(const char* from, const char* to) { return fails(to, false) ? -1 : NEXT(rename)(from, to); }
 
+int mkdirat(int fd, const char* name, mode_t mode) {
+  char link[32];
+  char path[2 * PATH_MAX] = {0};
+  snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+  const ssize_t size = readlink(link, path, PATH_MAX);
+  if (size > 0) snprintf(path + size, PATH_MAX, "/%s", name);
+  return fails(path, false) ? -1 : NEXT(mkdirat)(fd, name, mode);
+}
+
 int unlinkat(int fd, const char* name, int flags) {
   return fails_on(fd, false) ? -1 : NEXT(unlinkat)(fd, name, flags);
 }

@@ -78,16 +78,22 @@ class Hall:
 
     def record_when_ready(self, *options: object) -> Recording:
         """Waits while the hall refuses, as it does when builders load new constants."""
+        refusal = ""
 
         def attempt() -> Recording | None:
+            nonlocal refusal
             try:
                 return self.record(*options)
             except CommandError as error:
                 if error.code != _REFUSED:
                     raise
+                refusal = str(error)
                 return None
 
-        return wait_for("the hall to accept a run", attempt, 120)
+        try:
+            return wait_for("the hall to accept a run", attempt, 120)
+        except TimeoutError as error:
+            raise TimeoutError(f"{error}; the last refusal: {refusal}") from error
 
     def take_dark(self, trains: int = 5) -> Recording:
         dark = self.record("--dark", "--trains", trains)

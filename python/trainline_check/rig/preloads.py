@@ -53,6 +53,28 @@ class BadInodes:
         return orders
 
 
+class OddFileSystem:
+    """Start processes under `wrapper`, and `place` can act like another file system."""
+
+    def __init__(self, folder: Path, place: Path) -> None:
+        self._folder = folder
+        library = _build("odd_file_system", folder)
+        self.wrapper = [
+            "env",
+            f"LD_PRELOAD={library}",
+            f"ODD_TRAITS={folder}",
+            f"ODD_FOLDER={place}",
+        ]
+
+    @contextmanager
+    def having(self, trait: str) -> Iterator[None]:
+        """See odd_file_system.c for the traits."""
+        (self._folder / trait).touch()
+        with injected.lasting("disk"):
+            yield
+        (self._folder / trait).unlink()
+
+
 class SickDisk:
     """Start a node under `wrapper`, and its fsyncs obey this object."""
 

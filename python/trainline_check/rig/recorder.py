@@ -20,7 +20,7 @@ class Recording:
         self.asked_at = time.time()
         started = client("run", "start", *options).one()
         self.history = RunHistory(
-            shape, started, dark="--dark" in options, keeps_all="hits" not in options
+            shape, started, dark="--dark" in options, keeps_all=not {"hits", "spots"} & set(options)
         )
         client.history.runs.append(self.history)
         self.run, self.first = self.history.run, self.history.first

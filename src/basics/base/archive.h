@@ -1,7 +1,8 @@
 #pragma once
 
-// The one binary encoding, for the wire and for disk: cereal's, little-endian, with 32-bit lengths.
-// Plain structs are encoded field by field, in order, so changing one changes the format.
+// The binary encoding, for the wire and for disk: cereal's, little-endian, with 32-bit lengths.
+// Here a struct is all its fields in order, so changing one changes the format. That suits records
+// of a fixed size. Whatever may gain a field uses base/fields.h.
 // This header is slow to compile; include it only from source files.
 
 #include <boost/pfr/core.hpp>
@@ -10,6 +11,7 @@
 #include <cereal/types/chrono.hpp>
 #include <cereal/types/map.hpp>
 #include <cereal/types/optional.hpp>
+#include <cereal/types/set.hpp>
 #include <cereal/types/string.hpp>
 #include <cereal/types/variant.hpp>
 #include <cereal/types/vector.hpp>
@@ -21,13 +23,19 @@
 #include <string>
 #include <string_view>
 
+#include "base/check.h"
+
 namespace trainline {
 
 static_assert(std::endian::native == std::endian::little);
 
-class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassElision> {
+enum class Structs : std::uint8_t { fixed, extensible };
+
+template <Structs kStructs>
+class BasicEncoder
+    : public cereal::OutputArchive<BasicEncoder<kStructs>, cereal::AllowEmptyClassElision> {
  public:
-  explicit Encoder(std::string& out) : OutputArchive(this), out_(out) {}
+  explicit BasicEncoder(std::string& out) : BasicEncoder::OutputArchive(this), out_(out) {}
   void write(const void* data, std::size_t size) {
     out_.append(static_cast<const char*>(data), size);
   }
@@ -37,9 +45,11 @@ class Encoder : public cereal::OutputArchive<Encoder, cereal::AllowEmptyClassEli
 };
 
 // Unlike cereal's own archive, it refuses a length that the remaining input cannot fill.
-class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElision> {
+template <Structs kStructs>
+class BasicDecoder
+    : public cereal::InputArchive<BasicDecoder<kStructs>, cereal::AllowEmptyClassElision> {
  public:
-  explicit Decoder(std::string_view in) : InputArchive(this), in_(in) {}
+  explicit BasicDecoder(std::string_view in) : BasicDecoder::InputArchive(this), in_(in) {}
   void require(std::size_t size) const {
     if (size > in_.size()) throw cereal::Exception("input ends early");
   }
@@ -54,66 +64,74 @@ class Decoder : public cereal::InputArchive<Decoder, cereal::AllowEmptyClassElis
   std::string_view in_;
 };
 
-template <class T>
+using Encoder = BasicEncoder<Structs::fixed>;
+using Decoder = BasicDecoder<Structs::fixed>;
+
+template <Structs kStructs, class T>
   requires std::is_arithmetic_v<T>
-void save(Encoder& out, const T& value) {
+void save(BasicEncoder<kStructs>& out, const T& value) {
   out.write(&value, sizeof value);
 }
-template <class T>
+template <Structs kStructs, class T>
   requires std::is_arithmetic_v<T>
-void load(Decoder& in, T& value) {
+void load(BasicDecoder<kStructs>& in, T& value) {
   std::conditional_t<std::is_same_v<T, bool>, std::uint8_t, T> stored{};
   in.read(&stored, sizeof stored);
   value = static_cast<T>(stored);
 }
-template <class T>
-void save(Encoder& out, const cereal::SizeTag<T>& tag) {
+template <Structs kStructs, class T>
+void save(BasicEncoder<kStructs>& out, const cereal::SizeTag<T>& tag) {
   out(static_cast<std::uint32_t>(tag.size));
 }
-template <class T>
-void load(Decoder& in, cereal::SizeTag<T>& tag) {
+template <Structs kStructs, class T>
+void load(BasicDecoder<kStructs>& in, cereal::SizeTag<T>& tag) {
   std::uint32_t size = 0;
   in(size);
   in.require(size);
   tag.size = size;
 }
-template <class T>
-void save(Encoder& out, const cereal::BinaryData<T>& block) {
+template <Structs kStructs, class T>
+void save(BasicEncoder<kStructs>& out, const cereal::BinaryData<T>& block) {
   out.write(block.data, block.size);
 }
-template <class T>
-void load(Decoder& in, cereal::BinaryData<T>& block) {
+template <Structs kStructs, class T>
+void load(BasicDecoder<kStructs>& in, cereal::BinaryData<T>& block) {
   in.read(block.data, block.size);
 }
 
-template <class Archive>
-concept OwnArchive = std::is_same_v<Archive, Encoder> || std::is_same_v<Archive, Decoder>;
-
-template <OwnArchive Archive, class T>
-void serialize(Archive& archive, cereal::NameValuePair<T>& pair) {
-  archive(pair.value);
+template <Structs kStructs, class T>
+void save(BasicEncoder<kStructs>& out, const cereal::NameValuePair<T>& pair) {
+  out(pair.value);
 }
-template <OwnArchive Archive, class T>
-  requires(std::is_class_v<T> && std::is_aggregate_v<T> && !requires { typename T::iterator; } &&
-           !std::is_same_v<T, std::monostate>)
+template <Structs kStructs, class T>
+void load(BasicDecoder<kStructs>& in, cereal::NameValuePair<T>& pair) {
+  in(pair.value);
+}
+
+template <class T>
+concept PlainStruct = std::is_class_v<T> && std::is_aggregate_v<T> &&
+                      !requires { typename T::iterator; } && !std::is_same_v<T, std::monostate>;
+
+template <class Archive, PlainStruct T>
+  requires(std::is_same_v<Archive, Encoder> || std::is_same_v<Archive, Decoder>)
 void serialize(Archive& archive, T& fields) {
   boost::pfr::for_each_field(fields, [&archive](auto& field) { archive(field); });
 }
 
-template <class T>
+template <class T, Structs kStructs = Structs::fixed>
 std::string to_archive(const T& value) {
   std::string out;
-  Encoder encoder(out);
+  BasicEncoder<kStructs> encoder(out);
   encoder(value);
   return out;
 }
 
 // Nothing if `in` is not exactly one T.
-template <class T>
+template <class T, Structs kStructs = Structs::fixed>
 std::optional<T> from_archive(std::string_view in) {
   try {
     T value{};
-    Decoder decoder(in);
+    BasicDecoder<kStructs> decoder(in);
     decoder(value);
     if (decoder.finished()) return value;
   } catch (const cereal::Exception&) {

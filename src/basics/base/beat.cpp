@@ -49,9 +49,4 @@ void Beat::add(const Anchor& anchor) {
   anchors.push_back(anchor);
 }
 
-Beat Beat::from(TrainId train) const {
-  const auto next = std::ranges::upper_bound(anchors, train, {}, &Anchor::train);
-  return {period, {next == anchors.begin() ? next : std::prev(next), anchors.end()}, step};
-}
-
 }  // namespace trainline

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "base/gain_mode.h"
@@ -22,15 +23,9 @@ struct Anchor {
 // IDs that leap further than this, or stay away for longer, end a run.
 inline constexpr Duration kLongestJump = 1min;
 
-// A pause from this length on is remembered until the catalog has it.
-inline constexpr Duration kNotablePause = 250ms;
-
-// How far trains may stray from the times that an anchor predicts, before they need a new one.
-inline Duration anchor_tolerance(Duration period) { return std::max<Duration>(period / 10, 10ms); }
-
 // The beam's rhythm: how train IDs map to time. Trains follow the last anchor before them, one a
-// period. With no anchor, train t is triggered t periods after the Unix epoch. A facility's timing
-// system gets a new anchor whenever it has drifted, paused or jumped.
+// period. With no anchor, train t is triggered t periods after the Unix epoch. For a detector that
+// gives its own IDs it is only an estimate (catalog/trigger_time.h).
 struct Beat {
   Duration period = 100ms;
   std::vector<Anchor> anchors;  // Both their trains and their times rise.
@@ -44,24 +39,14 @@ struct Beat {
   [[nodiscard]] TrainId train_from(TrainId id) const;
   // Drops the anchors that the new one contradicts.
   void add(const Anchor& anchor);
-  // The same from `train` on, without the anchors that only earlier trains need.
-  [[nodiscard]] Beat from(TrainId train) const;
+  // The same rhythm, counted from this train if there is one.
+  [[nodiscard]] Beat from(const std::optional<Anchor>& anchor) const {
+    return anchor ? Beat{period, {*anchor}, step} : *this;
+  }
   [[nodiscard]] Duration pace_of(const Anchor& anchor) const {
     return anchor.pace > 0ns ? anchor.pace : period;
   }
   auto operator<=>(const Beat&) const = default;
-};
-
-// What a front-end has seen of the train IDs that its module gives.
-struct Timing {
-  Anchor anchor;          // Its trains have kept time since this one.
-  TrainId jumped_from{};  // If the anchor follows a jump, the last train before that.
-  TrainId newest{};
-  Duration silence{};  // Since the newest came.
-  // Of its newest whole train: the last frame's mode, and its frames.
-  GainMode mode;
-  FramePattern pattern;
-  std::vector<Anchor> resumptions;  // The anchors after its last few pauses, oldest first.
 };
 
 }  // namespace trainline

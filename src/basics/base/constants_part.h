@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "base/gain_mode.h"
 #include "base/ids.h"
 
 namespace trainline {
@@ -30,6 +31,7 @@ struct ConstantsPart {
   std::string file;  // Its name, if it was imported.
   GainUnit unit = GainUnit::nominal;
   double wavelength_angstrom = 0;  // When gains in ADU a photon were imported, or 0 if unknown.
+  ExposureTime exposure = 0;       // Of pedestals.
 
   [[nodiscard]] bool covers(unsigned cell) const { return first_cell <= cell && cell <= last_cell; }
   bool operator==(const ConstantsPart&) const = default;

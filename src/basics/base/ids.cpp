@@ -35,13 +35,4 @@ std::optional<NodeId> parse_node_name(std::string_view name) {
   return std::nullopt;
 }
 
-std::vector<unsigned> IndexSet::members() const {
-  std::vector<unsigned> found;
-  found.reserve(size());
-  for (std::uint64_t rest = bits; rest != 0; rest &= rest - 1) {
-    found.push_back(std::countr_zero(rest));
-  }
-  return found;
-}
-
 }  // namespace trainline

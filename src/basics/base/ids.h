@@ -1,6 +1,5 @@
 #pragma once
 
-#include <bit>
 #include <compare>
 #include <cstdint>
 #include <optional>
@@ -8,6 +7,8 @@
 #include <string_view>
 #include <type_traits>
 #include <vector>
+
+#include "base/index_set.h"
 
 namespace trainline {
 
@@ -25,6 +26,35 @@ constexpr TrainId operator+(TrainId train, std::uint64_t n) { return TrainId{raw
 constexpr TrainId operator-(TrainId train, std::uint64_t n) { return TrainId{raw(train) - n}; }
 constexpr std::uint64_t operator-(TrainId a, TrainId b) { return raw(a) - raw(b); }
 constexpr TrainId& operator++(TrainId& train) { return train = train + 1; }
+
+// A run records each of its further sources as a *track* (catalog/tracks.h), which has a RunId of
+// its own: a mark, the run's number, and the track's index. Stored: never change this.
+inline constexpr std::uint32_t kTrackMark = 1U << 31U;
+inline constexpr unsigned kTrackBits = 6;
+inline constexpr unsigned kMostTracks = (1U << kTrackBits) - 1;
+inline constexpr RunId kLastRunWithTracks{(kTrackMark >> kTrackBits) - 1};
+
+constexpr unsigned track_index(RunId track) { return raw(track) & kMostTracks; }
+constexpr bool is_track(RunId id) { return raw(id) >= kTrackMark && track_index(id) < kMostTracks; }
+constexpr RunId track_id(RunId run, unsigned index) {
+  return RunId{kTrackMark | raw(run) << kTrackBits | index};
+}
+// The number that users know: the run's own, or that of a track's run.
+constexpr std::uint32_t run_number(RunId id) {
+  return is_track(id) ? (raw(id) - kTrackMark) >> kTrackBits : raw(id);
+}
+constexpr RunId main_of(RunId id) { return RunId{run_number(id)}; }
+
+// Tracks rank just before their run. So one is no newer than the newest run once it has begun.
+constexpr std::uint64_t rank_of(RunId id) {
+  return is_track(id) ? raw(id) - kTrackMark : std::uint64_t{raw(id)} << kTrackBits | kMostTracks;
+}
+// An enum's built-in operators would win over those that follow from the first.
+constexpr std::strong_ordering operator<=>(RunId a, RunId b) { return rank_of(a) <=> rank_of(b); }
+constexpr bool operator<(RunId a, RunId b) { return rank_of(a) < rank_of(b); }
+constexpr bool operator>(RunId a, RunId b) { return b < a; }
+constexpr bool operator<=(RunId a, RunId b) { return !(b < a); }
+constexpr bool operator>=(RunId a, RunId b) { return !(a < b); }
 
 // A train as part of a run. Stopping a run can hand its last IDs to the next one.
 struct TrainKey {
@@ -50,30 +80,5 @@ std::string_view role_name(Role role);  // "frontend", "device-server"
 std::string node_name(NodeId node);     // "builder-7"
 std::vector<std::string> node_names(const std::vector<NodeId>& nodes);
 std::optional<NodeId> parse_node_name(std::string_view name);
-
-// A set of modules, or of storage nodes.
-struct IndexSet {
-  static constexpr unsigned kCapacity = 64;
-  std::uint64_t bits = 0;
-
-  static constexpr IndexSet first(unsigned count) {
-    return {count >= kCapacity ? ~0ULL : (1ULL << count) - 1};
-  }
-  [[nodiscard]] constexpr bool contains(unsigned index) const {
-    return index < kCapacity && ((bits >> index) & 1U) != 0;
-  }
-  [[nodiscard]] constexpr unsigned size() const { return std::popcount(bits); }
-  [[nodiscard]] constexpr bool empty() const { return bits == 0; }
-  constexpr void insert(unsigned index) { bits |= 1ULL << index; }
-  constexpr void erase(unsigned index) { bits &= ~(1ULL << index); }
-  [[nodiscard]] std::vector<unsigned> members() const;
-
-  constexpr IndexSet operator-(IndexSet other) const { return {bits & ~other.bits}; }
-  constexpr IndexSet operator&(IndexSet other) const { return {bits & other.bits}; }
-  constexpr IndexSet operator|(IndexSet other) const { return {bits | other.bits}; }
-  auto operator<=>(const IndexSet&) const = default;
-};
-using ModuleSet = IndexSet;
-using StorageSet = IndexSet;
 
 }  // namespace trainline

@@ -145,15 +145,4 @@ Geometry oriented_like(Geometry geometry, const Geometry& stated, const Shape& s
   return geometry;
 }
 
-void upgrade_geometry(Geometry& geometry, const Shape& shape, std::string_view detector_name) {
-  geometry.sensor = usual_sensor(shape, detector_name);
-  geometry.is_stacked = geometry.modules.size() == shape.modules &&
-                        geometry.modules == stack_modules(Sensor::flat, shape, false);
-  if (geometry.is_stacked) geometry.modules = stack_modules(geometry.sensor, shape, false);
-  // Only flip_rows = true left a trace.
-  for (ModulePlace& place : geometry.modules) {
-    place.is_oriented = geometry.sensor != Sensor::jungfrau || !reads_like_a_page(place);
-  }
-}
-
 }  // namespace trainline

@@ -47,7 +47,4 @@ bool is_oriented(const Geometry& geometry);
 // Fills in what `geometry` leaves open from `stated`, which is oriented and of the same detector.
 Geometry oriented_like(Geometry geometry, const Geometry& stated, const Shape& shape);
 
-// Gives a geometry of the format TLCAT003 the fields that it lacks.
-void upgrade_geometry(Geometry& geometry, const Shape& shape, std::string_view detector_name);
-
 }  // namespace trainline

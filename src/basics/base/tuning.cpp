@@ -32,7 +32,7 @@ std::string Tuning::flaw() const {
       return fmt::format("two regions are named {}", region.name);
     }
   }
-  return {};
+  return spots.flaw();
 }
 
 const Tuning& tuning_at(std::span<const Tuning> tunings, TrainId train) {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cmath>
 #include <cstdint>
+#include <limits>
 #include <span>
 #include <string>
 #include <string_view>
@@ -9,6 +11,7 @@
 #include "base/beat.h"
 #include "base/ids.h"
 #include "base/shape.h"
+#include "base/spots.h"
 
 namespace trainline {
 
@@ -39,6 +42,7 @@ struct Tuning {
   double lit_photons = 0.7;  // A pixel above this is lit.
   double hit_percent = 1.3;  // A frame is a hit if more of its pixels than this are lit.
   std::vector<Region> regions;
+  SpotTuning spots;
 
   [[nodiscard]] bool is_hit(std::uint32_t lit, std::size_t pixels) const {
     return 100.0 * lit > hit_percent * static_cast<double>(pixels);
@@ -76,7 +80,7 @@ inline bool was_made_with(AttemptId attempt, const Tuning& tuning) {
 // How ADU become photons. A run keeps the one that it started with.
 struct Conversion {
   double adu_per_photon = 66;
-  bool common_mode = true;        // Only `photons` runs subtract it.
+  bool common_mode = true;        // See RunSettings::applied_conversion.
   std::uint16_t ceiling_adu = 0;  // The detector's highest raw value, or 0 to go by the frames.
   bool operator==(const Conversion&) const = default;
 };
@@ -116,32 +120,48 @@ struct ClippedFrames {
 // What a builder measured on each frame of a train, by position.
 struct FrameResults {
   // What they add to a verdict, at most.
-  static constexpr std::size_t kMostBytesPerFrame = 8 + 4 * Tuning::kMostRegions;
+  static constexpr std::size_t kMostBytesPerFrame = 13 + 4 * Tuning::kMostRegions;
 
   std::vector<std::uint32_t> lit;
-  std::vector<float> intensity;  // NaN if a module has no constants for the frame's cell or mode.
+  std::vector<float> intensity;             // NaN if a module has no constants that fit the frame.
   std::vector<std::vector<float>> regions;  // Likewise. Empty for one that was not measured.
+  // Chips that did not show their common mode for certain. Empty if no frame has any.
+  std::vector<std::uint16_t> doubtful_chips;
+  std::vector<std::uint16_t> spots;  // Empty unless they were sought.
+  std::vector<FrameReason> reasons;  // Empty if the run keeps all frames.
+
+  [[nodiscard]] bool is_measured(unsigned position) const {
+    return position < intensity.size() && !std::isnan(intensity[position]);
+  }
+  [[nodiscard]] bool is_judged(unsigned position) const {
+    return is_measured(position) &&
+           (position >= reasons.size() || (reasons[position] != FrameReason::crowded &&
+                                           reasons[position] != FrameReason::bad_readout));
+  }
   bool operator==(const FrameResults&) const = default;
 };
 
-// What a builder measured on one train, over all of its frames.
+// What a builder measured on one train.
 struct TrainResult {
-  RunId dark_run{};  // Whose constants were used.
-  std::uint32_t frames = 0;
+  RunId dark_run{};          // Whose constants were used.
+  std::uint32_t frames = 0;  // Those that were measured, in all modules that are not missing.
   std::uint32_t hits = 0;
   double intensity = 0;         // Photons in lit pixels, as a mean over frames.
   std::vector<double> regions;  // The same, for each of the tuning's regions.
-  std::uint64_t clipped = 0;    // Values at the detector's ceiling, or too large for an output.
+  std::uint64_t clipped = 0;    // Values at the detector's ceiling, or too large to store.
   std::vector<StageResult> stages;
   ModuleSet missing;               // Not measured: the train lacks them, or they have no constants.
   ClippedFrames clipped_frames;    // Empty in the formats before TLCAT004, whatever `clipped` is.
   std::uint64_t uncalibrated = 0;  // Of those clipped, the values that lack constants.
   std::uint64_t invalid = 0;       // Of those clipped, the words that the detector marks as errors.
   FrameResults by_frame;           // Empty in the formats before TLCAT004.
+  std::uint64_t clipped_for_stages = 0;  // Known values that did not fit the int16 that stages get.
 
   // Without constants no frame is measured, and only `clipped` is known.
   [[nodiscard]] bool is_measured() const { return frames != 0; }
-  [[nodiscard]] double hit_rate() const { return frames == 0 ? 0 : 1.0 * hits / frames; }
+  [[nodiscard]] double hit_rate() const {
+    return is_measured() ? 1.0 * hits / frames : std::numeric_limits<double>::quiet_NaN();
+  }
   bool operator==(const TrainResult&) const = default;
 };
 

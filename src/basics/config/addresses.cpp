@@ -9,14 +9,17 @@
 namespace trainline {
 namespace {
 
-constexpr const char* kLoopback = "127.0.0.1";
-
 // A role's share of the hall's ports. It does not depend on the hall's size, so adding a node moves
 // no other node's ports.
 struct Block {
   unsigned offset = 0;
   unsigned stride = 0;
   std::span<const Service> services;
+  unsigned annex = 0;  // If it has one, the offset of the role's nodes from number 100 on.
+
+  [[nodiscard]] unsigned offset_of(unsigned node) const {
+    return annex != 0 && node >= 100 ? annex + (node - 100) * stride : offset + node * stride;
+  }
 };
 
 Block block_of(Role role) {
@@ -29,9 +32,9 @@ Block block_of(Role role) {
     case Role::control:
       return {0, 10, kControl};
     case Role::storage:
-      return {100, 2, kPlain};
+      return {100, 2, kPlain, 1800};
     case Role::frontend:
-      return {300, 2, kPlain};
+      return {300, 2, kPlain, 1900};
     case Role::device_server:
       return {500, 4, kDevices};
     case Role::builder:
@@ -53,7 +56,7 @@ Address address_of(const Config& config, NodeId node, Service service) {
   const Block block = block_of(node.role);
   const auto found = std::ranges::find(block.services, service);
   check(found != block.services.end(), "the node offers this service");
-  const auto port = config.hall.base_port + block.offset + node.index * block.stride +
+  const auto port = config.hall.base_port + block.offset_of(node.index) +
                     static_cast<unsigned>(found - block.services.begin());
   const bool is_local = service == Service::etcd_client && spans_hosts(config);
   return {is_local ? kLoopback : host_of(config, node), static_cast<std::uint16_t>(port)};

@@ -25,9 +25,13 @@ enum class Service : std::uint8_t {
 
 // A hall's ports lie in [base_port, base_port + kHallPorts), which bounds its node counts.
 inline constexpr unsigned kHallPorts = 2000;
+inline constexpr unsigned kMaxModules = ModuleSet::kCapacity;
+inline constexpr unsigned kMaxStorage = StorageSet::kCapacity;
 inline constexpr unsigned kMaxBuilders = 400;
 inline constexpr unsigned kMaxControl = 7;
 inline constexpr unsigned kMaxDeviceServers = 100;
+
+inline constexpr const char* kLoopback = "127.0.0.1";  // The host of a node that is given none.
 
 struct Address {
   std::string host;

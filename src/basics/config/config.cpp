@@ -15,6 +15,12 @@ std::size_t DetectorConfig::slots() const {
   return std::max<std::size_t>(1, static_cast<std::size_t>(fit));
 }
 
+std::size_t DetectorConfig::most_slots() const {
+  constexpr std::size_t kAffordableBytes = 256 << 20;
+  if (!gives_train_ids()) return slots();
+  return std::max(slots(), std::min(kAffordableBytes / shape.fragment_bytes(), kMaxSlots));
+}
+
 bool is_recorded(const DeviceGroup& group) {
   const auto record = nlohmann::json::parse(group.options_json)["record"];
   return record == true || (record.is_array() && !record.empty());

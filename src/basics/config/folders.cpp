@@ -30,9 +30,9 @@ std::optional<std::string> fault_of_archive(const HallConfig& hall, const fs::pa
 
 std::optional<std::string> fault_of_export(const Config& config, RunId run,
                                            const fs::path& folder) {
-  const fs::path own = config.archive.dir / fmt::format("r{:04}", raw(run));
+  const fs::path own = config.archive.dir / fmt::format("r{:04}", run_number(run));
   if (config.archive.exists() && is_within(folder, config.archive.dir) && folder != own) {
-    return fmt::format("belongs to the archive, where run {} may go only to {}", raw(run),
+    return fmt::format("belongs to the archive, where run {} may go only to {}", run_number(run),
                        own.string());
   }
   std::vector<fs::path> roots = config.hall.disks;

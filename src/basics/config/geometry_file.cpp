@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/algorithm/string/erase.hpp>
+#include <boost/algorithm/string/replace.hpp>
 #include <charconv>
 #include <cmath>
 #include <fstream>
@@ -12,9 +14,10 @@
 
 #include "base/panels.h"
 #include "config/load.h"
+#include "config/spelling.h"
 
 // The format is described in CrystFEL's manual page crystfel_geometry(5). Only the keys that place
-// pixels are read.
+// pixels are read. A line that might be meant to place some, and would have no effect, is refused.
 namespace trainline {
 namespace {
 
@@ -22,6 +25,19 @@ constexpr std::size_t kMostBytes = 16 << 20;
 constexpr double kFurthestPixels = 1e7;
 // Refinement stretches and shears a panel by far less than this.
 constexpr double kMostDistortion = 0.02;
+
+constexpr std::array<std::string_view, 11> kPlacingKeys{"min_fs",   "max_fs",   "min_ss", "max_ss",
+                                                        "corner_x", "corner_y", "fs",     "ss",
+                                                        "res",      "clen",     "coffset"};
+// These move panels by what the data files say, or along another axis than the beam.
+constexpr std::array<std::string_view, 4> kUnusableKeys{"detector_shift_x", "detector_shift_y",
+                                                        "rail_direction", "clen_for_centering"};
+// How CrystFEL's other keys begin. They describe the beam, the data, masks and groups.
+constexpr std::array<std::string_view, 15> kOtherKeys{
+    "wavelength", "photon_energy",  "electron_voltage", "bandwidth",
+    "data",       "adu_per_",       "max_adu",          "flag_",
+    "mask",       "saturation_map", "no_index",         "badrow_direction",
+    "peak_",      "group_",         "rigid_group"};
 
 struct Value {
   std::string text;  // Without blanks.
@@ -103,14 +119,91 @@ struct Keys {
   }
 };
 
-std::vector<Keys> read_panels(std::istream& in, const std::string& file) {
+// Sorts a file's lines into panels, and keeps account of those that have no effect.
+class Panels {
+ public:
+  explicit Panels(std::string file) : file_(std::move(file)) {}
+
+  void add(const std::string& key, const Value& value) {
+    const std::size_t slash = key.find('/');
+    if (slash == std::string::npos) return add_default(key, value);
+    if (key.starts_with("bad")) return;
+    const std::string name = key.substr(0, slash), field = key.substr(slash + 1);
+    const auto [panel, is_new] = panels_.try_emplace(name);
+    if (is_new) {
+      panel->second = {file_, name, defaults_};
+      for (const Value& inherited : defaults_ | std::views::values) idle_.erase(inherited.line);
+    }
+    if (!places_pixels(key, field, value)) return;
+    const Value& first = own_.try_emplace(key, value).first->second;
+    if (first.text != value.text) {
+      idle_[first.line] =
+          fmt::format("{}: has another value in line {}; remove one of them", key, value.line);
+    }
+    panel->second.values[field] = value;
+  }
+
+  // Call it once, after the last line.
+  std::vector<Keys> take() {
+    if (panels_.empty()) throw ConfigError(file_ + ": has no panels");
+    std::vector<Keys> found;
+    const auto clen = defaults_.find("clen");  // It may stand anywhere.
+    for (Keys& keys : panels_ | std::views::values) {
+      if (clen != defaults_.end() && keys.values.insert(*clen).second)
+        idle_.erase(clen->second.line);
+      found.push_back(std::move(keys));
+    }
+    return found;
+  }
+
+  void refuse_idle_lines() const {
+    if (!idle_.empty()) fail(idle_.begin()->first, idle_.begin()->second);
+  }
+
+ private:
+  [[noreturn]] void fail(std::size_t line, std::string_view cause) const {
+    throw ConfigError(fmt::format("{}:{}: {}", file_, line, cause));
+  }
+
+  void add_default(const std::string& key, const Value& value) {
+    if (!places_pixels(key, key, value)) return;
+    if (defaults_.contains(key) && defaults_.at(key).text == value.text) return;
+    defaults_[key] = value;
+    idle_[value.line] = fmt::format(
+        "{0}: holds for no panel; give it once before the panels that it is for, or as PANEL/{0}",
+        key);
+  }
+
+  [[nodiscard]] bool places_pixels(const std::string& key, const std::string& field,
+                                   const Value& value) const {
+    if (std::ranges::count(kPlacingKeys, field) != 0) return true;
+    if (field.size() == 4 && field.starts_with("dim")) return true;
+    if (std::ranges::count(kUnusableKeys, field) != 0) {
+      fail(value.line, key + " cannot be used; move the panels' corners instead");
+    }
+    if (std::ranges::none_of(kOtherKeys, [&](auto it) { return field.starts_with(it); })) {
+      const std::vector<std::string> known(kPlacingKeys.begin(), kPlacingKeys.end());
+      fail(value.line, key + ": is not a key of CrystFEL's" + did_you_mean(field, known));
+    }
+    return false;
+  }
+
+  std::string file_;
+  std::map<std::string, Value> defaults_;
+  std::map<std::string, Value> own_;  // The first line of each PANEL/KEY.
+  std::map<std::string, Keys> panels_;
+  std::map<std::size_t, std::string> idle_;  // By line, why it has had no effect so far.
+};
+
+Panels read_panels(std::istream& in, const std::string& file) {
   std::string all(kMostBytes + 1, '\0');
   all.resize(in.read(all.data(), std::ssize(all)).gcount());
   if (all.size() > kMostBytes) throw ConfigError(file + ": is too large for a geometry file");
   if (all.starts_with("\xEF\xBB\xBF")) all.erase(0, 3);
+  boost::replace_all(all, "\r\n", "\n");
+  std::ranges::replace(all, '\r', '\n');
 
-  std::map<std::string, Value> top;
-  std::map<std::string, Keys> panels;
+  Panels panels(file);
   std::size_t number = 0;
   for (const auto range : std::views::split(all, '\n')) {
     std::string line(range.begin(), std::ranges::find(range, ';'));
@@ -120,35 +213,18 @@ std::vector<Keys> read_panels(std::istream& in, const std::string& file) {
     if (line.empty()) continue;
     const std::size_t equals = line.find('=');
     if (equals == std::string::npos) {
-      throw ConfigError(fmt::format("{}:{}: is not of the form key = value", file, number));
+      throw ConfigError(
+          fmt::format("{}:{}: is not of the form key = value, and no comment, which begins with ;",
+                      file, number));
     }
     const std::string key = line.substr(0, equals);
     if (std::ranges::any_of(key, [](unsigned char letter) { return letter > '~'; })) {
       throw ConfigError(
           fmt::format("{}:{}: the key has a character that is not ASCII", file, number));
     }
-    const Value value{line.substr(equals + 1), number};
-    if (const std::size_t slash = key.find('/'); slash == std::string::npos) {
-      top[key] = value;
-    } else if (const std::string name = key.substr(0, slash); !name.starts_with("bad")) {
-      panels.try_emplace(name, Keys{file, name, top}).first->second.values[key.substr(slash + 1)] =
-          value;
-    }
+    panels.add(key, {line.substr(equals + 1), number});
   }
-  if (panels.empty()) throw ConfigError(file + ": has no panels");
-  std::vector<Keys> found;
-  for (Keys& keys : panels | std::views::values) {
-    if (top.contains("clen")) keys.values.try_emplace("clen", top.at("clen"));
-    // These hold for all panels, wherever they stand.
-    for (const char* key : {"detector_shift_x", "detector_shift_y"}) {
-      if (top.contains(key)) {
-        throw ConfigError(fmt::format("{}:{}: {} cannot be used; move the panels' corners instead",
-                                      file, top.at(key).line, key));
-      }
-    }
-    found.push_back(std::move(keys));
-  }
-  return found;
+  return panels;
 }
 
 // With the distance that the file states, if the configuration has none.
@@ -198,7 +274,8 @@ std::array<float, 3> narrowed(const Panel::Vector& v) {
 }  // namespace
 
 Geometry read_crystfel_geometry(std::istream& text, Geometry geometry, const Shape& shape) {
-  const std::vector<Keys> panels = read_panels(text, geometry.file);
+  Panels lines = read_panels(text, geometry.file);
+  const std::vector<Keys> panels = lines.take();
   const double configured_mm = geometry.distance_mm;
   geometry.distance_mm = agreed_distance(panels.front(), configured_mm);
   const std::vector<ChipArea> chips = chips_of(geometry.sensor, shape);
@@ -250,6 +327,7 @@ Geometry read_crystfel_geometry(std::istream& text, Geometry geometry, const Sha
     }
     geometry.chips.push_back(placed.at(index));
   }
+  lines.refuse_idle_lines();
   return geometry;
 }
 

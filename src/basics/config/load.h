@@ -14,5 +14,7 @@ struct ConfigError : std::runtime_error {
 
 // Throws ConfigError, naming the file, the key and the cause.
 Config load_config(const std::filesystem::path& file);
+// The same, as if `file` had the text that `text_file` has.
+Config load_config_text(const std::filesystem::path& file, const std::filesystem::path& text_file);
 
 }  // namespace trainline

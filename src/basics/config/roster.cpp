@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <utility>
+
 #include "base/crc.h"
 #include "config/addresses.h"
 #include "config/load.h"
@@ -18,26 +20,52 @@ std::string fingerprint_of(unsigned device_servers, const std::vector<DeviceGrou
   return fmt::format("{}/{:08x}", device_servers, crc32c(std::as_bytes(std::span(tables))));
 }
 
+// A node must find the control nodes, and be let in by them, before it can hear of a new roster.
+bool is_on_the_way(NodeId node, NodeId self) { return node.role == Role::control || node == self; }
+
 }  // namespace
 
 std::string devices_fingerprint(const Config& config) {
   return fingerprint_of(config.hall.device_servers, config.devices);
 }
 
-std::string Roster::fingerprint() const {
-  std::string places;
-  for (const auto& [node, host] : hosts) places += fmt::format("{}={}\n", node_name(node), host);
-  return fmt::format("{}/{}/{}/{:08x}", builders, storage, control,
-                     crc32c(std::as_bytes(std::span(places))));
-}
-
 Roster roster_of(const Config& config) {
-  return {config.hall.builders,       config.hall.storage, config.hall.control, config.hosts,
-          config.hall.device_servers, config.devices,      config.geometry};
+  Roster roster{.redundancy = config.hall.redundancy,
+                .survive = config.hall.survive,
+                .at_least = config.hall.at_least};
+  for (const NodeId node : config.nodes()) {
+    if (node.role == Role::frontend || node.role == Role::device_server) continue;
+    const auto rack = config.racks.find(node);
+    roster.members[node] = {kLoopback, rack == config.racks.end() ? "" : rack->second};
+  }
+  for (const auto& [node, host] : config.hosts) {
+    if (host != kLoopback) roster.members[node].host = host;
+  }
+  roster.settle();
+  return roster;
 }
 
-void reload_roster(const Config& config, NodeId self,
-                   const std::function<void(const Config&)>& check_devices) {
+Roster roster_in_file(const Config& config) {
+  if (!config.roster_board) return roster_of(config);
+  const std::scoped_lock lock(config.roster_board->mutex);
+  return config.roster_board->in_file;
+}
+
+std::string text_of_file(const Config& config) {
+  const std::scoped_lock lock(config.roster_board->mutex);
+  return config.roster_board->text;
+}
+
+RosterBoard::RosterBoard(const Config& config)
+    : roster(roster_of(config)),
+      in_file(roster),
+      device_servers(config.hall.device_servers),
+      devices(config.devices),
+      geometry(config.geometry),
+      sources(config.sources) {}
+
+void reload_file(const Config& config, NodeId self,
+                 const std::function<void(const Config&)>& check_devices) {
   Config next = load_config(config.file);
   const auto refuse_if = [&](bool wrong, std::string_view cause) {
     if (wrong) throw ConfigError(fmt::format("{}: {}", config.file.string(), cause));
@@ -51,42 +79,71 @@ void reload_roster(const Config& config, NodeId self,
   refuse_if(spans_hosts(next) != spans_hosts(config),
             "a hall moves between one machine and several only while it is down");
 
-  const Roster before = newest_roster(config);
+  // Only this thread changes the devices.
+  RosterBoard& board = *config.roster_board;
   // Another number of servers would move devices from under those that are running.
-  if (!before.devices.empty() && next.hall.device_servers != before.device_servers) {
-    next.hall.device_servers = before.device_servers;
-    next.devices = before.devices;
+  if (!board.devices.empty() && next.hall.device_servers != board.device_servers) {
+    next.hall.device_servers = board.device_servers;
+    next.devices = board.devices;
   }
   const bool same_devices =
-      devices_fingerprint(next) == fingerprint_of(before.device_servers, before.devices);
-  // Only builders use the geometry, and a run may have given them another since.
-  if (self.role != Role::builder && same_devices &&
-      roster_of(next).fingerprint() == before.fingerprint())
-    return;
+      devices_fingerprint(next) == fingerprint_of(board.device_servers, board.devices);
   if (!same_devices) check_devices(next);
 
-  RosterBoard& board = *config.roster_board;
   const std::scoped_lock lock(board.mutex);
-  board.newest = roster_of(next);
+  board.text = text_of_file(next);
+  const std::uint64_t in_use = board.roster.fingerprint();
+  const std::uint64_t read_before = std::exchange(board.in_file, roster_of(next)).fingerprint();
+  if (board.in_file.fingerprint() != read_before) {
+    std::erase_if(board.roster.members,
+                  [self](const auto& it) { return is_on_the_way(it.first, self); });
+    for (const auto& member : board.in_file.members) {
+      if (is_on_the_way(member.first, self)) board.roster.members.insert(member);
+    }
+  }
+  // Only builders use the geometry, and a run may have given them another since.
+  // Control nodes need to know whether there is one.
+  const bool needs_geometry =
+      self.role == Role::builder ||
+      (self.role == Role::control && board.geometry.has_value() != next.geometry.has_value());
+  const bool needs_sources = self.role == Role::control && board.sources != next.sources;
+  if (!needs_geometry && !needs_sources && same_devices && board.roster.fingerprint() == in_use)
+    return;
+  board.device_servers = next.hall.device_servers;
+  board.devices = std::move(next.devices);
+  board.geometry = std::move(next.geometry);
+  board.sources = std::move(next.sources);
   ++board.revision;
 }
 
-Roster newest_roster(const Config& config) {
-  const std::scoped_lock lock(config.roster_board->mutex);
-  return config.roster_board->newest;
+void post_roster(const Config& config, const Roster& roster) {
+  if (!config.roster_board) return;
+  RosterBoard& board = *config.roster_board;
+  const std::scoped_lock lock(board.mutex);
+  if (std::exchange(board.roster, roster).fingerprint() != roster.fingerprint()) ++board.revision;
 }
 
 bool adopt_roster(Config& config) {
   if (!config.roster_board || config.roster_board->revision == config.roster_revision) return false;
-  config.roster_revision = config.roster_board->revision;
-  Roster roster = newest_roster(config);
-  config.hall.builders = roster.builders;
-  config.hall.storage = roster.storage;
-  config.hall.control = roster.control;
-  config.hosts = std::move(roster.hosts);
-  config.hall.device_servers = roster.device_servers;
-  config.devices = std::move(roster.devices);
-  config.geometry = std::move(roster.geometry);
+  RosterBoard& board = *config.roster_board;
+  const std::scoped_lock lock(board.mutex);
+  config.roster_revision = board.revision;
+  config.hall.builders = board.roster.count(Role::builder);
+  config.hall.storage = board.roster.count(Role::storage);
+  config.hall.control = board.roster.count(Role::control);
+  config.hall.redundancy = board.roster.redundancy;
+  config.hall.survive = board.roster.survive;
+  config.hall.at_least = board.roster.at_least;
+  config.hosts.clear();
+  config.racks.clear();
+  for (const auto& [node, member] : board.roster.members) {
+    if (member.host != kLoopback) config.hosts[node] = member.host;
+    if (!member.rack.empty()) config.racks[node] = member.rack;
+  }
+  config.hall.device_servers = board.device_servers;
+  config.devices = board.devices;
+  config.geometry = board.geometry;
+  config.sources = board.sources;
   return true;
 }
 

@@ -84,6 +84,18 @@ std::vector<std::string> Section::names(std::string_view key) {
   return values;
 }
 
+std::vector<std::int64_t> Section::wholes(std::string_view key) {
+  std::vector<std::int64_t> values;
+  const toml::node* node = find(key);
+  if (node == nullptr) return values;
+  const toml::array* list = node->as_array();
+  if (list == nullptr || !(list->empty() || list->is_homogeneous(toml::node_type::integer))) {
+    fail(key, "must be a list of whole numbers, such as [480, 640]");
+  }
+  for (const toml::node& item : *list) values.push_back(item.as_integer()->get());
+  return values;
+}
+
 std::vector<std::filesystem::path> Section::paths(std::string_view key) {
   std::vector<std::filesystem::path> values;
   for (const toml::node& item :

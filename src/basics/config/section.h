@@ -24,6 +24,7 @@ class Section {
   std::optional<bool> flag(std::string_view key);
   std::optional<std::string> text(std::string_view key);
   std::vector<std::string> names(std::string_view key);
+  std::vector<std::int64_t> wholes(std::string_view key);
   std::optional<std::filesystem::path> path(std::string_view key);
   std::vector<std::filesystem::path> paths(std::string_view key);
   std::optional<std::size_t> choice(std::string_view key,

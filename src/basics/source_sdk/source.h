@@ -2,6 +2,7 @@
 
 // All that a detector's source needs (docs/guide/detectors.md). It links against nothing.
 
+#include <chrono>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -41,6 +42,11 @@ class Sink {
   virtual void fail(std::uint64_t train, std::string_view cause, std::uint32_t lost_packets) = 0;
   // The train has fewer frames than `Setup::frames`. Say so before committing the first of them.
   virtual void expect(std::uint64_t train, unsigned frames) = 0;
+  // What the hardware says of the train's first frame: its number by the module's own counter, or
+  // 0, and its time by the module's own clock, which may begin anywhere. With those times the hall
+  // checks that all modules of a train had one trigger. Say so before committing the last frame.
+  virtual void describe(std::uint64_t train, std::uint64_t frame_number,
+                        std::optional<std::chrono::nanoseconds> timestamp) = 0;
 
  protected:
   ~Sink() = default;
@@ -61,6 +67,6 @@ class Source {
 // Names a plugin's Source, which is constructed from a Setup. The symbol has the SDK's version.
 #define TRAINLINE_SOURCE_PLUGIN(Class)                                          \
   extern "C" __attribute__((visibility("default"))) trainline::sources::Source* \
-  trainline_source_plugin_1(const trainline::sources::Setup& setup) {           \
+  trainline_source_plugin_2(const trainline::sources::Setup& setup) {           \
     return new Class(setup);                                                    \
   }

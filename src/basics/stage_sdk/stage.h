@@ -10,7 +10,8 @@
 
 namespace trainline::stages {
 
-inline constexpr std::int16_t kMasked = -32768;  // A bad pixel.
+inline constexpr std::int16_t kMasked = -32768;  // A pixel that is bad in this frame.
+inline constexpr std::int16_t kClipped = 32767;  // Saturated, or at least so bright.
 inline constexpr std::size_t kMostValues = 512;  // In one train's result.
 
 // The detector, and the other keys of the stage's table in the configuration.

@@ -29,7 +29,7 @@ json scalars(const DetectorConfig& detector, const LiveFrames& frames) {
     values["modulesPresent"].push_back(train.modules.contains(module));
     values["sources"].push_back(fmt::format("{}/DET/{}CH0:xtdf", detector.name, module));
   }
-  if (train.result) {
+  if (train.result && train.result->is_measured()) {
     values["hitRate"] = train.result->hit_rate();
     for (const std::uint32_t position : frames.positions) {
       values["image.isHit"].push_back(std::ranges::count(train.hits, position) != 0);

@@ -6,25 +6,26 @@
 
 #include "catalog/constants_coverage.h"
 #include "catalog/dark_runs.h"
-#include "client/constants_control.h"
-#include "client/constants_import.h"
-#include "client/copy_wait.h"
-#include "client/export_control.h"
-#include "client/fetch.h"
-#include "client/given_up_wait.h"
-#include "client/label_control.h"
-#include "client/ledger_feed.h"
-#include "client/retune.h"
-#include "client/run_control.h"
-#include "client/run_facts.h"
-#include "client/run_wait.h"
-#include "client/verify.h"
+#include "client/constants/constants_control.h"
+#include "client/constants/constants_import.h"
+#include "client/fetch/fetch.h"
+#include "client/runs/copy_wait.h"
+#include "client/runs/export_control.h"
+#include "client/runs/label_control.h"
+#include "client/runs/ledger_feed.h"
+#include "client/runs/retune.h"
+#include "client/runs/run_control.h"
+#include "client/runs/run_facts.h"
+#include "client/runs/run_wait.h"
+#include "client/runs/track_steps.h"
+#include "client/verify/verify.h"
 #include "config/addresses.h"
 #include "config/folders.h"
 #include "config/geometry_file.h"
 #include "config/load.h"
-#include "files/archive_label.h"
-#include "files/manifest.h"
+#include "config/spelling.h"
+#include "files/folders/archive_label.h"
+#include "files/folders/manifest.h"
 #include "net/socket_host.h"
 #include "security/credentials.h"
 
@@ -38,28 +39,7 @@ constexpr Duration kWaitPatience = 30s;
 // How long it waits for the storage nodes that are up to be linked.
 constexpr Duration kReadLinkPatience = 250ms;  // A read that fails is repeated anyway.
 constexpr Duration kAuditLinkPatience = 2s;
-constexpr unsigned kMostImportTries = 64;  // One for each module, if all are imported at once.
-
-// Storage nodes may have been added since a notebook read its file. A file that is being edited,
-// or is now another hall's, changes nothing.
-Config with_added_storage(Config config) {
-  std::error_code unreadable;
-  if (!std::filesystem::is_regular_file(config.file, unreadable)) return config;
-  try {
-    const Config present = load_config(config.file);
-    const auto identity = [](const Config& it) {
-      return std::tuple(it.hall.id, it.hall.base_port, it.hall.data_dir, spans_hosts(it));
-    };
-    if (identity(present) != identity(config) || present.hall.storage <= config.hall.storage) {
-      return config;
-    }
-    config.hall.storage = present.hall.storage;
-    config.hosts.insert(present.hosts.begin(), present.hosts.end());
-    return config;
-  } catch (const ConfigError&) {
-    return config;
-  }
-}
+constexpr unsigned kMostImportTries = kMaxModules;  // In case all are imported at once.
 
 // One call's session on real sockets.
 class Call {
@@ -67,8 +47,7 @@ class Call {
   enum class Reach : std::uint8_t { control, storage_too };
 
   Call(const Config& config, const Watcher& watcher, Reach reach = Reach::control)
-      : config_(reach == Reach::storage_too ? with_added_storage(config) : config),
-        host_(config_, SocketHost::new_client(),
+      : host_(config, SocketHost::new_client(),
               {.dial =
                    [reach](NodeId peer) {
                      return peer.role == Role::control ||
@@ -78,7 +57,7 @@ class Call {
                    [this](NodeId peer, const std::string& cause) {
                      session.on_dial_failed(peer, cause);
                    }}),
-        session(host_, config_, watcher) {}
+        session(host_, host_.config(), watcher) {}
 
   void perform(std::vector<Session::Step> steps) {
     session.perform(std::move(steps), [this] { host_.stop(); });
@@ -91,19 +70,39 @@ class Call {
   }
 
  private:
-  Config config_;
   SocketHost host_;
 
  public:
   Session session;
 };
 
+// Goes before a step that may say that the run has been deleted.
+Session::Step deletion_copied_step(Session& session, RunId run) {
+  return [&session, run,
+          copied = copied_step(session, fmt::format("run {} has been deleted", raw(run)))] {
+    return !session.catalog().deleted_runs().contains(run) || copied();
+  };
+}
+
+void require_no_track(RunId run) {
+  if (!is_track(run)) return;
+  throw ClientError(ClientError::Kind::failed, fmt::format("there is no run {}", raw(run)));
+}
+
+RunSummary with_its_tracks(const Session& session, const Run& run) {
+  RunSummary summary{run};
+  for (const RunId id : track_ids(run)) summary.tracks.push_back(session.run(id));
+  return summary;
+}
+
 RunSummary summarise(const Session& session, RunId id) {
   const Run& run = session.run(id);
+  RunSummary summary = with_its_tracks(session, run);
   const Run* dark = run.settings.dark ? &run : session.catalog().find(run.settings.dark_run);
-  if (dark == nullptr || !dark->has_constants()) return {run};
-  return {run, report_constants(session.catalog(), *dark),
-          run.settings.dark ? "" : why_gains_misfit(*dark, run.settings)};
+  if (dark == nullptr || !dark->has_constants()) return summary;
+  summary.constants = report_constants(session.catalog(), *dark);
+  if (!run.settings.dark) summary.why_gains_misfit = why_gains_misfit(*dark, run.settings);
+  return summary;
 }
 
 void require_sense(const RunRequest& request, const Shape& shape) {
@@ -118,6 +117,13 @@ void require_sense(const RunRequest& request, const Shape& shape) {
   if (const std::string flaw = request.pulses.flaw(shape.frames); !flaw.empty()) {
     refuse(flaw.c_str());
   }
+  if (const std::optional<double> share = request.also_keep) {
+    if (request.keep == Keep::all)
+      refuse("only a run that keeps spots or hits can also keep a share");
+    if (!(*share == 0 || (*share >= 0.0001 && *share <= 100))) {
+      refuse("the share to also keep must be 0, or from 0.0001 to 100 percent");
+    }
+  }
   if (!request.dark) return;
   if (request.processing.value_or(Processing::raw) != Processing::raw) {
     refuse("a dark run is stored raw, because the offsets are computed from it");
@@ -126,10 +132,10 @@ void require_sense(const RunRequest& request, const Shape& shape) {
 }
 
 // A console or a notebook may have read its file long ago.
-std::optional<Geometry> present_geometry(const Config& config) try {
+Config present_config(const Config& config) try {
   std::error_code unreadable;
   const bool can_reread = std::filesystem::is_regular_file(config.file, unreadable);
-  const Config present = can_reread ? load_config(config.file) : config;
+  Config present = can_reread ? load_config(config.file) : config;
   // An empty file is valid, but it describes the default hall and not this one.
   const bool is_blank = !present.geometry && present.detector.shape == Shape{};
   if (is_blank && (config.detector.shape != Shape{} ||
@@ -138,9 +144,24 @@ std::optional<Geometry> present_geometry(const Config& config) try {
         fmt::format("{} does not describe this hall now; if it is being saved, try again",
                     config.file.string()));
   }
-  return with_file_read(present.geometry, present.detector.shape);
+  present.geometry = with_file_read(present.geometry, present.detector.shape);
+  return present;
 } catch (const ConfigError& error) {
   throw ClientError(ClientError::Kind::bad_request, error.what());
+}
+
+// A dark run is about the detector alone, unless it is told otherwise.
+void choose_sources(const Config& config, const RunRequest& request, StartRequest& start) {
+  for (const std::string& name : request.sources.value_or(std::vector<std::string>{})) {
+    source_named(config, name);
+  }
+  for (const SourceSpec& source : config.sources) {
+    if (request.sources ? std::ranges::count(*request.sources, source.name) != 0 : !request.dark) {
+      start.sources.push_back(source);
+    } else {
+      start.left_out.push_back(source.name);
+    }
+  }
 }
 
 // Without its symbolic links, as far as this machine may see them.
@@ -181,6 +202,17 @@ void require_whole_run_if_in_archive(const Config& config, const std::filesystem
 
 }  // namespace
 
+const SourceSpec& source_named(const Config& config, std::string_view name) {
+  std::vector<std::string> names;
+  for (const SourceSpec& source : config.sources) {
+    if (source.name == name) return source;
+    names.push_back(source.name);
+  }
+  throw ClientError(ClientError::Kind::bad_request,
+                    fmt::format(R"({} has no source "{}"{})", config.file.string(), name,
+                                did_you_mean(name, names)));
+}
+
 void require_operator(const Config& config) {
   if (security::own_rank(config) >= security::Rank::operator_) return;
   throw ClientError(ClientError::Kind::failed, security::kOnlyOperators);
@@ -188,18 +220,21 @@ void require_operator(const Config& config) {
 
 Run Client::start_run(const RunRequest& request) const {
   require_sense(request, config_.detector.shape);
-  const std::optional<Geometry> geometry = present_geometry(config_);
+  const Config present = present_config(config_);
   Call call(config_, watcher_);
   Session& session = call.session;
-  const StartRequest start{.trains = request.trains,
-                           .dark = request.dark,
-                           .processing = request.processing,
-                           .keep = request.keep,
-                           .recorded_devices = recording_fingerprint(config_.devices),
-                           .dark_stage = static_cast<std::uint8_t>(request.gain_stage.value_or(0)),
-                           .geometry = geometry,
-                           .labels = checked(request.labels.applied_to({})),
-                           .pulses = request.pulses};
+  const double also_keep = request.also_keep.value_or(request.keep == Keep::spots ? 1 : 0);
+  StartRequest start{.trains = request.trains,
+                     .dark = request.dark,
+                     .processing = request.processing,
+                     .keep = request.keep,
+                     .recorded_devices = recording_fingerprint(config_.devices),
+                     .dark_stage = static_cast<std::uint8_t>(request.gain_stage.value_or(0)),
+                     .geometry = present.geometry,
+                     .labels = checked(request.labels.applied_to({})),
+                     .pulses = request.pulses,
+                     .audited_per_million = per_million_of(also_keep)};
+  choose_sources(present, request, start);
   RunId started{};
   call.perform_for_good({session.sync(kChangePatience), await_constants_step(session, start),
                          start_step(session, start, started)});
@@ -241,10 +276,10 @@ ConstantsReport Client::import_constants(const ImportRequest& request) const {
     try {
       Call call(config_, watcher_, Call::Reach::storage_too);
       Session& session = call.session;
-      call.perform({session.sync(kChangePatience), session.link_storage(kAuditLinkPatience),
-                    await_constants_step(session, {}),
-                    renewal_step(session, std::move(files), modules),
-                    import_step(session, modules, run)});
+      call.perform_for_good(
+          {session.sync(kChangePatience), session.link_storage(kAuditLinkPatience),
+           await_constants_step(session, {}), renewal_step(session, std::move(files), modules),
+           import_step(session, modules, run)});
     } catch (const RenewalOvertaken&) {
       if (run != RunId{}) delete_run(run);
       if (tries == kMostImportTries) throw;
@@ -254,18 +289,29 @@ ConstantsReport Client::import_constants(const ImportRequest& request) const {
   }
 }
 
-Recovery Client::recover(bool give_up) const {
+RunId Client::newest_run_without(StorageSet without) const {
   require_operator(config_);
   Call call(config_, watcher_);
-  call.perform({recover_step(call.session)});
+  RunId newest{};
+  call.perform({recover_step(call.session, {.without = without, .only_asks = true}, newest)});
+  return newest;
+}
+
+Recovery Client::recover(StorageSet without, bool give_up) const {
+  require_operator(config_);
+  Call call(config_, watcher_);
+  RunId unused{};
+  call.perform({recover_step(call.session, {.without = without}, unused)});
   Call afterwards(config_, watcher_);
   std::vector<Session::Step> steps{afterwards.session.sync(kReadPatience)};
   if (give_up) steps.push_back(give_up_step(afterwards.session));
   afterwards.perform_for_good(std::move(steps));
   const Catalog& catalog = afterwards.session.catalog();
-  const auto is_kept = [](const auto& entry) { return !entry.second.deleted; };
+  const auto is_kept = [](const auto& entry) {
+    return !entry.second.deleted && !is_track(entry.first);
+  };
   return {static_cast<std::size_t>(std::ranges::count_if(catalog.runs(), is_kept)),
-          catalog.newest_run(), catalog.next_run()};
+          catalog.newest_run()};
 }
 
 Tuning Client::tuning() const {
@@ -285,37 +331,42 @@ Tuning Client::retune(const RetuneRequest& request) const {
 }
 
 std::vector<Run> Client::runs() const {
+  std::vector<Run> runs;
+  for (RunSummary& summary : runs_with_tracks()) runs.push_back(std::move(summary.run));
+  return runs;
+}
+
+std::vector<RunSummary> Client::runs_with_tracks() const {
   Call call(config_, watcher_);
   call.perform({call.session.sync(kReadPatience)});
-  std::vector<Run> runs;
+  std::vector<RunSummary> runs;
   for (const auto& [id, run] : call.session.catalog().runs()) {
-    if (!run.deleted) runs.push_back(run);
+    if (!run.deleted && !is_track(id)) runs.push_back(with_its_tracks(call.session, run));
   }
   return runs;
 }
 
 RunSummary Client::summary(RunId run) const {
+  require_no_track(run);
   Call call(config_, watcher_);
-  call.perform({call.session.sync(kReadPatience)});
+  call.perform({call.session.sync(kReadPatience), deletion_copied_step(call.session, run)});
   return summarise(call.session, run);
 }
 
 RunSummary Client::wait(RunId run) const {
+  require_no_track(run);
   Call call(config_, watcher_);
   Session& session = call.session;
-  call.perform_for_good({session.sync(kWaitPatience), finish_step(session, run),
-                         constants_in_use_step(session, run)});
-  if (!may_regain_trains(session.run(run))) return summarise(session, run);
-
-  Call wider(config_, watcher_, Call::Reach::storage_too);
-  Session& again = wider.session;
-  wider.perform_for_good({again.sync(kWaitPatience), again.link_storage(kAuditLinkPatience),
-                          given_up_back_step(again, run, finish_step(again, run)),
-                          constants_in_use_step(again, run)});
-  return summarise(again, run);
+  const auto finish = [&](RunId id) { return finish_step(session, id); };
+  const auto end_copied = [&](RunId id) { return end_copied_step(session, id); };
+  call.perform({session.sync(kWaitPatience), finish(run), for_each_track(session, run, finish),
+                constants_in_use_step(session, run), end_copied(run),
+                for_each_track(session, run, end_copied)});
+  return summarise(session, run);
 }
 
 Run Client::edit_labels(RunId run, const SomeLabels& labels) const {
+  require_no_track(run);
   require_operator(config_);
   Call call(config_, watcher_);
   call.perform_for_good(
@@ -324,19 +375,35 @@ Run Client::edit_labels(RunId run, const SomeLabels& labels) const {
 }
 
 void Client::delete_run(RunId run, std::optional<RunUid> uid) const {
+  require_no_track(run);
   require_operator(config_);
   Call call(config_, watcher_);
-  call.perform_for_good({call.session.sync(kChangePatience), delete_step(call.session, run, uid)});
+  Session& session = call.session;
+  call.perform_for_good({session.sync(kChangePatience), deletion_copied_step(session, run),
+                         delete_step(session, run, uid)});
 }
 
 void Client::ledger(RunId run, bool follow, LedgerSink sink) const {
+  require_no_track(run);
   Call call(config_, watcher_, Call::Reach::storage_too);
   Session& session = call.session;
   call.perform({session.sync(follow ? kWaitPatience : kReadPatience),
                 Session::make_step<LedgerFeed>(session, run, follow, std::move(sink))});
 }
 
+std::vector<SourceLedger> Client::source_ledgers(RunId run) const {
+  require_no_track(run);
+  std::vector<SourceLedger> ledgers;
+  Call call(config_, watcher_, Call::Reach::storage_too);
+  Session& session = call.session;
+  call.perform({session.sync(kReadPatience), for_each_track(session, run, [&](RunId id) {
+                  return source_ledger_step(session, id, ledgers);
+                })});
+  return ledgers;
+}
+
 LedgerBlock Client::ledger_before(RunId run, TrainId end, std::uint64_t most) const {
+  require_no_track(run);
   LedgerBlock verdicts;
   Call call(config_, watcher_, Call::Reach::storage_too);
   Session& session = call.session;
@@ -347,6 +414,7 @@ LedgerBlock Client::ledger_before(RunId run, TrainId end, std::uint64_t most) co
 
 FetchReport Client::fetch(RunId run, const std::filesystem::path& folder,
                           const FetchOptions& options) const {
+  require_no_track(run);
   require_free_folder(config_, run, folder);
   require_whole_run_if_in_archive(config_, folder);
   FetchReport report;
@@ -364,6 +432,7 @@ FetchReport Client::fetch(RunId run, const std::filesystem::path& folder,
 }
 
 Run Client::export_run(RunId run, const std::filesystem::path& folder) const {
+  require_no_track(run);
   require_operator(config_);
   require_free_folder(config_, run, folder);
   Call call(config_, watcher_);
@@ -389,13 +458,16 @@ bool Client::init_archive() const {
 }
 
 VerifyReport Client::verify(RunId run, bool read_all) const {
+  require_no_track(run);
   VerifyReport report;
   Call call(config_, watcher_, Call::Reach::storage_too);
   Session& session = call.session;
-  call.perform({session.sync(kReadPatience), drain_step(session, run),
-                session.link_storage(kAuditLinkPatience),
-                given_up_back_step(session, run, drain_step(session, run)),
-                verify_step(session, run, read_all, report)});
+  const Session::Step ended = read_all ? drain_step(session, run) : [] { return true; };
+  call.perform({session.sync(kReadPatience), ended, session.link_storage(kAuditLinkPatience),
+                verify_step(session, run, read_all, report),
+                for_each_track(session, run, [&](RunId id) {
+                  return verify_track_step(session, id, read_all, report);
+                })});
   return report;
 }
 

@@ -15,6 +15,7 @@
 namespace trainline {
 
 struct ImportRequest;
+struct SourceLedger;
 
 struct RunRequest {
   std::optional<std::uint64_t> trains;  // Nothing: until the run is stopped.
@@ -24,6 +25,9 @@ struct RunRequest {
   std::optional<unsigned> gain_stage;  // That an AGIPD is held in for a dark run. Nothing: 0.
   SomeLabels labels;
   PulseRequest pulses;  // Empty: full trains.
+  // The percentage of all frames to keep whatever they hold. Nothing: 1 with spots, else 0.
+  std::optional<double> also_keep;
+  std::optional<std::vector<std::string>> sources;  // Nothing: all that are configured.
 };
 
 // What it leaves out stays as it is.
@@ -33,13 +37,16 @@ struct RetuneRequest {
   std::vector<Region> regions;  // Each replaces the one of its name.
   std::vector<std::string> dropped_regions;
   std::optional<TrainId> from;  // Nothing: as soon as is safe.
+  std::optional<std::uint32_t> min_spots;
+  std::optional<std::uint32_t> spot_pixels;
+  std::optional<double> spot_sigma;
+  std::optional<double> spot_dispersion;
 };
 
 // The catalog after a recovery.
 struct Recovery {
   std::size_t runs = 0;
   RunId newest_run{};  // The highest number that has been used.
-  RunId next_run{};
 };
 
 // Runs and their data, for programs. (For the nodes' health, see status.h.)
@@ -59,6 +66,8 @@ class Client {
   [[nodiscard]] std::optional<Run> stop_run(std::optional<RunId> run = std::nullopt) const;
   // Oldest first, without those that were deleted.
   [[nodiscard]] std::vector<Run> runs() const;
+  // The same with their tracks, but with nothing about constants.
+  [[nodiscard]] std::vector<RunSummary> runs_with_tracks() const;
   [[nodiscard]] RunSummary summary(RunId run) const;
   // Returns when every train has its verdict, the files are sealed, and a dark run's constants are
   // in use. It rides out a control outage of up to a minute.
@@ -79,7 +88,9 @@ class Client {
   // Makes the control nodes restore what they lack from the nodes that are running, without waiting
   // for more. It deletes nothing, and changes nothing if they lack nothing. With `give_up`, runs
   // that an outage has interrupted do not wait for absent storage nodes either.
-  [[nodiscard]] Recovery recover(bool give_up) const;
+  [[nodiscard]] Recovery recover(StorageSet without, bool give_up) const;
+  // The newest run that the hall would know of then. It changes nothing.
+  [[nodiscard]] RunId newest_run_without(StorageSet without) const;
 
   // The newest, which may not have begun yet.
   [[nodiscard]] Tuning tuning() const;
@@ -89,6 +100,8 @@ class Client {
   // order of decision until the run has them all.
   void ledger(RunId run, bool follow,
               std::function<void(const RunSettings&, std::span<const Verdict>)> sink) const;
+  // The verdicts so far of each of its further sources.
+  [[nodiscard]] std::vector<SourceLedger> source_ledgers(RunId run) const;
   // The run's last verdicts before train `end`, in train order: those of up to `most` train IDs.
   [[nodiscard]] LedgerBlock ledger_before(RunId run, TrainId end, std::uint64_t most) const;
 
@@ -96,8 +109,8 @@ class Client {
   // error.
   [[nodiscard]] FetchReport fetch(RunId run, const std::filesystem::path& folder,
                                   const FetchOptions& options = {}) const;
-  // It refuses a run that has triggers to come. Without `read_all` it is quick, and finds data that
-  // is missing, but not data that is damaged.
+  // It refuses a run that has triggers to come. Without `read_all` it is quick, takes the trains
+  // so far of any run, and finds data that is missing, but not data that is damaged.
   [[nodiscard]] VerifyReport verify(RunId run, bool read_all = true) const;
 
   // Has the storage nodes write the run to this absolute path, and returns it when they have. That
@@ -110,6 +123,9 @@ class Client {
   Config config_;
   Watcher watcher_;
 };
+
+// Throws ClientError if there is none.
+const SourceSpec& source_named(const Config& config, std::string_view name);
 
 // Throws ClientError for an observer, whose orders the nodes would drop without a word.
 void require_operator(const Config& config);

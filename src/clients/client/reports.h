@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -27,6 +28,7 @@ struct RunSummary {
   Run run;
   std::optional<ConstantsReport> constants;
   std::string why_gains_misfit;
+  std::vector<Run> tracks;
 };
 
 struct FetchOptions {
@@ -50,17 +52,17 @@ struct FetchReport {
   StorageSet silent;                 // Nodes that failed to answer at some time.
   std::vector<std::string> losses;   // What could not be recovered. Those files are not written.
   std::vector<std::string> notes;    // What else the user should know.
+  std::map<std::string, std::uint64_t> sources;  // How many trains of each the folder has.
 };
 
 struct VerifyReport {
   std::uint64_t trains = 0;  // Saved trains that were checked.
   std::uint64_t bytes = 0;
-  std::uint64_t freed_trains = 0;     // Of those, the ones that are only in the archive.
-  std::uint64_t vanished_trains = 0;  // Of those, the ones that the catalog does not call freed.
+  std::uint64_t freed_trains = 0;  // Of those, the ones that are only in the archive.
   std::uint64_t unreadable_trains = 0;
   std::uint64_t unprotected_trains = 0;  // Readable, but not after the loss of one more node.
   bool redundancy = false;               // Whether the run was recorded with it.
-  bool survives_machine = false;  // Its trains also survive the loss of nodes that share a host.
+  Tolerance survives;                    // What all of it was found to survive, up to its aim.
   StorageSet silent;
   std::vector<std::string> problems;  // Empty if all is well.
 };

@@ -5,7 +5,7 @@
 #include "config/addresses.h"
 #include "config/fingerprint.h"
 #include "config/load.h"
-#include "protocol/proposer.h"
+#include "protocol/mirror/proposer.h"
 
 namespace trainline {
 namespace {
@@ -40,8 +40,9 @@ void Session::perform(std::vector<Step> steps, std::function<void()> on_done) {
 }
 
 void Session::on_message(NodeId from, const Message& message, const Bytes& payload) {
-  if (const auto* beat = std::get_if<ControlBeat>(&message);
-      beat != nullptr && beat->writable && beat->hall_time) {
+  const auto* beat = std::get_if<ControlBeat>(&message);
+  if (beat != nullptr && !beat->hindrance.empty()) withheld_at_ = host_.now();
+  if (beat != nullptr && beat->writable && beat->hall_time) {
     // The greatest is of the message that was delayed least. It fades, as a clock may be set.
     if (hall_ahead_) *hall_ahead_ -= 10ms;
     hall_ahead_ = std::max(hall_ahead_, std::optional(*beat->hall_time - host_.wall()));
@@ -86,11 +87,18 @@ void Session::observe(const Command& command) {
   if (on_command) on_command(command);
 }
 
+void Session::throw_if_in_doubt(const std::string& cause) const {
+  if (doubt_.empty()) return;
+  throw ClientError(ClientError::Kind::unknown, fmt::format("{}. So {}", cause, doubt_));
+}
+
 void Session::advance() {
   if (mirror_.forked()) {
-    throw ClientError(ClientError::Kind::failed,
-                      "the control nodes have lost part of the catalog that this command was "
-                      "using; see `trainline status`");
+    const std::string cause =
+        "the control nodes have lost part of the catalog that this command was "
+        "using; see `trainline status`";
+    throw_if_in_doubt(cause);
+    throw ClientError(ClientError::Kind::failed, cause);
   }
   while (!steps_.empty() && steps_.front()()) {
     steps_.pop_front();
@@ -137,7 +145,10 @@ Session::Step Session::link_storage(Duration patience) {
 }
 
 void Session::on_dial_failed(NodeId peer, const std::string& cause) {
-  if (peer.role == Role::control && cause.starts_with(kAnotherHall)) throw ConfigError(cause);
+  if (peer.role == Role::control && cause.starts_with(kAnotherHall)) {
+    throw_if_in_doubt(cause);
+    throw ConfigError(cause);
+  }
   if (peer == control_node(0)) first_control_refusal_ = ": " + cause;
   if (peer.role == Role::storage) refused_.insert(peer.index);
 }
@@ -149,6 +160,7 @@ std::optional<WallTime> Session::hall_time() {
 const Run& Session::run(RunId id) const {
   const Run* run = catalog().find(id);
   if (run != nullptr && !run->deleted) return *run;
+  id = main_of(id);
   const RunId newest = catalog().newest_run();
   if (id != RunId{} && id <= newest && run == nullptr && !catalog().deleted_runs().contains(id)) {
     throw ClientError(
@@ -164,6 +176,10 @@ const Run& Session::run(RunId id) const {
                                                   : fmt::format("the newest is {}", raw(newest))));
 }
 
+Duration Session::without_quorum_for() {
+  return host_.now() - std::max(in_contact_at_, withheld_at_);
+}
+
 std::string Session::why_cut_off() const {
   unsigned linked = 0;
   for (unsigned node = 0; node < config_.hall.control; ++node) {
@@ -171,8 +187,10 @@ std::string Session::why_cut_off() const {
   }
   if (linked == 0) {
     const Address first = address_of(config_, control_node(0));
-    return fmt::format("no control node answers (control-0 is at {}:{}{}); is the hall up?",
-                       first.host, first.port, first_control_refusal_);
+    return fmt::format(
+        "no control node answers (control-0 is at {}:{}{}){}", first.host, first.port,
+        first_control_refusal_,
+        first_control_refusal_.find("hall.users") == std::string::npos ? "; is the hall up?" : "");
   }
   if (std::string hindrance = mirror_.hindrance(); !hindrance.empty()) return hindrance;
   return fmt::format(

@@ -11,9 +11,9 @@
 #include "client/error.h"
 #include "client/watcher.h"
 #include "config/config.h"
-#include "protocol/catalog_mirror.h"
-#include "protocol/piece_receiver.h"
-#include "protocol/range_reader.h"
+#include "protocol/mirror/catalog_mirror.h"
+#include "protocol/survey/range_reader.h"
+#include "protocol/transfer/piece_receiver.h"
 
 namespace trainline {
 
@@ -59,10 +59,14 @@ class Session final : public Node {
 
   // How long no control node has been able to keep the catalog up to date.
   [[nodiscard]] Duration cut_off_for() { return host_.now() - in_contact_at_; }
+  // The same, but only since one last said that it withholds the catalog although its log works.
+  [[nodiscard]] Duration without_quorum_for();
   [[nodiscard]] bool is_too_late() const { return watcher_.is_too_late && watcher_.is_too_late(); }
   // By the hall's clocks, whatever this machine's says. Nothing until a control node has told it.
   [[nodiscard]] std::optional<WallTime> hall_time();
   [[nodiscard]] std::string why_cut_off() const;
+  // A request may be on its way. If the session breaks off from now on, its outcome is unknown.
+  void note_doubt(std::string doubt) { doubt_ = std::move(doubt); }
   std::optional<Reply> take_reply(std::uint64_t request);
 
   // When a read from storage that has failed `failures` times should be repeated, if at all.
@@ -86,6 +90,7 @@ class Session final : public Node {
  private:
   void observe(const Command& command);
   void advance();
+  void throw_if_in_doubt(const std::string& cause) const;
 
   Host& host_;
   const Config& config_;
@@ -100,8 +105,10 @@ class Session final : public Node {
   std::optional<std::uint64_t> barrier_;  // Proposed, and not seen yet.
   StorageSet refused_;
   std::string first_control_refusal_;
+  std::string doubt_;
   Instant born_;
   Instant in_contact_at_;
+  Instant withheld_at_{};
   std::optional<Duration> hall_ahead_;
   std::optional<Instant> failing_since_;
   Instant reported_at_{};

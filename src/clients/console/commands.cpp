@@ -1,9 +1,9 @@
 #include <fmt/core.h>
 
 #include "client/client.h"
-#include "client/run_facts.h"
-#include "client/run_json.h"
-#include "client/tuning_json.h"
+#include "client/runs/run_facts.h"
+#include "client/runs/run_json.h"
+#include "client/runs/tuning_json.h"
 #include "console/api.h"
 
 namespace trainline::console {
@@ -66,6 +66,8 @@ Json start_run(const Call& call) {
       request.processing = processing_named(value.get<std::string>());
     } else if (name == "keep") {
       request.keep = keep_named(value.get<std::string>());
+    } else if (name == "also_keep") {
+      request.also_keep = value.get<double>();
     } else if (name == "pulses" || name == "cells") {
       (name == "pulses" ? request.pulses.ids : request.pulses.cells) =
           parse_pulse_list(name, value.get<std::string>());
@@ -87,10 +89,18 @@ Json stop_run(const Call& call) {
 Json tune(const Call& call) {
   RetuneRequest request;
   for (const auto& [name, value] : call.arguments.items()) {
-    if (name != "lit_photons" && name != "hit_percent") {
+    if (name == "lit_photons" || name == "hit_percent") {
+      (name == "lit_photons" ? request.lit_photons : request.hit_percent) = value.get<double>();
+    } else if (name == "spot_sigma" || name == "spot_dispersion") {
+      (name == "spot_sigma" ? request.spot_sigma : request.spot_dispersion) = value.get<double>();
+    } else if (name == "min_spots" || name == "spot_pixels") {
+      if (!value.is_number_unsigned())
+        throw std::invalid_argument(name + " must be a whole number");
+      (name == "min_spots" ? request.min_spots : request.spot_pixels) =
+          std::min<std::uint64_t>(value.get<std::uint64_t>(), UINT32_MAX);
+    } else {
       throw std::invalid_argument(fmt::format("there is no threshold \"{:.40}\"", name));
     }
-    (name == "lit_photons" ? request.lit_photons : request.hit_percent) = value.get<double>();
   }
   if (call.arguments.empty()) throw std::invalid_argument("give a threshold to change");
   return tuning_json(Client(call.config, call.watcher).retune(request));

@@ -3,16 +3,17 @@
 #include <ranges>
 
 #include "base/time_text.h"
-#include "client/run_json.h"
-#include "client/status_probe.h"
-#include "client/tuning_json.h"
+#include "catalog/mode_names.h"
+#include "client/nodes/status_probe.h"
+#include "client/runs/run_json.h"
+#include "client/runs/tuning_json.h"
 #include "console/console.h"
 #include "console/losses.h"
 #include "console/pipeline.h"
 #include "console/timeline.h"
 #include "live/live_feed.h"
 #include "net/socket_host.h"
-#include "protocol/catalog_mirror.h"
+#include "protocol/mirror/catalog_mirror.h"
 
 namespace trainline::console {
 namespace {
@@ -28,6 +29,7 @@ Json live_json(const LiveTrain& train) {
   Json live{{"train_id", raw(train.train)},
             {"triggered_at", unix_seconds(train.triggered)},
             {"run", raw(train.run)},
+            {"keep", keep_name(train.keep)},
             {"modules", train.modules.size()},
             {"tuning", Json(tuning_json(train.tuning))},
             {"corrected", train.result.has_value()}};
@@ -101,7 +103,7 @@ class HallWatch final : public Node {
 
   void on_command(const Command& command) {
     const auto* decide = std::get_if<Decide>(&command);
-    if (decide == nullptr) return;
+    if (decide == nullptr || is_track(decide->run)) return;
     const Run* run = mirror_.catalog().find(decide->run);
     timeline_.add(run == nullptr ? 0 : run->settings.fragment_bytes(), decide->verdict,
                   decide->run);
@@ -110,8 +112,9 @@ class HallWatch final : public Node {
 
   void on_replaced() {
     timeline_.doubt_until(host_.wall());
-    timeline_.follow(mirror_.catalog().beat_of(config_.detector));
+    timeline_.follow(config_.detector.beat.from(mirror_.newest_train()));
     for (const Run& run : mirror_.catalog().runs() | std::views::values) {
+      if (is_track(run.id)) continue;
       for (const auto& [train, verdict] : run.verdicts) {
         timeline_.add(run.settings.fragment_bytes(), verdict, run.id);
         losses_.add(run.id, verdict);
@@ -146,7 +149,7 @@ class HallWatch final : public Node {
     const Catalog& catalog = mirror_.catalog();
     const bool in_contact = mirror_.synced() && mirror_.in_contact();
     if (!in_contact) timeline_.doubt_until(now);
-    timeline_.follow(catalog.beat_of(config_.detector));
+    timeline_.follow(config_.detector.beat.from(mirror_.newest_train()));
     timeline_.forget_old(now);
     const Run* run = catalog.find(catalog.newest_run());
     const LiveTrain* live = feed_.newest();

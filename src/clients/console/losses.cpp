@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "client/run_json.h"
+#include "client/runs/run_json.h"
 
 namespace trainline::console {
 namespace {
@@ -22,6 +22,7 @@ void Losses::add(RunId run, const Verdict& verdict) {
 Json Losses::notes(const Catalog& catalog, WallTime now) const {
   Json notes = Json::array();
   for (const Run& run : catalog.runs() | std::views::values | std::views::reverse) {
+    if (is_track(run.id)) continue;
     const bool old = run.last && run.settings.beat.trigger_of(*run.last) < now - kNoteLife;
     if ((old && run.id != catalog.newest_run()) || notes.size() == kMostNotes) break;
     if (!run.deleted && run.tally.complete != run.tally.total()) notes.push_back(note(run));

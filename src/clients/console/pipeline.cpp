@@ -76,8 +76,11 @@ Bottleneck find_bottleneck(std::span<const NodeLoad> loads) {
   if (std::ranges::none_of(storage, answers)) {
     return blame(Role::storage, storage, "no storage node answers");
   }
+  // The hall makes up for a limp, and only trains can clear one. So it must not hide their absence.
+  const bool data_flows =
+      std::ranges::all_of(frontends, works) && std::ranges::any_of(builders, answers);
   if (const auto lame = std::ranges::find_if(storage, [](auto& it) { return it.limp.has_value(); });
-      lame != storage.end()) {
+      lame != storage.end() && data_flows) {
     return blame(Role::storage,
                  where(storage, [&](const NodeLoad& it) { return it.limp == lame->limp; }),
                  fmt::format("a {}, so others take more", limp_name(lame->limp.value())));
@@ -116,6 +119,10 @@ std::vector<NodeLoad> Pipeline::measure(const std::vector<NodeStatus>& statuses)
     const Json before = std::exchange(before_[status.node], now);
     const double seconds = figure(now, "uptime_s") - figure(before, "uptime_s");
     const bool same_life = before.contains("uptime_s") && seconds > 0;
+    Lives& lives = lives_[status.node];
+    if (const double uptime_s = figure(now, "uptime_s"); uptime_s > 0) {
+      if (uptime_s < std::exchange(lives.uptime_s, uptime_s)) ++lives.restarts;
+    }
     const auto rate = [&](const char* name) {
       return same_life ? (figure(now, name) - figure(before, name)) / seconds : 0;
     };
@@ -138,6 +145,7 @@ std::vector<NodeLoad> Pipeline::measure(const std::vector<NodeStatus>& statuses)
         .delivering = figure(now, "open_trains") - figure(now, "assembling_trains"),
         .overflowing = rate("overflows") > 0,
         .limp = limp_of(now),
+        .restarts = lives.restarts,
         .warnings = now.value("warnings", std::vector<std::string>{}),
     });
   }
@@ -158,6 +166,7 @@ Json pipeline_json(std::span<const NodeLoad> loads) {
                      {"cores", rounded(load.cores)},
                      {"bytes_per_s", std::round(load.bytes_per_s)},
                      {"blamed", std::ranges::count(bottleneck.nodes, load.node) != 0},
+                     {"restarts", load.restarts},
                      {"warnings", load.warnings}});
   }
   return {{"nodes", nodes},

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "catalog/places.h"
-#include "client/status.h"
+#include "client/nodes/status.h"
 #include "console/json.h"
 
 namespace trainline::console {
@@ -26,6 +26,7 @@ struct NodeLoad {
   double delivering = 0;     // and those that wait for storage or their verdict.
   bool overflowing = false;  // Front-ends.
   std::optional<Limp> limp;  // Storage: why it cannot take its share.
+  unsigned restarts = 0;     // Also those between two statuses.
   std::vector<std::string> warnings;
 };
 
@@ -46,8 +47,14 @@ class Pipeline {
   std::vector<NodeLoad> measure(const std::vector<NodeStatus>& statuses);
 
  private:
+  struct Lives {
+    double uptime_s = 0;
+    unsigned restarts = 0;
+  };
+
   const Config& config_;
   std::map<NodeId, Json> before_;
+  std::map<NodeId, Lives> lives_;
 };
 
 Json pipeline_json(std::span<const NodeLoad> loads);

@@ -1,14 +1,17 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <boost/algorithm/string.hpp>
 #include <charconv>
 #include <deque>
 #include <limits>
 #include <set>
 
+#include "catalog/damage.h"
+#include "catalog/trigger_time.h"
 #include "client/client.h"
-#include "client/run_facts.h"
-#include "client/run_json.h"
+#include "client/runs/run_facts.h"
+#include "client/runs/run_json.h"
 #include "console/api.h"
 #include "console/trend.h"
 #include "device_protocol/values.h"
@@ -52,12 +55,23 @@ Json safety(const Call& call) {
           {"unreadable_trains", report.unreadable_trains},
           {"unprotected_trains", report.unprotected_trains},
           {"redundancy", report.redundancy},
+          {"survives", report.survives.any == 0 ? "" : report.survives.text()},
           {"silent", storage_names(report.silent)},
           {"problems", report.problems}};
 }
 
+bool has_each_word(const RunLabels& labels, const std::vector<std::string>& words) {
+  std::string text = labels.sample + ' ' + labels.comment;
+  if (labels.proposal != 0) text += fmt::format(" {}", labels.proposal);
+  return std::ranges::all_of(words,
+                             [&](const std::string& it) { return boost::icontains(text, it); });
+}
+
 Json runs(const Call& call) {
-  const std::vector<Run> all = Client(call.config).runs();
+  std::vector<std::string> words;
+  boost::split(words, call.arguments.value("words", ""), boost::is_space());
+  std::vector<Run> all = Client(call.config).runs();
+  std::erase_if(all, [&](const Run& it) { return !has_each_word(it.settings.labels, words); });
   Json listed = Json::array();
   for (std::size_t i = 1; i <= std::min(all.size(), kMostRuns); ++i) {
     listed.push_back(Json(run_json(all[all.size() - i])));
@@ -71,14 +85,16 @@ Json ledger(const Call& call) {
   const RunId run = run_of(call);
   const TrainId end{call.arguments.contains("before") ? whole_number(call, "before", kEnd) : kEnd};
   const Client client(call.config);
-  const RunSettings settings = client.summary(run).run.settings;
+  const Run entry = client.summary(run).run;
+  const RunSettings& settings = entry.settings;
 
   std::deque<Verdict> verdicts;
   if (call.arguments.contains("losses")) {
     client.ledger(run, false, [&](const RunSettings&, std::span<const Verdict> block) {
       for (const Verdict& verdict : block) {
-        if (verdict.outcome != Outcome::complete && verdict.train < end)
-          verdicts.push_back(verdict);
+        const bool is_whole =
+            verdict.outcome == Outcome::complete && destroyed_modules(entry, verdict.train).empty();
+        if (!is_whole && verdict.train < end) verdicts.push_back(verdict);
         if (verdicts.size() > kLedgerRows) verdicts.pop_front();
       }
     });
@@ -90,14 +106,23 @@ Json ledger(const Call& call) {
   for (auto verdict = verdicts.rbegin(); verdict != verdicts.rend(); ++verdict) {
     const bool complete = verdict->outcome == Outcome::complete;
     rows.push_back({{"train_id", raw(verdict->train)},
-                    {"outcome", outcome_name(verdict->outcome)},
+                    {"outcome", outcome_name(*verdict)},
                     {"missing_modules",
-                     (ModuleSet::first(settings.shape.modules) - verdict->present()).members()},
+                     (ModuleSet::first(settings.shape.modules) - verdict->good()).members()},
                     {"reason", complete ? Json() : Json(reason_text(*verdict))},
                     {"frames", verdict->saved() ? verdict->frames : 0},
                     {"bytes", stored_bytes(*verdict)},
-                    {"triggered_at", unix_seconds(settings.beat.trigger_of(verdict->train))},
+                    {"triggered_at", unix_seconds(trigger_time(settings, *verdict))},
                     {"decided_at", unix_seconds(verdict->decided_at)}});
+    if (const ModuleSet destroyed = destroyed_modules(entry, verdict->train); !destroyed.empty()) {
+      rows.back()["destroyed_modules"] = destroyed.members();
+    }
+    for (const auto& [key, nodes] : {std::pair("more_on", verdict->more_on),
+                                     std::pair("maybe_more_on", verdict->maybe_more_on)}) {
+      for (const unsigned node : nodes.members()) {
+        rows.back()[key].push_back(node_name(storage_node(node)));
+      }
+    }
   }
   return rows;
 }

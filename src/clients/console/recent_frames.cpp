@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "client/error.h"
-#include "client/run_json.h"
+#include "client/runs/run_json.h"
 #include "config/geometry_file.h"
 #include "config/load.h"
 
@@ -37,6 +37,22 @@ std::vector<Panel> known_panels(const Config& config) try {
   return {};
 }
 
+// Each as module, row and column. Null if none were sought.
+Json spots_of(const LiveFrames& frames) {
+  const std::optional<TrainResult>& result = frames.train.result;
+  if (!result || result->by_frame.spots.empty()) return nullptr;
+  Json spots = Json::array();
+  for (const Spot& spot : frames.spots) spots.push_back({spot.module, spot.row, spot.col});
+  return spots;
+}
+
+Json reason_of(const LiveFrames& frames) {
+  const std::optional<TrainResult>& result = frames.train.result;
+  const std::size_t at = frames.positions.front();
+  if (!result || at >= result->by_frame.reasons.size()) return nullptr;
+  return name_of(result->by_frame.reasons[at]);
+}
+
 Json fields_of(const LiveFrames& frames) {
   const LiveTrain& train = frames.train;
   return {{"train_id", raw(train.train)},
@@ -44,6 +60,8 @@ Json fields_of(const LiveFrames& frames) {
           {"position", frames.positions.front()},
           {"pulse_id", pulse_at(train.pulses, frames.positions.front()).id},
           {"hit", std::ranges::count(train.hits, frames.positions.front()) != 0},
+          {"spots", spots_of(frames)},
+          {"reason", reason_of(frames)},
           {"unit", frames.unit()}};
 }
 

@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "client/run_facts.h"
+#include "client/runs/run_facts.h"
 
 namespace trainline::console {
 namespace {
@@ -63,6 +63,7 @@ Json Timeline::strip(const Catalog& catalog, WallTime now) const {
   const std::uint64_t length = raw(newest) - raw(first);
   std::string cells(kCells, '.');
   for (const Run& run : catalog.runs() | std::views::values) {
+    if (is_track(run.id)) continue;
     const auto [last, age] = newest_of(run, now);
     if (age > length) continue;
     const std::uint64_t place = length - age;

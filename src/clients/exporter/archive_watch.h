@@ -21,6 +21,7 @@ class ArchiveWatch {
   struct Sight {
     ArchiveId archive{};
     std::string trouble;
+    RunId newest{};
   };
 
   Session& session_;
@@ -29,6 +30,7 @@ class ArchiveWatch {
   Instant began_{};
   ArchiveId archive_{};
   std::string trouble_;
+  RunId newest_{};
 };
 
 }  // namespace trainline::exporter

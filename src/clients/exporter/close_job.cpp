@@ -3,8 +3,8 @@
 #include <regex>
 #include <set>
 
-#include "client/descriptions.h"
-#include "client/run_facts.h"
+#include "client/fetch/descriptions.h"
+#include "client/runs/run_facts.h"
 #include "exporter/job.h"
 
 namespace trainline::exporter {
@@ -18,7 +18,7 @@ using Indexes = std::vector<std::uint32_t>;
 Indexes find_unlisted(const Destination& destination, Indexes ranges) {
   if (!destination.is_open()) return ranges;
   const fs::path& folder = destination.folder();
-  const Manifest manifest = read_manifest(folder).value_or(Manifest{});
+  const Manifest manifest = read_manifest(folder, destination.heading().run).value_or(Manifest{});
   const auto is_there = [&](const FileSum& sum) {
     return stamp_of(folder / sum.name) && sum_file(folder, sum.name) == sum;
   };
@@ -31,13 +31,13 @@ Indexes find_unlisted(const Destination& destination, Indexes ranges) {
   return ranges;
 }
 
-void remove_jobs_drafts(const fs::path& folder) {
+void remove_jobs_drafts(const fs::path& folder, RunId run) {
+  const std::string prefix = drafts_prefix(run);
   const std::regex job_number("[0-9a-f]{16}");
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
     std::error_code still_in_use;
     const std::string name = entry.path().filename();
-    if (name.starts_with(kDraftsPrefix) &&
-        std::regex_match(name.substr(kDraftsPrefix.size()), job_number)) {
+    if (name.starts_with(prefix) && std::regex_match(name.substr(prefix.size()), job_number)) {
       fs::remove_all(entry.path(), still_in_use);
     }
   }
@@ -57,7 +57,7 @@ bool seal(const Destination& destination, const Manifest& manifest, ManifestWrit
     }
   }
   clear_drafts(folder, manifest);
-  if (is_alone) remove_jobs_drafts(folder);
+  if (is_alone) remove_jobs_drafts(folder, manifest.run);
   writer.end(is_whole);
   sync_folder(folder.parent_path());
   destination.require_open();

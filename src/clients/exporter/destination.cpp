@@ -2,9 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "client/fetch_folder.h"
-#include "files/archive_label.h"
-#include "files/label_file.h"
+#include "client/fetch/fetch_folder.h"
+#include "files/folders/archive_label.h"
+#include "files/store/label_file.h"
+#include "files/store/stored_run_folder.h"
 
 namespace trainline::exporter {
 namespace {
@@ -58,16 +59,22 @@ void Destination::require_right_place() const {
       throw std::runtime_error("another archive has taken the place of " + parent.string());
     }
   }
-  if (real_parent.filename() == "runs" && stamp_of(real_parent.parent_path() / kLabelName)) {
+  if (is_stored_run_folder(folder_)) {
     throw std::runtime_error(folder_.string() +
                              " leads into a storage node's own store, whose files are no copies");
   }
 }
 
+void Destination::make_folder() const {
+  if (!archive_dirs_.contains(folder_.parent_path())) return make_fetch_folder(folder_);
+  require_right_place();
+  make_folder_in_archive(folder_);
+}
+
 bool Destination::is_open() const {
   require_right_place();
-  const std::optional<Manifest> found =
-      read_manifest(folder_, has_begun_ ? ManifestLines::heading : ManifestLines::all);
+  const std::optional<Manifest> found = read_manifest(
+      folder_, heading_.run, has_begun_ ? ManifestLines::heading : ManifestLines::all);
   if (!found) {
     if (has_begun_ && !is_archive()) fail_as_gone(folder_);
     return false;
@@ -87,6 +94,7 @@ Opening::Opening(Session& session, const Destination& destination)
                .folder = destination.folder(),
                .manifest = destination.heading(),
                .is_export = true} {
+  destination.make_folder();
   take_folder(context_);
   if (!session.run(context_.run).settings.needs_constants()) return;
   const auto listed = context_.manifest.all(Batch::Kind::constants);

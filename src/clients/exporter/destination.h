@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <set>
 
-#include "client/batch_fetch.h"
+#include "client/fetch/batch_fetch.h"
 
 namespace trainline::exporter {
 
@@ -19,6 +19,7 @@ class Destination {
   // Whether the folder has this run's manifest. Throws if it has another, or if what has been
   // written may be out of sight: the archive's label is gone, or an operator's folder is.
   [[nodiscard]] bool is_open() const;
+  void make_folder() const;
   // Call after reading or writing, which meant nothing if another folder has taken the path.
   void require_open() const;
   // Throws if it lists short files, whose trains an export would write a second time.

@@ -9,7 +9,7 @@
 #include "exporter/archive_watch.h"
 #include "exporter/job.h"
 #include "net/socket_host.h"
-#include "protocol/proposer.h"
+#include "protocol/mirror/proposer.h"
 
 namespace trainline::exporter {
 namespace {
@@ -58,6 +58,8 @@ class Exporter {
  public:
   Exporter(Session& session, unsigned node, Duty duty) : node_(node), shop_{session} {
     if (duty == Duty::archive) watch_.emplace(session);
+    // The log of a restored catalog counts from the beginning.
+    session.on_replaced = [this] { fresh_from_ = std::min(fresh_from_, catalog().index()); };
     session.on_other_message = [this](NodeId /*from*/, const Message& message) {
       if (const auto* jobs = std::get_if<ExportJobs>(&message)) on_orders(*jobs);
     };
@@ -175,7 +177,7 @@ class Exporter {
       task.rest_until = now() + kRestIfBusy;
     } catch (const std::exception& error) {
       if (std::exchange(task.trouble, error.what()) != task.trouble) {
-        spdlog::warn("run {}: {}", raw(task.order.run), task.trouble);
+        spdlog::warn("run {}: {}", run_number(task.order.run), task.trouble);
       }
       task.rest_until = now() + std::clamp(4 * (now() - task.began), kShortestRest, kLongestRest);
     }

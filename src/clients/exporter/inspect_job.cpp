@@ -123,7 +123,7 @@ class InspectJob final : public Job {
     const fs::path& folder = destination.folder();
     if (!destination.is_open()) return {ranges.size(), destination.heading().selection.modules};
     sync_folder(folder);  // A client of a network file system then sees the others' files too.
-    const std::optional<Manifest> manifest = read_manifest(folder);
+    const std::optional<Manifest> manifest = read_manifest(folder, destination.heading().run);
     Findings findings;
     std::vector<Manifest::Batch> to_list;
     for (const Range& range : ranges) {
@@ -137,7 +137,7 @@ class InspectJob final : public Job {
     }
     if (!to_list.empty()) {
       destination.require_open();
-      ManifestWriter writer(folder);
+      ManifestWriter writer(folder, destination.heading().run);
       for (const Manifest::Batch& batch : to_list) writer.note(batch);
       writer.sync();
       sync_folder(folder.parent_path());

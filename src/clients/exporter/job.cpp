@@ -1,7 +1,6 @@
 #include "exporter/job.h"
 
-#include "client/fetch_plan.h"
-#include "client/ledger_pages.h"
+#include "client/runs/ledger_pages.h"
 
 namespace trainline::exporter {
 
@@ -23,13 +22,10 @@ const std::shared_ptr<const std::vector<Job::Range>>& Job::ranges() {
     const std::uint32_t index = order_.ranges[found.size()];
     std::optional<LedgerBlock> verdicts = read.take();
     if (!verdicts) throw std::runtime_error(describe_unreadable_ledger(run(), index));
-    std::uint64_t given_up = 0;
-    for (const Verdict& verdict : *verdicts) given_up += given_up_in(run(), verdict);
     Range& range = found.emplace_back(Range{
         {run(), index, std::move(*verdicts)},
         ledger,
         {Manifest::Batch::Kind::frames, index, run().range_first(index), run().range_last(index)}});
-    range.batch.given_up = given_up;
     range.batch.saved_trains = range.files.saved().size();
     for (const Verdict& verdict : range.files.saved()) {
       range.batch.stored_bytes += stored_bytes(verdict);

@@ -5,9 +5,10 @@
 #include <optional>
 #include <vector>
 
+#include "catalog/run_folder_name.h"
 #include "client/stubborn_read.h"
 #include "exporter/destination.h"
-#include "files/range_files.h"
+#include "files/folders/range_files.h"
 
 namespace trainline::exporter {
 
@@ -71,6 +72,6 @@ std::unique_ptr<Job> inspect_job(Workshop& shop, const ExportJob& order, const E
 std::unique_ptr<Job> close_job(Workshop& shop, const ExportJob& order, const Export& copy);
 
 // Where a write job keeps its files until they have been read back.
-inline constexpr std::string_view kDraftsPrefix = ".drafts-";
+inline std::string drafts_prefix(RunId run) { return ".drafts" + track_suffix(run) + "-"; }
 
 }  // namespace trainline::exporter

@@ -4,13 +4,14 @@
 
 #include "catalog/exports.h"
 #include "exporter/job.h"
-#include "files/constants_files.h"
+#include "files/layout/constants_files.h"
 
 namespace trainline::exporter {
 namespace {
 
 namespace fs = std::filesystem;
 using Depth = RangeFiles::Depth;
+using Finding = NoteExport::Finding;
 
 constexpr std::size_t kMostConstantsKept = 8;
 
@@ -19,11 +20,21 @@ bool is_link(const fs::path& file) {
   return fs::is_symlink(file) || (stamp_of(file) && fs::hard_link_count(file) > 1);
 }
 
+// An operator's folder gets what is left of a range. An archive gets only whole files.
+RangeFiles::Gaps gaps_allowed(const Run& run, std::uint32_t range, const Export& copy) {
+  const bool is_in_archive = std::ranges::any_of(run.exports, [&](const Export& it) {
+    return it.archive != ArchiveId{} && it.folder == copy.folder;
+  });
+  if (is_in_archive || run.placement(range)->loss().is_nothing()) return {};
+  return damage_of(run).spans;
+}
+
 // A file is written as a draft, fsynced, and read back. Only then does it get its name, so two
 // exporters may write the same one. A file that is there already is read, and kept if it is right.
 class WriteJob final : public Job {
  public:
-  using Job::Job;
+  WriteJob(Workshop& shop, const ExportJob& order, const Export& copy)
+      : Job(shop, order, copy), gaps_(gaps_allowed(run(), order.ranges.front(), copy)) {}
   ~WriteJob() override {
     if (!frames_) return;
     session().host().offload(Host::Pool::write,
@@ -33,20 +44,23 @@ class WriteJob final : public Job {
   Outcome advance() override {
     if (!ranges() || !is_open()) return std::nullopt;
     if (!frames_) {
-      const std::optional<ModuleSet> wrong = check_files(destination().folder(), sight().there);
+      const std::optional<ModuleSet> wrong = check_files(destination().folder(), sight().there, {});
       if (!wrong) return std::nullopt;
       if (Outcome loss = note_lost_only_copies(*wrong | (wanted() & sight().absent))) return loss;
       begin_drafts(*wrong | (wanted() - sight().there));
     }
     if (!has_drafts()) return std::nullopt;
     if (published_.idle()) {
-      const std::optional<ModuleSet> wrong = check_files(frames_->folder, drafted());
+      const std::optional<ModuleSet> wrong = check_files(frames_->folder, drafted(), gaps_);
       if (!wrong) return std::nullopt;
+      if (!wrong->empty() && !losses_.empty()) {
+        throw std::runtime_error(fmt::format("{}", fmt::join(losses_, "; ")));
+      }
       if (!wrong->empty()) throw std::runtime_error("what was written reads back wrong: " + flaw_);
       published_.start(session().host(), publisher());
     }
     if (published_.result() == nullptr) return std::nullopt;
-    return {{note(range(), NoteExport::Finding::written, order().modules)}};
+    return {{note(range(), *published_.result(), order().modules)}};
   }
 
   [[nodiscard]] std::uint64_t held_bytes() const override {
@@ -78,7 +92,7 @@ class WriteJob final : public Job {
         !only->range(index).listed) {
       return std::nullopt;
     }
-    NoteExport loss = note(range(), NoteExport::Finding::missing, modules);
+    NoteExport loss = note(range(), Finding::missing, modules);
     loss.id = only->id;
     if (only->state == Export::State::writing) return {{loss}};
     // There is nothing to write, and in a former archive nobody would close it again.
@@ -127,7 +141,8 @@ class WriteJob final : public Job {
       for (const unsigned module : ordered.members()) {
         const std::string name = files.name_of(module);
         if (!stamp_of(destination.folder() / name)) {
-          if (!must_work && has_draft(destination.folder(), name)) return std::nullopt;
+          if (!must_work && has_draft(destination.folder(), destination.heading().run, name))
+            return std::nullopt;
           known.absent.insert(module);
         } else if (!is_link(destination.folder() / name)) {
           known.there.insert(module);
@@ -150,7 +165,8 @@ class WriteJob final : public Job {
   }
 
   // Those of these modules whose files are missing or wrong, once all have been read.
-  std::optional<ModuleSet> check_files(const fs::path& folder, ModuleSet modules) {
+  std::optional<ModuleSet> check_files(const fs::path& folder, ModuleSet modules,
+                                       const RangeFiles::Gaps& gaps) {
     ModuleSet wrong;
     bool have_ended = true;
     for (const unsigned module : modules.members()) {
@@ -158,8 +174,8 @@ class WriteJob final : public Job {
       if (check.idle()) {
         check.start(
             session().host(),
-            [ranges = ranges(), folder, module] {
-              return ranges->front().files.find_flaw(folder, module, Depth::every_byte);
+            [ranges = ranges(), folder, module, gaps] {
+              return ranges->front().files.find_flaw(folder, module, Depth::every_byte, gaps);
             },
             Host::Pool::read);
       }
@@ -174,7 +190,8 @@ class WriteJob final : public Job {
   }
 
   void begin_drafts(ModuleSet modules) {
-    const std::string name = fmt::format("{}{:016x}", kDraftsPrefix, session().host().random());
+    const std::string name =
+        fmt::format("{}{:016x}", drafts_prefix(order().run), session().host().random());
     frames_.emplace(FetchContext{.session = session(),
                                  .run = order().run,
                                  .folder = destination().folder() / name,
@@ -191,21 +208,25 @@ class WriteJob final : public Job {
   bool has_drafts() {
     if (!fetch_) return true;
     frames_->room = shop().room;
-    const bool has_ended = advance_wholly(*fetch_);
+    const bool has_ended = gaps_.empty() ? advance_wholly(*fetch_) : fetch_->advance();
     shop().room = frames_->room;
-    if (has_ended) fetch_.reset();
+    if (has_ended) losses_ = std::exchange(fetch_, nullptr)->report().losses;
     return has_ended;
   }
 
-  std::function<bool()> publisher() {
+  std::function<Finding()> publisher() {
     return [destination = destination(), ranges = ranges(), drafts = frames_->folder,
-            modules = drafted()] {
+            modules = drafted(), gaps = gaps_] {
       const fs::path& folder = destination.folder();
       const RangeFiles& files = ranges->front().files;
       destination.require_open();
       for (const unsigned module : modules.members()) {
         const std::string name = files.name_of(module);
-        if (files.find_flaw(folder, module, Depth::every_byte)) {
+        if (!gaps.empty() && !stamp_of(drafts / name)) continue;  // Nothing is left of it.
+        // A file that is there may have pieces that the hall has lost since.
+        const bool is_whole = gaps.empty() || !files.find_flaw(drafts, module, Depth::index);
+        if (!stamp_of(folder / name) || files.find_flaw(folder, module, Depth::every_byte,
+                                                        is_whole ? RangeFiles::Gaps{} : gaps)) {
           files.require_nothing_more(folder, module);
           if (stamp_of(folder / name)) set_aside(folder, name);
         } else if (!is_link(folder / name)) {
@@ -213,16 +234,27 @@ class WriteJob final : public Job {
         }
         fs::rename(drafts / name, folder / name);
       }
-      fs::remove_all(drafts);
+      std::error_code still_in_use;
+      fs::remove_all(drafts, still_in_use);
       // Once files are called written, a folder with no manifest is taken for another one.
-      DiskFile(folder / kManifestName, DiskFile::Mode::read_only).sync();
+      DiskFile(folder / manifest_name(destination.heading().run), DiskFile::Mode::read_only).sync();
       sync_folder(folder);
       sync_folder(folder.parent_path());
+      Finding finding = Finding::written;
+      for (const unsigned module : modules.members()) {
+        if (gaps.empty() || !files.find_flaw(folder, module, Depth::index)) continue;
+        if (const auto flaw = files.find_flaw(folder, module, Depth::index, gaps)) {
+          throw std::runtime_error(*flaw);
+        }
+        finding = Finding::written_with_gaps;
+      }
       destination.require_open();
-      return true;
+      return finding;
     };
   }
 
+  RangeFiles::Gaps gaps_;
+  std::vector<std::string> losses_;  // What the drafts lack.
   DiskWork<std::optional<Sight>> looked_;
   std::optional<Opening> opening_;
   bool has_opened_ = false;
@@ -230,7 +262,7 @@ class WriteJob final : public Job {
   std::string flaw_;
   std::optional<FetchContext> frames_;
   std::unique_ptr<BatchFetch> fetch_;
-  DiskWork<bool> published_;
+  DiskWork<Finding> published_;
 };
 
 }  // namespace

@@ -25,6 +25,7 @@ void GroupSeat::on_deal(const StreamDeal& deal) {
   const GroupState::Hand* mine = hand();
   if (dealt_ && (mine == nullptr || mine->train != dealt_->key())) {
     dealt_.reset();
+    wish_.train = {};
     set_step(Step::asking);
   }
   if (!dealt_ && mine != nullptr && deal.verdict) {
@@ -41,6 +42,12 @@ void GroupSeat::ask() {
   if (wish_.step != Step::idle) return;
   ++wish_.turn;
   set_step(Step::asking);
+}
+
+void GroupSeat::confirm() {
+  ++wish_.turn;
+  wish_.step = Step::idle;
+  send();
 }
 
 std::optional<std::uint64_t> GroupSeat::collect() {

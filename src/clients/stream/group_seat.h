@@ -8,8 +8,8 @@
 
 namespace trainline {
 
-// A worker's side of the dealing of trains (protocol/stream_messages.h). It asks for one train at a
-// time. The train that it is dealt may be withdrawn until it has been taken.
+// A worker's side of the dealing of trains (protocol/messages/stream_messages.h). It asks for one
+// train at a time. The train that it is dealt may be withdrawn until it has been taken.
 class GroupSeat {
  public:
   struct Dealt {
@@ -25,6 +25,8 @@ class GroupSeat {
 
   // Does nothing if it is asking already.
   void ask();
+  // Confirms that the program has had the last train, as asking for the next would.
+  void confirm();
   // The dealt train is ready, or cannot be had. After the second, it goes on asking.
   // A worker that leaves may also fail a train that it has taken, which then goes to another.
   void take() { set_step(StreamWish::Step::taking); }
@@ -34,7 +36,7 @@ class GroupSeat {
   [[nodiscard]] const std::optional<Dealt>& dealt() const { return dealt_; }
   [[nodiscard]] bool is_asking() const { return wish_.step == StreamWish::Step::asking; }
   [[nodiscard]] bool is_taking() const { return wish_.step == StreamWish::Step::taking; }
-  [[nodiscard]] bool holds_train() const { return hand() != nullptr; }
+  [[nodiscard]] bool holds_train() const { return wish_.state.hands.contains(host_.self().index); }
   // Gives once, when the dealt train is this worker's for good, how many the group skipped before.
   std::optional<std::uint64_t> collect();
 

@@ -6,20 +6,28 @@
 #include <ranges>
 
 #include "base/crc.h"
+#include "catalog/trigger_time.h"
 
 namespace trainline {
 namespace {
 
 constexpr Duration kBusyTick = 5ms;
 constexpr Duration kRestingTick = 20ms;
-// The dealer would soon call the train skipped.
-constexpr Duration kLongestUntaken = 15s;
 constexpr std::size_t kMostSightings = 4096;
 // How long it puts off joining for each thing that its first train may need.
 constexpr Duration kBuildersPatience = 1s;
 constexpr Duration kDevicesPatience = 3s;
 constexpr Duration kConstantsPatience = 30s;
 constexpr Duration kCurrentValues = 500ms;  // Values that are in up to this long ago are flowing.
+
+std::vector<std::uint32_t> hits_and_unmeasured(const LiveTrain& live) {
+  std::vector<std::uint32_t> positions;
+  for (std::uint32_t at = 0; at < live.frames; ++at) {
+    const bool is_judged = live.result && live.result->by_frame.is_judged(at);
+    if (!is_judged || std::ranges::binary_search(live.hits, at)) positions.push_back(at);
+  }
+  return positions;
+}
 
 }  // namespace
 
@@ -109,8 +117,8 @@ bool StreamWorker::is_prepared() {
 
 void StreamWorker::leave(bool unused, std::function<void()> done) {
   if (on_left_) return;
-  if (!seat_ || (!unused && !seat_->is_taking())) return done();
-  seat_->fail();
+  if (!seat_ || !seat_->holds_train()) return done();
+  unused || seat_->is_taking() ? seat_->fail() : seat_->confirm();
   on_left_ = std::move(done);
   leaves_by_ = host_.now() + kStreamLease;
 }
@@ -137,16 +145,17 @@ void StreamWorker::advance() {
   if (!job_) begin(*run, dealt->verdict);
   if (job_->phase == Job::Phase::fetching) render(*run);
   if (job_->phase == Job::Phase::rendered) finish(*run);
+  // Until it is taken, it goes to another worker if this one dies.
+  if (job_->phase == Job::Phase::ready && hooks_.offer()) seat_->take();
   if (job_->phase == Job::Phase::failed) seat_->fail();
 }
 
 void StreamWorker::begin(const Run& run, const Verdict& verdict) {
   const RunSettings& settings = run.settings;
   job_ = std::make_shared<Job>();
-  job_->begun = host_.now();
   job_->train = {.key = {run.id, verdict.train},
-                 .triggered = settings.beat.trigger_of(verdict.train),
-                 .missing = ModuleSet::first(settings.shape.modules) - verdict.present()};
+                 .triggered = trigger_time(settings, verdict),
+                 .missing = ModuleSet::first(settings.shape.modules) - verdict.good()};
   // Raw frames get the constants with which their builder measured them. A result that only
   // counts saturated pixels names none.
   const bool was_measured = verdict.result && verdict.result->dark_run != RunId{};
@@ -176,9 +185,9 @@ void StreamWorker::begin(const Run& run, const Verdict& verdict) {
   std::vector<NodeId> builders;
   const auto [first, last] = sightings_.equal_range(job_->train.key);
   for (const auto& [builder, live] : std::ranges::subrange(first, last) | std::views::values) {
-    if (live.modules != verdict.present() || live.tuning != run.tuning_of(verdict)) continue;
+    if (live.modules != verdict.good() || live.tuning != run.tuning_of(verdict)) continue;
     builders.push_back(builder);
-    job_->hits = live.hits;
+    job_->hits = hits_and_unmeasured(live);
   }
   const bool can_select = !options_.frames.only_hits || !builders.empty();
   job_->phase = can_select ? Job::Phase::fetching : Job::Phase::failed;
@@ -216,10 +225,9 @@ void StreamWorker::render(const Run& run) {
 void StreamWorker::finish(const Run& run) {
   StreamedTrain& train = job_->train;
   if (values_until_ < train.triggered) return;
-  // Until it is taken, it goes to another worker if this one dies.
-  if (!hooks_.offer() && host_.now() - job_->begun < kLongestUntaken) return;
-  train.values = devices_.sample(run.settings.beat, train.key.train, train.key.train);
-  seat_->take();
+  train.values = devices_.sample(run.settings.beat.from(Anchor{train.key.train, train.triggered}),
+                                 train.key.train, train.key.train);
+  job_->phase = Job::Phase::ready;
 }
 
 }  // namespace trainline

@@ -6,7 +6,7 @@
 
 #include "builder/constants_loader.h"
 #include "client/session.h"
-#include "control/reading_source.h"
+#include "control/runs/reading_source.h"
 #include "live/live_feed.h"
 #include "stream/group_seat.h"
 #include "stream/train_fetcher.h"
@@ -34,7 +34,8 @@ class StreamWorker final : public Node {
   void ask() {
     if (!on_left_) seat_->ask();
   }
-  // Gives back the train that it is taking, or its last one if that is `unused`. Then calls `done`.
+  // Gives back the train that it is taking, or its last one if that is `unused`, and otherwise
+  // confirms that one. Then calls `done`.
   void leave(bool unused, std::function<void()> done);
   void on_dial_failed(NodeId peer, const std::string& cause) {
     session_.on_dial_failed(peer, cause);
@@ -60,12 +61,11 @@ class StreamWorker final : public Node {
     LiveTrain live;
   };
   struct Job {
-    enum class Phase : std::uint8_t { fetching, rendering, rendered, failed };
+    enum class Phase : std::uint8_t { fetching, rendering, rendered, ready, failed };
     Phase phase = Phase::fetching;
     StreamedTrain train;
     RunId dark{};
     std::vector<std::uint32_t> hits;
-    Instant begun{};
   };
 
   void note(NodeId builder, const LiveTrain& live);

@@ -19,7 +19,7 @@ void TrainFetcher::begin(RangeKey range, const Verdict& verdict, std::vector<Nod
                                          .verdict = verdict,
                                          .untried = std::move(builders),
                                          .pieces = std::vector<Bytes>(verdict.pieces.size()),
-                                         .missing = verdict.present()});
+                                         .missing = verdict.good()});
 }
 
 TrainFetcher::Progress TrainFetcher::advance() {

@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "protocol/range_reader.h"
+#include "protocol/survey/range_reader.h"
 
 namespace trainline {
 

@@ -4,7 +4,7 @@
 #include <limits>
 
 #include "catalog/pulse_plan.h"
-#include "processing/train_decoder.h"
+#include "processing/reading/train_decoder.h"
 
 namespace trainline {
 

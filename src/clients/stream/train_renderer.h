@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "catalog/run.h"
-#include "processing/calibrator.h"
+#include "processing/reading/calibrator.h"
 #include "stream/array_pool.h"
 #include "stream/streamed_train.h"
 

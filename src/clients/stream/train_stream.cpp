@@ -54,7 +54,7 @@ class TrainStream::Engine {
     StreamWorker::Hooks hooks{
         .on_group =
             [this](const GroupState& group) {
-              publish([&] { counts_ = Counts{group.taken, group.skipped}; });
+              publish([&] { counts_ = Counts{group.taken, group.skipped, group.unconfirmed}; });
             },
         .offer =
             [this] {

@@ -16,6 +16,7 @@ class TrainStream {
   struct Counts {
     std::uint64_t taken = 0;
     std::uint64_t skipped = 0;
+    std::uint64_t unconfirmed = 0;  // Of those taken. Their worker fell silent while it had them.
   };
 
   // Does not block.

@@ -19,6 +19,8 @@ namespace {
 constexpr auto kRetry = 100ms;
 constexpr auto kClosingPatience = 50ms;
 constexpr int kConnectTimeoutMs = 2000;
+// A first command's deadline leaves no time to call a far broker twice.
+constexpr int kFirstConnectTimeoutMs = 4000;
 constexpr int kWriteDeadlineMs = 1000;
 constexpr int kPingIntervalMs = 500;  // The default takes minutes to notice a paused server.
 constexpr int kMaxPingsOut = 2;
@@ -71,7 +73,7 @@ Options make_options(const security::Credentials* credentials) {
   if (credentials != nullptr) secure(options, *credentials);
   natsOptions_SetAllowReconnect(options, false);
   natsOptions_SetSendAsap(options, true);
-  natsOptions_SetTimeout(options, kConnectTimeoutMs);
+  natsOptions_SetTimeout(options, kFirstConnectTimeoutMs);
   natsOptions_SetWriteDeadline(options, kWriteDeadlineMs);
   natsOptions_SetPingInterval(options, kPingIntervalMs);
   natsOptions_SetMaxPingsOut(options, kMaxPingsOut);
@@ -257,6 +259,7 @@ void BrokerLink::Shared::run(const BrokerHall& hall, const std::vector<std::stri
                    may_enter(hall, options.get()) &&
                    natsOptions_SetURL(options.get(), called.c_str()) == NATS_OK &&
                    connection.open(options.get());
+      if (health == Health::first_attempt) natsOptions_SetTimeout(options.get(), kConnectTimeoutMs);
       timed_out = !ready && std::chrono::steady_clock::now() - began > kConnectTimeoutMs * 1ms / 2;
       for (const auto& subject : subjects) {
         ready = ready && connection.subscribe(subject, shared_from_this());

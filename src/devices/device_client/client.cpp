@@ -102,6 +102,7 @@ void Client::submit(Query query, Duration timeout, Callback done) {
       }
       if (size_of(*command) > kMaxRequestBytes) throw Error(Status::invalid, "it is too large");
       if (command->who.empty()) command->who = user_;
+      command->senders_time = std::chrono::system_clock::now();
     }
   } catch (const Error& error) {
     return done({error.status, error.what()}, {});

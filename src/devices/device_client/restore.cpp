@@ -7,6 +7,7 @@
 #include <set>
 
 #include "device_bus/bus.h"
+#include "device_protocol/first_value.h"
 
 namespace trainline::devices {
 namespace {
@@ -184,6 +185,37 @@ class Restoration {
   std::shared_ptr<Answers> answers_ = std::make_shared<Answers>();
 };
 
+// A device that waits for several settings applies only the last, which starts its driver. So the
+// others are written again. Returns how many writes were not begun.
+std::size_t write_all(Client& client, const RestoreOptions& options, Instant given_at,
+                      std::vector<Difference> writes) {
+  std::vector<Difference> kept;
+  RestoreOptions first = options;
+  first.report = [&](const Difference& each, const Outcome& outcome) {
+    if (outcome.status == Status::unknown && outcome.cause.starts_with(kKeptToStartWith)) {
+      kept.push_back(each);
+    } else {
+      options.report(each, outcome);
+    }
+  };
+  const std::size_t not_begun = Restoration(client, first, given_at, std::move(writes)).run();
+  std::ranges::stable_sort(kept, {}, &Difference::device);
+  RestoreOptions second = options;
+  second.report = [&](const Difference& each, const Outcome& outcome) {
+    std::erase_if(kept, [&](const Difference& it) {
+      return it.device == each.device && it.property == each.property;
+    });
+    const bool had_no_effect = outcome.status != Status::done && outcome.status != Status::unknown;
+    options.report(
+        each, had_no_effect ? Outcome{Status::unknown, kKeptToStartWith + outcome.cause} : outcome);
+  };
+  Restoration(client, second, given_at, kept).run();
+  for (const Difference& each : kept) {
+    options.report(each, {Status::unknown, kKeptToStartWith + std::string("it was not applied")});
+  }
+  return not_begun;
+}
+
 }  // namespace
 
 RestoreSummary restore_settings(Client& client, const SavedSettings& saved,
@@ -226,7 +258,7 @@ RestoreSummary restore_settings(Client& client, const SavedSettings& saved,
       }
       options.report(each, outcome);
     };
-    summary.not_begun = Restoration(client, watched, given_at, std::move(writes)).run();
+    summary.not_begun = write_all(client, watched, given_at, std::move(writes));
     if (options.interrupted()) break;
     std::erase_if(unsure, [&](const auto& entry) { return written.failed.contains(entry.first); });
   }

@@ -53,6 +53,17 @@ Value current(const DeviceReadings& readings, const Property& property) {
   return given(readings, property.name);
 }
 
+bool add_if_admitted(SavedSettings& saved, const std::string& device, const Property& property,
+                     const Value& value) {
+  try {
+    Value admitted = admit_value(property, value, false);
+    saved[device][property.name] = std::move(admitted);
+    return true;
+  } catch (const std::invalid_argument&) {
+    return false;
+  }
+}
+
 // Fills in all of `difference` but its names.
 void compare(Difference& difference, const DeviceReadings& readings, Schemas& schemas) {
   const Property& property = schemas.writable(difference.device, difference.property);
@@ -79,6 +90,15 @@ std::string Snapshot::left_out_text() const {
   return text;
 }
 
+void fill_in(Client& client, Snapshot& snapshot, const SavedSettings& earlier) {
+  Schemas schemas(client);
+  for (const auto& [device, name] : snapshot.left_out) {
+    if (!earlier.contains(device) || !earlier.at(device).contains(name)) continue;
+    add_if_admitted(snapshot.saved, device, schemas.writable(device, name),
+                    earlier.at(device).at(name));
+  }
+}
+
 Snapshot save_settings(Client& client, const std::vector<std::string>& patterns) {
   Schemas schemas(client);
   Snapshot snapshot;
@@ -87,11 +107,7 @@ Snapshot save_settings(Client& client, const std::vector<std::string>& patterns)
     const DeviceReadings& readings = readings_of(devices, device);
     for (const Property& property : schemas.properties(device)) {
       if (property.access == Access::read_only) continue;
-      const Value& value = current(readings, property);
-      try {
-        Value admitted = admit_value(property, value, false);
-        snapshot.saved[device][property.name] = std::move(admitted);
-      } catch (const std::invalid_argument&) {
+      if (!add_if_admitted(snapshot.saved, device, property, current(readings, property))) {
         snapshot.left_out.emplace_back(device, property.name);
       }
     }

@@ -29,6 +29,10 @@ struct Snapshot {
   [[nodiscard]] std::string left_out_text() const;
 };
 
+// Gives those that are left out their `earlier` values, where these could still be restored. So an
+// outage does not cost a file the values that it is kept for.
+void fill_in(Client& client, Snapshot& snapshot, const SavedSettings& earlier);
+
 // Throws Error unless every matching device can be read.
 Snapshot save_settings(Client& client, const std::vector<std::string>& patterns);
 

@@ -14,7 +14,7 @@ namespace trainline::devices {
 // All that device servers and their clients say to each other. Each message travels through two
 // brokers, so any may be lost, repeated, late or out of order.
 
-inline constexpr std::uint32_t kDeviceProtocolVersion = 5;
+inline constexpr std::uint32_t kDeviceProtocolVersion = 6;
 
 enum class Incarnation : std::uint64_t {};  // One life of a server. Random, and never 0.
 
@@ -163,6 +163,7 @@ struct Command {
   // When it was given, so that a stop can cancel it: by its client's clock, and by that uptime.
   Instant given_at{};
   UptimeSpan given;
+  WallTime senders_time{};  // Only to tell whether a lock from before a restart has ended.
 
   [[nodiscard]] bool is_stop() const { return verb == Verb::call && name == "stop"; }
 };

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kPatience = 700ms;
 // The longest outage of the catalog after which the values are still there to record.
 constexpr Duration kMemory = 2min;
+// Of arrays and long texts. This also limits how far behind the beam their recording can fall.
+constexpr std::size_t kMostLargeBytes = 256'000'000;
 // After its start, it waits this long for servers to answer, and for what they remember.
 constexpr Duration kServersAnswerWithin = 10s;
 constexpr Duration kCatchesUpWithin = 20s;
@@ -29,16 +31,6 @@ std::vector<std::string> recorded_properties(const DeviceGroup& table) {
   std::vector<std::string> properties = record;
   properties.emplace_back("state");
   return properties;
-}
-
-std::size_t changed_bytes(const Readings& readings) {
-  std::size_t bytes = 0;
-  for (const Series& series : readings.series) {
-    for (const Series::Step& step : series.steps | std::views::drop(1)) {
-      bytes += 32 + payload_bytes(step.reading.value);
-    }
-  }
-  return bytes;
 }
 
 // The devices that do not fit count as silent, so that the run's summary names them.
@@ -149,7 +141,20 @@ WallTime Recorder::advance(WallTime now) {
     table.timeline.forget_before(now - kMemory);
     horizon = std::min(horizon, table.timeline.horizon());
   }
+  limit_memory();
   return std::max(horizon, now - kPatience);
+}
+
+void Recorder::limit_memory() {
+  const auto large_bytes = [this] {
+    std::size_t bytes = 0;
+    for (const Table& table : tables_) bytes += table.timeline.large_bytes();
+    return bytes;
+  };
+  for (Duration kept = kMemory; kept > 0s && large_bytes() > kMostLargeBytes;) {
+    kept = kept * 7 / 8;
+    for (Table& table : tables_) table.timeline.shed_large_before(now_ - kept);
+  }
 }
 
 WallTime Recorder::catch_up() {
@@ -168,17 +173,17 @@ WallTime Recorder::catch_up() {
   return waits ? now_ - age() : WallTime::min();
 }
 
-Readings Recorder::sample_all(const Beat& beat, TrainId first, TrainId last) const {
+Readings Recorder::sample(const Beat& beat, TrainId first, TrainId last) const {
+  const auto changed_bytes = [&] {
+    std::size_t bytes = 0;
+    for (const Table& table : tables_) bytes += table.timeline.changed_bytes(beat, first, last);
+    return bytes;
+  };
+  while (changed_bytes() > kMostChangedBytes) {
+    last = first + (last - first) / beat.step / 2 * beat.step;
+  }
   Readings readings{first, last};
   for (const Table& table : tables_) table.timeline.sample(beat, readings);
-  return readings;
-}
-
-Readings Recorder::sample(const Beat& beat, TrainId first, TrainId last) const {
-  Readings readings = sample_all(beat, first, last);
-  while (changed_bytes(readings) > kMostChangedBytes) {
-    readings = sample_all(beat, first, first + (readings.last - first) / beat.step / 2 * beat.step);
-  }
   limit_first_values(readings, beat.step);
   return readings;
 }

@@ -3,7 +3,7 @@
 #include <list>
 #include <memory>
 
-#include "control/reading_source.h"
+#include "control/runs/reading_source.h"
 #include "device_client/client.h"
 #include "device_recorder/recaller.h"
 #include "device_recorder/timeline.h"
@@ -38,7 +38,7 @@ class Recorder final : public ReadingSource {
   [[nodiscard]] Duration age() const;
   void take_events(Table& table);
   void add_table(const std::vector<Directory::Entry>& entries, std::vector<std::string> properties);
-  [[nodiscard]] Readings sample_all(const Beat& beat, TrainId first, TrainId last) const;
+  void limit_memory();
 
   std::unique_ptr<Client> client_;  // Null until a device is recorded.
   std::list<Table> tables_;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "control/readings_size.h"
+#include "control/runs/readings_size.h"
 #include "device_protocol/values.h"
 
 namespace trainline::devices {
@@ -11,6 +11,11 @@ namespace {
 
 const Reading kUnknown;
 constexpr Duration kMostClockLead = 1s;
+
+std::size_t size_if_large(const Reading& reading) {
+  const std::size_t bytes = payload_bytes(reading.value);
+  return bytes > kShortValueBytes ? bytes : 0;
+}
 
 }  // namespace
 
@@ -21,7 +26,20 @@ const Reading& Timeline::Track::at(WallTime time) const {
 }
 
 void Timeline::Track::drop_after(WallTime time) {
-  while (!readings.empty() && readings.back().time > time) readings.pop_back();
+  while (!readings.empty() && readings.back().time > time) drop_last();
+}
+
+void Timeline::Track::drop_last() {
+  large_bytes -= size_if_large(readings.back());
+  readings.pop_back();
+}
+
+bool Timeline::Track::drop_before(WallTime time) {
+  const std::size_t had = readings.size();
+  for (; readings.size() > 1 && readings[1].time <= time; readings.pop_front()) {
+    large_bytes -= size_if_large(readings.front());
+  }
+  return readings.size() != had;
 }
 
 void Timeline::add_device(const std::string& name, const std::string& server,
@@ -42,9 +60,9 @@ void Timeline::append(Track& track, Reading reading) const {
   if (!track.readings.empty()) {
     const WallTime before = track.readings.back().time;
     reading.time = std::max(reading.time, before);
-    if (beat_.train_at(before - 1ns) == beat_.train_at(reading.time - 1ns))
-      track.readings.pop_back();
+    if (beat_.train_at(before - 1ns) == beat_.train_at(reading.time - 1ns)) track.drop_last();
   }
+  track.large_bytes += size_if_large(reading);
   track.readings.push_back(std::move(reading));
 }
 
@@ -99,7 +117,7 @@ void Timeline::on_reading(Track& track, const Event& event, WallTime horizon) co
   track.ended = false;
   if (current && track.unit != event.unit) {
     track.unit = event.unit;
-    track.readings.clear();
+    track.drop_after(WallTime::min());
   } else if (current && time == track.newest) {
     return;
   }
@@ -125,6 +143,7 @@ void Timeline::add_past(std::string_view device, std::string_view property, std:
   Track& track = found->second;
   if (track.unit != unit || track.readings.empty()) return;
   std::deque<Reading> later = std::exchange(track.readings, {});
+  track.large_bytes = 0;
   for (Reading& reading : past) {
     if (reading.time < later.front().time) append(track, std::move(reading));
   }
@@ -133,14 +152,20 @@ void Timeline::add_past(std::string_view device, std::string_view property, std:
 
 void Timeline::forget_before(WallTime time) {
   for (Device& device : std::views::values(devices_)) {
-    for (Track& track : std::views::values(device.tracks)) {
-      while (track.readings.size() > 1 && track.readings[1].time <= time)
-        track.readings.pop_front();
-    }
+    for (Track& track : std::views::values(device.tracks)) track.drop_before(time);
     std::erase_if(device.tracks, [&](const auto& entry) {
       const auto& [property, track] = entry;
       return track.ended && track.readings.back().time <= time && property != "state";
     });
+  }
+}
+
+void Timeline::shed_large_before(WallTime time) {
+  for (Device& device : std::views::values(devices_)) {
+    for (Track& track : std::views::values(device.tracks)) {
+      if (track.large_bytes == 0 || !track.drop_before(time)) continue;
+      device.shed_until = std::max(device.shed_until, track.readings.front().time);
+    }
   }
 }
 
@@ -168,12 +193,13 @@ void Timeline::sample(const Beat& beat, Readings& readings) const {
   const TrainId last = readings.last;
   for (const auto& [name, device] : devices_) {
     std::vector<bool> works;
+    std::uint64_t silent = 0;
     for (TrainId train = first; train <= last; train = train + beat.step) {
-      works.push_back(working(device, beat.trigger_of(train)));
+      const WallTime trigger = beat.trigger_of(train);
+      works.push_back(working(device, trigger));
+      if (!works.back() || trigger < device.shed_until) ++silent;
     }
-    if (const auto silent = std::ranges::count(works, false); silent != 0) {
-      readings.silences.push_back({name, static_cast<std::uint64_t>(silent)});
-    }
+    if (silent != 0) readings.silences.push_back({name, silent});
     for (const auto& [property, track] : device.tracks) {
       Series& series = readings.series.emplace_back(Series{name, property, track.unit});
       const Reading* before = nullptr;
@@ -188,15 +214,37 @@ void Timeline::sample(const Beat& beat, Readings& readings) const {
   }
 }
 
+std::size_t Timeline::changed_bytes(const Beat& beat, TrainId first, TrainId last) const {
+  std::size_t bytes = 0;
+  for (const Device& device : std::views::values(devices_)) {
+    for (const Track& track : std::views::values(device.tracks)) {
+      const Reading* before = &track.at(beat.trigger_of(first));
+      for (TrainId train = first + beat.step; train <= last; train = train + beat.step) {
+        const Reading* reading = &track.at(beat.trigger_of(train));
+        if (std::exchange(before, reading) != reading) bytes += 32 + payload_bytes(reading->value);
+      }
+    }
+  }
+  return bytes;
+}
+
+std::size_t Timeline::large_bytes() const {
+  std::size_t bytes = 0;
+  for (const Device& device : std::views::values(devices_)) {
+    for (const Track& track : std::views::values(device.tracks)) bytes += track.large_bytes;
+  }
+  return bytes;
+}
+
 std::size_t Timeline::bytes_per_train() const {
   std::size_t bytes = 0;
   for (const Device& device : std::views::values(devices_)) {
     for (const Track& track : std::views::values(device.tracks)) {
       std::size_t largest = 0;
       for (const Reading& reading : track.readings) {
-        largest = std::max(largest, payload_bytes(reading.value));
+        largest = std::max(largest, size_if_large(reading));
       }
-      bytes += largest > kShortValueBytes ? largest : 0;
+      bytes += largest;
     }
   }
   return bytes;

@@ -34,11 +34,16 @@ class Timeline {
   void add_past(std::string_view device, std::string_view property, std::string_view unit,
                 std::vector<Reading> past);
   void forget_before(WallTime time);
+  // Likewise, but only of properties with arrays or long texts. Their devices count as silent then.
+  void shed_large_before(WallTime time);
 
   // The least of the servers' horizons, and of the times since which a value is in doubt.
   [[nodiscard]] WallTime horizon() const;
   // Adds these devices to `readings`, for its trains.
   void sample(const Beat& beat, Readings& readings) const;
+  // About what the changes from train to train would take in such a sample. It copies no value.
+  [[nodiscard]] std::size_t changed_bytes(const Beat& beat, TrainId first, TrainId last) const;
+  [[nodiscard]] std::size_t large_bytes() const;      // Of all its arrays and long texts.
   [[nodiscard]] std::size_t bytes_per_train() const;  // As in ReadingSource.
   [[nodiscard]] std::vector<std::string> silent_at(WallTime time) const;
 
@@ -46,6 +51,7 @@ class Timeline {
   struct Track {
     std::string unit;
     std::deque<Reading> readings;           // Times rise.
+    std::size_t large_bytes = 0;            // Of those.
     WallTime newest{};                      // The last reading's own time.
     bool confirmed = false;                 // Its server has given it since it was last stale.
     bool ended = false;                     // Its server came back without it.
@@ -54,10 +60,14 @@ class Timeline {
     // Unknown if there is none so early, or if it is in doubt.
     [[nodiscard]] const Reading& at(WallTime time) const;
     void drop_after(WallTime time);
+    void drop_last();
+    // Keeps the reading that was in force then. Returns whether any went.
+    bool drop_before(WallTime time);
   };
   struct Device {
     std::string server;
     std::map<std::string, Track, std::less<>> tracks;
+    WallTime shed_until = WallTime::min();
   };
 
   void on_horizon(std::string_view server, WallTime time);

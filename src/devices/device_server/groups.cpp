@@ -90,9 +90,15 @@ void check_recorded(const json& record, const Group* group) {
 }
 
 Group load(const Config& config, const DeviceGroup& table, Classes classes) {
-  classes.merge(built_in_classes());
-  classes.emplace("detector", detector_class(config));
   Group group{.definition = definition_of(table)};
+  Classes without_hardware = built_in_classes();
+  without_hardware.emplace("detector", detector_class(config));
+  for (auto& [name, device_class] : without_hardware) {
+    classes.emplace(name, [make = std::move(device_class), &group](Options& options) {
+      group.confirms_settings = false;
+      return make(options);
+    });
+  }
   for (const char* name : {"epics", "epics_motor"}) {
     classes.emplace(name, [name, &group](Options& options) {
       group.starts_with_stored_values = false;
@@ -105,6 +111,7 @@ Group load(const Config& config, const DeviceGroup& table, Classes classes) {
   const json keys = json::parse(table.options_json);
   for (const auto& [key, option] : keys.items()) {
     if (key == "server" || key == "record") continue;
+    if (key == "confirm_settings" && option.is_boolean()) continue;
     if (key == "plugin" && option.is_string()) {
       load_plugin(std::filesystem::absolute(config.file).parent_path() / option.get<std::string>(),
                   classes);
@@ -126,6 +133,7 @@ Group load(const Config& config, const DeviceGroup& table, Classes classes) {
     throw std::invalid_argument(fmt::format("class {} has no key {}, or none of that type",
                                             table.device_class, options.unread().begin()->first));
   }
+  group.confirms_settings = keys.value("confirm_settings", group.confirms_settings);
   complete(group.blueprint.schema);
   check_recorded(keys.value("record", json()), &group);
   return group;

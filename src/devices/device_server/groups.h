@@ -20,6 +20,7 @@ struct Group {
   Blueprint blueprint;  // Its schema has the common properties too.
   bool applied_log = false;
   bool starts_with_stored_values = true;  // Not if its hardware keeps them, as an IOC does.
+  bool confirms_settings = true;          // No driver starts with a setting that is in doubt.
   std::string definition;
 
   // Nothing if there is no such property.

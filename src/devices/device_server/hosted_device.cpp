@@ -6,23 +6,14 @@
 #include <array>
 #include <cmath>
 
+#include "device_protocol/first_value.h"
 #include "device_protocol/values.h"
-#include "device_server/command_checks.h"
+#include "device_server/commands/command_checks.h"
 
 namespace trainline::devices {
 namespace {
 
 using Verb = Command::Verb;
-
-// Stored beside the settings, under names that no property can have.
-constexpr const char* kStoredLock = "lock name";
-constexpr const char* kStoredLockEnd = "lock end";
-
-// Python's drivers give this cause too.
-constexpr const char* kReplaced = "a later command replaced it";
-
-// For this long, a command's end waits for a disk that does not take its driver's readings.
-constexpr Duration kPatienceForReadings = 2s;
 
 // The failure of a control node must not outlast a client's short timeout, which it waits once more
 // for a setting to finish.
@@ -53,38 +44,23 @@ bool has_alarm_limits(const Property& property) {
   return property.warning != Range{} || property.alarm != Range{};
 }
 
-Value first_value(const std::string& device, const Property& property,
-                  const SettingsStore::Values& stored) {
-  const auto found = stored.find(property.name);
-  if (found == stored.end()) return property.initial;
-  const Value& value = found->second;
-  // A driver may remember what no client could write.
-  const bool unwritable = property.access == Access::read_only || !is_finite(value);
-  if (type_of(value) == Type::unknown || (unwritable && type_of(value) == property.type))
-    return value;
-  try {
-    return admit_value(property, value, false);
-  } catch (const std::invalid_argument& error) {
-    spdlog::warn("{} starts without a stored value: {}", device, error.what());
-  }
-  return property.initial;
-}
-
 }  // namespace
 
 HostedDevice::HostedDevice(const Services& services, const Group& group,
                            const Directory::Entry& entry, const SettingsStore::Values& stored)
     : services_(services), group_(group), name_(entry.name), index_(entry.index) {
+  std::vector<Value> values = take_over(stored);
   first_slot_ = services_.publisher_thread.with([&](Publisher& publisher) {
-    return publisher.add_device(name_, group.properties(), take_over(stored), wall_clock());
+    return publisher.add_device(name_, group.properties(), std::move(values), wall_clock());
   });
 }
 
 void HostedDevice::restore(const SettingsStore::Values& stored) {
+  std::vector<Value> values = take_over(stored);
   services_.publisher_thread.with([&](Publisher& publisher) {
-    publisher.replace_first_values(first_slot_, take_over(stored));
+    publisher.replace_first_values(first_slot_, std::move(values));
   });
-  have_copied(stored);
+  writer_.have_copied(stored);
   for (const auto& [name, value] : stored) {
     const auto property = group_.find(name);
     if (!property || group_.properties()[*property].access != Access::target) continue;
@@ -98,34 +74,15 @@ void HostedDevice::restore(const SettingsStore::Values& stored) {
   queue_ = CommandQueue(services_.stop_mark.before_start());
 }
 
-void HostedDevice::have_copied(const SettingsStore::Values& values) const {
-  for (const auto& [name, value] : values) {
-    if (name == kStoredLock || name == kStoredLockEnd ||
-        (group_.find(name) && group_.starts_with_stored_values)) {
-      services_.settings_copy.note(name_, name, value);
-    }
-  }
-}
-
 std::vector<Value> HostedDevice::take_over(const SettingsStore::Values& stored) {
-  std::vector<Value> values;
-  for (const Property& property : group_.properties()) {
-    values.push_back(group_.starts_with_stored_values ? first_value(name_, property, stored)
-                                                      : property.initial);
-  }
-  if (stored.contains(kStoredLock) && stored.contains(kStoredLockEnd)) {
-    const double end = as_number(stored.at(kStoredLockEnd)).value_or(0);
-    const double left = end - to_seconds(wall_clock());
-    const auto* holder = std::get_if<std::string>(&stored.at(kStoredLock));
-    lock_ = left > 0 && holder != nullptr ? *holder : "";
-    lock_until_ = services_.uptime() + from_seconds(left);
-    if (holder != nullptr && *holder != lock_) doubtful_lock_.emplace(*holder, end);
-    values[group_.find(Common::locked_by)] = lock_;
-  }
+  std::vector<Value> values = kept_.load(name_, stored);
+  lock_ = DeviceLock(stored, now());
+  values[group_.find(Common::locked_by)] = lock_.holder();
   return values;
 }
 
 void HostedDevice::start(std::function<void()> started) {
+  kept_.begin();
   services_.executor.post(strand_, [this, started = std::move(started)] {
     started_ = true;
     watch_lock();
@@ -135,9 +92,16 @@ void HostedDevice::start(std::function<void()> started) {
 }
 
 void HostedDevice::make_driver() {
+  hold_back(group_.confirms_settings && !kept_.doubtful().empty());
+  if (held_back_) return;
+  for (auto& [property, value] : kept_.for_new_driver()) {
+    const std::uint32_t slot = first_slot_ + property;
+    if (read(property).value != value) services_.publisher_thread.publish(slot, std::move(value));
+    services_.publisher_thread.with([&](Publisher& publisher) { publisher.mark_reached(slot); });
+  }
   try {
     set_state(State::init);
-    show(Common::status, "");
+    show(Common::status, shown_doubts_ = kept_.doubts());
     driver_alarm_ = Alarm::none;
     driver_ = group_.blueprint.make(*this);
     if (state_ == State::init) set_state(State::on);
@@ -147,9 +111,26 @@ void HostedDevice::make_driver() {
   }
 }
 
+void HostedDevice::hold_back(bool held) {
+  if (std::exchange(held_back_, held) != held) held ? ++services_.held_back : --services_.held_back;
+  if (!held) return;
+  for (const std::uint32_t property : kept_.doubtful()) {
+    set_reached(group_.properties()[property].name, {});
+  }
+  show(Common::status, kept_.doubts());
+  set_state(State::error);
+}
+
+// For a device whose driver has started in spite of them. The driver's own status comes first.
+void HostedDevice::show_doubts() {
+  if (shown_doubts_.empty() || read(group_.find(Common::status)).value != Value(shown_doubts_))
+    return;
+  show(Common::status, shown_doubts_ = kept_.doubts());
+}
+
 void HostedDevice::close() {
+  exiting_ = true;
   driver_.reset();
-  if (const auto write = std::exchange(underway_write_, std::nullopt)) leave_write(*write, false);
 }
 
 void HostedDevice::break_down(const std::string& cause) {
@@ -162,12 +143,10 @@ void HostedDevice::break_down(const std::string& cause) {
 }
 
 void HostedDevice::mark_blocked() {
+  if (std::chrono::steady_clock::now() - state_set_at_.load() < kBlockedAfter) return;
   if (blocked_.exchange(true)) return;
   show(Common::state, kUnknownState);
-  services_.executor.post(strand_, [this] {
-    set_state(state_);
-    blocked_ = false;
-  });
+  services_.executor.post(strand_, [this] { set_state(state_); });
 }
 
 void HostedDevice::submit(const CommandGate::Ticket& ticket, Command command) {
@@ -181,26 +160,14 @@ void HostedDevice::submit(const CommandGate::Ticket& ticket, Command command) {
   std::unique_lock lock(mutex_);
   const auto refused = queue_.push({ticket, std::move(command), kind}, services_.uptime());
   const bool queued = refused.empty() || refused.back().entry.ticket != ticket;
-  if (stops && queued) {
-    writes_.on_stop_arrived();
-    writes_.post([this] { services_.stop_mark.note_stop(); });
-  }
+  if (stops && queued) writer_.on_stop_arrived();
   lock.unlock();
   if (queued) {
     const Executor::Job job = [this] { run_next(); };
     stops&& started_ ? services_.executor.post_first(strand_, job)
                      : services_.executor.post(strand_, job);
   }
-  for (const CommandQueue::Refused& each : refused) {
-    writes_.post([this, each, time = wall_clock()] {
-      const auto& [entry, outcome] = each;
-      if (!outcome.too_close_to_tell) {
-        store({}, CommandRecord{time, entry.command.who, summarise(entry.command), outcome.status,
-                                outcome.cause});
-      }
-      services_.settle(entry.ticket, outcome);
-    });
-  }
+  for (const CommandQueue::Refused& each : refused) writer_.refuse(each);
 }
 
 // There is one such job for each command that joined the queue, also if a stop has cancelled it.
@@ -210,9 +177,9 @@ void HostedDevice::run_next() {
   lock.unlock();
   if (!next) return;
   const bool stops = next->kind == CommandQueue::Kind::stop;
-  if (stops) writes_.await();  // For its mark.
+  if (stops) writer_.await();  // For its mark.
   run(next->ticket, next->command);
-  stops ? writes_.on_stop_done() : writes_.await();
+  if (stops) writer_.on_stop_done();
 }
 
 std::string HostedDevice::lapse() const {
@@ -224,209 +191,168 @@ void HostedDevice::require_wanted() {
   if (const std::string cause = lapse(); !cause.empty()) throw Lapsed(cause);
 }
 
-void HostedDevice::log(std::string_view event, const CommandGate::Ticket& ticket,
-                       const Command& command, WallTime time) {
-  if (!group_.applied_log) return;
-  writes_.post([=, this] { services_.applied_log.write(event, ticket, command, time); });
-  writes_.await();
-}
-
 void HostedDevice::run(const CommandGate::Ticket& ticket, const Command& command) {
-  if (doubtful_lock_ && !command.is_stop()) settle_doubtful_lock();
+  kept_.keep(lock_.before(command, now()));
   watch_lock();
-  const WallTime time = wall_clock();
-  SettingsStore::Values to_store;
-  const std::uint64_t remembered_before = remembered_;
+  Action action{ticket,
+                {wall_clock(), command.who, summarise(command)},
+                command.is_stop() ? Needs::stop_mark : Needs::nothing,
+                kept_.changes()};
   const auto copy_due = copy_due_for(command, services_.uptime());
+  const bool is_first_value = gives_first_value(command);
   Outcome outcome;
-  if (std::string cause = obstacle(group_, command, state_, lock_); !cause.empty()) {
+  if (std::string cause = is_first_value ? obstacle_to_first_value(command)
+                                         : obstacle(group_, command, state_, lock_.holder());
+      !cause.empty()) {
     outcome = {Status::refused, std::move(cause)};
   } else if (cause = lapse(); !cause.empty()) {
     outcome = {Status::refused, std::move(cause)};
   } else if (command.verb == Verb::lock || command.verb == Verb::unlock) {
-    const double life = command.verb == Verb::lock ? std::get<double>(command.arguments[0]) : 0;
-    hold_lock(command.lock, from_seconds(life));
-    to_store = {{kStoredLock, lock_}, {kStoredLockEnd, to_seconds(time) + life}};
+    kept_.keep(lock_.obey(command, now()));
+    watch_lock();
+    action.needs = Needs::value;
   } else {
-    log("accepted", ticket, command, time);
-    outcome = drive(ticket, command, to_store);
-    beginning_write_.reset();
+    writer_.log("accepted", ticket, command, action.record.time);
+    obeying_ = true;
+    outcome = is_first_value ? give_first_value(action, command) : drive(action, command);
+    obeying_ = false;
   }
-  CommandRecord record{time, command.who, summarise(command), outcome.status, outcome.cause};
-  if (outcome.underway()) record.cause = SettingsStore::kUnderway;
-  if (outcome.underway()) {
-    underway_ = ticket;
-    remembered_before_underway_ = remembered_before;
+  action.record.status = outcome.status;
+  action.record.cause = outcome.underway() ? SettingsStore::kUnderway : outcome.cause;
+  writer_.answer(ticket, action.record, outcome, needs_of(action), copy_due);
+  if (outcome.underway()) underway_ = std::move(action);
+}
+
+HostedDevice::Needs HostedDevice::needs_of(const Action& action) const {
+  if (kept_.changes() == action.changes_before || action.needs == Needs::value) return action.needs;
+  return action.needs == Needs::stop_mark ? Needs::stop_mark_and_readings : Needs::readings;
+}
+
+bool HostedDevice::gives_first_value(const Command& command) const {
+  return held_back_ && command.verb == Verb::set && kept_.has_setting(require(command.name));
+}
+
+std::string HostedDevice::obstacle_to_first_value(const Command& command) const {
+  if (std::string cause = lock_obstacle(command, lock_.holder()); !cause.empty()) return cause;
+  return kept_.objection_to_first(require(command.name), command.arguments[0]);
+}
+
+Outcome HostedDevice::give_first_value(Action& action, const Command& command) {
+  const std::uint32_t property = require(command.name);
+  const Value& value = command.arguments[0];
+  action.needs = Needs::value;
+  const bool is_kept = kept_.settle_first(property, value);
+  if (is_kept) services_.publisher_thread.publish(first_slot_ + property, value);
+  make_driver();
+  // A driver need not pass its settings on as it starts, so it is given the write as well.
+  std::string cause = driver_ ? obstacle(group_, command, state_, lock_.holder())
+                              : std::get<std::string>(read(group_.find(Common::status)).value);
+  if (cause.empty()) {
+    Outcome outcome = drive(action, command);
+    if (outcome.status == Status::done) return outcome;
+    cause = std::move(outcome.cause);
+  } else {
+    writer_.log("unconfirmed", action.ticket, command, wall_clock());
   }
-  const bool has_readings =
-      remembered_ != remembered_before && outcome.status == Status::done && !command.is_stop();
-  std::function<void()> answer = [this, ticket, outcome] { services_.settle(ticket, outcome); };
-  if (command.is_stop()) answer = services_.stop_mark.answer_when_kept(std::move(answer));
-  writes_.post([this, ticket, outcome, answer, has_readings, copy_due,
-                to_store = std::move(to_store), record = std::move(record)] {
-    const std::string failure = store(to_store, record);
-    if (outcome.underway()) {
-      underway_record_ = record;
-      underway_stored_ = to_store.empty() ? std::nullopt : std::optional(failure);
-    } else if (!to_store.empty()) {
-      if (failure.empty()) services_.settle(ticket, {.completion = Completion::storing});
-      return finish_when_stored(ticket, failure, copy_due);
-    } else if (has_readings) {
-      services_.settle(ticket, {.completion = Completion::storing});
-      return finish_after_readings(ticket, copy_due);
-    }
-    answer();
-  });
+  return {
+      Status::unknown,
+      (is_kept ? kKeptToStartWith : "its driver is to start with no value for it, and ") + cause};
 }
 
-// The hardware has acted whatever the disk does, so the command stays applied.
-void HostedDevice::finish_when_stored(const CommandGate::Ticket& ticket, const std::string& failure,
-                                      std::optional<Duration> copy_due) {
-  const auto settle = [&settle = services_.settle, ticket](const std::string& cause) {
-    if (cause.empty()) return settle(ticket, {});
-    settle(ticket, {Status::done, "it may not survive a restart: " + cause, Completion::unknown});
+Outcome HostedDevice::reset() {
+  driver_.reset();
+  ++generation_;
+  abandon("its driver was reset");
+  if (held_back_) kept_.confirm_copies();
+  make_driver();
+  if (driver_) return {};
+  return {Status::failed, std::get<std::string>(read(group_.find(Common::status)).value)};
+}
+
+Progress HostedDevice::call_driver(Action& action, const Command& command) {
+  require_wanted();
+  if (command.verb == Verb::call) {
+    if (!command.is_stop()) in_command_ = std::this_thread::get_id();
+    const Progress progress = driver_->call(command.name, command.arguments);
+    in_command_ = std::thread::id();
+    return progress;
+  }
+  const std::uint32_t property = require(command.name);
+  const Value& goal = command.arguments[0];
+  action.write = Write{property, goal, read(property).time};
+  if (kept_.has_setting(property)) action.needs = Needs::value;
+  kept_.change(property, [&](Setting& it) { it.on_write(goal); });
+  if (kept_.changes() != action.changes_before) {
+    writer_.await();
+    require_wanted();
+  }
+  const Progress progress = driver_->write(command.name, goal);
+  kept_.change(property, &Setting::on_not_refused);
+  return progress;
+}
+
+Outcome HostedDevice::drive(Action& action, const Command& command) {
+  const auto log = [&](std::string_view event) {
+    writer_.log(event, action.ticket, command, wall_clock());
   };
-  failure.empty() ? secure(settle, copy_due) : settle(failure);
-}
-
-// A sick disk must not keep a motor from being driven.
-void HostedDevice::finish_after_readings(const CommandGate::Ticket& ticket,
-                                         std::optional<Duration> due) {
-  const auto finish = [&settle = services_.settle, ticket,
-                       called = std::make_shared<std::atomic_flag>()] {
-    if (!called->test_and_set()) settle(ticket, {});
-  };
-  if (due) services_.executor.post_after(*due - services_.uptime(), strand_, finish);
-  const auto past_the_disk = std::make_shared<std::atomic_flag>();
-  services_.executor.post_after(kPatienceForReadings, strand_, [this, finish, past_the_disk] {
-    if (past_the_disk->test_and_set()) return;
-    spdlog::warn("{}: the disk is slow, so a command ends before its readings are stored", name_);
-    finish();
-  });
-  services_.syncer.await([this, finish, past_the_disk](const std::string& /*failure*/) {
-    if (!past_the_disk->test_and_set()) services_.settings_copy.await(name_, finish);
-  });
-}
-
-void HostedDevice::secure(const Syncer::Done& done, std::optional<Duration> copy_due) {
-  services_.syncer.await([this, done, copy_due](const std::string& failure) {
-    const auto once = [done, failure, called = std::make_shared<std::atomic_flag>()] {
-      if (!called->test_and_set()) done(failure);
-    };
-    services_.settings_copy.await(name_, once);
-    if (copy_due) services_.executor.post_after(*copy_due - services_.uptime(), strand_, once);
-  });
-}
-
-Outcome HostedDevice::drive(const CommandGate::Ticket& ticket, const Command& command,
-                            SettingsStore::Values& to_store) {
-  const auto log = [&](std::string_view event) { this->log(event, ticket, command, wall_clock()); };
-  forget_overtaken_ramps();
   if (command.verb == Verb::call && command.name == kResetCommand) {
-    driver_.reset();
-    ++generation_;
-    abandon("its driver was reset");
-    for (const auto& [halted, stored] : std::exchange(before_ramp_, {})) {
-      if (group_.starts_with_stored_values) publish(group_.properties()[halted].name, stored);
-    }
-    make_driver();
+    Outcome outcome = reset();
     log(driver_ ? "applied" : "refused");
-    if (driver_) return {};
-    return {Status::failed, std::get<std::string>(read(group_.find(Common::status)).value)};
+    return outcome;
   }
   if (!driver_) {
     log("refused");
     return {Status::refused, name_ + " is ERROR; its status says why, and reset may help"};
   }
-  const bool set = command.verb == Verb::set;
-  const std::uint32_t property = set ? require(command.name) : 0;
-  const bool is_setting = set && group_.properties()[property].access == Access::setting;
-  Value before = is_setting ? read(property).value : Value{};
-  if (set) beginning_write_ = {property, read(property).time, std::nullopt};
-  const auto doubt_value = [&] {
-    if (set && publishes_writes_) set_reached(command.name, {});
-    if (set) doubt_goal(property, command.arguments[0]);
+  std::optional<Write>& write = action.write;
+  const auto not_applied = [&](std::string_view event) {
+    in_command_ = std::thread::id();
+    log(event);
+    if (!write) return;
+    if (event == "refused") return kept_.change(write->property, &Setting::on_refused);
+    kept_.change(write->property, &Setting::on_not_refused);
+    if (event == "unconfirmed") kept_.change(write->property, &Setting::on_cut_short);
+    if (publishes_writes_) set_reached(command.name, {});
+    doubt_goal(write->property, write->goal);
   };
   try {
-    require_wanted();
-    const Progress progress = set ? driver_->write(command.name, command.arguments[0])
-                                  : driver_->call(command.name, command.arguments);
+    const Progress progress = call_driver(action, command);
     log("applied");
-    if (progress == Progress::underway) interrupt(command.is_stop() ? "it was stopped" : kReplaced);
-    if (beginning_write_) publish_write(*beginning_write_, command.arguments[0], progress);
-    if (is_setting) to_store[command.name] = command.arguments[0];
-    if (is_setting && progress == Progress::underway) {
-      before_ramp_.try_emplace(property, std::move(before));
+    if (progress == Progress::underway) {
+      interrupt(command.is_stop() ? "it was stopped" : "a later command replaced it");
     }
+    if (write) publish_write(*write, progress);
     return {.completion =
                 progress == Progress::underway ? Completion::underway : Completion::finished};
   } catch (const Lapsed& lapsed) {
-    log("refused");
+    not_applied("refused");
     return {Status::refused, lapsed.what()};
   } catch (const Refusal& refusal) {
-    log("refused");
+    not_applied("refused");
     return {Status::failed, refusal.what()};
   } catch (const Unconfirmed& doubt) {
-    log("unconfirmed");
-    doubt_value();
+    not_applied("unconfirmed");
     return {Status::unknown, doubt.what()};
   } catch (...) {
-    log("threw");
-    doubt_value();
+    not_applied("threw");
     const std::string cause = current_exception_text();
     break_down(cause);
     return {Status::unknown, "its driver failed part-way: " + cause};
   }
 }
 
-void HostedDevice::hold_lock(const std::string& name, Duration life) {
-  lock_ = name;
-  lock_until_ = services_.uptime() + life;
-  watch_lock();
-  show(Common::locked_by, lock_);
-}
-
-// Once a command has passed it, it must never come back.
-void HostedDevice::settle_doubtful_lock() {
-  const auto [name, end] = *std::exchange(doubtful_lock_, std::nullopt);
-  const double left = end - to_seconds(wall_clock());
-  if (left > 0) return hold_lock(name, from_seconds(std::min<double>(left, kLongestLockSeconds)));
-  writes_.post([this] { store({{kStoredLock, std::string()}}, std::nullopt); });
-}
+DeviceLock::Now HostedDevice::now() const { return {services_.uptime(), wall_clock()}; }
 
 // Ends the lock if it is due, and otherwise keeps one timer running for it.
 void HostedDevice::watch_lock() {
-  if (lock_.empty()) return;
-  const Duration left = lock_until_ - services_.uptime();
-  if (left <= 0s) {
-    lock_.clear();
-    show(Common::locked_by, lock_);
-  } else if (!std::exchange(watching_lock_, true)) {
-    services_.executor.post_after(std::min<Duration>(left, 1s), strand_, [this] {
-      watching_lock_ = false;
-      watch_lock();
-    });
-  }
-}
-
-std::string HostedDevice::store(const SettingsStore::Values& values,
-                                const std::optional<CommandRecord>& command) {
-  have_copied(values);
-  try {
-    services_.settings.store(name_, values, command);
-  } catch (const std::runtime_error& error) {
-    services_.on_disk_failure(error.what());
-    return error.what();
-  }
-  return {};
-}
-
-void HostedDevice::store_end(const Outcome& end) {
-  try {
-    services_.settings.store_end(name_, underway_record_, end);
-  } catch (const std::runtime_error& error) {
-    services_.on_disk_failure(error.what());
-  }
+  kept_.keep(lock_.end_if_due(services_.uptime()));
+  show(Common::locked_by, lock_.holder());
+  if (lock_.holder().empty() || std::exchange(watching_lock_, true)) return;
+  const Duration left = lock_.until() - services_.uptime();
+  services_.executor.post_after(std::min<Duration>(left, 1s), strand_, [this] {
+    watching_lock_ = false;
+    watch_lock();
+  });
 }
 
 std::uint32_t HostedDevice::require(std::string_view property) const {
@@ -457,8 +383,25 @@ void HostedDevice::publish(std::string_view property, Value value) {
   if (payload_bytes(value) > kMaxValueBytes || index >= group_.find(Common::state)) {
     throw std::logic_error(fmt::format("{} is too large, or is the server's to set", property));
   }
-  services_.publisher_thread.publish(first_slot_ + index, std::move(value));
+  if (kept_.has_setting(index)) {
+    // Both at once, so that the value which is kept is also the last that was shown.
+    kept_.change(index, [&](Setting& setting) {
+      tell_setting(setting, index, value);
+      services_.publisher_thread.publish(first_slot_ + index, std::move(value));
+    });
+  } else {
+    services_.publisher_thread.publish(first_slot_ + index, std::move(value));
+  }
   if (has_alarm_limits(declared)) update_alarm();
+}
+
+void HostedDevice::tell_setting(Setting& setting, std::uint32_t property,
+                                const Value& shown) const {
+  if (exiting_) return setting.on_shown_at_exit(shown);
+  const bool is_commands =
+      in_command_ == std::this_thread::get_id() &&
+      !(underway_ && underway_->write && underway_->write->property == property);
+  is_commands ? setting.on_shown_by_command(shown) : setting.on_shown(shown);
 }
 
 void HostedDevice::rely_on(std::string_view property, std::shared_ptr<const LastHeard> source) {
@@ -531,44 +474,51 @@ void HostedDevice::after(Duration delay, std::function<void()> job) {
 
 void HostedDevice::set_state(State state) {
   state_ = state;
+  state_set_at_ = std::chrono::steady_clock::now();
+  blocked_ = false;
   show(Common::state, state_name(state));
 }
 
 void HostedDevice::remember(std::string_view property) {
-  const SettingsStore::Values values{{std::string(property), value(property)}};
-  ++remembered_;
-  const auto before = before_ramp_.find(require(property));
-  if (before != before_ramp_.end()) before->second = values.begin()->second;
-  writes_.post([this, values] { store(values, std::nullopt); });
-  writes_.await();
+  const std::uint32_t index = require(property);
+  const Value value = read(index).value;
+  if (kept_.has_setting(index)) {
+    kept_.change(
+        index, [&](Setting& it) { it.on_settled(value); }, /*even_if_unchanged=*/true);
+  } else {
+    kept_.keep({{std::string(property), value}});
+  }
+  writer_.await();
 }
 
 void HostedDevice::finish() { end_underway({}); }
 
 void HostedDevice::interrupt(std::string cause) {
-  cut_short(Completion::interrupted, std::move(cause));
+  end_underway({Status::done, std::move(cause), Completion::interrupted});
 }
 
-void HostedDevice::abandon(std::string cause) { cut_short(Completion::unknown, std::move(cause)); }
-
-void HostedDevice::cut_short(Completion completion, std::string cause) {
-  end_underway({Status::done, std::move(cause), completion});
+void HostedDevice::abandon(std::string cause) {
+  end_underway({Status::done, std::move(cause), Completion::unknown});
 }
 
-void HostedDevice::publish_write(Write write, const Value& goal, Progress progress) {
+void HostedDevice::publish_write(Write& write, Progress progress) {
   const Property& property = group_.properties()[write.property];
   const Reading shown = read(write.property);
   const bool shows_a_step = progress == Progress::underway && property.access == Access::setting &&
-                            shown.time != write.time && shown.value != goal &&
+                            shown.time != write.time && shown.value != write.goal &&
                             type_of(shown.value) != Type::unknown;
-  halted_goals_.erase(write.property);
-  if (publishes_writes_ && shows_a_step) write.withheld = goal;
-  if (publishes_writes_ && !shows_a_step) publish(property.name, goal);
+  write.withheld = publishes_writes_ && shows_a_step;
+  if (publishes_writes_ && !shows_a_step) publish_goal(write);
   if (progress == Progress::finished) return finish_write(write);
+  kept_.change(write.property, [&](Setting& it) { it.on_taken(write.goal); });
   write.time = read(write.property).time;
   set_reached(property.name, {});
-  if (!write.withheld) doubt_goal(write.property, goal);
-  underway_write_ = std::move(write);
+  if (!write.withheld) doubt_goal(write.property, write.goal);
+}
+
+void HostedDevice::publish_goal(const Write& write) {
+  services_.publisher_thread.publish(first_slot_ + write.property, write.goal);
+  if (has_alarm_limits(group_.properties()[write.property])) update_alarm();
 }
 
 void HostedDevice::doubt_goal(std::uint32_t property, const Value& goal) {
@@ -577,61 +527,27 @@ void HostedDevice::doubt_goal(std::uint32_t property, const Value& goal) {
 }
 
 void HostedDevice::finish_write(const Write& write) {
-  if (write.withheld && read(write.property).time == write.time) {
-    publish(group_.properties()[write.property].name, *write.withheld);
-  }
-  before_ramp_.erase(write.property);
+  if (write.withheld && read(write.property).time == write.time) publish_goal(write);
+  const auto finished = [&](Setting& setting) {
+    const Reading shown = read(write.property);
+    setting.on_finished(write.goal, shown.time == write.time ? Value{} : shown.value);
+  };
+  kept_.change(write.property, finished, /*even_if_unchanged=*/true);
   services_.publisher_thread.with(
       [&](Publisher& publisher) { publisher.mark_reached(first_slot_ + write.property); });
-}
-
-// A restart must not complete a ramp that was halted, nor undo a setting that was merely followed
-// by something else while it settled.
-void HostedDevice::leave_write(const Write& write, bool halted) {
-  const auto before = before_ramp_.find(write.property);
-  if (before == before_ramp_.end()) return;
-  const auto keep = [&](const Value& value) {
-    const SettingsStore::Values values{{group_.properties()[write.property].name, value}};
-    writes_.post([this, values] { store(values, std::nullopt); });
-  };
-  const Reading shown = read(write.property);
-  const bool is_drivers = write.withheld || shown.time != write.time;
-  if (halted && !is_drivers) {
-    halted_goals_[write.property] = shown.value;
-    return keep(before->second);
-  }
-  before_ramp_.erase(before);
-  if (is_drivers && (halted || type_of(shown.value) != Type::unknown)) keep(shown.value);
-}
-
-// What a driver has published since a ramp was halted is newer than the value from before it.
-void HostedDevice::forget_overtaken_ramps() {
-  for (const auto& [property, goal] : halted_goals_) {
-    const Value shown = read(property).value;
-    if (shown != goal && type_of(shown) != Type::unknown) before_ramp_.erase(property);
-  }
+  show_doubts();
 }
 
 void HostedDevice::end_underway(const Outcome& end) {
   if (!underway_) return;
-  if (const auto write = std::exchange(underway_write_, std::nullopt)) {
-    const bool rewritten = beginning_write_ && beginning_write_->property == write->property;
-    const bool halted =
-        end.completion == Completion::interrupted && (end.cause != kReplaced || rewritten);
-    end.completion == Completion::finished ? finish_write(*write) : leave_write(*write, halted);
+  Action action = *std::exchange(underway_, std::nullopt);
+  if (action.write && end.completion == Completion::finished) {
+    finish_write(*action.write);
+  } else if (action.write) {
+    if (!obeying_) kept_.change(action.write->property, &Setting::on_given_up);
+    if (driver_) kept_.change(action.write->property, &Setting::on_cut_short);
   }
-  const bool has_readings = remembered_ != remembered_before_underway_;
-  writes_.post([this, end, has_readings, ticket = *underway_] {
-    store_end(end);
-    if (end.completion == Completion::finished && underway_stored_) {
-      return finish_when_stored(ticket, *underway_stored_);
-    }
-    if (end.completion == Completion::finished && has_readings)
-      return finish_after_readings(ticket);
-    if (has_readings || underway_stored_) secure([](const std::string&) {});
-    services_.settle(ticket, end);
-  });
-  underway_.reset();
+  writer_.end(action.ticket, action.record, end, needs_of(action));
 }
 
 }  // namespace trainline::devices

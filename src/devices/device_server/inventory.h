@@ -7,8 +7,8 @@
 #include <unordered_map>
 #include <vector>
 
-#include "device_server/history_store.h"
 #include "device_server/hosted_device.h"
+#include "device_server/stores/history_store.h"
 
 namespace trainline::devices {
 

@@ -9,18 +9,19 @@
 #include "base/overloaded.h"
 #include "config/roster.h"
 #include "device_bus/bus.h"
-#include "device_server/claim_keeper.h"
-#include "device_server/command_checks.h"
-#include "device_server/folder_lock.h"
-#include "device_server/history_writer.h"
-#include "device_server/image_server.h"
+#include "device_server/commands/command_checks.h"
 #include "device_server/inventory.h"
+#include "device_server/ownership/claim_keeper.h"
+#include "device_server/ownership/folder_lock.h"
+#include "device_server/publishing/image_server.h"
+#include "device_server/stores/history_writer.h"
 
 namespace trainline::devices {
 namespace {
 
 constexpr Duration kTick = 50ms;
-constexpr Duration kBlocked = 3s;
+constexpr Duration kBlocked = HostedDevice::kBlockedAfter;
+constexpr Duration kStalledAfter = 3s;
 constexpr Duration kClaimAgainAfter = 500ms;
 
 }  // namespace
@@ -72,7 +73,7 @@ class Server::Parts {
  private:
   void keep_house(const std::stop_token& stop, const std::vector<HostedDevice*>& first);
   void start(const std::vector<HostedDevice*>& devices);
-  bool restore_settings();
+  bool restore_settings(const std::vector<HostedDevice*>& devices);
   void follow_reloads(const std::stop_token& stop);
   struct Shortfall {
     std::string cause;  // Empty if the server now drives just what the configuration says.
@@ -104,6 +105,7 @@ class Server::Parts {
   Syncer syncer_{[this] { settings_copy_.sync(); }};
   AppliedLog applied_log_;
   WriteThread write_thread_;
+  DiskWatch disk_watch_{write_thread_, syncer_, settings_copy_};
   PublisherThread publisher_thread_{incarnation_};
   Executor executor_;
 
@@ -118,6 +120,7 @@ class Server::Parts {
   std::atomic<bool> serving_ = false;
   std::atomic<std::size_t> started_ = 0;
   std::atomic<std::uint64_t> commands_ = 0;
+  std::atomic<std::size_t> held_back_ = 0;
 
   const Services services_{publisher_thread_,
                            executor_,
@@ -127,6 +130,8 @@ class Server::Parts {
                            stop_mark_,
                            applied_log_,
                            write_thread_,
+                           disk_watch_,
+                           held_back_,
                            [this] { return uptime(); },
                            std::bind_front(&Parts::settle, this),
                            [this](const std::string& cause) {
@@ -195,7 +200,11 @@ void Server::Parts::start(const std::vector<HostedDevice*>& devices) {
 }
 
 // False if the control nodes are out of reach.
-bool Server::Parts::restore_settings() {
+bool Server::Parts::restore_settings(const std::vector<HostedDevice*>& devices) {
+  // Their only values may have been lost with the disk.
+  for (const HostedDevice* device : devices) {
+    if (device->group().starts_with_stored_values) stored_.try_emplace(device->name());
+  }
   try {
     stop_mark_.reconcile();
     settings_copy_.reconcile(stored_, takes_over_);
@@ -223,10 +232,11 @@ bool Server::Parts::stop() {
   const std::vector<std::string> blocked = executor_.blocked_for(0s);
   inventory_.close_all_but(blocked);
   for (const std::string& name : blocked) spdlog::warn("{} is blocked, so it is not closed", name);
+  disk_watch_.on_exit();
   write_thread_.drain();
   stop_mark_.drain();
   syncer_.stop();
-  settings_copy_.stop();
+  settings_copy_.stop(idle);
   publisher_thread_.stop();
   history_writer_.reset();
   images_.reset();
@@ -249,10 +259,11 @@ void Server::Parts::keep_house(const std::stop_token& stop,
     std::unique_lock lock(mutex_);
     gate_.on_tick(uptime());
     lock.unlock();
+    disk_watch_.on_tick(std::chrono::steady_clock::now());
     const ClaimKeeper::Status::Kind status = claim_keeper_->status().kind;
     if (status == ClaimKeeper::Status::Kind::denied) serving_ = false;
     if (serving_ || status != ClaimKeeper::Status::Kind::held || bus_->brokers_up() == 0) continue;
-    if (!restore_settings()) continue;
+    if (!restore_settings(first)) continue;
     // Only now is the folder known to be this server's, so that its history may be trimmed.
     publisher_thread_.start(
         {[this](Outbox out) { bus_->send(std::move(out)); },
@@ -354,6 +365,14 @@ void Server::Parts::describe(nlohmann::json& status) {
   if (const std::string failure = syncer_.failure(); !failure.empty()) {
     warnings.push_back(
         "settings may not survive a power cut until it is restarted on a sound disk: " + failure);
+  }
+  if (write_thread_.lag() > kStalledAfter) {
+    warnings.push_back("its disk has stalled, so settings and locks are applied but not confirmed");
+  }
+  if (const std::size_t count = held_back_; count != 0) {
+    warnings.push_back(fmt::format(
+        "{} device(s) are in ERROR until their settings are confirmed; their `status` says how",
+        count));
   }
   if (bus_->brokers_up() == 0) warnings.push_back("it reaches no broker");
   if (const std::uint32_t version = bus_->foreign_version(); version != 0) {

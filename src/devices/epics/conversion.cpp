@@ -32,10 +32,10 @@ Value value_of(Type type, const ca::Event& event) {
   const auto* first = reinterpret_cast<const double*>(bytes + ca::kFloat64Offset);
   if (type == Type::numbers) return std::vector<double>(first, first + event.count);
   if (event.count == 0) return {};
-  if (type == Type::boolean) return *first != 0;
   if (type == Type::number) return *first;
   const bool whole = std::trunc(*first) == *first && std::abs(*first) < kExactInDouble;
-  return whole ? static_cast<std::int64_t>(*first) : Value{};
+  if (!whole) return {};
+  return type == Type::boolean ? Value{*first != 0} : Value{static_cast<std::int64_t>(*first)};
 }
 
 double fit(double number, const Field& field) {
@@ -142,6 +142,7 @@ void check_limits(const Value& value, const Limits& limits) {
     throw std::invalid_argument(
         fmt::format("is limited to between {} and {}", limits.range.low, limits.range.high));
   }
+  encode(value, field);
 }
 
 Encoded encode(const Value& value, const Field& field) {

@@ -28,7 +28,8 @@ struct Limits {
 
 ca::Form form_of_limits(const Field& field);
 Limits decode_limits(const Field& field, const ca::Event& event);
-// Throws std::invalid_argument if the value is outside them, or the IOC would take it for another.
+// Throws std::invalid_argument if the value is outside them, the field cannot hold it, or the IOC
+// would take it for another.
 void check_limits(const Value& value, const Limits& limits);
 
 struct Encoded {

@@ -25,10 +25,18 @@ Choice choose(Options& options, const std::string& key, const std::vector<Choice
       "{} must be one of {}", key, fmt::join(std::views::transform(choices, name_of), ", ")));
 }
 
+Range limits_in(const json& table) {
+  if (!table.contains("limits")) return {};
+  const std::vector<double> ends = numbers_in(option_from_json(table.at("limits")));
+  if (ends.size() == 2 && ends[0] <= ends[1]) return {ends[0], ends[1]};
+  throw std::invalid_argument("limits must be the lowest and the highest value, as in [-10, 10]");
+}
+
 Declaration read_declaration(const std::string& name, const json& entry) {
   const json table = entry.is_object() ? entry : json{{"pv", entry}};
   std::map<std::string, Value> keys;
   for (const auto& [key, option] : table.items()) keys[key] = option_from_json(option);
+  keys.erase("limits");
   Options options(1, std::move(keys));
   Declaration it{.property = {.name = name}, .pv = options.text("pv", "")};
   check_pv_name("pv", it.pv);
@@ -40,6 +48,7 @@ Declaration read_declaration(const std::string& name, const json& entry) {
   it.property.unit = options.text("unit", "");
   it.property.help = options.text("help", "The PV " + it.pv);
   if (it.property.access != Access::read_only) it.property.allowed_in = {State::on, State::moving};
+  it.property.limits = limits_in(table);
   it.tolerance = options.number("tolerance", 0, {0, 1e30});
   it.timeout = from_seconds(options.number("timeout_s", 2, {0.1, 60}));
   if (!options.unread().empty()) {

@@ -18,6 +18,7 @@ enum class Form : long {
   float32 = 2,
   enumerated = 3,
   byte = 4,
+  int32 = 5,
   float64 = 6,
   stamped_string = 14,
   stamped_byte = 18,

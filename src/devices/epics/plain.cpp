@@ -19,20 +19,23 @@ class Plain final : public PvDriver {
  public:
   Plain(Context& device, const std::vector<Declaration>& declarations) : PvDriver(device) {
     for (const Declaration& it : declarations) {
-      Pv& pv = add(it.pv, it.property.type, it.property.name);
-      if (it.property.access == Access::read_only) continue;
-      links_.emplace(it.property.name, Link{it, pv, records_.emplace_back(device, pv)});
+      const bool is_writable = it.property.access != Access::read_only;
+      Pv& pv = add(it.pv, it.property.type, it.property.name, /*tells_each_value=*/is_writable);
+      if (!is_writable) continue;
+      Record& record = records_.emplace_back(device, pv, it.property.limits != Range{});
+      links_.emplace(it.property.name, Link{it, pv, record});
     }
     connect();
   }
 
   Progress write(std::string_view property, const Value& value) override {
-    const Link& link = links_.find(property)->second;
-    link.pv.check(value);
+    Link& link = links_.find(property)->second;
     link.record.check_fits(value);
     const Sample before = link.pv.read();
     if (!before.reached) throw Refusal(link.pv.name() + ' ' + before.fault);
     device().require_wanted();
+    link.judged = value;
+    link.is_refused = false;
     try {
       return put(link, value);
     } catch (const PutFailed&) {
@@ -49,6 +52,8 @@ class Plain final : public PvDriver {
     const Declaration& declared;
     Pv& pv;
     Record& record;
+    Value judged;             // The last value that the PV held, or was sent.
+    bool is_refused = false;  // A write of that would be.
   };
   struct Move {
     const Link* link;
@@ -124,6 +129,28 @@ class Plain final : public PvDriver {
       move_.reset();
     }
     device().set_state(!reached ? State::error : move_ ? State::moving : State::on);
+    for (auto& [name, link] : links_) judge_value(link);
+  }
+
+  // A PV can hold a value that the gateway would not write, and `settings save` must leave that
+  // out.
+  void judge_value(Link& link) {
+    const Value value = link.pv.latest().trusted();
+    if (type_of(value) == Type::unknown || !is_finite(value)) return;
+    const bool was_refused = link.is_refused;
+    if (value != link.judged) {
+      try {
+        link.record.check_fits(value);
+        link.is_refused = false;
+      } catch (const Refusal&) {
+        if (!link.pv.read().reached) return;
+        link.is_refused = true;
+      }
+      link.judged = value;
+    }
+    if (link.is_refused || was_refused) {
+      device().set_reached(link.declared.property.name, link.is_refused ? Value{} : value);
+    }
   }
 
   void poll(std::uint64_t move) {

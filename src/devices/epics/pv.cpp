@@ -121,7 +121,7 @@ void Pv::renew_monitor() {
   changed_.wait_for(lock, kPatience, [&] { return changes_ != changes; });
 }
 
-void Pv::check(const Value& value) {
+Limits Pv::check(const Value& value) {
   auto answer =
       ask<std::optional<Limits>>([](Channel& channel, auto done) { channel.get_limits(done); });
   const std::optional<Limits> limits = arrives(answer, kPatience) ? answer.get() : std::nullopt;
@@ -131,6 +131,7 @@ void Pv::check(const Value& value) {
   } catch (const std::invalid_argument& error) {
     throw Refusal(name_ + ' ' + error.what());
   }
+  return *limits;
 }
 
 std::future<Receipt> Pv::put(const Value& value) {

@@ -49,7 +49,7 @@ class Pv {
   // Drops what the monitor has yet to tell, and waits for it to begin anew with the present value.
   void renew_monitor();
   // Throws Refusal if the IOC does not answer, or the value is outside the PV's control limits.
-  void check(const Value& value);
+  Limits check(const Value& value);
 
   std::future<Receipt> put(const Value& value);
   std::future<Receipt> put_and_await(const Value& value);

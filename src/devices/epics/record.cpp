@@ -35,6 +35,10 @@ constexpr std::array<IntegerFields, 4> kFieldsWithoutLimits{
      {"@(mbb[io]?(Direct).SHFT|mbbo.IVOV|fanout.SELN|permissive.@(VAL|WFLG))", "USHORT"},
      {"@(@(bi|mbb[io]?(Direct)).RVAL|?(mb)bi.SVAL|mbb[io].??VL|subArray.@(INDX|NELM))", "ULONG"},
      {"int64*.@(VAL|SVAL|HIHI|HIGH|LOW|LOLO)", "INT64"}}};
+constexpr const char* kRecordsOfBase =
+    "@(?(a)a[io]|b[io]|calc?(out)|compress|?(d)fanout|event|histogram|@(int64|long|string)@(in|out)"
+    "|"
+    "ls[io]|mbb[io]?(Direct)|permissive|printf|se[lq]|state|aSub|sub?(Array)|waveform)";
 constexpr std::array<std::string_view, 4> kArrayRecords{"aai", "aao", "subArray", "waveform"};
 constexpr std::array<std::string_view, 9> kLoopRecords{
     "ao", "bo", "dfanout", "int64out", "longout", "lso", "mbbo", "mbboDirect", "stringout"};
@@ -60,7 +64,8 @@ std::string_view type_of_field(const std::string& kind, const std::string& field
 
 }  // namespace
 
-Record::Record(Context& device, Pv& pv) : device_(device), pv_(pv), name_(record_of(pv.name())) {
+Record::Record(Context& device, Pv& pv, bool has_limits)
+    : device_(device), pv_(pv), has_limits_(has_limits), name_(record_of(pv.name())) {
   open(name_ + ".RTYP", Type::text);
   open(name_ + ".SCAN", Type::number);
 }
@@ -89,8 +94,8 @@ std::string Record::kind() {
 }
 
 bool Record::has_state(const std::string& kind, double index) {
-  if (index == 0 || index == 1) return true;
-  if (kind == "bo") return false;
+  if (index == 0) return true;
+  if (kind == "bo") return index == 1;
   if (kind != "mbbo") return true;
   if (index < 0 || index > UINT16_MAX) return false;
   // One that defines no states outputs any number as it is.
@@ -107,9 +112,13 @@ bool Record::has_state(const std::string& kind, double index) {
   if (has_label(wanted) || has_raw_value(wanted)) return true;
   // In a table without labels, the state that outputs 0 looks undefined.
   for (std::size_t earlier = 0; earlier < wanted; ++earlier) {
-    if (has_label(earlier) || !has_raw_value(earlier)) return false;
+    if (has_label(earlier) || !has_raw_value(earlier)) return wanted == 1 && has_limits_;
   }
-  return true;
+  if (has_limits_) return true;
+  throw Refusal(
+      fmt::format("state {} of {} has no label and outputs 0, as one that does not exist would; if "
+                  "it exists, give its entry in `pvs` the key `limits`",
+                  wanted, pv_.name()));
 }
 
 // A filter, as in NAME.[2], acts only on reads.
@@ -127,7 +136,25 @@ void Record::check_is_whole() {
   }
 }
 
+void Record::check_fits_any_type(const std::vector<double>& numbers, ca::Form form) {
+  const Range safe = form == ca::Form::byte      ? Range{0, 0x1p7 - 1}
+                     : form == ca::Form::int32   ? Range{0, 0x1p16 - 1}
+                     : form == ca::Form::float64 ? Range{0, 0x1p32 - 1}
+                                                 : Range{};
+  const auto risky = std::ranges::find_if(numbers, [&](double it) { return safe.excludes(it); });
+  if (risky == numbers.end()) return;
+  // An IOC prints no integer with a decimal point.
+  const Value printed = connected(pv_.name(), Type::text).read().value;
+  const auto* text = std::get_if<std::string>(&printed);
+  if (form == ca::Form::float64 && text != nullptr && text->find('.') != std::string::npos) return;
+  throw Refusal(fmt::format(
+      "{} has no control limits, and its type may not hold {}; give its entry in `pvs` the key "
+      "`limits`",
+      pv_.name(), *risky));
+}
+
 void Record::check_fits(const Value& value) {
+  const Limits limits = pv_.check(value);
   check_is_whole();
   const std::vector<double> numbers = numbers_in(value);
   if (numbers.empty()) return;
@@ -141,7 +168,12 @@ void Record::check_fits(const Value& value) {
     held = std::get<std::string>(require<Refusal>(name_ + ".FTVL", Type::text));
   }
   const auto* type = std::ranges::find(kDisguisedTypes, held, &IntegerType::name);
-  if (type == kDisguisedTypes.end()) return;
+  if (type == kDisguisedTypes.end()) {
+    const bool is_known =
+        record.empty() || fnmatch(kRecordsOfBase, record.c_str(), FNM_EXTMATCH) == 0;
+    if (is_known || has_limits_ || limits.range != Range{}) return;
+    return check_fits_any_type(numbers, limits.field.form);
+  }
   for (const double number : numbers) {
     if (std::trunc(number) != number || number < type->lowest || number >= type->too_high) {
       throw Refusal(fmt::format("{} is of a type that cannot hold {}", pv_.name(), number));

@@ -71,7 +71,8 @@ class Detector : public Driver {
     if (newest) show(train, *train.result);
     if (!measurement_ || train.triggered <= measurement_->after + clock_lag) return;
     Measurement& sums = *measurement_;
-    if (!train.result->missing.empty() && device_.value("allowMissingModules") != Value(true)) {
+    const bool may_lack_some = device_.value("allowMissingModules") == Value(true);
+    if (!train.result->is_measured() || (!train.result->missing.empty() && !may_lack_some)) {
       sums.passed_over = sums.passed_over | train.result->missing;
       return;
     }

@@ -31,7 +31,11 @@ std::vector<std::uint32_t> choose(const FrameChoice& choice, const LiveTrain& tr
       return !choice.positions.empty() && std::ranges::count(choice.positions, position) == 0;
     });
   } else {
-    std::ranges::stable_sort(positions, std::greater{}, [&](std::uint32_t position) {
+    std::ranges::stable_sort(positions, std::greater{}, [&](std::uint32_t position) -> unsigned {
+      if (train.keep == Keep::spots && train.result &&
+          position < train.result->by_frame.spots.size()) {
+        return train.result->by_frame.spots[position];
+      }
       return position < train.lit.size() ? train.lit[position] : 0;
     });
   }
@@ -139,6 +143,7 @@ void LiveFeed::receive(const FramesReply& reply, const Bytes& payload) {
   // A small payload may lie anywhere in the link's buffer.
   const bool aligned = reinterpret_cast<std::uintptr_t>(payload.data()) % alignof(float) == 0;
   frames.bytes = aligned ? payload : Bytes::copy_of(payload.span());
+  frames.spots = reply.spots;
   wishes_.extract(wish).mapped().handler(std::move(frames));
 }
 

@@ -14,7 +14,7 @@ namespace trainline {
 // Which frames of a train a viewer wants.
 struct FrameChoice {
   enum class Kind : std::uint8_t {
-    brightest,  // Those with the most lit pixels.
+    brightest,  // Those with the most lit pixels, or spots if the run keeps those.
     hits,       // The brightest hits. A train with none is passed over.
     positions,  // Those listed, or if none is listed the first ones.
   };
@@ -28,6 +28,7 @@ struct LiveFrames {
   LiveTrain train;
   std::vector<std::uint32_t> positions;  // Rising, and never empty.
   Bytes bytes;
+  std::vector<Spot> spots;
 
   // (positions, modules, rows, cols), in unit(). Bad pixels and absent modules are NaN.
   [[nodiscard]] std::span<const float> pixels() const {

@@ -19,7 +19,18 @@ constexpr Duration kLongestWrite = 20s;
 
 Unrecognised disks_have_changed() { return Unrecognised{"one of its disks has just come or gone"}; }
 
+bool is_stray(const DiskSet::View& view, const VolumePtr& volume) {
+  return std::ranges::find(view.members, volume, &DiskSet::Member::volume)->duty ==
+         DiskSet::Duty::leaving;
+}
+
 }  // namespace
+
+DisksReport DiskArray::disks() {
+  DisksReport report = disks_.report();
+  strays_.add_to(report);
+  return report;
+}
 
 void DiskArray::back_up_catalog() {
   const std::optional<DiskLabel> owner = home_.mount().label;
@@ -165,10 +176,7 @@ ShelfListing DiskArray::list_all(RangeKey range, const std::function<ShelfListin
     const Lock lock(mutex_);
     return joins_[range];
   };
-  ShelfListing all{.is_astray = neighbours_.has_found(range)};
-  all.lacks_a_disk = std::ranges::any_of(disks_.report().disks, [](const DisksReport::Disk& it) {
-    return !it.in_use && it.state != "waiting";
-  });
+  ShelfListing all{.lacks_a_disk = disks_.report().lacks_a_disk};
   std::map<PieceKey, PieceInfo> pieces;
   for (int tries = 0; tries < kMostListings; ++tries) {
     const std::uint64_t before = joins();
@@ -176,8 +184,7 @@ ShelfListing DiskArray::list_all(RangeKey range, const std::function<ShelfListin
     pieces.clear();
     const View view = disks_.view();
     for (auto& [volume, listing] : call_all(disks_, view, work)) {
-      const auto member = std::ranges::find(view.members, volume, &DiskSet::Member::volume);
-      all.is_astray |= member->duty == DiskSet::Duty::leaving && !listing.files.empty();
+      all.is_astray |= is_stray(view, volume) && !listing.files.empty();
       all.has_broken_file |= listing.has_broken_file;
       std::set<FileKey> heads;
       for (const auto& [file, state] : listing.files) {
@@ -282,10 +289,7 @@ void DiskArray::store(std::span<const Piece> pieces) {
   std::string failure = "none of its disks can be written to";
   std::exception_ptr protection;
   while (true) {
-    View view = disks_.view(file.range);
-    if (!head_of(file)) locate(file, view);
-    std::erase_if(view.members, [&](const auto& it) { return refused.contains(it.volume); });
-    const VolumePtr volume = choose_head(file, bytes, view);
+    const VolumePtr volume = choose_head(file, bytes, refused);
     if (!volume && protection) std::rethrow_exception(protection);
     if (!volume) throw std::runtime_error(failure);
     try {
@@ -302,16 +306,40 @@ void DiskArray::store(std::span<const Piece> pieces) {
   }
 }
 
-VolumePtr DiskArray::choose_head(FileKey file, std::uint64_t bytes, View view) {
-  std::unique_lock lock(mutex_);
-  Choice choice = best_disk(file, bytes, view);
-  if (choice.is_new) {
-    lock.unlock();
-    neighbours_.correct_turns(file.range, view);
-    lock.lock();
-    choice = best_disk(file, bytes, view);
+VolumePtr DiskArray::choose_head(FileKey file, std::uint64_t bytes,
+                                 const std::set<VolumePtr>& refused) {
+  const View all = disks_.view();
+  View view = all;
+  const auto leave_out_refused = [&] {
+    std::erase_if(view.members, [&](const auto& it) { return refused.contains(it.volume); });
+  };
+  if (head_of(file)) {
+    leave_out_refused();
+    const Lock lock(mutex_);
+    if (const Choice choice = best_disk(file, bytes, view); !choice.is_new) return choice.volume;
   }
+
+  const Volumes parts = locate(file, all);
+  const std::vector<std::size_t> places = spread_of(disks_, all, file.range).places_for(all.self);
+  view.members.clear();
+  for (std::size_t index = 0; index < all.members.size(); ++index) {
+    DiskSet::Member member = all.members[index];
+    const bool is_place = std::ranges::count(places, index) != 0;
+    if (is_place) member.duty = DiskSet::Duty::listed;
+    if (is_place || parts == Volumes{member.volume}) view.members.push_back(member);
+  }
+  if (view.members.empty() && !disks_.report().has_none) {
+    throw Unrecognised("another node's files of the range have yet to move off its disks");
+  }
+  leave_out_refused();
+  std::unique_lock lock(mutex_);
+  const Choice choice = best_disk(file, bytes, view);
   if (!choice.volume) return nullptr;
+  if (parts.size() > 1 && !is_stray(all, choice.volume)) {
+    lock.unlock();
+    drop_copied_strays(file, all, choice.volume);
+    lock.lock();
+  }
   if (choice.is_new) {
     if (is_of_train(file.part)) chosen_at_[choice.volume->disk] = ++choices_;
     located_.erase(file);
@@ -320,17 +348,39 @@ VolumePtr DiskArray::choose_head(FileKey file, std::uint64_t bytes, View view) {
   return choice.volume;
 }
 
-// A file goes on growing on a disk that is leaving, since the neighbours may have all the others.
+// Its copy is about to be opened, and other nodes would then take the stray for one that has none.
+void DiskArray::drop_copied_strays(FileKey file, const View& view, const VolumePtr& head) {
+  const std::vector<FilePart> parts = parts_on(locate(file, view), file, view);
+  for (const FilePart& part : parts) {
+    if (!part.is_stray) continue;
+    DiskCall(disks_, head, labeller(file.range.run)).get();
+    gather_parts(disks_, parts, part.keys(), head);
+    DiskCall(disks_, part.volume, [file](Shelf& shelf) { shelf.remove(file); }).get();
+  }
+}
+
+std::vector<FilePart> DiskArray::parts_on(const Volumes& volumes, FileKey file, const View& view) {
+  std::vector<FilePart> parts;
+  for (const VolumePtr& volume : volumes) {
+    const auto list = [file](DiskShelf& shelf) { return shelf.list_file(file); };
+    parts.push_back({volume, DiskCall(disks_, volume, list).get(), is_stray(view, volume)});
+  }
+  return parts;
+}
+
+// A stray goes on growing where it is, and moves when it is sealed.
 DiskArray::Choice DiskArray::best_disk(FileKey file, std::uint64_t bytes, const View& view) {
   const auto head = heads_.find(file);
   const bool has_head = head != heads_.end() && !head->second.volume->is_out;
   const Volumes own = has_head ? Volumes{head->second.volume} : located_[file];
   Volumes volumes;
   std::vector<DiskOffer> offers;
-  for (auto [volume, duty, offer, device] : view.members) {
+  for (auto [volume, duty, offer, device, owner] : view.members) {
     const bool may_stay = duty == DiskSet::Duty::leaving && own == Volumes{volume};
     if (duty != DiskSet::Duty::listed && !may_stay) continue;
-    offer.chosen_at = chosen_at_[volume->disk];
+    // Nodes that share their disks begin with different ones.
+    offer.chosen_at = chosen_at_[volume->disk] * view.members.size() +
+                      (volume->disk + view.self) % view.members.size();
     for (auto other = heads_.lower_bound({file.range, {}});
          other != heads_.end() && other->first.range == file.range; ++other) {
       const bool is_rival = other->first != file && is_of_train(other->first.part);
@@ -377,7 +427,7 @@ void DiskArray::begin_changes(RangeKey range) {
 }
 
 DiskArray::View DiskArray::view_to_change(RangeKey range) {
-  View view = disks_.view(range);
+  View view = disks_.view();
   const Lock lock(mutex_);
   const auto begun = begun_.find(range);
   if (begun == begun_.end() || begun->second != view.changes) throw disks_have_changed();
@@ -394,12 +444,7 @@ void DiskArray::seal(FileKey file, std::span<const PieceKey> keep,
                      const std::optional<FileContents>& contents) {
   const View view = view_to_change(file.range);
   const Volumes volumes = locate_to_change(file, view);
-  const auto stays = [&](const DiskSet::Member& member) {
-    return member.volume == volumes.front() && member.duty != DiskSet::Duty::leaving &&
-           (member.offer.in_turn || !head_of(file));
-  };
-  if (volumes.size() != 1 || std::ranges::none_of(view.members, stays) ||
-      neighbours_.has_found(file.range)) {
+  if (volumes.size() != 1 || is_stray(view, volumes.front())) {
     return join(file, keep, contents, {});
   }
   try {
@@ -419,22 +464,25 @@ void DiskArray::seal(FileKey file, std::span<const PieceKey> keep,
 void DiskArray::join(FileKey file, std::span<const PieceKey> keep,
                      const std::optional<FileContents>& contents, std::set<VolumePtr> refused) {
   const View view = view_to_change(file.range);
-  std::vector<FilePart> parts;
-  bool is_visible = false;
-  for (const VolumePtr& volume : locate_to_change(file, view)) {
-    parts.push_back({volume, DiskCall(disks_, volume, [file](DiskShelf& shelf) {
-                               return shelf.list_file(file);
-                             }).get()});
-    is_visible |= parts.back().listing.files[file] == State::visible;
+  const std::vector<FilePart> parts = parts_on(locate_to_change(file, view), file, view);
+  const auto is_any = [&](State state) {
+    return std::ranges::any_of(parts, [&](const FilePart& it) {
+      return it.listing.files.contains(file) && it.listing.files.at(file) == state;
+    });
+  };
+  const bool is_visible = is_any(State::visible);
+  const std::vector<std::size_t> clear = spread_of(disks_, view, file.range).clear_disks(view.self);
+  std::set<VolumePtr> unwanted = refused;
+  for (std::size_t index = 0; index < view.members.size(); ++index) {
+    if (view.members[index].duty == DiskSet::Duty::listed &&
+        std::ranges::count(clear, index) == 0) {
+      unwanted.insert(view.members[index].volume);
+    }
   }
-  const Tenure tenure = neighbours_.tenure_of(file.range);
-  std::set<VolumePtr> unwanted = tenure.shunned();
-  unwanted.insert(refused.begin(), refused.end());
   VolumePtr target = place_to_join(view, parts, keep, unwanted);
-  if (!target) target = place_to_join(view, parts, keep, refused);
-  if (is_of_train(file.part) && parts.size() == 1 && refused.empty() &&
-      tenure.must_wait(parts.front().volume, target)) {
-    target = nullptr;
+  const bool strays_stay = !target;
+  if (!target && (parts.size() != 1 || is_any(State::open) || strays_.may_double(file.range))) {
+    target = place_to_join(view, parts, keep, refused);
   }
   if (!target && parts.size() == 1 && refused.empty()) target = parts.front().volume;
   if (!target) throw std::runtime_error("none of its disks has room to seal a file");
@@ -459,13 +507,36 @@ void DiskArray::join(FileKey file, std::span<const PieceKey> keep,
   for (const FilePart& part : parts) {
     if (part.volume == target) continue;
     view_to_change(file.range);
-    DiskCall(disks_, part.volume, [file](Shelf& shelf) { shelf.remove(file); }).get();
+    if (part.is_stray && strays_stay) {
+      keep_stray(part, file, keep, contents);
+    } else {
+      DiskCall(disks_, part.volume, [file](Shelf& shelf) { shelf.remove(file); }).get();
+    }
   }
   forget(file);
 }
 
+// Sealing it tells the other nodes that its copy is whole. Readers are to find only the copy.
+void DiskArray::keep_stray(const FilePart& stray, FileKey file, std::span<const PieceKey> keep,
+                           const std::optional<FileContents>& contents) {
+  const std::set<PieceKey> kept(keep.begin(), keep.end());
+  std::vector<PieceKey> keys = stray.keys();
+  std::erase_if(keys, [&](const PieceKey& key) { return !kept.contains(key); });
+  DiskCall(
+      disks_, stray.volume,
+      [file, keys, whole = keys.size() == kept.size() ? contents : std::nullopt](Shelf& shelf) {
+        shelf.seal(file, keys, whole);
+        shelf.set_visible(file, false);
+      })
+      .get();
+}
+
 void DiskArray::set_visible(FileKey file, bool visible) {
-  const Volumes volumes = locate_to_change(file, view_to_change(file.range));
+  const View view = view_to_change(file.range);
+  Volumes volumes = locate_to_change(file, view);
+  if (visible && volumes.size() > 1) {
+    std::erase_if(volumes, [&](const VolumePtr& volume) { return is_stray(view, volume); });
+  }
   if (visible && volumes.size() != 1) throw Unrecognised("a file has changed since it was sealed");
   for (const VolumePtr& volume : volumes) {
     DiskCall(disks_, volume, [file, visible](Shelf& shelf) {

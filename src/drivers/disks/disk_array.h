@@ -6,7 +6,7 @@
 
 #include "disks/disk_set.h"
 #include "disks/joining.h"
-#include "disks/neighbours.h"
+#include "disks/stray_files.h"
 
 namespace trainline {
 
@@ -33,14 +33,15 @@ class DiskArray final : public LabelledShelf {
   void probe() override { home_.probe(); }
   std::uint64_t free_bytes() override;
   std::uint64_t device() override { return disks_.device(); }
-  DisksReport disks() override { return disks_.report(); }
-  DiskSharing sharing() override { return neighbours_.survey(); }
+  DisksReport disks() override;
+  std::vector<RangeKey> take_ranges_to_move() override { return strays_.take_due_ranges(); }
 
   CatalogMark mark() override { return home_.mark(); }
   std::vector<std::string> read_catalog() override { return home_.read_catalog(); }
   void replace_catalog(HallId hall, const std::string& snapshot) override {
     home_.replace_catalog(hall, snapshot);
   }
+  void set_catalog_aside(const CatalogPosition& copy) override { home_.set_catalog_aside(copy); }
   void append_to_catalog(std::span<const std::string> entries) override {
     home_.append_to_catalog(entries);
   }
@@ -75,7 +76,9 @@ class DiskArray final : public LabelledShelf {
   Volumes locate(FileKey file, const View& view);
   Volumes last_located(FileKey file);
   VolumePtr head_of(FileKey file);
-  VolumePtr choose_head(FileKey file, std::uint64_t bytes, View view);
+  VolumePtr choose_head(FileKey file, std::uint64_t bytes, const std::set<VolumePtr>& refused);
+  void drop_copied_strays(FileKey file, const View& view, const VolumePtr& head);
+  std::vector<FilePart> parts_on(const Volumes& volumes, FileKey file, const View& view);
   Choice best_disk(FileKey file, std::uint64_t bytes, const View& view);  // Under the mutex.
   void write(FileKey file, const VolumePtr& volume, std::span<const Piece> pieces,
              std::uint64_t bytes);
@@ -85,11 +88,13 @@ class DiskArray final : public LabelledShelf {
   Volumes locate_to_change(FileKey file, const View& view);
   void join(FileKey file, std::span<const PieceKey> keep,
             const std::optional<FileContents>& contents, std::set<VolumePtr> refused);
+  void keep_stray(const FilePart& stray, FileKey file, std::span<const PieceKey> keep,
+                  const std::optional<FileContents>& contents);
   void forget(FileKey file);
 
   DiskShelf home_;
   DiskSet disks_;
-  Neighbours neighbours_{disks_};
+  StrayFiles strays_{disks_};
 
   std::mutex mutex_;  // Guards the rest.
   std::map<FileKey, Head> heads_;

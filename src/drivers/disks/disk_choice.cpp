@@ -25,36 +25,6 @@ void prefer(std::vector<const DiskOffer*>& disks, const Test& passes) {
 
 }  // namespace
 
-bool Turns::is_own(RangeKey range, unsigned disk, unsigned disks) const {
-  const std::uint64_t turn = std::uint64_t{raw(range.run)} + range.index;
-  return (disk + turn) % disks % nodes == place % disks;
-}
-
-std::vector<unsigned> lend_turns(RangeKey range, unsigned nodes, const std::vector<bool>& usable) {
-  std::vector<unsigned> follows(usable.size());
-  std::vector<std::vector<unsigned>> good(nodes);  // By place.
-  std::vector<std::optional<unsigned>> bad(nodes);
-  for (unsigned disk = 0; disk < usable.size(); ++disk) {
-    follows[disk] = disk;
-    for (Turns turns{0, nodes}; turns.place < nodes; ++turns.place) {
-      if (!turns.is_own(range, disk, usable.size())) continue;
-      if (usable[disk]) {
-        good[turns.place].push_back(disk);
-      } else {
-        bad[turns.place] = disk;
-      }
-    }
-  }
-  for (unsigned place = 0; place < nodes; ++place) {
-    auto& richest = *std::ranges::max_element(good, {}, std::ranges::size);
-    const std::optional<unsigned> lost = bad[place];
-    if (!good[place].empty() || !lost || richest.size() < 2) continue;
-    follows[richest.back()] = *lost;
-    richest.pop_back();
-  }
-  return follows;
-}
-
 std::optional<std::size_t> choose_disk(std::span<const DiskOffer> disks, std::uint64_t bytes) {
   std::vector<const DiskOffer*> left;
   for (const DiskOffer& disk : disks) {
@@ -62,9 +32,6 @@ std::optional<std::size_t> choose_disk(std::span<const DiskOffer> disks, std::ui
   }
   if (left.empty()) return std::nullopt;
   prefer(left, [&](const DiskOffer* disk) { return disk->room_bytes > bytes; });
-  if (std::ranges::any_of(left, [](auto* disk) { return disk->in_turn && !disk->is_slow; })) {
-    prefer(left, [](const DiskOffer* disk) { return disk->in_turn; });
-  }
   const auto wait = [bytes](const DiskOffer* disk) { return wait_s(*disk, bytes); };
   const double soonest = wait(std::ranges::min(left, {}, wait));
   prefer(left, [&](const DiskOffer* disk) { return wait(disk) <= kMuchAlike * soonest; });

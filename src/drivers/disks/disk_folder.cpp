@@ -5,7 +5,7 @@
 
 #include <random>
 
-#include "files/run_folders.h"
+#include "files/store/run_folders.h"
 
 namespace trainline {
 namespace {
@@ -89,8 +89,7 @@ fs::path nearest_existing(fs::path path) {
 
 DiskSpace space_at(const fs::path& path) {
   const fs::path there = nearest_existing(path);
-  const fs::space_info space = fs::space(there);
-  return {device_of(there), space.available, space.capacity};
+  return {device_of(there), free_bytes_at(there), fs::space(there).capacity};
 }
 
 fs::path mount_point_of(const fs::path& path) {
@@ -112,11 +111,6 @@ void probe(const fs::path& folder) {
   } catch (const std::system_error& error) {
     if (!means_full(error.code())) throw;
   }
-}
-
-bool means_full(const std::error_code& error) {
-  return error == std::errc::no_space_on_device ||
-         error == std::error_condition(EDQUOT, std::generic_category());
 }
 
 }  // namespace trainline

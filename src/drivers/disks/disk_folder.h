@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "files/label_file.h"
+#include "files/store/label_file.h"
 
 // Looking at a node's folder on one disk, DISK/NODE. Calls block, and throw if the disk fails.
 namespace trainline {
@@ -56,6 +56,5 @@ std::filesystem::path mount_point_of(const std::filesystem::path& path);
 
 // Writes one page and syncs it. A disk that is merely full passes.
 void probe(const std::filesystem::path& folder);
-bool means_full(const std::error_code& error);
 
 }  // namespace trainline

@@ -27,6 +27,7 @@ DiskRoll DiskRoll::read(const fs::path& node_dir) {
         entry.missing_since = WallTime{from_seconds(disk.at("missing_since").get<double>())};
       }
       entry.is_inherited = disk.value("inherited", roll.home.empty());
+      entry.is_unused = disk.value("unused", false);
       roll.entries.push_back(std::move(entry));
     }
   } catch (const std::exception& error) {
@@ -43,6 +44,7 @@ void DiskRoll::write(const fs::path& node_dir) const {
                      {"folder", entry.folder.string()},
                      {"mount_point", entry.mount_point.string()}});
     if (entry.is_inherited) disks.back()["inherited"] = true;
+    if (entry.is_unused) disks.back()["unused"] = true;
     if (entry.missing_since) disks.back()["missing_since"] = to_seconds(*entry.missing_since);
   }
   write_text_file(node_dir / kName, Json{{"disks", disks}, {"home", home.string()}}.dump(
@@ -63,6 +65,12 @@ void DiskRoll::note_missing_except(const std::vector<DiskId>& present, WallTime 
   }
 }
 
+void DiskRoll::note_unused(DiskId disk, bool is_unused) {
+  for (Entry& entry : entries) {
+    if (entry.disk == disk) entry.is_unused = is_unused;
+  }
+}
+
 void DiskRoll::forget(DiskId disk) {
   std::erase_if(entries, [disk](const Entry& entry) { return entry.disk == disk; });
 }
@@ -79,9 +87,16 @@ bool DiskRoll::is_inherited(const fs::path& folder) const {
       entries, [&](const Entry& it) { return it.folder != folder || it.is_inherited; });
 }
 
+bool DiskRoll::is_unused(const fs::path& folder) const {
+  const auto last = std::ranges::find(entries.rbegin(), entries.rend(), folder, &Entry::folder);
+  return last != entries.rend() && last->is_unused;
+}
+
 WallTime DiskRoll::lacks_until() const {
   WallTime last{};
-  for (const Entry& entry : entries) last = std::max(last, entry.missing_since.value_or(last));
+  for (const Entry& entry : entries) {
+    if (!entry.is_unused) last = std::max(last, entry.missing_since.value_or(last));
+  }
   return last;
 }
 

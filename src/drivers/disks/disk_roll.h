@@ -22,6 +22,7 @@ struct DiskRoll {
     std::optional<WallTime> missing_since;
     // Only a release that did not note `home` has used it, so this roll may be a copy of its own.
     bool is_inherited = false;
+    bool is_unused = false;  // It is another node's, and has none of this node's files.
     bool operator==(const Entry&) const = default;
   };
   std::vector<Entry> entries;  // The one that came last is last.
@@ -34,13 +35,15 @@ struct DiskRoll {
   void note_present(Entry entry);
   // All but these are missing, from `now` on unless they were already.
   void note_missing_except(const std::vector<DiskId>& present, WallTime now);
+  void note_unused(DiskId disk, bool is_unused);
   void forget(DiskId disk);
 
   // Of the last disk that was there.
   [[nodiscard]] std::optional<std::filesystem::path> mount_point_of(
       const std::filesystem::path& folder) const;
   [[nodiscard]] bool is_inherited(const std::filesystem::path& folder) const;
-  // When the last of the missing disks went.
+  [[nodiscard]] bool is_unused(const std::filesystem::path& folder) const;
+  // When the last went of the missing disks that may have its files.
   [[nodiscard]] WallTime lacks_until() const;
   bool operator==(const DiskRoll&) const = default;
 };

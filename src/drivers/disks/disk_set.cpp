@@ -5,10 +5,13 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 #include <utility>
 
-#include "files/run_folders.h"
+#include "disks/disk_claim.h"
+#include "disks/disk_owners.h"
+#include "files/store/run_folders.h"
 
 namespace trainline {
 namespace {
@@ -28,7 +31,7 @@ constexpr unsigned kOutrunsToHang = 5;
 constexpr Duration kLabelAfter = 1s;  // A folder that has just lost its label may be being removed.
 constexpr Duration kShortestRest = 2s;
 constexpr Duration kLongestRest = 5min;
-constexpr Duration kFullFor = 5s;  // A quota does not show in the free space.
+constexpr Duration kFullFor = 5s;
 constexpr Duration kWarnFor = 60s;
 constexpr Duration kBackUpEvery = 2s;
 constexpr double kBackupBytesPerS = 1e6;
@@ -54,6 +57,14 @@ bool means_read_only(const std::exception& error) {
   return known != nullptr && known->code() == std::errc::read_only_file_system;
 }
 
+// The oldest move first.
+bool has_any_file(const fs::path& folder) {
+  const RunFolders runs(folder);
+  const std::vector<RunId> all = runs.runs();
+  return std::ranges::any_of(all | std::views::reverse,
+                             [&runs](RunId run) { return !runs.ranges_of(run).empty(); });
+}
+
 }  // namespace
 
 DiskSet::DiskSet(DiskOptions options)
@@ -65,7 +76,7 @@ DiskSet::DiskSet(DiskOptions options)
   add(options_.home, Duty::keeping);
   for (const DiskRoll::Entry& entry : roll_.entries) add(entry.folder, Duty::leaving);
   roll_.home = options_.home;
-  update_neighbours();
+  follow_host_nodes();
   watcher_ = std::jthread([this](const std::stop_token& stop) { watch(stop); });
   await_looks();
 }
@@ -86,8 +97,9 @@ void DiskSet::await_looks() {
   std::unique_lock lock(mutex_);
   const Instant wanted = look_wanted_ = now();
   changed_.wait_for(lock, kLongestLook, [&] {
-    return std::ranges::all_of(
-        disks_, [&](const Disk& disk) { return disk.duty == Duty::left || disk.looked >= wanted; });
+    return std::ranges::all_of(disks_, [&](const Disk& disk) {
+      return disk.duty == Duty::left || (disk.looked >= wanted && !is_being_dealt(disk));
+    });
   });
 }
 
@@ -104,7 +116,8 @@ void DiskSet::watch(const std::stop_token& stop) {
       if (disk.duty != Duty::keeping) tend_probe(disk, now());
       if (keeps_backup(disk)) tend_backup(disk, now());
     }
-    update_neighbours();
+    follow_host_nodes();
+    deal();
     update_roll();
     if (roll_ != written && owner_ && owner_->node == options_.node && now() >= write_at) {
       DiskRoll roll = roll_;
@@ -127,8 +140,9 @@ void DiskSet::tend_look(Disk& disk, Instant now) {
   if (is_ready(disk.look)) {
     disk.looked = disk.look_began;
     try {
-      const auto [seen, has_files] = disk.look.get();
-      on_sighting(disk, seen, has_files);
+      const Look look = disk.look.get();
+      on_sighting(disk, look.seen, look.has_files);
+      note_owner(disk, look);
     } catch (const std::exception& error) {
       disk.is_own = false;
       put_out(disk, "failed", fmt::format("has failed: {}", error.what()));
@@ -153,26 +167,37 @@ void DiskSet::tend_look(Disk& disk, Instant now) {
     expected.may_label = disk.duty == Duty::listed && owner_->node == options_.node &&
                          !disk.in_use() && (!disk.volume || now - disk.out_since > kLabelAfter);
   }
-  disk.look = threads_.start([folder = disk.folder, label = disk.label, expected,
-                              home = options_.home, is_new = !disk.in_use(),
-                              is_home = is_home(disk), leaves = disk.duty == Duty::leaving] {
-    if (is_home) return std::pair(Sighting{.space = space_at(folder)}, true);
+  const auto sight = [folder = disk.folder, label = disk.label, expected, home = options_.home,
+                      is_new = !disk.in_use(), is_home = is_home(disk),
+                      leaves = disk.duty == Duty::leaving]() -> Sighting {
+    if (is_home) return {.space = space_at(folder)};
     if (const auto other = is_new ? running_user_of(folder, home) : std::nullopt) {
-      return std::pair(
-          Sighting{Sighting::Kind::foreign, "is used by the node in " + other->string()}, true);
+      return {Sighting::Kind::foreign, "is used by the node in " + other->string()};
     }
-    RunFolders runs(folder);
-    const auto has_files = [&runs](RunId run) { return !runs.ranges_of(run).empty(); };
     // That other folder may also be where this node was before its data_dir moved.
     if (is_new && leaves && other_user_of(folder, home)) {
-      const char* cause = std::ranges::any_of(runs.runs(), has_files) ? kMayBeTheOriginals : "";
-      return std::pair(Sighting{Sighting::Kind::foreign, cause}, true);
+      return {Sighting::Kind::foreign, has_any_file(folder) ? kMayBeTheOriginals : ""};
     }
-    Sighting seen = inspect(folder, *label, expected);
-    const bool is_empty = leaves && std::ranges::none_of(runs.runs(), has_files) &&
-                          label->get().stamp == seen.label_stamp;
-    return std::pair(std::move(seen), !is_empty);
-  });
+    return inspect(folder, *label, expected);
+  };
+  const bool may_be_empty = !is_home(disk) && duty_of(disk) == Duty::leaving &&
+                            (disk.duty == Duty::leaving || !roll_.is_unused(disk.folder));
+  const bool is_dealt = disk.duty == Duty::listed && owner_ && owners_.size() > 1;
+  disk.look =
+      threads_.start([sight, may_be_empty, expected, folder = disk.folder, label = disk.label,
+                      claimants = is_dealt ? owners_ : StorageSet{}, claims = disk.is_to_be_claimed,
+                      volume = disk.in_use() ? disk.volume : nullptr] {
+        Look look{sight()};
+        if (look.seen.kind != Sighting::Kind::own) return look;
+        if (volume && volume->shelf.is_refused_room()) look.seen.space.free_bytes = 0;
+        look.has_files =
+            !may_be_empty || has_any_file(folder) || label->get().stamp != look.seen.label_stamp;
+        if (claimants.empty()) return look;
+        if (claims) claim_disk(folder.parent_path(), *expected.hall, expected.node);
+        look.claimants = claimants;
+        look.owner = owner_of_disk(folder.parent_path(), *expected.hall, claimants);
+        return look;
+      });
 }
 
 void DiskSet::on_sighting(Disk& disk, const Sighting& seen, bool has_files) {
@@ -190,7 +215,7 @@ void DiskSet::on_sighting(Disk& disk, const Sighting& seen, bool has_files) {
     put_out(disk, "waiting", {});
   }
   if (!disk.in_use()) admit(disk, seen);
-  if (disk.in_use() && !has_files) {
+  if (disk.duty == Duty::leaving && disk.in_use() && !has_files) {
     put_out(disk, "left", {});
     disk.duty = Duty::left;
     roll_.forget(disk.id);
@@ -310,9 +335,66 @@ void DiskSet::update_roll() {
   roll_.note_missing_except(present, std::chrono::system_clock::now());
 }
 
-void DiskSet::update_neighbours() {
-  neighbours_ = options_.neighbours();
-  neighbours_.insert(options_.node);
+// ---- Owning
+
+void DiskSet::follow_host_nodes() {
+  const StorageSet self = StorageSet::only(options_.node);
+  const StorageSet nodes = options_.host_nodes() | self;
+  is_crowded_ = nodes.size() > options_.folders.size();
+  const StorageSet owners = is_crowded_ ? self : nodes;
+  if (std::exchange(owners_, owners) == owners) return;
+  has_its_share_ = false;
+  ++changes_;
+}
+
+void DiskSet::note_owner(Disk& disk, const Look& look) {
+  if (disk.duty != Duty::listed || !disk.in_use()) return;
+  const Duty before = duty_of(disk);
+  disk.claimants = look.claimants;
+  if (std::exchange(disk.owner, look.owner) != look.owner && look.owner) {
+    spdlog::info("{} is {}'s", disk.folder.parent_path().string(),
+                 node_name(storage_node(*look.owner)));
+  }
+  if (duty_of(disk) != before) ++changes_;
+  if (!look.has_files) roll_.note_unused(disk.id, true);
+}
+
+// Each node works out the same deal from the same claims, and then claims what it is due.
+// Nodes with different lists of disks must not take one from each other by turns. So one that has
+// had its share takes another's only if it has no disk left.
+void DiskSet::deal() {
+  const std::span listed = std::span(disks_).first(options_.folders.size());
+  std::vector<DiskTitle> titles;
+  bool knows_all = owners_.size() > 1 && owner_ && owner_->node == options_.node;
+  for (const Disk& disk : listed) {
+    titles.push_back({disk.in_use(), disk.in_use() ? disk.owner : std::nullopt});
+    knows_all &= disk.in_use() ? disk.claimants == owners_ : disk.state != "waiting";
+  }
+  if (knows_all) titles = deal_disks(std::move(titles), owners_);
+  const bool may_take =
+      !has_its_share_ || std::ranges::count(listed, options_.node, &Disk::owner) == 0;
+  for (Disk& disk : listed) {
+    const bool is_due = titles[index_of(disk)].owner == options_.node &&
+                        disk.owner != options_.node && (may_take || !disk.owner);
+    if (!std::exchange(disk.is_to_be_claimed, is_due) && is_due) look_wanted_ = now();
+    if (disk.in_use() && may_take_files(disk)) roll_.note_unused(disk.id, false);
+  }
+  has_its_share_ |= knows_all && std::ranges::none_of(listed, &Disk::is_to_be_claimed);
+}
+
+std::optional<unsigned> DiskSet::owner_of(const Disk& disk) const {
+  if (disk.duty != Duty::listed) return std::nullopt;
+  return owners_.size() == 1 ? options_.node : disk.owner;
+}
+
+bool DiskSet::is_being_dealt(const Disk& disk) const {
+  return disk.duty == Duty::listed && disk.in_use() && owners_.size() > 1 &&
+         (disk.claimants.empty() || disk.is_to_be_claimed);
+}
+
+bool DiskSet::may_take_files(const Disk& disk) const {
+  if (!disk.in_use()) return disk.duty == Duty::listed && disk.state == "waiting";
+  return owner_of(disk) == options_.node || is_being_dealt(disk);
 }
 
 // ---- What users of the disks report
@@ -346,6 +428,7 @@ void DiskSet::end_write(const Volume& volume, std::uint64_t bytes, bool of_train
   Disk& disk = disks_[volume.disk];
   disk.meter.end(now(), of_trains ? bytes : 0, was_late);
   disk.written_bytes += bytes;
+  roll_.note_unused(disk.id, false);
   disk.space.free_bytes = less(disk.space.free_bytes, bytes);
   if (bytes != 0) std::ranges::fill(disk.outrun_by, 0);
 }
@@ -355,6 +438,7 @@ void DiskSet::end_write(const Volume& volume, std::uint64_t bytes, bool of_train
 // All nodes have their own folders on one disk. If that is one of several that are listed, its loss
 // must be survived like theirs.
 DiskSet::Duty DiskSet::duty_of(const Disk& disk) const {
+  if (disk.duty == Duty::listed && owner_of(disk) != options_.node) return Duty::leaving;
   if (disk.duty != Duty::keeping) return disk.duty;
   std::set<std::uint64_t> devices;
   for (const Disk& other : disks_) {
@@ -403,26 +487,14 @@ std::vector<std::shared_ptr<StrandedFiles>> DiskSet::stranded() {
   return all;
 }
 
-DiskSet::View DiskSet::view(RangeKey range) {
+DiskSet::View DiskSet::view() {
   const Lock lock(mutex_);
-  View view{.changes = changes_, .self = options_.node, .neighbours = neighbours_};
-  const std::vector<unsigned> nodes = neighbours_.members();
-  std::vector<bool> usable(options_.folders.size());
-  for (const Disk& disk : disks_) {
-    if (disk.duty != Duty::listed) continue;
-    usable[index_of(disk)] = disk.in_use() && offer_of(disk).takes_files();
-  }
-  const std::vector<unsigned> follows = lend_turns(range, nodes.size(), usable);
+  View view{
+      .changes = changes_, .self = options_.node, .owners = owners_, .is_crowded = is_crowded_};
   for (const Disk& disk : disks_) {
     if (!disk.in_use()) continue;
-    view.members.push_back({disk.volume, duty_of(disk), offer_of(disk), disk.space.device});
-    DiskOffer& offer = view.members.back().offer;
-    const unsigned leader = disk.duty == Duty::listed ? follows[index_of(disk)] : index_of(disk);
-    for (Turns turns{0, neighbours_.size()}; turns.place < turns.nodes; ++turns.place) {
-      const bool is_its = turns.is_own(range, leader, options_.folders.size());
-      if (is_its) offer.turn = nodes[turns.place];
-      if (nodes[turns.place] == options_.node) offer.in_turn = is_its;
-    }
+    view.members.push_back(
+        {disk.volume, duty_of(disk), offer_of(disk), disk.space.device, owner_of(disk)});
   }
   return view;
 }
@@ -439,7 +511,7 @@ std::uint64_t DiskSet::room_bytes(const std::vector<VolumePtr>& heads) {
   const Lock lock(mutex_);
   std::map<std::uint64_t, Room> by_device;
   for (const Disk& disk : disks_) {
-    if (disk.duty != Duty::listed || !(disk.in_use() || disk.state == "waiting")) continue;
+    if (!may_take_files(disk)) continue;
     Room& room = by_device[disk.space.device];
     room.bytes = std::max(room.bytes, offer_of(disk).room_bytes);
     room.tail =
@@ -460,13 +532,13 @@ std::uint64_t DiskSet::room_bytes(const std::vector<VolumePtr>& heads) {
   return bytes + (growing == 0 ? longest_tail : growing * for_each_head);
 }
 
-// That of the first disk, so that nodes which share their disks agree on it also if one has lost
+// That of its first disk, so that nodes which share their disks agree on it also if one has lost
 // some.
 std::uint64_t DiskSet::device() {
   const Lock lock(mutex_);
-  const auto first = std::ranges::find_if(
-      disks_, [](const Disk& disk) { return disk.in_use() || disk.state == "waiting"; });
-  return first->space.device + 1;
+  const auto first =
+      std::ranges::find_if(disks_, [this](const Disk& disk) { return may_take_files(disk); });
+  return (first != disks_.end() ? first->space.device : home_device_) + 1;
 }
 
 DisksReport::Disk DiskSet::describe(const Disk& disk) const {
@@ -479,7 +551,8 @@ DisksReport::Disk DiskSet::describe(const Disk& disk) const {
         .warning = warning.empty() ? "" : fmt::format("its disk {} {}", path, warning),
         .in_use = disk.in_use(),
         .free_bytes = disk.in_use() ? disk.space.free_bytes : 0,
-        .written_bytes = disk.written_bytes};
+        .written_bytes = disk.written_bytes,
+        .owner = is_crowded_ ? std::nullopt : owner_of(disk)};
   };
   if (!disk.in_use()) {
     if (disk.cause.empty()) return told(disk.state, {});
@@ -489,6 +562,7 @@ DisksReport::Disk DiskSet::describe(const Disk& disk) const {
     return told("leaving",
                 "is no longer in hall.disks, but still has files. Keep it until they have moved");
   }
+  if (owner_of(disk) != options_.node) return told("ok", {});
   if (offer.room_bytes == 0) return told("full", "is full, so it takes no new files");
   if (offer.is_slow) return told("slow", "is slow, so the others take more");
   return told("ok",
@@ -500,11 +574,13 @@ DisksReport DiskSet::report() {
   DisksReport report{.changes = changes_, .lacks_until = roll_.lacks_until(), .has_none = true};
   for (const Disk& disk : disks_) {
     const bool is_listed = disk.duty == Duty::listed;
-    if (is_listed && (disk.in_use() || disk.state == "waiting")) report.has_none = false;
+    if (may_take_files(disk)) report.has_none = false;
     const bool is_there = disk.in_use() || disk.state == "failed" || disk.state == "hung" ||
                           disk.cause == kMayBeTheOriginals;
     if (is_listed || (disk.duty == Duty::leaving && is_there)) {
       report.disks.push_back(describe(disk));
+      report.lacks_a_disk |=
+          !disk.in_use() && disk.state != "waiting" && !roll_.is_unused(disk.folder);
     }
   }
   return report;

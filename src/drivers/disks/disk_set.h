@@ -23,7 +23,7 @@ struct DiskOptions {
       folders;  // DISK/NODE for each of hall.disks. It may be `home`.
   unsigned node = 0;
   // The storage nodes of its host, as they are now. It is called by one thread at a time.
-  std::function<StorageSet()> neighbours = [] { return StorageSet{}; };
+  std::function<StorageSet()> host_nodes = [] { return StorageSet{}; };
   std::uint64_t keep_free_bytes = 0;       // On each disk.
   std::uint64_t keep_free_home_bytes = 0;  // On one that `home` is on too.
   std::uint64_t file_bytes = 0;            // The most that a file grows to.
@@ -31,8 +31,9 @@ struct DiskOptions {
   std::function<void(const std::filesystem::path&)> keep_private;  // Is given the node's folders.
 };
 
-// Keeps track of which of a node's disks can be used. Thread-safe. Its own thread looks at each,
-// through jobs that may hang, and no call here waits for a disk without a limit.
+// Keeps track of which of a host's disks can be used, and which are this node's. Thread-safe. Its
+// own thread looks at each, through jobs that may hang, and no call here waits for a disk without a
+// limit.
 //
 // A disk goes out of use if its label goes, if it fails, or if it hangs while another does not.
 // The node's own folder never does: if that fails, the node has failed.
@@ -41,7 +42,7 @@ class DiskSet {
   enum class Duty : std::uint8_t {
     listed,   // It takes new files.
     keeping,  // The node's own folder, if it is not listed. The files that it has stay.
-    leaving,  // It was listed once. Its files are moved to the others.
+    leaving,  // It was listed once, or is another node's. Its files are moved to the others.
     left,
   };
   struct Member {
@@ -49,23 +50,24 @@ class DiskSet {
     Duty duty{};
     DiskOffer offer;
     std::uint64_t device = 0;  // Of its file system.
+    std::optional<unsigned> owner;
   };
   struct View {
     std::uint64_t changes = 0;
     std::vector<Member> members;  // The disks in use, always in the same order.
     unsigned self = 0;
-    StorageSet neighbours;  // With this node.
+    StorageSet owners;        // The nodes that the disks are dealt to.
+    bool is_crowded = false;  // There are too few to deal, so each node takes all for its own.
   };
 
   explicit DiskSet(DiskOptions options);
 
   // The label of the node's own folder, which says whose disks are the node's.
   void set_owner(const std::optional<DiskLabel>& label);
-  // Returns once every disk has been looked at anew, or after a few seconds.
+  // Returns once every disk has been looked at anew and dealt, or after a few seconds.
   void await_looks();
 
-  // The offers say whose turn a disk is for this range.
-  View view(RangeKey range = {});
+  View view();
   // Of the disks in use that keep one.
   std::map<VolumePtr, std::shared_ptr<HomeBackup>> backups();
   // Of the node's own disks that are out of use because they are read-only.
@@ -87,6 +89,12 @@ class DiskSet {
   void end_write(const Volume& volume, std::uint64_t bytes, bool of_trains, bool was_late);
 
  private:
+  struct Look {
+    Sighting seen;
+    bool has_files = true;  // As far as it was asked.
+    StorageSet claimants;   // Whose claims it has read.
+    std::optional<unsigned> owner;
+  };
   struct Disk {
     std::filesystem::path folder;
     Duty duty{};
@@ -103,7 +111,11 @@ class DiskSet {
     WriteMeter meter;
     std::uint64_t written_bytes = 0;
 
-    std::future<std::pair<Sighting, bool>> look;  // And whether it has any file.
+    StorageSet claimants;  // These two are as of the last look.
+    std::optional<unsigned> owner;
+    bool is_to_be_claimed = false;
+
+    std::future<Look> look;
     Instant look_began{};
     Instant looked{};  // When the last look that has ended began.
     bool is_own = false;
@@ -129,7 +141,13 @@ class DiskSet {
   void admit(Disk& disk, const Sighting& seen);
   void put_out(Disk& disk, std::string_view state, const std::string& cause);
   void update_roll();
-  void update_neighbours();
+  void note_owner(Disk& disk, const Look& look);
+  void follow_host_nodes();
+  void deal();
+  [[nodiscard]] std::optional<unsigned> owner_of(const Disk& disk) const;
+  // It is the node's own, or may be about to be.
+  [[nodiscard]] bool may_take_files(const Disk& disk) const;
+  [[nodiscard]] bool is_being_dealt(const Disk& disk) const;
   [[nodiscard]] bool is_home(const Disk& disk) const { return disk.folder == options_.home; }
   [[nodiscard]] bool keeps_backup(const Disk& disk) const {
     return disk.duty == Duty::listed && !is_home(disk);
@@ -150,7 +168,9 @@ class DiskSet {
   std::vector<Disk> disks_;  // The listed ones are first, in the order of the options.
   std::optional<DiskLabel> owner_;
   DiskRoll roll_;
-  StorageSet neighbours_;
+  StorageSet owners_;  // As in View.
+  bool is_crowded_ = false;
+  bool has_its_share_ = false;  // It has had all that it was due since the owners last changed.
   std::uint64_t changes_ = 0;
   Instant look_wanted_{};
   Instant waited_at_{};

@@ -11,9 +11,9 @@
 #include "disks/disk_roll.h"
 #include "disks/other_halls.h"
 #include "disks/spare_threads.h"
-#include "files/disk_catalog_file.h"
 #include "files/part_file.h"
-#include "files/run_folders.h"
+#include "files/store/disk_catalog_file.h"
+#include "files/store/run_folders.h"
 
 namespace trainline {
 namespace {
@@ -52,8 +52,7 @@ void keep_beside(const fs::path& path, const std::string& text) {
   const fs::path kept =
       fmt::format("{}.kept-{:08x}", path.string(), crc32c(std::as_bytes(std::span(text))));
   write_text_file(kept, text);
-  spdlog::warn("a copy of the catalog may know more than its successor, and is kept as {}",
-               kept.string());
+  spdlog::warn("a copy of the catalog is of another release, and is kept as {}", kept.string());
 }
 
 struct Backup {
@@ -61,9 +60,9 @@ struct Backup {
   std::string roll;
   std::vector<Copy> copies;
 
-  [[nodiscard]] std::uint64_t changes() const {
-    std::uint64_t most = 0;
-    for (const Copy& copy : copies) most = std::max(most, copy.catalog.changes());
+  [[nodiscard]] Watermark furthest() const {
+    Watermark most;
+    for (const Copy& copy : copies) most = std::max(most, copy.catalog.watermark());
     return most;
   }
 };
@@ -108,17 +107,13 @@ std::map<HallId, std::vector<Backup>> read_backups(const fs::path& home,
 void take_furthest(const fs::path& home, HallId hall, const std::vector<Backup>& backups) {
   const fs::path path = home / DiskCatalogFile::name_for(hall);
   const Copy own(read_if_present(path));
-  const Copy* furthest = nullptr;
+  const Copy* furthest = &own;
   for (const Backup& backup : backups) {
     for (const Copy& copy : backup.copies) {
-      if (own.catalog.covers(copy.catalog)) continue;
-      if (furthest == nullptr || copy.catalog.changes() > furthest->catalog.changes()) {
-        furthest = &copy;
-      }
+      if (copy.catalog.watermark() > furthest->catalog.watermark()) furthest = &copy;
     }
   }
-  if (furthest == nullptr) return;
-  if (!furthest->catalog.covers(own.catalog)) keep_beside(path, own.text);
+  if (furthest == &own) return;
   write_text_file(path, furthest->text);
   spdlog::warn("its disks knew more than its own folder, so it has taken its catalog from them");
 }
@@ -128,7 +123,7 @@ void restore_blank_home(const fs::path& home, std::span<const fs::path> folders,
   if (by_hall.size() != 1) return;
   const auto& [hall, backups] = *by_hall.begin();
   if (2 * backups.size() < folders.size()) return;
-  const std::string& roll = std::ranges::max_element(backups, {}, &Backup::changes)->roll;
+  const std::string& roll = std::ranges::max_element(backups, {}, &Backup::furthest)->roll;
   if (!roll.empty() && !fs::exists(home / DiskRoll::kName)) {
     write_text_file(home / DiskRoll::kName, roll);
   }
@@ -149,16 +144,15 @@ std::optional<std::string> HomeBackup::read_if_changed(const fs::path& name, Sta
 void HomeBackup::renew_catalog(const fs::path& path, const std::string& text) {
   const Copy next(text);
   // This spares reading the disk's copy, while that is still as it was written.
-  if (!written_ || written_->first != stamp_of(path) || !next.catalog.continues(written_->second)) {
+  if (!written_ || written_->first != stamp_of(path) ||
+      next.catalog.watermark() < written_->second) {
     const std::string present = read_if_present(path);
     const std::optional<Copy> last = try_to_decode(present);
-    if (!last || !next.catalog.covers(last->catalog)) {
-      if (last && last->catalog.covers(next.catalog)) return;
-      keep_beside(path, present);
-    }
+    if (!last) keep_beside(path, present);
+    if (last && last->catalog.watermark() > next.catalog.watermark()) return;
   }
   write_text_file(path, text);
-  written_.emplace(stamp_of(path), next.catalog.last_change());
+  written_.emplace(stamp_of(path), next.catalog.watermark());
 }
 
 std::uint64_t HomeBackup::renew(HallId hall) {
@@ -185,7 +179,12 @@ void restore_home(const fs::path& home, std::span<const fs::path> folders, unsig
   try {
     std::vector<Backup> backups =
         std::move(read_backups(home, folders, node, kPatience)[label->hall]);
-    backups.push_back(read_backup(home));
+    backups.insert(backups.begin(), read_backup(home));
+    // An old roll lists disks that have left since, and the node would take them for missing.
+    const auto newest = std::ranges::max_element(backups, {}, &Backup::furthest);
+    if (newest != backups.begin() && !newest->roll.empty()) {
+      write_text_file(home / DiskRoll::kName, newest->roll);
+    }
     take_furthest(home, label->hall, backups);
   } catch (const std::runtime_error& error) {
     spdlog::warn("cannot compare its copies of the catalog: {}", error.what());

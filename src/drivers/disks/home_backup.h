@@ -19,7 +19,7 @@ class HomeBackup {
       : home_(std::move(home)), folder_(std::move(folder)) {}
 
   // Copies the files that have changed, and returns their size. Blocks. A copy of the catalog
-  // that has something which the new one lacks stays, under another name if need be.
+  // that is further than the new one stays.
   std::uint64_t renew(HallId hall);
 
  private:
@@ -34,7 +34,7 @@ class HomeBackup {
   std::mutex mutex_;  // Held while it copies.
   Stamps copied_;
   // The disk's copy of the catalog, and its last change.
-  std::optional<std::pair<std::optional<FileStamp>, Stamp>> written_;
+  std::optional<std::pair<std::optional<FileStamp>, Watermark>> written_;
 };
 
 // Gives `home` the folders' copy of the catalog, if that knows more than its own. If it is blank,

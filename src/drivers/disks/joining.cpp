@@ -45,13 +45,19 @@ std::optional<Piece> read_from(DiskSet& disks, const FilePart& part, const Piece
 
 }  // namespace
 
+std::vector<PieceKey> FilePart::keys() const {
+  std::vector<PieceKey> keys;
+  for (const PieceInfo& piece : listing.pieces) keys.push_back(piece.key);
+  return keys;
+}
+
 VolumePtr place_to_join(const DiskSet::View& view, std::span<const FilePart> parts,
                         std::span<const PieceKey> keep, const std::set<VolumePtr>& refused) {
   const std::uint64_t whole = bytes_lacking(parts, keep, nullptr);
   std::pair<std::uint64_t, VolumePtr> best{UINT64_MAX, nullptr};
   std::vector<VolumePtr> others;
   std::vector<DiskOffer> offers;
-  for (const auto& [volume, duty, offer, device] : view.members) {
+  for (const auto& [volume, duty, offer, device, owner] : view.members) {
     if (refused.contains(volume) || duty == DiskSet::Duty::leaving) continue;
     const bool is_listed = duty == DiskSet::Duty::listed;
     if (std::ranges::count(parts, volume, &FilePart::volume) != 0) {

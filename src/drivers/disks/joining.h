@@ -11,6 +11,9 @@ namespace trainline {
 struct FilePart {
   VolumePtr volume;
   ShelfListing listing;  // Of this one file.
+  bool is_stray = false;
+
+  [[nodiscard]] std::vector<PieceKey> keys() const;  // Rising.
 };
 
 // Where the parts should be joined, of the disks that are not `refused`: where the fewest bytes

@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "disks/disk_roll.h"
-#include "files/label_file.h"
+#include "files/store/label_file.h"
 
 namespace trainline {
 namespace {

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "files/names.h"
-#include "files/run_folders.h"
-#include "files/seal.h"
+#include "files/store/run_folders.h"
+#include "files/store/seal.h"
 
 namespace trainline {
 namespace {

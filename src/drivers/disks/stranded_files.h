@@ -7,7 +7,7 @@
 
 #include "base/time.h"
 #include "disks/spare_threads.h"
-#include "files/records.h"
+#include "files/store/records.h"
 
 namespace trainline {
 

@@ -5,8 +5,8 @@
 #include <memory>
 #include <optional>
 
-#include "files/disk_shelf.h"
-#include "files/label_file.h"
+#include "files/store/disk_shelf.h"
+#include "files/store/label_file.h"
 
 namespace trainline {
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <boost/asio/post.hpp>
 #include <map>
 
@@ -21,6 +22,7 @@ constexpr std::string_view kLogKey = "log";
 
 constexpr Duration kTimeout = 1s;
 constexpr Duration kRetryAfter = 50ms;
+constexpr Duration kMeasureEvery = 500ms;
 constexpr std::size_t kMaxAppendsUnderWay = 128;
 
 Json put_request(std::string_view entry) {
@@ -52,6 +54,7 @@ class EtcdLog::Session : public std::enable_shared_from_this<Session> {
   void start(Reader& reader) {
     reader_ = &reader;
     spawn(context_, follow(shared_from_this()));
+    spawn(context_, measure(shared_from_this()));
   }
 
   void close() {
@@ -76,6 +79,8 @@ class EtcdLog::Session : public std::enable_shared_from_this<Session> {
     Snapshot whole{index, revision_, sealed(std::move(snapshot))};
     spawn(context_, save(shared_from_this(), std::move(whole)));
   }
+
+  [[nodiscard]] std::size_t growth() const { return compacting_ ? 0 : used_ - least_used_; }
 
  private:
   using KeepAlive = std::shared_ptr<Session>;
@@ -138,6 +143,21 @@ class EtcdLog::Session : public std::enable_shared_from_this<Session> {
       spdlog::info("etcd: the log stays uncompacted until the next snapshot: {}", error.what());
     }
     compacting_ = false;
+    least_used_ = used_;
+  }
+
+  Task<> measure(KeepAlive /*self*/) {
+    while (reader_ != nullptr) {
+      try {
+        const Json status =
+            co_await gateway_.post("/v3/maintenance/status", Json::object(), kTimeout);
+        used_ = number(status, "dbSizeInUse");
+        least_used_ = std::min(least_used_, used_);
+      } catch (const Error& error) {
+        spdlog::debug("etcd: no status: {}", error.what());
+      }
+      co_await sleep(kMeasureEvery);
+    }
   }
 
   Task<> follow(KeepAlive /*self*/) {
@@ -237,6 +257,8 @@ class EtcdLog::Session : public std::enable_shared_from_this<Session> {
   std::uint64_t term_ = 0;
   bool watching_term_ = false;
   bool compacting_ = false;
+  std::size_t used_ = 0;        // Of etcd's store, in bytes.
+  std::size_t least_used_ = 0;  // Since the last compaction.
 };
 
 EtcdLog::EtcdLog(asio::io_context& context, const Address& member, security::Tls tls,
@@ -249,6 +271,8 @@ void EtcdLog::start(Reader& reader) { session_->start(reader); }
 void EtcdLog::append(std::string entry, std::function<void(bool committed)> done) {
   session_->append(entry, std::move(done));
 }
+
+std::size_t EtcdLog::growth() const { return session_->growth(); }
 
 void EtcdLog::compact(std::uint64_t index, std::string snapshot) {
   session_->compact(index, std::move(snapshot));

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "config/addresses.h"
-#include "control/replicated_log.h"
+#include "control/log/replicated_log.h"
 #include "security/tls.h"
 
 namespace boost::asio {
@@ -24,6 +24,7 @@ class EtcdLog final : public ReplicatedLog {
   void start(Reader& reader) override;
   void append(std::string entry, std::function<void(bool committed)> done) override;
   void compact(std::uint64_t index, std::string snapshot) override;
+  [[nodiscard]] std::size_t growth() const override;
 
  private:
   class Session;

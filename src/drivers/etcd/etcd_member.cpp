@@ -176,6 +176,7 @@ class EtcdMember::Keeper {
       const Json status = voting_status_;
       if (status.is_null()) continue;
       try {
+        co_await note_voters();
         if (is_out_of_space(status)) co_await clear_space_alarms(local_);
         if (number(status, "raftTerm") == compared_in_term) continue;
         const bool differs =
@@ -219,9 +220,11 @@ class EtcdMember::Keeper {
         // stopped, and added only as a learner, and neither can cost the quorum.
         "--strict-reconfig-check=false",
         "--max-request-bytes=16777216",
-        "--snapshot-count=5000",
+        // A file of etcd's own log takes 64 MB, and goes only after a snapshot in the next one. An
+        // entry with devices' settings can have over 100 kB.
+        "--snapshot-count=200",
         "--max-snapshots=2",
-        "--max-wals=2",
+        "--max-wals=1",
         "--logger=zap",
         "--log-outputs=stderr",
         "--log-level=error",
@@ -340,6 +343,18 @@ class EtcdMember::Keeper {
     } catch (const std::runtime_error& error) {
       spdlog::debug("etcd: cannot note its address yet: {}", error.what());
       co_return false;
+    }
+  }
+
+  Task<> note_voters() {
+    try {
+      const Json list = co_await local_.post("/v3/cluster/member/list", Json::object(), kTimeout);
+      const Members members = parse_members(field(list, "members"));
+      if (!voting_status_.is_null()) {
+        disk_.note_voters(std::ranges::count(members, false, &Member::learner));
+      }
+    } catch (const std::runtime_error& error) {
+      spdlog::debug("etcd: cannot note its voters yet: {}", error.what());
     }
   }
 

@@ -6,7 +6,7 @@
 #include <ranges>
 #include <set>
 
-#include "control/replicated_log.h"
+#include "control/log/replicated_log.h"
 
 namespace trainline::etcd {
 namespace {
@@ -74,6 +74,7 @@ Task<Entry> JoinPolicy::find_entry(OnWaiting on_waiting) {
   bool superseded = false;
 
   Spell without_quorum;
+  Spell in_company;
   Spell refused;
   Spell blank_majority;
   Spell some_silent;
@@ -140,8 +141,10 @@ Task<Entry> JoinPolicy::find_entry(OnWaiting on_waiting) {
     } else {
       on_waiting("etcd has no data here, and is waiting for the other control nodes");
     }
+    const bool hears_most =
+        2 * (roll.answers() + 1) > std::min(disk_.voters(), config_.hall.control);
     const Duration leaderless = without_quorum.update(!sponsor);
-    const bool patient = leaderless < kElectionPatience;
+    const bool patient = in_company.update(!sponsor && hears_most) < kElectionPatience;
     for (const NodeId node : roll.waiting | std::views::keys) seen_stopped.insert(node);
     for (const NodeId node : roll.blank | std::views::keys) seen_stopped.insert(node);
     const bool is_fenced = has_started_since_quorum_ ||
@@ -149,13 +152,13 @@ Task<Entry> JoinPolicy::find_entry(OnWaiting on_waiting) {
                            leaderless > ReplicatedLog::kFence;
     const bool all_answer = roll.answers() + 1 == config_.hall.control;
     const bool is_settled = some_silent.update(!all_answer) > kStartingTakes || all_answer;
-    const bool is_own_turn = needed.update(!could_elect) > kTurnPatience ||
+    const bool is_own_turn = needed.update(!could_elect && hears_most) > kTurnPatience ||
                              (is_settled && !disk_.is_unusable() && goes_first(roll));
     // Such a member stops when it hears of this one.
     const bool meets_earlier = roll.runs_earlier_than(disk_.generation());
     const bool is_clear =
         earlier_runs.update(meets_earlier) > kGenerationPatience || !meets_earlier;
-    const bool may_vote = disk_.has_log() && !superseded && !has_moved && is_clear;
+    const bool may_vote = disk_.has_log() && !superseded && !has_moved && is_clear && hears_most;
     if (may_vote && is_fenced && (could_elect ? !patient : is_own_turn)) {
       has_started_since_quorum_ = true;
       co_return entry;

@@ -30,7 +30,8 @@ struct Entry {
 //  3. A blank disk votes only in a cluster that was founded with its ticket. The lowest of a
 //     majority of blank nodes founds one, if no other has a log. One that was seen running and
 //     has fallen silent may be carrying on alone, and is waited for.
-//  4. A disk counts as having no log while another node tells of a later Generation.
+//  4. A disk counts as having no log while another node tells of a later Generation. So that
+//     it hears of one before its etcd can meet that, it starts only once a majority answers.
 //  5. A log from another address never votes, since etcd would call the addresses that are in it.
 //     Those may be of the hall that it was copied from. A hall's only node carries on alone.
 class JoinPolicy {

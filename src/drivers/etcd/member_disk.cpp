@@ -20,6 +20,7 @@ namespace fs = std::filesystem;
 constexpr const char* kProgress =
     "progress";                              // Inside the member's data, so that it moves with it.
 constexpr const char* kAddress = "address";  // Likewise.
+constexpr const char* kVoters = "voters";    // Likewise.
 constexpr const char* kPrevious = "previous-member";
 constexpr const char* kUnmeasured = "member-before-upgrade";
 
@@ -160,6 +161,14 @@ void MemberDisk::note_address(const std::string& peer_url) {
   write_note(folder_ / "member" / kAddress, peer_url);
 }
 
+unsigned MemberDisk::voters() const { return read_note<unsigned>(folder_ / "member" / kVoters); }
+
+void MemberDisk::note_voters(unsigned count) {
+  if (count == voters()) return;
+  require_same_folder();
+  write_note(folder_ / "member" / kVoters, count);
+}
+
 std::uint64_t MemberDisk::store_bytes() const {
   std::error_code absent;
   const std::uintmax_t size = fs::file_size(folder_ / "member" / "snap" / "db", absent);
@@ -172,6 +181,7 @@ std::uint64_t MemberDisk::store_bytes() const {
 void MemberDisk::prepare_to_be_copied() {
   // By the clock, because an old disk does not know of the survivals since its time.
   note_generation(std::max(generation_ + 1, static_cast<std::uint64_t>(std::time(nullptr))));
+  note_voters(1);
   const fs::path snapshots = folder_ / "member" / "snap";
   if (!fs::exists(snapshots / "db")) return;
   for (const fs::path& file : fs::directory_iterator(snapshots)) {

@@ -47,6 +47,9 @@ class MemberDisk {
   [[nodiscard]] std::string address() const;
   [[nodiscard]] bool is_from_elsewhere(const std::string& peer_url) const;
   void note_address(const std::string& peer_url);
+  // How many members of its cluster have a vote. 0 if that is not known.
+  [[nodiscard]] unsigned voters() const;
+  void note_voters(unsigned count);
   [[nodiscard]] std::uint64_t store_bytes() const;
 
   // Makes room for a new member of `cluster`. The old member's data is only set aside.

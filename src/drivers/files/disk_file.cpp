@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -125,6 +126,20 @@ bool is_taken(const std::filesystem::path& path) try {
   return true;
 }
 
+bool means_full(const std::error_code& error) {
+  return error == std::errc::no_space_on_device ||
+         error == std::error_condition(EDQUOT, std::generic_category());
+}
+
+std::uint64_t free_bytes_at(const std::filesystem::path& path) {
+  constexpr std::uint64_t kMostKeptInodes = 1024;
+  struct statvfs system {};
+  if (::statvfs(path.c_str(), &system) != 0) fail("measure", path);
+  // One that makes inodes as it goes says that it has none in all.
+  const std::uint64_t kept = std::min<std::uint64_t>(kMostKeptInodes, system.f_files / 4);
+  return system.f_favail < kept ? 0 : system.f_bavail * system.f_frsize;
+}
+
 DiskFile::DiskFile(std::filesystem::path path, Mode mode)
     : path_(std::move(path)),
       descriptor_(open_path(path_, (mode == Mode::read_only ? O_RDONLY : O_RDWR) |
@@ -187,8 +202,18 @@ void DiskFile::truncate(std::uint64_t size) {
 
 void DiskFile::punch(std::uint64_t begin, std::uint64_t end) {
   if (::fallocate(descriptor_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                  static_cast<off_t>(begin), static_cast<off_t>(end - begin)) != 0) {
-    fail("free space in", path_);
+                  static_cast<off_t>(begin), static_cast<off_t>(end - begin)) == 0) {
+    return;
+  }
+  if (errno != EOPNOTSUPP) fail("free space in", path_);
+  // As on NFS before 4.2. The bytes beside these are written as they are, so a torn write harms
+  // none.
+  constexpr std::uint64_t kStep = 8 << 20;
+  for (std::uint64_t at = page_floor(begin); at < end; at += kStep) {
+    const Bytes pages = read_strictly(at, std::min(kStep, page_ceil(end) - at));
+    std::fill(pages.data() + (std::max(begin, at) - at),
+              pages.data() + std::min<std::uint64_t>(end - at, pages.size()), std::byte{});
+    write(at, {&pages, 1});
   }
 }
 
@@ -203,13 +228,23 @@ void DiskFile::unlock() {
   ::fcntl(descriptor_.get(), F_OFD_SETLK, &whole);
 }
 
-bool DiskFile::try_lock() {
+bool DiskFile::try_lock(LockKind kind) {
   // Not flock: libhdf5 takes that lock on the same file if HDF5_USE_FILE_LOCKING tells it to.
-  const struct flock whole {
-    .l_type = F_WRLCK, .l_whence = SEEK_SET
-  };
-  return ::fcntl(descriptor_.get(), F_OFD_SETLK, &whole) == 0 ||
-         (errno != EAGAIN && errno != EACCES);
+  struct flock whole {};
+  whole.l_type = kind == LockKind::sole ? F_WRLCK : F_RDLCK;
+  whole.l_whence = SEEK_SET;
+  if (::fcntl(descriptor_.get(), F_OFD_SETLK, &whole) == 0) return true;
+  const int error = errno;
+  if (error == EAGAIN || error == EACCES) return false;
+  throw std::system_error(
+      error, std::generic_category(),
+      fmt::format("{} has no file locks, which the storage nodes need to write there together. "
+                  "Mount Lustre with `flock`, or NFS with its lock service",
+                  path_.parent_path().string()));
+}
+
+bool DiskFile::is_locked_by_another() try { return !try_lock(); } catch (const std::system_error&) {
+  return false;
 }
 
 // A write lease is refused if so. Whoever opens the file while it is held has a signal sent to

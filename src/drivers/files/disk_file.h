@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <system_error>
 
 #include "base/bytes.h"
 #include "base/descriptor.h"
@@ -34,6 +35,11 @@ bool is_broken(const std::filesystem::path& path);
 // There is a regular file, or a broken one.
 bool is_taken(const std::filesystem::path& path);
 
+// No block, inode or quota is left.
+bool means_full(const std::error_code& error);
+// 0 once the file system has only the inodes left that sealing needs.
+std::uint64_t free_bytes_at(const std::filesystem::path& path);
+
 // An open file whose reads and writes bypass the page cache. Failures throw std::system_error.
 class DiskFile {
  public:
@@ -55,11 +61,15 @@ class DiskFile {
   // Writes the parts back to back. The offset, and each part's address and size, are whole pages.
   void write(std::uint64_t offset, std::span<const Bytes> parts);
   void truncate(std::uint64_t size);
-  // Zeroes these bytes, and frees their whole pages.
+  // Zeroes these bytes, and frees their whole pages if the file system can.
   void punch(std::uint64_t begin, std::uint64_t end);
   void sync();
-  // False if another DiskFile holds the lock, which lasts until this one closes.
-  bool try_lock();
+  enum class LockKind : std::uint8_t { sole, shared };
+  // False if another DiskFile holds the lock, which lasts until this one closes. Throws if the file
+  // system gives none.
+  bool try_lock(LockKind kind = LockKind::sole);
+  // For a writer that has no rival by design, and takes the lock only to catch a user's mistake.
+  bool is_locked_by_another();
   // Closing is not enough while a forked child has the descriptor.
   void unlock();
   // Whether another descriptor is open on the file. Nothing if the kernel does not tell.

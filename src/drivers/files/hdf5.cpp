@@ -65,6 +65,15 @@ double number_attribute(hid_t object, const char* name) {
   return value;
 }
 
+std::string text_attribute(hid_t object, const char* name) {
+  char* stored = nullptr;
+  checked(H5Aread(Handle(H5Aopen(object, name, H5P_DEFAULT)), text_type(H5T_VARIABLE),
+                  static_cast<void*>(&stored)));
+  std::string text = stored != nullptr ? stored : "";
+  H5free_memory(stored);
+  return text;
+}
+
 Handle timeless(hid_t property_class) {
   Handle properties(H5Pcreate(property_class));
   checked(H5Pset_obj_track_times(properties, false));

@@ -59,7 +59,17 @@ hid_t type_of() {
 // Takes no lock on the file, which some file systems refuse.
 Handle open_to_read(const std::filesystem::path& path);
 std::vector<hsize_t> extent_of(hid_t dataset);
+template <class T>
+std::vector<T> read_all(hid_t file, const std::string& path) {
+  const Handle dataset(H5Dopen2(file, path.c_str(), H5P_DEFAULT));
+  std::vector<T> values(checked(H5Sget_simple_extent_npoints(Handle(H5Dget_space(dataset)))));
+  if (values.empty()) return values;
+  checked(H5Dread(dataset, hdf5::type_of<T>(), H5S_ALL, H5S_ALL, H5P_DEFAULT, values.data()));
+  return values;
+}
 double number_attribute(hid_t object, const char* name);
+// One that set_attribute wrote.
+std::string text_attribute(hid_t object, const char* name);
 
 // Creation properties without timestamps, so that the same data gives the same bytes.
 Handle timeless(hid_t property_class);

@@ -47,16 +47,23 @@ Number number_after(std::string_view label, std::string_view name, Number otherw
   return otherwise;
 }
 
+// The track whose tag follows `label` in the name, or else the run itself.
+RunId track_in(std::string_view name, std::string_view label, RunId run) {
+  const unsigned index = number_after(label, name, 0U) - kFirstTrackTag;
+  return index < kMostTracks && raw(run) <= raw(kLastRunWithTracks) ? track_id(run, index) : run;
+}
+
 }  // namespace
 
-std::string run_folder_name(RunId run) { return fmt::format("r{:04}", raw(run)); }
 std::string open_name(FileKey key) { return stem(key) + ".log"; }
 std::string sealed_name(FileKey key) { return stem(key) + ".sealed"; }
 
 std::string visible_name(FileKey key, Processing processing, std::string_view detector,
                          unsigned segment) {
-  std::string name =
-      exdf_name(key.range, processing, fmt::format("{}{:02}", tag_of(detector), key.part.index));
+  const RunId run = key.range.run;
+  std::string name = exdf_name(
+      key.range, processing,
+      is_track(run) ? track_tag(run) : fmt::format("{}{:02}", tag_of(detector), key.part.index));
   if (segment != 0) name.insert(name.rfind('.'), 1, static_cast<char>('a' + segment));
   return name;
 }
@@ -67,7 +74,12 @@ std::string source_name(std::string_view detector, unsigned module) {
 
 std::string exdf_name(RangeKey range, Processing processing, std::string_view source) {
   return fmt::format("{}-R{:04}-{}{}.h5", processing == Processing::raw ? "RAW" : "CORR",
-                     raw(range.run), source, sequence(range));
+                     run_number(range.run), source, sequence(range));
+}
+
+RunId owner_in(std::string_view name) {
+  const RunId run{number_after<std::uint32_t>("-R", name, 0)};
+  return track_in(name, name.find("-LEDGER") == std::string_view::npos ? "-DA" : "-LEDGER", run);
 }
 
 bool is_exdf_name(std::string_view name) {
@@ -77,6 +89,12 @@ bool is_exdf_name(std::string_view name) {
 std::vector<std::string> possible_names(FileKey key) {
   std::vector<std::string> names{open_name(key), sealed_name(key)};
   if (key.part.kind != Part::Kind::module) return names;
+  if (is_track(key.range.run)) {
+    for (unsigned segment = 0; segment < kMostSegments && key.part.index == 0; ++segment) {
+      names.push_back(visible_name(key, Processing::raw, "", segment));
+    }
+    return names;
+  }
   for (const std::string_view tag : kTags) {
     for (unsigned segment = 0; segment < kMostSegments; ++segment) {
       names.push_back(visible_name(key, Processing::raw, tag, segment));
@@ -87,7 +105,7 @@ std::vector<std::string> possible_names(FileKey key) {
 }
 
 std::optional<RunId> parse_run_folder_name(std::string_view name) {
-  const RunId run{number_after<std::uint32_t>("r", name, 0)};
+  const RunId run = track_in(name, "-DA", RunId{number_after<std::uint32_t>("r", name, 0)});
   if (run_folder_name(run) != name) return std::nullopt;
   return run;
 }

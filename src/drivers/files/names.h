@@ -8,17 +8,18 @@
 #include "base/geometry.h"
 #include "base/shape.h"
 #include "catalog/keys.h"
+#include "catalog/run_folder_name.h"
 
 namespace trainline {
 
 // A file's name says its state, so that one rename changes the state.
 
-std::string run_folder_name(RunId run);  // r0001
-std::string open_name(FileKey key);      // module07-S00002.log
-std::string sealed_name(FileKey key);    // module07-S00002.sealed
+std::string open_name(FileKey key);    // module07-S00002.log
+std::string sealed_name(FileKey key);  // module07-S00002.sealed
 // RAW-R0001-AGIPD07-S00002.h5, or CORR-… unless `processing` is raw. For a module's file. The
 // detector's name decides what stands in the place of AGIPD. If the module's trains of the range
-// are in several segments, the later ones end in S00002b.h5, S00002c.h5 and so on.
+// are in several segments, the later ones end in S00002b.h5, S00002c.h5 and so on. A track's
+// file has its tag in that place: RAW-R0001-DA03-S00002.h5.
 std::string visible_name(FileKey key, Processing processing,
                          std::string_view detector = kDefaultDetectorName, unsigned segment = 0);
 // HLS_DET_AGIPD1M-1/DET/7CH0:xtdf
@@ -28,6 +29,8 @@ std::vector<std::string> possible_names(FileKey key);
 
 // As visible_name, with any source in the place of AGIPD07.
 std::string exdf_name(RangeKey range, Processing processing, std::string_view source);
+// The run or track that a name of those two functions belongs to.
+RunId owner_in(std::string_view name);
 // Whether readers would take a file of this name for part of some run.
 bool is_exdf_name(std::string_view name);
 

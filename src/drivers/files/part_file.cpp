@@ -3,16 +3,18 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "files/subfolders.h"
+
 namespace trainline {
 namespace {
 
 namespace fs = std::filesystem;
 
 DiskFile create_part(const fs::path& path) {
-  fs::create_directories(path.parent_path());
+  make_subfolders(path.parent_path());
   DiskFile file(fs::path(path) += ".part", DiskFile::Mode::create);
   // The lock's last holder may have renamed the file since it was opened here.
-  if (!file.try_lock() || stamp_of(file.path()) != file.stamp()) {
+  if (file.is_locked_by_another() || stamp_of(file.path()) != file.stamp()) {
     throw std::runtime_error("another process is writing " + path.string());
   }
   file.truncate(0);

@@ -2,6 +2,9 @@
 
 #include <netinet/in.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <algorithm>
 
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
@@ -32,6 +35,7 @@ Dialer::Dialer(asio::io_context& context, const Config& config, NodeId self, Nod
       hooks_(std::move(hooks)),
       credentials_(security::credentials_of(config)),
       users_(config),
+      is_guest_(std::ranges::count(config.hall.users, ::geteuid()) != 0),
       expected_hall_(config, peer),
       resolver_(context),
       socket_(context) {
@@ -121,6 +125,9 @@ template <class Step>
 auto Dialer::then(Step step) {
   return [this, step, attempt = attempt_](ErrorCode error, auto... /*size*/) {
     if (attempt != attempt_) return;
+    if (error == asio::error::eof && is_guest_ && !credentials_) {
+      return fail("it hung up. If you were added to hall.users while it ran, restart the hall");
+    }
     if (error) return fail(error.message());
     step();
   };
@@ -152,6 +159,7 @@ void Dialer::greet() {
     if (!objection.empty()) return fail(objection);
   }
   state_ = State::greeting;
+  if (hooks_.on_progress) hooks_.on_progress();
   handshake_.caller = greeting_between(self_, peer_, credentials_.get(), &exchange_key_);
   handshake_.caller.challenge.host = own_host_;
   if (for_messages_) handshake_.caller.hello.lane = Lane::bulk;
@@ -185,6 +193,7 @@ void Dialer::on_challenge() {
     if (handshake_.listener.challenge.hall != credentials_->hall) split_ = objection;
     return;
   }
+  if (hooks_.on_progress) hooks_.on_progress();
   own_proof_ = handshake_.prove(Handshake::End::caller, *credentials_);
   asio::async_write(socket_, asio::buffer(&own_proof_, sizeof(Proof)), then([] {}));
   asio::async_read(socket_, asio::buffer(&their_proof_, sizeof(Proof)),

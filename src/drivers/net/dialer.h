@@ -20,6 +20,7 @@ class Dialer {
   struct Hooks {
     std::function<void(Connections)> on_connected;
     std::function<void(const std::string& cause)> on_failed;
+    std::function<void()> on_progress;
   };
 
   Dialer(asio::io_context& context, const Config& config, NodeId self, NodeId peer, Hooks hooks);
@@ -54,6 +55,7 @@ class Dialer {
   Hooks hooks_;
   std::shared_ptr<const security::Credentials> credentials_;
   security::LocalUsers users_;
+  bool is_guest_;  // Its file names this user in hall.users.
   ExpectedHall expected_hall_;
   Address address_;
   std::optional<asio::ip::address> source_;

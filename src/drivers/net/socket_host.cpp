@@ -139,13 +139,17 @@ class SocketHost::Loop final : public net::Link::Owner {
         on_connected(peer, std::move(connections), 0, security::Rank::node);
       };
       if (options_.on_dial_failed) hooks.on_failed = std::bind_front(options_.on_dial_failed, peer);
+      if (options_.on_dial_progress) {
+        hooks.on_progress = std::bind_front(options_.on_dial_progress, peer);
+      }
       dialers_.try_emplace(peer, context_, config_, self_, peer, std::move(hooks));
     }
   }
 
   void follow_roster() {
-    spdlog::info("the hall now has {} builders, {} storage nodes and {} control nodes",
-                 config_.hall.builders, config_.hall.storage, config_.hall.control);
+    spdlog::log(self_.role == Role::client ? spdlog::level::debug : spdlog::level::info,
+                "the hall now has {} builders, {} storage nodes and {} control nodes",
+                config_.hall.builders, config_.hall.storage, config_.hall.control);
     node_->on_roster();
     std::vector<NodeId> gone;
     for (auto& [peer, dialer] : dialers_) {
@@ -157,6 +161,21 @@ class SocketHost::Loop final : public net::Link::Owner {
       if (peers_.contains(peer)) on_broken(peer, "it has moved, or left the hall");
     }
     add_dialers();
+  }
+
+  // A node that has been dropped goes on as it was, until it is stopped.
+  bool take_news(const RosterNews& news) {
+    const Roster& roster = news.roster;
+    const bool is_old = news.identity == news_identity_ && roster.revision <= news_revision_;
+    const bool is_counted =
+        self_.role == Role::builder || self_.role == Role::storage || self_.role == Role::control;
+    if (!options_.follows_roster || is_old || (is_counted && !roster.members.contains(self_)))
+      return false;
+    news_identity_ = news.identity;
+    news_revision_ = roster.revision;
+    post_roster(config_, roster);
+    bring_forward(next_poll_, {});
+    return true;
   }
 
   [[nodiscard]] bool belongs(NodeId peer) const {
@@ -271,6 +290,8 @@ class SocketHost::Loop final : public net::Link::Owner {
       if (const auto refusal = net::refusal_of(message)) send(from, *refusal, {});
     } else if (std::holds_alternative<StatusRequest>(message)) {
       send(from, StatusReply{status()}, {});
+    } else if (const auto* news = std::get_if<RosterNews>(&message)) {
+      if (take_news(*news)) node_->on_message(from, message, payload);
     } else {
       event_time_ = now();
       node_->on_message(from, message, payload);
@@ -347,6 +368,8 @@ class SocketHost::Loop final : public net::Link::Owner {
   std::map<NodeId, net::Dialer> dialers_;
   std::map<NodeId, Peer> peers_;
   std::deque<std::pair<Message, Bytes>> to_self_;
+  std::uint64_t news_identity_ = 0;  // Of the last roster that was taken.
+  std::uint64_t news_revision_ = 0;
   Instant polled_{};
   Instant trimmed_ = now();
 };

@@ -33,6 +33,10 @@ class SocketHost final : public Host {
     std::function<bool(NodeId peer)> dial;
     // Called on the loop for each dial that fails, with a cause such as "Connection refused".
     std::function<void(NodeId peer, const std::string& cause)> on_dial_failed;
+    // Likewise when the peer's machine has answered one step of a dial, and another follows.
+    std::function<void(NodeId peer)> on_dial_progress;
+    // Whether the roster that control nodes tell replaces that of the configuration.
+    bool follows_roster = true;
   };
 
   // Listens at once, unless `self` is a client, and throws std::runtime_error if it cannot.
@@ -52,11 +56,12 @@ class SocketHost final : public Host {
   void post(std::function<void()> task);
   // For drivers that share the loop.
   boost::asio::io_context& context();
-  // The loop's own copy, which follows a reload (config/roster.h). Give this one to the node.
+  // The loop's own copy, which follows the roster (config/roster.h). Give this one to the node.
   [[nodiscard]] const Config& config() const;
 
   [[nodiscard]] NodeId self() const override;
   Instant now() override;
+  Instant steady() override { return std::chrono::steady_clock::now(); }
   WallTime wall() override;
   std::uint64_t random() override;
   void tick_within(Duration wait) override;

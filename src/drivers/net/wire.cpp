@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "config/addresses.h"
+#include "net/another_release.h"
 #include "protocol/messages.h"
 
 namespace trainline::net {
@@ -11,8 +12,8 @@ namespace {
 std::string objection_to_dialect(const Hello& hello, bool secured) {
   if (!hello.is_trainline()) return "it is not a Trainline node";
   if (hello.version != kProtocolVersion) {
-    return fmt::format("it speaks protocol version {}, and this program speaks {}", hello.version,
-                       kProtocolVersion);
+    return fmt::format("{}: it speaks protocol version {}, and this program speaks {}",
+                       kAnotherRelease, hello.version, kProtocolVersion);
   }
   if (hello.secured() != secured) {
     return secured ? "it has no credentials: its configuration is of a hall on one machine"

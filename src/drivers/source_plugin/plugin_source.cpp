@@ -10,6 +10,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "base/clock_pair.h"
 #include "base/plugin.h"
 #include "source_sdk/source.h"
 
@@ -22,13 +23,17 @@ constexpr Duration kRestAfterFailure = 1s;
 constexpr Duration kWarnFor = 60s;
 constexpr std::size_t kTrainsRemembered = 4;  // As many as may be mixed.
 
+// The first version of the SDK lacks only the last method of Sink.
 Factory load(const DetectorConfig& detector) {
-  try {
-    return plugin_function<sources::Source*(const sources::Setup&)>(detector.plugin,
-                                                                    "trainline_source_plugin_1");
-  } catch (const std::runtime_error& error) {
-    throw std::runtime_error(fmt::format("detector.plugin: {}", error.what()));
+  std::string failure;
+  for (const char* symbol : {"trainline_source_plugin_1", "trainline_source_plugin_2"}) {
+    try {
+      return plugin_function<sources::Source*(const sources::Setup&)>(detector.plugin, symbol);
+    } catch (const std::runtime_error& error) {
+      failure = error.what();
+    }
   }
+  throw std::runtime_error("detector.plugin: " + failure);
 }
 
 sources::Setup setup_of(const DetectorConfig& detector, unsigned module) {
@@ -109,6 +114,17 @@ class PluginSource final : public Source, private sources::Sink {
     intake_->expect_frames(TrainId{train}, frames);
   }
 
+  void describe(std::uint64_t train, std::uint64_t frame_number,
+                std::optional<std::chrono::nanoseconds> timestamp) override {
+    if (timestamp && abs(*timestamp / 2) > Duration::max() / 4) {
+      throw std::out_of_range("it gave a timestamp of over 146 years");
+    }
+    note_arrival(TrainId{train});
+    const Instant arrived = std::ranges::find(begun_, TrainId{train}, &Begun::train)->at;
+    intake_->describe_train(TrainId{train},
+                            {arrived, wall_time_of(arrived), {frame_number, timestamp}});
+  }
+
   void forget_oldest() {
     intake_->forget_train(begun_.front().train);
     begun_.pop_front();
@@ -121,7 +137,7 @@ class PluginSource final : public Source, private sources::Sink {
     if (std::ranges::count(begun_, train, &Begun::train) != 0) return;
     begun_.push_back({train, now});
     if (begun_.size() > kTrainsRemembered) forget_oldest();
-    intake_->time_train(train, std::chrono::system_clock::now());
+    intake_->describe_train(train, {now, wall_time_of(now)});
   }
 
   const Factory factory_;

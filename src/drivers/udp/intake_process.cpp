@@ -35,6 +35,9 @@ constexpr unsigned kMostReads = 4096;  // Between naps.
 constexpr std::size_t kLeastSocketBytes = 4 << 20;
 constexpr std::size_t kMostSocketBytes = 1'000'000'000;
 constexpr std::size_t kSpareTrains = 2;
+// The log cannot grow, so a small one has room for a detector that is faster than configured.
+constexpr std::size_t kSmallLogBytes = 64 << 20;
+constexpr std::size_t kMostSpeedUp = 10;
 
 Instant now() { return std::chrono::steady_clock::now(); }
 
@@ -147,12 +150,14 @@ IntakeSettings IntakeSettings::of(const Config& config, unsigned module) {
   const NodeId node = frontend_node(module);
   const std::size_t burst = std::size_t{jungfrau::packets_per_frame(detector.shape)} *
                             detector.shape.frames * jungfrau::kPacketBytes;
+  const std::size_t usual = burst * (detector.slots() + kSpareTrains);
+  const std::size_t logged = std::clamp(kSmallLogBytes, usual, usual * kMostSpeedUp);
   // Two bursts, so that the intake may go without a core for longer than a train's period.
   IntakeSettings settings{config.node_dir(node),
                           udp.host.empty() ? listen_host(config, node) : udp.host,
                           {static_cast<std::uint16_t>(udp.port_of(module, 0))},
                           std::clamp(2 * burst / udp.ports(), kLeastSocketBytes, kMostSocketBytes),
-                          PacketLog::size_for(burst * (detector.slots() + kSpareTrains))};
+                          PacketLog::size_for(logged)};
   if (udp.second_port != 0) settings.ports.push_back(udp.port_of(module, 1));
   return settings;
 }

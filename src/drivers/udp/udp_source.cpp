@@ -9,6 +9,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/clock_pair.h"
 #include "base/process.h"
 #include "sources/packet_sorter.h"
 #include "udp/intake_process.h"
@@ -82,11 +83,6 @@ class UdpSource final : public Source {
     const std::scoped_lock lock(mutex_);
     SourceFigures figures{.numbers = {{"intake_cpu_s", to_seconds(intake_cpu_)}},
                           .complaint = if_absent_.cause};
-    if (guesses_ids_) {
-      figures.warnings.emplace_back(
-          "the detector sends no train IDs, so trains are numbered by its frame numbers (if it has "
-          "no timing feed, set detector.udp_train_id = \"frame_number\")");
-    }
     for (const Counter& counter : kCounters) {
       figures.numbers[counter.name] = static_cast<double>(counts_.*counter.count);
     }
@@ -216,10 +212,9 @@ class UdpSource final : public Source {
 
   void deliver(const PacketSorter::Train& train) {
     intake_->begin_train(train.id);
-    intake_->time_train(train.id, std::chrono::system_clock::now() - (now() - train.began));
-    if (train.lost_before) intake_->count_lost_before(train.id, *train.lost_before);
-    if (train.count) intake_->count_train(train.id, *train.count);
-    has_delivered_ = true;
+    Sighting sighting = train.sighting;
+    sighting.arrived_by_wall = wall_time_of(sighting.arrived);
+    intake_->describe_train(train.id, sighting);
     if (train.fault) return intake_->fail_train(train.id, *train.fault);
     frames_ = train.frames.size();
     intake_->expect_frames(train.id, frames_);
@@ -260,8 +255,6 @@ class UdpSource final : public Source {
     ReadoutFault fault = why_nothing_comes();
     const std::scoped_lock lock(mutex_);
     if_absent_ = std::move(fault);
-    guesses_ids_ = has_delivered_ && sorter_.counts_frames() &&
-                   detector_.udp.train_id != UdpConfig::TrainIdType::frame_number;
     for (const Counter& counter : kCounters) {
       if (counter.warning != nullptr && sorter_.counts().*counter.count != counts_.*counter.count) {
         warned_[counter.warning] = now();
@@ -289,14 +282,12 @@ class UdpSource final : public Source {
   std::optional<std::uint32_t> drops_;
   PacketSorter sorter_;
   Instant heard_ = now();
-  bool has_delivered_ = false;
   unsigned frames_ = detector_.shape.frames;  // Of the last whole train.
 
   std::atomic<bool> has_backlog_ = true;
   std::mutex mutex_;  // Guards this group.
   std::vector<PacketSorter::Run> runs_;
   ReadoutFault if_absent_;
-  bool guesses_ids_ = false;
   PacketCounts counts_;
   Duration intake_cpu_{};
   std::map<std::string, Instant> warned_;

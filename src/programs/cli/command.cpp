@@ -99,7 +99,8 @@ std::string default_config_file() {
 }
 
 const Config& Invocation::config() const {
-  if (!config_) config_ = load_config(config_file);
+  if (!config_)
+    config_ = load_config_text(config_file, text_file.empty() ? config_file : text_file);
   return *config_;
 }
 
@@ -141,6 +142,12 @@ CLI::App& Commands::add(const std::string& name, const std::string& help, Handle
           "The hall's configuration")
       ->type_name("FILE")
       ->default_str(default_config_file());
+  if (name == "console" || name == "archive serve") {
+    command
+        ->add_option_function<std::string>(
+            "--config-text", [this](const std::string& file) { invocation_.text_file = file; })
+        ->group("");
+  }
   command->add_flag("--json", invocation_.json, "Print JSON, for scripts");
   handlers_[command] = std::move(handler);
   return *command;

@@ -23,6 +23,7 @@ std::string default_config_file();
 class Invocation {
  public:
   std::filesystem::path config_file = default_config_file();
+  std::filesystem::path text_file;  // See load_config_text.
   bool json = false;
 
   const Config& config() const;  // Loaded at first use.

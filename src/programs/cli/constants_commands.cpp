@@ -6,7 +6,7 @@
 #include "cli/constants_text.h"
 #include "cli/terminal.h"
 #include "client/client.h"
-#include "files/import_file.h"
+#include "files/import/import_file.h"
 
 namespace trainline::cli {
 namespace {

@@ -6,7 +6,7 @@
 #include <array>
 #include <nlohmann/json.hpp>
 
-#include "client/run_facts.h"
+#include "client/runs/run_facts.h"
 
 namespace trainline::cli {
 namespace {
@@ -31,7 +31,8 @@ Json part_json(const ConstantsPart& part, ModuleSet modules) {
           {"modules", modules.members()},
           {"run", is_nominal(part) ? Json() : Json(raw(part.run))},
           {"file", part.file.empty() ? Json() : Json(part.file)},
-          {"unit", part.kind == Kind::gains ? Json(kUnitNames.at(raw(part.unit))) : Json()}};
+          {"unit", part.kind == Kind::gains ? Json(kUnitNames.at(raw(part.unit))) : Json()},
+          {"exposure_us", part.exposure == 0 ? Json() : Json(part.exposure / kExposureStepsPerUs)}};
 }
 
 std::string cells_text(const ConstantsPart& part) {
@@ -43,10 +44,11 @@ std::string cells_text(const ConstantsPart& part) {
 std::string origin_text(const ConstantsPart& part) {
   if (is_nominal(part)) return "nominal values";
   return fmt::format(
-      "{}{}",
+      "{}{}{}",
       part.file.empty() ? fmt::format("dark run {}", raw(part.run))
                         : fmt::format("{} (run {})", part.file, raw(part.run)),
-      part.kind == Kind::gains ? fmt::format(", in {}", kUnitNames.at(raw(part.unit))) : "");
+      part.kind == Kind::gains ? fmt::format(", in {}", kUnitNames.at(raw(part.unit))) : "",
+      part.exposure == 0 ? "" : fmt::format(", for {} us", part.exposure / kExposureStepsPerUs));
 }
 
 }  // namespace

@@ -10,8 +10,8 @@
 #include "cli/deferred_signals.h"
 #include "cli/terminal.h"
 #include "client/client.h"
-#include "client/run_facts.h"
-#include "files/manifest.h"
+#include "client/runs/run_facts.h"
+#include "files/folders/manifest.h"
 
 namespace trainline::cli {
 namespace {
@@ -59,6 +59,9 @@ std::string fetch_text(RunId run, const fs::path& folder, const FetchReport& rep
       fmt::format("Fetched run {}: {}, {} in {}, all checked, in {}\n", raw(run),
                   count_text(report.trains, "train"), bytes_text(static_cast<double>(report.bytes)),
                   count_text(report.files.size(), "file"), folder.string());
+  for (const auto& [name, trains] : report.sources) {
+    text += fmt::format("{} has {}.\n", name, count_text(trains, "train"));
+  }
   if (report.offsets) text += fmt::format("The offsets are in {}\n", report.offsets->string());
   if (!report.crystallography.empty()) {
     text += fmt::format("For DIALS and CrystFEL, there are {} and {}\n",
@@ -81,6 +84,7 @@ Exit fetch(const Invocation& invocation, RunId run, const fs::path& folder,
                      {"offsets", report.offsets ? nlohmann::json(*report.offsets) : nullptr},
                      {"crystallography", report.crystallography},
                      {"trains", report.trains},
+                     {"sources", report.sources},
                      {"bytes", report.bytes},
                      {"kept_trains", report.kept_trains},
                      {"rebuilt_trains", report.rebuilt_trains},
@@ -99,15 +103,9 @@ std::string verify_text(RunId run, const VerifyReport& report) {
   std::string text;
   for (const std::string& problem : report.problems) text += problem + "\n";
   text += silence_text(report.silent);
-  if (const std::uint64_t freed = report.freed_trains - report.vanished_trains; freed != 0) {
+  if (report.freed_trains != 0) {
     text += fmt::format("The hall has freed {}, which only the archive has.\n",
-                        count_text(freed, "train"));
-  }
-  if (report.vanished_trains != 0) {
-    text += fmt::format(
-        "No storage node has the frames of {}, so the run depends on the archive. The nodes' files "
-        "were removed, or the catalog was put back to before a freeing.\n",
-        count_text(report.vanished_trains, "train"));
+                        count_text(report.freed_trains, "train"));
   }
   if (!report.problems.empty()) {
     return text + fmt::format("Run {} has {}. Of {}: {} unreadable, {} without redundancy.\n",
@@ -118,10 +116,9 @@ std::string verify_text(RunId run, const VerifyReport& report) {
   return text + fmt::format("Run {} is intact: {}, {} read and checked. {}\n", raw(run),
                             count_text(report.trains, "saved train"),
                             bytes_text(static_cast<double>(report.bytes)),
-                            report.survives_machine
-                                ? "It survives the loss of any one storage machine."
-                            : report.redundancy ? "It survives the loss of any one storage node."
-                                                : "It was recorded with no redundancy.");
+                            report.redundancy
+                                ? fmt::format("It survives the loss of {}.", report.survives.text())
+                                : "It was recorded with no redundancy.");
 }
 
 Exit verify(const Invocation& invocation, RunId run) {
@@ -129,15 +126,17 @@ Exit verify(const Invocation& invocation, RunId run) {
   const VerifyReport report = Client(invocation.config(), bar.watcher()).verify(run);
   bar.clear();
   if (invocation.json) {
-    print_json_line({{"run", raw(run)},
-                     {"ok", report.problems.empty()},
-                     {"trains", report.trains},
-                     {"bytes", report.bytes},
-                     {"freed_trains", report.freed_trains},
-                     {"unreadable_trains", report.unreadable_trains},
-                     {"unprotected_trains", report.unprotected_trains},
-                     {"silent", names_of(report.silent)},
-                     {"problems", report.problems}});
+    print_json_line(
+        {{"run", raw(run)},
+         {"ok", report.problems.empty()},
+         {"trains", report.trains},
+         {"bytes", report.bytes},
+         {"freed_trains", report.freed_trains},
+         {"unreadable_trains", report.unreadable_trains},
+         {"unprotected_trains", report.unprotected_trains},
+         {"survives", {{"any", report.survives.any}, {"of", domain_name(report.survives.of)}}},
+         {"silent", names_of(report.silent)},
+         {"problems", report.problems}});
   } else {
     print_now(verify_text(run, report));
   }

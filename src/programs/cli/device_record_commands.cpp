@@ -8,7 +8,7 @@
 #include "cli/device_frame.h"
 #include "cli/replace_file.h"
 #include "cli/terminal.h"
-#include "client/timing.h"
+#include "client/runs/timing.h"
 #include "device_client/restore.h"
 #include "device_protocol/values.h"
 
@@ -57,31 +57,20 @@ json row(const Difference& difference) {
           {"moves", difference.moves}};
 }
 
-// So that an outage does not cost the file the values that it is kept for.
-devices::SavedSettings with_earlier_values(const devices::Snapshot& snapshot,
-                                           const std::string& path) {
-  devices::SavedSettings saved = snapshot.saved;
-  if (snapshot.left_out.empty() || !std::filesystem::is_regular_file(path) ||
-      std::filesystem::is_empty(path)) {
-    return saved;
-  }
+devices::SavedSettings earlier_settings(const std::string& path) {
+  if (!std::filesystem::is_regular_file(path) || std::filesystem::is_empty(path)) return {};
   const std::string text = text_of(path);
-  devices::SavedSettings earlier;
   try {
-    earlier = devices::parse_settings(text);
+    return devices::parse_settings(text);
   } catch (const devices::Error&) {
-    return saved;  // Nothing could be restored from it.
+    return {};  // Nothing could be restored from it.
   }
-  for (const auto& [device, property] : snapshot.left_out) {
-    const devices::Value& value = earlier[device][property];
-    if (value != devices::Value{} && devices::is_finite(value)) saved[device][property] = value;
-  }
-  return saved;
 }
 
 Exit save(const Invocation& invocation, Client& client, const Settings& settings) {
-  const devices::Snapshot snapshot = save_settings(client, settings.patterns);
-  const devices::SavedSettings saved = with_earlier_values(snapshot, settings.file);
+  devices::Snapshot snapshot = save_settings(client, settings.patterns);
+  if (!snapshot.left_out.empty()) fill_in(client, snapshot, earlier_settings(settings.file));
+  const devices::SavedSettings& saved = snapshot.saved;
   replace_file(settings.file, devices::format_settings(saved));
   if (invocation.json) {
     print_json({{"devices", saved.size()}, {"unknown", snapshot.left_out}});
@@ -168,9 +157,11 @@ std::string on_one_line(const std::string& text) {
 }
 
 Exit history(const Invocation& invocation, Client& client, const Lookup& lookup) {
-  const Beat beat = lookup.trains.empty()
-                        ? current_beat(invocation.config())
-                        : beat_of_train(invocation.config(), TrainId{lookup.trains.front()});
+  const Beat beat =
+      lookup.trains.empty()
+          ? beat_at(invocation.config(),
+                    std::min<WallTime>(plan(lookup, {}).from, std::chrono::system_clock::now()))
+          : beat_of_train(invocation.config(), TrainId{lookup.trains.front()});
   const devices::History found = client.whole_history(plan(lookup, beat));
   const auto print = [&](WallTime time, json fields, const std::string& text) {
     const auto train = raw(beat.train_at(time));

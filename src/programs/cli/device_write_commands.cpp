@@ -30,7 +30,9 @@ Exit conclude(const Invocation& invocation, const Order& order, const Outcome& o
     fmt::print("Applied, and underway.\n");
   }
   const Exit code = exit_of_end(outcome);
-  if (code == Exit::done) return code;
+  if (code == Exit::done) {
+    return outcome.cause.empty() ? code : complain(code, "applied, but " + outcome.cause);
+  }
   return complain(code,
                   applied ? "applied, but not seen to finish: " + outcome.cause : outcome.cause);
 }

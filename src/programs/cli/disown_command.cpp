@@ -3,9 +3,9 @@
 
 #include "cli/command.h"
 #include "cli/terminal.h"
-#include "client/status.h"
+#include "client/nodes/status.h"
 #include "device_bus/bus.h"
-#include "device_server/claim_keeper.h"
+#include "device_server/ownership/claim_keeper.h"
 #include "security/credentials.h"
 
 namespace trainline::cli {

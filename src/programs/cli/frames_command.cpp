@@ -8,6 +8,7 @@
 
 #include "cli/command.h"
 #include "input/open_frames.h"
+#include "sources/crystals.h"
 #include "sources/synthetic.h"
 
 namespace trainline::cli {
@@ -28,7 +29,11 @@ Exit print_hits(const DetectorConfig& detector, const FramesOptions& options) {
     const TrainId train{options.first_train + i};
     std::vector<unsigned> hits;
     for (unsigned position = 0; position < detector.shape.frames && !options.dark; ++position) {
-      if (is_synthetic_hit(detector.seed, train, position)) hits.push_back(position);
+      if (detector.scene == DetectorConfig::Scene::crystals
+              ? meets_crystal({detector.seed, train, position})
+              : is_synthetic_hit(detector.seed, train, position)) {
+        hits.push_back(position);
+      }
     }
     fmt::print("{}\n", nlohmann::json{{"train_id", raw(train)}, {"hits", hits}}.dump());
   }

@@ -7,7 +7,7 @@
 #include "cli/other_hall.h"
 #include "cli/terminal.h"
 #include "client/error.h"
-#include "client/membership.h"
+#include "client/nodes/membership.h"
 #include "config/addresses.h"
 #include "launch/boot.h"
 #include "launch/down.h"

@@ -5,24 +5,32 @@
 
 #include <iterator>
 #include <memory>
+#include <optional>
+#include <utility>
 
+#include "catalog/damage.h"
+#include "catalog/trigger_time.h"
 #include "cli/client_command.h"
 #include "cli/run_text.h"
 #include "cli/terminal.h"
 #include "client/client.h"
-#include "client/run_facts.h"
+#include "client/nodes/survival.h"
+#include "client/runs/run_facts.h"
+#include "client/runs/source_ledger.h"
 
 namespace trainline::cli {
 namespace {
 
 ModuleSet missing_modules(const RunSettings& settings, const Verdict& verdict) {
-  return ModuleSet::first(settings.shape.modules) - verdict.present();
+  return ModuleSet::first(settings.shape.modules) - verdict.good();
 }
 
 // A shift has 432,000 rows, so these go straight into one buffer.
 class RowPrinter {
  public:
-  explicit RowPrinter(bool json) : json_(json) {}
+  // With the run, rows also say what storage has lost of them since.
+  RowPrinter(bool json, std::optional<Run> run, std::vector<SourceLedger> sources)
+      : json_(json), run_(std::move(run)), sources_(std::move(sources)) {}
 
   void print(const RunSettings& settings, std::span<const Verdict> verdicts) {
     text_.clear();
@@ -44,8 +52,12 @@ class RowPrinter {
 
   fmt::appender out() { return fmt::appender(text_); }
 
+  [[nodiscard]] ModuleSet destroyed_of(const Verdict& verdict) const {
+    return run_ ? destroyed_modules(*run_, verdict.train) : ModuleSet{};
+  }
+
   void add_json(const RunSettings& settings, const Verdict& verdict) {
-    const std::int64_t triggered = settings.beat.trigger_of(verdict.train).time_since_epoch() / 1us;
+    const std::int64_t triggered = trigger_time(settings, verdict).time_since_epoch() / 1us;
     const std::int64_t decided = verdict.decided_at.time_since_epoch() / 1us;
     constexpr std::int64_t kSecond = 1'000'000;
     fmt::format_to(
@@ -53,11 +65,35 @@ class RowPrinter {
         FMT_COMPILE(R"({{"train_id":{},"outcome":"{}","missing_modules":[{}],"reason":{},)"
                     R"("frames":{},"triggered_at":{}.{:06},"decided_at":{}.{:06},"bytes":{}{}}})"
                     "\n"),
-        raw(verdict.train), outcome_name(verdict.outcome),
+        raw(verdict.train), outcome_name(verdict),
         fmt::to_string(fmt::join(missing_modules(settings, verdict).members(), ",")),
         reason_json(verdict), verdict.saved() ? verdict.frames : 0, triggered / kSecond,
         triggered % kSecond, decided / kSecond, decided % kSecond, stored_bytes(verdict),
-        lost_packets_json(verdict));
+        lost_packets_json(verdict) + trigger_json(verdict) + destroyed_json(destroyed_of(verdict)) +
+            nodes_json("more_on", verdict.more_on) +
+            nodes_json("maybe_more_on", verdict.maybe_more_on) + sources_json(verdict.train));
+  }
+
+  [[nodiscard]] std::string sources_json(TrainId train) const {
+    if (sources_.empty()) return {};
+    nlohmann::ordered_json all;
+    for (const SourceLedger& ledger : sources_) {
+      const auto [outcome, reason] = ledger.row(train);
+      all[ledger.source.name] = {{"outcome", outcome}, {"reason", nullptr}};
+      if (!reason.empty()) all[ledger.source.name]["reason"] = reason;
+    }
+    return R"(,"sources":)" + all.dump();
+  }
+
+  static std::string destroyed_json(ModuleSet modules) {
+    if (modules.empty()) return {};
+    return fmt::format(R"(,"destroyed_modules":[{}])", fmt::join(modules.members(), ","));
+  }
+
+  static std::string trigger_json(const Verdict& verdict) {
+    if (verdict.time_quality == TimeQuality::scheduled) return {};
+    return fmt::format(R"(,"time_quality":"{}","out_of_step":[{}])", name_of(verdict.time_quality),
+                       fmt::join((verdict.present() - verdict.good()).members(), ","));
   }
 
   static std::string lost_packets_json(const Verdict& verdict) {
@@ -65,6 +101,13 @@ class RowPrinter {
     nlohmann::json counts;
     for (const auto& [module, count] : verdict.lost_packets) counts[std::to_string(module)] = count;
     return R"(,"lost_packets":)" + counts.dump();
+  }
+
+  static std::string nodes_json(std::string_view key, StorageSet nodes) {
+    if (nodes.empty()) return {};
+    nlohmann::json names;
+    for (const unsigned node : nodes.members()) names.push_back(node_name(storage_node(node)));
+    return fmt::format(R"(,"{}":{})", key, names.dump());
   }
 
   std::string_view reason_json(const Verdict& verdict) {
@@ -78,7 +121,7 @@ class RowPrinter {
   }
 
   void add_text(const RunSettings& settings, const Verdict& verdict) {
-    const WallTime triggered = settings.beat.trigger_of(verdict.train);
+    const WallTime triggered = trigger_time(settings, verdict);
     if (const WallTime second = std::chrono::floor<std::chrono::seconds>(triggered);
         second != second_) {
       second_ = second;
@@ -94,13 +137,28 @@ class RowPrinter {
     for (const auto& [module, count] : verdict.lost_packets) {
       note += fmt::format("; module {} lost {} packet{}", module, count, count == 1 ? "" : "s");
     }
+    if (!verdict.more_on.empty()) note += "; more of it is on " + storage_names(verdict.more_on);
+    if (!verdict.maybe_more_on.empty()) {
+      note += "; more may be on " + storage_names(verdict.maybe_more_on);
+    }
+    if (const ModuleSet destroyed = destroyed_of(verdict); !destroyed.empty()) {
+      note += fmt::format("{}storage has lost module{} {}", note.empty() ? "  " : "; ",
+                          destroyed.size() == 1 ? "" : "s", index_list(destroyed));
+    }
+    for (const SourceLedger& ledger : sources_) {
+      const std::string_view reason = ledger.row(verdict.train).reason;
+      if (reason.empty()) continue;
+      note += fmt::format("{}lacks {}: {}", note.empty() ? "  " : "; ", ledger.source.name, reason);
+    }
     fmt::format_to(out(), kRow, raw(verdict.train),
                    fmt::format("{}.{:03}", second_text_, (triggered - second_) / 1ms),
-                   outcome_name(verdict.outcome), verdict.saved() ? verdict.frames : 0,
+                   outcome_name(verdict), verdict.saved() ? verdict.frames : 0,
                    fmt::format("{:+.3f} s", to_seconds(verdict.decided_at - triggered)), note);
   }
 
   bool json_;
+  std::optional<Run> run_;
+  std::vector<SourceLedger> sources_;
   bool headed_ = false;
   fmt::memory_buffer text_;
   std::pair<Reason, std::string> reason_;  // The last one printed, with its detail.
@@ -111,11 +169,17 @@ class RowPrinter {
 
 Exit ledger(const Invocation& invocation, RunId run, bool follow) {
   ProgressBar bar;
-  RowPrinter printer(invocation.json);
-  Client(invocation.config(), bar.watcher())
-      .ledger(run, follow, [&](const RunSettings& settings, std::span<const Verdict> verdicts) {
-        printer.print(settings, verdicts);
-      });
+  const Client client(invocation.config(), bar.watcher());
+  std::optional<Run> known = follow ? std::nullopt : std::optional(client.summary(run).run);
+  std::vector<SourceLedger> sources;
+  if (known && known->settings.tracks != 0) sources = client.source_ledgers(run);
+  RowPrinter printer(invocation.json, std::move(known), std::move(sources));
+  client.ledger(run, follow, [&](const RunSettings& settings, std::span<const Verdict> verdicts) {
+    printer.print(settings, verdicts);
+  });
+  if (invocation.json || follow) return Exit::done;
+  if (const std::string text = survival_of_run(invocation.config(), run); !text.empty())
+    print_now(text + "\n");
   return Exit::done;
 }
 

@@ -4,9 +4,9 @@
 
 #include "cli/client_command.h"
 #include "cli/replace_file.h"
-#include "client/run_facts.h"
-#include "client/status.h"
-#include "client/tuning_json.h"
+#include "client/nodes/status.h"
+#include "client/runs/run_facts.h"
+#include "client/runs/tuning_json.h"
 #include "live/live_feed.h"
 #include "net/socket_host.h"
 
@@ -33,6 +33,15 @@ nlohmann::ordered_json train_json(const LiveTrain& train) {
   if (train.result) {
     object.update(result_json(*train.result, train.tuning));
     object.update({{"lit", train.lit}, {"hit_frames", train.hits}});
+    for (unsigned at = 0; at < train.lit.size(); ++at) {
+      if (!train.result->by_frame.is_measured(at)) object["lit"][at] = nullptr;
+    }
+    const FrameResults& frames = train.result->by_frame;
+    for (unsigned at = 0; at < frames.spots.size(); ++at) {
+      object["spots"][at] = nullptr;
+      if (frames.is_judged(at)) object["spots"][at] = frames.spots[at];
+    }
+    for (const FrameReason reason : frames.reasons) object["reasons"].push_back(name_of(reason));
   }
   return object;
 }
@@ -44,6 +53,10 @@ void print_text(const LiveTrain& train) {
   if (!train.result)
     return fmt::print("{}  no results: hits are found only after a dark run\n", text);
   const TrainResult& result = *train.result;
+  if (!result.is_measured()) {
+    return fmt::print(
+        "{}  no results: no constants fit its frames; see `trainline constants show`\n", text);
+  }
   text += fmt::format("  {:3} of {} frames are hits ({:5.1f}%)  {:9.1f} photons a frame",
                       result.hits, result.frames, 100 * result.hit_rate(), result.intensity);
   for (std::size_t i = 0; i < std::min(result.regions.size(), train.tuning.regions.size()); ++i) {

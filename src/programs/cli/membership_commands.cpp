@@ -1,10 +1,13 @@
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "cli/client_command.h"
 #include "cli/terminal.h"
-#include "client/membership.h"
+#include "client/error.h"
+#include "client/nodes/duty_control.h"
+#include "client/nodes/membership.h"
 #include "launch/node.h"
 
 namespace trainline::cli {
@@ -26,7 +29,16 @@ Exit reload(const Invocation& invocation) {
     print_now(fmt::format("Reloaded {}; {} not running.\n",
                           count_text(report.reloaded.size(), "node"), report.down.size()));
   }
-  return report.failures.empty() ? Exit::done : Exit::failed;
+  if (!report.failures.empty()) return Exit::failed;
+  // Fewer control nodes cannot have changed the roster.
+  const auto controls = std::ranges::count(report.reloaded, Role::control, &NodeId::role);
+  if (2 * controls <= invocation.config().hall.control) return Exit::done;
+  try {
+    await_copies(invocation.config());
+  } catch (const ClientError& error) {  // It is no refusal, since the nodes have reloaded.
+    throw ClientError(ClientError::Kind::unknown, error.what());
+  }
+  return Exit::done;
 }
 
 Exit drain(const Invocation& invocation, const DrainArguments& arguments) {

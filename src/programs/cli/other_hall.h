@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "client/status.h"
+#include "client/nodes/status.h"
 
 namespace trainline::cli {
 

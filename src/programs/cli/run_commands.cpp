@@ -10,9 +10,9 @@
 #include "cli/run_text.h"
 #include "cli/terminal.h"
 #include "client/client.h"
-#include "client/other_copy.h"
-#include "client/run_control.h"
-#include "client/run_facts.h"
+#include "client/fetch/other_copy.h"
+#include "client/runs/run_control.h"
+#include "client/runs/run_facts.h"
 
 namespace trainline::cli {
 namespace {
@@ -74,10 +74,10 @@ Exit stop(const Invocation& invocation) {
 
 Exit list(const Invocation& invocation, const SomeLabels& wanted) {
   ProgressBar bar;
-  std::vector<Run> runs = Client(invocation.config(), bar.watcher()).runs();
-  std::erase_if(runs, [&](const Run& run) { return !wanted.match(run.settings.labels); });
+  std::vector<RunSummary> runs = Client(invocation.config(), bar.watcher()).runs_with_tracks();
+  std::erase_if(runs, [&](const RunSummary& it) { return !wanted.match(it.run.settings.labels); });
   if (invocation.json) {
-    for (const Run& run : runs) print_json_line(run_json(run));
+    for (const RunSummary& it : runs) print_json_line(run_json(it.run, it.tracks));
   } else {
     print_now(runs.empty() && !wanted.empty() ? "No run has such labels.\n" : run_table(runs));
   }
@@ -96,12 +96,8 @@ Exit edit(const Invocation& invocation, RunId id, const SomeLabels& labels) {
 }
 
 bool user_confirms(const RunSummary& summary, const std::string& archived) {
-  fmt::print(stderr, "{}{} Delete run {} from every storage node, for good? [y/N] ",
-             summary_text(summary), archived, raw(summary.run.id));
-  std::string answer;
-  std::getline(std::cin, answer);
-  answer = CLI::detail::to_lower(CLI::detail::trim_copy(answer));
-  return answer == "y" || answer == "yes";
+  return user_agrees(fmt::format("{}{} Delete run {} from every storage node, for good?",
+                                 summary_text(summary), archived, raw(summary.run.id)));
 }
 
 Exit remove(const Invocation& invocation, RunId run, bool yes) {
@@ -110,16 +106,18 @@ Exit remove(const Invocation& invocation, RunId run, bool yes) {
   std::optional<OtherCopy> shown;
   if (!yes) {
     require_deletable(summary.run);
+    std::ranges::for_each(summary.tracks, require_deletable);
     if (isatty(STDIN_FILENO) == 0) {
       return complain(Exit::usage, "there is no terminal to ask on; add --yes to delete the run");
     }
-    shown = find_other_copy(summary.run);
+    shown = find_other_copy(summary.run, summary.tracks);
     if (!user_confirms(summary, shown->text)) return complain(Exit::failed, "nothing was deleted");
   }
   // The question may have waited for hours.
-  const OtherCopy copy = shown && !shown->is_proved
-                             ? *shown
-                             : find_other_copy(shown ? client.summary(run).run : summary.run);
+  const OtherCopy copy =
+      shown && !shown->is_proved
+          ? *shown
+          : find_other_copy(shown ? client.summary(run).run : summary.run, summary.tracks);
   if (shown && shown->is_proved && !copy.is_proved) {
     return complain(Exit::failed, "nothing was deleted. " + copy.text);
   }
@@ -193,8 +191,12 @@ void add_start(Commands& commands) {
   add_choice(command, "--processing", "What to store (default: offset, or raw with no dark run)",
              {Processing::raw, Processing::offset, Processing::photons}, processing_name,
              request.processing);
-  add_choice(command, "--keep", "Which frames to store (default: all)", {Keep::all, Keep::hits},
-             keep_name, request.keep);
+  add_choice(command, "--keep", "Which frames to store (default: all)",
+             {Keep::all, Keep::hits, Keep::spots}, keep_name, request.keep);
+  command
+      .add_option("--also-keep", request.also_keep,
+                  "Keep this share of all frames, whatever they hold (default: 1 with spots)")
+      ->type_name("PERCENT");
   add_pulse_list(
       command, "--pulses",
       "The IDs of the pulses that each train has, such as 0-124/4 (default: full trains)",
@@ -202,6 +204,17 @@ void add_start(Commands& commands) {
   add_pulse_list(command, "--cells",
                  "The memory cell of each pulse (default: the detector's own, or the first ones)",
                  request.pulses.cells);
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--sources",
+          [&request](const std::vector<std::string>& names) {
+            request.sources = names;
+            if (names == std::vector<std::string>{"none"}) request.sources->clear();
+          },
+          "Record only these of the [[sources]], or none (default: all; none in a dark run)")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->type_name("LIST");
   add_labels(command, request.labels, "Label it with this", "Label it with this comment");
   command.add_flag("--wait", options->wait, "Then wait for the run, as `run wait` does");
 }

@@ -11,8 +11,10 @@
 #include "catalog/exports.h"
 #include "cli/constants_text.h"
 #include "cli/terminal.h"
-#include "client/run_facts.h"
-#include "client/tuning_json.h"
+#include "client/runs/damage_report.h"
+#include "client/runs/run_facts.h"
+#include "client/runs/tuning_json.h"
+#include "client/runs/whole_run.h"
 
 namespace trainline::cli {
 namespace {
@@ -23,8 +25,6 @@ std::string end_label(const Run& run) {
 }
 
 using Json = nlohmann::ordered_json;
-
-RunState state_now(const Run& run) { return state_of(run, std::chrono::system_clock::now()); }
 
 WallTime first_trigger(const Run& run) { return run.settings.beat.trigger_of(run.first); }
 
@@ -44,6 +44,10 @@ std::string processing_text(const RunSettings& settings) {
     text += fmt::format(", from dark run {}", raw(settings.dark_run));
   }
   if (settings.keep == Keep::hits) text += ", hits only";
+  if (settings.keep == Keep::spots) text += ", frames with spots";
+  if (settings.audited_per_million != 0) {
+    text += fmt::format(", and {:g}% of all", settings.audited_percent());
+  }
   if (!settings.pulses.empty()) text += ", " + count_text(settings.pulses.size(), "pulse");
   return text;
 }
@@ -92,6 +96,13 @@ std::vector<std::string> hit_lines(const Run& run) {
       fmt::format("{} of {} frames ({:.1f}%)", harvest.hits, harvest.frames,
                   100 * static_cast<double>(harvest.hits) / static_cast<double>(harvest.frames))};
   for (const Tuning& tuning : tunings_used(run)) {
+    if (const SpotTuning& spots = tuning.spots; run.settings.keep == Keep::spots) {
+      lines.push_back(
+          fmt::format("from train {}: {} of {}, at sigma {:g} and dispersion {:g}",
+                      raw(std::max(tuning.from, run.first)), count_text(spots.min_spots, "spot"),
+                      count_text(spots.min_pixels, "pixel"), spots.sigma, spots.dispersion));
+      continue;
+    }
     lines.push_back(fmt::format("from train {}: over {:g}% of pixels above {:g} photons",
                                 raw(std::max(tuning.from, run.first)), tuning.hit_percent,
                                 tuning.lit_photons));
@@ -111,10 +122,24 @@ std::vector<std::string> unknown_values(const Run& run) {
        {std::pair(harvest.clipped - harvest.uncalibrated - harvest.invalid,
                   "reached the detector's ceiling or did not fit 16 bits"),
         {harvest.uncalibrated,
-         "had no constants for their gain mode, stage or cell; see `trainline constants show`"},
+         "had no constants for their gain mode, stage, cell or exposure time; see `trainline "
+         "constants show`"},
         {harvest.invalid, "came from the detector as invalid words"}}) {
     if (count != 0)
       lines.push_back(fmt::format("{} {}. {}", count_text(count, "value"), cause, fate));
+  }
+  if (harvest.clipped_for_stages != 0) {
+    lines.push_back(
+        fmt::format("Stages got {} cut to 32767 ADU, so their results may understate those. The "
+                    "stored frames are not affected.",
+                    count_text(harvest.clipped_for_stages, "value")));
+  }
+  if (harvest.doubtful_chips != 0) {
+    lines.push_back(
+        fmt::format("The common mode of {} could not be told from light, and may be left in their "
+                    "{}; results.frames.doubtfulChips names the frames.",
+                    count_text(harvest.doubtful_chips, "bright or noisy chip"),
+                    run.settings.processing == Processing::photons ? "counts" : "results"));
   }
   return lines;
 }
@@ -122,6 +147,7 @@ std::vector<std::string> unknown_values(const Run& run) {
 std::vector<std::string> warnings(const RunSummary& summary) {
   const Run& run = summary.run;
   std::vector<std::string> lines;
+  if (std::string damage = damage_warning(run); !damage.empty()) lines.push_back(std::move(damage));
   if (const auto why = text_of(run.end_cause).sentence; !why.empty()) lines.emplace_back(why);
   if (run.settings.dark && run.finished() && !run.has_constants()) {
     if (run.settings.imported) {
@@ -152,7 +178,7 @@ std::vector<std::string> warnings(const RunSummary& summary) {
   if (const std::uint64_t partial = run.tally.partial; partial != 0 && run.harvest.frames != 0) {
     lines.push_back(fmt::format(
         "The hits and intensities of {} are of fewer modules.{}", count_text(partial, "train"),
-        run.settings.keep == Keep::hits ? " Every frame that might be a hit was kept." : ""));
+        run.settings.keep != Keep::all ? " Every frame that might be a hit was kept." : ""));
   }
   if (!summary.why_gains_misfit.empty()) {
     lines.push_back(
@@ -175,7 +201,7 @@ std::vector<std::pair<const char*, std::string>> labels_of(const Run& run) {
   return named;
 }
 
-std::vector<std::string> export_lines(const Run& run) {
+std::vector<std::string> export_lines(const Run& run, std::span<const Run> tracks) {
   std::vector<std::string> lines;
   for (const Export& copy : run.exports) {
     std::string line =
@@ -183,6 +209,9 @@ std::vector<std::string> export_lines(const Run& run) {
             ? "in " + copy.folder
             : fmt::format("only {} {}, in {}", count_text(listed_trains(run, copy), "train"),
                           copy.state == Export::State::writing ? "so far" : "of them", copy.folder);
+    if (copy.state == Export::State::complete && !is_whole(copy, tracks)) {
+      line.insert(0, "the frames, but not all sources, ");
+    }
     // An export that was ordered into the archive has the folder of the archive's own.
     if (std::ranges::count(lines, line) == 0) lines.push_back(std::move(line));
   }
@@ -199,23 +228,57 @@ void add_field(std::string& text, std::string_view label, const std::vector<std:
   }
 }
 
+RunState state_now(const RunSummary& summary) {
+  return state_of(summary.run, summary.tracks, std::chrono::system_clock::now());
+}
+
+std::vector<std::string> source_lines(const RunSummary& summary) {
+  std::vector<std::string> lines;
+  const bool awaits_export =
+      complete_export(summary.run) != nullptr && !is_archived(summary.run, summary.tracks);
+  for (const Run& track : summary.tracks) {
+    lines.push_back(fmt::format(
+        "{}: {} stored ({}), {} missing{}{}", track.settings.source.value().name,
+        track.tally.complete, bytes_text(static_cast<double>(track.stored_bytes)), track.tally.lost,
+        damage_of(track).exists() ? ", DAMAGED" : "",
+        awaits_export && complete_export(track) == nullptr ? ", not archived yet" : ""));
+    for (const auto& [reason, count] : track.by_reason) {
+      lines.push_back(fmt::format("  {}: {}", count, reason_text(reason)));
+    }
+  }
+  return lines;
+}
+
 }  // namespace
 
 Json summary_json(const RunSummary& summary) {
   const Run& run = summary.run;
-  Json object = run_json(run);
+  Json object = run_json(run, summary.tracks);
   object["raw_bytes"] = static_cast<std::uint64_t>(raw_bytes(run));
   object["reasons"] = Json::object();
   for (const auto& [reason, count] : run.by_reason) object["reasons"][reason_text(reason)] = count;
   object["adu_per_photon"] = run.settings.conversion.adu_per_photon;
   object["uncalibrated"] = run.harvest.uncalibrated;
   object["invalid"] = run.harvest.invalid;
+  object["clipped_for_stages"] = run.harvest.clipped_for_stages;
+  object["doubtful_chips"] = run.harvest.doubtful_chips;
   object["common_mode"] = run.settings.subtracts_common_mode();
   object["stage_misses"] = run.harvest.stage_misses;
   for (const Tuning& tuning : tunings_used(run)) object["tunings"].push_back(tuning_json(tuning));
   object["missing_by_module"] = run.missing_by_module;
+  object["destroyed"] = damage_json(run);
   object["modules_without_dark"] = summary.constants.value_or(ConstantsReport{}).missing.members();
   object["constants"] = summary.constants ? constants_json(*summary.constants) : Json();
+  for (const Run& track : summary.tracks) {
+    Json& source = object["sources"][track.settings.source.value().name];
+    source = {{"stored", track.tally.complete},
+              {"missing", track.tally.lost},
+              {"stored_bytes", track.stored_bytes},
+              {"damaged_trains", damage_of(track).trains},
+              {"reasons", Json::object()}};
+    for (const auto& [reason, count] : track.by_reason)
+      source["reasons"][reason_text(reason)] = count;
+  }
   object["warnings"] = warnings(summary);
   return object;
 }
@@ -227,8 +290,9 @@ std::string started_text(const Run& run) {
 
 std::string summary_text(const RunSummary& summary) {
   const Run& run = summary.run;
-  std::string text = fmt::format("Run {} {} {}: {}\n", raw(run.id), run.finished() ? "has" : "is",
-                                 state_name(state_now(run)), trains_text(run));
+  std::string text = fmt::format("Run {} {} {}: {}\n", raw(run.id),
+                                 state_now(summary) == RunState::finished ? "has" : "is",
+                                 state_name(state_now(summary)), trains_text(run));
   for (const auto& [name, value] : labels_of(run)) add_field(text, name, {value});
   add_field(text, "Started", {local_time_text(first_trigger(run))});
   add_field(text, "Trains",
@@ -236,6 +300,7 @@ std::string summary_text(const RunSummary& summary) {
                          run.tally.lost)});
   add_field(text, "Reasons", reason_lines(run));
   add_field(text, "Missing", missing_lines(run));
+  add_field(text, "Destroyed", damage_lines(run));
   add_field(text, "Processing", {processing_text(run.settings)});
   add_field(text, "Hits", hit_lines(run));
   if (run.stored_bytes != 0) {
@@ -245,25 +310,28 @@ std::string summary_text(const RunSummary& summary) {
                            bytes_text(raw_bytes(run)), raw_bytes(run) / stored,
                            run.settings.redundancy ? "plus parity" : "with no redundancy")});
   }
-  add_field(text, "Archived", export_lines(run));
+  add_field(text, "Sources", source_lines(summary));
+  add_field(text, "Archived", export_lines(run, summary.tracks));
   if (summary.constants) add_field(text, "Constants", {constants_text(*summary.constants)});
   add_field(text, "Warning", warnings(summary));
   return text;
 }
 
-std::string run_table(const std::vector<Run>& runs) {
+std::string run_table(const std::vector<RunSummary>& runs) {
   if (runs.empty()) return "There are no runs.\n";
   constexpr std::string_view kRow = "{:>5}  {:<19}  {:<9}  {:>7}  {:>8}  {:>7}  {:>6}  {:>9}  {}\n";
   std::string text = fmt::format(kRow, "RUN", "STARTED", "STATE", "TRAINS", "COMPLETE", "PARTIAL",
                                  "LOST", "STORED", "PROCESSING");
-  for (const Run& run : runs) {
+  for (const RunSummary& summary : runs) {
+    const Run& run = summary.run;
     const std::optional<std::uint64_t> count = train_count(run);
     text += fmt::format(kRow, raw(run.id), local_time_text(first_trigger(run)),
-                        state_name(state_now(run)), count ? fmt::to_string(*count) : "open",
+                        state_name(state_now(summary)), count ? fmt::to_string(*count) : "open",
                         run.tally.complete, run.tally.partial, run.tally.lost,
                         bytes_text(static_cast<double>(run.stored_bytes)),
                         processing_text(run.settings) + end_label(run) +
-                            (complete_export(run) != nullptr ? ", archived" : ""));
+                            (is_damaged(run, summary.tracks) ? ", DAMAGED" : "") +
+                            (is_archived(run, summary.tracks) ? ", archived" : ""));
     std::string labels;
     for (const auto& [name, value] : labels_of(run)) labels += fmt::format("  {}: {}", name, value);
     if (!labels.empty()) text += fmt::format("{:5}{}\n", "", labels);

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "client/reports.h"
-#include "client/run_json.h"
+#include "client/runs/run_json.h"
 
 namespace trainline::cli {
 
@@ -17,6 +17,6 @@ nlohmann::ordered_json summary_json(const RunSummary& summary);
 
 std::string started_text(const Run& run);
 std::string summary_text(const RunSummary& summary);
-std::string run_table(const std::vector<Run>& runs);
+std::string run_table(const std::vector<RunSummary>& runs);
 
 }  // namespace trainline::cli

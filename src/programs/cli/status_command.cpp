@@ -7,8 +7,9 @@
 #include "cli/client_command.h"
 #include "cli/other_hall.h"
 #include "cli/terminal.h"
-#include "client/status.h"
-#include "config/survival.h"
+#include "client/nodes/status.h"
+#include "client/nodes/survival.h"
+#include "config/roster.h"
 #include "launch/lock.h"
 #include "launch/secrets.h"
 
@@ -56,8 +57,9 @@ std::string room_line(std::optional<double> left_s) {
 }
 
 // On one machine with one disk it goes without saying.
-std::string survival_line(const Config& config, const Survival& survival) {
-  if (config.hosts.empty() && config.hall.disks.empty()) return {};
+std::string survival_line(const Config& config, const HallSurvival& survival) {
+  const bool is_plain = !Tolerance{1, Domain::node}.is_below(roster_of(config).protection.aim);
+  if (is_plain && config.hosts.empty() && config.hall.disks.empty()) return {};
   return survival.text + '\n';
 }
 
@@ -66,6 +68,7 @@ std::string disk_table(const std::vector<NodeStatus>& statuses) {
   std::string text;
   for (const NodeStatus& status : statuses) {
     for (const nlohmann::json& disk : status.fields.value("disks", nlohmann::json::array())) {
+      if (disk.value("owner", node_name(status.node)) != node_name(status.node)) continue;
       text +=
           fmt::format(kRow, node_name(status.node), disk.value("state", ""),
                       disk.value("in_use", false) ? bytes_text(disk.value("free_bytes", 0.0)) : "-",
@@ -115,14 +118,17 @@ Exit status(const Invocation& invocation, bool each_node) {
       query_status(config, {.none_listens = is_yet_to_start(config),
                             .local_pid = [&](NodeId node) { return running_pid(config, node); }});
   const std::optional<double> left_s = recording_left_s(statuses);
-  const Survival survival = survival_of(config, exposure_in(statuses));
+  const HallSurvival survival = survival_in(config, statuses);
   if (invocation.json) {
     nlohmann::json nodes = nlohmann::json::array();
     for (const NodeStatus& status : statuses) nodes.push_back(status.fields);
     print_json_line(
         {{"nodes", nodes},
          {"survives",
-          {{"node", survival.node}, {"disk", survival.disk}, {"machine", survival.machine}}},
+          {{"node", survival.survives_one(Domain::node)},
+           {"disk", survival.disk},
+           {"machine", survival.survives_one(Domain::machine)}}},
+         {"losses_survived", survival.margin ? margin_json(*survival.margin) : nlohmann::json()},
          {"recording_left_s", left_s ? nlohmann::json(*left_s) : nlohmann::json()}});
   } else {
     print_now((each_node ? node_table(statuses) + disk_table(statuses) : "") +

@@ -5,6 +5,9 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
+#include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/trim.hpp>
+#include <iostream>
 #include <nlohmann/json.hpp>
 
 #include <algorithm>
@@ -79,6 +82,14 @@ void print_now(std::string_view text) {
 void print_json_line(const nlohmann::ordered_json& object) {
   // A path need not be UTF-8.
   print_now(object.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
+}
+
+bool user_agrees(std::string_view question) {
+  fmt::print(stderr, "{} [y/N] ", question);
+  std::string answer;
+  std::getline(std::cin, answer);
+  boost::algorithm::trim(answer);
+  return boost::algorithm::iequals(answer, "y") || boost::algorithm::iequals(answer, "yes");
 }
 
 std::string bytes_text(double bytes) {

@@ -40,6 +40,9 @@ class ProgressBar {
 void print_now(std::string_view text);
 void print_json_line(const nlohmann::ordered_json& object);
 
+// Asks on stderr, and reads the answer. Anything but a yes is a no.
+bool user_agrees(std::string_view question);
+
 std::string bytes_text(double bytes);                                 // "1.25 GB"
 std::string duration_text(Duration span);                             // "4.2 s", "3 h 05 min"
 std::string local_time_text(WallTime time);                           // "2027-01-05 13:04:59"

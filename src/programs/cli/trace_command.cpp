@@ -5,13 +5,14 @@
 #include <algorithm>
 #include <memory>
 
+#include "catalog/trigger_time.h"
 #include "cli/client_command.h"
 #include "cli/run_text.h"
 #include "cli/terminal.h"
 #include "client/client.h"
 #include "client/error.h"
-#include "client/run_facts.h"
-#include "client/status.h"
+#include "client/nodes/status.h"
+#include "client/runs/run_facts.h"
 
 namespace trainline::cli {
 namespace {
@@ -57,7 +58,7 @@ Trace ask_nodes(const Config& config, TrainKey train) {
 }
 
 std::string outcome_text(const Verdict& verdict) {
-  const std::string_view outcome = outcome_name(verdict.outcome);
+  const std::string_view outcome = outcome_name(verdict);
   if (verdict.outcome == Outcome::complete) return std::string(outcome);
   return fmt::format("{}: {}", outcome, reason_text(verdict));
 }
@@ -95,7 +96,7 @@ void print_json(const Trace& trace, TrainKey train, WallTime triggered,
                                 {"events", nlohmann::ordered_json::array()},
                                 {"silent_nodes", trace.silent}};
   if (verdict) {
-    object["outcome"] = outcome_name(verdict->outcome);
+    object["outcome"] = outcome_name(*verdict);
     if (verdict->outcome != Outcome::complete) object["reason"] = reason_text(*verdict);
     object["decided_at"] = to_seconds(verdict->decided_at);
   }
@@ -119,7 +120,8 @@ Exit trace(const Invocation& invocation, TrainKey train) {
     if (found.train == train.train) verdict = found;
   }
   const Trace trace = ask_nodes(invocation.config(), train);
-  const WallTime triggered = run.settings.beat.trigger_of(train.train);
+  const WallTime triggered =
+      verdict ? trigger_time(run.settings, *verdict) : run.settings.beat.trigger_of(train.train);
   invocation.json ? print_json(trace, train, triggered, verdict)
                   : print_text(trace, triggered, verdict);
   return Exit::done;

@@ -4,7 +4,7 @@
 
 #include "cli/client_command.h"
 #include "client/client.h"
-#include "client/tuning_json.h"
+#include "client/runs/tuning_json.h"
 
 namespace trainline::cli {
 namespace {
@@ -43,6 +43,10 @@ void print(const Tuning& tuning) {
   }
   fmt::print("  A pixel is lit above {:g} photons.\n", tuning.lit_photons);
   fmt::print("  A frame is a hit if over {:g}% of its pixels are lit.\n", tuning.hit_percent);
+  const SpotTuning& spots = tuning.spots;
+  fmt::print("  With --keep spots, it is a hit with {} or more spots.\n", spots.min_spots);
+  fmt::print("  A spot has {} or more pixels, at sigma {:g} and dispersion {:g}.\n",
+             spots.min_pixels, spots.sigma, spots.dispersion);
   for (const Region& region : tuning.regions) {
     fmt::print("  Region {}={},{}:{},{}:{}\n", region.name, region.module, region.row,
                region.row + region.rows, region.col, region.col + region.cols);
@@ -53,7 +57,8 @@ Exit tune(const Invocation& in, const Options& options) {
   RetuneRequest request = options.request;
   for (const std::string& text : options.regions) request.regions.push_back(parse_region(text));
   const bool changes = request.lit_photons || request.hit_percent || !request.regions.empty() ||
-                       !request.dropped_regions.empty();
+                       !request.dropped_regions.empty() || request.min_spots ||
+                       request.spot_pixels || request.spot_sigma || request.spot_dispersion;
   if (!options.from.empty()) {
     if (!changes) return complain(Exit::usage, "--from needs something to change");
     request.from = TrainId{parse_number("--from", options.from, 1, UINT64_MAX)};
@@ -75,6 +80,19 @@ const Registration kTune([](Commands& commands) {
   command
       .add_option("--hit", request.hit_percent, "A frame is a hit above this share of lit pixels")
       ->type_name("PERCENT");
+  command
+      .add_option("--spots", request.min_spots, "With --keep spots, a hit has at least this many")
+      ->transform(decimal())
+      ->type_name("N");
+  command.add_option("--spot-pixels", request.spot_pixels, "A spot has at least this many pixels")
+      ->transform(decimal())
+      ->type_name("N");
+  command.add_option("--spot-sigma", request.spot_sigma, "Each is this far above its background")
+      ->type_name("SIGMAS");
+  command
+      .add_option("--spot-dispersion", request.spot_dispersion,
+                  "The variance around them is this far above shot noise")
+      ->type_name("SIGMAS");
   command.add_option("--region", options->regions, "Add or move a region; ends are exclusive")
       ->type_name("NAME=MODULE,ROW:ROW,COL:COL");
   command.add_option("--drop-region", request.dropped_regions, "Remove a region")

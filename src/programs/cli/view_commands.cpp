@@ -8,7 +8,7 @@
 #include "cli/client_command.h"
 #include "cli/run_text.h"
 #include "cli/terminal.h"
-#include "client/status.h"
+#include "client/nodes/status.h"
 #include "config/addresses.h"
 #include "console/console.h"
 #include "launch/machine.h"

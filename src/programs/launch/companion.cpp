@@ -2,15 +2,19 @@
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 #include <sys/wait.h>
 
 #include <condition_variable>
 #include <csignal>
+#include <fstream>
 #include <iomanip>
 #include <sstream>
 
+#include "base/descriptor.h"
 #include "base/process.h"
 #include "config/fingerprint.h"
+#include "config/roster.h"
 #include "device_bus/subjects.h"
 #include "launch/backoff.h"
 #include "launch/machine.h"
@@ -79,23 +83,26 @@ Companion Companion::console(const Config& config, NodeId self) {
   return {"the console",
           listen_address(config, self, Service::console),
           config.node_dir(self) / "console.log",
-          {this_program(), "console", "--config", config.file, "--serve", node_name(self)}};
+          {this_program(), "console", "--config", config.file, "--serve", node_name(self)},
+          true,
+          config};
 }
 
 Companion Companion::exporter(const Config& config, NodeId self, bool for_orders) {
   std::vector<std::string> command{this_program(), "archive",   "serve",
                                    "--config",     config.file, node_name(self)};
   if (for_orders) command.emplace_back("--orders");
-  return {"the exporter", std::nullopt, config.node_dir(self) / "exporter.log", std::move(command),
-          false};
+  return {"the exporter",     std::nullopt, config.node_dir(self) / "exporter.log",
+          std::move(command), false,        config};
 }
 
 Companion::Companion(std::string name, std::optional<Address> address, std::filesystem::path log,
-                     std::vector<std::string> command, bool wanted)
+                     std::vector<std::string> command, bool wanted, std::optional<Config> config)
     : name_(std::move(name)),
       address_(std::move(address)),
       log_(std::move(log)),
       command_(std::move(command)),
+      config_(std::move(config)),
       wanted_(wanted),
       keeper_([this](const std::stop_token& stop) { keep(stop); }) {}
 
@@ -117,7 +124,16 @@ void Companion::keep(const std::stop_token& stop) {
 
 void Companion::serve(const std::stop_token& stop) {
   outdated_ = false;
-  const pid_t pid = start_process(command_, log_, Bond::dependent);
+  std::vector<std::string> command = command_;
+  // The file itself may be half edited. This copy is in memory, since the disk may be full.
+  const Descriptor text(::memfd_create("configuration", MFD_CLOEXEC), "memfd_create");
+  if (config_) {
+    const std::filesystem::path path =
+        std::filesystem::canonical("/proc/self/fd") / std::to_string(text.get());
+    std::ofstream(path) << text_of_file(*config_);
+    command.insert(command.end(), {"--config-text", path.string()});
+  }
+  const pid_t pid = start_process(command, log_, Bond::dependent);
   int status = 0;
   while (::waitpid(pid, &status, WNOHANG) == 0) {
     if (!serving_) serving_ = !address_ || accepts_connections(address_->host, address_->port);

@@ -22,12 +22,13 @@ class Companion {
   void set_wanted(bool wanted) { wanted_ = wanted; }
   // Whether the server accepts connections. Does not block.
   [[nodiscard]] bool serving() const { return serving_; }
-  // So that it reads the configuration again. Does not block.
+  // So that it gets the configuration as the node has it now. Does not block.
   void restart() { outdated_ = true; }
 
  private:
   Companion(std::string name, std::optional<Address> address, std::filesystem::path log,
-            std::vector<std::string> command, bool wanted = true);
+            std::vector<std::string> command, bool wanted = true,
+            std::optional<Config> config = {});
 
   void keep(const std::stop_token& stop);
   void serve(const std::stop_token& stop);
@@ -36,6 +37,7 @@ class Companion {
   std::optional<Address> address_;  // None unless it is a server.
   std::filesystem::path log_;
   std::vector<std::string> command_;
+  std::optional<Config> config_;  // If the program is to have the text that this node last read.
   std::atomic<bool> wanted_;
   std::atomic<bool> serving_ = false;
   std::atomic<bool> outdated_ = false;

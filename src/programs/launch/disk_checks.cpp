@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "client/status.h"
+#include "client/nodes/status.h"
 #include "disks/disk_folder.h"
 #include "disks/disk_roll.h"
 #include "disks/spare_threads.h"

@@ -4,20 +4,25 @@
 #include <sys/resource.h>
 #include <sys/timex.h>
 #include <unistd.h>
+#include <nlohmann/json.hpp>
 
 #include <algorithm>
 #include <fstream>
 #include <set>
 
 #include "base/process.h"
-#include "client/status.h"
+#include "client/nodes/status.h"
+#include "client/nodes/survival.h"
 #include "config/addresses.h"
+#include "config/roster.h"
 #include "config/survival.h"
 #include "disks/disk_folder.h"
+#include "launch/apart.h"
 #include "launch/disk_checks.h"
 #include "launch/disk_probe.h"
 #include "launch/lock.h"
 #include "launch/machine.h"
+#include "launch/protection_checks.h"
 #include "launch/roles.h"
 #include "launch/secrets.h"
 #include "net/tcp_info.h"
@@ -55,18 +60,47 @@ class Doctor {
                                       {"memory", &Doctor::memory},
                                       {"open files", &Doctor::open_files}}) {
       check_ = name;
-      const std::size_t before = findings_.size();
-      try {
-        std::string summary = (this->*check)();
-        if (findings_.size() == before) note(ok, std::move(summary));
-      } catch (const std::exception& error) {
-        note(problem, error.what());
-      }
+      perform_apart(check);
     }
     return findings_;
   }
 
  private:
+  using Check = std::string (Doctor::*)();
+
+  // Returns its findings, as JSON.
+  std::string perform(Check check) {
+    findings_.clear();
+    try {
+      std::string summary = (this->*check)();
+      if (findings_.empty()) note(ok, std::move(summary));
+    } catch (const std::exception& error) {
+      note(problem, error.what());
+    }
+    auto found = nlohmann::json::array();
+    for (const Finding& it : findings_) found.push_back({it.level, it.found, it.fix});
+    return found.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  }
+
+  // Any check may touch a disk that hangs.
+  void perform_apart(Check check) try {
+    const auto disks = std::ssize(config_.hall.disks);
+    Duration patience = 30s;
+    if (check == &Doctor::disks) patience += 8s * static_cast<int>(count(Role::storage));
+    if (check == &Doctor::disk_speed) patience = 15s + 3s * disks;
+    const auto found = run_apart([&] { return perform(check); }, patience);
+    if (!found) {
+      return note(problem,
+                  fmt::format("this check has not ended after {:.0f} s", to_seconds(patience)),
+                  fmt::format("Look for a disk or mount that hangs, first in {}.", store_key()));
+    }
+    for (const auto& it : nlohmann::json::parse(*found)) {
+      note(it[0].get<Finding::Level>(), it[1].get<std::string>(), it[2].get<std::string>());
+    }
+  } catch (const std::runtime_error& error) {
+    note(problem, error.what());
+  }
+
   // Each check notes what is wrong, and returns what to say if nothing is.
 
   std::string hosts() {
@@ -176,13 +210,30 @@ class Doctor {
   }
 
   std::string redundancy() {
-    const Survival survival = survival_of(config_);
-    if (survival.node && !survival.machine && spans_machines()) {
-      note(warning, survival.text, "Give no machine more than half of the storage nodes.");
-    } else if (survival.too_few_disks) {
-      note(warning, survival.text, "List as many disks as a machine has storage nodes.");
+    const Tolerance aim = roster_of(config_).protection.aim;
+    std::string text = survival_in(config_, statuses()).text;
+    if (!config_.hall.redundancy) return text;
+    text += " " + protection_text(config_);
+    if (aim.of == Domain::node && spans_machines()) {
+      note(warning,
+           fmt::format("Runs survive the loss of {}, but not of {}.", aim.text(),
+                       fullest_machine_text(config_)),
+           config_.hall.survive ? R"(Set hall.survive to of = "machine".)"
+                                : "Give no machine more than half of the storage nodes.");
+    } else if (aim.of == Domain::node && !config_.hall.disks.empty() &&
+               !has_disk_for_each_node(config_)) {
+      note(warning, "Runs do not survive the loss of a disk that several nodes share.",
+           "List as many disks as a machine has storage nodes.");
     }
-    return survival_of(config_, exposure_in(statuses())).text;
+    // The loss of one machine is among the checks of hosts.
+    const bool is_higher = Tolerance{1, Domain::machine}.is_below(aim) || aim.any > 1;
+    if (const auto shortfall = shortfall_of_control(config_); shortfall && is_higher) {
+      note(ok, text);
+      note(warning, *shortfall,
+           fmt::format("Run {} control nodes, no two on one {}.", 2 * aim.any + 1,
+                       domain_name(std::max(aim.of, Domain::machine))));
+    }
+    return text;
   }
 
   [[nodiscard]] std::vector<NodeStatus> statuses() const {
@@ -242,8 +293,12 @@ class Doctor {
                             disks.size() == 1 ? "" : fmt::format("in {} ", disk.string()),
                             speed.bytes_per_s / 1e6, to_seconds(speed.sync) * 1e3);
       } catch (const std::system_error& error) {
+        if (error.code().value() == ENOSPC || error.code().value() == EDQUOT) {
+          note(warning, disk.string() + " is too full to be measured", "Make room there.");
+          continue;
+        }
         note(problem, fmt::format("{}: {}", disk.string(), error.what()),
-             fmt::format("Let this user write to {}, and make room there.", store_key()));
+             fmt::format("Let this user write to {}.", store_key()));
       }
     }
     if (text.empty()) return {};
@@ -313,11 +368,10 @@ class Doctor {
     return config_.hall.disks.empty() || count(Role::storage) == 0 ? "hall.data_dir" : "hall.disks";
   }
 
-  // With parity, the nodes together take what one node fewer would take without it.
   [[nodiscard]] double stored_bytes_per_s() const {
-    const unsigned sharers = config_.hall.storage - (config_.hall.redundancy ? 1 : 0);
-    return static_cast<double>(config_.detector.shape.train_bytes() * count(Role::storage)) /
-           sharers / to_seconds(config_.detector.beat.period);
+    return static_cast<double>(config_.detector.shape.train_bytes() * count(Role::storage)) *
+           (1 + parity_share(config_)) / config_.hall.storage /
+           to_seconds(config_.detector.beat.period);
   }
 
   const Config& config_;

@@ -192,9 +192,9 @@ std::vector<pid_t> running_supervisors(const Config& config) {
 std::vector<pid_t> running_nodes(const Config& config) {
   Names names(config);
   std::vector<pid_t> pids;
-  for (const auto& [role, most] : {std::pair{Role::frontend, ModuleSet::kCapacity},
+  for (const auto& [role, most] : {std::pair{Role::frontend, kMaxModules},
                                    {Role::builder, kMaxBuilders},
-                                   {Role::storage, StorageSet::kCapacity},
+                                   {Role::storage, kMaxStorage},
                                    {Role::device_server, kMaxDeviceServers},
                                    {Role::control, kMaxControl}}) {
     for (unsigned index = 0; index < most; ++index) {

@@ -29,7 +29,7 @@ std::unique_ptr<LabelledShelf> open_shelf(Config& config, NodeId storage) {
     config.hall.keep_free_bytes = keep_free;
     return std::make_unique<DiskShelf>(home);
   }
-  auto neighbours = [own = config, storage]() mutable {
+  auto host_nodes = [own = config, storage]() mutable {
     adopt_roster(own);
     return storage_beside(own, storage.index);
   };
@@ -40,7 +40,7 @@ std::unique_ptr<LabelledShelf> open_shelf(Config& config, NodeId storage) {
       .home = home,
       .folders = run_homes(config, storage),
       .node = storage.index,
-      .neighbours = std::move(neighbours),
+      .host_nodes = std::move(host_nodes),
       .keep_free_bytes = std::exchange(config.hall.keep_free_bytes, 0).value_or(0),
       .keep_free_home_bytes = keep_free,
       .file_bytes = config.hall.trains_per_file * (max_piece_bytes(config.detector.shape) + kPage),

@@ -15,15 +15,16 @@
 #include "device_server/groups.h"
 #include "etcd/etcd_log.h"
 #include "etcd/etcd_member.h"
-#include "files/disk_catalog_file.h"
-#include "files/gain_file.h"
-#include "files/mapped_constants_cache.h"
+#include "files/import/gain_file.h"
+#include "files/store/disk_catalog_file.h"
+#include "files/store/mapped_constants_cache.h"
 #include "frontend/clocked_source.h"
 #include "frontend/frontend.h"
 #include "input/open_frames.h"
 #include "launch/broker_key.h"
 #include "launch/companion.h"
 #include "launch/device_node.h"
+#include "launch/drain_mark.h"
 #include "launch/node_disks.h"
 #include "launch/sample_motor.h"
 #include "launch/storage_node.h"
@@ -44,7 +45,7 @@ class ControlNode final : public NodeWrapper {
   ControlNode(SocketHost& host, const Config& config)
       : config_(config),
         member_(config, host.self(), bundled_program("etcd"),
-                std::filesystem::exists(drain_mark(config, host.self()))),
+                drain_mark_of(config, host.self()).is_set),
         broker_key_(config, host.self()),
         broker_(Companion::broker(config, host.self(), broker_key_.password())),
         console_(Companion::console(config, host.self())),
@@ -110,7 +111,7 @@ void outlast_stop_signals() {
 }
 
 void serve(SocketHost& host, Node&& role) {
-  Upkeep node(host.config(), host.self(), role);
+  Upkeep node(host, host.config(), role);
   const MetricsServer metrics(host.config(), host.self(), host, node);
   boost::asio::signal_set signals(host.context(), SIGTERM, SIGINT);
   outlast_stop_signals();
@@ -210,7 +211,7 @@ void serve_role(const Config& config, NodeId self) {
     }
     case Role::device_server: {
       DeviceNode node(config, self);
-      SocketHost host(config, self, {.dial = [](NodeId) { return false; }});
+      SocketHost host(config, self);
       serve(host, std::move(node));
       break;
     }

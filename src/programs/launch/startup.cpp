@@ -6,7 +6,8 @@
 #include <set>
 #include <utility>
 
-#include "client/status.h"
+#include "client/nodes/status.h"
+#include "client/nodes/survival.h"
 #include "launch/lock.h"
 
 namespace trainline {
@@ -56,10 +57,28 @@ class Startup {
         break;
       }
     }
+    if (report_.waiting.empty() && has_started(Role::control) && has_started(Role::storage))
+      await_coordinator();
     return report_;
   }
 
  private:
+  [[nodiscard]] bool has_started(Role role) const {
+    return std::ranges::find(started_, role, &NodeId::role) != started_.end();
+  }
+
+  // Control nodes are ready before the storage nodes, and agree on a coordinator and a roster only
+  // after them. Until then nobody can say what the hall survives.
+  void await_coordinator() {
+    std::vector<NodeId> controls = config_.nodes();
+    std::erase_if(controls, [](NodeId node) { return node.role != Role::control; });
+    const Instant deadline = now() + kWithSomeDown;
+    while (report_.failures.empty() && !supervisor_.told_to_stop() && now() < deadline &&
+           !survival_in(config_, ask(controls)).margin) {
+      note_crashes(supervisor_.tend(25ms));
+    }
+  }
+
   // In every round, because a node that was just killed holds its lock for a moment.
   void start_missing() {
     for (const NodeId node : pending_) {

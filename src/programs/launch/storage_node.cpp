@@ -1,7 +1,6 @@
 #include "launch/storage_node.h"
 
 #include <algorithm>
-#include <ranges>
 
 namespace trainline {
 namespace {
@@ -20,7 +19,8 @@ bool is_being_exported(const Run& run) {
 Duration StorageNode::on_tick() {
   if (const Instant now = host_.now(); now >= look_at_) {
     look_at_ = now + kLookEvery;
-    if (std::ranges::any_of(storage_.catalog().runs() | std::views::values, is_being_exported)) {
+    if (std::ranges::any_of(storage_.catalog().runs(RunIndex::Group::exporting),
+                            is_being_exported)) {
       wanted_until_ = now + kLinger;
     }
     for_archive_.set_wanted(config_.archive.exists());

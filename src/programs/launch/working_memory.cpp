@@ -8,8 +8,8 @@
 #include "base/bytes.h"
 #include "catalog/layout.h"
 #include "config/addresses.h"
-#include "config/survival.h"
-#include "processing/packing.h"
+#include "config/roster.h"
+#include "processing/packing/packing.h"
 #include "processing/piece.h"
 #include "protocol/schedule_times.h"
 
@@ -58,7 +58,7 @@ std::vector<Buffers> buffers_of(const Config& config, NodeId self) {
     const RunSettings run{.shape = shape,
                           .storage = config.hall.storage,
                           .redundancy = config.hall.redundancy,
-                          .machines = machines_to_survive(config)};
+                          .protection = roster_of(config).protection};
     const std::size_t rows = parity_rows(run, StorageSet::first(run.storage));
     const std::size_t bunch = ScheduleTimes(config).bunch;
     // Fragments arrive faster than they are unpacked.

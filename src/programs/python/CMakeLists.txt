@@ -9,7 +9,8 @@ pybind11_add_module(trainline_python NO_EXTRAS ${sources})
 target_include_directories(trainline_python PRIVATE ..)
 set_property(SOURCE module.cpp PROPERTY COMPILE_DEFINITIONS TRAINLINE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(trainline_python PRIVATE trainline_client trainline_device_client
-                                               trainline_device_server trainline_stream)
+                                               trainline_device_server trainline_sender
+                                               trainline_stream)
 install(TARGETS trainline_python DESTINATION trainline COMPONENT python EXCLUDE_FROM_ALL)
 
 # With PYTHONPATH=build/python, the package runs from the checkout.

@@ -9,6 +9,7 @@ void bind_devices(pybind11::module_& module);
 void bind_reader(pybind11::module_& module);
 void bind_runs(pybind11::module_& module);
 void bind_server(pybind11::module_& module);
+void bind_sources(pybind11::module_& module);
 void bind_trains(pybind11::module_& module);
 
 }  // namespace trainline::python

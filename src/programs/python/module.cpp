@@ -1,7 +1,7 @@
 #include <pybind11/stl/filesystem.h>
 
 #include "client/error.h"
-#include "client/timing.h"
+#include "client/runs/timing.h"
 #include "config/load.h"
 #include "device_client/client.h"
 #include "python/bindings.h"
@@ -47,7 +47,12 @@ PYBIND11_MODULE(_core, module) {
       });
   py::class_<Config>(module, "Config")
       .def(py::init(&load_config))
-      .def("beat", current_beat, py::call_guard<python::WithoutGil>())
+      .def(
+          "beat_at",
+          [](const Config& config, std::int64_t ns) {
+            return beat_at(config, WallTime{Duration{ns}});
+          },
+          py::call_guard<python::WithoutGil>())
       .def(
           "beat_of_train",
           [](const Config& config, std::uint64_t train) {
@@ -58,5 +63,6 @@ PYBIND11_MODULE(_core, module) {
   python::bind_reader(module);
   python::bind_runs(module);
   python::bind_server(module);
+  python::bind_sources(module);
   python::bind_trains(module);
 }

@@ -3,9 +3,12 @@
 #include <pybind11/stl/filesystem.h>
 
 #include "catalog/mode_names.h"
+#include "catalog/run_folder_name.h"
 #include "client/error.h"
 #include "files/hdf5.h"
-#include "files/run_reader.h"
+#include "files/reading/run_reader.h"
+#include "files/reading/source_reader.h"
+#include "python/array_specs.h"
 #include "python/bindings.h"
 #include "python/gil.h"
 
@@ -55,6 +58,37 @@ std::vector<unsigned> missing_modules(const RunReader::Train& train) {
   return missing;
 }
 
+std::vector<std::unique_ptr<SourceReader>> open_sources(const RunReader& reader) {
+  return unlocked([&] {
+    const FolderIndex& index = reader.index();
+    std::vector<std::unique_ptr<SourceReader>> sources;
+    for (const RunId id :
+         tracks_in(index.folder, index.manifest.value_or(Manifest{.run = index.run}))) {
+      sources.push_back(std::make_unique<SourceReader>(index.folder, id));
+    }
+    return sources;
+  });
+}
+
+py::tuple source_facts(const SourceReader& reader) {
+  const FolderIndex& index = reader.index();
+  const SourceSpec source = reader.source().value_or(
+      SourceSpec{index.manifest ? index.manifest->source_name : track_tag(index.run)});
+  std::vector<std::uint64_t> trains;
+  trains.reserve(index.trains.size());
+  for (const auto& [train, files] : index.trains) trains.push_back(raw(train));
+  return py::make_tuple(source.name, array_specs(source), trains,
+                        index.manifest && index.manifest->complete, index.gaps);
+}
+
+py::list read_arrays(SourceReader& reader, std::uint64_t train) {
+  py::list arrays;
+  for (const Bytes& array : unlocked([&] { return reader.read(TrainId{train}); })) {
+    arrays.append(py::bytearray(array.text().data(), array.size()));
+  }
+  return arrays;
+}
+
 // A forked child has none of the threads that would have released libhdf5's lock.
 void fork_only_outside_hdf5() {
   static thread_local std::unique_lock<std::mutex> held;
@@ -93,14 +127,19 @@ void bind_reader(py::module_& module) {
                                    reader.index().gaps);
            })
       .def("locate",
-           [](RunReader& reader, std::uint64_t train, const std::vector<unsigned>& modules) {
-             return unlocked([&] { return reader.locate(TrainId{train}, modules); });
+           [](RunReader& reader, std::uint64_t train, const std::vector<unsigned>& modules,
+              bool out_of_step) {
+             return unlocked([&] { return reader.locate(TrainId{train}, modules, out_of_step); });
            })
       .def("frames_by_ledger",
            [](RunReader& reader, std::uint64_t train) {
              return unlocked([&] { return reader.frames_by_ledger(TrainId{train}); });
            })
+      .def("open_sources", open_sources)
       .def("read", read);
+  py::class_<SourceReader>(module, "SourceReader")
+      .def("facts", source_facts)
+      .def("read", read_arrays);
 }
 
 }  // namespace trainline::python

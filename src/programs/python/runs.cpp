@@ -2,9 +2,12 @@
 #include <pybind11/stl.h>
 #include <pybind11/stl/filesystem.h>
 
+#include "catalog/trigger_time.h"
 #include "client/client.h"
-#include "client/run_facts.h"
-#include "client/status.h"
+#include "client/nodes/status.h"
+#include "client/runs/run_facts.h"
+#include "client/runs/source_ledger.h"
+#include "client/runs/whole_run.h"
 #include "python/bindings.h"
 #include "python/gil.h"
 
@@ -22,17 +25,20 @@ Client interruptible(const Config& config, std::function<bool()> cancelled = {})
                 }});
 }
 
-Run start(const Config& config, std::optional<std::uint64_t> trains, bool dark,
-          const std::optional<std::string>& processing, const std::string& keep,
-          const SomeLabels& labels, std::vector<std::uint16_t> pulses,
-          std::vector<std::uint16_t> cells) {
+RunSummary start(const Config& config, std::optional<std::uint64_t> trains, bool dark,
+                 const std::optional<std::string>& processing, const std::string& keep,
+                 const SomeLabels& labels, std::vector<std::uint16_t> pulses,
+                 std::vector<std::uint16_t> cells, std::optional<double> also_keep,
+                 std::optional<std::vector<std::string>> sources) {
   RunRequest request{.trains = trains,
                      .dark = dark,
                      .keep = keep_named(keep),
                      .labels = labels,
-                     .pulses = {std::move(pulses), std::move(cells)}};
+                     .pulses = {std::move(pulses), std::move(cells)},
+                     .also_keep = also_keep,
+                     .sources = std::move(sources)};
   if (processing) request.processing = processing_named(*processing);
-  return interruptible(config).start_run(request);
+  return {.run = interruptible(config).start_run(request)};
 }
 
 void ledger(const Config& config, std::uint32_t run, bool follow,
@@ -42,12 +48,11 @@ void ledger(const Config& config, std::uint32_t run, bool follow,
         const WithoutGil::Interlude acquire;
         py::list rows;
         for (const Verdict& verdict : found) {
-          const ModuleSet missing = ModuleSet::first(settings.shape.modules) - verdict.present();
-          rows.append(py::make_tuple(raw(verdict.train), outcome_name(verdict.outcome),
-                                     py::tuple(py::cast(missing.members())), explain(verdict),
-                                     verdict.saved() ? verdict.frames : 0,
-                                     to_seconds(settings.beat.trigger_of(verdict.train)),
-                                     to_seconds(verdict.decided_at)));
+          const ModuleSet missing = ModuleSet::first(settings.shape.modules) - verdict.good();
+          rows.append(py::make_tuple(
+              raw(verdict.train), outcome_name(verdict), py::tuple(py::cast(missing.members())),
+              explain(verdict), verdict.saved() ? verdict.frames : 0,
+              to_seconds(trigger_time(settings, verdict)), to_seconds(verdict.decided_at)));
         }
         sink(rows);
       });
@@ -56,12 +61,30 @@ void ledger(const Config& config, std::uint32_t run, bool follow,
 std::pair<std::vector<std::string>, std::vector<std::string>> fetch(
     const Config& config, std::uint32_t run, const std::filesystem::path& folder, bool follow,
     std::optional<std::pair<std::uint64_t, std::uint64_t>> trains,
-    std::optional<std::uint64_t> module_bits, bool as_photons) {
+    const std::optional<std::vector<unsigned>>& modules, bool as_photons) {
   FetchOptions options{.follow = follow, .as_photons = as_photons};
   if (trains) options.trains.emplace(TrainId{trains->first}, TrainId{trains->second});
-  if (module_bits) options.modules = ModuleSet{*module_bits};
+  if (modules) {
+    ModuleSet& chosen = options.modules.emplace();
+    for (const unsigned module : *modules) chosen.insert(module);
+  }
   const FetchReport report = interruptible(config).fetch(RunId{run}, folder, options);
   return {report.losses, report.notes};
+}
+
+using SourceRow = std::tuple<std::uint64_t, std::string_view, std::string_view>;
+
+std::map<std::string, std::vector<SourceRow>> source_ledgers(const Config& config,
+                                                             std::uint32_t run) {
+  std::map<std::string, std::vector<SourceRow>> all;
+  for (const SourceLedger& ledger : interruptible(config).source_ledgers(RunId{run})) {
+    std::vector<SourceRow>& rows = all[ledger.source.name];
+    for (const auto& [train, reason] : ledger.decided) {
+      const SourceLedger::Row row = ledger.row(train);
+      rows.emplace_back(raw(train), row.outcome, row.reason);
+    }
+  }
+  return all;
 }
 
 // By how many seconds the front-ends' clocks are ahead of this machine's, at most.
@@ -79,7 +102,8 @@ double clock_ahead(const Config& config) {
   return times[times.size() / 2] - asked;
 }
 
-py::tuple fields(const Run& run) {
+py::tuple fields(const RunSummary& summary) {
+  const Run& run = summary.run;
   const auto or_none = []<class T>(const T& label) {
     return label == T{} ? std::nullopt : std::optional(label);
   };
@@ -93,8 +117,8 @@ py::tuple fields(const Run& run) {
   return py::make_tuple(
       raw(run.id), raw(run.first), run.last ? py::cast(raw(*run.last)) : py::none(),
       processing_name(run.settings.processing), run.settings.dark,
-      state_name(state_of(run, std::chrono::system_clock::now())), run.tally.complete,
-      run.tally.partial, run.tally.lost, run.step(), or_none(labels.sample),
+      state_name(state_of(run, summary.tracks, std::chrono::system_clock::now())),
+      run.tally.complete, run.tally.partial, run.tally.lost, run.step(), or_none(labels.sample),
       or_none(labels.proposal), or_none(labels.comment), listed(&Pulse::id), listed(&Pulse::cell));
 }
 
@@ -103,45 +127,47 @@ py::tuple fields(const Run& run) {
 void bind_runs(py::module_& module) {
   const py::call_guard<WithoutGil> unlocked;
   using Id = std::uint32_t;
-  py::class_<Run>(module, "Run").def("fields", fields);
+  py::class_<RunSummary>(module, "Run").def("fields", fields);
   using Text = std::optional<std::string>;
   py::class_<SomeLabels>(module, "Labels")
       .def(py::init<Text, std::optional<std::uint32_t>, Text>())
-      .def("match", [](const SomeLabels& labels, const Run& run) {
-        return labels.match(run.settings.labels);
+      .def("match", [](const SomeLabels& labels, const RunSummary& summary) {
+        return labels.match(summary.run.settings.labels);
       });
   module.def("start_run", start, unlocked)
       .def(
           "edit_labels",
           [](const Config& config, Id run, const SomeLabels& labels) {
-            return interruptible(config).edit_labels(RunId{run}, labels);
+            return RunSummary{.run = interruptible(config).edit_labels(RunId{run}, labels)};
           },
           unlocked)
       .def("ledger", ledger, unlocked)
+      .def("source_ledgers", source_ledgers, unlocked)
       .def("clock_ahead", clock_ahead, unlocked)
       .def(
           "stop_run",
           [](const Config& config, std::optional<Id> run) {
-            return interruptible(config).stop_run(run ? std::optional(RunId{*run}) : std::nullopt);
+            const std::optional<Run> stopped =
+                interruptible(config).stop_run(run ? std::optional(RunId{*run}) : std::nullopt);
+            return stopped ? std::optional(RunSummary{.run = *stopped}) : std::nullopt;
           },
           unlocked)
       .def(
-          "runs", [](const Config& config) { return interruptible(config).runs(); }, unlocked)
+          "runs", [](const Config& config) { return interruptible(config).runs_with_tracks(); },
+          unlocked)
       .def(
           "run",
-          [](const Config& config, Id run) {
-            return interruptible(config).summary(RunId{run}).run;
-          },
+          [](const Config& config, Id run) { return interruptible(config).summary(RunId{run}); },
           unlocked)
       .def(
           "wait",
-          [](const Config& config, Id run) { return interruptible(config).wait(RunId{run}).run; },
+          [](const Config& config, Id run) { return interruptible(config).wait(RunId{run}); },
           unlocked)
       .def("fetch", fetch, unlocked)
       .def(
           "export",
           [](const Config& config, Id run, const std::filesystem::path& folder) {
-            return interruptible(config).export_run(RunId{run}, folder);
+            return RunSummary{.run = interruptible(config).export_run(RunId{run}, folder)};
           },
           unlocked)
       .def(

@@ -9,6 +9,7 @@
 #include "device_protocol/directory.h"
 #include "device_server/groups.h"
 #include "device_server/server.h"
+#include "net/roster_follower.h"
 #include "python/bindings.h"
 #include "python/values.h"
 #include "security/credentials.h"
@@ -94,10 +95,11 @@ class Link : public std::enable_shared_from_this<Link> {
   }
 
   // Other drivers carry on while this one waits for the disk.
-  void remember(const std::string& property) const {
+  template <class Call>
+  void with_the_disk(Call call) const {
     Context& context = context_in_turn();
     const py::gil_scoped_release release;
-    context.remember(property);
+    call(context);
   }
 
   // While a call takes long the server publishes UNKNOWN, which is not for that call to see.
@@ -226,6 +228,7 @@ class PythonServer {
     const py::gil_scoped_release release;
     try {
       check_server(config_, name);
+      roster_.emplace(config_);
       server_.emplace(config_, name, folder.value_or(config_.hall.data_dir / name), classes);
     } catch (const std::invalid_argument& error) {
       throw Error(Status::invalid, error.what());
@@ -242,10 +245,14 @@ class PythonServer {
     return {status["ready"], status["warnings"], server_->conflict()};
   }
 
-  void close() { server_.reset(); }
+  void close() {
+    server_.reset();
+    roster_.reset();
+  }
 
  private:
   Config config_;
+  std::optional<RosterFollower> roster_;
   std::optional<Server> server_;
 };
 
@@ -284,12 +291,16 @@ void bind_link(py::module_& module) {
       .def("after", &Link::after)
       .def("set_state",
            [](const Link& self, Text name) { self.context_in_turn().set_state(state_named(name)); })
-      .def("remember", &Link::remember)
+      .def("remember",
+           [](const Link& self, Text name) {
+             self.with_the_disk([&](Context& it) { it.remember(name); });
+           })
       .def("require_wanted", &Link::require_wanted)
       .def("state", &Link::state)
-      .def("finish", [](const Link& self) { self.context_in_turn().finish(); })
-      .def("interrupt",
-           [](const Link& self, Text cause) { self.context_in_turn().interrupt(cause); });
+      .def("finish", [](const Link& self) { self.with_the_disk([](Context& it) { it.finish(); }); })
+      .def("interrupt", [](const Link& self, Text cause) {
+        self.with_the_disk([&](Context& it) { it.interrupt(cause); });
+      });
 }
 
 }  // namespace

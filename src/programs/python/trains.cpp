@@ -58,7 +58,7 @@ void bind_trains(py::module_& module) {
       .def("counts",
            [](const TrainStream& stream) {
              const TrainStream::Counts counts = stream.counts();
-             return std::pair(counts.taken, counts.skipped);
+             return std::tuple(counts.taken, counts.skipped, counts.unconfirmed);
            })
       .def("close", &TrainStream::close, Unlocked());
 }

@@ -1,5 +1,6 @@
 #include "builder/analyst.h"
 
+#include "base/panels.h"
 #include "catalog/constants_coverage.h"
 #include "catalog/pulse_plan.h"
 
@@ -21,24 +22,35 @@ bool has_offsets_of_other_cells(const Catalog& catalog, Assembly& assembly, Modu
   return false;
 }
 
+Sensor sensor_of(const std::optional<Geometry>& geometry, const Shape& shape,
+                 std::string_view name) {
+  return geometry ? geometry->sensor : usual_sensor(shape, name);
+}
+
 }  // namespace
 
 std::unique_ptr<Assembly> Analyst::begin(const Run& run, TrainId train) const {
-  return begin({{run.id, train}, run.settings, run.tuning_at(train), run.settings.frames()});
+  const RunSettings& settings = run.settings;
+  Recipe recipe{{run.id, train}, settings, run.tuning_at(train), settings.frames()};
+  if (settings.keep == Keep::spots) {
+    recipe.spots_on = sensor_of(settings.geometry, settings.shape, settings.detector_name);
+  }
+  return begin(std::move(recipe));
 }
 
 std::unique_ptr<Assembly> Analyst::begin_sample(TrainId train, unsigned frames,
                                                 const FramePattern& sending) const {
   const Run* dark = catalog_.find(constants_.newest_loaded());
   const RunSettings settings{.shape = config_.detector.shape,
-                             .beat = catalog_.beat_of(config_.detector).from(train),
+                             .beat = config_.detector.beat,
                              .conversion = conversion_for(config_.processing.conversion,
                                                           config_.processing.follows_wavelength,
                                                           config_.detector.shape, geometry_, dark),
                              .pulses = pulses_sent(config_.detector.shape, dark, sending),
                              .measured_with = constants_.newest_loaded()};
   const Tuning& tuning = catalog_.tuning_at(train, tuning_horizon(config_.detector.beat, train));
-  return begin({{{}, train}, settings, tuning, frames});
+  const Sensor sensor = sensor_of(geometry_, settings.shape, config_.detector.name);
+  return begin({{{}, train}, settings, tuning, frames, {}, sensor});
 }
 
 // Raw frames are stored without constants, but are measured with those that their run began with.
@@ -70,8 +82,9 @@ std::shared_ptr<const Findings> Analyst::conclude(Assembly& assembly, ModuleSet 
   for (const unsigned module : present.members()) {
     train->pieces[module] = assembly.piece(module).bytes();
   }
-  auto findings =
-      std::make_shared<Findings>(Findings{true, {}, assembly.possible_hits(train->live)});
+  train->spots = assembly.selection().spots(present);
+  auto findings = std::make_shared<Findings>(Findings{.pending = true});
+  if (train->live.keep != Keep::all) findings->decided = train->live.result.value().by_frame;
   // All that is known without constants.
   if (TrainResult counts = assembly.clipped(present); counts.clipped != 0) {
     findings->result = std::move(counts);

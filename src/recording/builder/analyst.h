@@ -14,7 +14,7 @@ namespace trainline {
 struct Findings {
   bool pending = false;  // Stages are still at work.
   std::optional<TrainResult> result;
-  std::vector<std::uint32_t> hits;  // And frames that missing modules could have made hits.
+  FrameResults decided;  // Known at once, if the run chooses frames.
 };
 
 // Decides how each train is corrected and measured. It passes the results through the users'

@@ -1,11 +1,11 @@
 #include "builder/assembly.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
-#include <numeric>
 
-#include "processing/constants.h"
-#include "processing/stage_correction.h"
+#include "processing/calibration/constants.h"
+#include "processing/calibration/stage_correction.h"
 
 namespace trainline {
 namespace {
@@ -31,7 +31,12 @@ Corrections::Corrections(Recipe recipe) : recipe_(std::move(recipe)) {
   const ModuleSet calibrated = recipe_.calibrated();
   for (unsigned module = 0; module < recipe_.constants.size(); ++module) {
     Module& made = modules_.emplace_back(Module{recipe_.corrector(module)});
-    if (calibrated.contains(module)) made.meter = DifferenceMeter::for_plan(made.corrector.plan());
+    if (!calibrated.contains(module)) continue;
+    if (recipe_.spots_on) {
+      made.spots.emplace(made.corrector, *recipe_.spots_on, recipe_.tuning.spots);
+    } else {
+      made.meter = DifferenceMeter::for_plan(made.corrector.plan());
+    }
   }
 }
 
@@ -40,7 +45,8 @@ bool Corrections::suit(const Recipe& other) const {
   const RunSettings& settings = recipe_.settings;
   return settings.shape == other.settings.shape &&
          settings.processing == other.settings.processing &&
-         settings.conversion == other.settings.conversion && recipe_.tuning == other.tuning &&
+         settings.applied_conversion() == other.settings.applied_conversion() &&
+         recipe_.tuning == other.tuning && recipe_.spots_on == other.spots_on &&
          std::ranges::equal(recipe_.constants, other.constants, {}, memory, memory);
 }
 
@@ -50,7 +56,8 @@ Assembly::Assembly(Recipe recipe, Bytes corrected, std::shared_ptr<const Correct
       corrected_(std::move(corrected)),
       corrections_(corrections ? std::move(corrections) : std::make_shared<Corrections>(recipe_)) {
   const Processing processing = recipe_.settings.processing;
-  if (processing == Processing::photons) photons_.resize(shape_.frame_pixels());
+  const bool stores_photons = processing == Processing::photons;
+  if (stores_photons || recipe_.spots_on) photons_.resize(shape_.frame_pixels());
   const ModuleSet calibrated = recipe_.calibrated();
   modules_.reserve(shape_.modules);
   for (unsigned module = 0; module < shape_.modules; ++module) {
@@ -58,10 +65,11 @@ Assembly::Assembly(Recipe recipe, Bytes corrected, std::shared_ptr<const Correct
     const Bytes offsets = processing == Processing::offset ? applied.bytes : Bytes{};
     modules_.push_back({PieceWriter(shape_.as_stored(processing), offsets, applied.info.digest.crc,
                                     recipe_.settings.pulses)});
-    if (!photons_.empty()) modules_.back().writer.record_constants(applied.info.digest.crc);
+    if (stores_photons) modules_.back().writer.record_constants(applied.info.digest.crc);
     modules_.back().calibrated = calibrated.contains(module);
     if (const Corrections::Module* own = corrections_->of(module)) {
       modules_.back().corrector = &own->corrector;
+      if (own->spots) modules_.back().spots = &*own->spots;
       if (own->meter && corrected_.empty()) modules_.back().meter = &*own->meter;
     }
   }
@@ -84,7 +92,9 @@ bool Assembly::is_whole(unsigned module) const { return modules_[module].frames 
 // The encoder goes first where it can, because it hides the wait for the offsets.
 void Assembly::add_frame(unsigned module, std::span<const std::byte> frame) {
   Module& state = modules_[module];
-  if (photons_.empty()) state.writer.add_frame(frame);
+  const bool stores_photons = recipe_.settings.processing == Processing::photons;
+  if (!stores_photons) state.writer.add_frame(frame);
+  if (selection_.needs_original(state.frames)) selection_.add_original(module, frame);
   if (state.corrector != nullptr) {
     std::span<std::int16_t> corrected;
     if (!corrected_.empty()) {
@@ -96,24 +106,30 @@ void Assembly::add_frame(unsigned module, std::span<const std::byte> frame) {
     const Pulse pulse = next_pulse(module);
     const FrameSums sums =
         state.corrector->correct(frame, pulse.row, corrected, photons_, pulse.cell, state.mode);
-    if (sums.uncalibrated == shape_.frame_pixels() && sums.lit == 0) {
-      state.unmeasured_positions.push_back(state.frames);
+    if (stores_photons) state.writer.add_frame(std::as_bytes(std::span(photons_)));
+    if (!state.corrector->fits(pulse.cell, state.mode)) {
+      selection_.add_unmeasured(module, state.frames);
+    } else if (state.spots != nullptr) {
+      selection_.add_spots(module, state.frames,
+                           state.spots->find(frame, pulse, state.mode, sums, photons_));
     }
     state.add(sums, recipe_.tuning.regions.size());
   }
   if (!state.calibrated) {
     state.add_clipped(count_clipped(shape_, recipe_.settings.conversion, frame, state.mode));
   }
-  if (!photons_.empty()) state.writer.add_frame(std::as_bytes(std::span(photons_)));
   end_frame(module);
 }
 
 void Assembly::add_differences(unsigned module, std::span<const std::byte> differences) {
   Module& state = modules_[module];
   state.writer.add_differences(differences);
-  const std::span bad_cells =
-      bad_cells_in(shape_, recipe_.constants[module].bytes, next_pulse(module).row);
-  state.add(state.meter->measure(differences, bad_cells), recipe_.tuning.regions.size());
+  const Pulse pulse = next_pulse(module);
+  const std::span bad_cells = bad_cells_in(shape_, recipe_.constants[module].bytes, pulse.row);
+  const bool fits = state.corrector->fits(pulse.cell, state.mode);
+  if (!fits) selection_.add_unmeasured(module, state.frames);
+  state.add(fits ? state.meter->measure(differences, bad_cells) : state.corrector->unmeasured(),
+            recipe_.tuning.regions.size());
   end_frame(module);
 }
 
@@ -144,6 +160,8 @@ Pulse Assembly::next_pulse(unsigned module) const {
 void Assembly::Module::add(const FrameSums& sums, std::size_t region_count) {
   lit.push_back(sums.lit);
   add_clipped(sums);
+  clipped_for_stages += sums.clipped_for_stages;
+  if (sums.doubtful_chips != 0) doubtful_chips.emplace_back(frames, sums.doubtful_chips);
   adu.push_back(sums.adu);
   regions.insert(regions.end(), sums.regions.begin(), sums.regions.begin() + region_count);
 }
@@ -163,7 +181,8 @@ LiveTrain Assembly::measure(ModuleSet present) const {
                  .frames = recipe_.frames,
                  .tuning = tuning,
                  .adu_per_photon = recipe_.settings.conversion.adu_per_photon,
-                 .triggered = recipe_.settings.beat.trigger_of(recipe_.train.train)};
+                 .triggered = triggered_,
+                 .keep = recipe_.settings.keep};
   if (!present.empty()) {
     for (const Chunk& chunk : piece(present.members().front()).chunks()) {
       live.pulses.emplace_back(pulse_at(recipe_.settings.pulses, chunk.position)).cell =
@@ -172,27 +191,35 @@ LiveTrain Assembly::measure(ModuleSet present) const {
   }
   if (recipe_.constants.empty()) return live;
 
-  const ModuleSet measured = present & recipe_.calibrated();
+  ModuleSet measured = present & recipe_.calibrated();
+  for (const unsigned module : measured.members()) {
+    if (selection_.unmeasured(module).size() == live.frames) measured.erase(module);
+  }
   TrainResult result = clipped(present);
   result.dark_run = recipe_.constants.front().info.key.range.run;
-  result.frames = live.frames;
   result.missing = ModuleSet::first(shape_.modules) - measured;
   add_up(measured, result);
   live.lit = result.by_frame.lit;
+  if (recipe_.spots_on) result.by_frame.spots = selection_.spot_counts(measured);
   for (unsigned frame = 0; frame < live.frames; ++frame) {
-    if (tuning.is_hit(live.lit[frame], measured.size() * shape_.frame_pixels())) {
+    if (!result.by_frame.is_measured(frame)) continue;
+    ++result.frames;
+    if (live.keep == Keep::spots
+            ? result.by_frame.spots[frame] >= tuning.spots.min_spots
+            : tuning.is_hit(live.lit[frame], measured.size() * shape_.frame_pixels())) {
       live.hits.push_back(frame);
     }
   }
   result.hits = live.hits.size();
   live.result = std::move(result);
+  if (live.keep != Keep::all) live.result->by_frame.reasons = selection_.decide(live);
   return live;
 }
 
 void Assembly::add_up(ModuleSet measured, TrainResult& result) const {
   const unsigned frames = recipe_.frames;
   const double adu_per_photon = recipe_.settings.conversion.adu_per_photon;
-  // Gives each frame's photons, and their mean.
+  // Gives each frame's photons, and the mean of those that are known.
   const auto photons_in = [&](ModuleSet modules, auto adu_of) {
     std::vector<std::uint64_t> adu(frames);
     const std::vector<unsigned> members = modules.members();
@@ -204,16 +231,30 @@ void Assembly::add_up(ModuleSet measured, TrainResult& result) const {
       return static_cast<float>(static_cast<double>(it) / adu_per_photon);
     });
     for (const unsigned module : members) {
-      for (const unsigned at : modules_[module].unmeasured_positions) photons[at] = kUnknown;
+      for (const unsigned at : selection_.unmeasured(module)) photons[at] = kUnknown;
     }
-    const std::uint64_t total = std::reduce(adu.begin(), adu.end());
-    return std::pair(photons, static_cast<double>(total) / adu_per_photon / frames);
+    if (members.empty()) photons.assign(frames, kUnknown);
+    std::uint64_t total = 0;
+    unsigned known = 0;
+    for (unsigned at = 0; at < frames; ++at) {
+      if (std::isnan(photons[at])) continue;
+      total += adu[at];
+      ++known;
+    }
+    return std::pair(photons,
+                     known == 0 ? kUnknown : static_cast<double>(total) / adu_per_photon / known);
   };
 
   FrameResults& by_frame = result.by_frame;
   by_frame.lit.resize(frames);
   for (const unsigned module : measured.members()) {
     for (unsigned at = 0; at < frames; ++at) by_frame.lit[at] += modules_[module].lit[at];
+    result.clipped_for_stages += modules_[module].clipped_for_stages;
+    for (const auto& [at, chips] : modules_[module].doubtful_chips) {
+      by_frame.doubtful_chips.resize(frames);
+      by_frame.doubtful_chips[at] =
+          std::min<unsigned>(by_frame.doubtful_chips[at] + chips, UINT16_MAX);
+    }
   }
   std::tie(by_frame.intensity, result.intensity) =
       photons_in(measured, [](const Module& state, unsigned at) { return state.adu[at]; });
@@ -242,24 +283,18 @@ TrainResult Assembly::clipped(ModuleSet present) const {
   return result;
 }
 
-std::vector<std::uint32_t> Assembly::possible_hits(const LiveTrain& live) const {
-  if (!live.result) return {};
-  const ModuleSet missing = live.result->missing;
-  std::vector<unsigned> unseen_modules(live.frames, missing.size());
-  for (const unsigned module : (live.modules - missing).members()) {
-    for (const unsigned frame : modules_[module].unmeasured_positions) ++unseen_modules[frame];
-  }
+unsigned Assembly::keep_chosen(ModuleSet present, const FrameResults& decided) {
+  check(decided.reasons.size() == recipe_.frames, "each frame has a decision");
   std::vector<std::uint32_t> positions;
-  for (unsigned frame = 0; frame < live.frames; ++frame) {
-    const std::size_t unseen = unseen_modules[frame] * shape_.frame_pixels();
-    const std::size_t seen = shape_.modules * shape_.frame_pixels() - unseen;
-    if (live.tuning.might_be_hit(live.lit[frame], seen, unseen)) positions.push_back(frame);
+  for (unsigned at = 0; at < recipe_.frames; ++at) {
+    if (decided.reasons[at] != FrameReason::blank) positions.push_back(at);
   }
-  return positions;
-}
-
-void Assembly::keep_only(ModuleSet present, std::span<const std::uint32_t> positions) {
-  for (const unsigned module : present.members()) modules_[module].writer.keep_only(positions);
+  for (const unsigned module : present.members()) {
+    const std::string annex = selection_.annex(module, recipe_.tuning, decided);
+    if (positions.size() == recipe_.frames && annex.empty()) continue;
+    modules_[module].writer.keep_only(positions, annex);
+  }
+  return positions.size();
 }
 
 }  // namespace trainline

@@ -4,11 +4,13 @@
 #include <optional>
 #include <vector>
 
+#include "builder/selection.h"
 #include "catalog/run.h"
-#include "processing/corrector.h"
-#include "processing/difference_meter.h"
-#include "processing/packing.h"
+#include "processing/calibration/corrector.h"
+#include "processing/calibration/difference_meter.h"
+#include "processing/packing/packing.h"
 #include "processing/piece.h"
+#include "processing/spots/spot_search.h"
 #include "protocol/messages.h"
 
 namespace trainline {
@@ -18,16 +20,21 @@ struct Recipe {
   TrainKey train;
   RunSettings settings;
   Tuning tuning;
-  unsigned frames = 0;           // Between runs, fewer than a train has.
-  std::vector<Piece> constants;  // By module. With none, nothing is corrected or measured.
+  unsigned frames = 0;             // Between runs, fewer than a train has.
+  std::vector<Piece> constants;    // By module. With none, nothing is corrected or measured.
+  std::optional<Sensor> spots_on;  // If spots are sought: the chips whose edges are left out.
 
   // The modules whose frames can be corrected and measured.
   [[nodiscard]] ModuleSet calibrated() const;
   // Those that the train must do without, because their photons cannot be counted.
   [[nodiscard]] ModuleSet unstorable() const;
   [[nodiscard]] Corrector corrector(unsigned module) const {
-    return {settings.shape,      module, constants[module].bytes, settings.processing,
-            settings.conversion, tuning};
+    return {settings.shape,
+            module,
+            constants[module].bytes,
+            settings.processing,
+            settings.applied_conversion(),
+            tuning};
   }
 };
 
@@ -38,6 +45,7 @@ class Corrections {
   struct Module {
     Corrector corrector;
     std::optional<DifferenceMeter> meter;  // If frames need not be raw.
+    std::optional<SpotSearch> spots;
     std::shared_ptr<ChunkEncoder> encoder = std::make_shared<ChunkEncoder>();
   };
 
@@ -76,14 +84,16 @@ class Assembly {
   [[nodiscard]] const Recipe& recipe() const { return recipe_; }
   // Leaves a raw train unmeasured, as if there had been no constants.
   void forget_constants();
+  // When the train was triggered, if not as its run's beat says.
+  void set_time(WallTime triggered) { triggered_ = triggered; }
 
   // What these modules, which are whole, show together.
   [[nodiscard]] LiveTrain measure(ModuleSet present) const;
   // A result that has only their clipped values, and the causes. This needs no constants.
   [[nodiscard]] TrainResult clipped(ModuleSet present) const;
-  // The train's hits, and the frames that could be hits if all modules had been measured.
-  [[nodiscard]] std::vector<std::uint32_t> possible_hits(const LiveTrain& live) const;
-  void keep_only(ModuleSet present, std::span<const std::uint32_t> positions);
+  [[nodiscard]] Selection& selection() { return selection_; }
+  // Drops the frames that `measure` called blank. Returns how many are left.
+  unsigned keep_chosen(ModuleSet present, const FrameResults& decided);
   Bytes take_corrected() { return std::exchange(corrected_, {}); }
 
  private:
@@ -91,6 +101,7 @@ class Assembly {
     PieceWriter writer;
     const Corrector* corrector = nullptr;
     const DifferenceMeter* meter = nullptr;
+    const SpotSearch* spots = nullptr;
     bool calibrated = false;
     unsigned frames = 0;
     std::optional<std::uint8_t> cell;    // Of the next frame, if the detector named it.
@@ -101,8 +112,9 @@ class Assembly {
     std::uint64_t clipped = 0;
     std::uint64_t uncalibrated = 0;
     std::uint64_t invalid = 0;
+    std::uint64_t clipped_for_stages = 0;
+    std::vector<std::pair<unsigned, unsigned>> doubtful_chips;  // Positions, and how many.
     std::vector<unsigned> clipped_positions;
-    std::vector<unsigned> unmeasured_positions;  // Their cell or mode has no constants.
 
     void add(const FrameSums& sums, std::size_t region_count);
     void add_clipped(const FrameSums& sums);
@@ -115,10 +127,12 @@ class Assembly {
 
   Recipe recipe_;
   Shape shape_;
+  WallTime triggered_ = recipe_.settings.beat.trigger_of(recipe_.train.train);
   Bytes corrected_;
   std::shared_ptr<const Corrections> corrections_;
-  std::vector<std::uint16_t> photons_;  // Of one frame, if that is what is stored.
+  std::vector<std::uint16_t> photons_;  // Of one frame, if they are stored or searched.
   std::vector<Module> modules_;
+  Selection selection_{recipe_.settings, recipe_.train.train, recipe_.frames};
 };
 
 }  // namespace trainline

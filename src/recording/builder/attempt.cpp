@@ -9,6 +9,9 @@ namespace {
 
 // A front-end that keeps saying "later" has a slow clock or a hung source.
 constexpr Duration kLongestLater = 10s;
+// A train waits this part of the buffer's time for a front-end that is gone. That lets one which
+// has just returned make its links, and leaves time to save the train before it needs a copy.
+constexpr int kWaitForTheGone = 3;
 // The detector gave the fragment, but its front-end could not keep it.
 constexpr std::array kNotKept{Reason::overload,     Reason::not_read_out,
                               Reason::builder_died, Reason::no_builder,
@@ -23,6 +26,11 @@ PackingReference packing_reference(const Recipe& recipe, unsigned module) {
   if (!recipe.settings.needs_constants()) return {};
   const Piece& constants = recipe.constants.at(module);
   return {constants.bytes, constants.info.digest.crc, recipe.settings.pulses};
+}
+
+// A front-end that has just started gives no stamp until it has seen the module's clock run.
+bool are_of_two_triggers(const FrameHeader& one, const FrameHeader& other) {
+  return one.number != other.number || (one.stamp && other.stamp && one.stamp != other.stamp);
 }
 
 }  // namespace
@@ -43,6 +51,10 @@ Attempt::Attempt(const Context& context, const Run& run, TrainId train, bool is_
                                            PieceKey{range_, train, id_, {}})),
       asking_(ModuleSet::first(shape_.modules)) {
   assembly_->share_codes();
+  // Nothing could show that a sole module is back in step.
+  if (shape_.modules > 1) out_since_.insert(run.out_of_step.begin(), run.out_of_step.end());
+  // Frames that are made to order are of the train that they were made for.
+  if (!run.settings.has_own_ids()) step_ = StepCheck{.good = asking_};
   Shape sent = shape_;
   sent.frames = run.settings.frames();
   for (unsigned module = 0; module < shape_.modules; ++module) {
@@ -61,7 +73,16 @@ Attempt::Attempt(const Context& context, const Run& run, TrainId train, bool is_
 void Attempt::on_offer(unsigned module, const Offer& offer) {
   if (offer.pressed) pressed_.insert(module);
   if (!asking_.contains(module) || offer.size <= intakes_[module].received) return;
+  // After a restart, a front-end can offer a later trigger that had the same ID.
+  if (const auto checked = evidence_.find(module);
+      checked != evidence_.end() &&
+      are_of_two_triggers(checked->second.header, offer.evidence.header)) {
+    do_without(module, Reason::other_ids);
+    advance();
+    return;
+  }
   intakes_[module].size = offer.size;
+  if (!step_) evidence_.insert_or_assign(module, offer.evidence);
   asking_.erase(module);
   pulling_.insert(module);
   if (phase_ != Phase::polling) pull(module);
@@ -77,7 +98,14 @@ void Attempt::on_data(unsigned module, const FragmentData& data, const Bytes& pa
   const std::uint32_t offset = intake.received;
   intake.received += fresh.size();
   context_.meter.arrived(fresh.size(), intake.size, data.crowded);
+  first_bytes_at_ = first_bytes_at_.value_or(now());
   if (intake.received == intake.size) {
+    const Instant before = std::exchange(last_whole_at_, now());
+    const Duration long_wait =
+        std::max(ScheduleTimes::kMargin * (before - *first_bytes_at_), context_.times.takeover);
+    const bool lags =
+        !(whole_ | checking_).empty() && !delayed_.contains(module) && now() - before > long_wait;
+    laggard_ = lags ? std::optional(module) : std::nullopt;
     stop_pulling(module);
     checking_.insert(module);
   }
@@ -104,17 +132,15 @@ void Attempt::on_assembled(const FrameQueue::Entry& entry) {
       ask_again(module);
       phase_ = Phase::pulling;
     }
-    if (keeps_all_ && (last || !assembly_->is_whole(module))) {
-      const PieceWriter& piece = assembly_->piece(module);
-      delivery_->grow(module, piece.bytes(), piece.crc(), last);
-    }
+    if (step_ && keeps_all_ && (last || !assembly_->is_whole(module))) hand_on(module, last);
   }
   advance();
 }
 
 void Attempt::on_lack(unsigned module, const Lack& lack, bool is_new) {
   if (!unsettled().contains(module)) return;
-  const Reason reason = lack.reason;
+  const Reason reason = in_saved_train(lack.reason);
+  if (reason == Reason::other_ids) elsewhere_.insert(module);
   if (lack.lost_packets != 0) lost_packets_[module] = lack.lost_packets;
   if (reason == Reason::overload || reason == Reason::builders_unreachable) pressed_.insert(module);
   // One that has only just started has not fallen behind, and the others' modules are worth saving.
@@ -131,14 +157,26 @@ void Attempt::on_link(unsigned module, bool up) {
   on_assign(module, Assignment::lead);
 }
 
-void Attempt::on_outbid() { outbid_until_ = now() + context_.times.lease; }
+void Attempt::on_outbid(const Outbid& outbid) {
+  if (outbid.stored_modules != 0) {
+    least_modules_ = std::max<unsigned>(least_modules_, outbid.stored_modules);
+    if (shape_.modules - lacking_.size() < least_modules_) abandon(Reason::none);
+    return;
+  }
+  outbid_until_ = now() + context_.times.lease;
+  renew_at_ = std::min(renew_at_, now() + context_.times.takeover);
+}
 
 // It gives up a fragment only on the word of that fragment's front-end, which knows whether this is
 // the only copy.
 void Attempt::on_assign(unsigned module, Assignment assignment) {
   if (phase_ >= Phase::stored) return;
-  intakes_[module].assignment = assignment;
-  claimed_stage_.reset();
+  if (is_standby()) withheld_at_ = now();
+  // Front-ends count on its copy again only once they know that it has not given up.
+  if (std::exchange(intakes_[module].assignment, assignment) == Assignment::surplus ||
+      assignment == Assignment::surplus) {
+    claimed_stage_.reset();
+  }
   const auto is_surplus = [&](unsigned held) {
     return intakes_[held].assignment == Assignment::surplus;
   };
@@ -164,32 +202,63 @@ void Attempt::tend() {
       queued_ > 0 || delivery_->is_making_parity() || (findings_ && findings_->pending);
   if (computes || is_standby() || phase_ == Phase::processing) withheld_at_ = now();
   if (phase_ <= Phase::pulling) {
-    // A silent front-end may only be paused, and then has the fragment for as long as its buffer
-    // lasts. If it is cut off from this builder alone, it offers to another, who outbids this one.
-    const Duration age = now() - started_;
-    const auto give_up_after = [&](Duration limit, ModuleSet modules, Reason reason) {
-      if (age <= limit) return;
-      for (const unsigned module : modules.members()) do_without(module, reason);
-    };
-    const Duration patience = config.recovery.patience + early_;
-    give_up_after(std::min(config.detector.buffer + times.takeover, patience),
-                  silent_for(times.lease), Reason::frontend_silent);
-    give_up_after(config.detector.buffer + kLongestLater, asking_ & delayed_, Reason::not_read_out);
-    // One that cannot hear this builder goes on offering other trains.
-    give_up_after(std::min(config.detector.buffer + kLongestLater, patience), asking_ - delayed_,
-                  Reason::frontend_silent);
-    give_up_after(patience, unsettled(), Reason::no_builder);
+    for (const auto& [age, modules, reason] : limits()) {
+      if (now() - started_ <= age) continue;
+      for (const unsigned module : (modules & unsettled()).members()) do_without(module, reason);
+    }
   } else if (context_.delivery.view.neglected_for(pulled_at_) > config.recovery.patience) {
     const bool is_own_fault =
         withheld_at_ > pulled_at_ + config.recovery.patience / 2 || !delivery_->has_no_way_round();
     return abandon(is_own_fault ? Reason::no_builder : Reason::no_storage);
   } else if (findings_ && findings_->pending) {
     due_ = std::max(due_, now() + times.takeover);  // Stages have a deadline of their own.
-  } else if (context_.progress.oldest <= train_ && !delivery_->is_cut_off()) {
-    due_ = std::max(due_, now() + storing_time_);
+  } else {
+    due_ = due();
   }
   delivery_->tend();
+  is_refused_ = delivery_->is_refused();
   advance();
+}
+
+Instant Attempt::next_timeout() const {
+  const Instant time = now();
+  Instant next = Instant::max();
+  const auto at = [&](Instant timeout) {
+    if (timeout >= time) next = std::min(next, timeout);
+  };
+  at(outbid_until_);
+  if (phase_ <= Phase::pulling) {
+    at(started_ + context_.times.takeover);
+    at(started_ + context_.times.lease);
+    for (const Limit& limit : limits()) at(started_ + limit.age);
+  } else {
+    at(findings_ && findings_->pending ? time : pulled_at_ + storing_time_);
+  }
+  return next;
+}
+
+std::array<Attempt::Limit, 5> Attempt::limits() const {
+  const Duration buffer = context_.config.detector.buffer;
+  const Duration patience = context_.config.recovery.patience + early_;
+  return {{
+      {buffer / kWaitForTheGone, context_.frontends.gone(), Reason::frontend_silent},
+      // A silent front-end may only be paused, and then has the fragment for as long as its buffer
+      // lasts. If it is cut off from this builder alone, it offers to another, who outbids this
+      // one.
+      {std::min(buffer + context_.times.takeover, patience), silent_for(context_.times.lease),
+       Reason::frontend_silent},
+      {buffer + kLongestLater, asking_ & delayed_, Reason::not_read_out},
+      // One that cannot hear this builder goes on offering other trains.
+      {std::min(buffer + kLongestLater, patience), asking_ - delayed_, Reason::frontend_silent},
+      {patience, unsettled(), Reason::no_builder},
+  }};
+}
+
+// Its promise moves on with its queue.
+Instant Attempt::due() const {
+  if (!delivery_ || delivery_->is_cut_off()) return due_;
+  return std::max(due_,
+                  context_.progress.moved_at(train_) + storing_time_ + context_.times.renewal / 2);
 }
 
 void Attempt::release() {
@@ -204,13 +273,16 @@ const Verdict* Attempt::proposal() const {
   return phase_ == Phase::stored && (lacking_.empty() || !outbid()) ? &verdict_ : nullptr;
 }
 
-bool Attempt::has_claims_due() const { return now() >= renew_at_ || claimed_stage_ != stage(); }
+Instant Attempt::claims_due() const { return claimed_stage_ == stage() ? renew_at_ : Instant{}; }
 
-// A train that only waits for storage is claimed ever more seldom, so that a long stall costs
-// little. One that may be partial must keep asking whether another builder has more of it.
-std::vector<Claim> Attempt::renew_claims(Duration finish) {
+// A train that only waits for storage, or behind many others, is claimed ever more seldom, so that
+// a long wait costs little. One that is outbid must keep asking whether it still is.
+std::vector<Claim> Attempt::renew_claims(Duration finish, bool is_queued) {
   const ScheduleTimes& times = context_.times;
-  const Duration rest = lacking_.empty() ? waited() / 2 : 0ns;
+  Duration rest = lacking_.empty() ? waited() / 2 : 0ns;
+  if (is_queued) rest = std::max(times.takeover, 2 * (now() - started_));
+  if (is_queued && is_overdue()) rest = std::max(rest, ScheduleTimes::kMemory);
+  if (outbid()) rest = std::min(rest, times.takeover);
   renew_at_ = now() + rest;
   claimed_stage_ = stage();
 
@@ -226,12 +298,14 @@ std::vector<Claim> Attempt::renew_claims(Duration finish) {
                           .finish = finish,
                           .lease = times.lease + rest});
   // A front-end that waits for its turn has nothing to send, so it is asked for a sign of life.
-  const ModuleSet asking = asking_ | silent_for(times.renewal);
+  // The head of the line does that for all, since the front-end may only be busy.
+  const ModuleSet asking = is_queued ? asking_ : asking_ | silent_for(times.renewal);
+  const ModuleSet deaf = is_queued ? silent_for(times.lease) : unheard;
   for (unsigned module = 0; module < shape_.modules; ++module) {
     Claim& claim = all[module];
     claim.assignment = intakes_[module].assignment;
     if (asking.contains(module)) claim.need = Claim::Need::asking;
-    if (unheard.contains(module)) claim.need = Claim::Need::unheard;
+    if (deaf.contains(module)) claim.need = Claim::Need::unheard;
     if (whole_.contains(module)) claim.need = Claim::Need::held;
     if (lacking_.contains(module)) claim.need = Claim::Need::lacking;
   }
@@ -242,7 +316,7 @@ std::vector<Claim> Attempt::renew_claims(Duration finish) {
 double Attempt::backlog() const {
   if (phase_ > Phase::pulling) return 0;
   const Duration takeover = context_.times.takeover;
-  double fragments = now() - started_ < takeover ? asking_.size() : 0;
+  double fragments = now() - started_ < takeover ? (asking_ - context_.frontends.gone()).size() : 0;
   const ModuleSet coming = pulling_ - silent_for(takeover);
   for (unsigned module = 0; module < shape_.modules; ++module) {
     if (!coming.contains(module)) continue;
@@ -262,7 +336,7 @@ Duration Attempt::waited() const { return phase_ > Phase::pulling ? now() - pull
 
 bool Attempt::is_overdue() const {
   if (phase_ <= Phase::pulling) return false;
-  return now() > due_ || (!is_standby() && context_.delivery.view.is_stalled());
+  return now() > due() || (!is_standby() && context_.delivery.view.is_stalled());
 }
 
 std::optional<unsigned> Attempt::last_awaited() const {
@@ -332,10 +406,67 @@ void Attempt::advance() {
     const Reason first = why_lacking_.reason();
     abandon(std::ranges::count(kNoBuilder, first) != 0 ? first : Reason::overload);
   }
+  if (!step_ && evidence_.size() == 1 && shape_.modules > 1) recall_slip_of_lone_module();
+  if (phase_ <= Phase::pulling && !step_ && asking_.empty()) check_step_of_modules();
   if (phase_ == Phase::polling) advance_polling();
   if (phase_ == Phase::pulling) advance_pulling();
   if (phase_ == Phase::processing) advance_processing();
   if (phase_ == Phase::storing) advance_storing();
+}
+
+void Attempt::check_step_of_modules() {
+  using enum StepFinding::Kind;
+  if (evidence_.empty()) return;
+  const auto tell = [this](unsigned module, StepFinding::Kind kind) {
+    context_.delivery.host.send(frontend_node(module), StepFinding{train_, kind});
+  };
+
+  // Modules whose IDs have run ahead must not use up the train before the others have got to it.
+  const bool are_new =
+      std::ranges::all_of(evidence_, [](const auto& it) { return it.second.is_new; });
+  if (elsewhere_.size() + (are_new ? 1 : 0) > evidence_.size()) {
+    for (const auto& [module, evidence] : evidence_) tell(module, astray);
+    return abandon(Reason::none);
+  }
+
+  // A front-end that has restarted does not know what the ledger says of its module.
+  for (auto& [module, evidence] : evidence_) {
+    const auto known = out_since_.find(module);
+    if (!evidence.is_new || known == out_since_.end()) continue;
+    evidence.out_since = std::min(evidence.out_since.value_or(known->second), known->second);
+  }
+  if (evidence_.size() == 1 && lone_out_since_) {
+    evidence_.begin()->second.out_since = lone_out_since_;
+  }
+  const StepCheck& step = step_.emplace(check_step(context_.config.detector, evidence_));
+  FrameHeaders apart;
+  for (const auto& [module, evidence] : evidence_) {
+    if (!step.good.contains(module)) apart[module] = evidence.header;
+    if (step.slipped.contains(module)) tell(module, out_of_step);
+    if (step.confirmed.contains(module)) tell(module, in_step);
+  }
+  assembly_->set_time(step.triggered_at);
+  const bool is_sure = step.time_quality == TimeQuality::measured;
+  delivery_->set_trigger(is_sure ? step.triggered_at : WallTime{}, apart);
+  if (!keeps_all_) return;
+  for (const unsigned module : whole_.members()) hand_on(module, true);
+}
+
+// Its offer may be older than the finding, and no other module can show the slip again. A counter
+// that is ahead is alone in the last train before the detector stops. The catalog may forget the
+// slip before that train is checked, so it is asked all along.
+void Attempt::recall_slip_of_lone_module() {
+  const Run* run = context_.catalog.find(train_.run);
+  if (run == nullptr || run->settings.identified_by != IdentifiedBy::frame_number) return;
+  const auto known = run->out_of_step.find(evidence_.begin()->first);
+  if (known != run->out_of_step.end() && known->second < train_.train) {
+    lone_out_since_ = known->second;
+  }
+}
+
+void Attempt::hand_on(unsigned module, bool is_whole) {
+  const PieceWriter& piece = assembly_->piece(module);
+  delivery_->grow(module, piece.bytes(), piece.crc(), is_whole);
 }
 
 // It waits for answers only if some front-end is short of room.
@@ -347,16 +478,33 @@ void Attempt::advance_polling() {
       std::ranges::any_of(asking_.members(), is_linked)) {
     return;
   }
+  spare_laggard();
   phase_ = Phase::pulling;
   for (const unsigned module : pulling_.members()) pull(module);
+}
+
+// Waiting for one slow link has made the other front-ends short of room. They would shed whole
+// trains, so the train does without that module.
+void Attempt::spare_laggard() {
+  const std::optional<unsigned> module = context_.meter.laggard();
+  if (!module || !pulling_.contains(*module) || pulling_.size() == 1 || is_copy_ ||
+      least_modules_ > 1 || 2 * (pressed_ - ModuleSet::only(*module)).size() < shape_.modules) {
+    return;
+  }
+  do_without(*module, Reason::overload);
+  context_.delivery.host.send(frontend_node(*module), Abandon{train_, Reason::overload});
 }
 
 // A train should need no longer to leave than it did to enter, and parking gets its turn before the
 // whole train is handed on.
 void Attempt::advance_pulling() {
   if (!unsettled().empty()) return;
-  if ((whole_ | checking_).empty()) return abandon(why_lacking_.reason());
+  if (const ModuleSet held = whole_ | checking_;
+      !lacking_.empty() && held.size() < least_modules_) {
+    return abandon(held.empty() ? why_lacking_.reason() : Reason::none);
+  }
   context_.meter.note_train();
+  if (!is_copy_) context_.meter.note_modules(whole_ | checking_, laggard_);
   phase_ = Phase::processing;
   context_.delivery.log.note_step(
       train_, lacking_.empty()
@@ -376,14 +524,13 @@ void Attempt::advance_processing() {
   if (queued_ > 0 || is_standby() || (!lacking_.empty() && outbid())) return;
   check(checking_.empty() && !whole_.empty(), "an empty frame queue has checked every fragment");
   phase_ = Phase::storing;
-  findings_ = context_.analyst.conclude(*assembly_, whole_);
+  if (!keeps_all_ && (disowned_ || !context_.hears_the_catalog())) {
+    assembly_->selection().doubt_tuning();
+  }
+  findings_ = context_.analyst.conclude(*assembly_, whole_ & step_.value().good);
   if (!keeps_all_) {
-    assembly_->keep_only(whole_, findings_->hits);
-    delivery_->set_frames(findings_->hits.size());
-    for (const unsigned module : whole_.members()) {
-      const PieceWriter& piece = assembly_->piece(module);
-      delivery_->grow(module, piece.bytes(), piece.crc(), true);
-    }
+    delivery_->set_frames(assembly_->keep_chosen(whole_, findings_->decided));
+    for (const unsigned module : whole_.members()) hand_on(module, true);
   }
   delivery_->close(whole_);
 }
@@ -392,8 +539,13 @@ void Attempt::advance_storing() {
   const Layout* layout = delivery_->stored();
   if (findings_->pending || layout == nullptr) return;
   context_.delivery.view.note_stored(pulled_at_);
+  const StepCheck& step = step_.value();
+  const ModuleSet out_of_step = whole_ - step.good;
+  for (const unsigned module : out_of_step.members()) {
+    why_lacking_.add(module, Reason::out_of_step, step.failures.at(module));
+  }
   verdict_ = {.train = train_.train,
-              .outcome = lacking_.empty() ? Outcome::complete : Outcome::partial,
+              .outcome = (lacking_ | out_of_step).empty() ? Outcome::complete : Outcome::partial,
               .reason = why_lacking_.reason(),
               .attempt = id_,
               .frames = assembly_->piece(whole_.members().front()).frames(),
@@ -402,6 +554,11 @@ void Attempt::advance_storing() {
   verdict_.lost_packets = lost_packets_;
   verdict_.detail = why_lacking_.detail();
   verdict_.layout = *layout;
+  verdict_.triggered_at = step.triggered_at;
+  verdict_.time_quality = step.time_quality;
+  for (const unsigned module : out_of_step.members()) {
+    verdict_.out_of_step[module] = evidence_.at(module).header;
+  }
   for (const unsigned module : whole_.members()) {
     const PieceWriter& piece = assembly_->piece(module);
     verdict_.pieces[module] = {static_cast<std::uint32_t>(piece.bytes().size()), piece.crc()};

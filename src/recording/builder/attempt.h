@@ -1,5 +1,8 @@
 #pragma once
 
+#include <array>
+#include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -7,10 +10,14 @@
 #include "builder/analyst.h"
 #include "builder/delivery.h"
 #include "builder/frame_queue.h"
+#include "builder/frontend_watch.h"
 #include "builder/intake_meter.h"
 #include "builder/recent_pieces.h"
+#include "builder/saving_progress.h"
+#include "builder/step_check.h"
+#include "catalog/catalog.h"
 #include "catalog/module_causes.h"
-#include "protocol/grant_scheduler.h"
+#include "protocol/transfer/grant_scheduler.h"
 
 namespace trainline {
 
@@ -19,14 +26,7 @@ struct PullKey {
   bool copy = false;
   TrainKey train;
   auto operator<=>(const PullKey&) const = default;
-};
-
-// Storage works oldest first. So a train is in a queue that moves for as long as it or an older one
-// is being pulled from this builder, or older ones are being saved by any.
-struct SavingProgress {
-  TrainKey oldest{RunId{UINT32_MAX}};  // Since the last renewal of claims.
-
-  void note(TrainKey train) { oldest = std::min(oldest, train); }
+  friend std::size_t hash_value(const PullKey& key) { return hash_value(key.train); }
 };
 
 // One builder's try at one train. It pulls the fragment of every front-end, sends the pieces on to
@@ -41,11 +41,15 @@ class Attempt {
     ScheduleTimes times;
     GrantScheduler<PullKey>& grants;
     IntakeMeter& meter;
+    const FrontendWatch& frontends;
     const SavingProgress& progress;
     Delivery::Context delivery;
     Analyst& analyst;
     FrameQueue& queue;
     RecentPieces& recent;
+    // Otherwise the tuning may have been replaced without this builder's knowledge.
+    std::function<bool()> hears_the_catalog;
+    const Catalog& catalog;
   };
   enum class Phase : std::uint8_t {
     polling,  // No byte moves until the front-ends have said that they keep the train.
@@ -67,11 +71,15 @@ class Attempt {
   // The front-ends are short of room because this module keeps the builder's memory full.
   void on_straggler(unsigned module) { stragglers_.insert(module); }
   void on_link(unsigned module, bool up);
-  void on_outbid();
+  void on_outbid(const Outbid& outbid);
   void on_assign(unsigned module, Assignment assignment);
   void on_transfer_ended(unsigned node, const PieceKey& key, bool accepted);
   // Acts on timeouts.
   void tend();
+  // When the next of those comes, unless something happens to it or to a peer.
+  [[nodiscard]] Instant next_timeout() const;
+  // Storage keeps refusing its pieces, and there is no other node to try.
+  [[nodiscard]] bool is_refused() const { return is_refused_; }
   // Withdraws its grants and transfers, and frees its memory.
   void release();
 
@@ -90,11 +98,12 @@ class Attempt {
   // Why it was abandoned. `Reason::none` leaves the train to another builder.
   [[nodiscard]] Reason why_abandoned() const { return why_abandoned_; }
 
-  // Whether the front-ends need to hear from it now.
-  [[nodiscard]] bool has_claims_due() const;
+  // When the front-ends need to hear from it.
+  [[nodiscard]] Instant claims_due() const;
   void claim_again() { claimed_stage_.reset(); }
   // Its claim on each module's fragment, given when the builder expects to have taken it in.
-  [[nodiscard]] std::vector<Claim> renew_claims(Duration finish);
+  // `is_queued`: many older attempts wait for the same thing.
+  [[nodiscard]] std::vector<Claim> renew_claims(Duration finish, bool is_queued);
   // What it could be pulling now, in trains.
   [[nodiscard]] double backlog() const;
   // What it could be pulling or sending to storage now, in trains.
@@ -108,6 +117,8 @@ class Attempt {
   // It is a copy of a train that another builder still holds.
   [[nodiscard]] bool is_spare() const { return is_copy_ && most_assign(Assignment::second); }
   [[nodiscard]] bool most_are_pressed() const { return pressed_.size() * 2 > shape_.modules; }
+  // The modules that it still waits for.
+  [[nodiscard]] ModuleSet unsettled() const { return asking_ | pulling_; }
   // The one module that it still waits for, if it has pulled the others.
   [[nodiscard]] std::optional<unsigned> last_awaited() const;
 
@@ -120,9 +131,17 @@ class Attempt {
     Assignment assignment = Assignment::lead;  // By its front-end.
   };
 
+  // Once the attempt is so old, it does without these modules.
+  struct Limit {
+    Duration age;
+    ModuleSet modules;
+    Reason reason;
+  };
+
+  [[nodiscard]] std::array<Limit, 5> limits() const;
+  [[nodiscard]] Instant due() const;
   [[nodiscard]] Instant now() const { return context_.delivery.host.now(); }
   [[nodiscard]] PullKey key() const { return {is_copy_, train_}; }
-  [[nodiscard]] ModuleSet unsettled() const { return asking_ | pulling_; }
   [[nodiscard]] ModuleSet silent_for(Duration span) const;
   [[nodiscard]] bool outbid() const { return now() < outbid_until_; }
   [[nodiscard]] bool most_assign(Assignment at_least) const;
@@ -133,7 +152,11 @@ class Attempt {
   void do_without(unsigned module, Reason reason, const std::string& detail = {});
   void abandon(Reason reason);
   void advance();
+  void check_step_of_modules();
+  void recall_slip_of_lone_module();
+  void hand_on(unsigned module, bool is_whole);
   void advance_polling();
+  void spare_laggard();
   void advance_pulling();
   void advance_processing();
   void advance_storing();
@@ -148,7 +171,13 @@ class Attempt {
   Phase phase_ = Phase::polling;
   Instant started_;
   Duration early_;  // A front-end with a fast clock offered the train so long before its trigger.
-  std::vector<Intake> intakes_;  // By module.
+  std::vector<Intake> intakes_;            // By module.
+  std::map<unsigned, Evidence> evidence_;  // By module, if the detector has its own IDs.
+  std::map<unsigned, TrainId> out_since_;  // As in Run::out_of_step.
+  std::optional<TrainId> lone_out_since_;  // Likewise, of the first module to be offered.
+  // Every piece carries this to storage, for whoever adopts the train. So none leaves before it is
+  // known.
+  std::optional<StepCheck> step_;
   std::shared_ptr<Assembly> assembly_;
   unsigned queued_ = 0;  // Its entries in the frame queue.
   std::shared_ptr<Delivery> delivery_;
@@ -166,9 +195,15 @@ class Attempt {
   ModuleSet delayed_;     // Their front-ends have said "later".
   ModuleSet overflowed_;  // Their front-ends could not keep the fragment.
   ModuleSet stragglers_;  // Their overflow is no sign of an overload.
+  ModuleSet elsewhere_;   // They are sending trains, but had not got to this one.
   ModuleCauses why_lacking_;
   std::map<std::uint32_t, std::uint32_t> lost_packets_;  // By module.
   Instant outbid_until_{};
+  unsigned least_modules_ = 1;  // Or as many as a stored attempt has.
+  std::optional<Instant> first_bytes_at_;
+  Instant last_whole_at_{};  // When a fragment's last bytes last came.
+  std::optional<unsigned>
+      laggard_;  // That fragment's module, if it took far longer than the others.
 
   // From `processing` on.
   Instant pulled_at_{};
@@ -181,6 +216,7 @@ class Attempt {
   Verdict verdict_;
   Reason why_abandoned_ = Reason::none;
   bool is_shed_ = false;
+  bool is_refused_ = false;  // When it was last tended.
 };
 
 }  // namespace trainline

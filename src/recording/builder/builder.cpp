@@ -7,7 +7,6 @@
 #include <ranges>
 
 #include "base/overloaded.h"
-#include "protocol/present_rule.h"
 #include "protocol/train_spans.h"
 
 namespace trainline {
@@ -18,13 +17,32 @@ constexpr Duration kStalledAfter = 3s;
 constexpr unsigned kStalledAfterTrains = 3;
 constexpr Duration kStalledFor = 10s;
 constexpr Duration kMostEarly = 5s;  // A clock that gives IDs from further ahead is wrong.
-constexpr std::size_t kMostOpenTrains = 20'000;
+
+// An attempt's own state is not in the memory that it reserves, so tiny trains are counted too.
+std::uint64_t most_open_trains(std::uint64_t memory) {
+  constexpr std::uint64_t kMemoryForEach = 128 << 10;
+  return std::max<std::uint64_t>(20'000, memory / kMemoryForEach);
+}
 
 // A front-end that cannot hear this builder goes on sending these, and serves no pull.
 bool is_unprompted(const Message& message) {
   const auto* offer = std::get_if<Offer>(&message);
   return offer != nullptr ? offer->kind != Offer::Kind::answer
                           : std::holds_alternative<Assign>(message);
+}
+
+// A storage node's pieces of two bunches.
+std::size_t offer_window(const Config& config) {
+  constexpr std::size_t kLeast = 512;
+  const std::size_t pieces = config.detector.shape.modules / config.hall.storage + 1;
+  return std::max(kLeast, 2 * ScheduleTimes(config).bunch * pieces);
+}
+
+Claim stored_claim(TrainKey train, ModuleSet present, unsigned module) {
+  return {.train = train,
+          .stage = Claim::Stage::stored,
+          .need = present.contains(module) ? Claim::Need::held : Claim::Need::lacking,
+          .whole = static_cast<std::uint8_t>(present.size())};
 }
 
 }  // namespace
@@ -37,18 +55,17 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
                .on_replaced =
                    [this] {
                      if (mirror_.forked()) constants_.forget_all();
-                     drop_closed();
+                     drop_closed(CatalogChange::replaced);
+                     attempts_.make_all_due();
                      follow_tuning();
                    },
                .report =
                    [this](Report& report) {
-                     for (const TrainKey train : attempts_ | std::views::keys) {
-                       add_train(report.trains, train.train, Reason::none);
-                     }
+                     attempts_.report(report.trains);
                      verdicts_.report(report.trains);
-                     report.constants = constants_.newest_loaded();
+                     report.builder.constants = constants_.newest_loaded();
                      report.stalled = stalled();
-                     report.storage_waits = timer_.take_waits();
+                     report.builder.storage_waits = timer_.take_waits();
                      if (draining_)
                        report.duty = open_trains() == 0 ? Duty::drained : Duty::draining;
                    }}),
@@ -60,13 +77,17 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
       analyst_(config, mirror_.catalog(), constants_, desk_, stages),
       sampler_(host, config, analyst_),
       log_(host),
-      sender_(host,
-              [this](NodeId node, const PieceKey& key, bool accepted) {
-                timer_.on_ended(node.index, key, accepted);
-                update({key.range.run, key.train}, [&](Attempt& attempt) {
-                  attempt.on_transfer_ended(node.index, key, accepted);
-                });
-              }),
+      sender_(
+          host,
+          [this](NodeId node, const PieceKey& key, bool accepted) {
+            timer_.on_ended(node.index, key, accepted);
+            update({key.range.run, key.train}, [&](Attempt& attempt) {
+              if (!accepted && !attempt.is_refused())
+                attempts_.make_due({key.range.run, key.train});
+              attempt.on_transfer_ended(node.index, key, accepted);
+            });
+          },
+          offer_window(config)),
       meter_(host, config),
       timer_(host, sender_, meter_, ScheduleTimes(config).lease),
       storage_(host, config, mirror_.catalog()),
@@ -77,30 +98,35 @@ Builder::Builder(Host& host, const Config& config, ConstantsCache& cache, StageR
                                  [&](Attempt& attempt) { attempt.on_assembled(entry); });
                         },
                     .has_room = [this] { grant(); }}),
-      context_{config,    ScheduleTimes(config),
-               grants_,   meter_,
-               progress_, {host, timer_, storage_, log_, config},
-               analyst_,  queue_,
-               recent_},
+      context_{config,
+               ScheduleTimes(config),
+               grants_,
+               meter_,
+               frontends_,
+               progress_,
+               {host, timer_, storage_, log_, config},
+               analyst_,
+               queue_,
+               recent_,
+               [this] { return mirror_.in_contact(); },
+               mirror_.catalog()},
       verdicts_(host, mirror_, config.detector.shape.modules) {}
 
 template <class Event>
 void Builder::update(TrainKey train, Event&& event) {
-  const auto open = attempts_.find(train);
-  if (open == attempts_.end()) return;
-  event(open->second.attempt);
-  review(open);
+  Attempt* attempt = attempts_.change(train);
+  if (attempt == nullptr) return;
+  event(*attempt);
+  review(train, *attempt);
 }
 
 void Builder::on_message(NodeId from, const Message& message, const Bytes& payload) {
+  if (const auto* beat = std::get_if<ControlBeat>(&message);
+      beat != nullptr && from.role == Role::control) {
+    frontends_.on_beat(*beat);
+  }
   if (mirror_.on_message(from, message, payload)) return;
-  if (const auto* ids = std::get_if<IdReport>(&message);
-      ids != nullptr && from.role == Role::frontend) {
-    const bool in_run = !mirror_.catalog().open_runs().empty();
-    if (const auto ruling = judge_.rule(from.index, *ids, in_run, host_.now(), host_.wall())) {
-      host_.send(from, *ruling);
-    }
-  } else if (from.role == Role::frontend && from.index < modules()) {
+  if (from.role == Role::frontend && from.index < modules()) {
     if (!is_unprompted(message) || !meter_.is_pulling(from.index)) meter_.heard_from(from.index);
     from_frontend(from.index, message, payload);
     grant();
@@ -108,15 +134,12 @@ void Builder::on_message(NodeId from, const Message& message, const Bytes& paylo
   } else if (from.role == Role::storage) {
     storage_.heard_from(from.index);
     if (const auto* pull = std::get_if<PiecePull>(&message)) {
-      progress_.note({pull->key.range.run, pull->key.train});
+      progress_.note({pull->key.range.run, pull->key.train}, host_.now());
       timer_.on_pull(from.index, *pull);
     }
     timer_.heard_from(from.index);
-    if (const auto* drain = std::get_if<Drain>(&message)) {
-      storage_.set_draining(from.index, drain->draining);
-    } else if (const auto* full = std::get_if<StorageFull>(&message)) {
-      storage_.set_full(from.index, full->full);
-    } else if (!reader_.on_message(from, message) && !sender_.on_message(from, message)) {
+    if (!storage_.on_message(from.index, message) && !reader_.on_message(from, message) &&
+        !sender_.on_message(from, message)) {
       receiver_.on_message(from, message, payload);
     }
   } else if (from.role == Role::client) {
@@ -137,10 +160,27 @@ void Builder::on_link(NodeId peer, bool up) {
   if (peer.role == Role::client && !up) desk_.on_unlinked(peer);
   if (peer.role != Role::frontend || peer.index >= modules()) return;
   linked_at_[peer.index] = host_.wall();
-  for (auto it = attempts_.begin(); it != attempts_.end();) {
-    it->second.attempt.on_link(peer.index, up);
-    review(it++);
+  frontends_.on_link(peer.index, up);
+  // A link's claims end with it, so this concerns every attempt.
+  for (auto next = attempts_.all().begin(); next != attempts_.all().end();) {
+    update((next++)->first, [&](Attempt& attempt) { attempt.on_link(peer.index, up); });
   }
+  if (up) repeat_stored_claims(peer.index);
+}
+
+// They may have been lost with the old link, and the front-end would offer those trains as new.
+// It kept only a buffer's worth, and no later train has its module.
+void Builder::repeat_stored_claims(unsigned module) {
+  std::vector<Claim> claims;
+  verdicts_.for_each([&](TrainKey train, const Verdict& verdict) {
+    const ModuleSet present = verdict.present();
+    if (present.contains(module)) claims.push_back(stored_claim(train, present, module));
+  });
+  if (claims.empty()) return;
+  const auto kept = static_cast<std::ptrdiff_t>(config_.detector.most_slots());
+  claims.erase(claims.begin(), claims.end() - std::min(kept, std::ssize(claims)));
+  host_.send(frontend_node(module),
+             Claims{quote(), std::move(claims), host_.now() - meter_.heard(module)});
 }
 
 Duration Builder::on_tick() {
@@ -150,20 +190,13 @@ Duration Builder::on_tick() {
   constants_.on_tick();
   desk_.on_tick();
   recent_.on_tick(desk_.groups(), recent_.is_in_use() && is_behind());
-  sampler_.on_tick(mirror_.catalog(), desk_.wants_alignment());
+  sampler_.on_tick(mirror_.catalog(), config_.detector.beat.from(mirror_.newest_train()),
+                   desk_.wants_alignment());
   meter_.on_tick();
   timer_.on_tick();
   verdicts_.on_tick();
-  // In a long stall there are many attempts, and none of them is in a hurry.
-  const bool renews = host_.now() - claimed_ >= context_.times.renewal;
-  for (auto it = attempts_.begin(); it != attempts_.end();) {
-    if (renews || it->second.attempt.waited() < context_.times.lease) it->second.attempt.tend();
-    review(it++);
-  }
-  if (renews) {
-    send_claims();
-    progress_ = {};
-  }
+  tend_attempts();
+  if (host_.now() - claimed_ >= context_.times.renewal) send_claims();
   queue_.flush();
   queue_.run();
   if (open_trains() == 0 && host_.now() >= quoted_busy_until_ && constants_.is_done() &&
@@ -172,6 +205,20 @@ Duration Builder::on_tick() {
   }
   grant();
   return kTick;
+}
+
+void Builder::tend_attempts() {
+  for (const unsigned module : frontends_.on_tick().members()) {
+    for (const TrainKey train : attempts_.awaiting(module)) {
+      if (frontends_.lapsed_or_back().contains(module)) attempts_.change(train)->claim_again();
+      attempts_.make_due(train);
+    }
+  }
+  const std::array storage{storage_.linked(), storage_.with_room(), storage_.silent()};
+  if (std::exchange(storage_seen_, storage) != storage) attempts_.make_all_due();
+  attempts_.tend_due(host_.now(), [this](TrainKey train) {
+    update(train, [](Attempt& attempt) { attempt.tend(); });
+  });
 }
 
 void Builder::describe(nlohmann::json& status) {
@@ -189,12 +236,8 @@ void Builder::describe(nlohmann::json& status) {
                  {"warnings", warnings},
                  {"drained", open_trains() == 0},
                  {"open_trains", open_trains()},
-                 {"assembling_trains", std::ranges::count_if(attempts_,
-                                                             [](auto& it) {
-                                                               return it.second.attempt.phase() <=
-                                                                      Attempt::Phase::pulling;
-                                                             })},
-                 {"reserved_bytes", reserved_},
+                 {"assembling_trains", attempts_.load().assembling},
+                 {"reserved_bytes", attempts_.load().reserved},
                  {"memory_bytes", config_.hall.builder_memory_bytes},
                  {"granted_bytes", grants_.bytes_in_flight()},
                  {"transfers", sender_.transfers()},
@@ -226,13 +269,15 @@ void Builder::from_frontend(unsigned module, const Message& message, const Bytes
           [&](const Later& later) {
             update(later.train, [&](Attempt& it) { it.on_later(module); });
           },
-          [&](const Outbid& outbid) { update(outbid.train, [&](Attempt& it) { it.on_outbid(); }); },
+          [&](const Outbid& outbid) {
+            update(outbid.train, [&](Attempt& it) { it.on_outbid(outbid); });
+          },
           [&](const Assign& assign) {
             update(assign.train, [&](Attempt& it) { it.on_assign(module, assign.assignment); });
           },
           [&](const Closed& closed) {
             // A late front-end would otherwise offer the train again and again.
-            if (attempts_.contains(closed.train)) {
+            if (attempts_.all().contains(closed.train)) {
               for (unsigned other = 0; other < modules(); ++other) {
                 if (other != module) host_.send(frontend_node(other), closed);
               }
@@ -245,7 +290,7 @@ void Builder::from_frontend(unsigned module, const Message& message, const Bytes
 }
 
 void Builder::receive(unsigned module, const Offer& offer) {
-  if (!attempts_.contains(offer.train)) {
+  if (!attempts_.all().contains(offer.train)) {
     if (mirror_.catalog().is_closed(offer.train)) {
       host_.send(frontend_node(module), Closed{offer.train});
       return;
@@ -254,7 +299,7 @@ void Builder::receive(unsigned module, const Offer& offer) {
     const Run* run = mirror_.catalog().find(offer.train.run);
     if (run != nullptr) {
       train_memory_ = memory_for(*run);
-      fewest_nodes_ = fewest_nodes(run->settings);
+      protection_ = mirror_.catalog().protection_of(run->settings);
     }
     const Quote present = quote();
     if (run == nullptr || !can_build(*run, offer.train.train) || verdicts_.contains(offer.train) ||
@@ -265,35 +310,34 @@ void Builder::receive(unsigned module, const Offer& offer) {
       return;
     }
     make_room(train_memory_);
-    const auto open = begin_attempt(*run, offer.train.train, offer.kind == Offer::Kind::copy);
+    begin_attempt(*run, offer.train.train, offer.kind == Offer::Kind::copy);
+    attempts_.note_keep(offer.keep);
     ++accepted_;
     log_.note_step(offer.train, offer.kind == Offer::Kind::copy ? "began to take a copy"
                                                                 : "began to take it in");
-    open->second.attempt.on_offer(module, offer);
+    update(offer.train, [&](Attempt& attempt) { attempt.on_offer(module, offer); });
     send_claims(offer.train);
     return;
   }
   // The front-end has let this builder's claim lapse.
-  if (offer.kind != Offer::Kind::answer) attempts_.at(offer.train).attempt.claim_again();
+  if (offer.kind != Offer::Kind::answer) attempts_.change(offer.train)->claim_again();
   update(offer.train, [&](Attempt& attempt) { attempt.on_offer(module, offer); });
 }
 
 Quote Builder::quote() {
-  Quote quote{.blocked = !mirror_.in_contact() || storage_.with_room().size() < fewest_nodes_ ||
+  const OpenAttempts::Load load = attempts_.load();
+  Quote quote{.blocked = load.is_blocked || !mirror_.in_contact() ||
+                         (protection_ &&
+                          !protection_->can_meet(protection_->floor, storage_.with_room())) ||
                          storage_.is_stalled(),
+              .backlog = static_cast<float>(load.backlog),
+              .unstored = static_cast<float>(load.unstored),
               .train_time = meter_.train_time()};
-  std::uint64_t spare = 0;
-  for (const auto& [attempt, reserved] : attempts_ | std::views::values) {
-    quote.backlog += static_cast<float>(attempt.backlog());
-    quote.unstored += static_cast<float>(attempt.unstored());
-    quote.blocked = quote.blocked || (attempt.is_overdue() && !attempt.is_standby());
-    if (attempt.is_spare()) spare += reserved;
-  }
   const std::uint64_t memory = config_.hall.builder_memory_bytes;
-  if (draining_ || attempts_.size() >= kMostOpenTrains ||
-      (reserved_ > spare && reserved_ - spare + train_memory_ > memory)) {
+  if (draining_ || attempts_.all().size() >= most_open_trains(memory) ||
+      (load.reserved > load.spare && load.reserved - load.spare + train_memory_ > memory)) {
     quote.room = Quote::Room::none;
-  } else if (reserved_ > 0 && reserved_ + 2 * train_memory_ > memory) {
+  } else if (load.reserved > 0 && load.reserved + 2 * train_memory_ > memory) {
     quote.room = Quote::Room::for_a_train;
   }
   return quote;
@@ -310,91 +354,83 @@ bool Builder::can_promise(const Offer& offer, const Quote& quote) const {
   return quote.room != Quote::Room::none && (wait <= 0ns || wait + train_time <= offer.keep);
 }
 
-// A module that alone is awaited by trains which hold half of the memory. Healthy front-ends then
-// queue for room, though the builders have time to spare.
-std::optional<unsigned> Builder::straggler() const {
-  std::map<unsigned, std::uint64_t> held;
-  for (const auto& [attempt, reserved] : attempts_ | std::views::values) {
-    const std::optional<unsigned> module = attempt.last_awaited();
-    if (!module) continue;
-    held[*module] += reserved;
-    if (2 * held[*module] + reserved > config_.hall.builder_memory_bytes) return module;
+// A module that alone is awaited by trains which hold half of the memory, or that has held up the
+// last trains. Healthy front-ends then queue for room, though the builders have time to spare.
+std::optional<unsigned> Builder::straggler() {
+  for (const auto& [module, bytes] : attempts_.held_up()) {
+    if (2 * bytes + train_memory_ > config_.hall.builder_memory_bytes) return module;
   }
-  return std::nullopt;
+  return meter_.laggard();
 }
 
 // Copies give way to a new train, the newest first.
 void Builder::make_room(std::uint64_t bytes) {
-  while (reserved_ + bytes > config_.hall.builder_memory_bytes) {
-    const auto copy = std::find_if(attempts_.rbegin(), attempts_.rend(), [](const auto& entry) {
-      return entry.second.reserved > 0 && entry.second.attempt.is_spare();
-    });
-    if (copy == attempts_.rend()) return;
-    abandon(std::prev(copy.base()), Reason::none);
+  while (attempts_.load().reserved + bytes > config_.hall.builder_memory_bytes) {
+    const std::optional<TrainKey> copy = attempts_.newest_spare();
+    if (!copy) return;
+    abandon(*copy, Reason::none);
   }
 }
 
-Builder::Attempts::iterator Builder::begin_attempt(const Run& run, TrainId train, bool is_copy) {
-  if (attempts_.empty()) claimed_ = host_.now();
+void Builder::begin_attempt(const Run& run, TrainId train, bool is_copy) {
+  if (attempts_.all().empty()) claimed_ = host_.now();
   host_.tick_within(kTick);
-  const auto open = attempts_
-                        .emplace(TrainKey{run.id, train},
-                                 Open{Attempt(context_, run, train, is_copy), memory_for(run)})
-                        .first;
-  reserved_ += open->second.reserved;
-  if (const auto module = straggler()) open->second.attempt.on_straggler(*module);
-  return open;
+  const std::optional<unsigned> module = straggler();
+  Attempt& attempt =
+      attempts_.add({run.id, train}, Attempt(context_, run, train, is_copy), memory_for(run));
+  if (module) attempt.on_straggler(*module);
 }
 
-void Builder::review(Attempts::iterator open) {
-  auto& [train, state] = *open;
-  const Attempt::Phase phase = state.attempt.phase();
-  if (phase == Attempt::Phase::abandoned) return abandon(open, state.attempt.why_abandoned());
-  if (phase != Attempt::Phase::stored) return;
+void Builder::review(TrainKey train, const Attempt& attempt) {
+  if (attempt.phase() == Attempt::Phase::abandoned) return abandon(train, attempt.why_abandoned());
+  if (attempt.phase() != Attempt::Phase::stored) return;
   overdue_in_a_row_ = 0;
-  reserved_ -= std::exchange(state.reserved, 0);
-  if (const Verdict* verdict = state.attempt.proposal()) {
+  if (const Verdict* verdict = attempt.proposal()) {
     verdicts_.add(train, *verdict);
-    attempts_.erase(open);
+    attempts_.erase(train);
   }
 }
 
-void Builder::abandon(Attempts::iterator open, Reason reason) {
-  log_.note_incident(open->first, reason == Reason::none
-                                      ? "left it to another builder"
-                                      : fmt::format("gave it up: {}", explain(reason)));
+void Builder::abandon(TrainKey train, Reason reason) {
+  log_.note_incident(train, reason == Reason::none
+                                ? "left it to another builder"
+                                : fmt::format("gave it up: {}", explain(reason)));
+  const bool is_shed = attempts_.all().at(train).attempt.is_shed();
   for (unsigned module = 0; module < modules(); ++module) {
-    host_.send(frontend_node(module), Abandon{open->first, reason, open->second.attempt.is_shed()});
+    host_.send(frontend_node(module), Abandon{train, reason, is_shed});
   }
-  drop(open);
+  drop(train);
 }
 
 void Builder::close(TrainKey train) {
-  drop(attempts_.find(train));
+  drop(train);
   verdicts_.remove(train);
 }
 
-void Builder::drop(Attempts::iterator open) {
-  if (open == attempts_.end()) return;
-  Attempt& attempt = open->second.attempt;
-  if (attempt.is_overdue() && !attempt.is_standby()) {
+void Builder::drop(TrainKey train) {
+  Attempt* attempt = attempts_.change(train);
+  if (attempt == nullptr) return;
+  if (attempt->is_overdue() && !attempt->is_standby()) {
     ++overdue_in_a_row_;
     overdue_at_ = host_.now();
   }
-  attempt.release();
-  reserved_ -= open->second.reserved;
-  attempts_.erase(open);
+  attempt->release();
+  attempts_.erase(train);
 }
 
 void Builder::on_command(const Command& command) {
+  constants_.on_command(command);
   if (const auto* decide = std::get_if<Decide>(&command)) {
+    if (is_track(decide->run)) return;
     const TrainKey train{decide->run, decide->verdict.train};
-    if (decide->verdict.saved()) progress_.note(train);
+    if (decide->verdict.saved()) progress_.note(train, host_.now());
     close(train);
   } else if (const auto* start = std::get_if<StartRun>(&command)) {
     if (mirror_.synced()) analyst_.set_geometry(start->settings.geometry);
   } else if (std::holds_alternative<StopRun>(command)) {
-    drop_closed();
+    drop_closed(CatalogChange::command);
+  } else if (std::holds_alternative<SetTable>(command)) {
+    attempts_.make_all_due();
   } else if (std::holds_alternative<Retune>(command)) {
     follow_tuning();
   }
@@ -412,8 +448,8 @@ void Builder::follow_tuning() {
     again.push_back(train);
     return false;
   };
-  for (auto& [train, open] : attempts_) {
-    if (is_too_late(train, open.attempt.id())) open.attempt.disown_result();
+  for (const auto& [train, open] : attempts_.all()) {
+    if (is_too_late(train, open.attempt.id())) attempts_.change(train)->disown_result();
   }
   verdicts_.for_each([&](TrainKey train, Verdict& verdict) {
     if (is_too_late(train, verdict.attempt)) verdict.result.reset();
@@ -428,12 +464,10 @@ void Builder::follow_tuning() {
   }
 }
 
-void Builder::drop_closed() {
-  verdicts_.remove_closed();
-  for (auto it = attempts_.begin(); it != attempts_.end();) {
-    const auto open = it++;
-    if (mirror_.catalog().is_closed(open->first)) drop(open);
-  }
+void Builder::drop_closed(CatalogChange change) {
+  verdicts_.remove_closed(change);
+  for (const TrainKey train : closed_among(attempts_.all().ordered(), mirror_.catalog(), change))
+    drop(train);
 }
 
 bool Builder::can_build(const Run& run, TrainId train) {
@@ -447,29 +481,34 @@ bool Builder::can_build(const Run& run, TrainId train) {
 // Enough for pixels that do not compress, and for the parity that one more loss would need.
 std::uint64_t Builder::memory_for(const Run& run) const {
   const unsigned modules = run.settings.shape.modules;
-  const unsigned groups =
-      failure_groups(present_rule(config_, run.settings), storage_.linked()).size();
-  const unsigned rows = parity_rows(run.settings, std::max(3U, groups) - 1);
-  const unsigned copies = run.settings.keep == Keep::hits ? modules : 0;
+  const RunSettings rule{.shape = run.settings.shape,
+                         .protection = mirror_.catalog().protection_of(run.settings)};
+  const unsigned groups = failure_groups(rule, storage_.linked()).size();
+  const unsigned rows =
+      std::max(parity_rows(rule, groups), parity_rows(rule, std::max(3U, groups) - 1));
+  unsigned copies = run.settings.keep == Keep::all ? 0 : modules;
+  if (run.settings.keeps_originals()) {
+    copies += (2 * modules + rows) * run.settings.audited_per_million / kMillion;
+  }
   return std::uint64_t{modules + copies + rows} * max_piece_bytes(run.settings.shape);
 }
 
 // Others take over the trains of a builder that does no work, so that none of them waits for long.
-bool Builder::stalled() const {
+bool Builder::stalled() {
   if (overdue_in_a_row_ >= kStalledAfterTrains && host_.now() - overdue_at_ < kStalledFor) {
     return true;
   }
   return verdicts_.waited() > kStalledAfter ||
-         std::ranges::any_of(attempts_ | std::views::values, [](const Open& open) {
-           return open.attempt.waited() > kStalledAfter;
+         std::ranges::any_of(attempts_.heads(), [this](TrainKey train) {
+           return attempts_.all().at(train).attempt.waited() > kStalledAfter;
          });
 }
 
 // It has bytes to move of a train that storage is slow to get, or that has used up half of its time
 // in the front-ends' buffers.
-bool Builder::is_behind() const {
-  return std::ranges::any_of(attempts_, [&](const auto& entry) {
-    const auto& [train, open] = entry;
+bool Builder::is_behind() {
+  return std::ranges::any_of(attempts_.heads(), [this](TrainKey train) {
+    const OpenAttempts::Open& open = attempts_.all().at(train);
     const Run* run = mirror_.catalog().find(train.run);
     if (run == nullptr || open.attempt.unstored() <= 0) return false;
     const Duration age = host_.wall() - run->settings.beat.trigger_of(train.train);
@@ -477,35 +516,30 @@ bool Builder::is_behind() const {
   });
 }
 
-// Attempts pull oldest first, so each is promised for when it and all before it are in.
 void Builder::send_claims(std::optional<TrainKey> only) {
+  const std::vector<TrainKey> due =
+      only ? std::vector{*only} : attempts_.take_claims_due(host_.now());
+  if (!only) {
+    for (const TrainKey train : due) update(train, [](Attempt& attempt) { attempt.tend(); });
+  }
   const Quote present = quote();
   const double train_s = to_seconds(present.train_time.value_or(0ns));
   std::vector<Claims> by_module(modules(), Claims{present});
-  double firsts = 0;
-  for (auto& [train, open] : attempts_) {
-    const double own = open.attempt.backlog();
-    if (!open.attempt.is_copy()) firsts += own;
-    const double backlog = open.attempt.is_copy() ? present.backlog : firsts;
-    if (only ? train != only : !open.attempt.has_claims_due()) continue;
-    const std::vector<Claim> claims =
-        open.attempt.renew_claims(own > 0 ? from_seconds(backlog * train_s) : 0ns);
+  for (const TrainKey train : due) {
+    if (!attempts_.all().contains(train)) continue;
+    const std::vector<Claim> claims = attempts_.renew_claims(train, train_s);
     for (unsigned module = 0; module < modules(); ++module) {
       by_module[module].claims.push_back(claims[module]);
     }
   }
   for (const auto& [train, present_modules] : verdicts_.take_news()) {
     for (unsigned module = 0; module < modules(); ++module) {
-      by_module[module].claims.push_back(
-          {.train = train,
-           .stage = Claim::Stage::stored,
-           .need = present_modules.contains(module) ? Claim::Need::held : Claim::Need::lacking,
-           .whole = static_cast<std::uint8_t>(present_modules.size())});
+      by_module[module].claims.push_back(stored_claim(train, present_modules, module));
     }
   }
   const bool is_news = !quoted_ || quoted_->room != present.room ||
                        quoted_->blocked != present.blocked || host_.now() < quoted_busy_until_;
-  if (attempts_.empty() && by_module.front().claims.empty() && !is_news) return;
+  if (attempts_.all().empty() && by_module.front().claims.empty() && !is_news) return;
   if (!only) claimed_ = host_.now();
   quoted_ = present;
   // Without a measurement, pressed front-ends take the backlog to last as long as their buffers.

@@ -1,15 +1,15 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory>
 #include <vector>
 
-#include "builder/attempt.h"
 #include "builder/constants_loader.h"
+#include "builder/open_attempts.h"
 #include "builder/sampler.h"
-#include "protocol/catalog_mirror.h"
-#include "protocol/id_judge.h"
-#include "protocol/verdict_queue.h"
+#include "protocol/mirror/catalog_mirror.h"
+#include "protocol/mirror/verdict_queue.h"
 
 namespace trainline {
 
@@ -37,36 +37,34 @@ class Builder : public Node {
   void describe(nlohmann::json& status) override;
 
  private:
-  struct Open {
-    Attempt attempt;
-    std::uint64_t reserved = 0;
-  };
-  using Attempts = std::map<TrainKey, Open>;
-
   void from_frontend(unsigned module, const Message& message, const Bytes& payload);
   void receive(unsigned module, const Offer& offer);
   // Hands an event to the train's attempt, if it has one, and acts on what comes of it.
   template <class Event>
   void update(TrainKey train, Event&& event);
-  Attempts::iterator begin_attempt(const Run& run, TrainId train, bool is_copy);
-  void review(Attempts::iterator open);
-  void drop(Attempts::iterator open);
+  void begin_attempt(const Run& run, TrainId train, bool is_copy);
+  void review(TrainKey train, const Attempt& attempt);
+  void tend_attempts();
+  void drop(TrainKey train);
   void close(TrainKey train);
-  void abandon(Attempts::iterator open, Reason reason);
+  void abandon(TrainKey train, Reason reason);
   void on_command(const Command& command);
-  void drop_closed();
+  void drop_closed(CatalogChange change);
   void follow_tuning();
 
   [[nodiscard]] bool can_build(const Run& run, TrainId train);
   [[nodiscard]] Quote quote();
-  [[nodiscard]] std::optional<unsigned> straggler() const;
+  [[nodiscard]] std::optional<unsigned> straggler();
   [[nodiscard]] bool can_promise(const Offer& offer, const Quote& quote) const;
   void make_room(std::uint64_t bytes);
   [[nodiscard]] std::uint64_t memory_for(const Run& run) const;
-  [[nodiscard]] bool stalled() const;
-  [[nodiscard]] bool is_behind() const;
+  [[nodiscard]] bool stalled();
+  [[nodiscard]] bool is_behind();
   [[nodiscard]] unsigned modules() const { return config_.detector.shape.modules; }
-  [[nodiscard]] std::size_t open_trains() const { return attempts_.size() + verdicts_.size(); }
+  [[nodiscard]] std::size_t open_trains() const {
+    return attempts_.all().size() + verdicts_.size();
+  }
+  void repeat_stored_claims(unsigned module);
   // Of one new attempt, or else all that are due.
   void send_claims(std::optional<TrainKey> only = {});
   void grant();
@@ -84,20 +82,20 @@ class Builder : public Node {
   TrainLog log_;
   PieceSender sender_;
   IntakeMeter meter_;
+  FrontendWatch frontends_{host_, config_, meter_};
   StorageTimer timer_;
   StorageView storage_;
   GrantScheduler<PullKey> grants_;
   FrameQueue queue_;
   SavingProgress progress_;
   Attempt::Context context_;
-  Attempts attempts_;
+  OpenAttempts attempts_{config_};
+  std::array<StorageSet, 3> storage_seen_;  // When all attempts were last tended.
   VerdictQueue verdicts_;
-  IdJudge judge_{config_.detector, host_.now(), host_.wall()};
   std::map<unsigned, WallTime> linked_at_;  // By module.
   bool draining_ = false;
-  std::uint64_t reserved_ = 0;
   std::uint64_t train_memory_ = 0;         // What the last train that was offered needs.
-  unsigned fewest_nodes_ = 0;              // Likewise.
+  std::optional<Protection> protection_;   // Likewise.
   std::optional<Quote> quoted_ = Quote{};  // What all front-ends were last told, if they agree.
   Instant quoted_busy_until_{};
   Instant claimed_{};

@@ -17,9 +17,8 @@ constexpr unsigned kAtOnce = 8;  // They come from different storage nodes.
 void ConstantsLoader::on_tick(RunId also) {
   std::set<RunId> wanted;
   if (also != RunId{}) wanted.insert(also);
-  const Run* in_use = dark_in_use(catalog_, shape_);
-  in_use_ = in_use == nullptr ? RunId{} : in_use->id;
-  if (in_use != nullptr) wanted.insert(in_use_);
+  in_use_ = choice_.get();
+  if (in_use_ != RunId{}) wanted.insert(in_use_);
   for (const RunId run : catalog_.open_runs()) {
     const RunSettings& settings = catalog_.find(run)->settings;
     if (settings.shape != shape_) continue;

@@ -5,7 +5,8 @@
 
 #include "builder/constants_cache.h"
 #include "catalog/catalog.h"
-#include "protocol/range_reader.h"
+#include "protocol/mirror/dark_in_use.h"
+#include "protocol/survey/range_reader.h"
 
 namespace trainline {
 
@@ -26,6 +27,7 @@ class ConstantsLoader {
   [[nodiscard]] const std::vector<Piece>* find(RunId dark_run) const;
   // The dark run in use, once its constants are loaded.
   [[nodiscard]] RunId newest_loaded() const { return find(in_use_) == nullptr ? RunId{} : in_use_; }
+  void on_command(const Command& command) { choice_.on_command(command); }
 
  private:
   struct Set {
@@ -44,6 +46,7 @@ class ConstantsLoader {
   RangeReader& reader_;
   ConstantsCache& cache_;
   Shape shape_;
+  DarkInUse choice_{catalog_, shape_};
   std::map<RunId, Set> sets_;
   RunId in_use_{};
   unsigned turn_ = host_.self().index;  // Builders start at different modules.

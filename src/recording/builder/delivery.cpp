@@ -5,8 +5,9 @@
 #include <algorithm>
 #include <ranges>
 
+#include "builder/selection.h"
 #include "processing/piece.h"
-#include "protocol/present_rule.h"
+#include "protocol/survey/present_rule.h"
 
 namespace trainline {
 namespace {
@@ -29,11 +30,12 @@ StorageSet nodes_of(const StorageTable& table) {
 
 }  // namespace
 
-Delivery::Delivery(const Context& context, const RunSettings& settings, PieceKey first)
+Delivery::Delivery(const Context& context, const RunSettings& settings, PieceKey first,
+                   std::optional<std::size_t> piece_bytes)
     : context_(context),
-      settings_(present_rule(context.config, settings)),
+      settings_(context.view.rule_for(settings)),
       first_(first),
-      max_piece_(max_piece_bytes(settings.shape)),
+      max_piece_(piece_bytes.value_or(largest_piece(settings))),
       number_(context.view.run(first.range.run)->trains_before(first.train)) {
   choose_layout();
 }
@@ -110,6 +112,10 @@ void Delivery::on_ended(unsigned node, Part part, bool accepted) {
   longest_wait_ = std::max(longest_wait_, acknowledged_at_ - found->second.offered_at);
 }
 
+void Delivery::forget_acknowledgements(unsigned node) {
+  for (Outgoing& piece : pieces_ | std::views::values) piece.acknowledged.erase(node);
+}
+
 void Delivery::tend() {
   if (held_back_) return;
   StorageView& view = context_.view;
@@ -166,7 +172,7 @@ double Delivery::unstored() const {
 }
 
 bool Delivery::is_cut_off() const {
-  return (context_.view.linked() - context_.view.silent()).size() < fewest_nodes(settings_);
+  return !meets_floor(settings_, context_.view.linked() - context_.view.silent());
 }
 
 bool Delivery::has_no_way_round() const {
@@ -204,17 +210,19 @@ StorageSet Delivery::owing(const Layout& layout) const {
   return nodes;
 }
 
+// A track goes by the table of its run.
 const StorageTable* Delivery::table() const {
-  const Run* run = context_.view.run(first_.range.run);
+  const Run* run = context_.view.run(main_of(first_.range.run));
   return run == nullptr ? nullptr : run->table_at(first_.train);
 }
 
-// A machine that is only slow is not left out if the train would then depend on one other. Whether
-// it is slow or hangs, the coordinator knows: its table has one machine only if no other works.
+// Nodes that are only slow are not left out if the train would then survive less. Whether they are
+// slow or hang, the coordinator knows: its table settles for less only if they do no work.
 bool Delivery::may_spare(StorageSet slow, StorageSet nodes) const {
+  if (slow.empty()) return meets_floor(settings_, nodes);
   const StorageTable* advice = table();
-  const bool has_choice = advice == nullptr || spans_machines(settings_, nodes_of(*advice));
-  return can_stand_for(settings_, nodes - slow, has_choice ? nodes : StorageSet{});
+  return can_stand_for(settings_, nodes - slow, nodes) ||
+         (advice != nullptr && can_stand_for(settings_, nodes - slow, nodes_of(*advice)));
 }
 
 // Parity that is on its way to a sound node stays there.
@@ -225,6 +233,9 @@ Layout Delivery::wanted_layout(StorageSet nodes) const {
   const StorageSet resting = advice->relieved - layout.nodes();
   if (may_spare(resting, nodes)) nodes = nodes - resting;
   const StorageSet sound = nodes - advice->relieved;
+  if (const RunId id = first_.range.run; is_track(id)) {
+    layout = {.modules = {layout.modules[track_index(id) % layout.modules.size()]}};
+  }
   const NodeList& sent = layouts_.empty() ? layout.parity : layouts_.back().parity;
   for (std::size_t row = 0; row < std::min(sent.size(), layout.parity.size()); ++row) {
     if (sound.contains(sent[row]) && pieces_.contains(parity_part(row))) {
@@ -250,13 +261,13 @@ void Delivery::choose_layout() {
   const StorageTable* advice = table();
   // Where one node refuses, others that the table leaves out may do so too.
   const bool is_wary = advice != nullptr && !refusing().empty();
-  if ((nodes - refusing()).size() >= fewest_nodes(settings_)) nodes = nodes - refusing();
+  if (meets_floor(settings_, nodes - refusing())) nodes = nodes - refusing();
   const StorageSet advised = advice == nullptr ? nodes : nodes_of(*advice);
   for (const StorageSet avoided : {behind_, is_wary ? nodes - advised : StorageSet{},
                                    nodes_without_a_disk(context_.config, settings_, advised)}) {
     if (may_spare(avoided, nodes)) nodes = nodes - avoided;
   }
-  if (nodes.size() < fewest_nodes(settings_)) return;
+  if (!meets_floor(settings_, nodes)) return;
   if (advice != nullptr) revision_ = advice->revision;
   const Layout layout = wanted_layout(nodes);
   if (!layouts_.empty() && layout == layouts_.back()) return;
@@ -289,7 +300,7 @@ bool Delivery::have_fallen_behind(StorageSet nodes) const {
 // The modules take turns, so that the spare pieces come as real ones would.
 void Delivery::offer_to_trials(unsigned module, const Outgoing& piece) {
   const StorageTable* advice = table();
-  if (advice == nullptr || held_back_ || piece.bytes.empty()) return;
+  if (advice == nullptr || is_track(first_.range.run) || held_back_ || piece.bytes.empty()) return;
   for (const unsigned node : advice->trial_turns | std::views::keys) {
     if ((module + number_) % settings_.shape.modules >= advice->trial_pieces(node, number_) ||
         !context_.host.linked(storage_node(node))) {
@@ -328,7 +339,9 @@ void Delivery::offer(unsigned node, Part part, Outgoing& piece) {
       .key = key(part),
       .digest = {static_cast<std::uint32_t>(piece.bytes.size()), piece.crc},
       .frames = frames_,
-      .modules = part.kind == Part::Kind::parity && piece.whole ? present_.value() : ModuleSet{}};
+      .modules = part.kind == Part::Kind::parity && piece.whole ? present_.value() : ModuleSet{},
+      .triggered_at = triggered_at_,
+      .out_of_step = out_of_step_};
   context_.sender.offer(node, {info, max_piece_, piece.whole}, piece.bytes);
 }
 
@@ -358,7 +371,7 @@ void Delivery::extend_parity() {
   context_.host.offload(
       Host::Pool::compute, [step] { step->make(); },
       [step, weak = weak_from_this(), withdrawn = withdrawn_](const std::exception_ptr& error) {
-        check(!error, "parity can be made");
+        if (error) std::rethrow_exception(error);  // It has run out of memory.
         const std::shared_ptr<Delivery> self = weak.lock();
         if (!self) return;
         self->making_parity_ = false;

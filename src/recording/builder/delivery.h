@@ -28,13 +28,19 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
     const Config& config;
   };
 
-  // `first` names the attempt; its part does not matter.
-  Delivery(const Context& context, const RunSettings& settings, PieceKey first);
+  // `first` names the attempt; its part does not matter. A track's piece has a size of its own.
+  Delivery(const Context& context, const RunSettings& settings, PieceKey first,
+           std::optional<std::size_t> piece_bytes = std::nullopt);
 
   // A module's piece has grown. `crc` counts once it is whole.
   void grow(unsigned module, Bytes so_far, std::uint32_t crc, bool whole);
   // Before any piece is offered: they hold fewer frames than the train.
   void set_frames(unsigned frames) { frames_ = frames; }
+  // Likewise: what the modules' headers have shown.
+  void set_trigger(WallTime time, FrameHeaders out_of_step) {
+    triggered_at_ = time;
+    out_of_step_ = std::move(out_of_step);
+  }
   void withdraw(unsigned module);
   // While it is held back it sends nothing, and only keeps the pieces.
   void hold_back(bool held);
@@ -42,6 +48,8 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
   void close(ModuleSet present);
 
   void on_ended(unsigned node, Part part, bool accepted);
+  // The node has come back, perhaps with another folder, so it gets its pieces again.
+  void forget_acknowledgements(unsigned node);
   // Replaces nodes that have failed, and repeats what was refused.
   void tend();
   void cancel_transfers();
@@ -54,6 +62,11 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
   [[nodiscard]] bool is_cut_off() const;
   // It waits for so many nodes that parking their pieces on others would not help.
   [[nodiscard]] bool has_no_way_round() const;
+  // A node of its layout keeps refusing pieces.
+  [[nodiscard]] bool is_refused() const {
+    return !refusals_.empty() && !layouts_.empty() &&
+           !(refusing() & layouts_.back().nodes()).empty();
+  }
   [[nodiscard]] bool is_making_parity() const { return making_parity_; }
 
  private:
@@ -98,6 +111,8 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
   PieceKey first_;
   std::uint32_t max_piece_;
   std::uint32_t frames_ = settings_.frames();
+  WallTime triggered_at_{};
+  FrameHeaders out_of_step_;
   std::uint64_t number_;        // Of the train, within its run.
   std::uint32_t revision_ = 0;  // Of the table that the layout follows.
   StorageSet behind_;

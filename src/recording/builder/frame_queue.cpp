@@ -36,7 +36,7 @@ void FrameQueue::run() {
   host_.offload(
       Host::Pool::compute, [batch] { batch->assemble(); },
       [this, batch](const std::exception_ptr& error) {
-        check(!error, "frames can be assembled");
+        if (error) std::rethrow_exception(error);  // It has run out of memory.
         for (const Entry& entry : batch->entries) hooks_.assembled(entry);
         took_before_ = std::exchange(took_, busy_for());
         running_ = false;

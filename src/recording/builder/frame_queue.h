@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "builder/assembly.h"
-#include "processing/packing.h"
+#include "processing/packing/packing.h"
 #include "protocol/node.h"
 
 namespace trainline {

@@ -4,7 +4,7 @@
 #include <span>
 
 #include "base/crc.h"
-#include "processing/parity.h"
+#include "processing/parity/parity.h"
 
 namespace trainline {
 

@@ -54,6 +54,20 @@ void IntakeMeter::arrived(std::size_t bytes, std::size_t fragment_bytes, bool cr
   if (seconds_ > to_seconds(times_.renewal)) measured_ = true;
 }
 
+void IntakeMeter::note_modules(ModuleSet pulled, std::optional<unsigned> laggard) {
+  if (laggard) {
+    lags_ = std::exchange(laggard_, *laggard) == *laggard ? lags_ + 1 : 1;
+    lagged_at_ = host_.now();
+  } else if (pulled.contains(laggard_)) {
+    lags_ = 0;
+  }
+}
+
+std::optional<unsigned> IntakeMeter::laggard() const {
+  const bool is_sure = lags_ >= 2 && host_.now() - lagged_at_ < ScheduleTimes::kMemory;
+  return is_sure ? std::optional(laggard_) : std::nullopt;
+}
+
 std::optional<Duration> IntakeMeter::train_time() const {
   // A shorter gap may be one TCP timeout or a wait for a CPU, which the next fragments will not
   // meet.
@@ -80,7 +94,7 @@ void IntakeMeter::advance() {
   const auto ready = std::ranges::count_if(modules_, [&](const Module& module) {
     return module.fragments > 0 && now - module.heard <= times_.takeover;
   });
-  counting_ = ready >= (modules_.size() > 2 ? 2 : 1);
+  counting_ = ready >= (modules_.size() > 2 || laggard() ? 2 : 1);
   if (!counting_) gap_ = {};
   // With no measurement it could promise nothing about the fragment that it is waiting for.
   if (fragments_ > 0 && now - used_ > times_.takeover && seconds_ > 0) measured_ = true;

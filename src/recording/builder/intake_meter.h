@@ -28,8 +28,12 @@ class IntakeMeter {
   void arrived(std::size_t bytes, std::size_t fragment_bytes, bool crowded);
   // An attempt has all that it will get, which is a measurement however brief it was.
   void note_train() { measured_ = true; }
+  // An attempt has pulled these. It waited far longer for `laggard` than for all the others.
+  void note_modules(ModuleSet pulled, std::optional<unsigned> laggard);
   void on_tick() { advance(); }
 
+  // The module that has been so in the last trains that had it.
+  [[nodiscard]] std::optional<unsigned> laggard() const;
   // Nothing if it has not been measured lately.
   [[nodiscard]] std::optional<Duration> train_time() const;
   // At that speed. Zero if it is not known.
@@ -49,6 +53,9 @@ class IntakeMeter {
   std::vector<Module> modules_;
   unsigned fragments_ = 0;      // Being pulled, from all modules.
   std::size_t fragment_bytes_;  // Of the latest.
+  unsigned laggard_ = 0;
+  unsigned lags_ = 0;  // In a row.
+  Instant lagged_at_{};
   bool counting_ = false;
   bool measured_ = false;
   Instant advanced_{};

@@ -5,7 +5,7 @@
 #include <limits>
 #include <ranges>
 
-#include "processing/constants.h"
+#include "processing/calibration/constants.h"
 
 namespace trainline {
 namespace {
@@ -134,14 +134,18 @@ void LiveDesk::answer_next() {
     }
     rendering_ = true;
     const auto frames = std::make_shared<Bytes>();
+    std::vector<Spot> spots;
+    std::ranges::copy_if(newest_->spots, std::back_inserter(spots), [&](const Spot& spot) {
+      return std::ranges::count(request.positions, spot.position) != 0;
+    });
     host_.offload(
         Host::Pool::read,
         [frames, train = newest_, request] { *frames = render(*train, request.positions); },
-        [this, frames, request](const std::exception_ptr& /*error*/) {
+        [this, frames, request, spots](const std::exception_ptr& /*error*/) {
           std::erase_if(questions_, [&](const Question& it) {
             const bool same =
                 it.request.train == request.train && it.request.positions == request.positions;
-            if (same) host_.send(it.from, FramesReply{it.request.token}, *frames);
+            if (same) host_.send(it.from, FramesReply{it.request.token, spots}, *frames);
             return same;
           });
           rendering_ = false;

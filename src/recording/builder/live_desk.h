@@ -14,6 +14,7 @@ struct BuiltTrain {
   Recipe recipe;
   LiveTrain live;
   std::vector<Bytes> pieces;  // By module, and empty if it is missing.
+  std::vector<Spot> spots;
 };
 
 // Serves viewers. It holds at most one train for them, briefly, and decodes frames off the loop.

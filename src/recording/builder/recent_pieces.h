@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "protocol/piece_sender.h"
+#include "protocol/transfer/piece_sender.h"
 
 namespace trainline {
 

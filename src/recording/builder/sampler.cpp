@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "processing/packing.h"
+#include "processing/packing/packing.h"
 
 namespace trainline {
 namespace {
@@ -13,10 +13,9 @@ constexpr std::size_t kBytesPerModule = 2 << 20;
 
 }  // namespace
 
-void Sampler::on_tick(const Catalog& catalog, bool wanted) {
+void Sampler::on_tick(const Catalog& catalog, const Beat& beat, bool wanted) {
   if (assembly_ && host_.now() - begun_ > kPatience) finish();
   if (!wanted || assembly_ || !catalog.open_runs().empty()) return;
-  const Beat& beat = catalog.beat_of(config_.detector);
   const std::uint64_t stride = (kShortestGap + beat.period - 1ns) / beat.period * beat.step;
   const std::uint64_t turn = raw(beat.train_at(host_.wall())) / stride;
   const TrainId train = beat.train_from(TrainId{turn * stride});
@@ -26,7 +25,8 @@ void Sampler::on_tick(const Catalog& catalog, bool wanted) {
       abs(run->settings.beat.trigger_of(train) - beat.trigger_of(train)) < beat.period / 2) {
     return;
   }
-  if (turn % config_.hall.builders == host_.self().index && train != last_) begin(train);
+  if (turn % config_.hall.builders == host_.self().index && train != last_)
+    begin(train, beat.trigger_of(train));
 }
 
 void Sampler::on_data(unsigned module, const PeekData& data, const Bytes& payload) {
@@ -43,7 +43,7 @@ void Sampler::on_data(unsigned module, const PeekData& data, const Bytes& payloa
   if (awaited_.empty()) finish();
 }
 
-void Sampler::begin(TrainId train) {
+void Sampler::begin(TrainId train, WallTime triggered) {
   const Shape& shape = config_.detector.shape;
   const std::uint32_t sent =
       pattern_.frames == 0 ? shape.frames : std::min(pattern_.frames, shape.frames);
@@ -52,6 +52,7 @@ void Sampler::begin(TrainId train) {
   last_ = train;
   begun_ = host_.now();
   assembly_ = analyst_.begin_sample(train, frames, pattern_);
+  assembly_->set_time(triggered);
   awaited_ = whole_ = {};
   for (unsigned module = 0; module < shape.modules; ++module) {
     if (!host_.linked(frontend_node(module))) continue;

@@ -13,11 +13,11 @@ class Sampler {
   Sampler(Host& host, const Config& config, Analyst& analyst)
       : host_(host), config_(config), analyst_(analyst) {}
 
-  void on_tick(const Catalog& catalog, bool wanted);
+  void on_tick(const Catalog& catalog, const Beat& beat, bool wanted);
   void on_data(unsigned module, const PeekData& data, const Bytes& payload);
 
  private:
-  void begin(TrainId train);
+  void begin(TrainId train, WallTime triggered);
   void finish();
 
   Host& host_;

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "protocol/live_messages.h"
+#include "protocol/messages/live_messages.h"
 
 namespace trainline {
 

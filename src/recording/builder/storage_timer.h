@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "builder/intake_meter.h"
-#include "protocol/piece_sender.h"
+#include "protocol/transfer/piece_sender.h"
 
 namespace trainline {
 
@@ -40,7 +40,8 @@ class StorageTimer {
     std::optional<Duration> leaves_at_work;  // Once all of it has been granted.
   };
 
-  void note(unsigned node, const Wait& wait);
+  // `pieces` is how many it stands for.
+  void note(unsigned node, const Wait& wait, unsigned pieces = 1);
 
   Host& host_;
   PieceSender& sender_;
@@ -49,7 +50,7 @@ class StorageTimer {
   Duration work_{};  // What the link needs for all the bytes that were ever granted.
   Instant busy_until_{};
   std::array<Duration, StorageSet::kCapacity> heard_at_work_{};
-  std::map<Id, Wait> waiting_;
+  std::map<unsigned, std::map<PieceKey, Wait>> waiting_;  // By node.
   std::map<Id, Instant> trials_;  // When each last grew. They outlast their attempts.
   WaitsByNode waits_;
 };

@@ -17,6 +17,17 @@ void StorageView::heard_from(unsigned node) {
   silent_.erase(node);
 }
 
+bool StorageView::on_message(unsigned node, const Message& message) {
+  if (const auto* drain = std::get_if<Drain>(&message)) {
+    drain->draining ? draining_.insert(node) : draining_.erase(node);
+    return true;
+  }
+  const auto* room = std::get_if<StorageFull>(&message);
+  if (room == nullptr) return false;
+  room->full ? full_.insert(node) : full_.erase(node);
+  return true;
+}
+
 void StorageView::await(StorageSet nodes) {
   const Instant now = host_.now();
   // One node's silence means little until the others have been asked too.
@@ -45,7 +56,7 @@ void StorageView::await(StorageSet nodes) {
 StorageSet StorageView::preferred(const RunSettings& run) const {
   const StorageSet working = with_room() - silent_;
   for (const StorageSet nodes : {working - draining_, working, with_room()}) {
-    if (nodes.size() >= fewest_nodes(run)) return nodes;
+    if (meets_floor(run, nodes)) return nodes;
   }
   return linked_;
 }

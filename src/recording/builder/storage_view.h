@@ -18,14 +18,14 @@ class StorageView {
       : host_(host), catalog_(catalog), times_(config) {}
 
   [[nodiscard]] const Run* run(RunId id) const { return catalog_.find(id); }
+  [[nodiscard]] RunSettings rule_for(const RunSettings& run) const {
+    return catalog_.rule_for(run);
+  }
 
   void on_link(unsigned node, bool up);
   void heard_from(unsigned node);
-  void set_draining(unsigned node, bool draining) {
-    draining ? draining_.insert(node) : draining_.erase(node);
-  }
-
-  void set_full(unsigned node, bool full) { full ? full_.insert(node) : full_.erase(node); }
+  // Takes a node's word that it drains or is full. False for any other message.
+  bool on_message(unsigned node, const Message& message);
 
   // These nodes have been offered pieces, and have yet to acknowledge them. One that says nothing
   // is asked for a sign of life, which tells a long queue from a dead node.

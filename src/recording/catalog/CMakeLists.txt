@@ -1,1 +1,5 @@
 trainline_component(catalog trainline_base trainline_device_sdk)
+target_link_libraries(trainline_catalog PRIVATE trainline_v4)
+if(TARGET test_catalog)
+  target_link_libraries(test_catalog PRIVATE trainline_v4)
+endif()

@@ -3,29 +3,31 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "catalog/commands.h"
 #include "catalog/run.h"
+#include "catalog/run_index.h"
 
 namespace trainline {
 
-// How the train IDs of a detector that gives its own map to time, since they last jumped.
-struct HallTiming {
-  std::uint64_t revision = 0;
-  Beat beat;
-  bool paused = false;  // The last anchor only puts off a train that has not come.
-};
+namespace v4 {
+class Catalog;
+}
+using OldCatalog = std::shared_ptr<const v4::Catalog>;
 
 // All that the hall has agreed on: runs, verdicts and placements. It is a pure function of a prefix
 // of the log in etcd, so every node that has applied entry n holds the same catalog.
 class Catalog {
  public:
   struct State {
-    std::uint64_t identity = 0;  // Changes with each Confirm.
+    std::uint64_t identity = 0;  // Changes as each epoch is called, and as it begins.
     std::uint64_t index = 0;     // How many entries have been applied.
     std::uint64_t history = 0;   // A hash of those entries' nonces.
     std::uint64_t writer = 0;    // Of the last entry.
@@ -36,26 +38,29 @@ class Catalog {
     std::vector<std::uint64_t> withdrawn_requests;
     std::vector<Tuning> tunings;  // Oldest first: the last few, and all that are still to come.
     HallId hall{};
+    Roster roster;
     std::map<RunId, RunUid> deleted_runs;     // The orders on which storage deletes, kept for ever.
     Stamp last_change;                        // The last entry that did more than pass a barrier.
     std::uint64_t changes = 0;                // How many such there have been.
-    std::uint64_t era = 0;                    // Only for replaying logs of release 0.2.0.
-    std::uint64_t last_restore = 0;           // `history` when a copy was last taken in.
     std::map<Digest, std::string> restoring;  // The parts so far of copies that are on their way.
-    HallTiming timing;
-    WallTime confirmed_at{};
-    std::uint32_t run_number_gap = 0;  // See Confirm.
-    std::set<TrainId> named_trains;    // That users chose for tunings, and that are still to come.
-    // Absent storage nodes may know of more runs, so deleted dark runs keep their constants.
-    bool may_lack_runs = false;
+    TrainId cancelled_tuning{};  // The named train that the IDs left behind, until the next tuning.
+    std::set<TrainId> named_trains;  // That users chose for tunings, and that are still to come.
+    Epoch epoch{};
+    Epoch called{};                              // The same, or the one that is to follow.
+    Epoch promised{};                            // Only in a storage node's copy.
+    std::map<std::uint32_t, Epoch> written_off;  // By storage node: its folders of earlier epochs.
+    std::uint64_t last_order = 0;                // See BeginEpoch.
   };
   // Told of each command that took effect, and of each barrier.
   using Observer = std::function<void(const Command&)>;
 
   // Applies the log's next entry. One that cannot be decoded is a broken invariant.
   void apply(std::string_view entry, const Observer& observer = {});
+  // The same for entries of releases up to 0.4.0. Each call converts the whole catalog.
+  void apply_old(std::span<const std::string> entries);
 
   [[nodiscard]] std::string snapshot() const;
+  [[nodiscard]] std::string snapshot_with_promise(Epoch epoch) const;
   static std::optional<Catalog> from_snapshot(std::string_view snapshot);
 
   [[nodiscard]] std::uint64_t identity() const { return state_.identity; }
@@ -67,23 +72,40 @@ class Catalog {
   // soon passes its old length again, but with other writers.
   [[nodiscard]] bool continues(std::uint64_t writer, std::uint64_t index) const;
   [[nodiscard]] bool continues(Stamp stamp) const { return continues(stamp.writer, stamp.index); }
-  // Whether this catalog has all that `other` has.
+  // Whether it has all of the other that can have been confirmed: it continues that one, or is of a
+  // later epoch.
+  [[nodiscard]] bool covers(const CatalogPosition& other) const;
   [[nodiscard]] bool covers(const Catalog& other) const;
   // The last entry that was not ignored.
   [[nodiscard]] Stamp log_end() const;
   [[nodiscard]] Stamp last_change() const { return state_.last_change; }
-  [[nodiscard]] std::uint64_t last_restore() const { return state_.last_restore; }
-  [[nodiscard]] bool leaves_gap() const { return state_.run_number_gap != 0; }
-  [[nodiscard]] bool may_lack_runs() const { return leaves_gap() || state_.may_lack_runs; }
-  [[nodiscard]] RunId next_run() const;
+  [[nodiscard]] Epoch epoch() const { return state_.epoch; }
+  [[nodiscard]] Epoch called() const { return state_.called; }
+  [[nodiscard]] bool is_between_epochs() const { return called() != epoch(); }
+  [[nodiscard]] Epoch promised() const { return state_.promised; }
+  [[nodiscard]] Watermark watermark() const { return {epoch(), changes()}; }
+  // The node's folder is written off if its copy of the catalog is from before this epoch.
+  [[nodiscard]] Epoch written_off_in(unsigned storage_node) const;
+  [[nodiscard]] std::uint64_t last_order() const { return state_.last_order; }
+  [[nodiscard]] RunId next_run() const { return RunId{raw(state_.newest_run) + 1}; }
   [[nodiscard]] std::uint64_t changes() const { return state_.changes; }
-  // How much of this copy or ledger block has come so far, with Restore or ReopenRange.
+  // How much of this copy has come so far, with RestorePart.
   [[nodiscard]] std::size_t restored_bytes(Digest whole) const;
   [[nodiscard]] RunId newest_run() const { return state_.newest_run; }
+  // With their tracks.
   [[nodiscard]] const std::map<RunId, Run>& runs() const { return state_.runs; }
   [[nodiscard]] const std::map<RunId, RunUid>& deleted_runs() const { return state_.deleted_runs; }
   // The runs that have a train without a verdict, or no last train yet.
-  [[nodiscard]] const std::set<RunId>& open_runs() const { return open_runs_; }
+  [[nodiscard]] const std::set<RunId>& open_runs() const {
+    return index_.in(RunIndex::Group::open);
+  }
+  // Those, and the tracks that are so (tracks.h).
+  [[nodiscard]] const std::set<RunId>& open_runs_and_tracks() const {
+    return index_.in(RunIndex::Group::open_with_tracks);
+  }
+  // Oldest first.
+  [[nodiscard]] std::vector<std::reference_wrapper<const Run>> runs(RunIndex::Group group) const;
+  [[nodiscard]] bool is_indexed_rightly() const { return index_ == RunIndex(state_.runs); }
 
   [[nodiscard]] const Tuning& tuning_at(TrainId train, TrainId horizon = kNoHorizon) const;
   [[nodiscard]] const std::vector<Tuning>& tunings() const { return state_.tunings; }
@@ -93,28 +115,26 @@ class Catalog {
   // The first train from which a Retune can still take effect.
   [[nodiscard]] TrainId retunable_from(TrainId horizon) const;
 
-  [[nodiscard]] const HallTiming& timing() const { return state_.timing; }
-  // How this detector's train IDs map to time now. It takes a DetectorConfig.
-  [[nodiscard]] const Beat& beat_of(const auto& detector) const {
-    const Beat& seen = state_.timing.beat;
-    return detector.gives_train_ids() && seen.period == detector.beat.period &&
-                   seen.step == detector.beat.step
-               ? seen
-               : detector.beat;
-  }
-  // Whether the run's train IDs are those that the detector gives now.
-  [[nodiscard]] bool follows_timing(const Run& run) const;
+  [[nodiscard]] TrainId cancelled_tuning() const { return state_.cancelled_tuning; }
+  [[nodiscard]] bool would_change(const FollowIds& command) const;
+
+  [[nodiscard]] const Roster& roster() const { return state_.roster; }
+  // The run's, with the machines and racks as they are now, and the hall's aim if that is higher.
+  [[nodiscard]] Protection protection_of(const RunSettings& run) const;
+  // Its settings with that. Whatever places, deletes or judges pieces gives these to layout.h.
+  [[nodiscard]] RunSettings rule_for(RunSettings run) const;
+  // Constants are kept as well as any run that uses or may use them. The run must be here.
+  [[nodiscard]] RunSettings rule_for(RangeKey range) const;
 
   [[nodiscard]] const Run* find(RunId run) const;
   [[nodiscard]] const Run* started_by(std::uint64_t request) const;
   [[nodiscard]] bool is_withdrawn(std::uint64_t request) const;
-  // A run that has triggers at or after `time`.
+  // A run that may have triggers at or after `time` (trigger_time.h).
   [[nodiscard]] const Run* triggering_at(WallTime time) const;
   [[nodiscard]] const Placement* placement(RangeKey range) const;
-  // The train has a verdict, or has been cut from its run. Only a Restore can undo that.
+  // The train has a verdict, or has been cut from its run.
+
   [[nodiscard]] bool is_closed(TrainKey key) const;
-  // It is not closed, or has only been given up.
-  [[nodiscard]] bool may_be_saved(TrainKey key) const;
 
  private:
   static bool execute(const Barrier& command);
@@ -125,58 +145,54 @@ class Catalog {
   bool execute(const Decide& command);
   bool execute(const Place& command);
   bool execute(const Hold& command);
+  bool execute(const NoteLoss& command);
   bool execute(const SetTable& command);
+  bool execute(const SetRoster& command);
+  bool execute(const SetDuty& command);
   bool execute(const RecordConstants& command);
   bool execute(const RecordReadings& command);
   bool execute(const Retune& command);
   bool execute(const WithdrawStart& command);
-  bool execute(const Restore& command);
-  bool execute(const Confirm& command);
+  bool execute(const CallEpoch& command);
+  bool execute(const RestorePart& command);
+  bool execute(const BeginEpoch& command);
   bool execute(const SkipRunNumbers& command);
-  bool execute(const FollowTiming& command);
-  bool execute(const CancelRunNumberGap& command);
+  bool execute(const FollowIds& command);
   bool execute(const GiveUp& command);
-  bool execute(const ReviseVerdict& command);
-  bool execute(const LengthenRun& command);
   bool execute(const BeginExport& command);
   bool execute(const NoteExport& command);
   bool execute(const FinishExport& command);
   bool execute(const WithdrawExport& command);
   bool execute(const FreeRange& command);
-  bool execute(const ReopenRange& command);
 
-  void note_change();
+  void index_all_runs() { index_ = RunIndex(state_.runs); }
+  void index_runs_of(const Command& command);
   void note_change(const Command& command);
-  // The whole, if this was its last part and it is intact.
-  std::optional<std::string> add_part(Digest whole, std::uint64_t offset, std::string_view part);
-  // `as_of_old` is for copies of release 0.3.1 or earlier, whose logs must give what they gave
-  // then.
-  void take_in(const Catalog& other, bool by_proof, bool as_of_old);
-  void put_in_force(Tuning tuning, WallTime at);
-  void settle_run_numbers(State& theirs);
-  void merge_run(Run& run, Run other, bool as_of_old);
-  void doubt_open_runs();
-  void overrule(Run& run, const Verdict& verdict);
+  bool become(Digest copy);
+  void doubt_open_runs(WallTime at);
   bool execute(const UseConstants& command);
   bool execute(const BeginImport& command);
   bool execute(const FinishImport& command);
   Run& add_run(std::uint64_t request, const RunSettings& settings, TrainId first,
                std::optional<TrainId> last);
 
+  bool lower_end(Run& run, TrainId last, EndCause cause);
   [[nodiscard]] bool is_spent(std::uint64_t request) const;
   void forget_tunings_beyond(TrainId horizon);
   void note_reached(TrainId train);
-  void bring_tunings_forward(const Beat& before, const Beat& after, TrainId earliest);
+  [[nodiscard]] std::size_t tunings_due(TrainId now) const;
   Run* live_run(RunId run);
   Placement* find_placement(RangeKey range);
   void close_what_is_decided(Run& run, TrainId train);
 
   State state_;
-  std::set<RunId> open_runs_;
+  RunIndex index_;  // Of the runs as they were after the last whole command.
+  OldCatalog old_;  // Only while all entries so far are of an old format. `state_` is made from it.
 };
 
 inline CatalogPosition position_of(const Catalog& catalog) {
-  return {catalog.hall(), catalog.last_change(), catalog.changes(), catalog.newest_run()};
+  return {catalog.hall(), catalog.last_change(), catalog.changes(), catalog.newest_run(),
+          catalog.epoch()};
 }
 
 std::string encode_entry(const LogEntry& entry);

@@ -19,6 +19,8 @@ class CatalogFile {
   virtual std::vector<std::string> read_catalog() = 0;
   // Replaces all of that at once. The copy of another hall's catalog is left alone.
   virtual void replace_catalog(HallId hall, const std::string& snapshot) = 0;
+  // Keeps the present copy under another name as well, where only `salvage` needs it.
+  virtual void set_catalog_aside(const CatalogPosition& /*copy*/) {}
   // Throws unless the file is still as this object last wrote it.
   virtual void append_to_catalog(std::span<const std::string> entries) = 0;
 };

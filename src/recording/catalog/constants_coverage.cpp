@@ -13,6 +13,7 @@ namespace trainline {
 namespace {
 
 constexpr double kSameWavelength = 0.02;  // Relative.
+constexpr const char* kRenewThem = "; renew them with a dark run or an import";
 
 // Such as "cells 0, 12-15".
 std::string cells_text(const std::vector<unsigned>& cells) {
@@ -64,11 +65,20 @@ std::vector<unsigned> cells_in_use(const RunSettings& run, const FramePattern& s
   return {cells.begin(), cells.end()};
 }
 
+std::string why_exposure_misfits(unsigned module, ExposureTime frames, ExposureTime pedestals,
+                                 unsigned stage) {
+  if (exposures_fit(frames, pedestals)) return {};
+  return fmt::format("module {} has an exposure time of {} us, and its pedestals{} are for {} us",
+                     module, frames / kExposureStepsPerUs,
+                     stage == 0 ? "" : fmt::format(" of stage {}", stage),
+                     pedestals / kExposureStepsPerUs);
+}
+
 std::string why_counts_are_lost(const Run& dark, unsigned module, GainMode mode,
                                 std::span<const unsigned> cells, unsigned stages) {
   const Shape& shape = dark.settings.shape;
   const std::vector<ConstantsPart>& parts = dark.constants[module].parts;
-  if (shape.gain_stages != GainStages::jungfrau && mode != GainMode{}) {
+  if (shape.gain_stages != GainStages::jungfrau && mode.code() != 0) {
     return fmt::format(
         "module {} is in the gain mode \"{}\"; set detector.gain_stages = \"jungfrau\"", module,
         mode.name());
@@ -80,18 +90,27 @@ std::string why_counts_are_lost(const Run& dark, unsigned module, GainMode mode,
         module, mode.name());
   }
   if (parts.empty()) {
+    const std::string why =
+        why_exposure_misfits(module, mode.exposure, dark.constants[module].offsets_exposure);
+    if (!why.empty()) return why + kRenewThem;
     if (shape.stages() == 1 || (dark.settings.imported && !mode.high_gain)) return {};
     return fmt::format(
         "the constants of run {} are from an earlier release, and do not say which modes, stages "
-        "and cells they cover; renew them with a dark run or an import",
-        raw(dark.id));
+        "and cells they cover{}",
+        raw(dark.id), kRenewThem);
   }
   // In fixg0 no pixel leaves the first stage.
   if (mode.switching == GainMode::Switching::fixed_0) stages = 1;
+  for (const ConstantsPart& part : parts) {
+    if (part.stage >= stages || part.high_gain != mode.high_gain) continue;
+    const std::string why = why_exposure_misfits(module, mode.exposure, part.exposure, part.stage);
+    const auto is_covered = [&](unsigned cell) { return part.covers(cell); };
+    if (!why.empty() && std::ranges::any_of(cells, is_covered)) return why + kRenewThem;
+  }
   const std::string missing = what_is_missing(parts, stages, mode.high_gain, cells);
   if (missing.empty()) return {};
   return fmt::format(
-      "module {}{} has no {}, so the counts there would be lost. Take dark runs with the detector "
+      "module {}{} has no {}, so the counts there would be lost; take dark runs with the detector "
       "held in each gain stage, or use `trainline constants import` (see `trainline constants "
       "show`)",
       module, mode.high_gain ? " is in high gain, and for that it" : "", missing);

@@ -18,6 +18,10 @@ std::string why_gains_misfit(const Run& dark, const RunSettings& run);
 // The cells that a train named, or else the run's, in rising order.
 std::vector<unsigned> cells_in_use(const RunSettings& run, const FramePattern& sent);
 
+// Why a module's frames do not fit its pedestals. Empty if they do.
+std::string why_exposure_misfits(unsigned module, ExposureTime frames, ExposureTime pedestals,
+                                 unsigned stage = 0);
+
 // Why a `photons` run would lose counts of the frames that a module sends in these rising cells,
 // in the first `stages` gain stages. Empty if it would not.
 std::string why_counts_are_lost(const Run& dark, unsigned module, GainMode mode,

@@ -89,30 +89,30 @@ std::string too_noisy(const Run& dark, ModuleSet noisy) {
                      listed(noisy), highest);
 }
 
-// Of frames that may renew these constants. `key` is as in LaterNoise. Imported pedestals have no
-// measured noise to compare with.
-std::optional<double> most_later_noise(const ModuleConstants& in_use, const Shape& shape,
+// `key` is as in LaterNoise. Pedestals that were imported, or are absent, have no measured noise to
+// compare with.
+std::optional<double> most_later_noise(const LaterNoise& in_use, const Shape& shape,
                                        std::uint8_t key) {
-  if (key % 3 == 0) return std::nullopt;
-  if (in_use.later_noise.contains(key)) return most_noise_after(in_use.later_noise.at(key));
-  const bool has_pedestals = std::ranges::any_of(in_use.parts, [&](const ConstantsPart& it) {
-    return it.kind == ConstantsPart::Kind::pedestals && it.stage == key % 3 &&
-           it.high_gain == (key > 3);
-  });
-  if (!has_pedestals || shape.gain_stages != GainStages::jungfrau) return std::nullopt;
+  if (in_use.contains(key)) return most_noise_after(in_use.at(key));
+  if (shape.gain_stages != GainStages::jungfrau) return std::nullopt;
   return kSuspectLaterNoiseAdu;
 }
 
-// Empty unless a later gain stage has far more noise than it has in `in_use`.
-std::string noisy_later_stage(const Run& dark, const Run& in_use) {
+// Empty unless a later gain stage has pedestals from frames with far too much noise.
+std::string noisy_later_stage(const Run& dark, const Run* in_use) {
   for (unsigned module = 0; module < dark.constants.size(); ++module) {
-    for (const auto& [key, noise] : dark.constants[module].later_noise) {
-      const auto most = most_later_noise(in_use.constants[module], dark.settings.shape, key);
-      if (most && noise > *most) {
+    const ModuleConstants& own = dark.constants[module];
+    const LaterNoise before =
+        in_use == nullptr ? LaterNoise{} : in_use->constants[module].later_noise;
+    for (const ConstantsPart& part : own.parts) {
+      const auto noise = own.later_noise.find(part.stage + (part.high_gain ? 3 : 0));
+      if (part.stage == 0 || !part.file.empty() || noise == own.later_noise.end()) continue;
+      const auto most = most_later_noise(before, dark.settings.shape, noise->first);
+      if (most && noise->second > *most) {
         return fmt::format(
             "the noise of module {} in gain stage {} is as high as {:.1f} ADU, as if light fell on "
             "the detector",
-            module, key % 3, noise);
+            module, part.stage, noise->second);
       }
     }
   }
@@ -125,7 +125,7 @@ bool is_dark_of(const Run& run, const Shape& shape) {
 
 const Run* last_chosen(const Catalog& catalog, const Shape& shape) {
   const Run* chosen = nullptr;
-  for (const Run& run : catalog.runs() | std::views::values) {
+  for (const Run& run : catalog.runs(RunIndex::Group::dark)) {
     if (run.choice.number > (chosen == nullptr ? 0 : chosen->choice.number) &&
         is_dark_of(run, shape) && why_unusable(run).empty()) {
       chosen = &run;
@@ -149,7 +149,6 @@ std::string why_unusable(const Run& dark) {
   if (!dark.settings.dark) return "it is not a dark run";
   if (dark.settings.imported && !dark.has_constants()) return "its import has not finished";
   if (dark.by_reason.contains(Reason::given_up)) return "some of its trains were given up";
-  if (dark.may_be_longer()) return "it was closed without the storage nodes that know its end";
   if (!dark.has_constants()) return dark.finished() ? "no train was saved" : "it has not finished";
   for (const RunId source : dark.deleted_sources) {
     if (may_have_parts_of(dark, source)) {
@@ -157,6 +156,7 @@ std::string why_unusable(const Run& dark) {
     }
   }
   for (const ModuleConstants& module : dark.constants) {
+    if (module.digest.size == 0) return "frames were destroyed before its constants were made";
     if (module.only_fixed_gain) {
       return "its frames were taken in fixed gain (fixg1 or fixg2), for which there are no "
              "constants; force the stages with forceswitchg1 and forceswitchg2";
@@ -185,6 +185,9 @@ std::vector<std::string> weaknesses_of(const Run& dark) {
   if (const ModuleSet noisy = noisy_modules(dark, nullptr); !noisy.empty()) {
     clauses.push_back(too_noisy(dark, noisy));
   }
+  if (std::string noisy = noisy_later_stage(dark, nullptr); !noisy.empty()) {
+    clauses.push_back(std::move(noisy));
+  }
   return clauses;
 }
 
@@ -201,7 +204,7 @@ std::vector<std::string> why_worse(const Run& dark, const Run& in_use) {
   if (const ModuleSet noisy = noisy_modules(dark, &in_use); !noisy.empty()) {
     clauses.push_back(too_noisy(dark, noisy));
   }
-  if (std::string noisy = noisy_later_stage(dark, in_use); !noisy.empty()) {
+  if (std::string noisy = noisy_later_stage(dark, &in_use); !noisy.empty()) {
     clauses.push_back(std::move(noisy));
   }
   return clauses;
@@ -210,7 +213,7 @@ std::vector<std::string> why_worse(const Run& dark, const Run& in_use) {
 const Run* dark_in_use(const Catalog& catalog, const Shape& shape) {
   const Run* in_use = last_chosen(catalog, shape);
   const RunId overruled = in_use == nullptr ? RunId{} : in_use->choice.over;
-  for (const Run& run : catalog.runs() | std::views::values) {
+  for (const Run& run : catalog.runs(RunIndex::Group::dark)) {
     if (run.id <= overruled || !is_dark_of(run, shape) || !why_unusable(run).empty()) continue;
     if (in_use == nullptr || why_worse(run, *in_use).empty()) in_use = &run;
   }
@@ -220,7 +223,8 @@ const Run* dark_in_use(const Catalog& catalog, const Shape& shape) {
 const Run* pending_dark(const Catalog& catalog, const Shape& shape) {
   const Run* in_use = dark_in_use(catalog, shape);
   const RunId settled = in_use == nullptr ? RunId{} : std::max(in_use->id, in_use->choice.over);
-  for (const Run& run : catalog.runs() | std::views::reverse | std::views::values) {
+  const auto darks = catalog.runs(RunIndex::Group::dark);
+  for (const Run& run : darks | std::views::reverse) {
     if (run.id <= settled) break;
     if (is_dark_of(run, shape) && !run.has_constants() && !run.finished()) return &run;
   }
@@ -268,7 +272,7 @@ bool can_be_renewed(const Catalog& catalog, const Shape& shape, RunId dark) {
 
 std::uint32_t next_choice(const Catalog& catalog) {
   std::uint32_t last = 0;
-  for (const Run& run : catalog.runs() | std::views::values) {
+  for (const Run& run : catalog.runs(RunIndex::Group::dark)) {
     last = std::max(last, run.choice.number);
   }
   return last + 1;

@@ -19,14 +19,12 @@ struct Export {
   enum class State : std::uint8_t {
     writing,
     complete,
-    partial,  // It lacks trains that the hall has freed, and nothing more can be written.
+    partial,  // It lacks trains that the hall has freed or lost, and nothing more can be written.
   };
   struct Range {
-    ModuleSet written;    // Their files have been fsynced, and read back past the cache.
-    bool listed = false;  // All of them have, and the folder's manifest names them.
-    // A catalog that has been merged in had freed it under another ledger. So its pieces may be
-    // gone, and it is freed again as soon as the files are proved to fit this one.
-    bool is_overdue = false;
+    ModuleSet written;      // Their files have been fsynced, and read back past the cache.
+    bool listed = false;    // All of them have, and the folder's manifest names them.
+    bool has_gaps = false;  // Some lack pieces that are destroyed, so it will not be listed.
   };
 
   ExportId id{};

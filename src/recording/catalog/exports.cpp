@@ -4,7 +4,8 @@
 #include <ranges>
 
 #include "catalog/catalog.h"
-#include "catalog/reopening.h"
+#include "catalog/damage.h"
+#include "catalog/tracks.h"
 
 namespace trainline {
 namespace {
@@ -21,14 +22,6 @@ const Export* newest_with(const Run& run, Field Export::*field, const Value& val
 
 Export* export_of(Run* run, ExportId id) {
   return run == nullptr ? nullptr : const_cast<Export*>(find_export(*run, id));
-}
-
-bool has_same_ledger(const Run& run, std::uint32_t range, const Placement& other) {
-  return run.is_placed(range) && run.placement(range)->ledger == other.ledger;
-}
-
-bool has_unsaved_train(const Run& run, std::uint32_t range) {
-  return !std::ranges::all_of(run.ledger_block(range), &Verdict::saved);
 }
 
 }  // namespace
@@ -53,18 +46,15 @@ const Export* freed_to(const Run& run, std::uint32_t range) {
                                                         : find_export(run, placement->freed_for);
 }
 
-bool is_overdue(const Run& run, std::uint32_t range) {
-  return std::ranges::any_of(run.exports,
-                             [range](const Export& it) { return it.range(range).is_overdue; });
-}
-
 std::uint64_t trains_in_range(const Run& run, std::uint32_t range) {
   return run.trains_before(run.range_last(range) + 1) - run.trains_before(run.range_first(range));
 }
 
 bool has_nothing_to_write(const Run& run, const Export& copy) {
   return run.all_decided() && std::ranges::all_of(run.placements, [&](const auto& entry) {
-           return entry.first == RangeKey::kConstants || copy.range(entry.first).listed ||
+           const Export::Range done = copy.range(entry.first);
+           return entry.first == RangeKey::kConstants || done.listed ||
+                  (done.has_gaps && done.written.size() == run.settings.shape.modules) ||
                   (entry.second.is_freed() && copy.archive != ArchiveId{});
          });
 }
@@ -73,56 +63,8 @@ bool may_be_freed(const Run& run, std::uint32_t range, const Export& copy) {
   if (copy.archive == ArchiveId{} || range == RangeKey::kConstants) return false;
   const Export::Range done = copy.range(range);
   if (!done.listed || !run.is_placed(range) || run.placement(range)->is_freed()) return false;
-  if (awaits_ledger(run, range)) return false;
-  // One that is overdue cannot be sealed until it is freed.
-  const bool is_final = run.archived(range) || (is_overdue(run, range) && !run.may_change(range));
-  return is_final && (!run.settings.dark || run.has_constants());
-}
-
-void export_anew(Run& run, std::uint32_t range) {
-  for (Export& copy : run.exports) {
-    if (copy.ranges.contains(range))
-      copy.ranges[range] = {.is_overdue = copy.range(range).is_overdue};
-    copy.state = Export::State::writing;
-  }
-}
-
-std::size_t freed_unknown_to(const Run& run, const Run& other) {
-  return std::ranges::count_if(run.placements, [&](const auto& entry) {
-    const auto& [range, own] = entry;
-    const Placement* theirs = other.placement(range);
-    return own.is_freed() &&
-           (theirs == nullptr || (theirs->ledger != own.ledger && has_unsaved_train(other, range)));
-  });
-}
-
-// What the other side had only written is found in the folder again.
-void merge_exports(Run& run, const Run& other) {
-  for (const Export& theirs : other.exports) {
-    if (find_export(run, theirs.id) != nullptr) continue;
-    const bool is_superseded = theirs.archive == ArchiveId{}
-                                   ? export_in(run, theirs.folder) != nullptr
-                                   : export_to(run, theirs.archive) != nullptr;
-    if (!is_superseded) run.exports.push_back({theirs.id, theirs.folder, theirs.archive});
-  }
-  for (const auto& [range, theirs] : other.placements) {
-    const Export* there = freed_to(other, range);
-    if (there == nullptr || freed_to(run, range) != nullptr) continue;
-    Export& here = *export_of(&run, export_to(run, there->archive)->id);
-    if (has_same_ledger(run, range, theirs)) {
-      here.ranges[range] = there->range(range);
-      run.placements.at(range).freed_for = here.id;
-    } else {
-      here.ranges[range].is_overdue = true;
-    }
-  }
-  for (const Export& theirs : other.exports) {
-    const Export* here = export_to(run, theirs.archive);
-    for (const auto& [range, done] : theirs.ranges) {
-      if (done.is_overdue && here != nullptr)
-        export_of(&run, here->id)->ranges[range].is_overdue = true;
-    }
-  }
+  return run.archived(range) &&
+         (!run.settings.dark || (run.has_constants() && destroyed_constants(run).empty()));
 }
 
 bool Catalog::execute(const BeginExport& command) {
@@ -175,6 +117,9 @@ bool Catalog::execute(const NoteExport& command) {
   Export::Range& range = copy->ranges[index];
   const Export::Range before = range;
   switch (command.finding) {
+    case NoteExport::Finding::written_with_gaps:
+      range.has_gaps = true;
+      [[fallthrough]];
     case NoteExport::Finding::written:
       range.written = range.written | (command.modules & all);
       break;
@@ -182,11 +127,12 @@ bool Catalog::execute(const NoteExport& command) {
       range.listed = range.written == all;
       break;
     case NoteExport::Finding::missing:
-      range = {range.written - command.modules, false, range.is_overdue};
+      range = {range.written - command.modules, false};
       if (before.listed) copy->state = Export::State::writing;
       break;
   }
-  return range.written != before.written || range.listed != before.listed;
+  return range.written != before.written || range.listed != before.listed ||
+         range.has_gaps != before.has_gaps;
 }
 
 bool Catalog::execute(const FinishExport& command) {
@@ -205,11 +151,17 @@ bool Catalog::execute(const FinishExport& command) {
 }
 
 bool Catalog::execute(const WithdrawExport& command) {
-  Run* run = live_run(command.run);
-  return run != nullptr && std::erase_if(run->exports, [&](const Export& it) {
-                             return it.id == command.id && it.archive == ArchiveId{} &&
-                                    it.state == Export::State::writing;
-                           }) != 0;
+  const auto is_on_order = [](const Export& it) {
+    return it.archive == ArchiveId{} && it.state == Export::State::writing;
+  };
+  const Export* named = export_of(live_run(command.run), command.id);
+  if (named == nullptr || !is_on_order(*named)) return false;
+  const std::string folder = named->folder;
+  for (const RunId id : with_tracks(state_.runs.at(main_of(command.run)))) {
+    std::erase_if(state_.runs.at(id).exports,
+                  [&](const Export& it) { return is_on_order(it) && it.folder == folder; });
+  }
+  return true;
 }
 
 bool Catalog::execute(const FreeRange& command) {

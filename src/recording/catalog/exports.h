@@ -15,8 +15,6 @@ const Export* export_in(const Run& run, std::string_view folder);  // The newest
 const Export* complete_export(const Run& run);
 // Where the range's frames are, if the hall has freed them.
 const Export* freed_to(const Run& run, std::uint32_t range);
-// It has been freed under another ledger. See Export::Range.
-bool is_overdue(const Run& run, std::uint32_t range);
 
 std::uint64_t trains_in_range(const Run& run, std::uint32_t range);
 
@@ -24,12 +22,5 @@ std::uint64_t trains_in_range(const Run& run, std::uint32_t range);
 bool has_nothing_to_write(const Run& run, const Export& copy);
 // The range is listed in this archive, its ledger is final, and no constants are to be made of it.
 bool may_be_freed(const Run& run, std::uint32_t range, const Export& copy);
-
-// The range's ledger has changed, so its files must be written again.
-void export_anew(Run& run, std::uint32_t range);
-// How many ranges one account of a run has freed, whose trains the other may not have as saved.
-std::size_t freed_unknown_to(const Run& run, const Run& other);
-// Gives `run` the exports of another account of it, and what that has freed.
-void merge_exports(Run& run, const Run& other);
 
 }  // namespace trainline

@@ -7,11 +7,10 @@
 
 namespace trainline {
 
-// Log entries, snapshots and ledger blocks begin with a mark that names their format. Their structs
-// are encoded field by field, so a release that changes one of them needs a new mark, a new
-// kProtocolVersion, and the field counts of the format before it (old_formats.cpp).
-inline constexpr std::array<std::string_view, 4> kFormatMarks{"TLCAT002", "TLCAT003", "TLCAT004",
-                                                              "TLCAT005"};
+// Log entries, snapshots and ledger blocks begin with a mark that names their format. The last is
+// that of base/fields.h, so new fields and commands need no new mark. old_formats.h reads the rest.
+inline constexpr std::array<std::string_view, 5> kFormatMarks{"TLCAT002", "TLCAT003", "TLCAT004",
+                                                              "TLCAT005", "TLCAT006"};
 inline constexpr std::string_view kFormatMark = kFormatMarks.back();
 inline constexpr unsigned kOldestCatalogFormat = 2;
 inline constexpr unsigned kCatalogFormat = kOldestCatalogFormat + kFormatMarks.size() - 1;

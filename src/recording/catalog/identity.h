@@ -1,5 +1,6 @@
 #pragma once
 
+#include <compare>
 #include <cstdint>
 
 #include "base/ids.h"
@@ -22,12 +23,26 @@ struct Stamp {
   bool operator==(const Stamp&) const = default;
 };
 
+// One stretch in which the catalog is served (control/log/catalog_check.h). Later ones are greater.
+// Releases up to 0.4.0 left their catalogs in Epoch{}.
+enum class Epoch : std::uint64_t {};
+
+// Ranks the catalogs of one hall.
+struct Watermark {
+  Epoch epoch{};
+  std::uint64_t changes = 0;
+  auto operator<=>(const Watermark&) const = default;
+};
+
 // How far a node has seen the catalog get.
 struct CatalogPosition {
   HallId hall{};  // None if it has no copy. `last_change` may then be the mark of release 0.1.0.
   Stamp last_change;
   std::uint64_t changes = 0;
   RunId newest_run{};
+  Epoch epoch{};
+
+  [[nodiscard]] Watermark watermark() const { return {epoch, changes}; }
   bool operator==(const CatalogPosition&) const = default;
 };
 

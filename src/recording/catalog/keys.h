@@ -5,6 +5,8 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "base/time.h"
+#include "base/trigger.h"
 
 namespace trainline {
 
@@ -38,7 +40,8 @@ struct PieceKey {
   TrainId train{};
   AttemptId attempt{};
   Part part;
-  auto operator<=>(const PieceKey&) const = default;
+  // Storage compares these in every look-up, and GCC stops inlining it in large files.
+  [[gnu::always_inline]] auto operator<=>(const PieceKey&) const = default;
 };
 
 constexpr PieceKey ledger_key(RangeKey range) { return {range, {}, {}, {Part::Kind::ledger, 0}}; }
@@ -56,11 +59,15 @@ struct Digest {
 };
 Digest digest_of(const Bytes& bytes);
 
+// Stored with each piece. It can gain fields as base/fields.h says.
 struct PieceInfo {
   PieceKey key;
   Digest digest;
   std::uint32_t frames = 0;  // Of each module of the attempt.
   ModuleSet modules;         // Parity only: the modules that it covers.
+  // Copies of a piece may differ in these two. They are zero where they are not known.
+  WallTime triggered_at{};
+  FrameHeaders out_of_step;  // The attempt's modules whose frames are of another trigger.
   auto operator<=>(const PieceInfo&) const = default;
 };
 

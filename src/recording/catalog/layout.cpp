@@ -11,17 +11,13 @@
 namespace trainline {
 namespace {
 
-StorageSet machine_of(const RunSettings& run, unsigned node) {
-  const auto shared = std::ranges::find_if(
-      run.machines, [node](StorageSet machine) { return machine.contains(node); });
-  return shared == run.machines.end() ? StorageSet{1ULL << node} : *shared;
-}
+unsigned rounded_up(unsigned count, unsigned divisor) { return (count + divisor - 1) / divisor; }
 
 // Counts the pieces of one train that each node, and each failure group, has been given.
 class Loads {
  public:
   Loads(const RunSettings& run, StorageSet nodes)
-      : storage_(std::max<unsigned>(run.storage, std::bit_width(nodes.bits))), nodes_(nodes) {
+      : storage_(std::max<unsigned>(run.storage, nodes.width())), nodes_(nodes) {
     for (const StorageSet group : failure_groups(run, nodes)) {
       for (const unsigned node : group.members()) group_[node] = groups_;
       ++groups_;
@@ -64,47 +60,46 @@ class Loads {
 
 }  // namespace
 
+Tolerance tolerance_on(const RunSettings& run, StorageSet nodes) {
+  return run.redundancy ? run.protection.best_on(nodes) : Tolerance{};
+}
+
 std::vector<StorageSet> failure_groups(const RunSettings& run, StorageSet nodes) {
-  const bool one_by_one = is_one_machine(run, nodes);
-  std::vector<StorageSet> groups;
-  while (!nodes.empty()) {
-    const unsigned first = std::countr_zero(nodes.bits);
-    groups.push_back(one_by_one ? StorageSet{1ULL << first} : nodes & machine_of(run, first));
-    nodes = nodes - groups.back();
-  }
-  return groups;
+  return run.protection.domains(run.protection.best_on(nodes).of, nodes);
 }
 
-bool is_one_machine(const RunSettings& run, StorageSet nodes) {
-  return !nodes.empty() && (nodes - machine_of(run, std::countr_zero(nodes.bits))).empty();
-}
-
-bool spans_machines(const RunSettings& run, StorageSet nodes) {
-  return !run.machines.empty() && !nodes.empty() && !is_one_machine(run, nodes);
+bool meets_floor(const RunSettings& run, StorageSet nodes) {
+  return run.protection.can_meet(run.redundancy ? run.protection.floor : Tolerance{}, nodes);
 }
 
 bool can_stand_for(const RunSettings& run, StorageSet fewer, StorageSet all) {
-  return fewer.size() >= fewest_nodes(run) &&
-         (spans_machines(run, fewer) || !spans_machines(run, all));
+  return meets_floor(run, fewer) && !tolerance_on(run, fewer).is_below(tolerance_on(run, all));
 }
 
 RunSettings rule_of(const Run& run, const Placement& placement) {
   return {.shape = run.settings.shape,
           .storage = run.settings.storage,
           .redundancy = run.settings.redundancy,
-          .machines = placement.machines.value_or(run.settings.machines)};
+          .protection = placement.protection.value_or(run.settings.protection)};
 }
 
 bool is_laid_out_for(const RunSettings& rule, const Run& run, const Placement& placement) {
-  if (rule.machines.empty() || placement.machines == rule.machines) return true;
-  const std::vector<StorageSet> allowed = failure_groups(rule_of(run, placement), placement.nodes);
-  return std::ranges::all_of(failure_groups(rule, placement.nodes), [&](StorageSet group) {
+  const Protection& then = placement.protection ? *placement.protection : run.settings.protection;
+  if (then == rule.protection) return true;
+  const Tolerance met = then.best_on(placement.nodes);
+  const std::vector<StorageSet> allowed = then.domains(met.of, placement.nodes);
+  const auto is_allowed = [&](StorageSet group) {
     return std::ranges::any_of(allowed, [group](StorageSet it) { return (group - it).empty(); });
-  });
+  };
+  return met.any >= tolerance_on(rule, placement.nodes).any &&
+         std::ranges::all_of(failure_groups(rule, placement.nodes), is_allowed);
 }
 
 unsigned parity_rows(const RunSettings& run, unsigned groups) {
-  return run.redundancy && groups >= 2 ? (run.shape.modules + groups - 2) / (groups - 1) : 0;
+  if (!run.redundancy || groups < 2) return 0;
+  const Tolerance most{
+      static_cast<std::uint8_t>(std::min<unsigned>(run.protection.aim.any, groups - 1))};
+  return std::min(most.parity_rows(run.shape.modules, groups), kMostParityRows);
 }
 
 unsigned parity_rows(const RunSettings& run, StorageSet nodes) {
@@ -130,15 +125,16 @@ Layout lay_out(const RunSettings& run, StorageSet nodes, TrainId train) {
     }
   }
   for (const unsigned module : displaced) layout.modules[module] = loads.give_to_lightest(module);
-  const unsigned fewest_rows = parity_rows(run, loads.groups());
-  if (fewest_rows == 0) return layout;
+  const unsigned losses = tolerance_on(run, nodes).any;
+  if (losses == 0) return layout;
 
-  const unsigned rows = std::max(fewest_rows, loads.most());
+  const unsigned most = std::max(rounded_up(modules, loads.groups() - losses), loads.most());
+  const unsigned rows = std::min(losses * most, kMostParityRows);
   const NodeList usual = nodes == all ? NodeList{} : lay_out(run, all, train).parity;
   layout.parity.resize(rows);
   displaced.clear();
   for (unsigned row = 0; row < rows; ++row) {
-    if (row < usual.size() && nodes.contains(usual[row]) && loads.of_group(usual[row]) < rows) {
+    if (row < usual.size() && nodes.contains(usual[row]) && loads.of_group(usual[row]) < most) {
       layout.parity[row] = loads.give(usual[row]);
     } else {
       displaced.push_back(row);
@@ -146,7 +142,7 @@ Layout lay_out(const RunSettings& run, StorageSet nodes, TrainId train) {
   }
   for (const unsigned row : displaced) {
     layout.parity[row] = loads.give_to_lightest(raw(train));
-    check(loads.most() <= rows, "no group has more pieces than there is parity");
+    check(loads.most() <= most, "no group has more than its share of the parity makes up for");
   }
   return layout;
 }
@@ -158,30 +154,34 @@ Layout fit_to(const RunSettings& run, Layout wanted, StorageSet nodes, StorageSe
   for (const unsigned node : wanted.modules) {
     if (nodes.contains(node)) loads.give(node);
   }
-  const unsigned fewest_rows = parity_rows(run, loads.groups());
-  const unsigned places = std::max<unsigned>(fewest_rows, wanted.parity.size());
+  const unsigned losses = tolerance_on(run, nodes).any;
+  const unsigned places = losses == 0
+                              ? 0
+                              : std::max(rounded_up(run.shape.modules, loads.groups() - losses),
+                                         rounded_up(wanted.parity.size(), losses));
   for (unsigned module = 0; module < wanted.modules.size(); ++module) {
     std::uint8_t& node = wanted.modules[module];
     if (nodes.contains(node)) continue;
     node = loads.give_to_lightest(module, takers, places == 0 ? run.shape.modules : places);
   }
-  if (fewest_rows == 0) return {.modules = std::move(wanted.modules)};
+  if (losses == 0) return {.modules = std::move(wanted.modules)};
 
-  const unsigned rows = std::max(places, loads.most());
+  const unsigned most = std::max(places, loads.most());
+  const unsigned rows = std::min(losses * most, kMostParityRows);
   wanted.parity.resize(rows, StorageSet::kCapacity);
   std::vector<unsigned> displaced;
   for (unsigned row = 0; row < rows; ++row) {
     const unsigned node = wanted.parity[row];
-    if (nodes.contains(node) && loads.of_group(node) < rows) {
+    if (nodes.contains(node) && loads.of_group(node) < most) {
       loads.give(node);
     } else {
       displaced.push_back(row);
     }
   }
   for (const unsigned row : displaced) {
-    wanted.parity[row] = loads.give_to_lightest(raw(train), takers, rows);
+    wanted.parity[row] = loads.give_to_lightest(raw(train), takers, most);
   }
-  check(loads.most() <= rows, "no group has more pieces than there is parity");
+  check(loads.most() <= most, "no group has more than its share of the parity makes up for");
   return wanted;
 }
 
@@ -205,16 +205,18 @@ Layout layout_in(const Run& run, const Placement& placement, const Verdict& verd
 
 StorageSet constants_holders(const RunSettings& run, StorageSet nodes, unsigned module) {
   const unsigned home = lay_out(run, nodes, TrainId{}).modules[module];
-  const std::vector<unsigned> members =
-      (is_one_machine(run, nodes) ? nodes : nodes - machine_of(run, home)).members();
-  const auto next = std::ranges::upper_bound(members, home);
+  std::vector<StorageSet> groups = failure_groups(run, nodes);
+  const unsigned copies = std::max<unsigned>(run.protection.best_on(nodes).any, 1) + 1;
   StorageSet holders;
-  holders.insert(home);
-  holders.insert(next == members.end() ? members.front() : *next);
+  for (unsigned next = home; holders.size() < copies && !nodes.empty();) {
+    holders.insert(next);
+    nodes =
+        nodes - *std::ranges::find_if(groups, [next](StorageSet it) { return it.contains(next); });
+    const StorageSet later = nodes - StorageSet::first(next);
+    next = (later.empty() ? nodes : later).lowest();
+  }
   return holders;
 }
-
-unsigned fewest_nodes(const RunSettings& run) { return run.redundancy ? 2 : 1; }
 
 bool can_rebuild(ModuleSet present, const Copies& copies, StorageSet without) {
   const auto usable = std::ranges::count_if(copies, [&](const auto& entry) {
@@ -231,14 +233,25 @@ StorageSet holders_of(const Copies& copies) {
   return holders;
 }
 
-bool survives_any_node(ModuleSet present, const Copies& copies) {
-  return survives_any_group({}, present, copies);
+int losses_survived(const Protection& protection, Domain kind, ModuleSet present,
+                    const Copies& copies) {
+  std::vector<StorageSet> pieces;
+  for (const auto& [part, nodes] : copies) {
+    if (part.kind == Part::Kind::parity || present.contains(part.index)) pieces.push_back(nodes);
+  }
+  return protection.losses_survived(kind, pieces, present.size());
 }
 
-bool survives_any_group(const RunSettings& run, ModuleSet present, const Copies& copies) {
-  return can_rebuild(present, copies) &&
-         std::ranges::all_of(failure_groups(run, holders_of(copies)),
-                             [&](StorageSet group) { return can_rebuild(present, copies, group); });
+int losses_survived(const Protection& protection, Domain kind, ModuleSet present,
+                    const Layout& layout, StorageSet without) {
+  std::vector<StorageSet> pieces;
+  pieces.reserve(layout.modules.size() + layout.parity.size());
+  for (unsigned module = 0; module < layout.modules.size(); ++module) {
+    if (present.contains(module))
+      pieces.push_back(StorageSet::only(layout.modules[module]) - without);
+  }
+  for (const unsigned node : layout.parity) pieces.push_back(StorageSet::only(node) - without);
+  return protection.losses_survived(kind, pieces, present.size());
 }
 
 }  // namespace trainline

@@ -6,22 +6,21 @@
 #include "catalog/places.h"
 #include "catalog/run.h"
 
-// Machines are as the given settings list them. See protocol/present_rule.h for which to give.
+// Failure domains are as the given settings list them. Catalog::rule_for gives the present ones.
 namespace trainline {
 
-// These nodes in groups, any one of which may be lost: by machine if the run counts machines and
-// they are on several, and otherwise one by one.
+// What a train that is laid out on these nodes is to survive.
+Tolerance tolerance_on(const RunSettings& run, StorageSet nodes);
+// The domains of that kind.
 std::vector<StorageSet> failure_groups(const RunSettings& run, StorageSet nodes);
-// Whether the run counts them all as one machine.
-bool is_one_machine(const RunSettings& run, StorageSet nodes);
-// Whether the run counts machines, and these nodes are on several.
-bool spans_machines(const RunSettings& run, StorageSet nodes);
-// Whether `fewer` can keep a train through the same kind of loss as `all` can.
+// Whether these nodes can keep a train as the run's floor demands.
+bool meets_floor(const RunSettings& run, StorageSet nodes);
+// Whether `fewer` can, and through the same loss as `all`.
 bool can_stand_for(const RunSettings& run, StorageSet fewer, StorageSet all);
 
 // The settings by which this placement lays the run's pieces out. They are the same on every node.
 RunSettings rule_of(const Run& run, const Placement& placement);
-// Whether that layout allows for each of the failure groups that `rule` makes of its nodes.
+// Whether that layout survives all that `rule` asks of its nodes.
 bool is_laid_out_for(const RunSettings& rule, const Run& run, const Placement& placement);
 
 // How many rows of parity a train needs at least on this many failure groups, or on these nodes.
@@ -44,18 +43,18 @@ Layout landed_layout(const RunSettings& run, const Verdict& verdict);
 // Where the placement of its range keeps the pieces of a saved train.
 Layout layout_in(const Run& run, const Placement& placement, const Verdict& verdict);
 
-// The nodes that keep a module's constants: its usual one, and one of another group.
+// The nodes that keep a module's constants: its usual one, and one of another group for each
+// loss that is to be survived.
 StorageSet constants_holders(const RunSettings& run, StorageSet nodes, unsigned module);
-
-// The fewest nodes that can keep a train as the run demands.
-unsigned fewest_nodes(const RunSettings& run);
 
 // Where copies of a train's pieces are known to be.
 using Copies = std::map<Part, StorageSet>;
 bool can_rebuild(ModuleSet present, const Copies& copies, StorageSet without = {});
 StorageSet holders_of(const Copies& copies);
-bool survives_any_node(ModuleSet present, const Copies& copies);
-// The same for the failure groups of the nodes that have them.
-bool survives_any_group(const RunSettings& run, ModuleSet present, const Copies& copies);
+// How many failure domains of this kind the train can lose. -1 if it cannot be read as it is.
+int losses_survived(const Protection& protection, Domain kind, ModuleSet present,
+                    const Copies& copies);
+int losses_survived(const Protection& protection, Domain kind, ModuleSet present,
+                    const Layout& layout, StorageSet without = {});
 
 }  // namespace trainline

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "catalog/run_settings.h"
 #include "catalog/verdict.h"
 
 namespace trainline {
@@ -10,5 +11,10 @@ namespace trainline {
 // copying one costs more than that.
 Bytes encode_ledger_of(const std::vector<const Verdict*>& verdicts,
                        const std::vector<Readings>& readings);
+
+// A track has no readings. In their place its ledgers describe it, since all its HDF5 files may be
+// on one node.
+Bytes encode_track_ledger(const std::vector<const Verdict*>& verdicts, const RunSettings& track);
+std::optional<RunSettings> decode_track_settings(const Bytes& ledger);
 
 }  // namespace trainline

@@ -7,6 +7,12 @@
 
 namespace trainline {
 
+// To a module that missed a trigger it seems that there was none, but the others have the train.
+inline Reason in_saved_train(Reason reason) {
+  return reason == Reason::id_skipped || reason == Reason::no_trigger ? Reason::missed_trigger
+                                                                      : reason;
+}
+
 // Why a train lacks each of its missing modules.
 class ModuleCauses {
  public:

@@ -1,9 +1,11 @@
 #pragma once
 
-// Reads what was stored in the formats TLCAT002 to TLCAT004 into today's structs. Each function
-// takes the bytes with their mark, and gives nothing if they are damaged or of another format.
+// What releases up to 0.4.0 stored, in the formats TLCAT002 to TLCAT005. Their own code
+// (upgrade/v4) reads it, and this carries the result into today's structs. Each function takes the
+// bytes with their mark, and gives nothing if they are damaged or of another format.
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -11,15 +13,19 @@
 
 namespace trainline::old_formats {
 
-std::optional<LogEntry> read_entry(std::string_view stored);
-std::optional<Catalog::State> read_snapshot(std::string_view stored);
-std::optional<LedgerBlock> read_verdicts(std::string_view ledger);
-std::optional<std::vector<Readings>> read_readings(std::string_view ledger);
+OldCatalog read_snapshot(std::string_view stored);
+// `catalog` is null before a log's first entry.
+OldCatalog after_entries(const OldCatalog& catalog, std::span<const std::string> entries);
+Catalog::State state_of(const v4::Catalog& catalog);
+std::string snapshot_of(const v4::Catalog& catalog);
+
+std::optional<LedgerBlock> read_verdicts(const Bytes& ledger);
+std::optional<std::vector<Readings>> read_readings(const Bytes& ledger);
 
 // The catalog keeps the checksum of each ledger block. So a run that began in an old format keeps
 // it for all of its blocks, and they come out the same, byte for byte, as when they were first
 // made.
-std::string write_ledger(unsigned format, const LedgerBlock& verdicts,
-                         const std::vector<Readings>& readings);
+Bytes write_ledger(unsigned format, const LedgerBlock& verdicts,
+                   const std::vector<Readings>& readings);
 
 }  // namespace trainline::old_formats

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/protection.h"
+
 namespace trainline {
 namespace {
 
@@ -69,7 +71,7 @@ unsigned StorageTable::trial_pieces(unsigned node, std::uint64_t number) const {
 bool StorageTable::fits(unsigned module_count) const {
   const auto is_node = [](unsigned node) { return node < StorageSet::kCapacity; };
   return modules.size() == module_count && std::ranges::all_of(modules, is_node) &&
-         parity_turns.size() <= StorageSet::kCapacity && rows() <= module_count &&
+         parity_turns.size() <= StorageSet::kCapacity && rows() <= kMostParityRows &&
          std::accumulate(parity_turns.begin(), parity_turns.end(), 0U) % kTurns == 0;
 }
 

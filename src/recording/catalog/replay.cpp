@@ -1,6 +1,7 @@
 #include "catalog/replay.h"
 
 #include <algorithm>
+#include <span>
 #include <stdexcept>
 
 #include "catalog/format.h"
@@ -13,7 +14,10 @@ std::optional<Catalog> replay(const std::vector<std::string>& records) {
   if (!catalog || !std::ranges::all_of(records, is_readable_format)) {
     throw std::runtime_error("it was written by another version of Trainline");
   }
-  for (std::size_t next = 1; next < records.size(); ++next) catalog->apply(records[next]);
+  const auto entries = std::span(records).subspan(1);
+  const auto recent = std::ranges::find(entries, kCatalogFormat, format_of);
+  if (recent != entries.begin()) catalog->apply_old({entries.begin(), recent});
+  for (const std::string& entry : std::span(recent, entries.end())) catalog->apply(entry);
   return catalog;
 }
 

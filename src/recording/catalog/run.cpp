@@ -17,14 +17,9 @@ const StorageTable* Run::table_at(TrainId train) const {
   return tables.empty() ? nullptr : &*std::prev(std::max(tables.begin() + 1, later));
 }
 
-bool Run::is_given_up(TrainId train) const {
-  const auto found = verdicts.find(train);
-  return found != verdicts.end() && found->second.reason == Reason::given_up;
-}
-
 const Tuning& Run::tuning_of(const Verdict& verdict) const {
   const Tuning& due = tuning_at(verdict.train);
-  if (!verdict.saved() || settings.keep != Keep::hits) return due;
+  if (!verdict.saved() || settings.keep == Keep::all) return due;
   const auto used = std::ranges::find_if(tunings, [&](const Tuning& it) {
     return it.revision < due.revision && was_made_with(verdict.attempt, it);
   });
@@ -33,15 +28,8 @@ const Tuning& Run::tuning_of(const Verdict& verdict) const {
 
 bool Run::is_in_tune(const Verdict& verdict) const {
   if (verdict.result) return was_made_with(verdict.attempt, tuning_at(verdict.train));
-  return !verdict.saved() || settings.keep != Keep::hits || verdict.train <= in_doubt_through ||
+  return !verdict.saved() || settings.keep == Keep::all || verdict.train <= in_doubt_through ||
          was_made_with(verdict.attempt, tuning_of(verdict));
-}
-
-std::optional<RangeKey> Run::range_to_reopen() const {
-  if (!last || newest_saved <= *last) return {};
-  const RangeKey range = range_of(train_from(*last + 1));
-  if (!archived(range.index)) return {};
-  return range;
 }
 
 bool Run::finished() const {
@@ -76,10 +64,10 @@ bool Run::archived(std::uint32_t index) const {
   return placements.contains(index) && !verdicts.contains(range_first(index));
 }
 
-bool Run::may_change(std::uint32_t index) const {
-  if (may_be_longer() && range_last(index) == last) return true;
-  return by_reason.contains(Reason::given_up) &&
-         std::ranges::count(ledger_block(index), Reason::given_up, &Verdict::reason) != 0;
+void Run::archive(std::uint32_t index) {
+  if (range_last(index) < range_first(index)) return;  // Only in a damaged snapshot.
+  verdicts.erase(verdicts.lower_bound(range_first(index)), verdicts.upper_bound(range_last(index)));
+  readings.erase(readings.lower_bound(range_first(index)), readings.upper_bound(range_last(index)));
 }
 
 std::vector<Readings> Run::readings_of(std::uint32_t index) const {
@@ -104,8 +92,8 @@ LedgerBlock Run::ledger_block(std::uint32_t index) const {
 
 Bytes Run::ledger_bytes(std::uint32_t index) const {
   if (settings.ledger_format != kCatalogFormat) {
-    return Bytes::copy_of(
-        old_formats::write_ledger(settings.ledger_format, ledger_block(index), readings_of(index)));
+    return old_formats::write_ledger(settings.ledger_format, ledger_block(index),
+                                     readings_of(index));
   }
   std::vector<const Verdict*> block;
   const TrainId end = range_last(index);
@@ -113,6 +101,7 @@ Bytes Run::ledger_bytes(std::uint32_t index) const {
        ++it) {
     block.push_back(&it->second);
   }
+  if (settings.source) return encode_track_ledger(block, settings);
   return encode_ledger_of(block, readings_of(index));
 }
 

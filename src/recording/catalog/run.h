@@ -6,108 +6,15 @@
 #include <string>
 #include <vector>
 
-#include "base/beat.h"
-#include "base/constants_part.h"
-#include "base/geometry.h"
-#include "base/ids.h"
-#include "base/shape.h"
 #include "catalog/export.h"
-#include "catalog/format.h"
 #include "catalog/identity.h"
 #include "catalog/keys.h"
-#include "catalog/run_labels.h"
+#include "catalog/module_constants.h"
+#include "catalog/placement.h"
+#include "catalog/run_settings.h"
 #include "catalog/verdict.h"
 
 namespace trainline {
-
-// What is fixed when a run starts. Later changes to the configuration do not touch it.
-struct RunSettings {
-  Shape shape;
-  Beat beat;
-  bool dark = false;
-  Processing processing = Processing::raw;
-  Keep keep = Keep::all;
-  RunId dark_run{};  // Whose constants the run applies. For a dark run, those that it renews.
-  std::uint32_t trains_per_file = 256;
-  std::uint32_t builders = 0;
-  std::uint32_t storage = 0;
-  bool redundancy = true;
-  Conversion conversion;
-  std::uint8_t ledger_format = kCatalogFormat;  // The format in which the run began.
-  std::string detector_name{kDefaultDetectorName};
-  std::optional<Geometry> geometry;
-  bool imported = false;        // A dark run without trains, whose constants came from a file.
-  std::uint8_t dark_stage = 0;  // The gain stage that an AGIPD was held in for its dark run.
-  RunLabels labels;             // Only these can be changed later.
-  Pulses pulses;
-  std::vector<StorageSet> machines;  // Groups of storage nodes, whose loss together it survives.
-  RunId measured_with{};      // Whose constants give the results of a run that does not need any.
-  bool gains_misfit = false;  // Its constants' gains are of another wavelength, as its files say.
-
-  [[nodiscard]] unsigned frames() const { return frames_of(shape, pulses); }
-  [[nodiscard]] std::size_t fragment_bytes() const { return frames() * shape.frame_bytes(); }
-  [[nodiscard]] bool subtracts_common_mode() const {
-    return processing == Processing::photons && conversion.common_mode;
-  }
-  [[nodiscard]] bool needs_constants() const {
-    return processing != Processing::raw || keep == Keep::hits || (!dark && dark_run != RunId{});
-  }
-};
-
-// Which storage nodes keep a range. With its ledger, that places each of its pieces (layout.h).
-struct Placement {
-  std::uint32_t version = 0;  // 0 until the range is placed.
-  StorageSet nodes;
-  StorageSet holding;    // Those that hold all that this version gives them.
-  bool sealed = false;   // This or an earlier version has settled.
-  Digest ledger;         // Of its ledger block. Unused for constants.
-  Homes homes;           // Empty for constants, and if a release up to 0.2.0 placed the range.
-  StorageSet takers;     // Those that are given the parity that cannot stay where it landed.
-  ExportId freed_for{};  // Set once the frames are only in that export. The nodes keep the ledger.
-  std::optional<std::vector<StorageSet>> machines;  // That it is laid out for. If none, the run's.
-
-  [[nodiscard]] bool is_freed() const { return freed_for != ExportId{}; }
-  [[nodiscard]] bool settled() const { return version != 0 && holding == nodes; }
-};
-
-struct Tally {
-  std::uint64_t complete = 0;
-  std::uint64_t partial = 0;
-  std::uint64_t lost = 0;
-  [[nodiscard]] std::uint64_t total() const { return complete + partial + lost; }
-};
-
-// Of the saved trains that have a result.
-struct Harvest {
-  std::uint64_t frames = 0;
-  std::uint64_t hits = 0;
-  std::uint64_t clipped = 0;
-  std::map<std::string, std::uint64_t> stage_misses;  // Trains that were saved without the stage.
-  std::uint64_t uncalibrated = 0;  // This and the next are among the clipped values.
-  std::uint64_t invalid = 0;
-};
-
-struct ModuleConstants {
-  static constexpr std::uint8_t kNoCell = 255;
-
-  Digest digest;                  // Size 0 until they are computed.
-  std::uint32_t dark_trains = 0;  // 0 if the dark run lacks the module.
-  std::optional<float> noise;     // In ADU, that most pixels stay within. Unknown from one train.
-  std::uint32_t gain_crc = 0;     // Of all modules' gains, as the computing node read them. Or 0.
-  std::string gain_error;         // Why that node could not read them.
-  std::vector<ConstantsPart> parts;  // Empty without stage maps, and from releases up to 0.2.0.
-  bool noise_in_high_gain = false;
-  bool only_fixed_gain = false;  // All the dark run's frames were in a mode that has no constants.
-  std::vector<std::uint8_t> cells;  // Of each row of offsets. Empty unless the detector named them.
-  bool offsets_in_high_gain = false;
-  LaterNoise later_noise;
-};
-
-// An operator has put a dark run in use.
-struct DarkChoice {
-  std::uint32_t number = 0;  // Counts the hall's choices. 0 if the run was never chosen.
-  RunId over{};              // No dark run up to this one replaces it.
-};
 
 // Why a run's last train was lowered. Stored: add only at the end.
 enum class EndCause : std::uint8_t {
@@ -147,19 +54,18 @@ struct Run {
   std::uint64_t filtered_by_older_tuning = 0;  // Trains that a late retuning came too late for.
 
   RunUid uid{};
-  Stamp last_change;
+  std::uint64_t finished_at = 0;  // The catalog's changes() then. 0 up to release 0.4.0.
   DarkChoice choice;
   std::vector<StorageTable> tables;  // Oldest first, back to the oldest range that is undecided.
 
-  // Set if the run was open when the control nodes regained their catalog. A train up to this one
-  // may have had a verdict that the catalog has lost.
+  // Set if the run was open as an epoch began. A train up to this one may have had a verdict that
+  // the catalog has lost.
   std::optional<TrainId> in_doubt_through;
-  bool gives_up = false;        // An operator has said not to wait for absent storage nodes.
-  std::vector<Export> exports;  // Oldest first. See exports.h.
-  // The newest that this catalog, or one that was merged into it, has called saved. The run never
-  // ends before it. 0 for runs that began under release 0.3.1 or earlier.
-  TrainId newest_saved{};
+  bool gives_up = false;               // An operator has said not to wait for absent storage nodes.
+  std::vector<Export> exports;         // Oldest first. See exports.h.
   std::vector<RunId> deleted_sources;  // Deleted dark runs, of whose constants it may have parts.
+  // The modules that are out of step in the newest trains that have them, and since which.
+  std::map<std::uint32_t, TrainId> out_of_step;
 
   // Null if the coordinator has not published one.
   [[nodiscard]] const StorageTable* table_at(TrainId train) const;
@@ -185,15 +91,6 @@ struct Run {
   // Likewise, its first train with this ID or a higher one.
   [[nodiscard]] TrainId train_from(TrainId id) const { return train_number(trains_before(id)); }
   [[nodiscard]] bool has_verdict(TrainId train) const;
-  // It is called lost or partial, but only until storage turns out to have more of it.
-  [[nodiscard]] bool is_given_up(TrainId train) const;
-  // It was cut short without the word of enough storage nodes.
-  [[nodiscard]] bool may_be_longer() const {
-    return gives_up && end_cause == EndCause::hall_down &&
-           !placements.contains(RangeKey::kConstants);
-  }
-  // The run cannot grow to `newest_saved` until this range's ledger is back in the catalog.
-  [[nodiscard]] std::optional<RangeKey> range_to_reopen() const;
   [[nodiscard]] bool all_decided() const { return last && undecided > *last; }
   // All trains are decided and all files sealed. For a dark run, its constants are stored too.
   [[nodiscard]] bool finished() const;
@@ -205,8 +102,7 @@ struct Run {
   [[nodiscard]] const Placement* placement(std::uint32_t index) const;
   // Whether the range's verdicts have left `verdicts` for storage.
   [[nodiscard]] bool archived(std::uint32_t index) const;
-  // Whether the range's ledger may yet change, because trains were given up.
-  [[nodiscard]] bool may_change(std::uint32_t index) const;
+  void archive(std::uint32_t index);
   // The range's verdicts that are still in `verdicts`.
   [[nodiscard]] LedgerBlock ledger_block(std::uint32_t index) const;
   [[nodiscard]] std::vector<Readings> readings_of(std::uint32_t index) const;

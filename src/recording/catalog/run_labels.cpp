@@ -7,6 +7,7 @@
 #include <cctype>
 
 #include "catalog/catalog.h"
+#include "catalog/tracks.h"
 
 namespace trainline {
 namespace {
@@ -50,8 +51,8 @@ std::optional<std::string> fault_in(const RunLabels& labels) {
 bool Catalog::execute(const EditLabels& command) {
   Run* run = live_run(command.run);
   if (run == nullptr || command.labels.edits != run->settings.labels.edits + 1) return false;
-  if (fault_in(command.labels)) return false;
-  run->settings.labels = command.labels;
+  if (is_track(run->id) || fault_in(command.labels)) return false;
+  for (const RunId id : with_tracks(*run)) live_run(id)->settings.labels = command.labels;
   return true;
 }
 

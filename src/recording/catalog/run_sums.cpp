@@ -1,43 +1,38 @@
 #include "catalog/run_sums.h"
 
-#include <algorithm>
-
 namespace trainline {
-namespace {
 
-constexpr unsigned kNotesNewestSavedFrom = 5;  // Snapshots of earlier formats lack it.
-
-}  // namespace
-
-void count(Run& run, const Verdict& verdict, int times) {
-  const auto add = [times](std::uint64_t& sum, std::uint64_t amount = 1) {
-    sum = times < 0 ? sum - amount : sum + amount;
-  };
+void count(Run& run, const Verdict& verdict) {
   if (verdict.outcome == Outcome::complete) {
-    add(run.tally.complete);
+    ++run.tally.complete;
+  } else if (verdict.reason == Reason::no_trigger) {
+    ++run.tally.unused;
   } else {
-    add(verdict.saved() ? run.tally.partial : run.tally.lost);
-    add(run.by_reason[verdict.reason]);
-    if (run.by_reason[verdict.reason] == 0) run.by_reason.erase(verdict.reason);
-  }
-  if (verdict.saved() && run.settings.ledger_format >= kNotesNewestSavedFrom) {
-    run.newest_saved = std::max(run.newest_saved, verdict.train);
+    ++(verdict.saved() ? run.tally.partial : run.tally.lost);
+    ++run.by_reason[verdict.reason];
   }
   for (unsigned module = 0; module < verdict.pieces.size(); ++module) {
-    add(run.stored_bytes, verdict.pieces[module].size);
-    if (verdict.pieces[module].size == 0) add(run.missing_by_module[module]);
+    run.stored_bytes += verdict.pieces[module].size;
+    if (verdict.pieces[module].size == 0 || verdict.out_of_step.contains(module)) {
+      ++run.missing_by_module[module];
+    }
   }
-  if (run.tuning_of(verdict).revision != run.tuning_at(verdict.train).revision) {
-    add(run.filtered_by_older_tuning);
+  if (run.tuning_of(verdict).revision != run.tuning_at(verdict.train).revision &&
+      verdict.frames < run.settings.frames()) {
+    ++run.filtered_by_older_tuning;
   }
   if (!verdict.result) return;
-  add(run.harvest.frames, verdict.result->frames);
-  add(run.harvest.hits, verdict.result->hits);
-  add(run.harvest.clipped, verdict.result->clipped);
-  add(run.harvest.uncalibrated, verdict.result->uncalibrated);
-  add(run.harvest.invalid, verdict.result->invalid);
+  run.harvest.frames += verdict.result->frames;
+  run.harvest.hits += verdict.result->hits;
+  run.harvest.clipped += verdict.result->clipped;
+  run.harvest.uncalibrated += verdict.result->uncalibrated;
+  run.harvest.invalid += verdict.result->invalid;
+  run.harvest.clipped_for_stages += verdict.result->clipped_for_stages;
+  for (const unsigned chips : verdict.result->by_frame.doubtful_chips) {
+    run.harvest.doubtful_chips += chips;
+  }
   for (const StageResult& stage : verdict.result->stages) {
-    if (stage.state != StageResult::State::done) add(run.harvest.stage_misses[stage.name]);
+    if (stage.state != StageResult::State::done) ++run.harvest.stage_misses[stage.name];
   }
 }
 

@@ -4,7 +4,8 @@
 
 namespace trainline {
 
-// Adds the verdict to the run's sums. With `times` -1, it takes it out again.
-void count(Run& run, const Verdict& verdict, int times = 1);
+// Adds the verdict to the run's sums.
+
+void count(Run& run, const Verdict& verdict);
 
 }  // namespace trainline

@@ -1,8 +1,10 @@
 #include "catalog/verdict.h"
 
+#include <cereal/types/utility.hpp>
+
 #include <algorithm>
 
-#include "base/archive.h"
+#include "base/fields.h"
 #include "catalog/format.h"
 #include "catalog/ledger_encoding.h"
 #include "catalog/old_formats.h"
@@ -10,14 +12,25 @@
 namespace trainline {
 namespace {
 
-struct StoredLedger {
-  LedgerBlock verdicts;
-  std::string readings;  // Encoded, as most readers want only the verdicts.
-};
+// The verdicts, and the readings. Those stay encoded, as most readers want only the verdicts.
+using StoredLedger = std::pair<LedgerBlock, std::string>;
 
 std::optional<StoredLedger> read_stored(const Bytes& bytes) {
   const std::optional<std::string_view> body = without_format_mark(bytes.text());
-  return body ? from_archive<StoredLedger>(*body) : std::nullopt;
+  return body ? from_fields<StoredLedger>(*body) : std::nullopt;
+}
+
+// No list of readings begins with this.
+constexpr std::string_view kTrackMarker = "\xff\xff\xff\xff\xff\xff\xff\xff";
+
+// The bytes are those of a StoredLedger.
+Bytes write_stored(const std::vector<const Verdict*>& verdicts, const std::string& rest) {
+  std::string stored = with_format_mark({});
+  FieldEncoder out(stored);
+  out(cereal::make_size_tag(verdicts.size()));
+  for (const Verdict* verdict : verdicts) out(*verdict);
+  out(rest);
+  return Bytes::copy_of(stored);
 }
 
 }  // namespace
@@ -55,7 +68,7 @@ std::string_view explain(Reason reason) {
     case Reason::storage_full:
       return "the storage disks were full";
     case Reason::builder_died:
-      return "its builder died or fell silent, and no other copy was left";
+      return "its builder did not answer, and no other copy was left";
     case Reason::no_constants:
       return "the dark run lacks the module, so its photons cannot be counted";
     case Reason::packets_missing:
@@ -74,13 +87,33 @@ std::string_view explain(Reason reason) {
       return "the front-end could reach no builder";
     case Reason::given_up:
       return "given up after an outage, while storage nodes that may have it were away";
+    case Reason::out_of_step:
+      return "out of step: the frames may be of another trigger, and are kept apart";
+    case Reason::missed_trigger:
+      return "the module missed this trigger";
+    case Reason::other_ids:
+      return "the module was giving other train IDs than the rest";
+    case Reason::no_trigger:
+      return "no train: the detector skipped this frame number as it was stopped";
+    case Reason::not_sent:
+      return "the source's program did not hand it in within late_s";
+    case Reason::sender_silent:
+      return "the source's program was not running, or was out of reach";
+    case Reason::doubtful_id:
+      return "what the source's program handed in may be of another trigger with this ID";
+    case Reason::sender_full:
+      return "the source's program had no memory left for it";
   }
   return "";
 }
 
+std::string_view outcome_name(const Verdict& verdict) {
+  return verdict.reason == Reason::no_trigger ? "unused" : outcome_name(verdict.outcome);
+}
+
 std::string explain(const Verdict& verdict) {
-  return std::string(explain(verdict.reason)) +
-         (verdict.detail.empty() ? "" : "; " + verdict.detail);
+  const std::string reason(explain(verdict.reason));
+  return reason + (reason.empty() || verdict.detail.empty() ? "" : "; ") + verdict.detail;
 }
 
 ModuleSet Verdict::present() const {
@@ -89,6 +122,23 @@ ModuleSet Verdict::present() const {
     if (pieces[module].size != 0) modules.insert(module);
   }
   return modules;
+}
+
+ModuleSet Verdict::good() const {
+  ModuleSet modules = present();
+  for (const auto& [module, header] : out_of_step) {
+    if (module < ModuleSet::kCapacity) modules.erase(module);
+  }
+  return modules;
+}
+
+PieceInfo Verdict::info(RangeKey range, Part part, Digest digest) const {
+  return {.key = key(range, part),
+          .digest = digest,
+          .frames = frames,
+          .modules = part.kind == Part::Kind::parity ? present() : ModuleSet{},
+          .triggered_at = triggered_at,
+          .out_of_step = out_of_step};
 }
 
 bool Verdict::has(const std::vector<Part>& parts) const {
@@ -105,15 +155,24 @@ std::uint64_t stored_bytes(const Verdict& verdict) {
   return bytes;
 }
 
-// The bytes are those of a StoredLedger.
 Bytes encode_ledger_of(const std::vector<const Verdict*>& verdicts,
                        const std::vector<Readings>& readings) {
-  std::string stored = with_format_mark({});
-  Encoder out(stored);
-  out(cereal::make_size_tag(verdicts.size()));
-  for (const Verdict* verdict : verdicts) out(*verdict);
-  out(to_archive(readings));
-  return Bytes::copy_of(stored);
+  return write_stored(verdicts, to_fields(readings));
+}
+
+Bytes encode_track_ledger(const std::vector<const Verdict*>& verdicts, const RunSettings& track) {
+  RunSettings lasting = track;
+  lasting.labels = {};
+  if (track.has_own_ids()) lasting.beat.anchors.clear();
+  return write_stored(verdicts, std::string(kTrackMarker) + to_fields(lasting));
+}
+
+std::optional<RunSettings> decode_track_settings(const Bytes& ledger) {
+  const auto stored = read_stored(ledger);
+  if (!stored || !stored->second.starts_with(kTrackMarker)) return std::nullopt;
+  auto settings =
+      from_fields<RunSettings>(std::string_view(stored->second).substr(kTrackMarker.size()));
+  return settings && settings->source && is_usable(*settings) ? settings : std::nullopt;
 }
 
 Bytes encode_ledger(const LedgerBlock& block, const std::vector<Readings>& readings) {
@@ -124,14 +183,14 @@ Bytes encode_ledger(const LedgerBlock& block, const std::vector<Readings>& readi
 
 std::optional<LedgerBlock> decode_ledger(const Bytes& bytes) {
   auto stored = read_stored(bytes);
-  return stored ? std::optional(std::move(stored->verdicts))
-                : old_formats::read_verdicts(bytes.text());
+  return stored ? std::optional(std::move(stored->first)) : old_formats::read_verdicts(bytes);
 }
 
 std::optional<std::vector<Readings>> decode_readings(const Bytes& ledger) {
   const auto stored = read_stored(ledger);
-  return stored ? from_archive<std::vector<Readings>>(stored->readings)
-                : old_formats::read_readings(ledger.text());
+  if (stored && stored->second.starts_with(kTrackMarker)) return std::vector<Readings>{};
+  return stored ? from_fields<std::vector<Readings>>(stored->second)
+                : old_formats::read_readings(ledger);
 }
 
 }  // namespace trainline

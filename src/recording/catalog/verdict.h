@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/ids.h"
 #include "base/time.h"
+#include "base/trigger.h"
 #include "base/tuning.h"
 #include "catalog/keys.h"
 #include "catalog/places.h"
@@ -40,12 +41,20 @@ enum class Reason : std::uint8_t {
   builders_unreachable,  // The front-end was cut off from them, or they were all down.
   given_up,              // By an operator, while storage nodes that may have it were away.
   run_unknown,           // The front-end was up, but word of the run had not reached it.
+  out_of_step,           // Its frames are stored, but may be of another trigger.
+  missed_trigger,        // Other modules have the train, and this one took no frames for it.
+  other_ids,             // The module sends trains, but had not got to this ID in time.
+  no_trigger,            // A stop of the detector skipped this frame number in every module.
+  not_sent,              // A source's program did not hand the train in, or did so too late.
+  sender_silent,  // No such program was in reach, or it fell silent before the train was saved.
+  sender_full,    // It had no memory left for the train.
+  doubtful_id,    // What it handed in may be of another trigger with the same ID.
 };
 
 std::string_view outcome_name(Outcome outcome);
 std::string_view explain(Reason reason);
 
-// The one decision on a train. It never changes, unless the train was only given up.
+// The one decision on a train. It never changes.
 struct Verdict {
   TrainId train{};
   Outcome outcome = Outcome::lost;
@@ -56,23 +65,35 @@ struct Verdict {
   WallTime decided_at{};
   std::optional<TrainResult> result;  // None if there were no constants, or its builder died.
   std::map<std::uint32_t, std::uint32_t>
-      lost_packets;    // By module, where that is why it is missing.
-  std::string detail;  // What a front-end saw, where that is the reason.
-  Layout layout;       // Where its builder put the pieces. Empty if that is not known.
+      lost_packets;         // By module, where that is why it is missing.
+  std::string detail;       // What a front-end saw, where that is the reason.
+  Layout layout;            // Where its builder put the pieces. Empty if that is not known.
+  WallTime triggered_at{};  // Read it with trigger_time (trigger_time.h).
+  TimeQuality time_quality = TimeQuality::scheduled;
+  // Modules that are stored and protected like the others, but count as missing for every reader.
+  std::map<std::uint32_t, FrameHeader> out_of_step;
+
+  // If the coordinator calls a train lost or partial: the storage nodes that had further pieces of
+  // it, and those that could not say. Such pieces stay until the run is deleted.
+  StorageSet more_on;
+  StorageSet maybe_more_on;
 
   [[nodiscard]] bool saved() const { return outcome != Outcome::lost; }
+  // The modules that have a piece, and those of them whose frames are of this train's trigger.
   [[nodiscard]] ModuleSet present() const;
-  [[nodiscard]] bool has_more_than(const Verdict& other) const {
-    return present().size() > other.present().size();
-  }
+  [[nodiscard]] ModuleSet good() const;
   // Whether the train is saved, and each of these is one of its modules or a row of parity.
   [[nodiscard]] bool has(const std::vector<Part>& parts) const;
   [[nodiscard]] PieceKey key(RangeKey range, Part part) const {
     return {range, train, attempt, part};
   }
+  // Of a piece that is made anew.
+  [[nodiscard]] PieceInfo info(RangeKey range, Part part, Digest digest) const;
   bool operator==(const Verdict&) const = default;
 };
 
+// As above, or "unused" for an ID that no trigger had.
+std::string_view outcome_name(const Verdict& verdict);
 // Its reason, with the detail.
 std::string explain(const Verdict& verdict);
 

@@ -1,11 +1,14 @@
 #include "control/control.h"
 #include "catalog/limping.h"
-#include "control/clock_step.h"
+#include "control/placement/exposure.h"
+#include "control/runs/clock_step.h"
 
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
 #include <ranges>
+
+#include "control/runs/beam.h"
 
 namespace trainline {
 namespace {
@@ -14,12 +17,9 @@ constexpr Duration kTick = 10ms;
 constexpr Duration kRestingTick = 50ms;
 constexpr Duration kReportEvery = 200ms;
 
-// The catalog does not say where a range lay before, so one that is on its way may need any node.
-// Until its range is sealed, a train lies as it was saved, which is anywhere if it was adopted.
+// Until its range is sealed, a train lies as it was saved, which old verdicts may not say.
 bool may_depend_on(const Run& run, unsigned node) {
-  const auto needs_it = [node](const Placement& placement) {
-    return placement.nodes.contains(node) || (placement.sealed && !placement.settled());
-  };
+  const auto needs_it = [node](const Placement& placement) { return placement.depends_on(node); };
   const auto lies_on_it = [&](const Verdict& verdict) {
     const Placement* placement = run.placement(run.range_of(verdict.train).index);
     if (!verdict.saved() || (placement != nullptr && placement->sealed)) return false;
@@ -65,16 +65,17 @@ Control::Control(Host& host, const Config& config, ReplicatedLog& log, CatalogFi
 void Control::on_message(NodeId from, const Message& message, const Bytes& payload) {
   if (const auto* report = std::get_if<Report>(&message)) {
     view_.note(from, *report);
-    if (from.role == Role::builder && !report->storage_waits.empty()) {
-      health_.note(from.index, report->storage_waits);
+    if (from.role == Role::storage) copies_.on_report(from.index, report->storage);
+    if (from.role == Role::client) sweeper_.on_client_report(from, *report);
+    if (from.role == Role::builder && !report->builder.storage_waits.empty()) {
+      health_.note(from.index, report->builder.storage_waits);
       host_.tick_within(kTick);
     }
     if (from.role != Role::control) answer(from, *report);
   } else if (const auto* propose = std::get_if<Propose>(&message)) {
     std::vector<Command> commands = propose->commands;
-    std::erase_if(commands, [this](const Command& command) {
-      return comes_too_late(command) || comes_too_early(command);
-    });
+    std::erase_if(commands, [this](const Command& command) { return comes_too_late(command); });
+    desk_.number_imports(commands);
     keeper_.feed().on_proposal(from);
     keeper_.propose(std::move(commands));
   } else if (const auto* subscribe = std::get_if<Subscribe>(&message)) {
@@ -100,27 +101,27 @@ void Control::on_message(NodeId from, const Message& message, const Bytes& paylo
 void Control::on_link(NodeId peer, bool up) {
   if (!up) keeper_.feed().unsubscribe(peer);
   if (!up) streams_.on_unlinked(peer);
+  roster_.on_link(peer, up);
   sweeper_.on_link(peer, up);
   placer_.on_link(peer, up);
 }
 
 Duration Control::on_tick() {
   view_.watch_clock();
+  roster_.on_tick();
   check_.on_tick();
   if (host_.now() - reported_ >= kReportEvery) send_report();
   coordinates_ = is_coordinator();
-  const Timekeeper timekeeper(config_, view_, keeper_.catalog());
-  if (coordinates_) keep_time(timekeeper);
-  const bool is_unsure = config_.detector.gives_train_ids() && !view_.knows_the_time();
-  mistimed_from_ = is_unsure ? TrainId{} : timekeeper.mistimed_from();
-  readings_.on_tick(coordinates_, timekeeper.sure_until());
-  const bool health_has_changed =
-      health_.on_tick(std::bind_front(&TablePlanner::helps_to_relieve, &planner_));
+  follow_beam();
+  readings_.on_tick(coordinates_);
+  const bool health_has_changed = health_.on_tick(
+      std::bind_front(&TablePlanner::helps_to_relieve, &planner_), planner_.given_spare_pieces());
   if (coordinates_) planner_.on_tick(health_has_changed);
   if (coordinates_) placer_.on_tick();
-  sweeper_.on_tick(coordinates_ && !mistimed_from_);
+  sweeper_.on_tick(coordinates_);
   if (coordinates_) room_.on_tick();
   exports_.on_tick(coordinates_);
+  desk_.set_newest_archived(exports_.newest_archived());
   desk_.on_tick();
   copies_.on_tick();
   streams_.on_tick(coordinates_);
@@ -128,16 +129,13 @@ Duration Control::on_tick() {
   return is_busy() ? kTick : kRestingTick;
 }
 
-void Control::keep_time(const Timekeeper& timekeeper) {
-  // One report may tell of several pauses, and verdicts wait for each.
-  const bool is_behind = keeper_.catalog().timing().revision >= timing_revision_ &&
-                         timekeeper.missed_resumption().has_value();
-  const bool is_due = is_behind || host_.now() - timing_proposed_ >= kReportEvery;
-  if (!view_.knows_the_time() || !is_due) return;
-  if (const std::optional<FollowTiming> correction = timekeeper.correction()) {
-    timing_proposed_ = host_.now();
-    timing_revision_ = correction->revision;
-    keeper_.propose({*correction});
+void Control::follow_beam() {
+  const Beam beam(config_, view_);
+  newest_train_ = beam.newest();
+  if (!coordinates_ || host_.now() - beam_followed_ < kReportEvery) return;
+  if (std::vector<Command> commands = beam.consequences(keeper_.catalog()); !commands.empty()) {
+    beam_followed_ = host_.now();
+    keeper_.propose(std::move(commands));
   }
 }
 
@@ -167,13 +165,14 @@ void Control::describe(nlohmann::json& status) {
                                      node_name(frontend_node(module)), module));
     }
   }
-  std::ranges::copy(sweeper_.warnings(), std::back_inserter(warnings));
+  std::ranges::unique_copy(sweeper_.warnings(), std::back_inserter(warnings));
   if (const auto step = clocks_stepped_back(catalog, view_); step && is_coordinator()) {
     warnings.push_back(*step);
   }
   if (is_coordinator()) {
-    Timekeeper(config_, view_, catalog).add_warnings(warnings);
+    Beam(config_, view_).add_warnings(catalog, warnings);
     placer_.describe(status, warnings);
+    if (roster_.is_current()) describe_exposure(catalog, view_, status, warnings);
     // Such a node says so itself, but its answer may not get through.
     for (const auto& [node, limp] : limping_nodes(catalog, view_.hall_time())) {
       warnings.push_back(fmt::format("{} cannot take its share, because of a {}",
@@ -187,19 +186,20 @@ void Control::describe(nlohmann::json& status) {
   // On a machine of its own, it must get ready before any storage node has been started.
   const bool ready =
       keeper_.writable() || (keeper_.has_quorum() && view_.up(Role::storage).empty());
-  status.update({{"ready", ready},
-                 {"withholds_catalog", !check_.hindrance().empty()},
-                 {"catalog_changes", keeper_.copy().furthest().changes()},
-                 {"in_service", in_service},
-                 {"warnings", warnings},
-                 {"coordinator", is_coordinator()},
-                 {"log_index", catalog.index()},
-                 {"complete_trains", counted_.complete},
-                 {"partial_trains", counted_.partial},
-                 {"lost_trains", counted_.lost},
-                 {"streams", streams_.workers()},
-                 {"runs", catalog.runs().size()},
-                 {"open_runs", catalog.open_runs().size()}});
+  status.update(
+      {{"ready", ready},
+       {"withholds_catalog", !check_.hindrance().empty()},
+       {"catalog_changes", keeper_.copy().furthest().changes()},
+       {"in_service", in_service},
+       {"warnings", warnings},
+       {"coordinator", is_coordinator()},
+       {"log_index", catalog.index()},
+       {"complete_trains", counted_.complete},
+       {"partial_trains", counted_.partial},
+       {"lost_trains", counted_.lost},
+       {"streams", streams_.workers()},
+       {"runs", std::ranges::count_if(catalog.runs() | std::views::keys, std::not_fn(is_track))},
+       {"open_runs", catalog.open_runs().size()}});
   room_.describe(status, is_coordinator() && !exports_.keeps_room());
   exports_.describe(status);
 }
@@ -210,20 +210,14 @@ bool Control::comes_too_late(const Command& command) const {
   const DetectorConfig& detector = config_.detector;
   return retune != nullptr && !keeper_.catalog().open_runs().empty() &&
          retune->tuning.from <
-             keeper_.catalog().beat_of(detector).train_at(view_.hall_time() - detector.buffer / 2);
-}
-
-// A verdict fixes its train's time. Its sender will repeat it.
-bool Control::comes_too_early(const Command& command) const {
-  const auto* decide = std::get_if<Decide>(&command);
-  return decide != nullptr && config_.detector.gives_train_ids() &&
-         ((mistimed_from_ && decide->verdict.train >= *mistimed_from_) || !view_.knows_the_time());
+             detector.beat.from(newest_train_).train_at(view_.hall_time() - detector.buffer / 2);
 }
 
 // Verdicts that the log replays after a restart are not news.
 void Control::count(const Command& command) {
   const auto* decide = std::get_if<Decide>(&command);
-  if (decide == nullptr || decide->verdict.decided_at < counting_since_) return;
+  if (decide == nullptr || is_track(decide->run) || decide->verdict.decided_at < counting_since_)
+    return;
   const Outcome outcome = decide->verdict.outcome;
   if (outcome == Outcome::complete) ++counted_.complete;
   if (outcome == Outcome::partial) ++counted_.partial;
@@ -232,15 +226,16 @@ void Control::count(const Command& command) {
 
 void Control::send_report() {
   reported_ = host_.now();
-  const Message report =
-      Report{.now = host_.wall(),
-             .uptime = host_.now() - born_,
-             .stalled = !keeper_.writable(),
-             .blocked = view_.up(Role::storage).empty(),
-             .duty = duty_,
-             .position = position_of(keeper_.copy().furthest()),
-             .log_end = keeper_.catalog().log_end(),
-             .half_deaf = view_.up(Role::frontend).empty() || view_.up(Role::builder).empty()};
+  const Message report = Report{
+      .now = host_.wall(),
+      .uptime = host_.now() - born_,
+      .stalled = !keeper_.writable(),
+      .duty = duty_,
+      .position = position_of(keeper_.copy().furthest()),
+      .control = {.log_end = keeper_.catalog().log_end(),
+                  .hears_no_storage = view_.up(Role::storage).empty(),
+                  .half_deaf = view_.up(Role::frontend).empty() || view_.up(Role::builder).empty(),
+                  .roster_in_file = roster_.in_file()}};
   for (unsigned index = 0; index < config_.hall.control; ++index) {
     host_.send(control_node(index), report);
   }
@@ -248,20 +243,23 @@ void Control::send_report() {
 
 void Control::answer(NodeId node, const Report& report) {
   const std::uint64_t due = keeper_.feed().on_report(node, report);
-  std::optional<IdRuling> ruling;
-  if (node.role == Role::frontend) {
-    ruling = judge_.rule(node.index, {report.now, report.ids},
-                         !keeper_.catalog().open_runs().empty(), host_.now(), host_.wall());
-  }
   host_.send(node,
-             ControlBeat{
-                 keeper_.catalog().identity(), due, keeper_.writable(), check_.hindrance(), ruling,
-                 view_.knows_the_time() ? std::optional(view_.hall_time()) : std::nullopt,
-                 keeper_.has_quorum() ? std::optional(keeper_.catalog().log_end()) : std::nullopt});
+             ControlBeat{.identity = keeper_.catalog().identity(),
+                         .index = due,
+                         .writable = keeper_.writable(),
+                         .hindrance = check_.hindrance(),
+                         .newest_train = newest_train_,
+                         .hall_time = view_.knows_the_time() ? std::optional(view_.hall_time())
+                                                             : std::nullopt,
+                         .log_end = keeper_.catalog().log_end(),
+                         .confirmed = copies_.confirmed(),
+                         .frontends = view_.heard_frontends(),
+                         .asked_at = report.now});
 }
 
 // A silent storage node is, until the others have rebuilt its share.
 bool Control::is_in_service(NodeId node) const {
+  if (keeper_.copy().furthest().roster().duty_of(node) == Duty::drained) return false;
   if (view_.peer(node).report.duty == Duty::drained) return false;
   if (view_.is_up(node) || node.role != Role::storage) return view_.is_up(node);
   const auto has_a_share_of = [node](const Run& run) { return may_depend_on(run, node.index); };
@@ -273,7 +271,7 @@ bool Control::is_coordinator() const {
   std::optional<std::tuple<bool, bool, NodeId>> best;
   for (const NodeId node : view_.up(Role::control)) {
     const Report& report = view_.peer(node).report;
-    const std::tuple rank(report.blocked, report.half_deaf, node);
+    const std::tuple rank(report.control.hears_no_storage, report.control.half_deaf, node);
     if (!report.stalled && (!best || rank < *best)) best = rank;
   }
   return keeper_.writable() && best && std::get<NodeId>(*best) == host_.self();

@@ -1,18 +1,17 @@
 #pragma once
 
-#include "control/catalog_check.h"
-#include "control/catalog_keeper.h"
-#include "control/copy_desk.h"
-#include "control/export_desk.h"
+#include "control/exports/export_desk.h"
 #include "control/hall_view.h"
-#include "control/placer.h"
-#include "control/room_watch.h"
-#include "control/run_desk.h"
-#include "control/stream_dealer.h"
-#include "control/sweeper.h"
-#include "control/table_planner.h"
-#include "control/timekeeper.h"
-#include "protocol/id_judge.h"
+#include "control/log/catalog_check.h"
+#include "control/log/catalog_keeper.h"
+#include "control/log/copy_desk.h"
+#include "control/placement/placer.h"
+#include "control/placement/room_watch.h"
+#include "control/roster_desk.h"
+#include "control/runs/run_desk.h"
+#include "control/runs/sweeper.h"
+#include "control/streams/stream_dealer.h"
+#include "control/table/table_planner.h"
 
 namespace trainline {
 
@@ -44,9 +43,8 @@ class Control : public Node {
   void describe(nlohmann::json& status) override;
 
  private:
-  void keep_time(const Timekeeper& timekeeper);
+  void follow_beam();
   [[nodiscard]] bool comes_too_late(const Command& command) const;
-  [[nodiscard]] bool comes_too_early(const Command& command) const;
   void count(const Command& command);
   void send_report();
   [[nodiscard]] bool is_busy() const;
@@ -61,7 +59,8 @@ class Control : public Node {
   StorageHealth health_;
   CatalogKeeper keeper_;
   CatalogCheck check_;
-  CopyDesk copies_{host_, view_};
+  CopyDesk copies_{host_, config_, view_, keeper_.catalog()};
+  RosterDesk roster_{host_, config_, view_, keeper_};
   RunDesk desk_;
   ReadingsWriter readings_;
   Placer placer_;
@@ -70,14 +69,12 @@ class Control : public Node {
   RoomWatch room_;
   StreamDealer streams_;
   ExportDesk exports_;
-  IdJudge judge_{config_.detector, host_.now(), host_.wall()};
   Duty duty_ = Duty::serving;
-  bool coordinates_ = false;              // As of the last tick.
-  std::optional<TrainId> mistimed_from_;  // Likewise.
+  bool coordinates_ = false;            // As of the last tick.
+  std::optional<Anchor> newest_train_;  // Likewise.
   Instant born_;
   Instant reported_{};
-  Instant timing_proposed_{};
-  std::uint64_t timing_revision_ = 0;  // That was proposed then.
+  Instant beam_followed_{};
   WallTime counting_since_;
   Tally counted_;  // Only rises, unlike the sum over runs, which can be deleted.
 };

@@ -1,7 +1,9 @@
 #include "control/hall_view.h"
 
-#include <algorithm>
+#include <cstdint>
 #include <utility>
+
+#include "protocol/ranked_set.h"
 
 namespace trainline {
 namespace {
@@ -12,12 +14,38 @@ constexpr Duration kClockNoise = 250ms;  // Reports that are merely late look li
 
 }  // namespace
 
+// The peers that have reported within `kUpWithin`. Every report is answered from these indexes.
+struct HallView::Recent {
+  RankedSet<std::pair<Instant, NodeId>> by_time;
+  RankedSet<std::pair<Duration, NodeId>> by_clock;
+  ModuleSet frontends;
+
+  void add(NodeId node, const Peer& peer) {
+    by_time.emplace(peer.heard, node);
+    by_clock.emplace(peer.clock_ahead, node);
+    if (node.role == Role::frontend) frontends.insert(node.index);
+  }
+  void remove(NodeId node, const Peer& peer) {
+    by_time.erase({peer.heard, node});
+    by_clock.erase({peer.clock_ahead, node});
+    if (node.role == Role::frontend) frontends.erase(node.index);
+  }
+};
+
 HallView::HallView(Host& host, const Config& config)
-    : host_(host), config_(config), clock_offset_(clock_offset()) {
+    : host_(host),
+      config_(config),
+      clock_offset_(clock_offset()),
+      recent_(std::make_unique<Recent>()) {
   follow_roster(host.now());
 }
 
+HallView::~HallView() = default;
+
 void HallView::follow_roster(Instant expected_since) {
+  for (const auto& [node, peer] : peers_) {
+    if (!config_.has(node)) recent_->remove(node, peer);
+  }
   std::erase_if(peers_, [&](const auto& entry) { return !config_.has(entry.first); });
   for (const NodeId node : config_.nodes()) {
     if (node.role == Role::device_server) continue;
@@ -31,13 +59,26 @@ void HallView::note(NodeId node, const Report& report) {
   watch_clock();  // It may be wrong for this report alone.
   const Instant now = host_.now();
   const bool was_up = is_up(node) && report.uptime >= found->second.report.uptime;
+  recent_->remove(node, found->second);
   found->second = {report,
                    now,
                    report.stalled ? found->second.working : now,
                    report.now - host_.wall(),
                    true,
                    was_up ? found->second.came_up : now};
+  recent_->add(node, found->second);
 }
+
+const HallView::Recent& HallView::recent() const {
+  while (!recent_->by_time.empty()) {
+    const NodeId oldest = recent_->by_time.begin()->second;
+    if (silence(oldest) < kUpWithin) break;
+    recent_->remove(oldest, peer(oldest));
+  }
+  return *recent_;
+}
+
+ModuleSet HallView::heard_frontends() const { return recent().frontends; }
 
 bool HallView::is_up(NodeId node) const {
   return peer(node).reported && silence(node) < kUpWithin && host_.linked(node);
@@ -73,29 +114,26 @@ StorageSet HallView::draining_storage() const {
 StorageSet HallView::full_storage() const {
   StorageSet nodes;
   for (const NodeId node : up(Role::storage)) {
-    if (peer(node).report.full) nodes.insert(node.index);
+    if (peer(node).report.storage.full) nodes.insert(node.index);
   }
   return nodes;
 }
 
 WallTime HallView::hall_time() const {
-  std::vector<Duration> ahead;
-  for (const auto& [node, peer] : peers_) {
-    if (is_up(node)) ahead.push_back(peer.clock_ahead);
-  }
+  const auto& ahead = recent().by_clock;
   if (ahead.empty()) return host_.wall();
-  std::ranges::sort(ahead);
-  const Duration median = ahead[ahead.size() / 2];
+  const Duration median = ahead.nth(ahead.size() / 2)->first;
   return host_.wall() + (abs(median) > kClockNoise ? median : 0ns);
 }
 
 bool HallView::knows_the_time() const {
-  int renewed = 0;
-  for (const auto& [node, peer] : peers_) {
-    if (is_up(node)) renewed += peer.heard > clock_jumped_ ? 1 : -1;
-  }
+  const auto& heard = recent().by_time;
+  // Among the first few reports, one wrong clock can be the median.
+  if (host_.now() - born_ < kUpWithin && 2 * heard.size() <= peers_.size()) return false;
+  const std::size_t stale =
+      heard.upper_bound_rank(std::pair(clock_jumped_, NodeId{Role::client, UINT32_MAX}));
   return abs(clock_offset() - clock_offset_) < kClockNoise &&
-         host_.now() - clock_jumped_ > kReportsRenewedIn && renewed >= 0;
+         host_.now() - clock_jumped_ > kReportsRenewedIn && 2 * stale <= heard.size();
 }
 
 void HallView::watch_clock() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "config/config.h"
@@ -25,6 +26,7 @@ class HallView {
   static constexpr Duration kGrace = 5s;
 
   HallView(Host& host, const Config& config);
+  ~HallView();
 
   // Takes in the nodes that the configuration has gained, and forgets those that it has lost.
   void follow_roster(Instant expected_since);
@@ -36,6 +38,8 @@ class HallView {
   [[nodiscard]] Duration silence(NodeId node) const { return host_.now() - peer(node).heard; }
   [[nodiscard]] bool is_up(NodeId node) const;
   [[nodiscard]] std::vector<NodeId> up(Role role) const;
+  // Those that have lately reported, even if their links have broken since.
+  [[nodiscard]] ModuleSet heard_frontends() const;
   // Storage nodes that are up and not stalled. Draining ones count only if too few others do, and
   // drained ones never.
   [[nodiscard]] StorageSet working_storage() const;
@@ -45,19 +49,24 @@ class HallView {
 
   // The median of all clocks, so that one wrong clock shifts no run.
   [[nodiscard]] WallTime hall_time() const;
-  // False for a moment after this node's clock has stepped or it has been paused: until fresh
-  // reports are in, it compares the others' clocks with a reading that no longer holds.
+  // False for a moment after this node has started or been paused, or its clock has stepped: it
+  // needs fresh reports to compare its clock with.
   [[nodiscard]] bool knows_the_time() const;
   void watch_clock();
 
  private:
+  struct Recent;
+
+  [[nodiscard]] const Recent& recent() const;
   [[nodiscard]] Duration clock_offset() const;
 
   Host& host_;
   const Config& config_;
   Duration clock_offset_;  // At the last look.
   Instant clock_jumped_{};
+  Instant born_ = host_.now();
   std::map<NodeId, Peer> peers_;
+  std::unique_ptr<Recent> recent_;
 };
 
 }  // namespace trainline

@@ -21,8 +21,15 @@ void Absences::believe(const Heard& heard, std::uint32_t packets) {
   add(heard);
   if (newest_ && heard.train > *newest_ + step_) {
     const std::uint64_t trains = (heard.train - *newest_ - 1) / step_;
-    gaps_.push_back({*newest_, heard.train, explain_gap(trains, packets)});
-    if (gaps_.size() > kMostGaps) gaps_.pop_front();
+    if (heard.follows_stop && !since_.interrupted) {
+      // The last number was skipped in every module. Others may have used those before it.
+      const TrainId last = heard.train - step_;
+      if (trains > 1) gaps_.push_back({*newest_, last, {Reason::nothing_came}});
+      gaps_.push_back({last - 1, heard.train, {Reason::no_trigger}});
+    } else {
+      gaps_.push_back({*newest_, heard.train, explain_gap(trains, packets)});
+    }
+    while (gaps_.size() > kMostGaps) gaps_.pop_front();
   }
   while (!gaps_.empty() && gaps_.back().before > heard.train) gaps_.pop_back();
   newest_ = heard.train;

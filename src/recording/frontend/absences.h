@@ -15,7 +15,8 @@ class Absences {
   struct Heard {
     TrainId train{};
     bool interrupted = false;  // The front-end may have missed trains just before it.
-    std::optional<std::uint64_t> lost_before;  // As in Intake::count_lost_before.
+    std::optional<std::uint64_t> lost_before;  // These two are as in Sighting.
+    bool follows_stop = false;
   };
 
   explicit Absences(std::uint64_t step) : step_(step) {}
@@ -27,6 +28,7 @@ class Absences {
 
   [[nodiscard]] std::optional<ReadoutFault> find(TrainId train) const;
   [[nodiscard]] std::optional<TrainId> newest() const { return newest_; }
+  [[nodiscard]] std::uint64_t discarded_since_newest() const { return since_.discarded; }
 
  private:
   struct Gap {

@@ -18,16 +18,34 @@ void ClockedSource::start(Intake& intake, const Demand& demand) {
   demand_ = &demand;
 }
 
+// A clock that leaps ahead is believed only once the control nodes have had time to correct it.
+// Trains from the future would otherwise take the builders' links from those that are due.
+WallTime ClockedSource::hall_time() {
+  constexpr Duration kLeap = 1s;
+  constexpr Duration kCorrectedWithin = 1500ms;
+  const Duration steady = host_.steady().time_since_epoch();
+  const Duration lead = host_.wall().time_since_epoch() - steady;
+  const bool has_leapt = lead - believed_lead_.value_or(lead) > kLeap &&
+                         demand_->clock_correction == believed_correction_;
+  if (has_leapt && !leapt_at_) leapt_at_ = host_.now();
+  if (!has_leapt || host_.now() - leapt_at_.value() > kCorrectedWithin) {
+    believed_lead_ = lead;
+    believed_correction_ = demand_->clock_correction;
+    leapt_at_.reset();
+  }
+  return WallTime{steady + believed_lead_.value() + believed_correction_};
+}
+
 Duration ClockedSource::on_tick() {
   read_next();
   if (demand_->windows.empty()) return Duration::max();
-  const WallTime now = host_.wall();
+  const WallTime now = hall_time();
   const TrainId next = group_.end_up_to(detector_.beat.train_at(now)) + group_.trains();
   return detector_.beat.trigger_of(next) - now;
 }
 
 SourceState ClockedSource::state() {
-  TrainId through = detector_.beat.train_at(host_.wall());
+  TrainId through = detector_.beat.train_at(hall_time());
   if (reading_) through = std::min(through, reading_->train - 1);
   for (const Demand::Window& window : demand_->windows) {
     const auto found = next_.find(window.run);
@@ -43,7 +61,7 @@ SourceState ClockedSource::state() {
 bool ClockedSource::shedding() const { return host_.now() - shed_at_ < detector_.buffer * 5 / 4; }
 
 void ClockedSource::read_next() {
-  const TrainId newest = detector_.beat.train_at(host_.wall());
+  const TrainId newest = detector_.beat.train_at(hall_time());
   born_ = std::min(born_, newest);  // The clock may step back.
   if (reading_) return;
   move_cursors(newest);
@@ -76,7 +94,7 @@ void ClockedSource::move_cursors(TrainId newest) {
   // go on from the same train, once in each buffer's time.
   const TrainId common = newest - raw(newest) % kept;
   // What passes while this process runs and its clock holds is lost to a readout that is too slow.
-  const Duration lead = host_.wall().time_since_epoch() - host_.now().time_since_epoch();
+  const Duration lead = hall_time().time_since_epoch() - host_.now().time_since_epoch();
   const bool was_interrupted = lead - std::exchange(wall_lead_, lead) > detector_.beat.period;
   for (const Demand::Window& window : demand_->windows) {
     TrainId& next = next_[window.run];
@@ -129,7 +147,7 @@ void ClockedSource::begin(std::vector<Order> orders) {
         }
       },
       [this](const std::exception_ptr& error) {
-        check(!error, "a failed readout can be reported");
+        if (error) std::rethrow_exception(error);  // It has run out of memory.
         reading_.reset();
         read_next();
       });

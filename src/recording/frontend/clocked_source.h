@@ -11,7 +11,7 @@
 
 namespace trainline {
 
-// Makes a frame maker behave like hardware whose triggers follow the wall clock. It delivers each
+// Makes a frame maker behave like hardware whose triggers follow the hall's time. It delivers each
 // train that is in demand as the clock triggers it. After a pause it still has the trains of the
 // last `buffer_s`, but it has none from before this process began.
 class ClockedSource final : public Source {
@@ -42,8 +42,12 @@ class ClockedSource final : public Source {
   void begin(std::vector<Order> orders);
   void read_out(const Order& order) const;
   [[nodiscard]] bool shedding() const;
+  [[nodiscard]] WallTime hall_time();
 
   Host& host_;
+  std::optional<Duration> believed_lead_;  // Of this machine's wall clock over its steady one.
+  Duration believed_correction_{};
+  std::optional<Instant> leapt_at_;
   const DetectorConfig detector_;  // A copy, as a reload may replace the original.
   const ReadoutGroup group_;
   FrameMaker& maker_;

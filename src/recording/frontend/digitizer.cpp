@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 
 #include "catalog/constants_coverage.h"
@@ -15,6 +16,12 @@ namespace {
 constexpr Duration kWarnFor = 60s;
 constexpr std::size_t kMostAbsent = 20'000;  // More than the coordinator decides at once.
 constexpr Duration kShortestPause = 50ms;
+
+// A module whose IDs run ahead may have had a builder ask for the train before its time.
+bool may_still_come(const Fragment& fragment) {
+  return fragment.state == Fragment::State::expected ||
+         (fragment.state == Fragment::State::gone && fragment.why_gone == Reason::other_ids);
+}
 
 // Why these are not the frames of the run's pulses, or would get other cells' offsets. With gain
 // stages, any cell has its constants.
@@ -52,48 +59,52 @@ std::pair<std::string, bool> uncounted(const RunSettings& run, const Run* dark, 
           are_all};
 }
 
-Duration lateness(const Beat& beat, const Anchor& arrival) {
-  return arrival.time - beat.trigger_of(arrival.train);
+// Until storage has been asked, such a run ends when the control nodes reckon that the hall came
+// back. This node may have started earlier, and one new train would fix the run's end there.
+bool is_abandoned(const Run& run, Duration patience) {
+  const Beat& beat = run.settings.beat;
+  return run.end_cause == EndCause::hall_down && run.last &&
+         beat.trigger_of(run.newest_decided) + patience < beat.trigger_of(*run.last);
 }
 
 }  // namespace
 
-Digitizer::Digitizer(Host& host, const DetectorConfig& detector, Feed feed, const Catalog& catalog,
-                     const ReferenceLoader& references, FragmentBuffer& buffer, Finished finished)
+Digitizer::Digitizer(Host& host, const DetectorConfig& detector, Duration patience, Feed feed,
+                     const Catalog& catalog, const ReferenceLoader& references,
+                     FragmentBuffer& buffer, Finished finished)
     : host_(host),
       detector_(detector),
+      patience_(patience),
       catalog_(catalog),
       references_(references),
       buffer_(buffer),
       finished_(std::move(finished)),
       samples_(host, detector.shape),
       demand_{.lacks = [this](TrainKey train) { return lacks(train); }},
-      ids_(detector,
-           [this](TrainId train) {
-             note_fault(train, "gave an ID that is repeated or out of step");
-           }),
+      ids_(detector, {.believed = std::bind_front(&Digitizer::on_believed, this),
+                      .discarded =
+                          [this](TrainId train) {
+                            note_fault(train, "gave an ID that is repeated or out of step");
+                          }}),
       listening_since_(host.wall()),
       intake_(detector, host.self().index,
               [this, post = std::move(feed.post)] { post([this] { collect(); }); }),
       source_(std::move(feed.source)) {
+  started_after_ = newest_train();
   source_->start(intake_, demand_);
 }
 
 Duration Digitizer::advance() {
   state_demand();
-  sort_strays();
+  sort_waiting();
   const Duration rest = source_->on_tick();
   // The source speaks first, so that every train that it calls delivered is then collected.
   const SourceState state = source_->state();
   if (state.behind) behind_at_ = host_.now();
   collect();
-  sort_waiting();
+  ids_.advance(host_.now());
   state_ = state;
-  TrainId too_old = catalog_.beat_of(detector_).train_at(host_.wall() - detector_.buffer);
-  for (const auto& [since, train] : waiting_) {
-    if (train.run) too_old = std::min(too_old, train.train - 1);
-  }
-  read_through_ = state.delivered_through.value_or(std::max(newest_delivered_, too_old));
+  read_through_ = state.delivered_through.value_or(newest_delivered_);
   // The last train of a group may never come, and the intake does not announce the others.
   const ReadoutGroup group(detector_);
   return group.trains() > 1 && !demand_.windows.empty() ? std::min(rest, group.time()) : rest;
@@ -102,35 +113,59 @@ Duration Digitizer::advance() {
 void Digitizer::on_peek(NodeId builder, const Peek& peek) {
   if (!catalog_.open_runs().empty()) return samples_.refuse(builder, peek);
   samples_.add(builder, peek);
-  for (const PackedTrain& stray : strays_) answer_peeks(stray);
-  for (const auto& [since, train] : waiting_) {
-    if (!train.run) answer_peeks(train);
+  for (const Waiting& waiting : waiting_ | std::views::values) {
+    if (waiting.train.train == peek.train && !waiting.train.run) answer_peeks(waiting.train);
   }
   host_.tick_within({});
 }
 
-void Digitizer::on_ruling(const IdRuling& ruling) {
-  ids_.hear(ruling, host_.now());
-  host_.tick_within({});
+void Digitizer::on_finding(const StepFinding& finding) {
+  using enum StepFinding::Kind;
+  const auto [run, train] = finding.train;
+  record_.hear(finding);
+  if (finding.kind != in_step) out_of_step_at_ = host_.now();
+  const auto share = shares_.find(run);
+  if (share == shares_.end()) return;
+  std::optional<TrainId>& left_after = share->second.left_after;
+  if (finding.kind == astray) {
+    left_after = std::min(left_after.value_or(kNoHorizon), train - detector_.beat.step);
+    const Fragment* fragment = buffer_.find(finding.train);
+    if (fragment != nullptr && fragment->state == Fragment::State::present) {
+      drop(finding.train, {Reason::other_ids});
+    }
+  } else if (finding.kind == in_step && left_after && train > *left_after) {
+    left_after.reset();
+    may_place_ = share->second.has_joined = true;
+  }
+}
+
+void Digitizer::on_claim(TrainKey train) {
+  const auto found = waiting_.find(train.train);
+  if (found != waiting_.end() && try_to_place(found->second, train.run)) waiting_.erase(found);
 }
 
 bool Digitizer::has_passed(TrainKey train) const {
-  if (!known_runs_.contains(train.run)) return false;
-  const bool is_ours = std::ranges::count(demand_.windows, train.run, &Demand::Window::run) != 0;
-  if (!is_ours || !detector_.gives_train_ids()) return !is_ours || train.train <= read_through_;
-  // The clock says nothing of a timing system that may have paused. But the builder that asks has
-  // the train from another module, so this one's is due.
-  const auto newest = newest_by_run_.find(train.run);
-  if (newest != newest_by_run_.end() && train.train <= newest->second) return true;
-  const Fragment* asked = buffer_.find(train);
+  const auto found = shares_.find(train.run);
+  if (found == shares_.end()) return false;
+  if (std::ranges::count(demand_.windows, train.run, &Demand::Window::run) == 0) return true;
+  if (!detector_.gives_train_ids()) return train.train <= read_through_;
+
+  const Share& share = found->second;
+  if ((share.has_joined || share.left_after) && train.train <= newest_delivered_) return true;
   const Duration patience = state_.has_backlog ? detector_.buffer : detector_.buffer * 3 / 5;
+  const std::uint64_t in_reach = (patience / detector_.beat.period + 1) * detector_.beat.step;
+  if (share.left_after &&
+      (train.train <= *share.left_after || train.train - newest_delivered_ > in_reach)) {
+    return true;
+  }
+  // The builder that asks has the train from another module, so this one's is due.
+  const Fragment* asked = buffer_.find(train);
   return asked != nullptr && host_.now() - asked->since > patience;
 }
 
 ReadoutFault Digitizer::why_absent(TrainKey train) const {
   if (shedding()) return {Reason::overload};
   const Run* run = catalog_.find(train.run);
-  if (auto fault = ids_.standing().objection(train.train)) return *fault;
   if (auto fault = ids_.absences().find(train.train)) return *fault;
   for (const TrainSpan& span : unannounced()) {
     if (span.first <= train.train && train.train <= span.last) return {span.dropped};
@@ -143,29 +178,27 @@ ReadoutFault Digitizer::why_absent(TrainKey train) const {
   if (std::string cause = ids_.rhythm().complaint(host_.wall()); !cause.empty()) {
     return {Reason::wrong_readout, std::move(cause)};
   }
-  const std::optional<TrainId> newest = ids_.absences().newest();
-  if (newest && last_arrival_ &&
-      host_.now() - last_arrival_->awake < detector_.buffer / 2 + beat.period &&
-      (abs(last_arrival_->collected - beat.trigger_of(*newest)) > detector_.buffer ||
-       (*newest > train.train ? *newest - train.train : train.train - *newest) % beat.step != 0)) {
-    return {Reason::bad_readout,
-            fmt::format("gives other train IDs than the run has, such as {}", raw(*newest))};
+  const auto share = shares_.find(train.run);
+  const bool has_got_there = share != shares_.end() && share->second.has_joined &&
+                             train.train <= share->second.left_after.value_or(newest_delivered_);
+  if (has_got_there) return {Reason::not_read_out};
+  if (last_arrival_ && host_.now() - last_arrival_->awake < detector_.buffer / 2 + beat.period) {
+    return {Reason::other_ids};
   }
-  return newest >= train.train ? ReadoutFault{Reason::not_read_out} : state_.if_absent;
+  return state_.if_absent;
 }
 
 std::vector<TrainSpan> Digitizer::unannounced() const {
   std::vector<TrainSpan> spans;
-  TrainId known_through = catalog_.beat_of(detector_).train_at(started_);
-  for (const auto& [id, heard_at] : known_runs_) {
+  TrainId known_through = started_after_;
+  for (const auto& [id, share] : shares_) {
     const Run* run = catalog_.find(id);
     if (run == nullptr) continue;
-    const Beat& beat = run->settings.beat;
-    const TrainId first = std::max(run->undecided, beat.train_at(started_) + 1);
+    const TrainId first = std::max(run->undecided, started_after_ + 1);
     const TrainId end = run->last.value_or(TrainId{UINT64_MAX});
-    const TrainId last = std::min(beat.train_at(heard_at), end);
+    const TrainId last = std::min(share.heard_after, end);
     known_through = std::max(known_through, end);
-    if (first <= last) spans.push_back({first, last, Reason::run_unknown});
+    if (first <= last && !share.left_after) spans.push_back({first, last, Reason::run_unknown});
   }
   // If there is a later run, it has still not heard of it.
   if (known_through < read_through_) {
@@ -174,18 +207,25 @@ std::vector<TrainSpan> Digitizer::unannounced() const {
   return spans;
 }
 
-std::vector<std::pair<TrainId, ReadoutFault>> Digitizer::absent_trains() const {
+std::vector<std::pair<TrainId, ReadoutFault>> Digitizer::absent_trains() {
   std::vector<std::pair<TrainId, ReadoutFault>> absent;
   if (!detector_.gives_train_ids()) return absent;
-  for (const Demand::Window& window : demand_.windows) {
-    const Run* run = catalog_.find(window.run);
+  for (const auto& [id, so_far] : progress()) {
+    const Run* run = catalog_.find(id);
     if (run == nullptr) continue;
-    for (TrainId train = run->undecided;
-         train <= std::min(window.last, read_through_) && absent.size() < kMostAbsent;
-         train = train + run->step()) {
-      if (run->has_verdict(train) || buffer_.find({run->id, train}) != nullptr) continue;
-      absent.emplace_back(train, why_absent({run->id, train}));
+    const TrainId last =
+        std::min(run->last.value_or(kNoHorizon), std::max(so_far.through, run->newest_decided));
+    const auto is_known = [&](TrainId train) {
+      return !run->contains(train) || run->has_verdict(train) || buffer_.knows({run->id, train});
+    };
+    Share& share = shares_.at(id);
+    std::erase_if(share.absent, is_known);
+    TrainId& next = share.unexamined;
+    for (next = std::max(next, run->undecided); next <= last && share.absent.size() < kMostAbsent;
+         next = next + run->step()) {
+      if (!is_known(next)) share.absent.push_back(next);
     }
+    for (const TrainId train : share.absent) absent.emplace_back(train, why_absent({id, train}));
   }
   return absent;
 }
@@ -208,16 +248,53 @@ std::string Digitizer::complaint() {
   return cause.empty() ? cause : "the detector " + cause;
 }
 
-std::optional<Timing> Digitizer::timing() const {
-  std::optional<Timing> timing = ids_.follower().timing(host_.now());
-  if (timing) std::tie(timing->mode, timing->pattern) = std::tie(mode_, pattern_);
-  return timing;
+// One train shows nothing yet of the module's clock or its rhythm.
+std::optional<Sending> Digitizer::sending() const {
+  if (trains_believed_ < 2) return std::nullopt;
+  Sending sending{.newest = {newest_delivered_, clock_.time_of(newest_triggered_)},
+                  .silence = state_.has_backlog ? 0ns : host_.now() - believed_at_,
+                  .has_clock = record_.has_clock(),
+                  .has_slipped = record_.has_slipped(),
+                  .mode = mode_,
+                  .pattern = pattern_,
+                  .span = span_};
+  // A module whose ID is stuck always has one, and must not keep its run open.
+  if (const std::optional<IdOrder::Seen> pending = ids_.pending();
+      pending && ids_.absences().discarded_since_newest() <= 1) {
+    sending.pending = Anchor{pending->id, clock_.time_of(pending->sighting.arrived)};
+  }
+  for (const auto& [train, due] : record_.landmarks()) {
+    sending.landmarks.push_back({train, clock_.time_of(due)});
+  }
+  return sending;
+}
+
+std::map<RunId, RunProgress> Digitizer::progress() const {
+  std::map<RunId, RunProgress> all;
+  if (!detector_.gives_train_ids()) return all;
+  for (const auto& [run, share] : shares_) {
+    all[run] = {share.left_after.value_or(share.has_joined ? newest_delivered_ : TrainId{}),
+                share.left_after.has_value()};
+  }
+  return all;
 }
 
 std::vector<std::string> Digitizer::warnings() {
   std::vector<std::string> found = source_->figures().warnings;
   if (std::string cause = complaint(); !cause.empty())
     found.insert(found.begin(), std::move(cause));
+  if (record_.has_slipped()) {
+    found.push_back(fmt::format(
+        "module {} is out of step with the others, so its frames are kept apart; {}, and see that "
+        "the front-ends' clocks agree within detector.arrival_tolerance_s",
+        host_.self().index,
+        detector_.identified_by() == IdentifiedBy::frame_number ? "stop and start the detector"
+                                                                : "check its timing feed"));
+  } else if (out_of_step_at_ && host_.now() - *out_of_step_at_ < kWarnFor) {
+    found.push_back(
+        fmt::format("module {} has lately been out of step with the others; the ledger says how",
+                    host_.self().index));
+  }
   if (host_.now() - last_fault_at_ < kWarnFor) found.push_back(last_fault_);
   const Shape& shape = detector_.shape;
   const auto& runs = catalog_.runs();
@@ -231,18 +308,15 @@ std::vector<std::string> Digitizer::warnings() {
 }
 
 void Digitizer::state_demand() {
-  std::erase_if(known_runs_,
-                [&](const auto& it) { return !catalog_.open_runs().contains(it.first); });
+  std::erase_if(shares_, [&](const auto& it) { return !catalog_.open_runs().contains(it.first); });
   demand_.windows.clear();
   std::vector<PackingIntake::Plan> plans;
   for (const RunId id : catalog_.open_runs()) {
-    known_runs_.try_emplace(id, host_.wall());
     const Run& run = *catalog_.find(id);
-    const Beat& beat = run.settings.beat;
-    if (run.settings.shape != detector_.shape || beat.period != detector_.beat.period ||
-        beat.step != detector_.beat.step || beat.anchors.empty() == detector_.gives_train_ids()) {
-      continue;
-    }
+    const auto [share, is_news] =
+        shares_.try_emplace(id, Share{newest_train(), is_abandoned(run, patience_)});
+    if (!is_ours(run.settings) || share->second.is_abandoned) continue;
+    if (is_news) greet(run);
     demand_.windows.push_back({id, run.first, run.last.value_or(TrainId{UINT64_MAX}),
                                run.settings.dark, run.settings.pulses});
     plans.push_back({demand_.windows.back(), references_.for_run(run)});
@@ -250,11 +324,57 @@ void Digitizer::state_demand() {
   }
   // After a jump backwards two runs may have the same IDs, and they are then the newer run's.
   std::ranges::reverse(plans);
-  std::erase_if(newest_by_run_, [this](const auto& it) { return !known_runs_.contains(it.first); });
-  std::erase_if(last_in_time_, [this](const auto& it) { return !known_runs_.contains(it.first); });
   intake_.set_plans(std::move(plans));
   demand_.samples = samples_.wanted();
+  demand_.clock_correction = clock_.correction();
   demand_.hall_overloaded = host_.now() - overloaded_at_ < detector_.buffer;
+}
+
+bool Digitizer::is_ours(const RunSettings& run) const {
+  return run.shape == detector_.shape && run.beat.period == detector_.beat.period &&
+         run.beat.step == detector_.beat.step && run.identified_by == detector_.identified_by();
+}
+
+TrainId Digitizer::newest_train() const {
+  return detector_.gives_train_ids() ? newest_delivered_ : detector_.beat.train_at(clock_.now());
+}
+
+// Word of the run has just come.
+void Digitizer::greet(const Run& run) {
+  may_place_ = true;
+  const std::vector<Anchor>& anchors = run.settings.beat.anchors;
+  if (anchors.empty()) return;
+  const unsigned module = host_.self().index;
+  const WallTime began = anchors.front().time;
+  const bool was_there = trains_believed_ != 0 && clock_.now() - (host_.now() - born_) < began;
+  if (was_there && run.settings.arrived_together.contains(module) &&
+      clock_.time_of(record_.new_since()) <= began) {
+    record_.vouch();
+  }
+  Share& share = shares_.at(run.id);
+  try_to_join(run, share);
+  if (was_there && share.has_joined && !run.settings.arrived_together.contains(module) &&
+      newest_delivered_ > run.settings.beat.train_at(clock_.now() + detector_.buffer / 2)) {
+    share.left_after = TrainId{};
+  }
+}
+
+// The module has the run's IDs if its newest train fits the run's newest in time.
+void Digitizer::try_to_join(const Run& run, Share& share) {
+  const Beat& beat = run.settings.beat;
+  if (share.has_joined || trains_believed_ == 0 || beat.anchors.empty()) return;
+  const Anchor& known = beat.anchors.back();
+  const WallTime time = clock_.time_of(newest_triggered_);
+  const Duration slack = detector_.buffer + beat.period;
+  share.has_joined =
+      beat.train_from(newest_delivered_) == newest_delivered_ &&
+      (newest_delivered_ <= known.train
+           ? time < beat.from(known).trigger_of(newest_delivered_) + kLongestJump &&
+                 time < known.time + slack
+           : time > known.time - slack && newest_delivered_ <= beat.train_at(time + kLongestJump));
+  may_place_ = may_place_ || share.has_joined;
+  share.left_after.reset();
+  if (!share.has_joined && time > known.time) share.left_after = TrainId{};
 }
 
 void Digitizer::collect() {
@@ -262,33 +382,23 @@ void Digitizer::collect() {
 }
 
 void Digitizer::take(PackedTrain delivery) {
-  if (detector_.gives_train_ids()) return follow_id(std::move(delivery));
-  const TrainId train = delivery.train;
-  // Were it believed, every train up to it would count as missed.
-  if (train > detector_.beat.train_at(host_.wall() + detector_.buffer)) {
-    return note_fault(train, "gave an ID that lies in the future");
+  if (!detector_.gives_train_ids()) {
+    if (delivery.train > detector_.beat.train_at(clock_.now() + detector_.buffer)) {
+      return note_fault(delivery.train, "gave an ID that lies in the future");
+    }
+    newest_delivered_ = std::max(newest_delivered_, delivery.train);
+    return place_or_keep({host_.now(), std::move(delivery)});
   }
-  newest_delivered_ = std::max(newest_delivered_, train);
-  if (const std::optional<RunId> run = delivery.run) {
-    return take_into_run({*run, train}, std::move(delivery));
-  }
-  answer_peeks(delivery);
-  if (delivery.outcome != PackedTrain::Outcome::whole) return;
-  strays_.push_back(std::move(delivery));
-  sort_strays();
-}
-
-void Digitizer::follow_id(PackedTrain delivery) {
   if (delivery.outcome == PackedTrain::Outcome::whole) {
     std::tie(mode_, pattern_) = std::tie(delivery.mode, delivery.pattern);
+    span_ = delivery.sighting.span;
   }
   if (delivery.outcome == PackedTrain::Outcome::failed && !delivery.fault.cause.empty()) {
     warn(delivery.train, delivery.fault.cause);
   }
+  clock_.relate(delivery.sighting.arrived_by_wall, delivery.sighting.arrived);
   const bool interrupted = is_after_interruption(delivery);
-  if (!delivery.arrived) delivery.arrived = host_.wall();
   ids_.add(std::move(delivery), interrupted, state_.if_absent.lost_packets, host_.now());
-  sort_waiting();
 }
 
 // A source that does not count its trains may have missed some while this process was paused.
@@ -298,127 +408,111 @@ bool Digitizer::is_after_interruption(const PackedTrain& delivery) {
   const bool was_paused =
       last && (now.collected - last->collected) - (now.awake - last->awake) > kShortestPause;
   const bool interrupted =
-      !last || delivery.previous != last->train || (was_paused && !delivery.lost_before);
-  if (last && interrupted) listening_since_ = delivery.arrived.value_or(now.collected);
+      !last || delivery.previous != last->train || (was_paused && !delivery.sighting.lost_before);
+  if (last && interrupted) listening_since_ = clock_.time_of(delivery.sighting.arrived);
   return interrupted;
 }
 
-// Waiting trains use only the room that fragments leave.
+void Digitizer::on_believed(PackedTrain delivery, bool is_break) {
+  if (is_break) {
+    waiting_.clear();
+    placed_.clear();
+    for (Share& share : shares_ | std::views::values) {
+      if (share.has_joined && !share.left_after) share.left_after = newest_delivered_;
+    }
+  }
+  if (trains_believed_++ == 0 || is_break) started_after_ = delivery.train - 1;
+  const StepRecord::Entry entry =
+      record_.add(delivery.train, delivery.sighting, clock_.time_of({}).time_since_epoch());
+  newest_delivered_ = delivery.train;
+  newest_triggered_ = entry.triggered;
+  believed_at_ = host_.now();
+  buffer_.note_trigger(entry.triggered);
+  for (const Demand::Window& window : demand_.windows) {
+    if (const Run* run = catalog_.find(window.run)) try_to_join(*run, shares_.at(window.run));
+  }
+  if (may_place_) sort_waiting();
+  place_or_keep({host_.now(), std::move(delivery), entry});
+}
+
+void Digitizer::place_or_keep(Waiting waiting) {
+  const PackedTrain& delivery = waiting.train;
+  if (!delivery.run) answer_peeks(delivery);
+  // A source that makes its frames can make them again.
+  const bool is_worth_keeping = detector_.gives_train_ids() ||
+                                (!delivery.run && delivery.outcome == PackedTrain::Outcome::whole);
+  const TrainId train = delivery.train;
+  if (try_to_place(waiting) || !is_worth_keeping) return;
+  waiting_.insert_or_assign(train, std::move(waiting));
+  while (waiting_.size() > std::max<std::size_t>(buffer_.free_slots(), 1)) {
+    waiting_.erase(waiting_.begin());
+  }
+}
+
 void Digitizer::sort_waiting() {
   take_back_cut_trains();
-  for (PackedTrain& delivery : ids_.release(host_.now(), buffer_.free_slots())) {
-    if (!delivery.run) answer_peeks(delivery);
-    waiting_.emplace_back(host_.now(), std::move(delivery));
+  while (!waiting_.empty() && host_.now() - waiting_.begin()->second.since > detector_.buffer) {
+    waiting_.erase(waiting_.begin());
   }
-  const Beat& beat = catalog_.beat_of(detector_);
-  const Instant lately = host_.now() - detector_.buffer / 4;
-  std::ptrdiff_t overtaken = trains_to_be_overtaken();
-  for (auto it = waiting_.begin(); it != waiting_.end(); --overtaken) {
-    // Its verdict would fix the time that the catalog has for it so far. That is not worth losing
-    // it for, by want of room or to a later train that goes first.
-    if (!beat.anchors.empty() && waiting_.size() <= buffer_.free_slots() &&
-        (ids_.follower().has_shifted(it->second.train, beat, lately) ||
-         (it->first > lately && may_follow_short_pause(it->second)))) {
-      break;
-    }
-    const bool is_last_chance = host_.now() - it->first > detector_.buffer ||
-                                waiting_.size() > std::max<std::size_t>(buffer_.free_slots(), 1);
-    // Those behind it follow at once, and the buffer must have room for them all.
-    const bool is_urgent =
-        is_last_chance || overtaken > 0 || host_.now() - it->first > detector_.buffer * 3 / 4;
-    const bool is_over = try_to_place(it->second, is_urgent) || is_last_chance;
-    it = is_over ? waiting_.erase(it) : std::next(it);
+  if (!std::exchange(may_place_, false)) return;
+  for (auto it = waiting_.begin(); it != waiting_.end();) {
+    it = try_to_place(it->second) ? waiting_.erase(it) : std::next(it);
   }
 }
 
 void Digitizer::take_back_cut_trains() {
-  const auto run_of = [this](const PackedTrain& placed) {
-    return catalog_.find(placed.run.value());
+  const auto run_of = [this](const Waiting& placed) {
+    return catalog_.find(placed.train.run.value());
   };
   for (; !placed_.empty(); placed_.pop_back()) {
     const Run* run = run_of(placed_.back());
-    if (run == nullptr || run->contains(placed_.back().train)) break;
-    waiting_.emplace_front(host_.now(), std::move(placed_.back()));
+    const TrainId train = placed_.back().train.train;
+    if (run == nullptr || run->contains(train)) break;
+    placed_.back().since = host_.now();
+    waiting_.insert_or_assign(train, std::move(placed_.back()));
+    may_place_ = true;
   }
   for (; !placed_.empty(); placed_.pop_front()) {
     const Run* run = run_of(placed_.front());
-    if (run != nullptr && !run->has_verdict(placed_.front().train) &&
-        placed_.size() <= detector_.slots()) {
+    if (run != nullptr && !run->has_verdict(placed_.front().train.train) &&
+        placed_.size() <= buffer_.slots()) {
       break;
     }
   }
 }
 
-// With no timestamps, only the next trains show whether a late one was held up.
-bool Digitizer::may_follow_short_pause(const PackedTrain& delivery) const {
-  const auto last = last_in_time_.find(delivery.run.value_or(RunId{}));
-  if (last == last_in_time_.end() || (delivery.count && delivery.count->stamp)) return false;
-  const Run* run = catalog_.find(last->first);
-  if (run == nullptr || is_asked_for({run->id, delivery.train})) return false;
-  const Beat& beat = run->settings.beat;
-  const Duration usual = std::max(lateness(beat, last->second), 0ns) +
-                         std::max(kShortestPause, anchor_tolerance(beat.period));
-  const auto is_late = [&](const PackedTrain& it) {
-    return lateness(beat, {it.train, it.arrived.value_or(host_.wall())}) > usual;
-  };
-  return is_late(delivery) && is_late(waiting_.back().second);
-}
-
-// The control nodes may be unable to note a change of rate, a pause, or its end.
-bool Digitizer::is_in_time(const Run& run, const Anchor& arrival, bool is_urgent) const {
-  const Beat& beat = run.settings.beat;
-  const Duration late = lateness(beat, arrival);
-  if (abs(late) <= detector_.buffer) return true;
-  if (is_urgent && ids_.follower().follows_pause(arrival, beat, detector_.buffer)) return true;
-  const auto last = last_in_time_.find(run.id);
-  if (last == last_in_time_.end()) return false;
-  const Beat own{beat.period, {last->second}, beat.step};
-  return abs(late - lateness(beat, last->second)) <= detector_.buffer ||
-         (is_urgent && abs(lateness(own, arrival)) <= detector_.buffer);
-}
-
-bool Digitizer::is_asked_for(TrainKey train) const {
-  const Fragment* asked = buffer_.find(train);
-  return asked != nullptr && asked->state == Fragment::State::expected;
-}
-
 bool Digitizer::fits(const Demand::Window& window, const PackedTrain& delivery,
-                     bool is_urgent) const {
-  const Anchor arrival{delivery.train, delivery.arrived.value_or(host_.wall())};
-  const Run* run = window.contains(arrival.train) ? catalog_.find(window.run) : nullptr;
-  if (run == nullptr || !run->contains(arrival.train) ||
-      ids_.standing().is_across_jump(arrival, run->settings.beat.trigger_of(run->first))) {
-    return false;
+                     bool is_asked_for) const {
+  // Frames that were made for no run had the shutter open, and every pulse.
+  if (!detector_.gives_train_ids()) {
+    return delivery.run ? delivery.run == window.run
+                        : delivery.outcome == PackedTrain::Outcome::whole &&
+                              !window.shutter_closed && window.pulses.empty();
   }
-  const auto newest = newest_by_run_.find(window.run);
-  if (newest != newest_by_run_.end() && arrival.train <= newest->second) return false;
-  // A module whose IDs are far from the others' is not believed. But if a builder is waiting for
-  // this very train, it is our clock that is off.
-  return is_in_time(*run, arrival, is_urgent) || is_asked_for({window.run, arrival.train});
-}
-
-// A run takes no train after a later one, so these have no time left.
-std::ptrdiff_t Digitizer::trains_to_be_overtaken() const {
-  const auto is_due = [this](const auto& waiting) {
-    return std::ranges::any_of(demand_.windows, [&](const Demand::Window& window) {
-      return fits(window, waiting.second, /*is_urgent=*/false);
-    });
-  };
-  const auto last_due = std::find_if(waiting_.rbegin(), waiting_.rend(), is_due);
-  return last_due == waiting_.rend() ? 0 : std::distance(last_due, waiting_.rend()) - 1;
+  const Share& share = shares_.at(window.run);
+  if (!share.left_after) return share.has_joined;
+  const Fragment* asked = buffer_.find({window.run, delivery.train});
+  return delivery.train > *share.left_after &&
+         (is_asked_for || (asked != nullptr && asked->state == Fragment::State::expected));
 }
 
 // False if the train must wait on.
-bool Digitizer::try_to_place(PackedTrain& delivery, bool is_urgent) {
-  const Anchor arrival{delivery.train, delivery.arrived.value_or(host_.wall())};
+bool Digitizer::try_to_place(Waiting& waiting, std::optional<RunId> asking) {
+  const TrainId train = waiting.train.train;
   for (const Demand::Window& window : demand_.windows | std::views::reverse) {
-    if (!fits(window, delivery, is_urgent)) continue;
-    const Run& run = *catalog_.find(window.run);
-    if (!repack_for(run, delivery)) continue;
-    newest_by_run_[window.run] = arrival.train;
-    if (is_in_time(run, arrival, is_urgent)) last_in_time_[window.run] = arrival;
-    placed_.push_back(delivery);
-    take_into_run({window.run, arrival.train}, std::move(delivery));
+    const Run* run = catalog_.find(window.run);
+    if (run == nullptr || !run->contains(train) ||
+        !fits(window, waiting.train, asking == window.run) || !repack_for(*run, waiting.train)) {
+      continue;
+    }
+    Evidence evidence = waiting.entry.evidence;
+    evidence.is_new |= shares_.at(window.run).left_after.has_value();
+    if (detector_.gives_train_ids()) {
+      evidence.triggered_at = clock_.time_of(waiting.entry.triggered);
+      evidence.is_time_doubtful |= clock_.is_doubtful();
+      placed_.push_back(waiting);
+    }
+    take_into_run({window.run, train}, std::move(waiting.train), evidence);
     return true;
   }
   return false;
@@ -441,7 +535,7 @@ bool Digitizer::repack_for(const Run& run, PackedTrain& delivery) const {
   return true;
 }
 
-void Digitizer::take_into_run(TrainKey train, PackedTrain delivery) {
+void Digitizer::take_into_run(TrainKey train, PackedTrain delivery, const Evidence& evidence) {
   using Outcome = PackedTrain::Outcome;
   if (const Run* run = catalog_.find(train.run);
       run != nullptr && delivery.outcome == Outcome::whole) {
@@ -462,8 +556,7 @@ void Digitizer::take_into_run(TrainKey train, PackedTrain delivery) {
     ++bad_readouts_;
     if (!detector_.gives_train_ids()) warn(train.train, delivery.fault.cause);
   }
-  if (const Fragment* known = buffer_.find(train);
-      known != nullptr && known->state != Fragment::State::expected) {
+  if (const Fragment* known = buffer_.find(train); known != nullptr && !may_still_come(*known)) {
     // Builders may have begun on the first, or have been told that there is none.
     if (delivery.outcome == Outcome::whole && known->state == Fragment::State::present) {
       note_fault(train.train, "delivered frames twice");
@@ -477,7 +570,10 @@ void Digitizer::take_into_run(TrainKey train, PackedTrain delivery) {
   if (!lacks(train)) return;
   if (delivery.outcome == Outcome::whole) {
     const bool catching_up = host_.now() - behind_at_ < detector_.buffer / 2;
-    buffer_.admit(train, std::move(delivery.stream), catching_up);
+    const bool needs_tending =
+        buffer_.admit(train, std::move(delivery.stream), catching_up, evidence);
+    if (catching_up && was_announced_too_late(train)) buffer_.note_late_run();
+    if (!needs_tending) return;
   } else if (delivery.outcome == Outcome::failed) {
     drop(train, delivery.fault);
   } else {
@@ -486,37 +582,23 @@ void Digitizer::take_into_run(TrainKey train, PackedTrain delivery) {
   finished_(train);
 }
 
+// It came before the word of its run, which had by then gone on for longer than the buffer lasts.
+bool Digitizer::was_announced_too_late(TrainKey train) const {
+  const Run* run = catalog_.find(train.run);
+  const TrainId heard_after = shares_.at(train.run).heard_after;
+  return run != nullptr && train.train <= heard_after &&
+         (heard_after - run->first) / run->step() >= detector_.slots();
+}
+
 void Digitizer::answer_peeks(const PackedTrain& delivery) {
   const bool is_full = delivery.pattern.frames == detector_.shape.frames;
   samples_.answer(delivery.train, delivery.stream, is_full ? FramePattern{} : delivery.pattern);
 }
 
-// Strays use only the room that fragments leave. A dark run takes none, as the shutter was open,
-// and nor does a run with pulses of its own.
-void Digitizer::sort_strays() {
-  if (strays_.empty()) return;
-  const TrainId too_old = detector_.beat.train_at(host_.wall() - detector_.buffer);
-  for (auto stray = strays_.begin(); stray != strays_.end();) {
-    const auto window = std::ranges::find_if(
-        demand_.windows, [&](const Demand::Window& it) { return it.contains(stray->train); });
-    if (window == demand_.windows.end() && stray->train > too_old) {
-      ++stray;
-      continue;
-    }
-    PackedTrain delivery = std::move(*stray);
-    stray = strays_.erase(stray);
-    if (window == demand_.windows.end() || window->shutter_closed || !window->pulses.empty())
-      continue;
-    const TrainKey train{window->run, delivery.train};
-    take_into_run(train, std::move(delivery));
-  }
-  while (strays_.size() > buffer_.free_slots()) strays_.pop_front();
-}
-
 bool Digitizer::lacks(TrainKey train) const {
   const Fragment* known = buffer_.find(train);
   return catalog_.open_runs().contains(train.run) && !catalog_.is_closed(train) &&
-         (known == nullptr || known->state == Fragment::State::expected);
+         (known == nullptr || may_still_come(*known));
 }
 
 void Digitizer::note_fault(TrainId train, std::string_view cause) {

@@ -8,10 +8,12 @@
 
 #include "catalog/catalog.h"
 #include "frontend/fragment_buffer.h"
-#include "frontend/id_check.h"
+#include "frontend/hall_clock.h"
+#include "frontend/id_order.h"
 #include "frontend/live_samples.h"
 #include "frontend/packing_intake.h"
 #include "frontend/reference_loader.h"
+#include "frontend/step_record.h"
 
 namespace trainline {
 
@@ -30,13 +32,17 @@ class Digitizer {
   // A train has been read out, or has failed to be.
   using Finished = std::function<void(TrainKey)>;
 
-  Digitizer(Host& host, const DetectorConfig& detector, Feed feed, const Catalog& catalog,
-            const ReferenceLoader& references, FragmentBuffer& buffer, Finished finished);
+  Digitizer(Host& host, const DetectorConfig& detector, Duration patience, Feed feed,
+            const Catalog& catalog, const ReferenceLoader& references, FragmentBuffer& buffer,
+            Finished finished);
 
   // Returns the time until it is next needed.
   Duration advance();
   void on_peek(NodeId builder, const Peek& peek);
-  void on_ruling(const IdRuling& ruling);
+  void on_beat(unsigned control, const ControlBeat& beat) { clock_.hear(control, beat); }
+  void on_finding(const StepFinding& finding);
+  // A builder asks for a train that is not in the buffer.
+  void on_claim(TrainKey train);
 
   // Whether the train's moment has passed, so that it is either in the buffer or never will be.
   [[nodiscard]] bool has_passed(TrainKey train) const;
@@ -45,15 +51,15 @@ class Digitizer {
   // The trains that came while this front-end was up, but had yet to hear of their run.
   [[nodiscard]] std::vector<TrainSpan> unannounced() const;
   // The same for each train that is overdue and has no verdict, if nobody has asked for it.
-  [[nodiscard]] std::vector<std::pair<TrainId, ReadoutFault>> absent_trains() const;
+  [[nodiscard]] std::vector<std::pair<TrainId, ReadoutFault>> absent_trains();
   void drop(TrainKey train, const ReadoutFault& fault);
   [[nodiscard]] std::string detail_of(const ReadoutFault& fault) const;
   // No run's train up to this one is still to be read out.
   [[nodiscard]] TrainId read_through() const { return read_through_; }
 
-  // Nothing unless the detector gives its own train IDs.
-  [[nodiscard]] std::optional<Timing> timing() const;
-  [[nodiscard]] const IdStanding& standing() const { return ids_.standing(); }
+  // These two are empty unless the detector gives its own train IDs.
+  [[nodiscard]] std::optional<Sending> sending() const;
+  [[nodiscard]] std::map<RunId, RunProgress> progress() const;
   // Why its trains cannot be recorded. Empty if it knows of nothing.
   [[nodiscard]] std::string complaint();
   [[nodiscard]] SourceFigures source_figures() { return source_->figures(); }
@@ -75,23 +81,43 @@ class Digitizer {
  private:
   using PackedTrain = PackingIntake::PackedTrain;
 
+  // A train that no run has taken.
+  struct Waiting {
+    Instant since;
+    PackedTrain train;
+    StepRecord::Entry entry;
+  };
+
+  // How this module stands with an open run.
+  struct Share {
+    TrainId heard_after{};      // The newest train when word of the run came.
+    bool is_abandoned = false;  // A long outage had ended the run by then.
+    bool has_joined = false;    // It has had the run's IDs.
+    // Its IDs have since jumped, or are not the other modules'. It then gives a train only to a
+    // builder that asks, until one finds it in step.
+    std::optional<TrainId> left_after;
+    TrainId unexamined{};         // absent_trains looks at each train once,
+    std::vector<TrainId> absent;  // and then only at these.
+  };
+
   void state_demand();
+  void greet(const Run& run);
+  void try_to_join(const Run& run, Share& share);
+  [[nodiscard]] bool is_ours(const RunSettings& run) const;
+  [[nodiscard]] TrainId newest_train() const;
   void collect();
   void take(PackedTrain delivery);
-  void follow_id(PackedTrain delivery);
   bool is_after_interruption(const PackedTrain& delivery);
+  void on_believed(PackedTrain delivery, bool is_break);
+  void place_or_keep(Waiting waiting);
   void sort_waiting();
   void take_back_cut_trains();
-  [[nodiscard]] bool may_follow_short_pause(const PackedTrain& delivery) const;
-  [[nodiscard]] bool is_in_time(const Run& run, const Anchor& arrival, bool is_urgent) const;
-  [[nodiscard]] bool is_asked_for(TrainKey train) const;
   [[nodiscard]] bool fits(const Demand::Window& window, const PackedTrain& delivery,
-                          bool is_urgent) const;
-  [[nodiscard]] std::ptrdiff_t trains_to_be_overtaken() const;
-  bool try_to_place(PackedTrain& delivery, bool is_urgent);
+                          bool is_asked_for) const;
+  bool try_to_place(Waiting& waiting, std::optional<RunId> asking = std::nullopt);
   bool repack_for(const Run& run, PackedTrain& delivery) const;
-  void take_into_run(TrainKey train, PackedTrain delivery);
-  void sort_strays();
+  void take_into_run(TrainKey train, PackedTrain delivery, const Evidence& evidence);
+  [[nodiscard]] bool was_announced_too_late(TrainKey train) const;
   void answer_peeks(const PackedTrain& delivery);
   [[nodiscard]] bool lacks(TrainKey train) const;
   void note_fault(TrainId train, std::string_view cause);
@@ -99,24 +125,30 @@ class Digitizer {
 
   Host& host_;
   const DetectorConfig& detector_;
+  Duration patience_;
   const Catalog& catalog_;
   const ReferenceLoader& references_;
   FragmentBuffer& buffer_;
   Finished finished_;
   LiveSamples samples_;
   Demand demand_;
-  // The open ones, when the demand was stated, and when word of each first came.
-  std::map<RunId, WallTime> known_runs_;
-  WallTime started_ = host_.wall();
-  // Whole trains of no known run, oldest first. Word of a run may come after its first trains.
-  std::deque<PackedTrain> strays_;
-  // For a detector that gives its own IDs, which takes the place of the strays: trains wait here,
-  // oldest first, until the catalog knows both their run and that their time has come.
-  std::deque<std::pair<Instant, PackedTrain>> waiting_;
+  HallClock clock_{host_};
+  Instant born_ = host_.now();
+  std::map<RunId, Share> shares_;  // Of the open runs, when the demand was stated.
+  // Word of a run may come after its first trains. They use only the room that fragments leave.
+  std::map<TrainId, Waiting> waiting_;
+  bool may_place_ = false;  // A run has come that may take some of those.
   // Those that have gone to a run, until their verdicts. That run may have been stopped before
   // them, and the next begun.
-  std::deque<PackedTrain> placed_;
-  IdCheck ids_;
+  std::deque<Waiting> placed_;
+
+  // For a detector that gives its own IDs.
+  IdOrder ids_;
+  StepRecord record_{detector_};
+  Instant newest_triggered_{};  // On the source's clock.
+  Instant believed_at_{};
+  std::uint64_t trains_believed_ = 0;
+  std::optional<Instant> out_of_step_at_;
   struct Arrival {
     TrainId train{};
     WallTime collected{};
@@ -124,11 +156,11 @@ class Digitizer {
   };
   std::optional<Arrival> last_arrival_;
   WallTime listening_since_;
-  GainMode mode_;  // These two are as in Timing.
+  GainMode mode_;  // These three are as in Sending.
   FramePattern pattern_;
-  std::map<RunId, TrainId> newest_by_run_;
-  std::map<RunId, Anchor> last_in_time_;  // The arrival of each run's newest train that was.
+  std::optional<Duration> span_;
   SourceState state_;
+  TrainId started_after_{};  // The last train before this process could have any.
   TrainId newest_delivered_{};
   TrainId read_through_{};
   Instant behind_at_{};

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <map>
 #include <ranges>
+#include <utility>
 
 namespace trainline {
 namespace {
@@ -23,11 +24,34 @@ constexpr std::size_t kMostRecalled = 20'000;
 // After so many builders have tried a train, the fault may not be theirs. Each further one must
 // have measured its speed, and gets twice as long as the last to prove it.
 constexpr int kFreeTries = 4;
+// A line is only roughly in the order of need. It is left after so many that needed nothing.
+constexpr unsigned kLookAhead = 16;
+// Second attempts go behind first ones.
+constexpr std::array<std::pair<Plight, Purpose>, 7> kOrderOfService{{
+    {Plight::all_overdue, Purpose::build},
+    {Plight::overdue, Purpose::build},
+    {Plight::unclaimed, Purpose::build},
+    {Plight::unconfirmed, Purpose::build},
+    {Plight::late, Purpose::race},
+    {Plight::overdue, Purpose::copy},
+    {Plight::held_by_one, Purpose::copy},
+}};
+
+using Group = FragmentIndex::Group;
 
 std::string name_of(unsigned builder) { return node_name(builder_node(builder)); }
 
 bool is_untouched(const Fragment& fragment) {
   return fragment.claimants.empty() && fragment.search.offered_at == Instant{};
+}
+
+// It has fewer modules than a stored one. Were the next begun before it ends, the fragment might
+// always have a claimant, and never be left for the coordinator to adopt its train.
+bool has_lesser_attempt(const Fragment& fragment) {
+  return fragment.stored_modules != 0 &&
+         std::ranges::any_of(fragment.claimants | std::views::values, [&](const Claimant& it) {
+           return !it.silent && it.claim.modules() < fragment.stored_modules;
+         });
 }
 
 int excess_tries(const Fragment& fragment) {
@@ -63,27 +87,32 @@ Dispatcher::Dispatcher(Host& host, const Config& config, FragmentBuffer& buffer,
       buffer_(buffer),
       log_(log),
       reach_(buffer.reach()),
-      board_(host, config),
+      board_(host, config, buffer.index()),
       pace_(host, config, board_.bunch_time()) {}
 
 void Dispatcher::on_tick(bool readouts_lag, bool catalog_works) {
-  const Instant now = host_.now();
-  buffer_.present().empty() ? reach_.note_answer() : reach_.watch_links();
-  if (now - swept_ >= times_.takeover) sweep();
-  for (const auto& [train, fragment] : buffer_.present()) {
-    review_claims(train, *fragment);
-    ask_after(train, *fragment);
-    // Building a stored train again helps only if other trains can get their verdicts.
-    if (fragment->stored && !catalog_works) fragment->search.resume_at = now + times_.lease;
-  }
-  if (buffer_.present().empty()) pace_.note_rest();
+  reach_.watch_links();
+  if (buffer_.is_empty()) reach_.note_rest();
+  board_.note_round(host_.now() - std::exchange(ticked_, host_.now()), host_.now() - next_tick_);
+  if (!catalog_works) catalog_failed_at_ = host_.now();
+  pace_.set_period(buffer_.period());
   pressed_ = readouts_lag || buffer_.pressed();
-  tend_all();
+  for (const unsigned builder : buffer_.index().claimed() | std::views::keys) hearing_of(builder);
+  sweep();
+  for (const TrainKey train : buffer_.index().due_for_a_look(host_.now())) {
+    look_at(train, *buffer_.find(train));
+  }
+  call_in();
+  if (buffer_.is_empty()) pace_.note_rest();
+  queueing_ = !std::ranges::all_of(kOrderOfService,
+                                   [this](const auto& it) { return serve(it.first, it.second); });
+  next_tick_ = ticked_ + std::max(rest(), 0ns);
 }
 
 // Nothing can be late until a takeover delay after a readout. A rest is kept well under that,
 // because a pause that begins in one counts as part of it.
 Duration Dispatcher::rest() const {
+  if (buffer_.anteroom().size() > 0) return 0ns;
   if (buffer_.present().empty()) return buffer_.all().empty() ? 1s : times_.takeover;
   const Duration oldest = host_.now() - buffer_.present().begin()->second->since;
   return queueing_ ? 0ns : std::min(times_.takeover - oldest, times_.takeover / 3);
@@ -97,13 +126,14 @@ void Dispatcher::on_readout(TrainKey train, Fragment& fragment) {
   if (const Duration wait = board_.until_bunch_ends(train.train); wait > 0ns) {
     // In case the bunch's last train never comes.
     fragment.search.resume_at = host_.now() + wait + times_.renewal;
-    return;
+    return buffer_.note_change(train, fragment);
   }
   for (const TrainKey member : std::exchange(bunch_, {})) {
     Fragment* waiting = buffer_.find(member);
     if (waiting == nullptr || !waiting->claimants.empty() || waiting->stored) continue;
     waiting->search.resume_at = {};
     if (!queueing_ && !waits_for_module_0(member, waiting->search)) tend(member, *waiting);
+    buffer_.note_change(member, *waiting);
   }
 }
 
@@ -119,10 +149,14 @@ void Dispatcher::on_claim(unsigned builder, const Claim& claim, Fragment& fragme
   if (crossed_offer) fragment.search.offered_to.reset();
   if (fragment.search.last_offered_to == builder) {
     pace_.note_answer(now - fragment.search.offered_at);
+    board_.note_answer(builder, now - fragment.search.offered_at);
     fragment.search.last_offered_to.reset();
   }
 
-  if (claim.stage == Claim::Stage::stored) return on_stored(builder, claim, fragment);
+  if (claim.stage == Claim::Stage::stored) {
+    on_stored(builder, claim, fragment);
+    return buffer_.note_change(claim.train, fragment);
+  }
 
   if (is_untouched(fragment)) {
     pace_.note_offer();
@@ -142,6 +176,8 @@ void Dispatcher::on_claim(unsigned builder, const Claim& claim, Fragment& fragme
   claimant.claim = claim;
   claimant.renewed = now;
   claimant.asked = false;
+  claimant.superseded |= claim.modules() < fragment.stored_modules;
+  if (is_new) tell_of_stored(builder, claim.train, fragment);
   weigh_promise(claim.train, claimant);
   claimant.late_since =
       is_late(fragment, claimant) ? std::optional(claimant.late_since.value_or(now)) : std::nullopt;
@@ -152,9 +188,7 @@ void Dispatcher::on_claim(unsigned builder, const Claim& claim, Fragment& fragme
     claimant.unheard_since = claimant.unheard_since.value_or(now);
   }
   review_claims(claim.train, fragment, builder);
-  if (fragment.claimants.size() > 1 && rivals(claim.train, fragment).is_outbid(builder)) {
-    host_.send(builder_node(builder), Outbid{claim.train});
-  }
+  put_aside(claim.train, fragment);
   // A first claim needs no answer if an offer is on its way, or will be after the readout.
   const bool will_hear = is_new && (fragment.state == Fragment::State::expected ||
                                     (fragment.state == Fragment::State::present && crossed_offer));
@@ -165,6 +199,10 @@ void Dispatcher::on_claim(unsigned builder, const Claim& claim, Fragment& fragme
 void Dispatcher::on_stored(unsigned builder, const Claim& claim, Fragment& fragment) {
   pace_.note_stored(std::nullopt);
   fragment.claimants.erase(builder);
+  fragment.stored_modules = std::max(fragment.stored_modules, claim.whole);
+  for (const unsigned other : fragment.claimants | std::views::keys) {
+    tell_of_stored(other, claim.train, fragment);
+  }
   if (claim.need != Claim::Need::held) return;
   fragment.stored = true;
   fragment.search.setback = name_of(builder) + " had stored it, but no verdict came";
@@ -175,12 +213,12 @@ void Dispatcher::on_stored(unsigned builder, const Claim& claim, Fragment& fragm
   review_claims(claim.train, fragment);
 }
 
-void Dispatcher::on_pull(unsigned builder, Fragment& fragment, std::size_t bytes) {
+void Dispatcher::on_pull(unsigned builder, Fragment& fragment, TrainKey train, std::size_t bytes) {
   check(fragment.state == Fragment::State::present, "only a fragment that is present is sent");
   reach_.note_answer();
   const auto entry = fragment.claimants.find(builder);
   if (entry == fragment.claimants.end()) return;
-  entry->second.pulled = true;
+  if (!std::exchange(entry->second.pulled, true)) buffer_.note_change(train, fragment);
   if (entry->second.claim.copy) return;
   pace_.note_sent(static_cast<double>(bytes) / fragment.size());
 }
@@ -193,13 +231,15 @@ void Dispatcher::on_decline(unsigned builder, const Decline& decline) {
   fragment->search.offered_to.reset();
   // An idle builder has other reasons than load, and the fragments behind this one share its fate.
   if (decline.quote.room != Quote::Room::none && decline.quote.backlog == 0) {
-    for (Fragment* waiting : buffer_.present() | std::views::values) {
-      if (waiting->claimants.empty() && waiting->held_up_by == Reason::overload) {
-        waiting->held_up_by = Reason::no_builder;
-      }
+    while (const std::optional<TrainKey> train = buffer_.anteroom().oldest()) call_in(*train);
+    while (const std::optional<TrainKey> train = buffer_.index().oldest(Group::unexplained)) {
+      Fragment& waiting = *buffer_.find(*train);
+      waiting.held_up_by = Reason::no_builder;
+      buffer_.note_change(*train, waiting);
     }
   }
   tend(decline.train, *fragment);
+  buffer_.note_change(decline.train, *fragment);
 }
 
 // Otherwise the offer would count as the builder's work for a lease, and keep others from it.
@@ -214,27 +254,41 @@ void Dispatcher::on_abandon(unsigned builder, const Abandon& abandon) {
   if (fragment == nullptr) return;
   fragment->claimants.erase(builder);
   review_claims(abandon.train, *fragment);
+  buffer_.note_change(abandon.train, *fragment);
   if (!fragment->claimants.empty()) return;
+  const bool is_gone = fragment->state == Fragment::State::gone;
+  const Reason own = is_gone ? fragment->why_gone : buffer_.why_shed(*fragment);
   if (abandon.reason == Reason::none) {
     // The other builder's claim may still be on its way.
     fragment->search.resume_at = std::max(fragment->search.resume_at, host_.now() + times_.renewal);
+  } else if (abandon.reason == Reason::overload && own == Reason::run_unknown) {
+    buffer_.drop(abandon.train, own);  // The builder does not know why room is short.
   } else if (std::ranges::count(kOfTheTrain, abandon.reason) != 0) {
     buffer_.drop(abandon.train, abandon.reason);
-  } else if (fragment->state != Fragment::State::gone) {
-    const Reason own = buffer_.why_shed(*fragment);
+  } else if (!is_gone) {
     buffer_.drop(abandon.train, own == Reason::overload ? Reason::no_builder : own);
   }
 }
 
 void Dispatcher::on_link(unsigned builder, bool up) {
-  if (up) return board_.note_link(builder);
-  for (auto& [train, fragment] : buffer_.all()) {
+  if (up) {
+    reach_.watch_links();
+    return board_.note_link(builder);
+  }
+  const FragmentIndex& index = buffer_.index();
+  TrainSet affected = index.in(Group::on_offer);
+  if (const auto claimed = index.claimed().find(builder); claimed != index.claimed().end()) {
+    for (const TrainKey train : claimed->second.members()) affected.insert(train);
+  }
+  for (const TrainKey train : affected.members()) {
+    Fragment& fragment = *buffer_.find(train);
     const bool was_offered = fragment.search.offered_to == builder;
     if (was_offered) fragment.search.offered_to.reset();
     if (fragment.claimants.erase(builder) == 0 && !was_offered) continue;
     if (reach_.can_blame_link(builder, board_.silence(builder))) fragment.lose_builder();
     fragment.search.setback = fmt::format("the link to {} broke", name_of(builder));
     review_claims(train, fragment);
+    buffer_.note_change(train, fragment);
   }
 }
 
@@ -275,29 +329,61 @@ Rivals Dispatcher::rivals(TrainKey train, const Fragment& fragment) const {
           host_.now(), longest_silence(),         !overflows()};
 }
 
+// If that has changed, all the trains that the builder has claimed get a look.
+Dispatcher::Hearing Dispatcher::hearing_of(unsigned builder) {
+  reach_.expect_claims(builder);
+  const Duration silence = board_.silence(builder);
+  const bool is_silent = silence > longest_silence();
+  const Hearing hearing{is_silent, silence > times_.lease,
+                        is_silent && reach_.can_blame_silence(builder)};
+  if (std::exchange(hearing_[builder], hearing) == hearing) return hearing;
+  const auto& claimed = buffer_.index().claimed();
+  if (const auto own = claimed.find(builder); own != claimed.end()) {
+    const std::vector<TrainKey> trains = own->second.members();
+    for (const TrainKey train : trains | std::views::reverse | std::views::take(times_.front)) {
+      buffer_.look_again(train);
+    }
+    if (trains.size() > times_.front) unswept_[builder] = trains.front();
+  }
+  return hearing;
+}
+
+void Dispatcher::sweep() {
+  const auto& claimed = buffer_.index().claimed();
+  for (const auto& [builder, first] : std::exchange(unswept_, {})) {
+    if (!claimed.contains(builder)) continue;
+    const TrainSet& trains = claimed.at(builder);
+    std::optional<TrainKey> next = trains.from(first);
+    for (std::size_t i = 0; i < times_.sweep && next; ++i, next = trains.after(*next)) {
+      buffer_.look_again(*next);
+    }
+    if (next) unswept_[builder] = *next;
+  }
+}
+
 // Notes which claimants are silent, removes claims that have lapsed, and tells each attempt its
 // part if that has changed. `renewed` names a builder whose claim has just arrived.
 void Dispatcher::review_claims(TrainKey train, Fragment& fragment,
                                std::optional<unsigned> renewed) {
   const Instant now = host_.now();
-  for (const auto& [builder, claimant] : fragment.claimants) {
+  bool has_lost_one = false;
+  for (auto next = fragment.claimants.begin(); next != fragment.claimants.end();) {
+    auto& [builder, claimant] = *next;
+    const Hearing hearing = hearing_of(builder);
     const bool had_last_copy = fragment.state == Fragment::State::gone && claimant.holds();
-    const bool is_lost = had_last_copy && board_.silence(builder) > times_.lease;
-    if (is_lost && reach_.can_blame_silence(builder)) fragment.lose_builder();
+    if (had_last_copy && hearing.lapsed && hearing.is_to_blame) fragment.lose_builder();
+    if (now - claimant.renewed > claimant.claim.lease) {
+      next = fragment.claimants.erase(next);
+      continue;
+    }
+    if (hearing.silent && !claimant.silent) board_.note_silence(builder);
+    claimant.silent = hearing.silent;
+    claimant.lapsed = hearing.lapsed;
+    has_lost_one = has_lost_one || hearing.is_to_blame;
+    ++next;
   }
-  std::erase_if(fragment.claimants, [&](const auto& entry) {
-    return now - entry.second.renewed > entry.second.claim.lease;
-  });
-  for (auto& [builder, claimant] : fragment.claimants) {
-    const Duration silence = board_.silence(builder);
-    reach_.expect_claims(builder);
-    if (silence > longest_silence() && !claimant.silent) board_.note_silence(builder);
-    claimant.silent = silence > longest_silence();
-    // One that has saved the train falls silent too, but then no other builder claims it.
-    const bool is_replaced = claimant.silent && fragment.claimants.size() > 1;
-    if (is_replaced && reach_.can_blame_silence(builder)) fragment.lose_builder();
-    claimant.lapsed = silence > times_.lease;
-  }
+  // One that has saved the train falls silent too, but then no other builder claims it.
+  if (has_lost_one && fragment.claimants.size() > 1) fragment.lose_builder();
   const Rivals all = rivals(train, fragment);
   for (auto& [builder, claimant] : fragment.claimants) {
     const Assignment due = all.assignment_of(builder, longest_attempt());
@@ -306,6 +392,12 @@ void Dispatcher::review_claims(TrainKey train, Fragment& fragment,
     }
     claimant.assigned = due;
     host_.send(builder_node(builder), Assign{train, due});
+  }
+  for (auto& [builder, claimant] : fragment.claimants) {
+    const bool knows = std::exchange(claimant.outbid, all.is_outbid(builder));
+    if (claimant.outbid && (!knows || builder == renewed)) {
+      host_.send(builder_node(builder), Outbid{train});
+    }
   }
 }
 
@@ -349,7 +441,7 @@ bool Dispatcher::is_late(const Fragment& fragment, const Claimant& claimant) con
 
 // In an overload every port is full, and a second attempt takes the place of a train.
 Duration Dispatcher::longest_silence() const {
-  return pressed_ || overflows() ? times_.lease : pace_.longest_silence();
+  return pressed_ || overflows() || board_.is_loop_slow() ? times_.lease : pace_.longest_silence();
 }
 
 // Quotes reach front-ends at different moments, so they would often choose different builders for
@@ -358,18 +450,25 @@ bool Dispatcher::waits_for_module_0(TrainKey train, Search& search) const {
   if (host_.self().index == 0) return false;
   const Instant now = host_.now();
   if (!search.due_since) search.due_since = now;
-  // It goes oldest first, so it may not have got this far.
-  const bool is_queued = search.tried.empty() && others_offered_ < train;
+  // It may not have got this far.
+  const bool is_queued = search.tried.empty() && (others_offered_ < train || newest_go_first());
   const Instant since = std::max(*search.due_since, is_queued ? others_offered_at_ : Instant{});
   const Duration usual = times_.renewal + kMargin * pace_.usual_answer();
   // A fragment that waited for a lease might have left a short buffer, and none would be offered.
   const Duration longest = std::min(times_.lease, buffer_.lifetime() / kMargin);
-  return now - since < (overflows() ? longest : std::min(usual, times_.lease));
+  // Bunches go out in bursts, and a second choice for one would cost many attempts.
+  const Duration least = times_.bunch > 1 ? std::min(times_.takeover, longest) : 0ns;
+  return now - since < (overflows() ? longest : std::clamp(usual, least, times_.lease));
 }
 
 bool Dispatcher::overflows() const {
   return host_.now() - std::max(buffer_.last_overflow(), shed_at_) < buffer_.lifetime();
 }
+
+// In an overload the oldest trains are about to be shed, each front-end's at another moment. Of a
+// bunch that is offered then, many would be claimed only to be given up, and for a small train that
+// costs nearly as much as saving it.
+bool Dispatcher::newest_go_first() const { return times_.bunch > 1 && (pressed_ || overflows()); }
 
 // When a second builder should have the train. The builder of a straggler is probably slow, and is
 // not given the room that other trains have left. If that room shows that newer trains are being
@@ -386,68 +485,141 @@ Instant Dispatcher::deadline_of(const Fragment& fragment, const Rivals& all) con
 // the control nodes, the stale claim would hold a slot for a whole lease. An offer gets `Closed`.
 void Dispatcher::ask_after(TrainKey train, Fragment& fragment) {
   for (auto& [builder, claimant] : fragment.claimants) {
-    const bool is_stale = claimant.pulled && claimant.claim.stage == Claim::Stage::pulling &&
-                          host_.now() - claimant.renewed > kMargin * times_.renewal;
-    if (is_stale && !std::exchange(claimant.asked, true)) answer(builder, train, fragment);
+    if (host_.now() <= stale_at(claimant)) continue;
+    claimant.asked = true;
+    answer(builder, train, fragment);
   }
 }
 
-// Tends the fragments that are not in the buffer. There can be many, so it is done seldom.
-void Dispatcher::sweep() {
-  const Instant now = swept_ = host_.now();
-  for (auto it = buffer_.all().begin(); it != buffer_.all().end();) {
-    auto& [train, fragment] = *it++;
-    if (!fragment.claimants.empty()) review_claims(train, fragment);
-    if (!fragment.claimants.empty() || now - fragment.since < patience_) continue;
+// A builder that will not renew a claim at once makes its lease longer by that time.
+Instant Dispatcher::stale_at(const Claimant& claimant) const {
+  if (!claimant.pulled || claimant.asked || claimant.claim.stage != Claim::Stage::pulling) {
+    return Instant::max();
+  }
+  return claimant.renewed + (claimant.claim.lease - times_.lease) + kMargin * times_.renewal;
+}
+
+// Takes as many fragments from the anteroom as may be offered in this tick.
+void Dispatcher::call_in() {
+  const Anteroom& anteroom = buffer_.anteroom();
+  const auto unclaimed = [&](bool deferred) {
+    return buffer_.index().in(Plight::unclaimed, deferred).size();
+  };
+  while (const std::optional<TrainKey> oldest = anteroom.oldest()) {
+    Search search{.due_since = anteroom.since(*oldest)};
+    const bool has_enough = unclaimed(false) + unclaimed(true) >= times_.bunch;
+    if (newest_go_first() && (has_enough || waits_for_module_0(*oldest, search))) return;
+    call_in(host_.self().index == 0 ? anteroom.newest().value() : *oldest);
+  }
+}
+
+void Dispatcher::call_in(TrainKey train) {
+  Fragment& fragment = buffer_.expect(train);
+  if (host_.self().index != 0) fragment.search.due_since = fragment.since;
+  look_at(train, fragment);
+}
+
+void Dispatcher::look_at(TrainKey train, Fragment& fragment) {
+  if (!fragment.claimants.empty()) review_claims(train, fragment);
+  if (fragment.claimants.empty() && host_.now() - fragment.since >= patience_) {
     if (fragment.state == Fragment::State::present) {
       log_.note_incident(train, "given up, because no builder took it within patience_s");
-      buffer_.drop(train, buffer_.why_unsaved(fragment));
-    } else if (fragment.state == Fragment::State::expected ||
-               buffer_.all().size() > kMostRecalled) {
-      buffer_.forget(train);
-    } else {
-      fragment.stored = false;  // No verdict has come of that, so other attempts may go ahead.
+      return buffer_.drop(train, buffer_.why_unsaved(fragment));
     }
+    if (fragment.state == Fragment::State::expected || buffer_.all().size() > kMostRecalled) {
+      return buffer_.forget(train);
+    }
+    fragment.stored = false;  // No verdict has come of that, so other attempts may go ahead.
+    fragment.stored_modules = 0;
   }
+  if (fragment.state == Fragment::State::present) ask_after(train, fragment);
+  put_aside(train, fragment);
 }
 
-// Second attempts go behind first ones, and each kind goes oldest first.
-void Dispatcher::tend_all() {
-  const auto& present = buffer_.present();
-  std::map<Purpose, std::vector<std::pair<TrainKey, Fragment*>>> wanting;
-  for (const auto& [train, fragment] : present) {
-    if (const std::optional<Purpose> want = want_of(train, *fragment)) {
-      wanting[*want].emplace_back(train, fragment);
-    } else {
-      fragment->search.due_since.reset();
+void Dispatcher::put_aside(TrainKey train, Fragment& fragment) {
+  const Need need = need_of(train, fragment);
+  fragment.plight = need.plight;
+  if (!need.want) fragment.search.due_since.reset();
+  buffer_.file(train, fragment, next_look(fragment));
+}
+
+// When time alone may next change something for the fragment.
+Instant Dispatcher::next_look(const Fragment& fragment) const {
+  const Instant now = host_.now();
+  Instant next = Instant::max();
+  const auto at = [&](Instant time) {
+    if (time >= now) next = std::min(next, time);
+  };
+  // How long a silence may last changes with the load, from a takeover delay to a lease.
+  const auto while_silent_since = [&](Instant since) {
+    if (now <= since + times_.lease) at(std::max(now, since + times_.takeover));
+  };
+  at(fragment.since + patience_);
+  at(fragment.search.resume_at);
+  if (fragment.search.offered_to) while_silent_since(fragment.search.offered_at);
+  for (const Claimant& claimant : fragment.claimants | std::views::values) {
+    at(claimant.renewed + claimant.claim.lease);
+    at(stale_at(claimant));
+    if (claimant.unheard_since) {
+      while_silent_since(*claimant.unheard_since - kMargin * times_.renewal);
+    }
+    if (fragment.claimants.size() > 1) at(claimant.since + longest_attempt());
+  }
+  return next;
+}
+
+// Makes the offers of this purpose that a line needs. False if a fragment must queue.
+bool Dispatcher::serve(Plight plight, Purpose purpose) {
+  const TrainSet& line = buffer_.index().in(plight, /*deferred=*/false);
+  if (plight == Plight::unclaimed && host_.self().index == 0 && newest_go_first()) {
+    while (const std::optional<TrainKey> newest = line.last()) {
+      if (!serve_from(line, {newest->run, board_.first_of_bunch(newest->train)}, purpose))
+        return false;
+      if (line.contains(*newest)) break;
     }
   }
-  queueing_ = false;
-  for (const auto& [want, fragments] : wanting) {
-    for (const auto& [train, fragment] : fragments) {
-      // One that has claimants may only have run out of other builders.
-      queueing_ = !offer(train, *fragment, want) && fragment->claimants.empty();
-      if (queueing_) return;
+  return serve_from(buffer_.index().in(plight, /*deferred=*/true), {}, purpose) &&
+         serve_from(line, {}, purpose);
+}
+
+bool Dispatcher::serve_from(const TrainSet& line, TrainKey first, Purpose purpose) {
+  unsigned passed = 0;
+  for (auto train = line.from(first); train && passed < kLookAhead; train = line.after(*train)) {
+    Fragment& fragment = *buffer_.find(*train);
+    const Need need = need_of(*train, fragment);
+    const bool finds_none = need.want == purpose && !offer(*train, fragment, purpose);
+    if (need.want == purpose || need.plight != fragment.plight || fragment.search.due_since) {
+      put_aside(*train, fragment);
     }
+    // One that has claimants may only have run out of other builders.
+    if (finds_none && fragment.claimants.empty()) return false;
+    if (line.contains(*train)) ++passed;
   }
+  return true;
 }
 
 void Dispatcher::tend(TrainKey train, Fragment& fragment) {
-  if (fragment.state != Fragment::State::present) return;
-  if (want_of(train, fragment) == Purpose::build && !offer(train, fragment, Purpose::build)) {
+  if (need_of(train, fragment).want == Purpose::build && !offer(train, fragment, Purpose::build)) {
     queueing_ = queueing_ || fragment.claimants.empty();
   }
 }
 
-std::optional<Purpose> Dispatcher::want_of(TrainKey train, Fragment& fragment) {
+Dispatcher::Need Dispatcher::need_of(TrainKey train, Fragment& fragment) {
+  if (fragment.state != Fragment::State::present) return {};
   const Instant now = host_.now();
   Search& search = fragment.search;
   if (search.offered_to) {
-    if (now - search.offered_at <= longest_silence()) return std::nullopt;
+    if (now - search.offered_at <= longest_silence()) return {};
     search.setback = name_of(*search.offered_to) + " did not answer";
     board_.note_silence(*std::exchange(search.offered_to, std::nullopt));
   }
-  if (now < search.resume_at) return std::nullopt;
+  if (now < search.resume_at) return {};
+  // Building a stored train again helps only if other trains can get their verdicts.
+  const bool may_help = (!fragment.stored || now >= catalog_failed_at_ + times_.lease) &&
+                        !has_lesser_attempt(fragment);
+  const auto need = [&](Plight plight, Purpose purpose, bool is_due = true) {
+    return Need{plight, is_due && may_help ? std::optional(purpose) : std::nullopt};
+  };
 
   const Rivals all = rivals(train, fragment);
   const Claimant* soonest = nullptr;
@@ -463,21 +635,22 @@ std::optional<Purpose> Dispatcher::want_of(TrainKey train, Fragment& fragment) {
     ++live;
   }
   if (soonest == nullptr) {
+    if (!overdue)
+      return need(fragment.stored ? Plight::unconfirmed : Plight::unclaimed, Purpose::build);
     // If nothing at all is being saved, the fault is not the builder's.
-    if (!overdue || pace_.is_storing()) return Purpose::build;
-    return live < 2 ? std::optional(Purpose::copy) : std::nullopt;
+    const Plight plight = live < 2 ? Plight::overdue : Plight::all_overdue;
+    return pace_.is_storing() ? need(plight, Purpose::build)
+                              : need(plight, Purpose::copy, live < 2);
   }
   const Claimant& leader = fragment.claimants.at(all.leader().value());
-  if (soonest->late_since && soonest->finish() > now + times_.takeover) {
-    // If a single fragment is late, only its front-end knows whether its own link is to blame.
-    const bool may_judge = !leader.holds() || !leader.claim.has_all_it_can();
-    if (overflows()) return std::nullopt;
-    if (may_judge) return Purpose::race;
-  }
+  const bool is_late = soonest->late_since && soonest->finish() > now + times_.takeover;
+  // If a single fragment is late, only its front-end knows whether its own link is to blame.
+  const bool may_judge = !leader.holds() || !leader.claim.has_all_it_can();
+  if (is_late && (overflows() || may_judge)) return need(Plight::late, Purpose::race, !overflows());
   const bool is_sole = live < 2 && fragment.holders() == 1 && !fragment.stored;
-  const bool needs_copy = is_sole && leader.entered && !pressed_ &&
-                          pace_.may_be_unsaved(*leader.entered, deadline_of(fragment, all));
-  return needs_copy ? std::optional(Purpose::copy) : std::nullopt;
+  if (!is_sole || !leader.entered) return {};
+  return need(Plight::held_by_one, Purpose::copy,
+              !pressed_ && pace_.may_be_unsaved(*leader.entered, deadline_of(fragment, all)));
 }
 
 // Whether another attempt by the chosen builder is worth the bandwidth.
@@ -536,7 +709,7 @@ bool Dispatcher::offer(TrainKey train, Fragment& fragment, Purpose want) {
   fragment.search.due_since.reset();
   fragment.search.offered_to = fragment.search.last_offered_to = choice->builder;
   fragment.search.offered_at = now;
-  board_.note_offer(choice->builder);
+  board_.note_offer(choice->builder, train.train);
   if (is_first) pace_.note_offer();
   send_offer(choice->builder, train, fragment, kind);
   return true;
@@ -547,7 +720,14 @@ void Dispatcher::send_offer(unsigned builder, TrainKey train, const Fragment& fr
   check(fragment.state == Fragment::State::present, "only a fragment that is present is offered");
   reach_.note_offer(builder, kind);
   host_.send(builder_node(builder),
-             Offer{train, kind, fragment.size(), buffer_.lifetime(), pressed_});
+             Offer{train, kind, fragment.size(), buffer_.lifetime(), pressed_, fragment.evidence});
+  tell_of_stored(builder, train, fragment);  // Before it has any byte of the fragment.
+}
+
+// This is a fact, so unlike an assignment it needs no majority.
+void Dispatcher::tell_of_stored(unsigned builder, TrainKey train, const Fragment& fragment) {
+  if (fragment.stored_modules == 0) return;
+  host_.send(builder_node(builder), Outbid{train, fragment.stored_modules});
 }
 
 }  // namespace trainline

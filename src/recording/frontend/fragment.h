@@ -6,8 +6,9 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
-#include "processing/packed_stream.h"
+#include "processing/packing/packed_stream.h"
 #include "protocol/messages.h"
 
 namespace trainline {
@@ -25,9 +26,10 @@ struct Claimant {
   Assignment assigned = Assignment::lead;  // What it was last told.
   bool silent = false;                     // Its builder is, so its promise is void.
   bool lapsed = false;      // It has been silent for so long that it is taken for dead.
-  bool superseded = false;  // Another attempt with as many modules has been stored since it began.
+  bool superseded = false;  // A stored attempt has more modules, or as many and has overtaken it.
   bool pulled = false;      // It has been sent some of the fragment.
   bool asked = false;       // Since its last claim, whether the train is still open.
+  bool outbid = false;      // It has been told that another attempt's verdict should go first.
 
   // One that has been told to give up may have done so already.
   [[nodiscard]] bool holds() const {
@@ -48,19 +50,42 @@ struct Search {
   std::string setback;               // Why the last builder dropped out, until the next offer.
 };
 
+// Why a fragment may need another builder. Whether it does also depends on how the hall is doing.
+enum class Plight : std::uint8_t {
+  unclaimed,    // No builder can be counted on.
+  unconfirmed,  // Likewise, but storage is said to have it.
+  overdue,      // The one builder that holds it is late with storing it.
+  all_overdue,  // Several hold it, and all are.
+  late,         // The best promise is too late.
+  held_by_one,  // Its train is in one builder, and has no copy.
+  none,
+};
+
 // What a front-end knows of one train, from the first word of it until its verdict.
 struct Fragment {
   enum class State : std::uint8_t { expected, present, gone };
   State state = State::expected;
   Instant since;        // When it entered this state.
   PackedStream stream;  // While it is present.
+  Evidence evidence;    // Likewise.
   Reason why_gone = Reason::none;
   std::uint32_t lost_packets = 0;          // If that is why.
   std::string detail;                      // As in Verdict.
   bool stored = false;                     // A builder has said that storage has this fragment.
+  std::uint8_t stored_modules = 0;         // Of the best attempt of which one has said so.
   Reason held_up_by = Reason::overload;    // What is to blame if the full buffer sheds it.
   std::map<unsigned, Claimant> claimants;  // By builder. Lapsed ones are removed.
   Search search;
+  Plight plight = Plight::none;
+  // Where the FragmentIndex has it.
+  struct Listing {
+    std::uint32_t sets = 0;
+    std::size_t waiting_bytes = 0;
+    std::vector<unsigned> builders;
+    std::optional<unsigned> offered_to;
+    Instant next_look = Instant::max();
+    bool is_at_work = false;
+  } listing;
 
   // A builder that had claimed it, or had been offered it, has died or fallen silent.
   void lose_builder() {

@@ -1,11 +1,13 @@
 #pragma once
 
-#include <map>
+#include <deque>
 #include <optional>
 
 #include "config/config.h"
-#include "frontend/fragment.h"
+#include "frontend/anteroom.h"
+#include "frontend/fragment_index.h"
 #include "frontend/reach.h"
+#include "protocol/indexed_map.h"
 #include "protocol/train_log.h"
 
 namespace trainline {
@@ -14,15 +16,21 @@ namespace trainline {
 //
 // Its size is `buffer_s` of raw data, and is counted in slots. A slot is the bytes of one raw
 // fragment. So it has room for `slots()` fragments that do not pack, and for more that do.
+// If the detector is faster than configured, there are more slots, up to `most_slots()`.
 class FragmentBuffer {
  public:
-  using Fragments = std::map<TrainKey, Fragment>;
+  using Fragments = IndexedMap<TrainKey, Fragment>;
 
   FragmentBuffer(Host& host, const Config& config, TrainLog& log);
 
+  // The detector had a train then, by its own clock.
+  void note_trigger(Instant time);
   // Keeps a new fragment, and drops old ones to make room. If an overload has already spent bytes
-  // on the train of every old one, the new one is dropped instead.
-  void admit(TrainKey train, PackedStream stream, bool catching_up);
+  // on the train of every old one, the new one is dropped instead. False if it waits in the
+  // anteroom, and so needs no tending yet.
+  bool admit(TrainKey train, PackedStream stream, bool catching_up, Evidence evidence = {});
+  // The fragments so far came all at once, because word of their run was late.
+  void note_late_run() { late_until_ = host_.now(); }
   // Frees the fragment's bytes, and remembers why for those who ask.
   void drop(TrainKey train, Reason reason);
   void forget(TrainKey train);
@@ -33,11 +41,27 @@ class FragmentBuffer {
   [[nodiscard]] Reason why_unsaved(const Fragment& fragment) const;
   Reach& reach() { return reach_; }
 
+  // These two call the train in from the anteroom.
   Fragment& expect(TrainKey train);
   Fragment* find(TrainKey train);
-  Fragments& all() { return fragments_; }
+  [[nodiscard]] bool knows(TrainKey train) const {
+    return fragments_.contains(train) || anteroom_.knows(train);
+  }
+  // No fragment is present, not even in the anteroom.
+  [[nodiscard]] bool is_empty() const { return load_.fragments == 0; }
+  [[nodiscard]] const Anteroom& anteroom() const { return anteroom_; }
+  // This, `index` and `present` leave the anteroom out.
+  [[nodiscard]] const Fragments& all() const { return fragments_; }
 
-  [[nodiscard]] const std::map<TrainKey, Fragment*>& present() { return present_; }
+  // Whoever changes a fragment says so. The dispatcher then looks at it in its next tick.
+  void note_change(TrainKey train, Fragment& fragment) { file(train, fragment, Instant{}); }
+  // Likewise, but it needs no look before `until`.
+  void file(TrainKey train, Fragment& fragment, Instant until);
+  // Only that look.
+  void look_again(TrainKey train) { index_.plan_look(train, fragments_.at(train), Instant{}); }
+  [[nodiscard]] const FragmentIndex& index() const { return index_; }
+
+  [[nodiscard]] const IndexedMap<TrainKey, Fragment*>& present() { return present_; }
 
   // How long there is room for a new fragment, if trains keep coming and pack as these have.
   [[nodiscard]] Duration lifetime() const;
@@ -49,6 +73,8 @@ class FragmentBuffer {
   // No builder says that most front-ends are pressed.
   [[nodiscard]] bool is_alone_in_falling_behind() const;
   [[nodiscard]] std::size_t slots() const { return slots_; }
+  // Between trains, as configured or shorter.
+  [[nodiscard]] Duration period() const { return period_; }
   [[nodiscard]] std::size_t free_slots() const { return slots_ - slots_for(load_); }
   [[nodiscard]] std::uint64_t overflows() const { return overflows_; }
   [[nodiscard]] Instant last_overflow() const { return last_overflow_; }
@@ -66,20 +92,40 @@ class FragmentBuffer {
   [[nodiscard]] std::size_t slots_for(Load load) const;
   [[nodiscard]] std::optional<TrainKey> choose_victim(bool catching_up);
   [[nodiscard]] std::optional<TrainKey> choose_held_victim() const;
+  [[nodiscard]] std::optional<TrainKey> or_older_in_anteroom(std::optional<TrainKey> train) const;
+  [[nodiscard]] Reason why_shed(Instant since, Reason held_up_by) const;
+  [[nodiscard]] Reason why_unsaved(Instant since) const;
+  [[nodiscard]] Reason why_refused(bool catching_up) const;
+  void look_for_absence(bool catching_up);
+  bool make_room(TrainKey train, const PackedStream& stream, bool catching_up);
+  Fragment& add(TrainKey train);
+  void place(TrainKey train, Fragment& fragment, Anteroom::Entry entry);
+  void mark_gone(TrainKey train, Fragment& fragment, Reason reason);
   void vacate(TrainKey train, Fragment& fragment);
+  void unload(const PackedStream& stream);
 
   Host& host_;
   TrainLog& log_;
   Reach reach_;
+  std::size_t fewest_slots_;
+  std::size_t most_slots_;
+  Duration span_;                 // `buffer_s`, in whole configured periods.
+  std::deque<Instant> triggers_;  // Those within that time of the newest.
   std::size_t slots_;
   std::size_t slot_bytes_;
   Duration period_;
+  bool has_bunches_;
   double footprint_;  // The running mean.
   Load load_;         // Of those that are present.
   Fragments fragments_;
-  std::map<TrainKey, Fragment*> present_;
+  IndexedMap<TrainKey, Fragment*> present_;
+  FragmentIndex index_;
+  Anteroom anteroom_;
   std::uint64_t overflows_ = 0;
   Instant last_overflow_{};
+  Instant late_until_{};
+  Duration slept_{};   // The steady clock's lead over the time in which this process has run.
+  Instant woke_at_{};  // From a pause of over `span_`.
 };
 
 }  // namespace trainline

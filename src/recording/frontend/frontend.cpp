@@ -9,7 +9,6 @@ namespace trainline {
 namespace {
 
 constexpr Duration kTick = 20ms;
-constexpr Duration kGapPerFragment = 200us;
 
 }  // namespace
 
@@ -18,18 +17,25 @@ Frontend::Frontend(Host& host, const Config& config, Feed feed)
       config_(config),
       mirror_(host, config.hall.control,
               {.on_command = [this](const Command& command) { on_command(command); },
-               .on_replaced = [this] { forget_closed(); },
+               .on_replaced =
+                   [this] {
+                     verdicts_.remove_out_of_tune();
+                     forget_closed(CatalogChange::replaced);
+                   },
                .report = [this](Report& report) { fill(report); }}),
       references_(host, config, mirror_.catalog()),
       log_(host),
       buffer_(host, config, log_),
-      digitizer_(host, config.detector, std::move(feed), mirror_.catalog(), references_, buffer_,
+      digitizer_(host, config.detector, config.recovery.patience, std::move(feed),
+                 mirror_.catalog(), references_, buffer_,
                  [this](TrainKey train) { on_readout(train); }),
       dispatcher_(host, config, buffer_, log_) {}
 
 void Frontend::on_message(NodeId from, const Message& message, const Bytes& payload) {
-  if (const auto ruling = id_reporter_.ruling_in(from, message)) digitizer_.on_ruling(*ruling);
-  if (std::holds_alternative<IdRuling>(message)) return;
+  if (const auto* beat = std::get_if<ControlBeat>(&message);
+      beat != nullptr && from.role == Role::control) {
+    digitizer_.on_beat(from.index, *beat);
+  }
   if (mirror_.on_message(from, message, payload) || log_.on_message(from, message)) return;
   if (from.role == Role::storage) references_.on_message(from, message, payload);
   if (from.role != Role::builder || from.index >= config_.hall.builders) return;
@@ -50,6 +56,7 @@ void Frontend::on_message(NodeId from, const Message& message, const Bytes& payl
                         [&](const Propose& propose) { relay(builder, propose); },
                         [&](const Closed& closed) { receive(builder, closed); },
                         [&](const Peek& peek) { digitizer_.on_peek(from, peek); },
+                        [&](const StepFinding& finding) { digitizer_.on_finding(finding); },
                         [](const auto& /*other*/) {}},
              message);
   host_.tick_within(until_tending());
@@ -66,19 +73,14 @@ void Frontend::on_link(NodeId peer, bool up) {
 Duration Frontend::on_tick() {
   const Duration until_trigger = digitizer_.advance();
   mirror_.on_tick();
+  if (std::exchange(owes_report_, false)) mirror_.send_report();
   verdicts_.on_tick();
-  const Duration until_report = id_reporter_.on_tick(digitizer_.standing().report());
-  // Tending visits every fragment, so it is done less often when there are hundreds.
-  const Duration tending_gap = std::max(
-      kTick / 2,
-      std::min(kGapPerFragment * std::ssize(buffer_.present()), config_.recovery.takeover / 8));
-  if (host_.now() - tended_ >= tending_gap) {
+  if (host_.now() - tended_ >= kTick / 2) {
     tended_ = host_.now();
     let_go_of_stored();
     dispatcher_.on_tick(digitizer_.behind() || digitizer_.shedding(), mirror_.in_contact());
   }
-  return std::min(
-      {until_report, mirror_.rest(), until_tending(), until_trigger, references_.on_tick()});
+  return std::min({mirror_.rest(), until_tending(), until_trigger, references_.on_tick()});
 }
 
 Duration Frontend::until_tending() const { return std::max(dispatcher_.rest(), kTick); }
@@ -92,7 +94,7 @@ void Frontend::describe(nlohmann::json& status) {
                  {"warnings", warnings},
                  {"slots", buffer_.slots()},
                  {"free_slots", buffer_.free_slots()},
-                 {"open_trains", buffer_.all().size()},
+                 {"open_trains", buffer_.all().size() + buffer_.anteroom().size()},
                  {"trains_read", digitizer_.trains_read()},
                  {"packed_bytes", digitizer_.packed_bytes()},
                  {"dark_run", raw(references_.newest_loaded())},
@@ -103,20 +105,22 @@ void Frontend::describe(nlohmann::json& status) {
                  {"sent_bytes", sent_bytes_},
                  {"source_cpu_s", digitizer_.source_cpu_seconds()}});
   for (const auto& [name, number] : digitizer_.source_figures().numbers) status[name] = number;
-  if (const std::optional<Timing> timing = digitizer_.timing()) {
-    status["newest_train_id"] = raw(timing->newest);
-    status["cells"] = timing->pattern.cells;
-    status["high_gain"] = timing->mode.high_gain;
+  if (const std::optional<Sending> sending = digitizer_.sending()) {
+    status["newest_train_id"] = raw(sending->newest.train);
+    status["cells"] = sending->pattern.cells;
+    status["high_gain"] = sending->mode.high_gain;
+    status["exposure_us"] = sending->mode.exposure / kExposureStepsPerUs;
   }
 }
 
 void Frontend::receive(unsigned builder, const Claim& claim) {
   if (mirror_.catalog().is_closed(claim.train) ||
       (claim.need <= Claim::Need::unheard && was_let_go_as_stored(claim.train))) {
-    host_.send(builder_node(builder), Closed{claim.train});
+    if (claim.stage != Claim::Stage::stored) host_.send(builder_node(builder), Closed{claim.train});
     return;
   }
   if (claim.overloaded) digitizer_.note_overload();
+  digitizer_.on_claim(claim.train);
   Fragment& fragment = buffer_.expect(claim.train);
   if (fragment.state == Fragment::State::expected && digitizer_.has_passed(claim.train)) {
     digitizer_.drop(claim.train, digitizer_.why_absent(claim.train));
@@ -137,16 +141,17 @@ void Frontend::receive(unsigned builder, const Closed& closed) {
   if (fragment->state == Fragment::State::present) buffer_.drop(closed.train, Reason::no_builder);
   fragment->claimants.clear();
   fragment->stored = true;
+  buffer_.note_change(closed.train, *fragment);
 }
 
 // After a run's last train nothing pushes these out. Were one offered again, the other front-ends
 // might no longer have theirs, and a partial attempt would take the place of the stored one.
 void Frontend::let_go_of_stored() {
   const Instant too_old = host_.now() - buffer_.lifetime();
-  for (auto it = buffer_.present().begin(); it != buffer_.present().end();) {
-    const auto [train, fragment] = *it++;
-    if (fragment->since >= too_old) return;
-    if (fragment->stored && fragment->claimants.empty()) buffer_.drop(train, Reason::no_builder);
+  while (const std::optional<TrainKey> train =
+             buffer_.index().oldest(FragmentIndex::Group::only_stored)) {
+    if (buffer_.find(*train)->since >= too_old) return;
+    buffer_.drop(*train, Reason::no_builder);
   }
 }
 
@@ -177,7 +182,7 @@ void Frontend::receive(unsigned builder, const Pull& pull) {
     return bytes.size();
   });
   sent_bytes_ += sent;
-  dispatcher_.on_pull(builder, *fragment, sent);
+  dispatcher_.on_pull(builder, *fragment, pull.key, sent);
 }
 
 // The builder has had no verdict, and may be cut off from the control nodes.
@@ -209,21 +214,30 @@ void Frontend::on_readout(TrainKey train) {
 }
 
 void Frontend::on_command(const Command& command) {
+  references_.on_command(command);
   if (const auto* decide = std::get_if<Decide>(&command)) {
+    if (is_track(decide->run)) return;
     const TrainKey train{decide->run, decide->verdict.train};
     if (decide->verdict.saved()) dispatcher_.on_saved(train);
     buffer_.forget(train);
     verdicts_.remove(train);
+  } else if (const auto* barrier = std::get_if<Barrier>(&command);
+             barrier != nullptr && barrier->asks_frontends) {
+    owes_report_ = true;
+    host_.tick_within({});
   } else if (!is_routine(command)) {
-    forget_closed();
+    if (std::holds_alternative<Retune>(command)) verdicts_.remove_out_of_tune();
+    forget_closed(CatalogChange::command);
   }
 }
 
-void Frontend::forget_closed() {
-  verdicts_.remove_hopeless();
-  for (auto it = buffer_.all().begin(); it != buffer_.all().end();) {
-    const TrainKey train = (it++)->first;
-    if (mirror_.catalog().is_closed(train)) buffer_.forget(train);
+void Frontend::forget_closed(CatalogChange change) {
+  verdicts_.remove_closed(change);
+  for (const TrainKey train : closed_among(buffer_.all().ordered(), mirror_.catalog(), change)) {
+    buffer_.forget(train);
+  }
+  for (const TrainKey train : buffer_.anteroom().closed(mirror_.catalog(), change)) {
+    buffer_.forget(train);
   }
 }
 
@@ -231,26 +245,31 @@ void Frontend::fill(Report& report) {
   report.trains = digitizer_.unannounced();  // What it knows of single trains overrules this.
   for (const auto& [train, fault] : digitizer_.absent_trains()) {
     add_train(report.trains, train, fault.reason);
-    if (fault.lost_packets != 0) report.lost_packets[train] = fault.lost_packets;
-    report.details[train] = digitizer_.detail_of(fault);
+    if (fault.lost_packets != 0) report.frontend.lost_packets[train] = fault.lost_packets;
+    report.frontend.details[train] = digitizer_.detail_of(fault);
   }
-  for (const auto& [train, fragment] : buffer_.all()) {
-    if (fragment.state == Fragment::State::present || fragment.is_claimed()) {
-      add_train(report.trains, train.train, Reason::none);
-    } else if (fragment.state == Fragment::State::gone) {
-      add_train(report.trains, train.train, fragment.why_gone);
-      if (fragment.lost_packets != 0) report.lost_packets[train.train] = fragment.lost_packets;
-      report.details[train.train] = fragment.detail;
+  for (const TrainSpan& span : buffer_.anteroom().spans()) {
+    report.trains.push_back(span);
+    if (span.dropped != Reason::none) report.frontend.details[span.first] = {};
+  }
+  for (const auto& [first, stretch] : buffer_.index().accounts()) {
+    const auto& [reason, lost_packets, detail] = stretch.value;
+    report.trains.push_back({first.train, stretch.last, reason});
+    if (reason != Reason::none) report.frontend.details[first.train] = detail;
+    for (TrainId train = first.train; lost_packets != 0 && train <= stretch.last;
+         train = train + config_.detector.beat.step) {
+      report.frontend.lost_packets[train] = lost_packets;
     }
   }
   if (mirror_.in_contact()) verdicts_.report(report.trains);
-  std::string detail;
-  std::erase_if(report.details,
-                [&](const auto& it) { return std::exchange(detail, it.second) == it.second; });
-  report.complaint = digitizer_.complaint();
-  report.timing = digitizer_.timing();
-  report.ids = digitizer_.standing().report();
-  report.read_through = digitizer_.read_through();
+  std::string previous;
+  std::erase_if(report.frontend.details,
+                [&](const auto& it) { return std::exchange(previous, it.second) == it.second; });
+  report.frontend.complaint = digitizer_.complaint();
+  report.frontend.sending = digitizer_.sending();
+  report.frontend.progress = digitizer_.progress();
+  report.frontend.log_index = mirror_.catalog().index();
+  report.frontend.read_through = digitizer_.read_through();
   report.overloaded = overloaded();
   report.stalled = digitizer_.stalled();
 }

@@ -3,9 +3,8 @@
 #include "frontend/digitizer.h"
 #include "frontend/dispatcher.h"
 #include "frontend/fragment_buffer.h"
-#include "frontend/id_reporter.h"
-#include "protocol/catalog_mirror.h"
-#include "protocol/verdict_queue.h"
+#include "protocol/mirror/catalog_mirror.h"
+#include "protocol/mirror/verdict_queue.h"
 
 namespace trainline {
 
@@ -34,7 +33,7 @@ class Frontend : public Node {
   void relay(unsigned builder, const Propose& propose);
   void on_readout(TrainKey train);
   void on_command(const Command& command);
-  void forget_closed();
+  void forget_closed(CatalogChange change);
   [[nodiscard]] Duration until_tending() const;
   void fill(Report& report);
   [[nodiscard]] bool overloaded();
@@ -48,8 +47,8 @@ class Frontend : public Node {
   Digitizer digitizer_;
   Dispatcher dispatcher_;
   VerdictQueue verdicts_{host_, mirror_, 0};  // That builders have passed on.
-  IdReporter id_reporter_{host_, config_, mirror_};
   Instant tended_{};
+  bool owes_report_ = false;
   unsigned relayed_ = 0;
   std::uint64_t sent_bytes_ = 0;
 };

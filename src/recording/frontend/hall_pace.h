@@ -16,6 +16,9 @@ class HallPace {
   HallPace(Host& host, const Config& config, Duration burst)
       : host_(host), times_(config), period_(config.detector.beat.period), burst_(burst) {}
 
+  // The detector may be faster than configured.
+  void set_period(Duration period) { period_ = period; }
+
   void note_answer(Duration after_offer) { answer_time_.note(after_offer); }
   void note_claim();
   // A builder has taken a train in. The time is from its claim, and is left out for a copy.

@@ -1,6 +1,6 @@
 #include "frontend/live_samples.h"
 
-#include "processing/packing.h"
+#include "processing/packing/packing.h"
 
 namespace trainline {
 namespace {

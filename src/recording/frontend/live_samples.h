@@ -3,7 +3,7 @@
 #include <deque>
 #include <vector>
 
-#include "processing/packed_stream.h"
+#include "processing/packing/packed_stream.h"
 #include "protocol/node.h"
 #include "sources/source.h"
 

@@ -20,7 +20,7 @@ PackingIntake::PackingIntake(const DetectorConfig& detector, unsigned module,
                              std::function<void()> on_delivery)
     : shape_(detector.shape),
       module_(module),
-      most_queued_(detector.slots()),
+      most_queued_(detector.most_slots()),
       group_(detector),
       on_delivery_(std::move(on_delivery)),
       slots_(shape_.frames + kMostOpenTrains) {
@@ -152,12 +152,10 @@ void PackingIntake::deliver(TrainId train, PackedTrain::Outcome outcome,
                        .run = state.run,
                        .stream = state.packer.finish(),
                        .fault = fault,
-                       .arrived = state.arrived,
+                       .sighting = state.sighting,
                        .mode = state.mode,
                        .pattern = std::move(state.pattern),
                        .previous = std::exchange(previous_, train),
-                       .lost_before = state.lost_before,
-                       .count = state.count,
                        .reference = state.packer.reference()};
   const bool can_wait = state.run && !group_.ends_with(train);
   forget_train(train);

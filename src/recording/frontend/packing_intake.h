@@ -9,7 +9,7 @@
 
 #include "config/config.h"
 #include "frontend/readout_group.h"
-#include "processing/packing.h"
+#include "processing/packing/packing.h"
 #include "sources/source.h"
 
 namespace trainline {
@@ -30,13 +30,11 @@ class PackingIntake final : public Intake {
     std::optional<RunId> run;  // Whose window held the train when it began.
     PackedStream stream;       // Of a failed train, the frames before the first that is missing.
     ReadoutFault fault;        // Of a failure.
-    std::optional<WallTime> arrived;
-    GainMode mode;  // These two are as in Timing.
+    Sighting sighting;
+    GainMode mode;  // These two are as in Sending.
     FramePattern pattern;
     std::optional<TrainId> previous;  // Delivered before it, with no interruption between them.
-    std::optional<std::uint64_t> lost_before;
-    std::optional<FrameCount> count;
-    PackingReference reference;  // That run's.
+    PackingReference reference;       // That run's.
   };
 
   // `on_delivery` is called on the source's thread. Within a run it is called only for the last
@@ -54,11 +52,9 @@ class PackingIntake final : public Intake {
   void expect_frames(TrainId train, unsigned frames) override;
   using Intake::fail_train;
   void fail_train(TrainId train, const ReadoutFault& fault) override;
-  void time_train(TrainId train, WallTime arrived) override { open(train).arrived = arrived; }
-  void count_lost_before(TrainId train, std::uint64_t lost) override {
-    open(train).lost_before = lost;
+  void describe_train(TrainId train, const Sighting& sighting) override {
+    open(train).sighting = sighting;
   }
-  void count_train(TrainId train, const FrameCount& count) override { open(train).count = count; }
   void forget_train(TrainId train) override;
   void note_interruption() override { previous_.reset(); }
   void skip_train(TrainId train) override;
@@ -81,9 +77,7 @@ class PackingIntake final : public Intake {
     std::uint64_t order = 0;           // In which trains were begun.
     std::map<unsigned, Frames> early;  // By first frame. They wait for those before them.
     std::optional<unsigned> previous;  // The slot of the frame that was packed last.
-    std::optional<std::uint64_t> lost_before;
-    std::optional<FrameCount> count;
-    std::optional<WallTime> arrived;
+    Sighting sighting;
     GainMode mode;
     FramePattern pattern;  // Its cells are those of the frames that have been packed.
   };

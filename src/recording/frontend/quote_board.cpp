@@ -3,9 +3,15 @@
 #include <algorithm>
 
 namespace trainline {
+namespace {
 
-QuoteBoard::QuoteBoard(Host& host, const Config& config)
+constexpr std::uint64_t kHarmlessQueue = 64;
+
+}  // namespace
+
+QuoteBoard::QuoteBoard(Host& host, const Config& config, const FragmentIndex& fragments)
     : host_(host),
+      fragments_(fragments),
       times_(config),
       period_(config.detector.beat.period),
       step_(config.detector.beat.step),
@@ -15,6 +21,7 @@ QuoteBoard::QuoteBoard(Host& host, const Config& config)
 
 void QuoteBoard::set_builders(unsigned count) {
   count_ = count;
+  window_ = static_cast<double>(longest_queue() * count);
   if (count > entries_.size()) entries_.resize(count);
 }
 
@@ -37,9 +44,18 @@ void QuoteBoard::note_silence(unsigned builder) {
   entry.offers = 0;
 }
 
-void QuoteBoard::note_offer(unsigned builder) {
+void QuoteBoard::note_offer(unsigned builder, TrainId train) {
+  entries_.at(builder).bunch = first_of_bunch(train);
   ++entries_.at(builder).offers;
   entries_[builder].offered = host_.now();
+}
+
+// Answers are late when the trains under way keep the builder's loop busy, or this one. With a few
+// more, each node would take the other for silent, and the takeovers would add to their work.
+void QuoteBoard::note_answer(unsigned builder, Duration time) {
+  double& cut = entries_.at(builder).cut;
+  cut = std::clamp(cut + (time > times_.takeover / 3 ? 0.5 : -0.25), 0.0,
+                   static_cast<double>(longest_queue() - shortest_queue()));
 }
 
 void QuoteBoard::withdraw_offer(unsigned builder) {
@@ -71,6 +87,37 @@ Duration QuoteBoard::hoped_train_time(Duration keep) const {
   return hoped;
 }
 
+// A small train that queues in a builder costs claims at every front-end, and unanswered offers
+// make the builder seem silent. So a new bunch waits here until a builder will soon need it.
+bool QuoteBoard::has_enough_queued(unsigned builder, TrainId train, Duration wait) const {
+  const Entry& entry = entries_[builder];
+  if (bunch_ == 1 || (entry.bunch == first_of_bunch(train) && entry.cut == 0)) return false;
+  const float backlog = silence(builder) < times_.lease ? entry.quote.backlog : 0;
+  const std::size_t queued =
+      static_cast<std::size_t>(backlog) + fragments_.unanswered_offers(builder);
+  return wait > times_.takeover ||
+         queued + static_cast<std::size_t>(entry.cut) >= longest_queue() ||
+         static_cast<double>(fragments_.under_way()) >= window_;
+}
+
+std::size_t QuoteBoard::longest_queue() const { return std::max(2 * bunch_, kHarmlessQueue); }
+std::size_t QuoteBoard::shortest_queue() const { return std::max(bunch_ / 2, kHarmlessQueue); }
+
+// If the fragments under way kept the loop busy for a takeover delay, builders would take this
+// front-end for silent.
+void QuoteBoard::note_round(Duration time, Duration late) {
+  const auto under_way = static_cast<double>(fragments_.under_way());
+  const auto bunch = static_cast<double>(bunch_);
+  const bool is_slow = late > times_.takeover / 3;
+  if (is_slow && bunch_ > 1) slow_at_ = host_.now();
+  if (is_slow && under_way > 0) {
+    window_ = std::max(std::min(window_, under_way + bunch) / 2, bunch / 2);
+  } else {
+    window_ = std::min(window_ * (1 + to_seconds(time) / to_seconds(times_.takeover)),
+                       static_cast<double>(longest_queue() * count_));
+  }
+}
+
 std::optional<QuoteBoard::Choice> QuoteBoard::choose(TrainId train, const Fragment& fragment,
                                                      Purpose purpose, Duration keep,
                                                      bool wary) const {
@@ -80,10 +127,16 @@ std::optional<QuoteBoard::Choice> QuoteBoard::choose(TrainId train, const Fragme
     bool trusted = false;
   };
   const Instant now = host_.now();
-  const Duration hoped = wary ? keep : hoped_train_time(keep);
+  std::optional<Duration> hoped;
   const bool is_copy = purpose == Purpose::copy;
   const Quote::Room needed = is_copy ? Quote::Room::for_a_copy_too : Quote::Room::for_a_train;
   const Route order = route(train);
+
+  // A train that is taken over has had its turn. But one that two builders hold is in no hurry.
+  const bool may_wait = fragment.claimants.empty() || fragment.holders() > 1;
+  const auto must_wait = [&](unsigned builder, Duration wait) {
+    return may_wait && has_enough_queued(builder, train, wait);
+  };
 
   std::vector<Bid> bids;
   std::optional<Choice> last_resort;
@@ -95,7 +148,8 @@ std::optional<QuoteBoard::Choice> QuoteBoard::choose(TrainId train, const Fragme
     const Entry& entry = entries_[builder];
     const bool is_fresh = now - entry.quoted < ScheduleTimes::kMemory;
     const Quote quote = is_fresh ? entry.quote : Quote{};
-    const Duration train_time = quote.train_time.value_or(hoped);
+    if (!quote.train_time && !hoped) hoped = wary ? keep : hoped_train_time(keep);
+    const Duration train_time = quote.train_time ? *quote.train_time : *hoped;
     // By now an offer is in the quote, or lost. An idle builder sends no new quote that says so.
     const unsigned offers = now - entry.offered < times_.lease ? entry.offers : 0;
     const auto time_for = [&](float trains) {
@@ -103,7 +157,7 @@ std::optional<QuoteBoard::Choice> QuoteBoard::choose(TrainId train, const Fragme
       return std::max(quoted - (now - entry.quoted), 0ns) + train_time * offers;
     };
     if (now < entry.shunned_until) {
-      if (!last_resort) last_resort = Choice{builder, train_time};
+      if (!last_resort && !must_wait(builder, 0ns)) last_resort = Choice{builder, train_time};
       continue;
     }
     if (now < entry.resting_until || quote.room < needed) continue;
@@ -111,10 +165,13 @@ std::optional<QuoteBoard::Choice> QuoteBoard::choose(TrainId train, const Fragme
     const Duration wait = time_for(quote.backlog);
     const Duration finish = wait + train_time;
     if (wait > times_.renewal && (is_copy || finish > keep)) continue;
+    if (must_wait(builder, wait)) continue;
     // What a blocked builder has yet to store is not moving, and says nothing of its links.
     const Duration cost =
         quote.blocked ? finish + times_.lease : time_for(quote.unstored) + train_time;
     bids.push_back({{builder, finish}, cost, rank == 0 || quote.train_time});
+    // No other can be clearly quicker than such an owner.
+    if (rank == 0 && purpose == Purpose::build && cost <= times_.takeover) break;
   }
   if (bids.empty()) return any_answers || is_copy ? std::nullopt : last_resort;
 

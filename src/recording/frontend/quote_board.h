@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "frontend/fragment.h"
+#include "frontend/fragment_index.h"
 #include "frontend/routing.h"
 #include "protocol/node.h"
 #include "protocol/schedule_times.h"
@@ -27,7 +27,7 @@ class QuoteBoard {
     Duration soonest{};  // The same for the quickest builder, which is at most a little sooner.
   };
 
-  QuoteBoard(Host& host, const Config& config);
+  QuoteBoard(Host& host, const Config& config, const FragmentIndex& fragments);
 
   // Front-ends may disagree on this for a while, which costs only second attempts.
   void set_builders(unsigned count);
@@ -38,9 +38,16 @@ class QuoteBoard {
   void note_silence(unsigned builder);
   // It has said something, if only about a train that is long closed.
   void note_word(unsigned builder) { entries_.at(builder).shunned_until = {}; }
-  void note_offer(unsigned builder);
+  void note_offer(unsigned builder, TrainId train);
+  // It has claimed a train so long after the offer.
+  void note_answer(unsigned builder, Duration time);
   void withdraw_offer(unsigned builder);
   void note_link(unsigned builder);
+  // This front-end's own loop took so long to come round, and was `late` by a part of that.
+  void note_round(Duration time, Duration late);
+
+  // Small trains have lately kept the loop from coming round, so builders' words may be unread.
+  [[nodiscard]] bool is_loop_slow() const { return host_.now() - slow_at_ < times_.lease; }
 
   // Small trains that come quickly are routed and offered in bunches, so that their messages share
   // packets and wake-ups.
@@ -48,6 +55,9 @@ class QuoteBoard {
     return {TrainId{raw(train) / step_ / bunch_}, count_};
   }
   [[nodiscard]] Duration bunch_time() const { return period_ * static_cast<Duration::rep>(bunch_); }
+  [[nodiscard]] TrainId first_of_bunch(TrainId train) const {
+    return train - raw(train) % (step_ * bunch_);
+  }
   // The time from this train's trigger to that of the last in its bunch.
   [[nodiscard]] Duration until_bunch_ends(TrainId train) const {
     return period_ * static_cast<Duration::rep>(bunch_ - 1 - raw(train) / step_ % bunch_);
@@ -71,16 +81,24 @@ class QuoteBoard {
     Instant resting_until{};  // It has just declined.
     Instant shunned_until{};  // It is silent, and gets an offer only if there is nobody else.
     unsigned offers = 0;      // Since its quote.
+    TrainId bunch{};          // Of the last offer.
+    double cut = 0;           // By so many trains its queue is kept shorter, for answering late.
   };
 
   [[nodiscard]] Duration hoped_train_time(Duration keep) const;
+  [[nodiscard]] std::size_t longest_queue() const;
+  [[nodiscard]] std::size_t shortest_queue() const;
+  [[nodiscard]] bool has_enough_queued(unsigned builder, TrainId train, Duration wait) const;
 
   Host& host_;
+  const FragmentIndex& fragments_;
   ScheduleTimes times_;
   Duration period_;
   std::uint64_t step_;
   std::uint64_t bunch_;
   unsigned count_ = 0;
+  Instant slow_at_{};
+  double window_ = 0;           // How many fragments may be under way before a bunch must wait.
   std::vector<Entry> entries_;  // Never shrinks, as fragments may name a builder that has left.
 };
 

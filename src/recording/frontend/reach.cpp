@@ -51,19 +51,44 @@ void Reach::note_claims(unsigned builder, const Claims& claims) {
 }
 
 void Reach::note_answer() {
+  note_rest();
+  unlinked_since_ = Instant::max();
+}
+
+void Reach::note_rest() {
   if (is_cut_off()) cut_off_until_ = host_.now();
   questions_.clear();
+  was_cut_off_ = false;
+}
+
+void Reach::note_absence() {
+  const bool was_cut_off = was_cut_off_ || is_cut_off();
+  note_rest();
+  was_cut_off_ = was_cut_off;
 }
 
 void Reach::watch_links() {
   const auto builders = std::views::iota(0U, config_.hall.builders);
   const auto is_linked = [&](unsigned builder) { return host_.linked(builder_node(builder)); };
-  if (std::ranges::none_of(builders, is_linked)) await(0);
+  if (std::ranges::none_of(builders, is_linked)) {
+    unlinked_since_ = std::min(unlinked_since_, host_.now());
+    await(0);
+  } else if (unlinked_since_ != Instant::max()) {
+    if (is_cut_off()) cut_off_until_ = host_.now();
+    unlinked_since_ = Instant::max();
+  }
 }
 
 // One that came just before a builder answered was not held up.
 bool Reach::has_held_up(Instant since) const {
   return is_cut_off() || cut_off_until_ - since > times_.renewal;
+}
+
+bool Reach::may_be_cut_off(bool was_full) const {
+  if (was_cut_off_ || ((was_full || is_short()) && is_in_doubt())) return true;
+  const Duration silence = host_.now() - heard_;
+  const bool claims_lapse = silence > kMargin * times_.takeover && silence < kMargin * times_.lease;
+  return claims_lapse && is_ignored_since(host_.now() - times_.takeover);
 }
 
 bool Reach::can_blame_silence(unsigned builder) const {
@@ -86,11 +111,16 @@ bool Reach::ignores(unsigned builder) const {
   return asked != questions_.end() && asked->second.ignored_since <= host_.now() - times_.renewal;
 }
 
+bool Reach::is_ignored_since(Instant time) const {
+  return std::ranges::any_of(questions_ | std::views::values,
+                             [&](const Question& it) { return it.ignored_since <= time; });
+}
+
 // One builder that does not answer may be dead, but a short buffer leaves no time to try another.
 bool Reach::is_cut_off() const {
   const Instant long_ago = host_.now() - std::min(times_.lease, stay_ / kMargin);
-  const auto is_old = [&](const Question& it) { return it.ignored_since <= long_ago; };
-  if (std::ranges::none_of(questions_ | std::views::values, is_old)) return false;
+  if (unlinked_since_ <= host_.now() - times_.lease) return true;  // That takes no question.
+  if (!is_ignored_since(long_ago)) return false;
   const unsigned builders = config_.hall.builders;
   const auto failed = std::ranges::count_if(std::views::iota(0U, builders), [&](unsigned builder) {
     return ignores(builder) || !host_.linked(builder_node(builder));

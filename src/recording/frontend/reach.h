@@ -20,15 +20,21 @@ class Reach {
   // Call regularly for each builder that has a claim, which it has promised to renew.
   void expect_claims(unsigned builder);
   void note_abandon(unsigned builder);
-  // A builder has shown that it hears this front-end, or the questions so far no longer count.
+  // A builder has shown that it hears this front-end.
   void note_answer();
-  // Call regularly while there is something to offer.
+  // There is nothing left to offer.
+  void note_rest();
+  // The front-end has not been listening, so the questions so far no longer count.
+  void note_absence();
+  // Call regularly.
   void watch_links();
 
   // Whether it has been cut off while a fragment waited that was read out at `since`.
   [[nodiscard]] bool has_held_up(Instant since) const;
-  // An answer is overdue, and the buffer is so short that it may overflow before more is known.
-  [[nodiscard]] bool may_be_cut_off() const { return is_short() && is_in_doubt(); }
+  // It was cut off before an absence, and has had no answer since. Or an answer is overdue, and
+  // the buffer may overflow before more is known: it is short, or `was_full` beforehand. Or
+  // all builders have been silent for so long that their claims begin to lapse.
+  [[nodiscard]] bool may_be_cut_off(bool was_full = false) const;
   // Whether a builder's silence is its own: other builders are heard, and none ignores offers.
   [[nodiscard]] bool can_blame_silence(unsigned builder) const;
   // Likewise for a broken link. One that breaks after a long silence has only timed out.
@@ -46,6 +52,7 @@ class Reach {
   [[nodiscard]] bool is_in_doubt(std::optional<unsigned> apart_from = {}) const;
   [[nodiscard]] bool hears_any() const;
   [[nodiscard]] bool ignores(unsigned builder) const;
+  [[nodiscard]] bool is_ignored_since(Instant time) const;
   [[nodiscard]] bool is_cut_off() const;
 
   Host& host_;
@@ -53,6 +60,8 @@ class Reach {
   ScheduleTimes times_;
   Duration stay_;  // Of a fragment in the buffer, at the least.
   std::map<unsigned, Question> questions_;
+  Instant unlinked_since_ = Instant::max();  // From all builders.
+  bool was_cut_off_ = false;
   Instant cut_off_until_{};
   Instant heard_{};
   Instant hearing_since_{};  // Without a gap.

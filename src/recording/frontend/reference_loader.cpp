@@ -1,7 +1,5 @@
 #include "frontend/reference_loader.h"
 
-#include "catalog/dark_runs.h"
-
 namespace trainline {
 namespace {
 
@@ -63,7 +61,7 @@ std::map<RunId, Digest> ReferenceLoader::wanted() const {
   const auto want = [&](RunId id) {
     if (const Run* dark = with_constants(id)) digests[id] = dark->constants[module_].digest;
   };
-  if (const Run* dark = dark_in_use(catalog_, shape_)) want(dark->id);
+  want(choice_.get());
   for (const RunId id : catalog_.open_runs()) {
     const RunSettings& settings = catalog_.find(id)->settings;
     if (settings.needs_constants()) want(settings.dark_run);

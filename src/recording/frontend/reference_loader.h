@@ -3,8 +3,9 @@
 #include <map>
 
 #include "catalog/catalog.h"
-#include "processing/packing.h"
-#include "protocol/range_reader.h"
+#include "processing/packing/packing.h"
+#include "protocol/mirror/dark_in_use.h"
+#include "protocol/survey/range_reader.h"
 
 namespace trainline {
 
@@ -24,6 +25,7 @@ class ReferenceLoader {
   [[nodiscard]] PackingReference for_run(const Run& run) const;
   // The newest dark run whose offsets are here, or 0.
   [[nodiscard]] RunId newest_loaded() const;
+  void on_command(const Command& command) { choice_.on_command(command); }
 
  private:
   [[nodiscard]] std::map<RunId, Digest> wanted() const;
@@ -33,6 +35,7 @@ class ReferenceLoader {
   Host& host_;
   const Catalog& catalog_;
   Shape shape_;
+  DarkInUse choice_{catalog_, shape_};
   unsigned module_;
   PieceReceiver receiver_;
   RangeReader reader_;

@@ -2,8 +2,10 @@ set_property(DIRECTORY PROPERTY LABELS untimed) # See scripts/common.sh.
 trainline_component(processing trainline_base)
 # Fusing would make photon counts depend on the CPU. Trapping keeps GCC from vectorising.
 set_source_files_properties(
-  ceiling.cpp chip_sums.cpp common_mode.cpp corrector.cpp stage_correction.cpp
-  stage_darks.cpp stage_pass.cpp stage_renewal.cpp
+  calibration/ceiling.cpp calibration/chip_sums.cpp calibration/common_mode.cpp
+  calibration/corrector.cpp calibration/stage_correction.cpp calibration/stage_darks.cpp
+  calibration/stage_pass.cpp calibration/stage_renewal.cpp spots/spot_finder.cpp
+  spots/spot_search.cpp
   PROPERTIES COMPILE_OPTIONS "-O3;-ffp-contract=off;-fno-trapping-math")
 
 if(TARGET test_processing)

@@ -6,13 +6,13 @@
 #include <utility>
 
 #include "base/crc.h"
-#include "processing/constants.h"
+#include "processing/calibration/constants.h"
 
 namespace trainline {
 namespace {
 
-// The index is one Entry a chunk, then a Footer, all little-endian. In a run with pulses of its
-// own, each Entry is followed by its Pulse, and the Footer has another magic number.
+// The index is one Entry a chunk, then a Footer, all little-endian. Each Entry is followed by its
+// Pulse in a run with pulses of its own, and then by its ExposureTime if the detector states any.
 struct Entry {
   std::uint32_t size;
   std::uint16_t position;
@@ -25,15 +25,32 @@ struct Footer {
   std::uint32_t magic;
   std::uint32_t crc;  // Of the index up to this field.
 };
-constexpr std::uint32_t kMagic = 0x31504C54;            // "TLP1"
-constexpr std::uint32_t kMagicWithPulses = 0x32504C54;  // "TLP2"
 
-std::size_t entry_bytes(bool has_pulses) {
-  return sizeof(Entry) + (has_pulses ? sizeof(Pulse) : 0);
-}
+// What follows each Entry. The magic number is "TLP1", plus 1 with pulses, 2 with exposures, and 4
+// if the piece has an annex.
+struct Extras {
+  bool pulses = false;
+  bool exposures = false;
+  bool annex = false;
 
-std::size_t index_bytes(std::size_t chunks, bool has_pulses) {
-  return chunks * entry_bytes(has_pulses) + sizeof(Footer);
+  static std::optional<Extras> from_magic(std::uint32_t magic) {
+    const std::uint32_t bits = (magic >> 24U) - '1';
+    const Extras extras{(bits & 1U) != 0, (bits & 2U) != 0, (bits & 4U) != 0};
+    return extras.magic() == magic ? std::optional(extras) : std::nullopt;
+  }
+  [[nodiscard]] std::uint32_t magic() const {
+    return 0x31504C54 + (((pulses ? 1U : 0U) + (exposures ? 2U : 0U) + (annex ? 4U : 0U)) << 24U);
+  }
+  [[nodiscard]] std::size_t exposure_at() const {
+    return sizeof(Entry) + (pulses ? sizeof(Pulse) : 0);
+  }
+  [[nodiscard]] std::size_t entry_bytes() const {
+    return exposure_at() + (exposures ? sizeof(ExposureTime) : 0);
+  }
+};
+
+std::size_t index_bytes(std::size_t chunks, Extras extras = {true, true}) {
+  return chunks * extras.entry_bytes() + sizeof(Footer);
 }
 
 std::uint32_t crc_of_index(std::span<const std::byte> index) {
@@ -52,9 +69,26 @@ void store(std::byte* to, const T& value) {
   std::memcpy(to, &value, sizeof value);
 }
 
+void write_index(const PieceIndex& index, Extras extras, std::span<std::byte> stored) {
+  std::byte* next = stored.data();
+  for (const Chunk& chunk : index.chunks) {
+    store(next, Entry{chunk.size, static_cast<std::uint16_t>(chunk.position),
+                      static_cast<std::uint8_t>(chunk.mode.code() * 2 + (chunk.named_cell ? 1 : 0)),
+                      chunk.named_cell.value_or(0)});
+    if (chunk.pulse) store(next + sizeof(Entry), *chunk.pulse);
+    if (extras.exposures) store(next + extras.exposure_at(), chunk.mode.exposure);
+    next += extras.entry_bytes();
+  }
+  Footer footer{index.constants_crc, static_cast<std::uint32_t>(index.chunks.size()),
+                extras.magic(), 0};
+  store(next, footer);
+  footer.crc = crc_of_index(stored);
+  store(next, footer);
+}
+
 }  // namespace
 
-std::size_t max_index_bytes(const Shape& shape) { return index_bytes(shape.frames, true); }
+std::size_t max_index_bytes(const Shape& shape) { return index_bytes(shape.frames); }
 
 std::size_t max_piece_bytes(const Shape& shape) {
   return shape.frames * max_chunk_bytes(shape.frame_words()) + max_index_bytes(shape);
@@ -64,9 +98,10 @@ std::optional<PieceIndex> read_piece_index(std::span<const std::byte> tail,
                                            std::size_t piece_bytes) {
   if (tail.size() < sizeof(Footer) || tail.size() > piece_bytes) return std::nullopt;
   const auto footer = load<Footer>(tail.last(sizeof(Footer)).data());
-  const bool has_pulses = footer.magic == kMagicWithPulses;
-  const std::size_t size = index_bytes(footer.chunks, has_pulses);
-  if ((footer.magic != kMagic && !has_pulses) || size > tail.size()) return std::nullopt;
+  const std::optional<Extras> extras = Extras::from_magic(footer.magic);
+  if (!extras) return std::nullopt;
+  const std::size_t size = index_bytes(footer.chunks, *extras);
+  if (size > tail.size()) return std::nullopt;
   const auto stored = tail.last(size);
   if (crc_of_index(stored) != footer.crc) return std::nullopt;
 
@@ -74,16 +109,20 @@ std::optional<PieceIndex> read_piece_index(std::span<const std::byte> tail,
   index.chunks.reserve(footer.chunks);
   std::size_t offset = 0;
   for (std::size_t i = 0; i < footer.chunks; ++i) {
-    const std::byte* place = stored.data() + i * entry_bytes(has_pulses);
+    const std::byte* place = stored.data() + i * extras->entry_bytes();
     const auto entry = load<Entry>(place);
     if (i > 0 && entry.position <= index.chunks.back().position) return std::nullopt;
     index.chunks.push_back({static_cast<std::uint32_t>(offset), entry.size, entry.position});
     if ((entry.flags & 1U) != 0) index.chunks.back().named_cell = entry.cell;
-    index.chunks.back().mode = GainMode::from_code(entry.flags >> 1U);
-    if (has_pulses) index.chunks.back().pulse = load<Pulse>(place + sizeof(Entry));
+    index.chunks.back().mode = GainMode::from_code(
+        entry.flags >> 1U,
+        extras->exposures ? load<ExposureTime>(place + extras->exposure_at()) : 0);
+    if (extras->pulses) index.chunks.back().pulse = load<Pulse>(place + sizeof(Entry));
     offset += entry.size;
   }
-  if (offset + stored.size() != piece_bytes) return std::nullopt;
+  const std::size_t rest = piece_bytes - stored.size();
+  if (extras->annex ? offset >= rest : offset != rest) return std::nullopt;
+  index.annex_bytes = rest - offset;
   return index;
 }
 
@@ -96,6 +135,22 @@ std::optional<std::size_t> unpadded_bytes(std::span<const std::byte> padded) {
     if (read_piece_index(padded.first(size), size)) return size;
   }
   return std::nullopt;
+}
+
+Bytes piece_of_arrays(std::span<const std::span<const std::byte>> arrays) {
+  PieceIndex index;
+  std::uint32_t end = 0;
+  for (const std::span<const std::byte> array : arrays) {
+    index.chunks.push_back({end, static_cast<std::uint32_t>(array.size()),
+                            static_cast<std::uint32_t>(index.chunks.size())});
+    end += array.size();
+  }
+  Bytes piece = Bytes::allocate(end + index_bytes(arrays.size(), {}));
+  for (const Chunk& chunk : index.chunks) {
+    std::ranges::copy(arrays[chunk.position], piece.data() + chunk.offset);
+  }
+  write_index(index, {}, piece.span().subspan(end));
+  return piece;
 }
 
 std::size_t PieceWriter::buffer_bytes(const Shape& shape) {
@@ -136,27 +191,18 @@ void PieceWriter::encode(std::span<const std::byte> frame, const Bytes& constant
 void PieceWriter::finish() {
   check(!std::exchange(finished_, true), "a piece is finished once");
   encoder_.reset();  // The next piece can use its codes' memory while that is in cache.
-  const bool has_pulses = !pulses_.empty();
-  const auto stored = buffer_.span().subspan(size_, index_bytes(frames(), has_pulses));
-  std::byte* next = stored.data();
-  for (const Chunk& chunk : index_.chunks) {
-    store(next, Entry{chunk.size, static_cast<std::uint16_t>(chunk.position),
-                      static_cast<std::uint8_t>(chunk.mode.code() * 2 + (chunk.named_cell ? 1 : 0)),
-                      chunk.named_cell.value_or(0)});
-    if (chunk.pulse) store(next + sizeof(Entry), *chunk.pulse);
-    next += entry_bytes(has_pulses);
-  }
-  Footer footer{index_.constants_crc, frames(), has_pulses ? kMagicWithPulses : kMagic, 0};
-  store(next, footer);
-  footer.crc = crc_of_index(stored);
-  store(next, footer);
+  const auto has_exposure = [](const Chunk& it) { return it.mode.exposure != 0; };
+  const Extras extras{!pulses_.empty(), std::ranges::any_of(index_.chunks, has_exposure),
+                      index_.annex_bytes != 0};
+  const auto stored = buffer_.span().subspan(size_, index_bytes(frames(), extras));
+  write_index(index_, extras, stored);
   append(stored.size());
 }
 
-void PieceWriter::keep_only(std::span<const std::uint32_t> positions) {
+void PieceWriter::keep_only(std::span<const std::uint32_t> positions, std::string_view annex) {
   check(std::exchange(finished_, false), "frames are chosen from a finished piece");
   const std::vector<Chunk> all = std::exchange(index_.chunks, {});
-  std::size_t needed = index_bytes(positions.size(), !pulses_.empty());
+  std::size_t needed = index_bytes(positions.size()) + annex.size();
   for (const std::uint32_t position : positions) needed += all.at(position).size;
   const Bytes whole = std::exchange(buffer_, Bytes::allocate(needed));
   size_ = crc_ = 0;
@@ -166,6 +212,8 @@ void PieceWriter::keep_only(std::span<const std::uint32_t> positions) {
     index_.chunks.emplace_back(chunk).offset = size_;
     append(chunk.size);
   }
+  std::ranges::copy(std::as_bytes(std::span(annex)), buffer_.data() + size_);
+  append(index_.annex_bytes = annex.size());
   finish();
 }
 

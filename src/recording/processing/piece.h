@@ -10,12 +10,13 @@
 #include "base/gain_mode.h"
 #include "base/pulses.h"
 #include "base/shape.h"
-#include "processing/chunk.h"
+#include "processing/codec/chunk.h"
 
 namespace trainline {
 
 // A piece is one module's frames of one train: HDF5 chunks (shuffle, then deflate), one a frame and
 // back to back, followed by an index of them. The index is part of the piece, so parity covers it.
+// An annex may lie between the two (spots/frame_notes.h).
 
 struct Chunk {
   std::uint32_t offset = 0;  // In the piece.
@@ -37,6 +38,11 @@ struct Chunk {
 struct PieceIndex {
   std::uint32_t constants_crc = 0;  // Of the constants that were applied; 0 for raw data.
   std::vector<Chunk> chunks;
+  std::uint32_t annex_bytes = 0;
+
+  [[nodiscard]] Bytes annex_in(const Bytes& piece) const {
+    return piece.slice(chunks.empty() ? 0 : chunks.back().offset + chunks.back().size, annex_bytes);
+  }
 };
 
 // No piece of this shape is larger, whatever its pixels.
@@ -50,6 +56,9 @@ std::optional<PieceIndex> read_piece_index(std::span<const std::byte> tail,
 
 // The length of a piece that has been padded with zeros. Nothing if it does not end in an index.
 std::optional<std::size_t> unpadded_bytes(std::span<const std::byte> padded);
+
+// A source's piece, whose chunks are one train's arrays, as they are and in the source's order.
+Bytes piece_of_arrays(std::span<const std::span<const std::byte>> arrays);
 
 // Calibrates, compresses and checksums frames as they arrive.
 class PieceWriter {
@@ -75,7 +84,7 @@ class PieceWriter {
   // Appends the index.
   void finish();
   // Makes a finished piece anew, of only the frames at these rising positions.
-  void keep_only(std::span<const std::uint32_t> positions);
+  void keep_only(std::span<const std::uint32_t> positions, std::string_view annex = {});
 
   // The piece so far. Bytes that have been returned never change or move.
   [[nodiscard]] Bytes bytes() const { return buffer_.slice(0, size_); }

@@ -1,6 +1,6 @@
 #include "protocol/messages.h"
 
-#include "base/archive.h"
+#include "base/fields.h"
 
 namespace trainline {
 
@@ -8,13 +8,13 @@ std::string encode_message(const Message& message) {
   constexpr std::size_t kUsualBytes = 120;  // Growing to this would take three allocations.
   std::string encoded;
   encoded.reserve(kUsualBytes);
-  Encoder out(encoded);
+  FieldEncoder out(encoded);
   out(message);
   return encoded;
 }
 
 std::optional<Message> decode_message(std::string_view bytes) {
-  return from_archive<Message>(bytes);
+  return from_fields<Message>(bytes);
 }
 
 }  // namespace trainline

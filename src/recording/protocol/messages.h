@@ -6,32 +6,34 @@
 #include <string_view>
 #include <variant>
 
-#include "protocol/client_messages.h"
-#include "protocol/control_messages.h"
-#include "protocol/export_messages.h"
-#include "protocol/keeping_messages.h"
-#include "protocol/live_messages.h"
-#include "protocol/storage_messages.h"
-#include "protocol/stream_messages.h"
-#include "protocol/train_messages.h"
-#include "protocol/transfer_messages.h"
+#include "protocol/messages/client_messages.h"
+#include "protocol/messages/control_messages.h"
+#include "protocol/messages/export_messages.h"
+#include "protocol/messages/keeping_messages.h"
+#include "protocol/messages/live_messages.h"
+#include "protocol/messages/storage_messages.h"
+#include "protocol/messages/stream_messages.h"
+#include "protocol/messages/train_messages.h"
+#include "protocol/messages/transfer_messages.h"
 
 namespace trainline {
 
 // All that nodes say to each other. A message marked "+ payload" is followed by bulk bytes.
 // Messages on one link arrive in order; when a link breaks, any of them may be lost.
 
-inline constexpr std::uint32_t kProtocolVersion = 9;
+inline constexpr std::uint32_t kProtocolVersion = 10;
 
-using Message = std::variant<
-    Offer, FragmentData, Lack, Later, Outbid, Closed, Decline, Claims, Pull, Abandon, Assign, Ping,
-    TraceRequest, TraceReply, PieceOffer, PiecePull, PieceData, PieceAck, PieceCancel, PieceRequest,
-    HoldingsRequest, HoldingsReply, Subscribe, Unsubscribe, CatalogEntry, CatalogSnapshot, Propose,
-    Report, ControlBeat, StartRequest, StopRequest, ConstantsRequest, Reply, StatusRequest,
-    StatusReply, Watch, FramesRequest, LiveTrain, FramesReply, Peek, PeekData, RebuildRequest,
-    ReloadRequest, Drain, StorageFull, KeepRequest, KeepPromise, SalvageRequest, WitnessCopyRequest,
-    WitnessCopy, RecoverRequest, CatalogQuery, CatalogOffer, CatalogRequest, ExportPoll, ExportJobs,
-    ExportQuery, StreamWish, StreamDeal, TuningRequest, CopyRequest, IdReport, IdRuling>;
+using Message =
+    std::variant<Offer, FragmentData, Lack, Later, Outbid, Closed, Decline, Claims, Pull, Abandon,
+                 Assign, Ping, TraceRequest, TraceReply, PieceOffer, PiecePull, PieceData, PieceAck,
+                 PieceCancel, PieceRequest, HoldingsRequest, HoldingsReply, Subscribe, Unsubscribe,
+                 CatalogEntry, CatalogSnapshot, Propose, Report, ControlBeat, StartRequest,
+                 StopRequest, ConstantsRequest, Reply, StatusRequest, StatusReply, Watch,
+                 FramesRequest, LiveTrain, FramesReply, Peek, PeekData, RebuildRequest,
+                 ReloadRequest, RosterNews, Drain, StorageFull, KeepRequest, KeepPromise,
+                 SalvageRequest, PromiseRequest, WitnessCopyRequest, WitnessCopy, RecoverRequest,
+                 CatalogQuery, CatalogOffer, CatalogRequest, ExportPoll, ExportJobs, ExportQuery,
+                 StreamWish, StreamDeal, TuningRequest, CopyRequest, StepFinding>;
 
 std::string encode_message(const Message& message);
 std::optional<Message> decode_message(std::string_view bytes);

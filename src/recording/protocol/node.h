@@ -32,6 +32,8 @@ class Host {
   [[nodiscard]] virtual NodeId self() const = 0;
   // Stands still while this process does (awake_clock.h), so its own pause times nobody out.
   virtual Instant now() = 0;
+  // Goes on through such a pause, and is never set.
+  virtual Instant steady() { return now(); }
   virtual WallTime wall() = 0;
   virtual std::uint64_t random() = 0;
   // Brings the next tick forward, if it is further off.

@@ -16,7 +16,9 @@ struct ScheduleTimes {
         bunch(std::max<std::uint64_t>(
             1, std::min<std::uint64_t>(
                    std::min(renewal, config.detector.buffer / 4) / config.detector.beat.period,
-                   kMostBunchBytes / config.detector.shape.train_bytes()))) {}
+                   kMostBunchBytes / config.detector.shape.train_bytes()))),
+        sweep(std::max<std::uint64_t>(bunch, 64)),
+        front(8 * sweep) {}
 
   // A measured speed is forgotten after this long without use, so that it gets measured again.
   static constexpr Duration kMemory = 10s;
@@ -28,6 +30,11 @@ struct ScheduleTimes {
   Duration renewal;   // Between a builder's Claims.
   Duration lease;     // After this much silence, a node is no longer waited for at all.
   std::uint64_t bunch;  // So many consecutive trains go to one builder together.
+  // When something concerns all of a node's trains, it visits the newest `front` at once, and of
+  // the others `sweep` in each tick. After a long stall, one walk would keep it silent for too
+  // long.
+  std::uint64_t sweep;
+  std::uint64_t front;
 };
 
 }  // namespace trainline

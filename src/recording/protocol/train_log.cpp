@@ -17,7 +17,8 @@ void TrainLog::note_incident(TrainKey train, std::string text) {
     second_began_ = host_.now();
     lines_ = 0;
   }
-  if (++lines_ <= kMostLinesPerSecond) {
+  // A client's output is its user's.
+  if (++lines_ <= kMostLinesPerSecond && host_.self().role != Role::client) {
     spdlog::info("run {} train {}: {}", raw(train.run), raw(train.train), text);
   }
   add(incidents_, train, std::move(text));

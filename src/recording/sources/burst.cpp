@@ -1,6 +1,7 @@
 #include "sources/burst.h"
 
 #include <fmt/core.h>
+#include <utility>
 
 namespace trainline {
 namespace {
@@ -67,6 +68,16 @@ bool Burst::is_over(const jungfrau::Header& header, Instant now, Duration period
 
 Duration Burst::duration() const {
   return stamps.last != 0 ? jungfrau::time_of(stamps.size() - 1) : heard - began;
+}
+
+bool is_stop(const DetectorConfig& detector, std::uint64_t frames_apart, std::uint64_t earlier,
+             std::uint64_t later) {
+  constexpr Duration kShortestStop = 250ms;
+  const Duration period = detector.beat.period;
+  const Duration rest = jungfrau::time_of(later - earlier) - std::max(2 * period, kShortestStop);
+  return later < earlier ||
+         (rest > 0ns &&
+          std::cmp_greater_equal(rest / period, frames_apart / detector.shape.frames));
 }
 
 unsigned first_packet_of_middle_rows(const Shape& shape) {

@@ -57,6 +57,12 @@ struct Burst {
   [[nodiscard]] Duration duration() const;
 };
 
+// Whether the detector stood still between two frames, by their timestamps. If its modules stop at
+// different frames, PSI's software sets all counters to a number beyond them, so those that lie
+// between were never sent.
+bool is_stop(const DetectorConfig& detector, std::uint64_t frames_apart, std::uint64_t earlier,
+             std::uint64_t later);
+
 // A JUNGFRAU that reads out fewer rows sends the middle ones, under their usual packet numbers.
 // This is the first of those. 0 if the shape is not part of a module.
 unsigned first_packet_of_middle_rows(const Shape& shape);

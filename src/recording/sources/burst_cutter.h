@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstddef>
+#include <cstdint>
 #include <deque>
 #include <functional>
 #include <map>
@@ -11,10 +13,13 @@
 
 namespace trainline {
 
-// For a module with no timing feed: holds its packets until it is known which frames are of one
-// trigger, and numbers the trains by those. The counter runs on between acquisitions, so a burst
-// may begin at any frame. It shows as a rest between two frames, on the module's own clock if its
-// packets have timestamps. Frames that come evenly have no rests, and are counted from frame 1.
+// For a module with no timing feed: holds its packets until their headers show which frames make a
+// train, and numbers the train by its first frame.
+//
+// Frames that follow each other, by the module's own clock, more closely than they would if they
+// filled the period are one burst. That is a train, wherever the counter stands. All other frames
+// are counted off from frame 1, and so is every frame with `trust_frame_counter`.
+// Arrival times only say how long a missing packet is waited for.
 class BurstCutter {
  public:
   struct Packet {
@@ -30,8 +35,6 @@ class BurstCutter {
 
   BurstCutter(const DetectorConfig& detector, Sink sink);
 
-  // The train that begins with this frame. The one that begins with frame 1 is train 1.
-  [[nodiscard]] std::optional<TrainId> train_from(std::int64_t frame) const;
   // The train of a frame, if bursts go on as they have.
   [[nodiscard]] std::optional<TrainId> guess_train(std::uint64_t frame) const;
 
@@ -39,6 +42,7 @@ class BurstCutter {
   // Every packet that came before `now` has been added.
   void advance(Instant now);
   void forget_packets() { held_.clear(); }
+
   // When the oldest packet came that it holds.
   [[nodiscard]] Instant held_since() const { return held_.empty() ? Instant::max() : held_since_; }
 
@@ -55,39 +59,30 @@ class BurstCutter {
   struct Past {
     std::int64_t first = 0;
     std::int64_t end = 0;
-    Instant began;
     Instant at;
     Cut cut;
   };
+  struct End {
+    std::int64_t frame = 0;  // The one after the train.
+    bool is_burst = false;
+    bool is_stop = false;
+  };
 
-  void learn_from(const Moment& moment);
-  [[nodiscard]] Duration between(const Moment& earlier, const Moment& later) const;
-  [[nodiscard]] bool is_rest(const Moment& earlier, const Moment& later) const;
-  [[nodiscard]] Duration shortest_rest() const;
-  [[nodiscard]] bool is_even() const;
-  [[nodiscard]] bool is_on_beat(Duration interval) const;
-  [[nodiscard]] bool is_quiet(Instant now) const;
-  [[nodiscard]] std::int64_t start_of(std::int64_t frame) const;
-  [[nodiscard]] std::optional<std::int64_t> end_by_count(Instant now) const;
-  [[nodiscard]] std::optional<std::int64_t> end_by_rests(Instant now) const;
-  [[nodiscard]] const Moment& last_before_rest(std::int64_t frame) const;
-  [[nodiscard]] std::optional<std::int64_t> end_in_long_burst(std::int64_t usual,
-                                                              Instant now) const;
-  void cut_before(std::int64_t end, Instant now);
+  // The train that begins with this frame. The one that begins with frame 1 is train 1.
+  [[nodiscard]] std::optional<TrainId> train_from(std::int64_t frame) const;
+  // Of the train with this frame, if `phase` is the first frame of another.
+  [[nodiscard]] std::int64_t start_of(std::int64_t frame, std::int64_t phase) const;
+  [[nodiscard]] std::optional<Duration> spacing_in_burst(const Moment& earlier,
+                                                         const Moment& later) const;
+  [[nodiscard]] std::optional<End> find_end(Instant now) const;
+  [[nodiscard]] End end_of_burst(const Moment& first, const Moment& last, const Moment& next) const;
+  void cut_before(const End& end, Instant now);
 
+  const DetectorConfig& detector_;
   const std::int64_t length_;
-  const std::uint64_t step_;
-  const Duration period_;
-  const Duration patience_;
   const Sink sink_;
-  std::int64_t phase_ = 1;  // The number of some burst's first frame.
-  bool has_stamps_ = false;
-  bool is_wary_ = true;         // No burst has yet been where it was expected, or the last was not.
-  std::int64_t evenness_ = 0;   // It rises with frames that are spread over the whole period.
-  Instant spread_at_{};         // When the last such frame came.
-  std::optional<Moment> last_;  // The frame that began last.
-  unsigned steady_ = 0;         // Bursts in a row that have come a period after the one before.
-  Duration behind_{};           // What may be a hold-up, and has not been caught up.
+
+  End last_end_{1, true};
   Instant heard_{};
   Instant looked_{};
   std::map<std::int64_t, Frame> held_;  // By number.

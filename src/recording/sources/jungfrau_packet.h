@@ -24,7 +24,7 @@ struct Header {
   std::uint32_t exposure = 0;
   std::uint32_t packet = 0;  // Within the frame. Each port counts from 0.
   std::uint64_t bunch_id = 0;
-  std::uint64_t time = 0;  // Since the acquisition began, in 100 ns.
+  std::uint64_t time = 0;  // The module's own clock, in 100 ns. It may begin anywhere.
   std::uint16_t module = 0;
   std::uint16_t row = 0;
   std::uint16_t column = 0;
@@ -41,7 +41,7 @@ struct Header {
     std::uint32_t bits = flags & 0x3016U;
     bits |= bits >> 1U & 0x1002U;  // The second stage's switch counts with or without the first's.
     const auto index = std::ranges::find(kSwitchingFlags, bits) - kSwitchingFlags.begin();
-    return {static_cast<GainMode::Switching>(index), (flags & 1U) != 0};
+    return {static_cast<GainMode::Switching>(index), (flags & 1U) != 0, exposure};
   }
 };
 static_assert(sizeof(Header) == 48 && std::endian::native == std::endian::little);

@@ -7,6 +7,8 @@
 #include <ranges>
 #include <utility>
 
+#include "sources/train_numbering.h"
+
 namespace trainline {
 namespace {
 
@@ -16,6 +18,13 @@ constexpr Duration kSenderGoneAfter = 5s;
 constexpr std::size_t kMostClosed = 64;
 constexpr std::size_t kSpareOpenTrains = 8;
 
+// Trains wait behind one that lacks a packet, and more do if the detector is faster than
+// configured. Each new ID is looked for among them all.
+std::size_t most_open(const DetectorConfig& detector) {
+  constexpr std::size_t kQuickToSearch = 256;
+  return std::clamp(kQuickToSearch, detector.slots(), detector.most_slots()) + kSpareOpenTrains;
+}
+
 }  // namespace
 
 PacketSorter::PacketSorter(const DetectorConfig& detector, unsigned module, Sink sink)
@@ -23,8 +32,7 @@ PacketSorter::PacketSorter(const DetectorConfig& detector, unsigned module, Sink
       packets_per_port_(jungfrau::packets_per_frame(detector.shape) / detector.udp.ports()),
       sink_(std::move(sink)),
       cabling_(detector, module),
-      numbering_(detector),
-      cutter_(detector, std::bind_front(&PacketSorter::sort, this)),
+      cutter_(detector_, std::bind_front(&PacketSorter::sort, this)),
       length_(detector.shape.frames) {}
 
 void PacketSorter::add(std::span<const std::byte> datagram, unsigned port, Instant arrived) {
@@ -47,13 +55,13 @@ void PacketSorter::add(std::span<const std::byte> datagram, unsigned port, Insta
       closed_.back().frames.first > 1) {
     acquisition_began_ = arrived;
   }
-  numbering_.hear(header);
-  if (numbering_.counts_frames()) {
+  if (counts_frames() && !lacks_timestamps(header)) {
     heard_ = arrived;
     return cutter_.add(header, {datagram, port, arrived});
   }
   cutter_.forget_packets();
-  const std::optional<TrainId> id = numbering_.train_of(header);
+  const std::optional<TrainId> id =
+      counts_frames() ? std::nullopt : facility_id_of(header, detector_.udp.train_id);
   if (!id) {
     ++counts_.without_id;
     reject_ = {datagram.size(), header, arrived};
@@ -61,6 +69,17 @@ void PacketSorter::add(std::span<const std::byte> datagram, unsigned port, Insta
   }
   heard_ = arrived;
   sort({datagram, port, arrived}, {id});
+}
+
+// A clock may begin at 0, but it does not stay there for more than a train.
+bool PacketSorter::lacks_timestamps(const Header& header) {
+  if (header.time != 0 || detector_.trust_frame_counter) {
+    unstamped_from_.reset();
+    return false;
+  }
+  const std::uint64_t from = std::min(unstamped_from_.value_or(header.frame), header.frame);
+  unstamped_from_ = from;
+  return header.frame - from >= detector_.shape.frames;
 }
 
 void PacketSorter::sort(const BurstCutter::Packet& packet, const BurstCutter::Cut& cut) {
@@ -90,7 +109,7 @@ void PacketSorter::sort(const BurstCutter::Packet& packet, const BurstCutter::Cu
   }
   const std::byte* pixels = datagram.data() + sizeof header;
   const std::byte*& known = frame.packets[*place];
-  burst.contradictory |= frame.cell != header.cell() || frame.mode != header.mode();
+  burst.contradictory |= frame.cell != header.cell() || frame.mode.code() != header.mode().code();
   if (known != nullptr) {
     ++counts_.repeated;
     burst.contradictory |= std::memcmp(known, pixels, jungfrau::kPixelBytes) != 0;
@@ -148,8 +167,12 @@ std::optional<ReadoutFault> PacketSorter::unusable(Instant now) const {
   } else if (!header.is_jungfrau()) {
     cause = fmt::format("sends packets of type {} and version {}, and a JUNGFRAU's have 3 and 2",
                         header.detector_type, header.version);
+  } else if (counts_frames()) {
+    cause =
+        "sends neither train IDs nor timestamps, so nothing shows which trigger a frame is of (to "
+        "go by its frame numbers alone, set detector.trust_frame_counter = true)";
   } else {
-    cause = numbering_.objection(header);
+    cause = why_no_facility_id(header);
   }
   return ReadoutFault{Reason::wrong_readout, cause};
 }
@@ -159,9 +182,9 @@ std::optional<ReadoutFault> PacketSorter::unusable(Instant now) const {
 void PacketSorter::add_stranger(const Header& header, unsigned port, Instant now) {
   ++counts_.foreign;
   strangers_.at(port) = {header.sender(), now};
-  const std::optional<TrainId> id = numbering_.goes_by_frame(header)
+  const std::optional<TrainId> id = counts_frames()
                                         ? cutter_.guess_train(header.frame)
-                                        : numbering_.train_of(header);
+                                        : facility_id_of(header, detector_.udp.train_id);
   if (!id) {
     reject_ = {jungfrau::kPacketBytes, header, now};
     return;
@@ -235,7 +258,7 @@ PacketSorter::Open& PacketSorter::open(TrainId id, const Header& header, unsigne
       return train;
     }
   }
-  if (open_.size() >= detector_.slots() + kSpareOpenTrains) {
+  if (open_.size() >= most_open(detector_)) {
     const auto smallest =
         std::ranges::min_element(open_, {}, [](const Open& it) { return it.burst.received; });
     counts_.foreign += smallest->burst.received;
@@ -252,7 +275,7 @@ PacketSorter::Open& PacketSorter::open(TrainId id, const Header& header, unsigne
               .began = now,
               .saw_drops = std::exchange(drops_since_last_train_, false),
               .first_packet = first_packet_};
-  if (earlier != open_.rend()) {
+  if (earlier != open_.rend() && !counts_frames()) {
     const Burst& before = earlier->burst;
     const std::uint64_t last = before.frames.first + before.length - 1;
     if (before.frames.last < header.frame && header.frame <= last) burst.owed_through = last;
@@ -286,7 +309,7 @@ std::optional<unsigned> PacketSorter::note(Burst& burst, const Header& header, u
 // burst must have the next one, or nothing more must come.
 bool PacketSorter::has_ended(const Burst& burst, Instant now) const {
   // The cutter has seen to that, and a first frame would have shown any further rows.
-  if (numbering_.counts_frames() && burst.length > 1) return true;
+  if (counts_frames() && burst.length > 1) return true;
   if (open_.size() > 1 && std::next(open_.begin())->burst.frames.first == burst.frames.last + 1) {
     return true;
   }
@@ -363,7 +386,7 @@ std::optional<unsigned> PacketSorter::length_in_run(TrainId id) const {
 // its further packets have been given up.
 bool PacketSorter::follow_length(Burst& burst) {
   const std::uint64_t frames = burst.frames.size();
-  if (numbering_.counts_frames() || length_in_run(burst.id) || frames > detector_.shape.frames ||
+  if (counts_frames() || length_in_run(burst.id) || frames > detector_.shape.frames ||
       !has_other_length(burst, closed_.empty() ? nullptr : &closed_.back(),
                         open_.empty() ? nullptr : &open_.front().burst)) {
     return true;
@@ -377,31 +400,41 @@ bool PacketSorter::follow_length(Burst& burst) {
   return true;
 }
 
+void PacketSorter::count_gap(const Burst& before, const Burst& burst, Sighting& sighting) {
+  const std::uint64_t skipped = burst.frames.first - before.frames.last - 1;
+  const std::uint64_t absent =
+      burst.id > before.id ? (burst.id - before.id - 1) / detector_.beat.step : 0;
+  const bool was_stopped = skipped != 0 && detector_.shape.modules > 1 && !burst.saw_drops &&
+                           is_stop(detector_, skipped + 1, before.stamps.last, burst.stamps.first);
+  // The facility's IDs show a loss by themselves, if just as many of them are missing.
+  const bool is_loss = !was_stopped || (!counts_frames() && skipped == absent * burst.length);
+  sighting.follows_stop = was_stopped && counts_frames();
+  sighting.lost_before = is_loss || counts_frames() ? skipped / burst.length : 0;
+  if (!is_loss) return;
+  (burst.saw_drops ? counts_.lost_here : counts_.lost_on_wire) +=
+      std::min(skipped / burst.length, absent) * packets_of(burst);
+}
+
 void PacketSorter::close(Open train) {
   Burst& burst = train.burst;
-  Train result{.id = burst.id, .began = burst.began};
+  Train result{.id = burst.id, .sighting = {.arrived = burst.began}};
   result.fault = follow_length(burst) ? fault_of(burst) : ReadoutFault{Reason::wrong_readout};
   if (result.fault && !is_plausible(burst)) {
     counts_.foreign += burst.received;
     drops_since_last_train_ |= burst.saw_drops;
     return;
   }
-  std::uint64_t& lost = burst.saw_drops ? counts_.lost_here : counts_.lost_on_wire;
   if (!closed_.empty() && burst.frames.size() != 0 && closed_.back().frames.size() != 0 &&
       burst.frames.first > closed_.back().frames.last) {
-    const Burst& before = closed_.back();
-    result.lost_before = (burst.frames.first - before.frames.last - 1) / burst.length;
-    const std::uint64_t absent =
-        burst.id > before.id ? (burst.id - before.id - 1) / detector_.beat.step : 0;
-    lost += std::min(*result.lost_before, absent) * packets_of(burst);
+    count_gap(closed_.back(), burst, result.sighting);
   }
   if (result.fault) {
-    lost += result.fault->lost_packets;
+    (burst.saw_drops ? counts_.lost_here : counts_.lost_on_wire) += result.fault->lost_packets;
   } else {
     burst.stored = true;
     first_packet_ = burst.first_packet;
-    result.count = {burst.frames.first};
-    if (burst.stamps.last != 0) result.count->stamp = jungfrau::time_of(burst.stamps.first);
+    result.sighting.header = {burst.frames.first, jungfrau::time_of(burst.stamps.first)};
+    result.sighting.span = jungfrau::time_of(burst.stamps.last - burst.stamps.first);
     if (length_in_run(burst.id)) length_ = burst.length;
     cabling_.settle_on(burst.sender);
     for (Frame& frame : train.frames | std::views::values) {

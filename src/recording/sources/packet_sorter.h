@@ -12,7 +12,6 @@
 #include "sources/burst.h"
 #include "sources/burst_cutter.h"
 #include "sources/source.h"
-#include "sources/train_numbering.h"
 
 namespace trainline {
 
@@ -37,12 +36,9 @@ class PacketSorter {
   };
   struct Train {
     TrainId id{};
-    Instant began;              // When its first packet came.
     std::vector<Frame> frames;  // In order. Empty if it has a fault.
     std::optional<ReadoutFault> fault;
-    // Trains since the last one of which nothing came, if the module's frame counter tells.
-    std::optional<std::uint64_t> lost_before;
-    std::optional<FrameCount> count;  // Nothing if it has a fault.
+    Sighting sighting;  // But for the wall clock. It has no header if the train has a fault.
   };
   struct Run {
     TrainId first{};
@@ -70,7 +66,6 @@ class PacketSorter {
   void set_runs(std::vector<Run> runs) { runs_ = std::move(runs); }
 
   [[nodiscard]] const PacketCounts& counts() const { return counts_; }
-  [[nodiscard]] bool counts_frames() const { return numbering_.counts_frames(); }
   // What has lately come in place of packets that belong to a train. Nothing if nothing has.
   [[nodiscard]] std::optional<ReadoutFault> unusable(Instant now) const;
   // When the oldest datagram came that it still refers to.
@@ -93,6 +88,11 @@ class PacketSorter {
     Instant heard;
   };
 
+  [[nodiscard]] bool counts_frames() const {
+    return detector_.udp.train_id == UdpConfig::TrainIdType::frame_number;
+  }
+  bool lacks_timestamps(const jungfrau::Header& header);
+  void count_gap(const Burst& before, const Burst& burst, Sighting& sighting);
   void sort(const BurstCutter::Packet& packet, const BurstCutter::Cut& cut);
   void close_ready(Instant now);
   void add_stranger(const jungfrau::Header& header, unsigned port, Instant now);
@@ -117,7 +117,6 @@ class PacketSorter {
   const unsigned packets_per_port_;
   const Sink sink_;
   Cabling cabling_;
-  TrainNumbering numbering_;
   BurstCutter cutter_;
   unsigned first_packet_ = 0;    // As in the last burst that was stored.
   std::list<Open> open_;         // Oldest first.
@@ -127,8 +126,9 @@ class PacketSorter {
   std::array<std::optional<Stranger>, 2> strangers_;
   std::optional<Burst> strangers_burst_;
   std::optional<Reject> reject_;
-  std::vector<Run> runs_;  // Oldest first.
-  unsigned length_;        // The frames of a burst, as far as is known.
+  std::optional<std::uint64_t> unstamped_from_;  // Every frame since this one has had the time 0.
+  std::vector<Run> runs_;                        // Oldest first.
+  unsigned length_;                              // The frames of a burst, as far as is known.
   bool drops_since_last_train_ = false;
   PacketCounts counts_;
 };

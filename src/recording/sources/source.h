@@ -13,6 +13,7 @@
 #include "base/ids.h"
 #include "base/pulses.h"
 #include "base/time.h"
+#include "base/trigger.h"
 #include "sources/readout_fault.h"
 
 // How a detector module gets its frames into a front-end. The detector sets the pace: its source
@@ -29,10 +30,18 @@ struct Slot {
   GainMode mode;
 };
 
-// A train's first frame, as the module itself counts and times it.
-struct FrameCount {
-  std::uint64_t number = 0;
-  std::optional<Duration> stamp;  // Since the acquisition began.
+// What a detector that gives its own train IDs has shown of one train, besides the pixels.
+struct Sighting {
+  // When its first data came, by this machine's steady clock and by its wall clock.
+  Instant arrived{};
+  WallTime arrived_by_wall{};
+  FrameHeader header;
+  Duration span{};  // From its first frame to its last, by the module's clock.
+  // By the module's own count, so many trains were lost between the last one and this.
+  std::optional<std::uint64_t> lost_before;
+  bool follows_stop = false;       // It was a stop of the detector that skipped those numbers.
+  Duration held_up{};              // The front-end works this out, if there are no timestamps.
+  bool is_id_unconfirmed = false;  // And this, which is as in Evidence.
 };
 
 // The front-end's side. Any thread may call it, but only one at a time.
@@ -58,12 +67,8 @@ class Intake {
   void fail_train(TrainId train, std::string_view cause) {
     fail_train(train, ReadoutFault{.cause = std::string(cause)});
   }
-  // When the train's first data came. Hardware that gives its own train IDs must say so.
-  virtual void time_train(TrainId train, WallTime arrived) = 0;
-  // By the detector's own count, so many trains were lost between the last one and this.
-  virtual void count_lost_before(TrainId train, std::uint64_t lost) = 0;
-  // Modules whose train IDs disagree are found by this.
-  virtual void count_train(TrainId train, const FrameCount& count) = 0;
+  // Hardware that gives its own train IDs must say this, before the train is delivered.
+  virtual void describe_train(TrainId train, const Sighting& sighting) = 0;
   // Lets go of the frames of a train that was never finished, as its ID may come again.
   virtual void forget_train(TrainId train) = 0;
   // The source was not listening for a while, and may have missed trains since the last one.
@@ -95,6 +100,7 @@ struct Demand {
   // False once the front-end has the train, or the train has a verdict.
   std::function<bool(TrainKey)> lacks;
   bool hall_overloaded = false;  // Most front-ends are short of room or of time.
+  Duration clock_correction{};   // What the hall's time is ahead of this machine's.
 };
 
 struct SourceState {

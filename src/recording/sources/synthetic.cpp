@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "sources/crystals.h"
 #include "sources/dark_signal.h"
 #include "sources/dice.h"
 
@@ -147,6 +148,9 @@ void SyntheticFrames::expose(TrainId train, unsigned position, std::byte* frame)
   const std::size_t size = shape_.frame_pixels();
   const std::uint64_t key = Dice{seed_, glare, module_, raw(train), position}.next();
   if (scene_ == Scene::noise) return add_uniform_signal(path_, {key, 0, size, 65536, 65535}, frame);
+  if (scene_ == Scene::crystals) {
+    return add_crystal_scene({seed_, train, position}, shape_, module_, gain_, kSaturation, frame);
+  }
   add_photons(train, position, frame);
   if (scene_ != Scene::bright) return;
   for (std::size_t first = 0; first < size; first += kStretchesPerShadow * kStretchPixels) {

@@ -19,26 +19,14 @@ std::optional<TrainId> as_double(std::uint64_t bunch_id) {
 
 }  // namespace
 
-bool TrainNumbering::counts_frames() const {
-  return type_ == Type::frame_number || type_ == Type::unstated;
-}
-
-bool TrainNumbering::goes_by_frame(const jungfrau::Header& header) const {
-  return type_ == Type::frame_number || (counts_frames() && is_absent(header.bunch_id));
-}
-
-void TrainNumbering::hear(const jungfrau::Header& header) {
-  if (type_ == Type::unstated && !is_absent(header.bunch_id)) type_ = Type::integer;
-}
-
-std::optional<TrainId> TrainNumbering::train_of(const jungfrau::Header& header) const {
+std::optional<TrainId> facility_id_of(const jungfrau::Header& header, Type type) {
   const std::optional<TrainId> from_double = as_double(header.bunch_id);
-  if (type_ == Type::floating) return from_double;
+  if (type == Type::floating) return from_double;
   if (from_double || is_absent(header.bunch_id)) return std::nullopt;
   return TrainId{header.bunch_id};
 }
 
-std::string TrainNumbering::objection(const jungfrau::Header& header) const {
+std::string why_no_facility_id(const jungfrau::Header& header) {
   if (is_absent(header.bunch_id)) {
     return "sends no train IDs (check its timing feed, or if it has none set "
            "detector.udp_train_id = \"frame_number\")";

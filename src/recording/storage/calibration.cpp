@@ -4,15 +4,22 @@
 #include <cmath>
 #include <map>
 #include <memory>
+#include <ranges>
 
 #include "base/crc.h"
+#include "catalog/damage.h"
 #include "catalog/dark_runs.h"
 #include "catalog/layout.h"
-#include "processing/constants.h"
-#include "processing/stage_darks.h"
+#include "processing/calibration/constants.h"
+#include "processing/calibration/stage_darks.h"
 
 namespace trainline {
 namespace {
+
+ExposureTime exposure_of(const Bytes& piece) {
+  const auto index = read_piece_index(piece.span(), piece.size());
+  return index && !index->chunks.empty() ? index->chunks.back().mode.exposure : 0;
+}
 
 struct Job : std::enable_shared_from_this<Job> {
   Job(Host& host, const Catalog& catalog, RangeReader& reader)
@@ -35,8 +42,9 @@ struct Job : std::enable_shared_from_this<Job> {
   std::uint64_t seen = 0;
   // A JUNGFRAU may be forced into a stage for a few frames anywhere, so all its trains are read.
   bool reads_all = false;
-  std::map<std::pair<unsigned, GainMode>, unsigned> frames_taken;  // By cell and mode.
-  Bytes earlier;  // The constants that this dark run renews.
+  std::map<std::pair<unsigned, unsigned>, unsigned> frames_taken;  // By cell and mode.
+  std::optional<ExposureTime> last_exposure;  // Of the run, once it has been looked up.
+  Bytes earlier;                              // The constants that this dark run renews.
   ModuleConstants earlier_record;
   bool has_new_offsets = true;
   Calibration result;
@@ -49,6 +57,8 @@ struct Job : std::enable_shared_from_this<Job> {
       gather_next();
     } else if (pieces.size() < most_pieces && run->placement(next_range) != nullptr) {
       open_next_range(*run);
+    } else if (may_end_with_another_exposure(*run)) {
+      find_last_exposure(run->range_of(run->last.value()));
     } else if (run->settings.dark_run != RunId{} && earlier.empty()) {
       get_earlier(catalog.find(run->settings.dark_run));
     } else {
@@ -76,7 +86,7 @@ struct Job : std::enable_shared_from_this<Job> {
         [self = shared_from_this(), range](const std::optional<LedgerBlock>& ledger) {
           if (!ledger) return self->done(std::nullopt);
           std::ranges::copy_if(*ledger, std::back_inserter(self->due), [&](const Verdict& it) {
-            return it.present().contains(self->module) && (self->reads_all || self->is_next_due());
+            return it.good().contains(self->module) && (self->reads_all || self->is_next_due());
           });
           std::ranges::reverse(self->due);
           self->reader.survey(
@@ -89,16 +99,65 @@ struct Job : std::enable_shared_from_this<Job> {
         });
   }
 
+  [[nodiscard]] bool may_end_with_another_exposure(const Run& run) const {
+    return !last_exposure && !pieces.empty() && pieces.size() == most_pieces &&
+           run.tally.total() > most_pieces && exposure_of(pieces.back()) != 0;
+  }
+
+  // From the module's last train, which is in this range or before it.
+  void find_last_exposure(RangeKey range) {
+    const Run* run = catalog.find(dark_run);
+    if (run == nullptr || run->deleted) return done(std::nullopt);
+    reader.ledger(*run, range.index,
+                  [self = shared_from_this(), range](const std::optional<LedgerBlock>& ledger) {
+                    if (!ledger) return self->done(std::nullopt);
+                    for (const Verdict& verdict : *ledger | std::views::reverse) {
+                      if (verdict.good().contains(self->module))
+                        return self->read_last_exposure(range, verdict);
+                    }
+                    if (range.index == 0) return self->done(std::nullopt);
+                    self->find_last_exposure({range.run, range.index - 1});
+                  });
+  }
+
+  void read_last_exposure(RangeKey range, const Verdict& verdict) {
+    const auto self = shared_from_this();
+    const auto note = [self](const std::optional<RangeReader::Pieces>& got) {
+      if (!got) return self->done(std::nullopt);
+      self->keep_to(exposure_of(got->begin()->second.bytes));
+      self->advance();
+    };
+    reader.survey(range, false,
+                  [self, verdict, note](const std::shared_ptr<Survey>& found) {
+                    self->reader.gather(found, verdict, {module_part(self->module)}, note);
+                  },
+                  {verdict});
+  }
+
+  // Begins again if any train that was taken has another exposure time.
+  void keep_to(ExposureTime exposure) {
+    last_exposure = exposure;
+    if (std::ranges::all_of(pieces, std::bind_front(&Job::has_last_exposure, this))) return;
+    pieces.clear();
+    due.clear();
+    next_range = 0;
+  }
+
+  [[nodiscard]] bool has_last_exposure(const Bytes& piece) const {
+    return !last_exposure || exposures_fit(exposure_of(piece), *last_exposure);
+  }
+
   bool is_next_due() { return seen++ % step == 0; }
 
   void take(const Bytes& piece) {
+    if (!has_last_exposure(piece)) return;
     const auto index = read_piece_index(piece.span(), piece.size());
     if (reads_all && index) {
       const auto is_rare = [&](const Chunk& it) {
-        return frames_taken[{it.cell(), it.mode}] < kMostDarkTrains;
+        return frames_taken[{it.cell(), it.mode.code()}] < kMostDarkTrains;
       };
       if (!is_next_due() && std::ranges::none_of(index->chunks, is_rare)) return;
-      for (const Chunk& chunk : index->chunks) ++frames_taken[{chunk.cell(), chunk.mode}];
+      for (const Chunk& chunk : index->chunks) ++frames_taken[{chunk.cell(), chunk.mode.code()}];
     }
     pieces.push_back(piece);
   }
@@ -173,6 +232,16 @@ struct Job : std::enable_shared_from_this<Job> {
     std::erase_if(pieces, [&](const Bytes& piece) { return cells_in(piece) != last; });
   }
 
+  // Likewise for the exposure time, with any detector.
+  void drop_trains_of_other_exposures(const Shape& shape) {
+    const auto fits = [last = exposure_of_dark(shape, pieces)](const DarkFrame& frame) {
+      return exposures_fit(frame.chunk.mode.exposure, last);
+    };
+    std::erase_if(pieces, [&](const Bytes& piece) {
+      return !std::ranges::all_of(dark_frames_in(shape, {&piece, 1}), fits);
+    });
+  }
+
   void compute(const Run& run) {
     const auto self = shared_from_this();
     host.offload(
@@ -181,10 +250,13 @@ struct Job : std::enable_shared_from_this<Job> {
           const Shape& shape = settings.shape;
           ModuleConstants& record = self->result.record;
           const std::vector<float> gain = self->gain_of_module(shape, record);
+          self->drop_trains_of_other_exposures(shape);
           if (!has_stage_maps) self->drop_trains_in_other_cells(shape);
           const Bytes constants = has_stage_maps ? self->renew(settings, gain, record)
                                                  : compute_constants(shape, self->pieces, gain);
           record.digest = digest_of(constants);
+          record.offsets_exposure = self->has_new_offsets ? exposure_of_dark(shape, self->pieces)
+                                                          : self->earlier_record.offsets_exposure;
           record.cells = self->cells_by_row(shape);
           // Frames in later gain stages are of no use until the first stage has pedestals.
           record.dark_trains = has_dark_frames(shape, constants) ? self->pieces.size() : 0;
@@ -219,6 +291,21 @@ void calibrate(Host& host, const Config& config, const Catalog& catalog, RangeRe
   }
   job->done = std::move(done);
   job->advance();
+}
+
+bool is_beyond_calibrating(const Catalog& catalog, RunId dark_run, unsigned module) {
+  const Run* dark = catalog.find(dark_run);
+  if (dark == nullptr || dark->deleted || dark->settings.imported) return true;
+  if (dark->settings.dark_run != RunId{}) {
+    const Run* renewed = catalog.find(dark->settings.dark_run);
+    if (renewed == nullptr || destroyed_constants(*renewed).contains(module)) return true;
+  }
+  return std::ranges::any_of(dark->placements, [module](const auto& entry) {
+    const Loss loss = entry.second.loss();
+    return entry.second.is_freed() || loss.ledger ||
+           std::ranges::any_of(loss.from_row,
+                               [module](const auto& it) { return it.second.contains(module); });
+  });
 }
 
 }  // namespace trainline

@@ -5,7 +5,7 @@
 
 #include "catalog/catalog.h"
 #include "config/config.h"
-#include "protocol/range_reader.h"
+#include "protocol/survey/range_reader.h"
 
 namespace trainline {
 
@@ -20,5 +20,8 @@ struct Calibration {
 void calibrate(Host& host, const Config& config, const Catalog& catalog, RangeReader& reader,
                RunId dark_run, unsigned module,
                std::function<void(std::optional<Calibration>)> done);
+
+// The catalog says that something is gone from which the module's constants are made.
+bool is_beyond_calibrating(const Catalog& catalog, RunId dark_run, unsigned module);
 
 }  // namespace trainline

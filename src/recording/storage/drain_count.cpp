@@ -11,7 +11,9 @@ namespace trainline {
 bool is_never_placed(const Catalog& catalog, RangeKey range) {
   const Run* run = catalog.find(range.run);
   if (run == nullptr || catalog.placement(range) != nullptr) return false;
-  return run->settings.imported || (is_past_the_end(catalog, range) && !run->may_be_longer());
+  // Constants can outlive the log that placed them, if all of their dark run was given up.
+  return run->settings.imported || (range.is_constants() && run->finished()) ||
+         is_past_the_end(catalog, range);
 }
 
 std::size_t ranges_held(const Catalog& catalog, unsigned node) {

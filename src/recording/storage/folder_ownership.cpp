@@ -1,4 +1,5 @@
 #include "storage/folder_ownership.h"
+#include "catalog/tracks.h"
 
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
@@ -40,9 +41,10 @@ void FolderOwnership::on_command(const Command& command) {
   if (!knows_catalog_) return;
   const Catalog& catalog = mirror_.catalog();
   if (std::holds_alternative<StartRun>(command) || std::holds_alternative<BeginImport>(command)) {
-    const Run& run = *catalog.find(catalog.newest_run());
-    shelf_.know(run.id, describe(catalog, run));
-    if (found_.unrecognised.contains(run.id)) examine_at_ = {};
+    for (const RunId id : with_tracks(*catalog.find(catalog.newest_run()))) {
+      shelf_.know(id, describe(catalog, *catalog.find(id)));
+      if (found_.unrecognised.contains(id)) examine_at_ = {};
+    }
   } else if (const auto* place = std::get_if<Place>(&command)) {
     if (place->range.is_constants()) return;
     shelf_.know(ledger_key(place->range), catalog.placement(place->range)->ledger);
@@ -77,6 +79,8 @@ void FolderOwnership::on_tick() {
   const Instant now = host_.now();
   const bool is_vouched_for = can_vouch();
   if (is_vouched_for != was_vouched_for_) examine_at_ = {};
+  const bool goes_by_peers = guard_.goes_by_peers();
+  if (!std::exchange(went_by_peers_, goes_by_peers) && goes_by_peers) examine_at_ = {};
   const bool must_wait = standing() != Standing::own && hooks_.is_busy();
   if (seen_ && now >= examine_at_ && !must_wait) {
     examine(is_vouched_for);
@@ -107,7 +111,7 @@ bool FolderOwnership::void_earlier_holds() {
                                           placement.nodes,
                                           placement.homes,
                                           placement.takers,
-                                          placement.machines});
+                                          placement.protection});
       }
     }
   }
@@ -153,9 +157,9 @@ void FolderOwnership::lose_standing() {
 // have been down when a run began, and then has no folder for it yet.
 std::map<RunId, RunLabel> FolderOwnership::runs_to_rejoin() const {
   std::map<RunId, RunLabel> runs;
-  if (mirror_.synced() || guard_.copy().is_ahead()) return runs;
+  if (!guard_.goes_by_peers() || guard_.copy().is_ahead()) return runs;
   const Catalog& catalog = mirror_.catalog();
-  for (const RunId run : catalog.open_runs())
+  for (const RunId run : catalog.open_runs_and_tracks())
     runs[run] = label_of(catalog.hall(), *catalog.find(run));
   return runs;
 }

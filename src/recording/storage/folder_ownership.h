@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "protocol/catalog_mirror.h"
-#include "protocol/proposer.h"
+#include "protocol/mirror/catalog_mirror.h"
+#include "protocol/mirror/proposer.h"
 #include "storage/catalog_guard.h"
 #include "storage/guarded_shelf.h"
 
@@ -78,6 +78,7 @@ class FolderOwnership {
   std::optional<DiskId> hidden_disk_;
   std::optional<std::vector<Command>> renumberings_;  // That the catalog does not show yet.
   Proposer proposer_{host_, mirror_};
+  bool went_by_peers_ = false;
   bool busy_ = false;
   Instant look_at_{};
   Instant examine_at_{};

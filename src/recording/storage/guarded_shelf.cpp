@@ -1,4 +1,5 @@
 #include "storage/guarded_shelf.h"
+#include "catalog/run_folder_name.h"
 
 #include <fmt/core.h>
 
@@ -10,7 +11,7 @@ namespace {
 
 using Lock = std::scoped_lock<std::mutex>;
 
-std::string folder_of(RunId run) { return fmt::format("its folder runs/r{:04}", raw(run)); }
+std::string folder_of(RunId run) { return "its folder runs/" + run_folder_name(run); }
 
 }  // namespace
 
@@ -35,7 +36,7 @@ class GuardedShelf::Writing {
       throw Unrecognised(why);
     }
     const std::optional<KnownRun> run = shelf_.known(run_);
-    if (!run || run->gone) throw Unrecognised(fmt::format("run {} was deleted", raw(run_)));
+    if (!run || run->gone) throw Unrecognised(fmt::format("run {} was deleted", run_number(run_)));
     if (label) return;
     shelf_.disk_.set_run_label(run_, run->label);
     const Lock lock(shelf_.mutex_);
@@ -175,7 +176,8 @@ std::string GuardedShelf::objection(RunId run, const std::optional<RunLabel>& la
   if (!label && ours->gone) {
     return folder_of(run) + " has the number of a deleted run, but no label to prove that it is it";
   }
-  return fmt::format("{} holds another run than this hall's run {}", folder_of(run), raw(run));
+  return fmt::format("{} holds another run than this hall's run {}", folder_of(run),
+                     run_number(run));
 }
 
 // For a folder without a label. The first range that says anything decides: a ledger block or
@@ -319,8 +321,10 @@ void GuardedShelf::remove(FileKey file) {
   remove_folder_if_gone(file.range.run);
 }
 
+// A promise is written before any catalog is served, so the label has to do.
 void GuardedShelf::replace_catalog(HallId hall, const std::string& snapshot) {
-  require_own_disk();
+  const std::optional<DiskLabel> label = disk_.mount().label;
+  if (!label || label->hall != hall || label->node != node_) require_own_disk();
   disk_.replace_catalog(hall, snapshot);
 }
 

@@ -82,6 +82,7 @@ class GuardedShelf final : public Shelf {
   CatalogMark mark() override { return disk_.mark(); }
   std::vector<std::string> read_catalog() override { return disk_.read_catalog(); }
   void replace_catalog(HallId hall, const std::string& snapshot) override;
+  void set_catalog_aside(const CatalogPosition& copy) override { disk_.set_catalog_aside(copy); }
   void append_to_catalog(std::span<const std::string> entries) override;
 
  private:

@@ -59,7 +59,11 @@ void Handover::end_pass(RangeKey range, const std::vector<Asker>& to_promise,
     return;
   }
   const auto earlier = asking_.find(range);
-  if (earlier != asking_.end() && earlier->second.request.includes(*to_ask)) return;
+  // One that names a piece which has since been lost here too would never be granted.
+  if (earlier != asking_.end() && earlier->second.request.includes(*to_ask) &&
+      to_ask->includes(earlier->second.request)) {
+    return;
+  }
   to_ask->token = host_.random();
   asking_[range] = {*to_ask, placement->nodes, {}};
   for (const unsigned node : placement->nodes.members()) host_.send(storage_node(node), *to_ask);

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "catalog/layout.h"
-#include "protocol/bundle.h"
+#include "protocol/transfer/bundle.h"
 
 namespace trainline {
 namespace {
@@ -64,6 +64,12 @@ bool lacks_a_file(const Catalog& catalog, RangeKey range, unsigned node, const S
     }
   }
   return !held.files.contains(file_of(ledger_key(range)));
+}
+
+// Its damage cannot be mended, and every pass that looked would call for another.
+bool has_a_loss(const Catalog& catalog, RangeKey range) {
+  const Placement* placement = catalog.placement(range);
+  return placement != nullptr && !placement->loss().is_nothing();
 }
 
 // Only the ledger tells whether a node that has no parity should have some.
@@ -320,7 +326,7 @@ void PieceServer::step(std::list<Listing>::iterator listing) {
         if (std::optional<ShelfListing>& held = *found) {
           const RangeKey range = listing->request.range;
           const unsigned self = host_.self().index;
-          if (!held->problems.empty() ||
+          if ((!held->problems.empty() && (listing->audit || !has_a_loss(catalog_, range))) ||
               (listing->audit && lacks_a_file(catalog_, range, self, *held)) ||
               (*ledger && is_due_parity(catalog_, range, self, *held, **ledger))) {
             suspect_(range);

@@ -7,8 +7,6 @@
 #include <set>
 #include <utility>
 
-#include "catalog/reopening.h"
-#include "protocol/present_rule.h"
 #include "storage/calibration.h"
 
 namespace trainline {
@@ -25,16 +23,22 @@ void seal_as_it_is(Shelf& shelf, FileKey file, const ShelfListing& listing) {
   shelf.seal(file, keys, std::nullopt);
 }
 
-std::string too_few_pieces_of(TrainId train) {
-  return fmt::format("too few pieces of train {} are in reach", raw(train));
+std::string why_out_of_reach(const PieceKey& key) {
+  if (key.part.kind == Part::Kind::ledger) return "no node in reach has its ledger";
+  if (!is_of_train(key.part)) return "what its constants are made from is out of reach";
+  return fmt::format("too few pieces of train {} are in reach", raw(key.train));
 }
 
 }  // namespace
 
 void RangeRepair::start() {
   if (const Placement* placement = context_.catalog.placement(range_)) placement_ = *placement;
+  was_deleted_ = is_deleted(context_.catalog, range_);
   context_.shelf.begin_changes(range_);
-  on_disk([this](Shelf& shelf) { listing_ = shelf.list(range_, /*audit=*/false); },
+  // A piece that once failed to read is not listed. If it is called lost, it gets a last chance
+  // before its file is removed.
+  const bool audit = brief_.promised && !placement_.loss().is_nothing();
+  on_disk([this, audit](Shelf& shelf) { listing_ = shelf.list(range_, audit); },
           &RangeRepair::on_listed);
 }
 
@@ -42,17 +46,17 @@ void RangeRepair::on_listed() {
   result_.damage = listing_.problems;
   for (const PieceInfo& piece : listing_.pieces) held_[piece.key] = piece.digest;
   if (is_deleted(context_.catalog, range_)) {
+    if (!was_deleted_) return end();  // The next pass begins once that is confirmed.
     extras_can_go_ = true;
     if (listing_.files.empty()) return end();
     // The deletion goes to disk first, or a catalog restored from here would list lost files.
-    return context_.copy.await_present([self = shared_from_this()] { self->withdraw(); });
+    return context_.guard.copy().await_present([self = shared_from_this()] { self->withdraw(); });
   }
   if (is_past_the_end(context_.catalog, range_)) {
     sort_pieces();
     if (listing_.is_astray) return withdraw();
   }
   if (placement_.version == 0 || context_.catalog.placement(range_) == nullptr) return end();
-  if (awaits_ledger(*run(), range_.index)) return end();
   run_ = run()->uid;
   is_settled_ = placement_.settled() && can_do_without_this_node();
 
@@ -69,9 +73,12 @@ void RangeRepair::on_listed() {
   }
 
   share_ = share_of_constants(*run(), placement_, self);
+  lacking_constants_ = ModuleSet{};
   for (const FileShare& file : share_ | std::views::values) {
     const PieceInfo& wanted = file.pieces.front();
-    if (wanted.digest.size == 0 || !holds(wanted)) get_constants(wanted);
+    if (wanted.digest.size != 0 && holds(wanted)) continue;
+    lacking_constants_->insert(wanted.key.part.index);
+    get_constants(wanted);
   }
   filling_ = true;
   resume();
@@ -79,9 +86,13 @@ void RangeRepair::on_listed() {
 
 // Not even a drain leaves a range to a single other machine: it was admitted with more at work.
 bool RangeRepair::can_do_without_this_node() const {
-  const RunSettings rule = present_rule(context_.config, context_.catalog, range_);
+  // What is left of a train is best protected where it lay, should the rest come back.
+  const unsigned self = context_.host.self().index;
+  const bool is_leaving = context_.departure != Departure::none && !placement_.nodes.contains(self);
+  if (!placement_.loss().is_nothing() && !is_leaving) return false;
+  const RunSettings rule = context_.catalog.rule_for(range_);
   StorageSet all = placement_.nodes;
-  all.insert(context_.host.self().index);
+  all.insert(self);
   return can_stand_for(rule, placement_.nodes, all) && is_laid_out_for(rule, *run(), placement_);
 }
 
@@ -90,12 +101,59 @@ void RangeRepair::get_ledger() {
   if (!run()->archived(range_.index)) {
     return plan_trains({{key, placement_.ledger}, run()->ledger_bytes(range_.index)});
   }
-  context_.reader.copy(key, placement_.ledger, placement_.nodes,
-                       [self = shared_from_this()](const std::optional<Piece>& ledger) {
-                         if (ledger) return self->plan_trains(*ledger);
-                         self->result_.obstacle = "no node in reach has its ledger";
-                         self->end();
-                       });
+  context_.reader.copy(
+      key, placement_.ledger, placement_.nodes,
+      [self = shared_from_this(), key](const std::optional<Piece>& ledger) {
+        if (ledger) return self->plan_trains(*ledger);
+        self->look_for({key, self->placement_.ledger}, [self] { self->confirm(); });
+      });
+}
+
+// For a ledger or constants that no node has sent, and that cannot be made again.
+void RangeRepair::look_for(const PieceInfo& wanted, std::function<void()> then) {
+  context_.reader.survey(
+      range_, false,
+      [self = shared_from_this(), wanted, then = std::move(then)](std::shared_ptr<Survey> survey) {
+        const auto found = survey->pieces.find(wanted.key);
+        if (found != survey->pieces.end() && found->second.info.digest == wanted.digest) {
+          self->result_.obstacle = why_out_of_reach(wanted.key);
+        }
+        self->take_survey(std::move(survey));
+        self->gone_.insert(wanted.key);
+        if (self->range_.is_constants()) {
+          self->loss_.constants.insert(wanted.key.part.index);
+        } else {
+          self->loss_.ledger = true;
+        }
+        then();
+      });
+}
+
+void RangeRepair::take_survey(std::shared_ptr<Survey> survey) {
+  answered_ = survey_ ? answered_ & survey->answered : survey->answered;
+  loss_.unheard = loss_.unheard | survey->failed | survey->withholding |
+                  (context_.catalog.roster().storage() - survey->answered);
+  survey_ = std::move(survey);
+}
+
+// Of a train that cannot be rebuilt, the pieces that are left are still copied.
+void RangeRepair::drop_hopeless_errands() {
+  for (Errand& errand : errands_) {
+    const Verdict& verdict = ledger_[errand.row];
+    const Copies copies = survey_->copies_of(verdict);
+    if (can_rebuild(verdict.present(), copies)) continue;
+    ModuleSet modules;
+    const auto gone =
+        std::ranges::partition(errand.parts, [&](Part it) { return copies.contains(it); });
+    for (const Part part : gone) {
+      gone_.insert(verdict.key(range_, part));
+      if (part.kind == Part::Kind::module) modules.insert(part.index);
+    }
+    if (!gone.empty()) hopeless_rows_.push_back(errand.row);
+    loss_.append(errand.row, modules);
+    errand.parts.erase(gone.begin(), gone.end());
+  }
+  std::erase_if(errands_, [](const Errand& errand) { return errand.parts.empty(); });
 }
 
 void RangeRepair::sort_pieces() {
@@ -149,7 +207,8 @@ void RangeRepair::plan_trains(const Piece& ledger) {
   context_.reader.survey(
       range_, false,
       [self = shared_from_this()](std::shared_ptr<Survey> survey) {
-        self->survey_ = std::move(survey);
+        self->take_survey(std::move(survey));
+        self->drop_hopeless_errands();
         self->filling_ = true;
         self->resume();
       },
@@ -165,7 +224,7 @@ bool RangeRepair::has_frames() const {
 // The order goes to disk first, or a catalog restored from here would list lost files. The pass
 // then begins again, for the ledger.
 void RangeRepair::free_frames() {
-  context_.copy.await_present([self = shared_from_this()] {
+  context_.guard.copy().await_present([self = shared_from_this()] {
     self->on_disk(
         [self = self.get()](Shelf& shelf) {
           shelf.back_up_catalog();
@@ -184,37 +243,41 @@ void RangeRepair::free_frames() {
 void RangeRepair::get_constants(const PieceInfo& wanted) {
   ++gathering_;
   const auto self = shared_from_this();
-  const auto compute = [self, module = wanted.key.part.index] {
+  const auto go_on = [self] {
+    --self->gathering_;
+    self->resume();
+  };
+  const auto on_computed = [self, wanted, go_on](const std::optional<Calibration>& made) {
+    const RunId dark = self->range_.run;
+    const unsigned module = wanted.key.part.index;
+    if (made) {
+      self->keep(made->piece);
+      self->result_.to_propose.emplace_back(RecordConstants{dark, module, made->record});
+    } else if (is_beyond_calibrating(self->context_.catalog, dark, module)) {
+      return self->look_for(wanted, go_on);
+    } else {
+      self->result_.obstacle = why_out_of_reach(wanted.key);
+    }
+    go_on();
+  };
+  const auto compute = [self, on_computed, module = wanted.key.part.index] {
     const Context& context = self->context_;
     calibrate(context.host, context.config, context.catalog, context.reader, self->range_.run,
-              module, [self, module](const std::optional<Calibration>& made) {
-                if (made) {
-                  self->keep(made->piece);
-                  self->result_.to_propose.emplace_back(
-                      RecordConstants{self->range_.run, module, made->record});
-                } else {
-                  self->result_.obstacle = "what its constants are made from is out of reach";
-                }
-                --self->gathering_;
-                self->resume();
-              });
+              module, on_computed);
   };
   if (wanted.digest.size == 0) return compute();
   context_.reader.copy(wanted.key, wanted.digest, placement_.nodes,
-                       [self, compute](const std::optional<Piece>& copy) {
+                       [self, compute, go_on](const std::optional<Piece>& copy) {
                          if (!copy) return compute();
                          self->keep(*copy);
-                         --self->gathering_;
-                         self->resume();
+                         go_on();
                        });
 }
 
 void RangeRepair::resume() {
   if (verifying_ && context_.spare.may_use_disk()) verify_some();
   if (!filling_) return;
-  const Placement* latest = context_.catalog.placement(range_);
-  if (is_fetching() && !range_.is_constants() &&
-      (latest == nullptr || latest->version != placement_.version || latest->is_freed())) {
+  if (is_fetching() && !range_.is_constants() && is_placed_anew()) {
     // What is under way may take long beside the beam, and may not be needed any more.
     errands_.clear();
     gathering_ = 0;
@@ -265,22 +328,18 @@ void RangeRepair::gather(const Errand& errand) {
         self->bytes_in_hand_ -= bytes;
         if (got) {
           for (const Piece& piece : *got | std::views::values) self->keep(piece);
-        } else if (self->is_gone(verdict)) {
-          self->gone_.insert(verdict.train);
         } else {
-          self->result_.obstacle = too_few_pieces_of(verdict.train);
+          self->result_.obstacle = why_out_of_reach(verdict.key(self->range_, module_part(0)));
         }
         --self->gathering_;
         self->resume();
-      });
+      },
+      [self = shared_from_this()] { return !self->is_placed_anew(); });
 }
 
-// A merge can reopen a range long after some of its trains were destroyed or freed.
-bool RangeRepair::is_gone(const Verdict& verdict) const {
-  const StorageSet heard = survey_->answered - survey_->failed - survey_->withholding;
-  return !placement_.sealed && run() != nullptr && verdict.train <= run()->in_doubt_through &&
-         (StorageSet::first(context_.config.hall.storage) - heard).empty() &&
-         !can_rebuild(verdict.present(), survey_->copies_of(verdict));
+bool RangeRepair::is_placed_anew() const {
+  const Placement* latest = context_.catalog.placement(range_);
+  return latest == nullptr || latest->version != placement_.version || latest->is_freed();
 }
 
 void RangeRepair::keep(const Piece& piece) {
@@ -289,6 +348,7 @@ void RangeRepair::keep(const Piece& piece) {
   context_.store.store(piece, [self = shared_from_this(), info = piece.info](bool fsynced) {
     if (fsynced) {
       self->held_[info.key] = info.digest;
+      if (self->lacking_constants_) self->lacking_constants_->erase(info.key.part.index);
       if (info.key.part.kind != Part::Kind::ledger)
         self->result_.repaired_bytes += info.digest.size;
     } else {
@@ -301,58 +361,107 @@ void RangeRepair::keep(const Piece& piece) {
   });
 }
 
-// A file that moves shows under its .h5 name on its new node once the old one is to let go of it.
 void RangeRepair::finish_files() {
   weigh_extras();
-  std::map<FileKey, std::vector<PieceKey>> whole;
+  const bool may_leave_gaps = is_loss_recorded();
+  const auto is_held = [this](const PieceInfo& it) { return holds(it); };
   const auto is_amiss = [this](const PieceInfo& it) {
-    return !holds(it) && !(is_of_train(it.key.part) && gone_.contains(it.key.train));
+    return !holds(it) && !gone_.contains(it.key);
   };
+  std::map<FileKey, std::vector<PieceKey>> ready;
+  std::map<FileKey, std::vector<PieceKey>> doubtful;
   for (const auto& [file, share] : share_) {
-    if (std::ranges::all_of(share.pieces, [&](const PieceInfo& it) { return holds(it); })) {
-      whole[file] = pieces_to_keep(file, share);
-    } else if (result_.obstacle.empty() && std::ranges::any_of(share.pieces, is_amiss)) {
-      result_.obstacle = "a piece is not the one that the catalog names";
+    if (std::ranges::all_of(share.pieces, is_held)) {
+      ready[file] = pieces_to_keep(file, share);
+    } else if (std::ranges::any_of(share.pieces, is_amiss)) {
+      if (result_.obstacle.empty())
+        result_.obstacle = "a piece is not the one that the catalog names";
+    } else if (may_leave_gaps && std::ranges::any_of(share.pieces, is_held) &&
+               (!is_recheck_ || result_.repaired_bytes != 0)) {
+      (is_open(file) ? doubtful : ready)[file] = pieces_to_keep(file, share);
     }
   }
-  if (whole.empty()) return confirm();
+  if (ready.empty() && doubtful.empty()) return confirm();
   on_disk(
-      [this, whole = std::move(whole)](Shelf& shelf) {
-        for (const auto& [file, pieces] : whole) {
-          std::optional<FileContents>& contents = share_.at(file).contents;
-          if (contents) {
-            std::vector<PieceKey> shown;
-            for (const PieceInfo& piece : share_.at(file).pieces) shown.push_back(piece.key);
-            std::ranges::set_difference(pieces, shown, std::back_inserter(contents->unlisted));
-          }
-          shelf.seal(file, pieces, contents);
-          if (contents && (!placement_.sealed || placement_.settled()))
-            shelf.set_visible(file, true);
-        }
+      [this, ready = std::move(ready), doubtful = std::move(doubtful)](Shelf& shelf) {
+        for (const auto& [file, pieces] : ready) seal(shelf, file, pieces);
+        if (doubtful.empty() || !has_nothing_unread(shelf)) return;
+        for (const auto& [file, pieces] : doubtful) seal(shelf, file, pieces);
       },
       &RangeRepair::confirm);
 }
 
+// A file that moves shows under its .h5 name on its new node once the old one is to let go of it.
+void RangeRepair::seal(Shelf& shelf, FileKey file, const std::vector<PieceKey>& pieces) {
+  std::optional<FileContents>& contents = share_.at(file).contents;
+  if (contents) {
+    std::vector<PieceKey> shown;
+    for (const PieceInfo& piece : share_.at(file).pieces) shown.push_back(piece.key);
+    std::ranges::set_difference(pieces, shown, std::back_inserter(contents->unlisted));
+    std::ranges::sort(contents->unlisted);
+  }
+  shelf.seal(file, pieces, contents);
+  if (contents && (!placement_.sealed || placement_.settled())) shelf.set_visible(file, true);
+}
+
+bool RangeRepair::is_open(FileKey file) const {
+  const auto found = listing_.files.find(file);
+  return listing_.has_broken_file ||
+         (found != listing_.files.end() && found->second == ShelfListing::State::open);
+}
+
+// A gap in an open file may be a piece that only failed to read, and sealing would drop its bytes.
+// Such a file stays as it is, for as long as it has damage.
+bool RangeRepair::has_nothing_unread(Shelf& shelf) {
+  const ShelfListing audit = shelf.list(range_, /*audit=*/true);
+  if (std::ranges::any_of(audit.pieces,
+                          [this](const auto& it) { return gone_.contains(it.key); })) {
+    result_.obstacle = "pieces that seemed lost have turned up";
+    return false;
+  }
+  return audit.problems.empty() && !audit.has_broken_file;
+}
+
 void RangeRepair::confirm() {
   if (!result_.obstacle.empty()) return end();
-  // A range that has been reopened counts its versions anew.
+  // A new epoch may have begun without this ledger.
   const Placement* latest = context_.catalog.placement(range_);
   if (latest == nullptr || latest->ledger != placement_.ledger) return end();
   const unsigned self = context_.host.self().index;
-  const Hold hold{range_, placement_.version, self};
-  if (!gone_.empty()) {
-    result_.obstacle = too_few_pieces_of(*gone_.begin());
-    result_.hold_of_the_rest = hold;
+  result_.has_gaps = !gone_.empty();
+  const bool is_cut_off = !(placement_.nodes - answered_).empty();
+  if (result_.has_gaps && (is_cut_off || !is_loss_recorded() || !placement_.nodes.contains(self))) {
+    result_.obstacle = why_out_of_reach(*gone_.begin());
+    if (!is_cut_off && placement_.nodes.contains(self)) result_.suspicion = note_of_loss();
     return end();
   }
-  if (!placement_.holding.contains(self)) result_.to_propose.emplace_back(hold);
-  verify_for_askers();
+  // A node that has once shown all that it has is not hoped for again.
+  loss_.unheard = loss_.is_nothing() ? StorageSet{} : loss_.unheard & placement_.loss().unheard;
+  if (loss_ != placement_.note_of(self).loss) result_.to_propose.emplace_back(note_of_loss());
+  if (!placement_.holding.contains(self)) {
+    result_.to_propose.emplace_back(Hold{range_, placement_.version, self, placement_.epoch});
+  }
+  loss_.ledger ? end() : verify_for_askers();
+}
+
+bool RangeRepair::is_loss_recorded() const {
+  const Loss recorded = placement_.loss();
+  return recorded.includes(loss_) && std::ranges::none_of(hopeless_rows_, [&](std::uint32_t row) {
+           return recorded.modules_at(row).empty();
+         });
+}
+
+NoteLoss RangeRepair::note_of_loss() const {
+  const unsigned self = context_.host.self().index;
+  return {range_, placement_.version, self, {placement_.note_of(self).revision + 1, loss_}};
 }
 
 // A listing trusts a sealed file's index, so the pieces that others would delete are read too.
 void RangeRepair::verify_for_askers() {
   std::erase_if(brief_.askers, [this](const Handover::Asker& asker) {
-    return asker.request.run != run_ || asker.request.version != placement_.version;
+    const auto is_asked_for = [&](const PieceKey& key) { return asker.request.includes(key); };
+    return asker.request.run != run_ || asker.request.version != placement_.version ||
+           asker.request.epoch != placement_.epoch || std::ranges::any_of(gone_, is_asked_for);
   });
   if (brief_.askers.empty()) return withdraw();
   for (const FileShare& file : share_ | std::views::values) {
@@ -406,7 +515,8 @@ std::optional<KeepRequest> RangeRepair::extras() const {
   }
   bool any = std::ranges::any_of(listing_.files | std::views::keys,
                                  std::bind_front(&RangeRepair::is_extra, this));
-  KeepRequest request{.range = range_, .run = run_, .version = placement_.version};
+  KeepRequest request{
+      .range = range_, .run = run_, .version = placement_.version, .epoch = placement_.epoch};
   for (const PieceKey& key : listed_) {
     const bool is_parity = key.part.kind == Part::Kind::parity;
     const bool is_own = is_parity ? own_parity.contains(key) : share_.contains(file_of(key));
@@ -489,7 +599,9 @@ bool RangeRepair::holds(const PieceInfo& wanted) const {
 // in a module's file are kept for good, since sealing it again would disturb those who read it.
 std::vector<PieceKey> RangeRepair::pieces_to_keep(FileKey file, const FileShare& share) const {
   std::vector<PieceKey> keys = result_.unlisted.in(file);
-  for (const PieceInfo& piece : share.pieces) keys.push_back(piece.key);
+  for (const PieceInfo& piece : share.pieces) {
+    if (holds(piece)) keys.push_back(piece.key);
+  }
   if (file.part.kind == Part::Kind::module || !extras_can_go_) {
     std::ranges::copy_if(listed_, std::back_inserter(keys),
                          [file](const PieceKey& key) { return file_of(key) == file; });

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/range_reader.h"
+#include "protocol/survey/range_reader.h"
 #include "storage/handover.h"
 #include "storage/piece_store.h"
 #include "storage/rebuilder.h"
@@ -25,7 +25,8 @@ enum class Departure : std::uint8_t {
 };
 
 // One pass over one range, after which this node holds exactly its share. It lists what the node
-// has, fetches or rebuilds what is missing, and seals the files.
+// has, fetches or rebuilds what is missing, and seals the files. What can be neither leaves a gap,
+// once the catalog calls it lost (loss_watch.h).
 //
 // It removes a saved train's piece in only three cases: its run is deleted, its range is freed for
 // the archive, or the nodes that are to keep the range have promised to (handover.h). Pieces that
@@ -36,7 +37,7 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
     Host& host;
     const Config& config;
     const Catalog& catalog;
-    CatalogCopy& copy;
+    CatalogGuard& guard;
     Shelf& shelf;
     PieceStore& store;
     RangeReader& reader;
@@ -49,8 +50,10 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
     std::string obstacle;             // Empty if the pass got through.
     bool is_superseded = false;       // By a newer placement, which gets a pass of its own.
     std::vector<Command> to_propose;  // Until the catalog shows them.
-    // Set if the only obstacle is trains that storage no longer has, as after a merge.
-    std::optional<Hold> hold_of_the_rest;
+    // Set if the only obstacle is a loss that the catalog has yet to record. If this node lacks
+    // only parity, the note is empty, and the keepers of the modules will speak.
+    std::optional<NoteLoss> suspicion;
+    bool has_gaps = false;
     std::vector<Handover::Asker> to_promise;
     std::optional<KeepRequest> to_ask;  // What this node must have promises for, to give it up.
     std::vector<std::string> damage;
@@ -58,8 +61,9 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
     std::uint64_t repaired_bytes = 0;
   };
 
-  RangeRepair(const Context& context, RangeKey range, Handover::Brief brief)
-      : context_(context), range_(range), brief_(std::move(brief)) {}
+  // A recheck only looks whether lost pieces have turned up.
+  RangeRepair(const Context& context, RangeKey range, Handover::Brief brief, bool is_recheck)
+      : context_(context), range_(range), brief_(std::move(brief)), is_recheck_(is_recheck) {}
 
   void start();
   // Starts more transfers, if `trains_at_once` now allows them.
@@ -68,6 +72,8 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   [[nodiscard]] bool is_getting_on() const {
     return is_fetching() && result_.obstacle.empty() && result_.repaired_bytes != 0;
   }
+  // Of its share. Nothing until it has looked.
+  [[nodiscard]] std::optional<ModuleSet> lacking_constants() const { return lacking_constants_; }
   // Null until the pass has ended.
   [[nodiscard]] const Result* result() const { return ended_ ? &result_ : nullptr; }
 
@@ -80,20 +86,28 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   void on_listed();
   [[nodiscard]] bool can_do_without_this_node() const;
   void get_ledger();
+  void look_for(const PieceInfo& wanted, std::function<void()> then);
+  void take_survey(std::shared_ptr<Survey> survey);
+  void drop_hopeless_errands();
   void sort_pieces();
   void plan_trains(const Piece& ledger);
   [[nodiscard]] bool has_frames() const;
   void free_frames();
   void get_constants(const PieceInfo& wanted);
   void survey_returned_nodes();
+  [[nodiscard]] bool is_placed_anew() const;
   void gather(const Errand& errand);
-  [[nodiscard]] bool is_gone(const Verdict& verdict) const;
   void keep(const Piece& piece);
   void finish_files();
+  void seal(Shelf& shelf, FileKey file, const std::vector<PieceKey>& pieces);
+  [[nodiscard]] bool is_open(FileKey file) const;
+  bool has_nothing_unread(Shelf& shelf);
   void withdraw();
   void on_disk(std::function<void(Shelf&)> work, void (RangeRepair::*then)(),
                Host::Pool pool = Host::Pool::write);
   void confirm();
+  [[nodiscard]] bool is_loss_recorded() const;
+  [[nodiscard]] NoteLoss note_of_loss() const;
   void verify_for_askers();
   void verify_some();
   void on_verified();
@@ -109,10 +123,12 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   const Context& context_;
   RangeKey range_;
   Handover::Brief brief_;
+  bool is_recheck_;
   Placement placement_;
   RunUid run_{};
   bool is_settled_ = false;  // And this node's other pieces add nothing to what it survives.
   bool extras_can_go_ = false;
+  bool was_deleted_ = false;  // As the pass began.
   bool has_freed_ = false;
   ShelfListing listing_;
   std::map<PieceKey, Digest> held_;
@@ -123,7 +139,11 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   StorageSet absent_;
   Instant survey_again_at_{};
   std::deque<Errand> errands_;
-  std::set<TrainId> gone_;
+  std::set<PieceKey> gone_;  // Of the share: no copy was found, and too little to make one.
+  Loss loss_;                // The same, without parity.
+  std::vector<std::uint32_t> hopeless_rows_;
+  StorageSet answered_;
+  std::optional<ModuleSet> lacking_constants_;
   std::size_t gathering_ = 0;
   std::size_t storing_ = 0;
   std::uint64_t bytes_in_hand_ = 0;  // Being gathered or stored.

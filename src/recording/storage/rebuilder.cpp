@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 namespace trainline {
 namespace {
 
 constexpr std::size_t kMostJobs = 4096;
+constexpr Duration kWorkUnderWay = 4s;
 constexpr Duration kKeepReadyFor = 10s;
 constexpr Duration kLongestJob = 60s;  // Its askers are then left to give up.
 
@@ -28,15 +30,28 @@ std::vector<Part> with_missing_modules(std::vector<Part> parts, const Survey& su
 }  // namespace
 
 void Rebuilder::obtain(const std::shared_ptr<Survey>& survey, const Verdict& verdict,
-                       const std::vector<Part>& wanted, const Done& done) {
+                       const std::vector<Part>& wanted, const Done& done,
+                       const IsNeeded& is_needed) {
+  const Done counted = [this, done](std::optional<RangeReader::Pieces> got) {
+    if (got) obtained_at_.push_back(host_.now());
+    if (obtained_at_.size() / 2 >= kMostTrainsAtOnce) obtained_at_.pop_front();
+    done(std::move(got));
+  };
   reader_.copy_parts(survey, verdict, wanted, [=, this](std::optional<RangeReader::Pieces> got) {
-    if (got) return done(std::move(got));
-    delegate(survey, verdict, wanted, done);
+    if (got || !is_needed()) return counted(std::move(got));
+    delegate(survey, verdict, wanted, counted, is_needed);
   });
 }
 
+// Two passes may be at work.
+unsigned Rebuilder::trains_beside_beam() const {
+  const auto recent = std::ranges::lower_bound(obtained_at_, host_.now() - kWorkUnderWay);
+  return std::min<unsigned>(kMostTrainsAtOnce, 1 + (obtained_at_.end() - recent) / 2);
+}
+
 void Rebuilder::delegate(const std::shared_ptr<Survey>& survey, const Verdict& verdict,
-                         const std::vector<Part>& wanted, const Done& done) {
+                         const std::vector<Part>& wanted, const Done& done,
+                         const IsNeeded& is_needed) {
   const Copies copies = survey->copies_of(verdict);
   if (!can_rebuild(verdict.present(), copies)) return done(std::nullopt);
   const auto do_it_here = [=, this] {
@@ -56,7 +71,7 @@ void Rebuilder::delegate(const std::shared_ptr<Survey>& survey, const Verdict& v
 
   reader_.order(helper, std::move(request), [=, this](const std::shared_ptr<Survey>& rebuilt) {
     reader_.copy_parts(rebuilt, verdict, wanted, [=](std::optional<RangeReader::Pieces> got) {
-      if (got) return done(std::move(got));
+      if (got || !is_needed()) return done(std::move(got));
       do_it_here();
     });
   });
@@ -107,6 +122,26 @@ void Rebuilder::on_tick() {
   }
 }
 
+std::uint64_t Rebuilder::placement_of(RangeKey range) const {
+  const Placement* placement = catalog_.placement(range);
+  return placement == nullptr ? 0 : placement->version;
+}
+
+void Rebuilder::drop_outdated() {
+  std::list<Job> dropped;
+  for (auto next = jobs_.begin(); next != jobs_.end();) {
+    const auto job = next++;
+    if (job->placement == 0 || job->placement == placement_of(job->survey->range)) continue;
+    if (job->started && !reader_.cancel(&*job)) continue;
+    if (job->started) working_bytes_ -= stored_bytes(job->verdict);
+    dropped.splice(dropped.end(), jobs_, job);
+  }
+  for (const Job& job : dropped) {
+    for (const Order& order : job.orders) fail(order);
+  }
+  if (!dropped.empty()) start_jobs();
+}
+
 void Rebuilder::accept(std::shared_ptr<Survey> survey, const Verdict& verdict, Order order) {
   if (deliver(order, survey->range, verdict)) return;
   const auto same = std::ranges::find_if(jobs_, [&](const Job& job) {
@@ -116,21 +151,31 @@ void Rebuilder::accept(std::shared_ptr<Survey> survey, const Verdict& verdict, O
   if (same != jobs_.end()) return same->orders.push_back(std::move(order));
   if (jobs_.size() >= kMostJobs) return fail(order);
   std::vector<Part> parts = with_missing_modules(order.wanted, *survey, verdict);
-  jobs_.push_back({std::move(survey), verdict, std::move(parts), {std::move(order)}, host_.now()});
+  const std::uint64_t placement = placement_of(survey->range);
+  jobs_.push_back({std::move(survey),
+                   verdict,
+                   std::move(parts),
+                   {std::move(order)},
+                   host_.now(),
+                   /*started=*/false,
+                   placement});
   start_jobs();
 }
 
-// A gathering may end at once and change the list, so each job is looked for afresh.
+// The newest run goes first, since it may be waiting for its seal. A gathering may end at once and
+// change the list, so each job is looked for afresh.
 void Rebuilder::start_jobs() {
   for (;;) {
-    const auto job = std::ranges::find(jobs_, false, &Job::started);
-    if (job == jobs_.end()) return;
+    const auto job = std::ranges::max_element(
+        jobs_, {}, [](const Job& it) { return std::pair(!it.started, it.survey->range.run); });
+    if (job == jobs_.end() || job->started) return;
     const std::uint64_t bytes = stored_bytes(job->verdict);
     if (working_bytes_ != 0 && working_bytes_ + bytes > memory_limit_ / 4 * 3) return;
     working_bytes_ += bytes;
     job->started = true;
-    reader_.gather(job->survey, job->verdict, job->parts,
-                   [this, job](const auto& pieces) { finish(job, pieces); });
+    reader_.gather(
+        job->survey, job->verdict, job->parts,
+        [this, job](const auto& pieces) { finish(job, pieces); }, &*job);
   }
 }
 

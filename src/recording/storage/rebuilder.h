@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <list>
 #include <map>
@@ -7,7 +8,8 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/range_reader.h"
+#include "catalog/catalog.h"
+#include "protocol/survey/range_reader.h"
 
 namespace trainline {
 
@@ -17,14 +19,25 @@ namespace trainline {
 class Rebuilder {
  public:
   using Done = std::function<void(std::optional<RangeReader::Pieces>)>;
+  using IsNeeded = std::function<bool()>;
+
+  static constexpr unsigned kMostTrainsAtOnce = 16;
 
   // It holds `memory_limit` bytes at most, or else one train.
-  Rebuilder(Host& host, RangeReader& reader, std::uint64_t memory_limit)
-      : host_(host), reader_(reader), memory_limit_(memory_limit) {}
+  Rebuilder(Host& host, const Catalog& catalog, RangeReader& reader, std::uint64_t memory_limit)
+      : host_(host), catalog_(catalog), reader_(reader), memory_limit_(memory_limit) {}
 
   // As RangeReader::gather: it copies the parts, or has them rebuilt, or else rebuilds them.
-  void obtain(const std::shared_ptr<Survey>& survey, const Verdict& verdict,
-              const std::vector<Part>& wanted, const Done& done);
+  // No rebuild begins once `is_needed` says no.
+  void obtain(
+      const std::shared_ptr<Survey>& survey, const Verdict& verdict,
+      const std::vector<Part>& wanted, const Done& done,
+      const IsNeeded& is_needed = [] { return true; });
+
+  // How many trains a pass should have under way beside the beam. Each waits for gaps at several
+  // ports, so one at a time leaves those idle. But a run's first seal may queue behind them, so
+  // they are no more than have lately been obtained in a few seconds.
+  [[nodiscard]] unsigned trains_beside_beam() const;
 
   // A piece that was rebuilt for another node. Only one node needs it, so it is then forgotten.
   std::optional<Piece> take(const PieceKey& key);
@@ -33,6 +46,9 @@ class Rebuilder {
   bool on_message(NodeId from, const Message& message);
   void on_link(NodeId peer, bool up);
   void on_tick();
+  // Fails the rebuilds whose ranges have been placed anew. Beside the beam, they would take the
+  // little that the link can spare from the pieces that the new placement needs.
+  void drop_outdated();
   [[nodiscard]] bool is_idle() const { return jobs_.empty(); }
 
  private:
@@ -49,6 +65,7 @@ class Rebuilder {
     std::vector<Order> orders;
     Instant queued;
     bool started = false;
+    std::uint64_t placement = 0;  // Its version when the job came, or 0 if there was none.
   };
   struct Ready {
     Piece piece;
@@ -56,8 +73,9 @@ class Rebuilder {
   };
 
   void delegate(const std::shared_ptr<Survey>& survey, const Verdict& verdict,
-                const std::vector<Part>& wanted, const Done& done);
+                const std::vector<Part>& wanted, const Done& done, const IsNeeded& is_needed);
   void accept(std::shared_ptr<Survey> survey, const Verdict& verdict, Order order);
+  [[nodiscard]] std::uint64_t placement_of(RangeKey range) const;
   void start_jobs();
   void finish(std::list<Job>::iterator place, const std::optional<RangeReader::Pieces>& pieces);
   // False if a part is not ready.
@@ -66,6 +84,7 @@ class Rebuilder {
   void drop_oldest();
 
   Host& host_;
+  const Catalog& catalog_;
   RangeReader& reader_;
   std::uint64_t memory_limit_;
   std::list<Job> jobs_;  // Past its capacity, an order fails.
@@ -73,6 +92,7 @@ class Rebuilder {
   // A train's other missing modules wait here too, as whoever gets them is seldom far behind.
   std::map<PieceKey, Ready> ready_;
   std::uint64_t ready_bytes_ = 0;
+  std::deque<Instant> obtained_at_;  // The last few, oldest first.
   Instant reassured_{};
 };
 

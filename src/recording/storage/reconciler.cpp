@@ -6,14 +6,12 @@
 #include <ranges>
 
 #include "base/overloaded.h"
-#include "catalog/exports.h"
 
 namespace trainline {
 namespace {
 
 constexpr std::size_t kPassesAtOnce = 2;  // From each queue.
 constexpr Duration kRetryAfter = 500ms;
-constexpr Duration kCallGoneAfter = 4s;
 constexpr Duration kBlockedAfter = 8s;
 constexpr Duration kYieldAtBacklog = 500ms;
 constexpr Duration kLongestYield = 60s;  // To a range that others may never manage to seal.
@@ -25,22 +23,19 @@ bool is_moot(const Catalog& catalog, const Command& command) {
     const Run* run = catalog.find(record->run);
     return run == nullptr || run->deleted || run->constants[record->module].digest.size != 0;
   }
+  if (const auto* note = std::get_if<NoteLoss>(&command)) {
+    const Placement* placement = catalog.placement(note->range);
+    return placement == nullptr || placement->version != note->version ||
+           placement->note_of(note->node).revision + 1 != note->note.revision;
+  }
   const Hold& hold = std::get<Hold>(command);
   const Placement* placement = catalog.placement(hold.range);
   return placement == nullptr || placement->version != hold.version ||
-         placement->holding.contains(hold.node);
+         placement->epoch != hold.epoch || placement->holding.contains(hold.node);
 }
 
 bool has_no_place(const Catalog& catalog, RangeKey range) {
   return is_deleted(catalog, range) || is_past_the_end(catalog, range);
-}
-
-// How long a range waits for trains that storage no longer has. An archive may free it again.
-Duration patience_for_gone_trains(const Config& config, const Catalog& catalog, RangeKey range) {
-  const Run* run = catalog.find(range.run);
-  const bool is_to_be_freed =
-      config.archive.exists() && run != nullptr && is_overdue(*run, range.index);
-  return is_to_be_freed ? config.recovery.patience : kCallGoneAfter;
 }
 
 }  // namespace
@@ -54,7 +49,7 @@ Reconciler::Reconciler(Host& host, const Config& config, CatalogMirror& mirror, 
       context_{host,
                config,
                mirror.catalog(),
-               guard.copy(),
+               guard,
                shelf,
                store,
                reader,
@@ -66,6 +61,7 @@ Reconciler::Reconciler(Host& host, const Config& config, CatalogMirror& mirror, 
                   queue(range);
                   host_.tick_within({});
                 }),
+      losses_(host, config.recovery.patience),
       scrubber_(host, config, mirror.catalog(), shelf, spare,
                 [this](RangeKey range, const std::vector<std::string>& problems) {
                   note_damage(problems);
@@ -75,11 +71,12 @@ Reconciler::Reconciler(Host& host, const Config& config, CatalogMirror& mirror, 
 void Reconciler::on_command(const Command& command) {
   std::visit(Overloaded{[&](const Place& place) {
                           queue(place.range);
-                          closing_.try_emplace(place.range, host_.now());
+                          if (!is_closing(place.range)) closing_[place.range] = host_.now();
                         },
                         [&](const Hold& hold) {
                           if (context_.catalog.placement(hold.range)->settled()) queue(hold.range);
                         },
+                        [&](const NoteLoss& note) { queue(note.range); },
                         [&](const FreeRange& order) { queue(order.range); },
                         [&](const StopRun& /*command*/) { queue_unplaced(); },
                         [&](const DeleteRun& /*command*/) { queue_unplaced(); },
@@ -104,11 +101,17 @@ void Reconciler::suspect(RangeKey range) {
   }
 }
 
+bool Reconciler::is_closing(RangeKey range) const {
+  const auto placed = closing_.find(range);
+  const Placement* placement = context_.catalog.placement(range);
+  return placed != closing_.end() && placement != nullptr && !placement->sealed &&
+         host_.now() - placed->second <= kLongestYield;
+}
+
 void Reconciler::advance() {
-  std::erase_if(closing_, [this](const auto& entry) {
-    const Placement* placement = context_.catalog.placement(entry.first);
-    return placement == nullptr || placement->sealed || host_.now() - entry.second > kLongestYield;
-  });
+  // It only matters whether any is left.
+  while (!closing_.empty() && !is_closing(closing_.begin()->first))
+    closing_.erase(closing_.begin());
   collect_ended();
   const Instant now = host_.now();
   std::erase_if(delayed_, [&](const auto& entry) {
@@ -116,8 +119,10 @@ void Reconciler::advance() {
     return entry.second <= now;
   });
   if (search_again_at_ && now >= *search_again_at_) queue_unplaced();
-  start_from(urgent_, true);
-  start_from(routine_, false);
+  if (std::set<RangeKey>& rechecks = queues_[raw(Lane::recheck)]; rechecks.empty()) {
+    if (const auto range = losses_.next_to_recheck()) rechecks.insert(*range);
+  }
+  for (std::size_t lane = 0; lane < queues_.size(); ++lane) start_from(static_cast<Lane>(lane));
   if (passes_.empty()) scrubber_.advance();
   repeat_proposals();
 }
@@ -129,6 +134,12 @@ void Reconciler::wind_down() {
   obstacles_.clear();
   unlisted_.clear();
   proposals_.clear();
+}
+
+std::size_t Reconciler::ranges_to_check() const {
+  std::size_t count = delayed_.size() + passes_.size();
+  for (const std::set<RangeKey>& queue : queues_) count += queue.size();
+  return count;
 }
 
 Duration Reconciler::rest() const {
@@ -146,10 +157,15 @@ std::size_t Reconciler::exposed_runs(bool doubts_all) const {
   });
 }
 
+bool Reconciler::is_checking_constants() const {
+  return !queues_[raw(Lane::constants)].empty() ||
+         std::ranges::any_of(passes_, [](const auto& it) { return it.first.is_constants(); });
+}
+
 bool Reconciler::blocked() const {
   return std::ranges::any_of(obstacles_, [&](const auto& entry) {
     const Placement* placement = context_.catalog.placement(entry.first);
-    return placement != nullptr && !placement->sealed &&
+    return placement != nullptr && !placement->sealed && !entry.second.is_loss &&
            host_.now() - entry.second.since > kBlockedAfter;
   });
 }
@@ -159,8 +175,8 @@ std::vector<std::string> Reconciler::warnings() const {
   if (host_.now() - damage_at_ < kWarnFor) found.push_back("found damage: " + last_damage_);
   for (const auto& [range, obstacle] : obstacles_) {
     if (host_.now() - obstacle.since > kBlockedAfter) {
-      found.push_back(
-          fmt::format("cannot complete its share of run {}: {}", raw(range.run), obstacle.cause));
+      found.push_back(fmt::format("cannot complete its share of run {}: {}", run_number(range.run),
+                                  obstacle.cause));
       break;
     }
   }
@@ -169,7 +185,13 @@ std::vector<std::string> Reconciler::warnings() const {
 
 void Reconciler::queue(RangeKey range) {
   const Placement* placement = context_.catalog.placement(range);
-  (placement != nullptr && !placement->sealed ? urgent_ : routine_).insert(range);
+  Lane lane = range.is_constants() ? Lane::constants : Lane::routine;
+  if (placement != nullptr && !placement->sealed) lane = Lane::sealing;
+  queues_[raw(lane)].insert(range);
+}
+
+bool Reconciler::is_queued(RangeKey range) const {
+  return std::ranges::any_of(queues_, [range](const auto& queue) { return queue.contains(range); });
 }
 
 void Reconciler::queue_unplaced() {
@@ -192,64 +214,95 @@ void Reconciler::queue_unplaced() {
 }
 
 void Reconciler::collect_ended() {
-  const Instant now = host_.now();
   for (auto it = passes_.begin(); it != passes_.end();) {
     const auto& [range, pass] = *it;
     pass.repair->resume();
     const RangeRepair::Result* result = pass.repair->result();
+    if (const auto lacking = pass.repair->lacking_constants()) {
+      lacking_constants_[range.run] = *lacking;
+      if (lacking->empty()) lacking_constants_.erase(range.run);
+    } else if (range.is_constants() && result != nullptr && result->obstacle.empty()) {
+      lacking_constants_.erase(range.run);
+    }
     if (result == nullptr) {
       if (pass.repair->is_fetching()) doubted_.insert(range);
       if (pass.repair->is_getting_on()) obstacles_.erase(range);
       ++it;
       continue;
     }
-    repaired_bytes_ += result->repaired_bytes;
-    note_damage(result->damage);
-    if (result->obstacle.empty()) {
-      obstacles_.erase(range);
-      if (!routine_.contains(range) && !urgent_.contains(range)) doubted_.erase(range);
-      unlisted_.note(range, result->unlisted, now);
-      handover_.end_pass(range, result->to_promise, result->to_ask);
-      proposals_.erase(range);
-      proposals_.emplace(range, Proposal{result->to_propose, {host_, mirror_}});
-    } else if (result->is_superseded) {
-      obstacles_.erase(range);
-      queue(range);
-    } else {
-      Obstacle& obstacle = obstacles_.try_emplace(range, Obstacle{now, {}}).first->second;
-      obstacle.cause = result->obstacle;
-      doubted_.insert(range);
-      if (result->hold_of_the_rest &&
-          now - obstacle.since >
-              patience_for_gone_trains(context_.config, context_.catalog, range)) {
-        proposals_.erase(range);
-        proposals_.emplace(range, Proposal{{*result->hold_of_the_rest}, {host_, mirror_}});
-      }
-      // The longer that it has failed, the less often it is tried.
-      delayed_[range] = now + std::clamp<Duration>((now - obstacle.since) / 8, kRetryAfter, 10s);
-    }
+    conclude(range, *result);
     // It may have written the range's first file after the shelf was searched for such ranges.
     if (!pass.deleted && is_deleted(context_.catalog, range)) queue(range);
     it = passes_.erase(it);
   }
 }
 
-// Newer ranges go first. A pass waits for writes that are under way, so that it lists them.
-void Reconciler::start_from(std::set<RangeKey>& queue, bool urgent) {
-  std::size_t running = std::ranges::count(passes_ | std::views::values, urgent, &Pass::urgent);
-  for (auto it = queue.end(); it != queue.begin() && running < kPassesAtOnce;) {
-    const RangeKey range = *--it;
-    if (passes_.contains(range) || context_.store.is_writing(range)) continue;
-    it = queue.erase(it);
-    start(range, urgent);
-    ++running;
+void Reconciler::conclude(RangeKey range, const RangeRepair::Result& result) {
+  repaired_bytes_ += result.repaired_bytes;
+  note_damage(result.damage);
+  if (!result.suspicion) losses_.drop_suspicion(range);
+  if (!result.obstacle.empty() && !result.is_superseded) return retry_later(range, result);
+  obstacles_.erase(range);
+  if (result.is_superseded) return queue(range);
+  losses_.set_has_gaps(range, result.has_gaps);
+  if (result.has_gaps) {
+    doubted_.insert(range);
+  } else if (!is_queued(range)) {
+    doubted_.erase(range);
   }
+  unlisted_.note(range, result.unlisted, host_.now());
+  handover_.end_pass(range, result.to_promise, result.to_ask);
+  propose(range, result.to_propose);
 }
 
-void Reconciler::start(RangeKey range, bool urgent) {
-  const auto repair = std::make_shared<RangeRepair>(context_, range, handover_.begin_pass(range));
-  passes_[range] = {repair, urgent, is_deleted(context_.catalog, range)};
-  repair->start();
+void Reconciler::retry_later(RangeKey range, const RangeRepair::Result& result) {
+  const Instant now = host_.now();
+  Obstacle& obstacle = obstacles_.try_emplace(range, Obstacle{now, {}}).first->second;
+  obstacle.cause = result.obstacle;
+  obstacle.is_loss = result.suspicion.has_value();
+  doubted_.insert(range);
+  const Placement* placement = context_.catalog.placement(range);
+  if (result.suspicion && placement != nullptr &&
+      !placement->loss().includes(result.suspicion->note.loss) &&
+      losses_.confirms(range, result.suspicion->note.loss)) {
+    propose(range, {*result.suspicion});
+  }
+  // The longer that it has failed, the less often it is tried.
+  delayed_[range] = now + std::clamp<Duration>((now - obstacle.since) / 8, kRetryAfter, 10s);
+}
+
+void Reconciler::propose(RangeKey range, std::vector<Command> commands) {
+  proposals_.erase(range);
+  proposals_.emplace(range, Proposal{std::move(commands), {host_, mirror_}});
+}
+
+bool Reconciler::is_noting_a_loss(RangeKey range) const {
+  const auto found = proposals_.find(range);
+  return found != proposals_.end() &&
+         std::ranges::any_of(found->second.commands, [](const Command& command) {
+           const auto* note = std::get_if<NoteLoss>(&command);
+           return note != nullptr && !note->note.loss.is_nothing();
+         });
+}
+
+// Newer ranges go first. A pass waits for writes that are under way, so that it lists them. It also
+// waits for a note of a loss, which cannot be called back, so that it undoes one that proves wrong.
+void Reconciler::start_from(Lane lane) {
+  std::set<RangeKey>& queue = queues_[raw(lane)];
+  std::size_t running = std::ranges::count(passes_ | std::views::values, lane, &Pass::lane);
+  for (auto it = queue.end(); it != queue.begin() && running < kPassesAtOnce;) {
+    const RangeKey range = *--it;
+    if (passes_.contains(range) || context_.store.is_writing(range) ||
+        context_.guard.awaits_confirmation(range) || is_noting_a_loss(range)) {
+      continue;
+    }
+    it = queue.erase(it);
+    const auto repair = std::make_shared<RangeRepair>(context_, range, handover_.begin_pass(range),
+                                                      lane == Lane::recheck);
+    passes_[range] = {repair, lane, is_deleted(context_.catalog, range)};
+    repair->start();
+    ++running;
+  }
 }
 
 void Reconciler::note_damage(const std::vector<std::string>& problems) {
@@ -272,18 +325,16 @@ void Reconciler::repeat_proposals() {
 // Pieces of older trains are granted first, so a range that `run wait` waits for would come last.
 unsigned Reconciler::trains_at_once(RangeKey range) const {
   const auto goes_first = [](const Pass& pass) {
-    return pass.urgent && pass.repair->is_fetching();
+    return pass.lane == Lane::sealing && pass.repair->is_fetching();
   };
   const auto own = passes_.find(range);
-  if (own != passes_.end() && !own->second.urgent &&
-      std::ranges::any_of(passes_ | std::views::values, goes_first)) {
-    return 0;
-  }
+  const bool is_urgent = own == passes_.end() || own->second.lane == Lane::sealing;
+  if (!is_urgent && std::ranges::any_of(passes_ | std::views::values, goes_first)) return 0;
   // Other nodes may still be at work on such a range, and need the same links.
-  const bool yields = own != passes_.end() && !own->second.urgent && !closing_.empty();
-  if (!spare_.beam_is_on() && !yields) return 16;
+  const bool yields = !is_urgent && !closing_.empty();
+  if (!spare_.beam_is_on() && !yields) return Rebuilder::kMostTrainsAtOnce;
   if ((yields && spare_.beam_is_on()) || context_.store.backlog() > kYieldAtBacklog) return 0;
-  return own == passes_.end() || own->second.urgent ? 2 : 1;
+  return std::max(is_urgent ? 2U : 1U, context_.rebuilder.trains_beside_beam());
 }
 
 }  // namespace trainline

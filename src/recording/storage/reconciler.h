@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory>
 #include <optional>
@@ -7,7 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "protocol/proposer.h"
+#include "protocol/mirror/proposer.h"
+#include "storage/loss_watch.h"
 #include "storage/range_repair.h"
 #include "storage/scrubber.h"
 #include "storage/spare_time.h"
@@ -29,7 +31,10 @@ class Reconciler {
   bool on_message(NodeId from, const Message& message) {
     return handover_.on_message(from, message);
   }
-  void on_link(NodeId peer, bool up) { handover_.on_link(peer, up); }
+  void on_link(NodeId peer, bool up) {
+    handover_.on_link(peer, up);
+    losses_.on_link(peer, up);
+  }
   // Goes over every range in the catalog or on the shelf.
   void check_everything();
   void suspect(RangeKey range);
@@ -45,28 +50,39 @@ class Reconciler {
 
   [[nodiscard]] bool is_working() const { return !passes_.empty(); }
   [[nodiscard]] bool is_working_on(RangeKey range) const { return passes_.contains(range); }
-  [[nodiscard]] std::size_t ranges_to_check() const {
-    return urgent_.size() + routine_.size() + delayed_.size() + passes_.size();
-  }
+  [[nodiscard]] std::size_t ranges_to_check() const;
   // The runs of which it may lack pieces that the catalog says it holds. `doubts_all` is for while
   // `check_everything` is due.
   [[nodiscard]] std::size_t exposed_runs(bool doubts_all) const;
   // A range that has never been sealed has been out of reach for long.
   [[nodiscard]] bool blocked() const;
   [[nodiscard]] std::vector<std::string> warnings() const;
+  // Of its share, by dark run.
+  [[nodiscard]] const std::map<RunId, ModuleSet>& lacking_constants() const {
+    return lacking_constants_;
+  }
+  [[nodiscard]] bool is_checking_constants() const;
   [[nodiscard]] const UnlistedAccount& unlisted() const { return unlisted_; }
   [[nodiscard]] std::uint64_t repaired_bytes() const { return repaired_bytes_; }
   [[nodiscard]] std::uint64_t scrubbed_bytes() const { return scrubber_.scrubbed_bytes(); }
 
  private:
+  // Each has its own queue, and its own passes at once.
+  enum class Lane : std::uint8_t {
+    sealing,    // Never sealed: `run wait` is waiting.
+    constants,  // They are small, and whole runs depend on them.
+    routine,
+    recheck,
+  };
   struct Pass {
     std::shared_ptr<RangeRepair> repair;
-    bool urgent = false;
+    Lane lane = Lane::routine;
     bool deleted = false;  // When it began.
   };
   struct Obstacle {
     Instant since;
     std::string cause;
+    bool is_loss = false;  // So no other node could do better.
   };
   struct Proposal {
     std::vector<Command> commands;
@@ -76,8 +92,13 @@ class Reconciler {
   void queue(RangeKey range);
   void queue_unplaced();
   void collect_ended();
-  void start_from(std::set<RangeKey>& queue, bool urgent);
-  void start(RangeKey range, bool urgent);
+  void conclude(RangeKey range, const RangeRepair::Result& result);
+  void retry_later(RangeKey range, const RangeRepair::Result& result);
+  void propose(RangeKey range, std::vector<Command> commands);
+  void start_from(Lane lane);
+  [[nodiscard]] bool is_closing(RangeKey range) const;
+  [[nodiscard]] bool is_queued(RangeKey range) const;
+  [[nodiscard]] bool is_noting_a_loss(RangeKey range) const;
   void note_damage(const std::vector<std::string>& problems);
   void repeat_proposals();
   [[nodiscard]] unsigned trains_at_once(RangeKey range) const;
@@ -87,9 +108,10 @@ class Reconciler {
   const SpareTime& spare_;
   RangeRepair::Context context_;
   Handover handover_;
-  std::set<RangeKey> urgent_;  // Never sealed: `run wait` is waiting.
-  std::set<RangeKey> routine_;
-  std::set<RangeKey> doubted_;           // Until a pass gets through.
+  LossWatch losses_;
+  std::array<std::set<RangeKey>, raw(Lane::recheck) + 1> queues_;
+  std::map<RunId, ModuleSet> lacking_constants_;
+  std::set<RangeKey> doubted_;           // Until a pass has found the whole share.
   std::map<RangeKey, Instant> closing_;  // Placed at that time, but not yet sealed by all.
   std::map<RangeKey, Instant> delayed_;
   std::map<RangeKey, Pass> passes_;

@@ -6,12 +6,20 @@
 #include <ranges>
 #include <set>
 
+#include "catalog/damage.h"
+#include "catalog/layout.h"
 #include "protocol/storage_pace.h"
 
 namespace trainline {
 namespace {
 
 constexpr Duration kWarnFor = 60s;
+
+// No node takes such a row over, but with a disk that comes back it may be just enough.
+bool is_spare_row_of_a_ruin(const Run& run, const Verdict& verdict, const PieceKey& key) {
+  return key.part.kind == Part::Kind::parity && !destroyed_modules(run, key.train).empty() &&
+         !layout_in(run, *run.placement(key.range.index), verdict).node_of(key.part);
+}
 
 }  // namespace
 
@@ -34,9 +42,13 @@ Fate fate_of(const Run& run, const LedgerBlock& ledger, const PieceKey& key) {
   if (verdict == ledger.end() || verdict->train != key.train || !verdict->saved()) {
     return Fate::unlisted;
   }
-  if (verdict->attempt == key.attempt) return Fate::listed;
-  // After an outage, the verdict may be a second one, and the first may have named this attempt.
-  return run.in_doubt_through ? Fate::unlisted : Fate::superseded;
+  if (verdict->attempt == key.attempt && verdict->has({key.part})) {
+    return is_spare_row_of_a_ruin(run, *verdict, key) ? Fate::unlisted : Fate::listed;
+  }
+  // Another attempt may have the modules that a partial train lacks. After an outage, the verdict
+  // may be a second one, and the first may have named this attempt.
+  const bool may_be_wanted = verdict->outcome == Outcome::partial || run.in_doubt_through;
+  return may_be_wanted ? Fate::unlisted : Fate::superseded;
 }
 
 std::vector<PieceKey> Unlisted::in(FileKey file) const {
@@ -102,7 +114,7 @@ std::vector<std::string> UnlistedAccount::warnings(const Catalog& catalog, Insta
     return {fmt::format(
         "it has pieces of {} trains that run {} does not list as saved, and keeps them until that "
         "run is deleted",
-        totals().at(range.run).trains, raw(range.run))};
+        totals().at(range.run).trains, run_number(range.run))};
   }
   return {};
 }

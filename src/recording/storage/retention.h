@@ -21,7 +21,7 @@ bool is_past_the_end(const Catalog& catalog, RangeKey range);
 
 enum class Fate : std::uint8_t {
   listed,      // The ledger or the catalog names it. It goes under keep promises, or if freed.
-  superseded,  // An attempt that nobody can have been told is saved, of a train that is.
+  superseded,  // An attempt that nobody can have been told is saved, of a complete train.
   unlisted,    // It stays until its run is deleted.
 };
 // `ledger` is that of the piece's range, or empty if there is none.

@@ -1,12 +1,14 @@
 #include "storage/room.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "catalog/layout.h"
 #include "catalog/places.h"
 #include "catalog/range_size.h"
 #include "config/addresses.h"
 #include "processing/piece.h"
+#include "storage/labels.h"
 
 namespace trainline {
 namespace {
@@ -18,8 +20,8 @@ constexpr std::uint64_t kBytesPerTrain = 512;       // The file's own index, or 
 constexpr std::uint64_t kResultBytesPerFrame = 16;  // In the ledger, with two regions.
 // The range that a run ends in, and the one before it.
 constexpr std::uint64_t kRangesToSeal = 2;
-// About how long a module stays on one node when all disks are nearly full.
-constexpr Duration kLastStays = 1s;
+// Of trains that wait for a silent node, and of those that come until a run's end takes effect.
+constexpr Duration kUnforeseen = 2s;
 constexpr std::int64_t kFewestToMove = 8;
 // So that a node does not change its mind with each piece.
 constexpr std::uint64_t kPiecesToReopen = 4;
@@ -57,11 +59,13 @@ std::uint64_t bytes_for_constants(const Config& config) {
   return 4 * most_modules(config) * config.detector.shape.fragment_bytes();
 }
 
-// As the disks fill, a module may be recorded on more nodes than it can have files in a range. The
-// nodes that keep a file must then take in the pieces of the others.
+// The coordinator ends a run while the pieces that it knows of can still be moved into their files
+// (control/placement/room_watch.cpp). This is for the last ones, which it does not know of.
 std::uint64_t bytes_for_moves(const Config& config) {
-  if (config.hall.storage <= kMostSegments) return 0;
-  const std::uint64_t pieces = std::max(kFewestToMove, kLastStays / config.detector.beat.period);
+  if (config.hall.storage == 1) return 0;
+  const auto pieces =
+      std::min<std::uint64_t>(std::max(kFewestToMove, kUnforeseen / config.detector.beat.period),
+                              kRangesToSeal * config.hall.trains_per_file);
   return pieces * (max_piece_bytes(config.detector.shape) + Room::kPaddingBytes);
 }
 
@@ -90,8 +94,29 @@ double bytes_to_come(const Config& config, const Run& run, unsigned node, unsign
          static_cast<double>(trains * (piece_bytes + Room::kPaddingBytes));
 }
 
+RoomUse use_of(const Catalog& catalog, const PieceKey& key, bool is_salvaged) {
+  if (key.part.kind == Part::Kind::ledger) return RoomUse::ledger;
+  if (is_salvaged) return RoomUse::parity;
+  const Placement* placement = catalog.placement(key.range);
+  if (placement != nullptr && !placement->sealed) return RoomUse::closing;
+  if (placement == nullptr || !is_of_train(key.part)) return RoomUse::recording;
+  return placement->is_moving() && placement->former && !placement->degraded ? RoomUse::move
+                                                                             : RoomUse::repair;
+}
+
+Forecast forecast_of(const Config& config, const Catalog& catalog, unsigned node, unsigned nodes) {
+  Forecast forecast;
+  for (const RunId id : catalog.open_runs()) {
+    const Run& run = *catalog.find(id);
+    forecast.bytes += bytes_to_come(config, run, node, nodes);
+    if (!run.last && !config.archive.exists()) forecast.endless = id;
+  }
+  return forecast;
+}
+
 Room::Room(const Config& config, NodeId self)
-    : not_for_pieces_(config.hall.keep_free_bytes.value_or(0) + bytes_for_indexes(config)),
+    : for_others_(config.hall.keep_free_bytes.value_or(0)),
+      for_indexes_(bytes_for_indexes(config)),
       only_for_closing_(std::max(bytes_for_constants(config), bytes_for_moves(config))),
       largest_piece_(max_piece_bytes(config.detector.shape)) {
   for (unsigned index = 0; index < config.hall.storage; ++index) {
@@ -111,6 +136,35 @@ void Room::measured(std::uint64_t free_bytes, std::uint64_t spent_before) {
   free_ = free_bytes;
   spent_at_measurement_ = spent_before;
   judge();
+}
+
+bool Room::take(RoomUse use, std::uint64_t bytes, const Forecast& to_come) {
+  if (use == RoomUse::move && std::exchange(endless_, to_come.endless) != to_come.endless) {
+    moved_in_ = 0;
+  }
+  if (bytes > left_for(use, to_come)) return false;
+  if (use == RoomUse::move && endless_ != RunId{}) moved_in_ += bytes + kPaddingBytes;
+  spend(bytes);
+  return true;
+}
+
+std::uint64_t Room::left_for(RoomUse use, const Forecast& to_come) const {
+  switch (use) {
+    case RoomUse::ledger:
+      return UINT64_MAX;
+    case RoomUse::parity:  // Files can be sealed later, but a verdict is for good.
+      return for_anything(writers_);
+    case RoomUse::closing:
+      return for_closing();
+    case RoomUse::recording:
+      return for_trains();
+    case RoomUse::repair:
+      return for_repair(to_come.bytes);
+    case RoomUse::move:
+      break;
+  }
+  // Whatever moves in shortens a run with no end, so that keeps at least as much.
+  return for_repair(std::max(to_come.bytes, static_cast<double>(moved_in_)));
 }
 
 void Room::spend(std::uint64_t bytes) {
@@ -134,8 +188,12 @@ std::uint64_t Room::for_repair(double to_come) const {
 }
 
 std::uint64_t Room::for_pieces(double writers) const {
+  return less(for_anything(writers), for_indexes_);
+}
+
+std::uint64_t Room::for_anything(double writers) const {
   const double since = writers * static_cast<double>(spent_ - spent_at_measurement_);
-  return less(free_, not_for_pieces_ + static_cast<std::uint64_t>(since));
+  return less(free_, for_others_ + static_cast<std::uint64_t>(since));
 }
 
 void Room::judge() { full_ = for_trains() < (full_ ? kPiecesToReopen : 1) * largest_piece_; }

@@ -2,19 +2,37 @@
 
 #include <cstdint>
 
-#include "catalog/run.h"
+#include "catalog/catalog.h"
 #include "config/config.h"
 
 namespace trainline {
+
+// What a piece needs room for. Each leaves some to those before it.
+enum class RoomUse : std::uint8_t {
+  ledger,     // It may take the last byte, like the indexes that seal the files.
+  parity,     // Of a train that is on disk, and would be lost without it.
+  closing,    // A first seal: a dark run's constants, and pieces that landed on other nodes.
+  recording,  // New trains.
+  repair,     // It leaves what the run that is recording needs.
+  move,       // Of a range that is safe where it is, as in a drain.
+};
+RoomUse use_of(const Catalog& catalog, const PieceKey& key, bool is_salvaged);
+inline bool is_yielding(RoomUse use) { return use > RoomUse::recording; }
+
+// What one node must keep free for the trains that `run` has yet to record on `nodes` nodes.
+double bytes_to_come(const Config& config, const Run& run, unsigned node, unsigned nodes);
+// The same for all open runs.
+struct Forecast {
+  double bytes = 0;
+  RunId endless{};  // One that would go on until the disks are full.
+};
+Forecast forecast_of(const Config& config, const Catalog& catalog, unsigned node, unsigned nodes);
 
 // Keeps count of a storage node's free space between two looks at its disk, and rations it.
 //
 //   |  for trains  |  for closing a run  |  for indexes  |  hall.keep_free_bytes  |  no space
 //
-// New trains use the first part, and the repair of sealed ranges what they will leave of it.
-// Closing a run may take the second too, for a dark run's constants and for pieces that were stored
-// on other nodes. The third is for ledgers and for the indexes that seal the files. The last is
-// left to other nodes on this disk.
+// The last part is left to other nodes on this disk.
 class Room {
  public:
   static constexpr std::uint64_t kPaddingBytes = 4096;  // Each piece is written as whole pages.
@@ -23,6 +41,8 @@ class Room {
 
   // `spent_before` is the part of spent() that had been written when the disk was asked.
   void measured(std::uint64_t free_bytes, std::uint64_t spent_before);
+  // False if there is too little for that use.
+  bool take(RoomUse use, std::uint64_t bytes, const Forecast& to_come = {});
   void spend(std::uint64_t bytes);
   [[nodiscard]] std::uint64_t spent() const { return spent_; }
 
@@ -37,9 +57,12 @@ class Room {
 
  private:
   void judge();
+  [[nodiscard]] std::uint64_t left_for(RoomUse use, const Forecast& to_come) const;
+  [[nodiscard]] std::uint64_t for_anything(double writers) const;
   [[nodiscard]] std::uint64_t for_pieces(double writers) const;
 
-  std::uint64_t not_for_pieces_;
+  std::uint64_t for_others_;
+  std::uint64_t for_indexes_;
   std::uint64_t only_for_closing_;
   std::uint64_t largest_piece_;
   unsigned neighbours_ = 0;  // The host's storage nodes, which may all be writing to this disk.
@@ -48,10 +71,9 @@ class Room {
   std::uint64_t free_ = UINT64_MAX;
   std::uint64_t spent_ = 0;
   std::uint64_t spent_at_measurement_ = 0;
+  RunId endless_{};
+  std::uint64_t moved_in_ = 0;  // Beside that run.
   bool full_ = false;
 };
-
-// What one node must keep free for the trains that `run` has yet to record on `nodes` nodes.
-double bytes_to_come(const Config& config, const Run& run, unsigned node, unsigned nodes);
 
 }  // namespace trainline

@@ -1,14 +1,16 @@
 #include "storage/salvage.h"
 
 #include <ranges>
+#include <utility>
 
-#include "processing/parity.h"
+#include "processing/parity/parity.h"
 #include "processing/piece.h"
 
 namespace trainline {
 namespace {
 
-constexpr std::size_t kMostUnderWay = 8;  // Further requests are dropped, and come again.
+constexpr std::size_t kMostUnderWay = 8;
+constexpr std::size_t kMostWaiting = 4096;  // Further requests are dropped, and come again.
 constexpr std::size_t kMostInMemory = 2;
 
 // No verdict says how long the unknown pieces are, so each one's own index must.
@@ -27,7 +29,7 @@ RangeReader::Pieces rebuild(const SalvageRequest& request, const RangeReader::Pi
     const Bytes& padded = modules.at(part.index);
     if (const std::optional<std::size_t> size = unpadded_bytes(padded.span())) {
       const Bytes bytes = padded.slice(0, *size);
-      made[part] = {{verdict.key(request.range, part), digest_of(bytes), verdict.frames}, bytes};
+      made[part] = {verdict.info(request.range, part, digest_of(bytes)), bytes};
     }
   }
   return made;
@@ -38,26 +40,43 @@ RangeReader::Pieces rebuild(const SalvageRequest& request, const RangeReader::Pi
 bool Salvage::on_message(NodeId from, const Message& message) {
   const auto* request = std::get_if<SalvageRequest>(&message);
   if (request == nullptr) return false;
-  const Verdict& verdict = request->verdict;
-  const TrainKey train{request->range.run, verdict.train};
-  if (from.role != Role::control || request->wanted.empty() || !verdict.has(request->wanted) ||
-      !wanted_(verdict.key(request->range, request->wanted.front())) ||
-      under_way_.contains(train) || under_way_.size() >= kMostUnderWay) {
+  const TrainKey train{request->range.run, request->verdict.train};
+  if (from.role != Role::control || request->wanted.empty() ||
+      !request->verdict.has(request->wanted) || under_way_.contains(train) ||
+      (turns_.size() >= kMostWaiting && !waiting_.contains(train))) {
     return true;
   }
-  if (!request->unknown.empty()) {
-    if (trains_in_memory_ < kMostInMemory && !request->sources.empty()) rebuild_unknown(*request);
-    return true;
+  if (waiting_.insert_or_assign(train, *request).second) turns_.push_back(train);
+  start_waiting();
+  return true;
+}
+
+void Salvage::start_waiting() {
+  if (std::exchange(is_starting_, true)) return;  // A request can fail at once.
+  while (!turns_.empty() && under_way_.size() < kMostUnderWay &&
+         (waiting_.at(turns_.front()).unknown.empty() || trains_in_memory_ < kMostInMemory)) {
+    const SalvageRequest request = std::move(waiting_.extract(turns_.front()).mapped());
+    turns_.pop_front();
+    if (request.sources.empty() ||
+        !wanted_(request.verdict.key(request.range, request.wanted.front()))) {
+      continue;
+    }
+    request.unknown.empty() ? obtain(request) : rebuild_unknown(request);
   }
-  const auto survey = std::make_shared<Survey>(Survey{.range = request->range});
-  for (const Holding& source : request->sources) survey->pieces[source.info.key] = source;
+  is_starting_ = false;
+}
+
+void Salvage::obtain(const SalvageRequest& request) {
+  const TrainKey train{request.range.run, request.verdict.train};
+  const auto survey = std::make_shared<Survey>(Survey{.range = request.range});
+  for (const Holding& source : request.sources) survey->pieces[source.info.key] = source;
   under_way_.insert(train);
-  rebuilder_.obtain(survey, verdict, request->wanted,
+  rebuilder_.obtain(survey, request.verdict, request.wanted,
                     [this, train](const std::optional<RangeReader::Pieces>& pieces) {
                       under_way_.erase(train);
                       if (pieces) keep(train, *pieces);
+                      start_waiting();
                     });
-  return true;
 }
 
 void Salvage::rebuild_unknown(const SalvageRequest& request) {
@@ -79,6 +98,7 @@ void Salvage::rebuild_unknown(const SalvageRequest& request) {
           under_way_.erase(train);
           --trains_in_memory_;
           if (!error) keep(train, job->pieces);
+          start_waiting();
         });
   };
   for (const auto& [info, nodes] : request.sources) {
@@ -93,6 +113,7 @@ void Salvage::keep(TrainKey train, const RangeReader::Pieces& pieces) {
     store_.store(piece, [this, train, key = piece.info.key](bool /*fsynced*/) {
       under_way_.erase(under_way_.find(train));
       stored_(key);
+      start_waiting();
     });
   }
 }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <functional>
+#include <map>
 #include <set>
 
 #include "storage/piece_store.h"
@@ -30,8 +32,13 @@ class Salvage {
 
   // True if the message was for the salvage.
   bool on_message(NodeId from, const Message& message);
+  [[nodiscard]] bool is_at_work_on(const PieceKey& key) const {
+    return under_way_.contains({key.range.run, key.train});
+  }
 
  private:
+  void start_waiting();
+  void obtain(const SalvageRequest& request);
   void rebuild_unknown(const SalvageRequest& request);
   void keep(TrainKey train, const RangeReader::Pieces& pieces);
 
@@ -41,6 +48,9 @@ class Salvage {
   PieceStore& store_;
   Wanted wanted_;
   Stored stored_;
+  std::map<TrainKey, SalvageRequest> waiting_;  // The latest request for each train.
+  std::deque<TrainKey> turns_;                  // Those trains, in the order of their first.
+  bool is_starting_ = false;
   std::multiset<TrainKey> under_way_;  // Once for each rebuild or write.
   std::size_t trains_in_memory_ = 0;
 };

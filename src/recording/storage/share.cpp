@@ -7,6 +7,21 @@
 
 namespace trainline {
 
+namespace {
+
+void list_train(const Verdict& verdict, FileKey file, FileContents& contents) {
+  if (!verdict.saved()) return;
+  contents.trains.push_back(verdict.train);
+  if (verdict.time_quality != TimeQuality::scheduled) {
+    contents.times[verdict.train] = verdict.triggered_at;
+  }
+  if (verdict.out_of_step.contains(file.part.index)) {
+    contents.unlisted.push_back(verdict.key(file.range, file.part));
+  }
+}
+
+}  // namespace
+
 FileContents contents_of(const Catalog& catalog, RunId run, const LedgerBlock& ledger,
                          unsigned module) {
   FileContents contents{.settings = catalog.find(run)->settings};
@@ -15,7 +30,8 @@ FileContents contents_of(const Catalog& catalog, RunId run, const LedgerBlock& l
     contents.constants_crc = dark->constants.at(module).digest.crc;
   }
   for (const Verdict& verdict : ledger) {
-    if (verdict.saved()) contents.trains.push_back(verdict.train);
+    list_train(verdict, {catalog.find(run)->range_of(verdict.train), module_part(module)},
+               contents);
   }
   return contents;
 }
@@ -49,7 +65,7 @@ Share share_of_trains(const Catalog& catalog, RangeKey range, const Placement& p
     const std::size_t end = own + 1 == segments.end() ? ledger.size() : own[1].first;
     FileContents contents = contents_of(catalog, range.run, {}, module);
     for (const Verdict& verdict : ledger | std::views::take(end) | std::views::drop(own->first)) {
-      if (verdict.saved()) contents.trains.push_back(verdict.train);
+      list_train(verdict, {range, module_part(module)}, contents);
     }
     contents.segment = own - segments.begin();
     if (!contents.trains.empty())

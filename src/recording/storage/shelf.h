@@ -25,6 +25,7 @@ struct FileContents {
   std::vector<PieceKey>
       unlisted;              // Rising: pieces that stay in the file, but that HDF5 leaves out.
   std::uint8_t segment = 0;  // Which of the module's files of the range this is.
+  std::map<TrainId, WallTime> times;  // Of the trains whose time is not the beat's.
 };
 
 struct ShelfListing {
@@ -54,24 +55,22 @@ struct DisksReport {
     bool in_use = false;     // Its files can be read.
     std::uint64_t free_bytes = 0;
     std::uint64_t written_bytes = 0;
+    std::optional<unsigned> owner;  // None if the nodes of its host have to share their disks.
   };
   std::vector<Disk> disks;
-  std::uint64_t changes = 0;  // Rises when a disk's files come into reach, or go out of it.
-  WallTime lacks_until{};     // Until then, it may have stored on a disk that is out of reach.
-  bool has_none = false;      // No disk can be written to.
+  std::uint64_t changes = 0;       // Rises when a disk's files come into reach, or go out of it.
+  WallTime lacks_until{};          // Until then, it may have stored on a disk that is out of reach.
+  bool has_none = false;           // No disk can be written to.
+  bool lacks_a_disk = false;       // One that is out of use may have some of its files.
+  std::size_t ranges_to_move = 0;  // To its own disks. Not 0 either while it has yet to look.
+  std::size_t shared_ranges = 0;   // Of which one disk's loss would cost it and another node files.
+  std::string warning;             // About those that are to move.
 };
 
 // A file or folder is protected against this process. That says nothing about its disk.
 inline bool is_refusal(const std::error_code& error) {
   return error == std::errc::permission_denied || error == std::errc::operation_not_permitted;
 }
-
-// How a node's files lie on the disks that it has in common with the other nodes of its host.
-struct DiskSharing {
-  std::size_t shared_ranges = 0;   // Of which one disk has files of this node and of another.
-  std::size_t exposed_ranges = 0;  // Likewise, if the disks of one file system count as one.
-  std::set<RangeKey> to_move;      // Sealing their files again would move some.
-};
 
 // A storage node's disk, as its logic sees it: files of pieces, which can be added to, read and
 // sealed. Real disks and the simulator each implement it.
@@ -143,8 +142,8 @@ class LabelledShelf : public Shelf {
  public:
   // Does not block.
   virtual DisksReport disks() { return {}; }
-  // Goes by the names of all files, and blocks.
-  virtual DiskSharing sharing() { return {}; }
+  // The ranges whose files would move if they were sealed again now. Does not block.
+  virtual std::vector<RangeKey> take_ranges_to_move() { return {}; }
 
   // Cheap enough for every call. A damaged label counts as none.
   virtual Mount mount() = 0;

@@ -50,40 +50,42 @@ Storage::Storage(Host& host, const Config& config, LabelledShelf& disk)
                      ownership_.on_command(command);
                      const auto* set = std::get_if<SetTable>(&command);
                      if (set != nullptr && !is_on_trial(set->run)) store_.withdraw_trial();
-                     if (std::holds_alternative<ReviseVerdict>(command) ||
-                         std::holds_alternative<LengthenRun>(command) ||
-                         std::holds_alternative<ReopenRange>(command)) {
-                       review_everything();
-                     }
+                     guard_.on_command(command);
                      if (!must_check_everything_) reconciler_.on_command(command);
                    },
                .on_replaced =
                    [this] {
-                     guard_.copy().on_replaced();
+                     guard_.on_replaced();
                      review_everything();
                    },
                .report =
                    [this](Report& report) {
                      follow_disks();
-                     report.free_bytes = free_bytes_;
-                     report.room_bytes = room_.likely_for_trains();
-                     report.pace = meter_.pace();
-                     report.full = room_.is_full();
-                     report.device = disks_.has_none || is_unreadable_ ? 0 : device_;
+                     report.storage.free_bytes = free_bytes_;
+                     report.storage.room_bytes = room_.likely_for_trains();
+                     report.storage.pace = meter_.pace();
+                     report.storage.full = room_.is_full();
+                     report.storage.device = disks_.has_none || is_unreadable_ ? 0 : device_;
                      report.stalled = stalled();
-                     report.failing = is_failing();
-                     report.wrong_folder =
-                         ownership_.is_wrong_folder() || disks_.has_none || is_unreadable_;
-                     report.blocked = reconciler_.blocked();
+                     report.storage.failing = is_failing();
+                     report.storage.wrong_folder = ownership_.is_wrong_folder() ||
+                                                   guard_.is_written_off() || disks_.has_none ||
+                                                   is_unreadable_;
+                     report.storage.blocked = reconciler_.blocked();
+                     report.storage.lacking_constants = reconciler_.lacking_constants();
+                     report.storage.is_checking_constants =
+                         must_check_everything_ || reconciler_.is_checking_constants();
                      report.duty = duty();
                      report.position = guard_.position();
-                     report.folder = folder_state();
-                     if (may_act()) freed_verdicts_.report(report.trains);
+                     report.storage.folder = folder_state();
+                     report.storage.promised = guard_.copy().promised();
+                     report.storage.copied = guard_.copy().on_disk().watermark();
+                     report.storage.copied_change = guard_.copy().copied_change();
                      for (unsigned index = 0; index < config_.hall.builders; ++index) {
-                       report.has_builders |= host_.linked(builder_node(index));
+                       report.storage.has_builders |= host_.linked(builder_node(index));
                      }
                    },
-               .on_entry = [this](std::string_view entry) { guard_.copy().on_entry(entry); },
+               .on_entry = [this](std::string_view entry) { guard_.on_entry(entry); },
                .furthest = [this]() -> const Catalog& { return guard_.copy().furthest(); }}),
       guard_(host, mirror_, disk, shelf_),
       ownership_(host, mirror_, guard_, disk, shelf_,
@@ -103,12 +105,12 @@ Storage::Storage(Host& host, const Config& config, LabelledShelf& disk)
                return placement != nullptr && placement->sealed;
              }),
       spare_(host, least_slice(config.network), [this] { return store_.unwritten_bytes() != 0; }),
-      rebuilder_(host, reader_, config.hall.storage_memory_bytes / 2),
+      rebuilder_(host, mirror_.catalog(), reader_, config.hall.storage_memory_bytes / 2),
       reconciler_(host, config, mirror_, guard_, shelf_, store_, reader_, rebuilder_, spare_),
       server_(host, mirror_.catalog(), shelf_, rebuilder_, spare_,
               [this](RangeKey range) { reconciler_.suspect(range); }),
       salvage_(
-          host, reader_, rebuilder_, store_, [this](const PieceKey& key) { return wants(key); },
+          host, reader_, rebuilder_, store_, [this](const PieceKey& key) { return may_store(key); },
           [this](const PieceKey& key) { on_stored(key); }) {
   receiver_.set_handler(
       Role::builder, {.wanted = [this](NodeId /*from*/, const PieceKey& key) { return wants(key); },
@@ -116,19 +118,26 @@ Storage::Storage(Host& host, const Config& config, LabelledShelf& disk)
                           [this](NodeId from, const PieceKey& key, std::optional<Piece> piece) {
                             piece ? take(from, std::move(*piece)) : store_.withdraw(key);
                           }});
-  receiver_.set_handler(
-      Role::client,
-      {.wanted = [this](NodeId /*from*/, const PieceKey& key) { return wants_import(key); },
-       .ended =
-           [this](NodeId from, const PieceKey& /*key*/, std::optional<Piece> piece) {
-             if (piece) take_import(from, std::move(*piece));
-           }});
+  receiver_.set_handler(Role::client,
+                        {.wanted =
+                             [this](NodeId /*from*/, const PieceKey& key) {
+                               return is_track(key.range.run) ? wants(key) : wants_import(key);
+                             },
+                         .ended =
+                             [this](NodeId from, const PieceKey& key, std::optional<Piece> piece) {
+                               if (is_track(key.range.run)) {
+                                 piece ? take(from, std::move(*piece)) : store_.withdraw(key);
+                               } else if (piece) {
+                                 take_import(from, std::move(*piece));
+                               }
+                             }});
 }
 
 void Storage::on_message(NodeId from, const Message& message, const Bytes& payload) {
   if (mirror_.on_message(from, message, payload)) return;
   host_.tick_within(kTick);
   if (const auto* ask = std::get_if<CopyRequest>(&message)) return guard_.on_request(from, *ask);
+  if (const auto* ask = std::get_if<PromiseRequest>(&message)) return guard_.on_request(*ask);
   if (reader_.on_message(from, message) || receiver_.on_message(from, message, payload) ||
       rebuilder_.on_message(from, message) || reconciler_.on_message(from, message) ||
       salvage_.on_message(from, message)) {
@@ -144,8 +153,12 @@ void Storage::on_link(NodeId peer, bool up) {
   rebuilder_.on_link(peer, up);
   reconciler_.on_link(peer, up);
   server_.on_link(peer, up);
-  if (up && is_draining() && peer.role == Role::builder) host_.send(peer, Drain{});
-  if (up && told_full_ && peer.role == Role::builder) host_.send(peer, StorageFull{});
+  if (peer.role != Role::builder && peer.role != Role::client) return;
+  senders_.erase(peer);
+  if (!up) return;
+  senders_.insert(peer);
+  if (is_draining()) host_.send(peer, Drain{});
+  if (told_full_) host_.send(peer, StorageFull{});
 }
 
 // A node that is told so as it starts may have been called drained in its last life.
@@ -156,9 +169,7 @@ void Storage::set_draining(bool draining) {
   must_check_everything_ = true;
   ranges_left_.reset();
   has_handed_over_ = false;
-  for (unsigned builder = 0; builder < config_.hall.builders; ++builder) {
-    host_.send(builder_node(builder), Drain{draining});
-  }
+  for (const NodeId sender : senders_) host_.send(sender, Drain{draining});
 }
 
 // Under beam it does not rest for long, so that it notices when it has been paused.
@@ -174,12 +185,13 @@ Duration Storage::tick() {
   const Duration until_write = store_.on_tick();
   measure_room();
   probe_disk();
-  tell_builders_of_room();
+  tell_senders_of_room();
   mirror_.on_tick();
   guard_.on_tick(ownership_.standing() == Standing::own);
   ownership_.on_tick();
   receiver_.on_tick();
   reader_.on_tick();
+  rebuilder_.drop_outdated();
   rebuilder_.on_tick();
   server_.on_tick();
   if (!may_act()) {
@@ -189,11 +201,8 @@ Duration Storage::tick() {
   }
   if (std::exchange(must_check_everything_, false)) {
     reconciler_.check_everything();
-    if (config_.archive.exists()) freed_verdicts_.review_disk(guard_.folder_state().last_ranges);
   }
-  sharing_.on_tick(disks_);
-  reopener_.on_tick();
-  freed_verdicts_.on_tick();
+  for (const RangeKey range : disk_.take_ranges_to_move()) reconciler_.suspect(range);
   reconciler_.advance();
   if (reconciler_.is_working()) return kBusyTick;
   if (!receiver_.is_idle() || !rebuilder_.is_idle() || !server_.is_idle())
@@ -204,7 +213,12 @@ Duration Storage::tick() {
 void Storage::describe(nlohmann::json& status) {
   std::vector<std::string> warnings = ownership_.warnings();
   std::ranges::move(reconciler_.warnings(), std::back_inserter(warnings));
-  if (guard_.alarmed() && !ownership_.is_somebody_elses()) {
+  if (guard_.is_written_off() && !ownership_.is_somebody_elses()) {
+    warnings.emplace_back(
+        "its folder was written off by `trainline recover --without`, so it is read but never "
+        "changed. `trainline salvage` gives its trains. To use this node again, give it an empty "
+        "folder");
+  } else if (guard_.alarmed() && !ownership_.is_somebody_elses()) {
     warnings.emplace_back(
         "the control nodes have lost their data or gone back in time, so this node stores and "
         "deletes nothing");
@@ -218,7 +232,7 @@ void Storage::describe(nlohmann::json& status) {
   } else if (room_.is_full()) {
     warnings.emplace_back("its disk is full, so it takes no new trains");
   }
-  sharing_.add_warnings(warnings);
+  if (!disks_.warning.empty()) warnings.push_back(disks_.warning);
   status["disks"] = nlohmann::json::array();
   for (const DisksReport::Disk& disk : disks_.disks) {
     if (!disk.warning.empty()) warnings.push_back(disk.warning);
@@ -228,6 +242,7 @@ void Storage::describe(nlohmann::json& status) {
                                {"in_use", disk.in_use},
                                {"free_bytes", disk.free_bytes},
                                {"written_bytes", disk.written_bytes}});
+    if (disk.owner) status["disks"].back()["owner"] = node_name(storage_node(*disk.owner));
   }
   if (const std::string& failure = guard_.copy().failure(); !failure.empty()) {
     warnings.push_back("it cannot keep its copy of the catalog: " + failure);
@@ -240,13 +255,19 @@ void Storage::describe(nlohmann::json& status) {
   }
   // Until its folder has a copy of the catalog, it would pass for a blank one after a power cut.
   const bool is_witness = guard_.copy().exists() || !guard_.copy().failure().empty();
-  status.update({{"ready", ((may_act() && is_witness) || ownership_.is_somebody_elses()) &&
+  // Like a full one, a node that waits only for a disk of its own is a witness, and serves.
+  const bool awaits_disk =
+      disks_.has_none && !is_unreadable_ &&
+      std::ranges::any_of(disks_.disks, [](const auto& it) { return it.in_use && it.owner; });
+  status.update({{"ready", ((may_act() && is_witness) || guard_.is_written_off() ||
+                            ownership_.is_somebody_elses()) &&
                                free_bytes_ + device_ != 0},
-                 {"stalled", stalled()},
+                 {"stalled", stalled() && !awaits_disk},
                  {"slow_link", limping == Limp::link},
                  {"slow_disk", limping == Limp::disk},
                  {"pausing", limping == Limp::pauses},
                  {"wrong_folder", ownership_.is_wrong_folder()},
+                 {"written_off", guard_.is_written_off()},
                  {"catalog_changes", guard_.copy().furthest().changes()},
                  {"warnings", warnings},
                  {"free_bytes", free_bytes_},
@@ -258,9 +279,9 @@ void Storage::describe(nlohmann::json& status) {
                  {"repaired_bytes", reconciler_.repaired_bytes()},
                  {"scrubbed_bytes", reconciler_.scrubbed_bytes()},
                  {"exposed_runs", reconciler_.exposed_runs(must_check_everything_)},
-                 {"ranges_on_shared_disks", sharing_.shared_ranges()},
-                 {"ranges_to_check", reconciler_.ranges_to_check() +
-                                         (may_act() ? sharing_.ranges_to_move(disks_) : 0)}});
+                 {"ranges_on_shared_disks", disks_.shared_ranges},
+                 {"ranges_to_check",
+                  reconciler_.ranges_to_check() + (may_act() ? disks_.ranges_to_move : 0)}});
   if (const std::optional<DiskLabel>& label = ownership_.label()) {
     status["folder"] = {{"hall", in_hex(label->hall)},
                         {"node", node_name(storage_node(label->node))},
@@ -269,7 +290,7 @@ void Storage::describe(nlohmann::json& status) {
   status["unlisted"] = nlohmann::json::array();
   for (const auto& [run, total] : reconciler_.unlisted().totals()) {
     status["unlisted"].push_back(
-        {{"run", raw(run)}, {"trains", total.trains}, {"bytes", total.bytes}});
+        {{"run", run_number(run)}, {"trains", total.trains}, {"bytes", total.bytes}});
   }
   if (const auto left = ranges_to_hand_over()) {
     status.update({{"ranges_to_hand_over", *left}, {"drained", *left == 0}});
@@ -280,21 +301,22 @@ void Storage::describe(nlohmann::json& status) {
   }
 }
 
+bool Storage::wants(const PieceKey& key) { return !room_.is_full() && may_store(key); }
+
 // A node that starts while the control nodes are down cannot check the catalog, but goes on taking
 // the pieces of a run that it was recording.
-bool Storage::wants(const PieceKey& key) {
+bool Storage::may_store(const PieceKey& key) {
   return is_of_train(key.part) && !is_closed() && ownership_.has_place_for(key) &&
-         !room_.is_full() && !guard_.alarmed() && (guard_.trusted() || !mirror_.in_contact()) &&
+         !guard_.alarmed() && (guard_.trusted() || guard_.goes_by_peers()) &&
          store_.since_failure() > kRefuseAfterFailure &&
          (key.attempt == kTrialAttempt ? is_on_trial(key.range.run) : is_open_for(key));
 }
 
-// A train that was given up has a placed range. A pass over that would seal away what it has not
-// listed.
-bool Storage::is_open_for(const PieceKey& key) const {
-  const TrainKey train{key.range.run, key.train};
-  return !mirror_.catalog().is_closed(train) ||
-         (mirror_.catalog().may_be_saved(train) && !reconciler_.is_working_on(key.range));
+bool Storage::is_open_for(const PieceKey& key) {
+  const CatalogCopy& copy = guard_.copy();
+  const bool can_note_the_run =
+      copy.has_start_of(key.range.run) || (copy.failure().empty() && !copy.is_ahead());
+  return can_note_the_run && !mirror_.catalog().is_closed({key.range.run, key.train});
 }
 
 void Storage::take(NodeId builder, Piece piece) {
@@ -348,8 +370,6 @@ void Storage::on_stored(const PieceKey& key) {
 
 void Storage::review_everything() {
   ownership_.on_replaced();
-  reopener_.look_now();
-  freed_verdicts_.review();
   must_check_everything_ = true;
 }
 
@@ -366,31 +386,18 @@ FolderState Storage::folder_state() const {
 bool Storage::may_act() const { return guard_.trusted() && ownership_.standing() == Standing::own; }
 
 bool Storage::ration(const PieceInfo& piece) {
-  if (piece.digest.size > room_for(piece.key)) return false;
-  room_.spend(piece.digest.size);
-  return true;
+  const RoomUse use = use_of(catalog(), piece.key, salvage_.is_at_work_on(piece.key));
+  if (!is_yielding(use)) return room_.take(use, piece.digest.size);
+  return room_.take(
+      use, piece.digest.size,
+      forecast_of(config_, catalog(), host_.self().index, reader_.responsive().size()));
 }
 
-std::uint64_t Storage::room_for(const PieceKey& key) {
-  if (key.part.kind == Part::Kind::ledger) return UINT64_MAX;
-  const Placement* placement = catalog().placement(key.range);
-  if (placement != nullptr && !placement->sealed) return room_.for_closing();
-  if (placement == nullptr || !is_of_train(key.part)) return room_.for_trains();
-  double to_come = 0;
-  for (const RunId run : catalog().open_runs()) {
-    to_come += bytes_to_come(config_, *catalog().find(run), host_.self().index,
-                             reader_.responsive().size());
-  }
-  return room_.for_repair(to_come);
-}
-
-void Storage::tell_builders_of_room() {
+void Storage::tell_senders_of_room() {
   if (room_.is_full()) full_at_ = host_.now();
   if (told_full_ == room_.is_full()) return;
   told_full_ = room_.is_full();
-  for (unsigned builder = 0; builder < config_.hall.builders; ++builder) {
-    host_.send(builder_node(builder), StorageFull{told_full_});
-  }
+  for (const NodeId sender : senders_) host_.send(sender, StorageFull{told_full_});
 }
 
 // The passes find what a disk that has gone had, and the spare copies on one that has returned.

@@ -1,17 +1,16 @@
 #pragma once
 
-#include "protocol/catalog_mirror.h"
+#include <set>
+
+#include "protocol/mirror/catalog_mirror.h"
 #include "storage/catalog_guard.h"
 #include "storage/folder_ownership.h"
-#include "storage/freed_verdicts.h"
 #include "storage/pace_meter.h"
 #include "storage/piece_server.h"
-#include "storage/range_reopener.h"
 #include "storage/rebuilder.h"
 #include "storage/reconciler.h"
 #include "storage/room.h"
 #include "storage/salvage.h"
-#include "storage/sharing_watch.h"
 
 namespace trainline {
 
@@ -34,7 +33,8 @@ class Storage : public Node {
  private:
   Duration tick();
   [[nodiscard]] bool wants(const PieceKey& key);
-  [[nodiscard]] bool is_open_for(const PieceKey& key) const;
+  [[nodiscard]] bool may_store(const PieceKey& key);  // If it has the room.
+  [[nodiscard]] bool is_open_for(const PieceKey& key);
   void take(NodeId builder, Piece piece);
   // The same two, for constants that a client imports.
   [[nodiscard]] bool wants_import(const PieceKey& key) const;
@@ -46,8 +46,7 @@ class Storage : public Node {
   // The catalog is trusted, and the folder is this node's own.
   [[nodiscard]] bool may_act() const;
   [[nodiscard]] bool ration(const PieceInfo& piece);
-  [[nodiscard]] std::uint64_t room_for(const PieceKey& key);
-  void tell_builders_of_room();
+  void tell_senders_of_room();
   void measure_room();
   void probe_disk();
   void follow_disks();
@@ -82,13 +81,10 @@ class Storage : public Node {
   Reconciler reconciler_;
   PieceServer server_;
   Salvage salvage_;
-  RangeReopener reopener_{host_, mirror_, reader_};
-  FreedVerdicts freed_verdicts_{host_, mirror_, shelf_};
-  SharingWatch sharing_{host_, config_, disk_,
-                        [this](RangeKey range) { reconciler_.suspect(range); }};
   bool is_unreadable_ = false;                 // Its disk failed the last probe.
   std::optional<Instant> probed_ = Instant{};  // None while it is being probed.
   Instant full_at_{};
+  std::set<NodeId> senders_;  // Linked builders, and clients, which may supply a source.
   bool told_full_ = false;
   std::optional<std::size_t> ranges_left_;  // Counted only while it drains.
   bool has_handed_over_ = false;            // What moves from then on was never here.

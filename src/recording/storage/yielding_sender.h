@@ -3,7 +3,7 @@
 #include <list>
 #include <map>
 
-#include "protocol/piece_sender.h"
+#include "protocol/transfer/piece_sender.h"
 #include "storage/spare_time.h"
 
 namespace trainline {

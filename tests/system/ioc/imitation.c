@@ -99,6 +99,8 @@ static long process(dbCommon* record) {
 
 static long get_control_double(DBADDR* address, struct dbr_ctrlDouble* limits) {
   const motorRecord* motor = (motorRecord*)address->precord;
+  *limits = (struct dbr_ctrlDouble){0, 0};
+  if (address->pfield == &motor->bdst || (char*)address->pfield >= (char*)&motor->uchr) return 0;
   recGblGetControlDouble(address, limits);
   if (address->pfield == &motor->val) *limits = (struct dbr_ctrlDouble){motor->dhlm, motor->dllm};
   return 0;

@@ -18,7 +18,7 @@ TEST(Beat, FollowsAPauseAndAJump) {
   EXPECT_EQ(beat.train_at(kNoon + 6100ms), TrainId{501});
   EXPECT_EQ(beat.trigger_of(TrainId{109}), kNoon + 900ms);
   EXPECT_EQ(beat.trigger_of(TrainId{300}), kNoon + 6s);
-  EXPECT_EQ(beat.from(TrainId{200}).anchors.size(), 2);
+  EXPECT_EQ(beat.from(Anchor{TrainId{200}, kNoon}).trigger_of(TrainId{500}), kNoon + 30s);
 }
 
 TEST(Beat, ANewAnchorReplacesOneThatPutATrainOff) {

@@ -1,13 +1,12 @@
 // Damaged catalogs are refused or borne, and end no process.
 
 #include <gmock/gmock.h>
-#include <cereal/types/set.hpp>
 
-#include "base/archive.h"
+#include "base/fields.h"
 #include "catalog/catalog.h"
 #include "catalog/format.h"
 #include "catalog/layout.h"
-#include "catalog/old_formats.h"
+#include "v4/old_formats.h"
 
 namespace trainline {
 namespace {
@@ -17,15 +16,15 @@ constexpr bool kPresent = false;  // Before an optional value.
 
 std::string joined(const auto&... fields) { return (to_archive(fields) + ...); }
 
-std::string start_in_format_3(Shape shape) {
+std::string start_in_format_3(v4::Shape shape) {
   const std::string geometry = joined(kPresent, 100.0, 1.3, 0.2, 0.5, 0U);
   const std::string settings =
       joined(shape, Duration(100ms), 0U, false, Processing::raw, Keep::all, RunId{}, 256U, 2U, 2U,
-             true, Conversion{}, std::uint8_t{3}, std::string("DET")) +
+             true, v4::Conversion{}, std::uint8_t{3}, std::string("DET")) +
       geometry + joined(false, std::uint8_t{0});
   const std::string start =
-      joined(1, 7ULL) + settings + joined(TrainId{10}, std::optional<TrainId>(), kNoHorizon);
-  return "TLCAT003" + joined(1ULL, 1U) + start + joined(1ULL, Stamp{}, 0ULL);
+      joined(1, 7ULL) + settings + joined(TrainId{10}, std::optional<TrainId>(), v4::kNoHorizon);
+  return "TLCAT003" + joined(1ULL, 1U) + start + joined(1ULL, v4::Stamp{}, 0ULL);
 }
 
 template <class Harm>
@@ -34,15 +33,15 @@ std::optional<Catalog> with_open_run(const Harm& harm) {
   const RunSettings settings{.shape = {.modules = 2}, .builders = 2, .storage = 2};
   catalog.apply(encode_entry({1, {StartRun{1, settings, TrainId{10}}}}));
   const std::string snapshot = catalog.snapshot();
-  auto state = from_archive<Catalog::State>(without_format_mark(snapshot).value()).value();
+  auto state = from_fields<Catalog::State>(without_format_mark(snapshot).value()).value();
   harm(state.runs.at(kRun));
-  return Catalog::from_snapshot(with_format_mark(to_archive(state)));
+  return Catalog::from_snapshot(with_format_mark(to_fields(state)));
 }
 
 TEST(Damage, AnOldGeometryOfAnImpossibleModuleIsRefused) {
-  EXPECT_TRUE(old_formats::read_entry(start_in_format_3({.rows = 65535})));
-  EXPECT_FALSE(old_formats::read_entry(start_in_format_3({.rows = 65536})));
-  EXPECT_FALSE(old_formats::read_entry(start_in_format_3({.cols = 0})));
+  EXPECT_TRUE(v4::old_formats::read_entry(start_in_format_3({.rows = 65535})));
+  EXPECT_FALSE(v4::old_formats::read_entry(start_in_format_3({.rows = 65536})));
+  EXPECT_FALSE(v4::old_formats::read_entry(start_in_format_3({.cols = 0})));
 }
 
 TEST(Damage, ADeletedRunIsNotOpen) {

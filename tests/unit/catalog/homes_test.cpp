@@ -87,7 +87,7 @@ TEST(Homes, WhereverPiecesLandedEveryTrainSurvivesAnyNode) {
         ASSERT_TRUE(placement.nodes.contains(node));
         copies[part].insert(node);
       }
-      ASSERT_TRUE(survives_any_node(verdict.present(), copies)) << landed;
+      ASSERT_GE(losses_survived({}, Domain::node, verdict.present(), copies), 1) << landed;
     }
   }
 }

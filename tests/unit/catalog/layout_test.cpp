@@ -23,9 +23,9 @@ TEST(Layout, SurvivesAnyMachineIfItsNodesAreOnSeveral) {
     for (const std::vector<StorageSet>& machines : halls) {
       RunSettings run = hall(modules, 8);
       const Layout by_nodes = lay_out(run, StorageSet::first(8), {});
-      run.machines = machines;
-      for (StorageSet nodes{3}; nodes.bits < 1U << 9U; ++nodes.bits) {
-        const TrainId train{nodes.bits};
+      run.protection = {.aim = {1, Domain::machine}, .machines = machines};
+      for (StorageSet nodes{3}; nodes.low < 1U << 9U; ++nodes.low) {
+        const TrainId train{nodes.low};
         for (const Layout& layout :
              {lay_out(run, nodes, train), fit_to(run, by_nodes, nodes, {0x11}, train)}) {
           ASSERT_LE(layout.parity.size(), modules);
@@ -35,10 +35,11 @@ TEST(Layout, SurvivesAnyMachineIfItsNodesAreOnSeveral) {
           }
           for (const StorageSet machine : machines) {
             if ((nodes - machine).empty()) continue;
-            ASSERT_TRUE(can_rebuild(ModuleSet::first(modules), copies, machine)) << nodes.bits;
+            ASSERT_TRUE(can_rebuild(ModuleSet::first(modules), copies, machine)) << nodes.low;
             ASSERT_FALSE((constants_holders(run, nodes, modules - 1) - machine).empty());
           }
-          ASSERT_EQ(survives_any_node(ModuleSet::first(modules), copies), nodes.size() > 1);
+          ASSERT_EQ(losses_survived({}, Domain::node, ModuleSet::first(modules), copies) > 0,
+                    nodes.size() > 1);
         }
       }
     }
@@ -49,12 +50,12 @@ TEST(Layout, NoNodeHasMorePiecesThanThereIsParityOnAnySetOfNodes) {
   for (const unsigned modules : {1, 2, 3, 5, 7, 16, 17, 64}) {
     for (unsigned storage = 2; storage <= 9; ++storage) {
       // Nodes from number `storage` on were added during the run.
-      for (StorageSet nodes{3}; nodes.bits < 1U << 10U; ++nodes.bits) {
+      for (StorageSet nodes{3}; nodes.low < 1U << 10U; ++nodes.low) {
         if (nodes.size() < 2) continue;
-        const Layout layout = lay_out(hall(modules, storage), nodes, TrainId{nodes.bits * 7});
+        const Layout layout = lay_out(hall(modules, storage), nodes, TrainId{nodes.low * 7});
         for (const auto& [node, pieces] : loads(layout)) {
           ASSERT_TRUE(nodes.contains(node));
-          ASSERT_LE(pieces, layout.parity.size()) << modules << " on " << nodes.bits;
+          ASSERT_LE(pieces, layout.parity.size()) << modules << " on " << nodes.low;
         }
       }
     }
@@ -114,9 +115,9 @@ TEST(Copies, TwoPartsOnOneNodeNeedTwoRows) {
                 {module_part(2), {0b0010}},
                 {parity_part(0), {0b0100}}};
   EXPECT_TRUE(can_rebuild(present, copies, {0b0010}));
-  EXPECT_FALSE(survives_any_node(present, copies));
+  EXPECT_LT(losses_survived({}, Domain::node, present, copies), 1);
   copies[parity_part(1)] = {0b1000};
-  EXPECT_TRUE(survives_any_node(present, copies));
+  EXPECT_GE(losses_survived({}, Domain::node, present, copies), 1);
 }
 
 TEST(Copies, APieceOfAMissingModuleIsNoHelp) {

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "catalog/dark_runs.h"
@@ -17,18 +16,24 @@ trainline::Run with_stage_1(const LaterNoise& noise) {
 }
 
 TEST(LitDark, DoesNotReplacePedestalsWhoseNoiseIsUnknown) {
-  trainline::Run imported = with_stage_1({});
+  const trainline::Run imported = with_stage_1({});
   EXPECT_FALSE(why_worse(with_stage_1({{1, 144.F}}), imported).empty());
   EXPECT_TRUE(why_worse(with_stage_1({{1, 12.F}}), imported).empty());
-  imported.constants[0].parts[0].stage = 0;
-  EXPECT_TRUE(why_worse(with_stage_1({{1, 30.F}}), imported).empty()) << "it replaces nothing";
 }
 
-TEST(LitDark, KnownIssueItIsTakenForAStageWithNoPedestals) {
+TEST(LitDark, IsNotTakenForAStageWithNoPedestals) {
   trainline::Run in_use = with_stage_1({});
   in_use.constants[0].parts[0].stage = 0;
-  const auto objections = why_worse(with_stage_1({{1, 144.F}}), in_use);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(objections.empty()), "objections");
+  EXPECT_FALSE(why_worse(with_stage_1({{1, 144.F}}), in_use).empty());
+  EXPECT_TRUE(why_worse(with_stage_1({{1, 12.F}}), in_use).empty());
+}
+
+TEST(LitDark, LooksPoorByItselfUntilAnImportReplacesIt) {
+  EXPECT_TRUE(weaknesses_of(with_stage_1({{1, 12.F}})).empty());
+  trainline::Run lit = with_stage_1({{1, 144.F}});
+  EXPECT_EQ(weaknesses_of(lit).size(), 1U);
+  lit.constants[0].parts[0].file = "pedestals.h5";
+  EXPECT_TRUE(weaknesses_of(lit).empty());
 }
 
 }  // namespace

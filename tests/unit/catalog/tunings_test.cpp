@@ -1,35 +1,31 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+
+#include <utility>
 
 #include "catalog/catalog.h"
 
 namespace trainline {
 namespace {
 
-using enum FollowTiming::Event;
-
 constexpr WallTime kNoon{1'800'000'000s};
 
-// The detector's train 100 is triggered at noon, and ten more each second.
 class Tunings : public ::testing::Test {
  protected:
-  Tunings() { follow(jumped, 100, kNoon); }
-
   void apply(Command command) { catalog_.apply(encode_entry({1, {std::move(command)}})); }
-  void follow(FollowTiming::Event event, std::uint64_t train, WallTime time) {
-    apply(FollowTiming{.revision = catalog_.timing().revision + 1,
-                       .event = event,
-                       .period = 100ms,
-                       .anchor = {TrainId{train}, time},
-                       .moves_tunings = true});
+  void follow(std::uint64_t train) {
+    const TrainId now{train};
+    const bool has_begun_anew = now < std::exchange(newest_, now);
+    apply(FollowIds{catalog_.newest_tuning().revision, now, has_begun_anew ? now : now + 30,
+                    tuning_horizon({}, now)});
   }
   void tune(std::uint64_t now, std::uint64_t from, bool names_train = false) {
-    apply(Retune{.tuning = {catalog_.newest_tuning().revision + 1, TrainId{from}},
+    apply(Retune{.tuning = {catalog_.newest_tuning().revision + 1, TrainId{from}, 5},
                  .now = TrainId{now},
                  .names_train = names_train});
   }
   const trainline::Run& start(std::uint64_t first) {
-    const RunSettings settings{.beat = catalog_.timing().beat, .builders = 1, .storage = 2};
+    const RunSettings settings{
+        .builders = 1, .storage = 2, .identified_by = IdentifiedBy::facility_id};
     apply(StartRun{first, settings, TrainId{first}});
     return *catalog_.find(catalog_.newest_run());
   }
@@ -38,6 +34,7 @@ class Tunings : public ::testing::Test {
   }
 
   Catalog catalog_;
+  TrainId newest_{};
 };
 
 TEST_F(Tunings, OnlyThoseThatAreOverAreForgotten) {
@@ -58,17 +55,10 @@ TEST_F(Tunings, AChangeSharesItsTrainWithTheLastUnlessThatWasNamed) {
   EXPECT_EQ(revision_at(200), 3U);
 }
 
-TEST_F(Tunings, ALogOfAnEarlierReleaseGivesWhatItGaveThen) {
-  apply(Retune{{1, TrainId{105}}});
-  apply(Retune{{2, TrainId{105}}});
-  apply(FollowTiming{2, moved, 100ms, {TrainId{101}, kNoon + 10s}});
-  EXPECT_EQ(catalog_.newest_tuning(), (Tuning{1, TrainId{105}}));
-}
-
 TEST_F(Tunings, OneThatWasMadeWhileTheDetectorStoodHoldsFromItsFirstTrain) {
   tune(220, 225);
   tune(220, 230, true);
-  follow(moved, 101, kNoon + 20s);
+  follow(101);
   EXPECT_EQ(revision_at(101), 1U);
   EXPECT_EQ(revision_at(229), 1U) << "a train that was named is waited for";
   EXPECT_EQ(revision_at(230), 2U);
@@ -80,7 +70,7 @@ TEST_F(Tunings, NoneComesBackWhenTheCounterIsReset) {
   const trainline::Run& run = start(200);
   apply(Decide{run.id, {.train = TrainId{200}}});
   apply(StopRun{run.id, TrainId{200}});
-  follow(moved, 3, kNoon + 20s);
+  follow(3);
   EXPECT_EQ(start(150).tuning_at(TrainId{150}).revision, 2U);
 }
 
@@ -88,26 +78,30 @@ TEST_F(Tunings, ANamedTrainIsWaitedForIfAJumpLeavesItAhead) {
   tune(100, 105);
   tune(100, 198, true);
   tune(100, 6000, true);
-  apply(FollowTiming{2, jumped, 100ms, {TrainId{195}, kNoon + 10s}, TrainId{200}, 1, true});
+  follow(200);
+  follow(195);
   EXPECT_EQ(revision_at(195), 2U) << "train 198 had come";
   const trainline::Run& run = start(196);
   EXPECT_EQ(run.tuning_at(TrainId{5999}).revision, 2U);
   EXPECT_EQ(run.tuning_at(TrainId{6000}).revision, 3U);
 }
 
-TEST_F(Tunings, TheDefaultsHoldUntilANamedTrainUnlessAJumpPutsItOutOfReach) {
-  follow(jumped, 100'000, kNoon + 1s);
+TEST_F(Tunings, OneIsCancelledIfAJumpPutsItsNamedTrainOutOfReach) {
+  follow(100'000);
   tune(100'000, 106'000, true);
-  apply(FollowTiming{3, jumped, 100ms, {TrainId{99'000}, kNoon + 2s}, TrainId{100'010}, 1, true});
+  follow(100'010);
+  follow(99'000);
   EXPECT_EQ(revision_at(99'000), 0U);
-  apply(FollowTiming{4, jumped, 100ms, {TrainId{1}, kNoon + 3s}, TrainId{99'010}, 1, true});
-  EXPECT_EQ(revision_at(1), 1U);
+  follow(99'010);
+  follow(1);
+  EXPECT_EQ(catalog_.newest_tuning().lit_photons, Tuning{}.lit_photons);
+  EXPECT_EQ(catalog_.cancelled_tuning(), TrainId{106'000});
 }
 
 TEST_F(Tunings, AnOpenRunKeepsToTheTrainThatWasAnnounced) {
   const trainline::Run& run = start(100);
   tune(105, 110);
-  follow(moved, 104, kNoon + 20s);
+  follow(104);
   tune(104, 109);
   tune(104, 110);
   EXPECT_EQ(run.tuning_at(TrainId{109}).revision, 0U);
@@ -122,10 +116,10 @@ TEST(LongestRun, HasTriggersToCome) {
   EXPECT_NE(catalog.triggering_at(kNoon + 1h), nullptr);
 }
 
-TEST_F(Tunings, KnownIssueANamedTrainThatWasDueDuringALongRestIsNotWaitedFor) {
+TEST_F(Tunings, ANamedTrainThatWasDueDuringALongRestIsWaitedFor) {
   tune(100, 500, true);
-  apply(FollowTiming{2, jumped, 100ms, {TrainId{101}, kNoon + 100s}, TrainId{1099}, 1, true});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(revision_at(101), 0U), "revision_at");
+  follow(101);
+  EXPECT_EQ(revision_at(101), 0U);
 }
 
 }  // namespace

@@ -1,8 +1,9 @@
 #include <gmock/gmock.h>
 
-#include "client/run_control.h"
-#include "client/run_wait.h"
-#include "client/status_probe.h"
+#include "client/nodes/status_probe.h"
+#include "client/runs/copy_wait.h"
+#include "client/runs/run_control.h"
+#include "client/runs/run_wait.h"
 #include "fake_hall.h"
 
 namespace trainline {
@@ -56,6 +57,71 @@ TEST(RunControl, WaitRidesOutAnOutageAndSaysWhatItWaitsFor) {
   EXPECT_GE(hall.elapsed, 30s);
   EXPECT_THAT(said, testing::ElementsAre("the verdict on train 1000", "the control nodes",
                                          "enough storage nodes to seal the files"));
+}
+
+TEST(RunControl, WaitOutlastsSlowPromisesButNotALongOutage) {
+  for (const bool is_outage : {false, true}) {
+    FakeHall hall(1);
+    hall.limit = 3min;
+    hall.at(5s, [&] { hall.hindrance = "the storage nodes have yet to write their copies"; });
+    hall.at(10s, [&] { hall.control_silent = is_outage; });
+    hall.at(2min, [&] {
+      hall.hindrance.clear();
+      hall.control_silent = false;
+      hall.record_all();
+    });
+    EXPECT_EQ(outcome_of(hall, [](Session& it) { return finish_step(it, FakeHall::kRun); }),
+              is_outage ? Kind::unknown : Kind::done);
+  }
+}
+
+class CopyWaits : public testing::Test {
+ protected:
+  CopyWaits() { hall.record_all(); }
+
+  void answer(const CopyRequest& request, Kind result, Duration delay = 0s) {
+    hall.at(hall.elapsed + delay, [this, id = request.request, result] {
+      hall.reply(control_node(0), Reply{id, result, {}, {}});
+    });
+  }
+  void confirm_from(Duration time, Kind until_then) {
+    hall.on_copy_request = [=, this](const CopyRequest& request) {
+      answer(request, hall.elapsed < time ? until_then : Kind::done);
+    };
+  }
+  Kind of_a_change() {
+    return outcome_of(hall, [](Session& session) { return copied_step(session); });
+  }
+  Kind of_the_end() {
+    return outcome_of(hall, [](Session& it) { return end_copied_step(it, FakeHall::kRun); });
+  }
+
+  FakeHall hall{1};
+};
+
+TEST_F(CopyWaits, OneControlNodesQuickRefusalDoesNotHideAnothersConfirmation) {
+  hall.on_copy_request = [this](const CopyRequest& request) {
+    answer(request, Kind::refused);
+    answer(request, Kind::done, 20ms);
+  };
+  EXPECT_EQ(of_a_change(), Kind::done);
+}
+
+TEST_F(CopyWaits, AnEndWaitsForSlowDisks) {
+  confirm_from(40s, Kind::unknown);
+  EXPECT_EQ(of_the_end(), Kind::done);
+}
+
+TEST_F(CopyWaits, AnEndDoesNotWaitLongForNodesThatAreDown) {
+  confirm_from(5s, Kind::refused);
+  EXPECT_EQ(of_the_end(), Kind::unknown);
+}
+
+TEST_F(CopyWaits, AnEndRidesOutAnOutageAndThenLetsTheStorageNodesReport) {
+  confirm_from(32s, Kind::refused);
+  hall.at(1s, [this] { hall.control_silent = true; });
+  hall.at(30s, [this] { hall.control_silent = false; });
+  EXPECT_EQ(of_the_end(), Kind::done);
 }
 
 class Status : public testing::Test {

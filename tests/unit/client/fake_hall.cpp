@@ -1,8 +1,8 @@
 #include "fake_hall.h"
 
-#include "processing/parity.h"
+#include "processing/parity/parity.h"
 #include "processing/piece.h"
-#include "protocol/bundle.h"
+#include "protocol/transfer/bundle.h"
 
 namespace trainline {
 
@@ -79,7 +79,7 @@ bool FakeHall::perform(Session& session, std::vector<Session::Step> steps) {
   steps.insert(steps.begin(), session.sync(3s));
   session.perform(std::move(steps), [&] { ended = true; });
   session.on_link(control_node(0), true);
-  while (!ended && elapsed < 1min) {
+  while (!ended && elapsed < limit) {
     while (!script_.empty() && script_.begin()->first <= elapsed) {
       script_.extract(script_.begin()).mapped()();
     }
@@ -107,12 +107,15 @@ void FakeHall::offload(Pool /*pool*/, std::function<void()> work, Done done) {
 
 void FakeHall::as_control(const Message& message) {
   if (std::holds_alternative<Report>(message)) {
-    reply(control_node(0), ControlBeat{catalog.identity(), catalog.index(), true});
+    reply(control_node(0),
+          ControlBeat{catalog.identity(), catalog.index(), hindrance.empty(), hindrance});
   } else if (std::holds_alternative<Subscribe>(message)) {
     subscribed_ = true;
     send_snapshot();
   } else if (const auto* proposal = std::get_if<Propose>(&message)) {
     for (const Command& command : proposal->commands) append(command);
+  } else if (const auto* request = std::get_if<CopyRequest>(&message)) {
+    if (on_copy_request) on_copy_request(*request);
   }
 }
 

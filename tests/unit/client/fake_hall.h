@@ -28,8 +28,9 @@ class FakeHall : public Host {
   void record_all();
   void send_snapshot();
   void kill(unsigned storage);
+  void reply(NodeId from, const Message& message, const Bytes& payload = {});
 
-  // Runs a synced session's steps to their end, or for a simulated minute. True if they ended.
+  // Runs a synced session's steps to their end, or until `limit`. True if they ended.
   bool perform(Session& session, std::vector<Session::Step> steps);
   void at(Duration time, std::function<void()> action) { script_.emplace(time, std::move(action)); }
 
@@ -50,13 +51,15 @@ class FakeHall : public Host {
   std::map<unsigned, std::vector<std::string>> problems;
   StorageSet paused;
   bool control_silent = false;
+  std::string hindrance;  // Why the catalog is not served.
   std::function<void(const Message&)> before_storage_hears;
+  std::function<void(const CopyRequest&)> on_copy_request;
   Duration elapsed{};
+  Duration limit = 1min;
 
  private:
   void as_control(const Message& message);
   void as_storage(unsigned node, const Message& message);
-  void reply(NodeId from, const Message& message, const Bytes& payload = {});
 
   std::mt19937_64 random_{1};
   std::multimap<Duration, std::function<void()>> script_;

@@ -1,4 +1,4 @@
-#include "client/fetch.h"
+#include "client/fetch/fetch.h"
 
 #include <gmock/gmock.h>
 
@@ -97,20 +97,31 @@ TEST_F(Fetch, OutlastsASecondNodesShortPause) {
   EXPECT_TRUE(fetch(hall, "run") == expected);
 }
 
-TEST_F(Fetch, LeavesOutAndNamesOnlyTheFileThatCannotBeWhole) {
-  Files expected = from_healthy_hall();
+TEST_F(Fetch, LeavesOutAndNamesOnlyThePieceThatIsGoneUntilItIsBack) {
+  const Files whole = from_healthy_hall();
+  const std::uint64_t all_bytes = report.bytes;
+  const auto disks = hall.disks;
+  std::uint64_t gone_bytes = 0;
   for (auto& disk : hall.disks) {
-    std::erase_if(disk, [](const auto& entry) {
+    std::erase_if(disk, [&](const auto& entry) {
       const PieceKey& key = entry.first;
-      return key.train == FakeHall::kFirst + 6 &&
-             (key.part == module_part(2) || key.part.kind == Part::Kind::parity);
+      if (key.train != FakeHall::kFirst + 6) return false;
+      if (key.part == module_part(2)) gone_bytes = entry.second.bytes.size();
+      return key.part == module_part(2) || key.part.kind == Part::Kind::parity;
     });
   }
-  ASSERT_EQ(expected.erase("RAW-R0001-AGIPD02-S00001.h5"), 1);
-  EXPECT_TRUE(fetch(hall, "run") == expected);
+  Files files = fetch(hall, "run");
+  const std::string name = "RAW-R0001-AGIPD02-S00001.h5";
+  EXPECT_TRUE(std::exchange(files.at(name), whole.at(name)) != whole.at(name));
+  EXPECT_TRUE(files == whole);
+  EXPECT_EQ(report.bytes, all_bytes - gone_bytes);
   EXPECT_THAT(report.losses, SizeIs(1));
   EXPECT_THAT(report.losses, Each(HasSubstr("AGIPD02-S00001.h5: module 2 of train 1006")));
   EXPECT_THAT(report.losses, Each(HasSubstr("no readable copy")));
+
+  hall.disks = disks;
+  EXPECT_TRUE(fetch(hall, "run") == whole);
+  EXPECT_THAT(report.losses, IsEmpty());
 }
 
 TEST_F(Fetch, CallsNothingLostWhileNodesThatMayHaveItAreSilent) {

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "client/ledger_feed.h"
+#include "client/runs/ledger_feed.h"
 #include "fake_hall.h"
 
 namespace trainline {

@@ -3,9 +3,10 @@
 
 #include <gtest/gtest.h>
 
-#include "client/label_control.h"
-#include "client/retune.h"
-#include "client/run_control.h"
+#include "client/runs/label_control.h"
+#include "client/runs/retune.h"
+#include "client/runs/run_control.h"
+#include "config/fingerprint.h"
 #include "fake_hall.h"
 
 namespace trainline {
@@ -78,6 +79,23 @@ TEST_F(LostAnswer, AnEditSucceedsOnceBesideOneOfAnotherLabel) {
                        [this] { edit({.comment = "second"}); }),
             Kind::done);
   EXPECT_EQ(labels().edits, 2);
+}
+
+TEST_F(LostAnswer, ARequestIsNotCalledInvalidWhenAnotherHallTakesAPort) {
+  const auto dial = [this] { session.on_dial_failed(control_node(1), std::string(kAnotherHall)); };
+  EXPECT_EQ(outcome_of(edit_labels_step(session, kRun, {.sample = "first"}),
+                       [&] { at(elapsed + 1s, dial); }),
+            Kind::unknown);
+  EXPECT_EQ(labels().sample, "first");
+}
+
+TEST_F(LostAnswer, ARequestIsNotCalledFailedWhenTheCatalogIsReplaced) {
+  append(CallEpoch{Epoch{1}});
+  append(BeginEpoch{Epoch{1}, HallId{7}});
+  const auto replace = [this] { catalog = Catalog(); };
+  EXPECT_EQ(outcome_of(edit_labels_step(session, kRun, {.sample = "first"}), replace),
+            Kind::unknown);
+  EXPECT_TRUE(session.mirror().forked());
 }
 
 TEST_F(LostAnswer, ATuningDoesNotUndoALaterOne) {

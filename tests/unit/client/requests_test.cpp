@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "client/run_control.h"
+#include "client/runs/run_control.h"
 #include "fake_hall.h"
 
 namespace trainline {
@@ -43,6 +43,23 @@ TEST(Requests, AStopIsRefusedOnlyIfNoOtherCopyCanTakeEffect) {
   EXPECT_EQ(at_once.outcome_of(stop_step(at_once.session, {}, stopped)), Kind::refused);
   RefusingHall later(1);
   EXPECT_EQ(later.outcome_of(stop_step(later.session, {}, stopped)), Kind::unknown);
+}
+
+TEST(Requests, OneThatIsUnansweredAtItsDeadlineIsRefusedOnlyIfItWasNeverSent) {
+  for (const bool starts : {false, true}) {
+    for (const Duration deadline : {0ms, 500ms}) {
+      RefusingHall hall(1);
+      Session session(hall, hall.config, {.is_too_late = [&] { return hall.elapsed >= deadline; }});
+      RunId run{};
+      try {
+        hall.perform(session,
+                     {starts ? start_step(session, {}, run) : stop_step(session, {}, run)});
+        ADD_FAILURE();
+      } catch (const ClientError& error) {
+        EXPECT_EQ(error.kind(), deadline == 0ms ? Kind::refused : Kind::unknown);
+      }
+    }
+  }
 }
 
 TEST(Requests, ADeletionSparesAnotherRunOfTheSameNumber) {

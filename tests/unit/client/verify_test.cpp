@@ -1,4 +1,4 @@
-#include "client/verify.h"
+#include "client/verify/verify.h"
 
 #include <gmock/gmock.h>
 

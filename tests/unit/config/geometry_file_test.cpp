@@ -74,6 +74,31 @@ TEST(GeometryFile, RefusesWhatWouldMisplacePixels) {
   }
 }
 
+TEST(GeometryFile, NamesALineThatWouldHaveNoEffect) {
+  const std::pair<const char*, const char*> kMistakes[] = {
+      {"coffset = 0.05", "a.geom:14: coffset: holds for no panel"},
+      {"clen = 0.2", "a.geom:14: clen: holds for no panel"},
+      {"dim1 = 1", "a.geom:14: dim1: holds for no panel"},
+      {"a/cofset = 0.05", "a.geom:14: a/cofset: is not a key of CrystFEL's; did you mean coffset?"},
+      {"Coffset = 0.05", "did you mean coffset?"},
+      {"a/corner_x = 1", "a.geom:10: a/corner_x: has another value in line 14"},
+      {"a/rail_direction = x", "a.geom:14: a/rail_direction cannot be used"}};
+  for (const auto& [line, cause] : kMistakes) {
+    EXPECT_THAT(refusal(kTwoChips + line), HasSubstr(cause));
+  }
+  EXPECT_THAT(refusal("clen = 0.2\n" + kTwoChips), HasSubstr("a.geom:1: clen: holds for no panel"));
+}
+
+TEST(GeometryFile, TakesRepeatsOverriddenDefaultsAndKeysThatPlaceNothing) {
+  for (const std::string& text :
+       {kTwoChips + "res = 5000\na/corner_x = 0", "corner_x = 9\n" + kTwoChips,
+        "; lines may end in CR\r" + kTwoChips, kTwoChips.substr(11) + "clen = 0.1",
+        kTwoChips +
+            "photon_energy = 9300\nrigid_group_q0 = a,b\na/adu_per_eV = 1\nbadx/min_x = 0"}) {
+    EXPECT_TRUE(read(text) == read(kTwoChips)) << text;
+  }
+}
+
 TEST(Panels, APartialReadoutHasTheSeamInItsMiddle) {
   const std::vector chips = chips_of(Sensor::jungfrau, {.rows = 256, .cols = 1024});
   ASSERT_EQ(chips.size(), 8U);

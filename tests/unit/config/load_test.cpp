@@ -47,6 +47,19 @@ TEST_F(Load, AnEmptyFileIsTheWholeHall) {
   EXPECT_EQ(listen_host(config, control_node(0)), "127.0.0.1");
 }
 
+TEST_F(Load, TheDefaultBufferGrowsWithTheTrain) {
+  EXPECT_EQ(load("detector.modules = 1").detector.buffer, 2s);
+  EXPECT_EQ(load("detector.modules = 28").detector.buffer, 2s);
+  EXPECT_EQ(load("detector.modules = 56").detector.buffer, 4s);
+  EXPECT_EQ(load("detector = {modules = 56, train_rate_hz = 4}").detector.buffer, 4s);
+  EXPECT_EQ(load("detector = {modules = 56, buffer_s = 1}").detector.buffer, 1s);
+}
+
+TEST_F(Load, TheDefaultBufferDoesNotGrowPastFourGigabytes) {
+  EXPECT_EQ(load("detector.modules = 128").detector.buffer, 8s);
+  EXPECT_EQ(load("detector = {modules = 56, train_rate_hz = 100}").detector.buffer, 2s);
+}
+
 TEST_F(Load, ReadsAFileAsWindowsSavesIt) {
   const Config config = load(
       "\xEF\xBB\xBF[hall]\r\ndata_dir = \"mes données\"\r\nbuilders = 5.0\r\n"
@@ -87,10 +100,21 @@ TEST_F(Load, NamesFileLineKeyAndCause) {
       {"hall.builders = -1", "hall.builders:", "from 1 to 400"},
       {"hall.base_port = 65000", "hall.base_port:", "63536"},
       {"hall.storage = 1", "hall.storage:", "redundancy = false"},
+      {"hall.survive = {any = 2}", "hall.survive:", "both keys"},
+      {"hall.survive = {any = 1, of = 'room'}", "hall.survive.of:", "machine"},
+      {"hall.survive = {any = 1, of = 'machine'}", "hall.survive:", "has only 1"},
+      {"hall.survive = {any = 1, of = 'rack'}", "hall.survive:", "none of the [racks]"},
+      {"hall.survive = {any = 7, of = 'node'}\ndetector.modules = 32", "hall.survive:", "parity"},
+      {"[hall]\nsurvive = {any = 1, of = 'node'}\nat_least = {any = 2, of = 'node'}",
+       "hall.at_least:", "more than"},
+      {"hall = {redundancy = false, at_least = {any = 1, of = 'node'}}",
+       "hall.at_least:", "redundancy"},
+      {"racks.a = ['storage-9']", "racks.a:", "no node"},
+      {"racks = {a = ['storage-0'], b = ['storage-0']}", "racks.b:", "in rack a too"},
       {"hall.control = 2", "hall.control:", "redundancy = false"},
       {"hall.builder_memory_gb = 0.8", "hall.builder_memory_gb:", "one train with its parity"},
       {R"(hall.data_dir = "C:\temp")", "hall.data_dir:", "backslash"},
-      {"detector.modules = 65", "detector.modules:", "from 1 to 64"},
+      {"detector.modules = 129", "detector.modules:", "from 1 to 128"},
       {"detector.rows = 60000", "detector.frames_per_train:", "the limit is 1 GB"},
       {"detector.train_rate_hz = nan", "detector.train_rate_hz:", "is nan"},
       {"detector.buffer_s = 0.05", "detector.buffer_s:", "from 1 to"},
@@ -115,8 +139,8 @@ TEST_F(Load, ASmallHallMayGoWithoutRedundancy) {
 
 TEST_F(Load, TheLargestHallHasDistinctPortsInsideItsBlock) {
   const Config config = load(
-      "hall = {builders = 400, storage = 64, control = 7, device_servers = 100}\n"
-      "detector.modules = 64\n[[devices]]");
+      "hall = {builders = 400, storage = 128, control = 7, device_servers = 100}\n"
+      "detector.modules = 128\n[[devices]]");
   std::set<unsigned> ports;
   for (const NodeId node : config.nodes()) {
     for (const unsigned port : ports_of(config, node)) EXPECT_TRUE(ports.insert(port).second);

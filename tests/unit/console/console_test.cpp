@@ -90,6 +90,20 @@ TEST(Timeline, CountsAVerdictOnceAndClaimsNothingOfSecondsThatItMissed) {
   EXPECT_EQ(tail("hit_rate"), "[null,0.25,null,null]");
 }
 
+TEST(Pipeline, CountsARestartWhetherOrNotItSawTheNodeDown) {
+  const Config config;
+  Pipeline pipeline(config);
+  const auto restarts_after = [&](const Json& fields) {
+    return pipeline.measure({{storage_node(0), NodeState::up, fields}}).front().restarts;
+  };
+  EXPECT_EQ(restarts_after({{"uptime_s", 5}}), 0U);
+  EXPECT_EQ(restarts_after({{"uptime_s", 0.5}}), 1U);
+  EXPECT_EQ(restarts_after(Json::object()), 1U);
+  EXPECT_EQ(restarts_after({{"uptime_s", 3}}), 1U);
+  EXPECT_EQ(restarts_after(Json::object()), 1U);
+  EXPECT_EQ(restarts_after({{"uptime_s", 1}}), 2U);
+}
+
 struct Bottlenecks : testing::Test {
   Bottlenecks() {
     for (const Role role : {Role::frontend, Role::builder, Role::storage, Role::control}) {
@@ -110,6 +124,15 @@ TEST_F(Bottlenecks, ThereIsNoneWhileTheOthersCoverForADeadNode) {
 TEST_F(Bottlenecks, AStorageNodeThatCannotTakeItsShareIsNamedWithTheCause) {
   at(storage_node(1)).limp = Limp::link;
   EXPECT_EQ(text(), "storage-1: a slow link, so others take more");
+}
+
+TEST_F(Bottlenecks, SuchANodeDoesNotHideThatDataIsMissing) {
+  at(storage_node(1)).limp = Limp::disk;
+  at(frontend_node(0)).state = NodeState::down;
+  EXPECT_EQ(text(), "");  // The page then counts the front-ends that are out.
+  at(frontend_node(0)).state = NodeState::up;
+  for (unsigned index = 0; index < 3; ++index) at(builder_node(index)).state = NodeState::down;
+  EXPECT_THAT(text(), testing::EndsWith("no builder answers"));
 }
 
 TEST_F(Bottlenecks, FullBuffersAreBlamedOnTheLastStageThatIsBehind) {

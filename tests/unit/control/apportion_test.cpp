@@ -1,4 +1,4 @@
-#include "control/apportion.h"
+#include "control/table/apportion.h"
 
 #include <gmock/gmock.h>
 
@@ -76,7 +76,7 @@ TEST(Apportion, BetweenRangesModulesGoToTheEmptiestDisks) {
 
 TEST(Apportion, ARoomyMachineGetsNoMorePiecesThanThereIsParity) {
   RunSettings run = hall(8);
-  run.machines = {{0x03}, {0x0c}, {0x30}, {0xc0}};
+  run.protection = {.aim = {1, Domain::machine}, .machines = {{0x03}, {0x0c}, {0x30}, {0xc0}}};
   Allowances nodes = alike(8);
   nodes[0].weight = nodes[1].weight = 3;
   ASSERT_EQ(rows_to_fit(run, nodes, 0), 6);

@@ -1,4 +1,4 @@
-#include "control/evening_out.h"
+#include "control/placement/evening_out.h"
 
 #include <gmock/gmock.h>
 

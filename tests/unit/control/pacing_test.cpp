@@ -1,4 +1,4 @@
-#include "control/pacing.h"
+#include "control/table/pacing.h"
 
 #include <gmock/gmock.h>
 

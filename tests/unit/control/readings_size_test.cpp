@@ -1,4 +1,4 @@
-#include "control/readings_size.h"
+#include "control/runs/readings_size.h"
 
 #include <gtest/gtest.h>
 
@@ -31,6 +31,8 @@ class ReadingsSize : public testing::Test {
     return readings;
   }
 
+  void seal(std::uint32_t range) { run_.placements[range].sealed = true; }
+
   std::string dropped;
 
  private:
@@ -54,6 +56,13 @@ TEST_F(ReadingsSize, WhatARangeHasNoRoomForIsUnknownAndCounted) {
   EXPECT_EQ(devices::type_of(over.series[1].steps.at(0).reading.value), devices::Type::unknown);
   EXPECT_EQ(over.silences.at(0).trains, 1);
   EXPECT_TRUE(record(1000).silences.empty());
+}
+
+TEST_F(ReadingsSize, TheCatalogTakesOnlyTwoFullRangesThatAreNotSealed) {
+  for (std::uint64_t train = 0; train < 2000; ++train) record(train);
+  EXPECT_EQ(large_bytes(record(2000)), 0);
+  seal(0);
+  EXPECT_EQ(large_bytes(record(2001)), 2 * kArrayBytes);
 }
 
 TEST(MakeRoom, ShortensRangesOnlyForLargeValuesAndNeverToUnderFiveSeconds) {

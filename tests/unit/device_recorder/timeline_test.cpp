@@ -107,5 +107,37 @@ TEST_F(OneDevice, AServerVouchesForNothingWhileItsClockIsAhead) {
   EXPECT_EQ(x(), "?aa???bb");
 }
 
+TEST(Timeline, ShedsOnlyThePastOfLargeValuesThatChangedAndCountsTheirDevicesSilent) {
+  Timeline timeline{Beat{}};
+  const std::vector<double> array(1000);
+  const auto tell = [&](const char* device, const char* property, Duration time, const Value& it) {
+    timeline.on_event({Kind::change, device, property, {WallTime(1s + time), it}});
+  };
+  for (const char* device : {"busy", "still"}) {
+    timeline.add_device(device, "server");
+    tell(device, "state", 0ms, std::string("ON"));
+  }
+  tell("still", "array", 0ms, array);
+  for (int train = 0; train < 8; ++train) {
+    tell("busy", "array", train * 100ms, array);
+    tell("busy", "count", train * 100ms, std::int64_t{train});
+  }
+  timeline.on_event({Kind::horizon, "server", {}, {WallTime(2s)}});
+  EXPECT_EQ(timeline.large_bytes(), 9 * 8000);
+  EXPECT_EQ(timeline.changed_bytes({}, TrainId{12}, TrainId{14}), 2 * (8000 + 2 * 32));
+
+  timeline.shed_large_before(WallTime(1550ms));
+  EXPECT_EQ(timeline.large_bytes(), 4 * 8000);
+  Readings readings{TrainId{10}, TrainId{17}};
+  timeline.sample({}, readings);
+  ASSERT_EQ(readings.silences.size(), 1);
+  EXPECT_EQ(readings.silences[0].device, "busy");
+  EXPECT_EQ(readings.silences[0].trains, 5);
+  for (const Series& series : readings.series) {
+    EXPECT_EQ(type_of(series.steps.at(0).reading.value) == Type::unknown,
+              series.device == "busy" && series.property == "array");
+  }
+}
+
 }  // namespace
 }  // namespace trainline::devices

@@ -1,4 +1,4 @@
-#include "device_server/claim.h"
+#include "device_server/ownership/claim.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>

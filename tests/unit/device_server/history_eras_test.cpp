@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <fstream>
 
-#include "device_server/history_store.h"
+#include "device_server/stores/history_store.h"
 
 namespace trainline::devices {
 namespace {

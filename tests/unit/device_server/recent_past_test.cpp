@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "device_server/publisher.h"
+#include "device_server/publishing/publisher.h"
 
 namespace trainline::devices {
 namespace {

@@ -1,4 +1,4 @@
-#include "device_server/settings_store.h"
+#include "device_server/stores/settings_store.h"
 
 #include <gtest/gtest.h>
 

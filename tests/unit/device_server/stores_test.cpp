@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "device_server/history_store.h"
+#include "device_server/stores/history_store.h"
 
 namespace trainline::devices {
 namespace {

@@ -89,29 +89,7 @@ TEST_F(DiskArrayTest, ARunFolderOfAnotherRunOnOneDiskIsNotTakenForTheRuns) {
   EXPECT_EQ(array->run_label(kRange.run), RunLabel{HallId{7}});
 }
 
-TEST(DiskChoice, NodesOfAHostShareNoDiskInARangeIfThereAreEnough) {
-  for (unsigned disks = 1; disks <= 6; ++disks) {
-    for (unsigned nodes = 1; nodes <= 8; ++nodes) {
-      for (const std::uint32_t index : {0U, 1U, 5U, RangeKey::kConstants}) {
-        std::vector<unsigned> users(disks);
-        for (unsigned place = 0; place < nodes; ++place) {
-          unsigned own = 0;
-          for (unsigned disk = 0; disk < disks; ++disk) {
-            if (!Turns{place, nodes}.is_own({RunId{3}, index}, disk, disks)) continue;
-            ++own;
-            ++users[disk];
-          }
-          EXPECT_GE(own, 1U);
-        }
-        if (nodes <= disks) {
-          EXPECT_THAT(users, testing::Each(1U));
-        }
-      }
-    }
-  }
-}
-
-TEST(DiskChoice, GoesByRoomThenTurnThenSpeedAndMovesAFileOnlyForAClearGain) {
+TEST(DiskChoice, GoesByRoomThenSpeedAndMovesAFileOnlyForAClearGain) {
   constexpr std::uint64_t kBytes = 20'000'000;
   const DiskOffer usual{
       .free_bytes = 2 * 1000 * kBytes, .room_bytes = 1000 * kBytes, .s_per_byte = 2e-9};
@@ -120,8 +98,6 @@ TEST(DiskChoice, GoesByRoomThenTurnThenSpeedAndMovesAFileOnlyForAClearGain) {
   EXPECT_EQ(choose_disk(disks, kBytes), 1U);
   disks[1].files = 1;
   EXPECT_EQ(choose_disk(disks, kBytes), 0U);
-  disks[0].in_turn = false;
-  EXPECT_EQ(choose_disk(disks, kBytes), 1U);
   disks[1].room_bytes = 0;
   EXPECT_EQ(choose_disk(disks, kBytes, 1, false), 0U);
 

@@ -6,6 +6,7 @@
 
 #include "../files/fixture.h"
 #include "disks/disk_array.h"
+#include "files/store/run_folders.h"
 
 namespace trainline::test {
 namespace {
@@ -16,10 +17,10 @@ class OpenRange : public testing::Test {
   OpenRange() { spdlog::set_level(spdlog::level::err); }
 
   // Each letter is a disk. One that is a file is out.
-  void start(unsigned node, std::string_view disks) {
+  void start(unsigned node, std::string_view disks, bool has_a_disk = true) {
     const std::string name = node_name(storage_node(node));
     nodes[node].reset();
-    DiskOptions options{.home = temp.path / "home" / name, .node = node, .neighbours = [] {
+    DiskOptions options{.home = temp.path / "home" / name, .node = node, .host_nodes = [] {
                           return StorageSet::first(2);
                         }};
     fs::create_directories(options.home);
@@ -34,7 +35,7 @@ class OpenRange : public testing::Test {
       ASSERT_LT(std::chrono::steady_clock::now(), deadline);
       std::this_thread::sleep_for(10ms);
     }
-    nodes[node]->set_run_label(kRange.run, {HallId{7}, RunUid{9}, TrainId{0}, 10});
+    if (has_a_disk) nodes[node]->set_run_label(kRange.run, {HallId{7}, RunUid{9}, TrainId{0}, 10});
   }
 
   static Piece piece(unsigned module, std::uint32_t train) {
@@ -85,7 +86,49 @@ TEST_F(OpenRange, SharesNoDiskAfterOneWasTakenOffTheList) {
   ASSERT_EQ(others.size(), 2U);
   start(1, others);
   store(1, 2, 1);
+  store(1, 3, 1);
   expect_apart(0);
+}
+
+TEST_F(OpenRange, IsNotBegunOnADiskThatHasJustChangedHands) {
+  start(0, "abc");
+  start(1, "abc");
+  store(0, 0, 0);
+  store(0, 1, 0);
+  start(1, disks_with(0, 0));
+  EXPECT_THROW(store(1, 2, 0), Unrecognised);
+  store(1, 2, 10);
+}
+
+TEST_F(OpenRange, ANodeWithAnOlderListDoesNotTakeItsDiskBack) {
+  start(0, "badc");
+  start(1, "badc");
+  start(0, "ac");
+  store(0, 0, 0);
+  EXPECT_EQ(disks_with(0, 0), "c");
+  std::this_thread::sleep_for(2s);  // Eight looks.
+  EXPECT_THAT(slurp(path_of('c') / "storage-1/claim.json"), testing::HasSubstr("\"number\": 1\n"));
+}
+
+TEST_F(OpenRange, OnlyItsOwnerLacksADiskThatHasGone) {
+  start(0, "ab");
+  start(1, "ab");
+  store(0, 0, 0);
+  const Instant deadline = std::chrono::steady_clock::now() + 30s;
+  while (!DiskRoll::read(temp.path / "home/storage-1").is_unused(path_of('a') / "storage-1")) {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+    std::this_thread::sleep_for(10ms);
+  }
+  nodes = {};
+  fs::rename(path_of('a'), temp.path / "away");
+  overwrite(path_of('a'), "");
+  start(0, "ab", /*has_a_disk=*/false);
+  start(1, "ab");
+  EXPECT_TRUE(nodes[0]->disks().has_none);
+  EXPECT_ANY_THROW(store(0, 0, 1));
+  EXPECT_NE(nodes[0]->disks().lacks_until, WallTime{});
+  EXPECT_EQ(nodes[1]->disks().lacks_until, WallTime{});
+  EXPECT_FALSE(nodes[1]->list(kRange, false).lacks_a_disk);
 }
 
 TEST_F(OpenRange, ANewFileOpensNoEarlierOneAgain) {
@@ -96,7 +139,6 @@ TEST_F(OpenRange, ANewFileOpensNoEarlierOneAgain) {
   nodes[0]->begin_changes(kRange);
   nodes[0]->seal(file, keys_of(pieces), contents_of(pieces));
   nodes[0]->set_visible(file, true);
-  nodes[0]->sharing();
 
   const Descriptor watch(inotify_init1(IN_NONBLOCK), "cannot watch a file");
   const fs::path sealed =
@@ -104,7 +146,6 @@ TEST_F(OpenRange, ANewFileOpensNoEarlierOneAgain) {
   ASSERT_GE(inotify_add_watch(watch.get(), sealed.c_str(), IN_OPEN), 0);
   store(0, 0, 10);
   store(0, 0, 20);
-  nodes[0]->sharing();
   inotify_event event{};
   EXPECT_EQ(read(watch.get(), &event, sizeof event), -1);
 }

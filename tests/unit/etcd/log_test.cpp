@@ -1,10 +1,18 @@
 #include <gmock/gmock.h>
 
+#include "etcd/sealed_value.h"
 #include "etcd/snapshot_store.h"
 #include "test_cluster.h"
 
 namespace trainline {
 namespace {
+
+#ifdef __has_feature
+constexpr bool kIsSanitized =
+    __has_feature(thread_sanitizer) + __has_feature(address_sanitizer) != 0;
+#else
+constexpr bool kIsSanitized = false;
+#endif
 
 class EtcdLogTest : public EtcdTest {
  protected:
@@ -17,6 +25,14 @@ class EtcdLogTest : public EtcdTest {
   }
   void add(const std::string& entry) {
     ASSERT_TRUE(eventually([&] { return try_append(log, entry); }));
+    ASSERT_TRUE(eventually([&] { return read.text.ends_with(entry); }));
+  }
+  // An append gives up after a second, which under a sanitizer is too short for megabytes.
+  void add_huge(const std::string& entry) {
+    if (!kIsSanitized) return add(entry);
+    const etcd::Json put{{"key", etcd::to_base64("log")},
+                         {"value", etcd::to_base64(etcd::sealed(entry))}};
+    await(direct.post("/v3/kv/put", put, 60s));
     ASSERT_TRUE(eventually([&] { return read.text.ends_with(entry); }));
   }
   template <class T>
@@ -69,7 +85,8 @@ TEST_F(EtcdLogTest, EveryMemberReadsOverlappingAppendsInOneOrder) {
 
 TEST_F(EtcdLogTest, ANewReaderStartsFromALargeSnapshot) {
   begin(1);
-  for (char letter = 'a'; letter < 'e'; ++letter) add(std::string(5 << 20, letter));
+  add(std::string(1 << 20, 'x'));
+  for (char letter = 'a'; letter < 'e'; ++letter) add_huge(std::string(5 << 20, letter));
   const std::uint64_t index = read.index;
   log.compact(index, read.text);
   ASSERT_TRUE(is_compacted());

@@ -12,6 +12,20 @@ namespace fs = std::filesystem;
 
 class EtcdMemberTest : public EtcdTest {
  protected:
+  // Before any thread can fork: a child that held the script open would keep it from running.
+  EtcdMemberTest() {
+    fs::create_directories(config.hall.data_dir);
+    std::ofstream(mute_etcd()) << "#!/bin/sh\nexec " << etcd_program()
+                               << " \"$@\" --enable-grpc-gateway=false\n";
+    fs::permissions(mute_etcd(), fs::perms::owner_all);
+  }
+  [[nodiscard]] fs::path mute_etcd() const { return config.hall.data_dir / "mute-etcd"; }
+  // Its etcd does not say that it has a leader, so the node never asks for its promotion.
+  void start_and_stay_a_learner(unsigned node) {
+    start(node, mute_etcd());
+    ASSERT_TRUE(is_waiting(node, "catching up"));
+  }
+
   void begin(unsigned size = 3) {
     config.hall.control = size;
     start_all();
@@ -29,9 +43,31 @@ class EtcdMemberTest : public EtcdTest {
     return eventually(
         [&] { return members.at(node).status().waiting_for.find(words) != std::string::npos; });
   }
+  void expect_no_etcd_while_alone(unsigned node) {
+    ASSERT_TRUE(is_waiting(node, "waiting for the other"));
+    const auto has_started = [&] {
+      return members.at(node).status().waiting_for.starts_with("etcd has no");
+    };
+    EXPECT_FALSE(eventually(has_started, ReplicatedLog::kFence + 2s));
+  }
+  // As the data of earlier releases does.
+  void start_etcd_alone(unsigned node) {
+    fs::remove(disk(node) / "etcd/member/voters");
+    start(node);
+    ASSERT_TRUE(is_waiting(node, "no leader"));
+  }
+  // Without the drafts of notes, which a node renames also while its etcd is paused.
   void copy_disk(const fs::path& from, const fs::path& to) {
     fs::remove_all(to);
-    fs::copy(from, to, fs::copy_options::recursive);
+    fs::create_directory(to, from);
+    for (const fs::path& path : fs::directory_iterator(from)) {
+      if (path.extension() == ".new") continue;
+      if (fs::is_directory(path)) {
+        copy_disk(path, to / path.filename());
+      } else {
+        fs::copy(path, to);
+      }
+    }
   }
   void expect_whole(const std::string& entry) {
     ASSERT_TRUE(all_vote());
@@ -115,9 +151,10 @@ TEST_F(EtcdMemberTest, AllComeBackAfterAPowerCutAtOnceOrOneByOne) {
   start_all();
   expect_whole("first");
 
+  ASSERT_TRUE(eventually([this] { return fs::exists(disk(2) / "etcd/member/voters"); }));
   crash_all();
   start(2);
-  ASSERT_TRUE(is_waiting(2, "no leader"));
+  expect_no_etcd_while_alone(2);
   start(0);
   expect_whole("first");
   start(1);
@@ -147,8 +184,7 @@ TEST_F(EtcdMemberTest, ASurvivorsWritesHaveEndedBeforeRestartedDisksVote) {
 TEST_F(EtcdMemberTest, PowerFailsWhileOneIsRejoining) {
   begin();
   crash(0);
-  start(0);
-  ASSERT_TRUE(is_waiting(0, "catching up"));
+  start_and_stay_a_learner(0);
   crash_all();
   start(0);
   start(1);
@@ -165,8 +201,7 @@ TEST_F(EtcdMemberTest, AnOldDiskOfARemovedMemberRejoinsAfterAPowerCut) {
   append(0, "second");
   crash_all();
   copy_disk(config.hall.data_dir / "old", disk(0));
-  start(0);
-  ASSERT_TRUE(is_waiting(0, "no leader"));
+  start_etcd_alone(0);
   start_all();
   expect_whole("second");
 }
@@ -256,8 +291,7 @@ TEST_F(EtcdMemberTest, ALongerLogFromBeforeASurvivalDoesNotVote) {
   crash_all();
 
   copy_disk(config.hall.data_dir / "long", disk(1));
-  start(1);
-  ASSERT_TRUE(is_waiting(1, "no leader"));
+  start_etcd_alone(1);
   start(2);
   ASSERT_TRUE(is_waiting(1, "before a survival"));
   start(0);
@@ -332,8 +366,7 @@ TEST_F(EtcdMemberTest, ADeadLearnerDoesNotKeepAnotherOut) {
   begin(5);
   crash(3);
   crash(4);
-  start(4);
-  ASSERT_TRUE(is_waiting(4, "catching up"));
+  start_and_stay_a_learner(4);
   crash(4);
   start(3);
   expect_whole("first");

@@ -56,9 +56,12 @@ class EtcdTest : public testing::Test {
   }
 
   // TRAINLINE_TEST_ETCD names another release of etcd to try.
-  void start(unsigned node) {
+  static std::filesystem::path etcd_program() {
     const char* other = std::getenv("TRAINLINE_TEST_ETCD");
-    members.try_emplace(node, config, control_node(node), other != nullptr ? other : ETCD_PROGRAM);
+    return std::filesystem::absolute(other != nullptr ? other : ETCD_PROGRAM);
+  }
+  void start(unsigned node, const std::filesystem::path& program = etcd_program()) {
+    members.try_emplace(node, config, control_node(node), program);
   }
   void start_all() {
     for (unsigned node = 0; node < config.hall.control; ++node) start(node);

@@ -1,4 +1,4 @@
-#include "files/array_spill.h"
+#include "files/layout/array_spill.h"
 
 #include <gtest/gtest.h>
 

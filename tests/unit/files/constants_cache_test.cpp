@@ -1,4 +1,4 @@
-#include "files/mapped_constants_cache.h"
+#include "files/store/mapped_constants_cache.h"
 #include "fixture.h"
 
 namespace trainline::test {

@@ -1,4 +1,4 @@
-#include "files/piece_file.h"
+#include "files/store/piece_file.h"
 #include "fixture.h"
 
 namespace trainline::test {
@@ -122,8 +122,9 @@ TEST_F(DamageTest, AuditFindsRotInAnOpenFile) {
 TEST_F(DamageTest, ScanResumesAfterAnyRottenByte) {
   shelf->store(pieces);
   const std::string whole = slurp(log);
-  const std::size_t start = whole.find(pieces[1].bytes.text()) - kRecordHeaderBytes;
-  for (std::size_t n = 0; n < kRecordHeaderBytes + pieces[1].bytes.size(); ++n) {
+  const std::size_t piece = whole.find(pieces[1].bytes.text());
+  const std::size_t start = whole.rfind("TLRECORD", piece);
+  for (std::size_t n = 0; start + n < piece + pieces[1].bytes.size(); ++n) {
     overwrite(log, whole);
     flip(log, start + n);
     restart();

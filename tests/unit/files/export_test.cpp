@@ -1,4 +1,4 @@
-#include "files/export_file.h"
+#include "files/folders/export_file.h"
 #include "fixture.h"
 
 namespace trainline::test {

@@ -10,8 +10,8 @@
 #include <random>
 #include <sstream>
 
-#include "files/disk_shelf.h"
 #include "files/names.h"
+#include "files/store/disk_shelf.h"
 #include "processing/piece.h"
 
 namespace trainline::test {

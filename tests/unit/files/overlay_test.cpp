@@ -1,8 +1,8 @@
 #include <cstring>
 #include <numeric>
 
-#include "files/overlay_file.h"
-#include "files/records.h"
+#include "files/layout/overlay_file.h"
+#include "files/store/records.h"
 #include "fixture.h"
 
 namespace trainline::test {

@@ -167,7 +167,7 @@ TEST_F(ShelfTest, KeepsLedgersAndConstants) {
 
 TEST_F(ShelfTest, IgnoresOtherPeoplesFiles) {
   store(module_piece(10));
-  for (const char* name : {"karabo_data_map.json", "module3-S1.log", "module99-S00001.log",
+  for (const char* name : {"karabo_data_map.json", "module3-S1.log", "module128-S00001.log",
                            "RAW-R0002-AGIPD03-S00004.h5", "parity01-S00005.log"}) {
     overwrite(folder / name, "x");
   }
@@ -202,6 +202,21 @@ TEST_F(ShelfTest, KeepsTheCatalogUpToItsFirstDamagedRecord) {
   EXPECT_THAT(shelf->read_catalog(), ElementsAre("new", "one"));
   flip(copy, 16);
   EXPECT_THAT(shelf->read_catalog(), ElementsAre("new"));
+}
+
+TEST_F(ShelfTest, AppendsNoCatalogBehindBytesThatWereAddedDuringAWrite) {
+  shelf->replace_catalog(HallId{0xab}, "snapshot");
+  const fs::path copy = node / "catalog-00000000000000ab";
+  std::jthread stranger([&, size = fs::file_size(copy)](const std::stop_token& stop) {
+    while (fs::file_size(copy) == size && !stop.stop_requested()) std::this_thread::yield();
+    std::ofstream(copy, std::ios::app).put('\0');
+  });
+  const std::vector entries{std::string(16 << 20, 'e')};  // So that the write takes a while.
+  EXPECT_ANY_THROW({
+    shelf->append_to_catalog(entries);
+    stranger.join();
+    shelf->append_to_catalog(entries);
+  });
 }
 
 TEST_F(ShelfTest, WritesNoCatalogIntoAFolderThatHasTakenThePlaceOfItsOwn) {

@@ -129,6 +129,9 @@ class DispatcherScript : public testing::Test, private Host {
     if (const auto* offer = std::get_if<Offer>(&message)) {
       constexpr std::array kKinds{"build", "copy", "pull"};
       text = fmt::format("{} train {}", kKinds.at(raw(offer->kind)), raw(offer->train.train));
+    } else if (const auto* word = std::get_if<Outbid>(&message);
+               word != nullptr && word->stored_modules != 0) {
+      text = fmt::format("train {} is stored", raw(word->train.train));
     } else if (const auto* assign = std::get_if<Assign>(&message)) {
       constexpr std::array kParts{"lead", "second", "standby", "surplus"};
       const unsigned train = raw(assign->train.train);
@@ -142,6 +145,7 @@ class DispatcherScript : public testing::Test, private Host {
   }
   [[nodiscard]] NodeId self() const override { return frontend_node(module); }
   Instant now() override { return now_; }
+  Instant steady() override { return now_ + slept; }
   WallTime wall() override { return {}; }
   std::uint64_t random() override { return 0; }
   void tick_within(Duration /*wait*/) override {}
@@ -159,9 +163,19 @@ class DispatcherScript : public testing::Test, private Host {
  protected:
   unsigned module = 0;
   bool catalog_works = true;
+  Duration slept{};
   FragmentBuffer buffer{*this, config_, log_};
   Dispatcher dispatcher{*this, config_, buffer, log_};
 };
+
+TEST_F(DispatcherScript, ACutFromBeforeAPauseIsNotBlamedForLaterTrains) {
+  read_out(0);
+  after(2s);
+  slept = 3s;
+  read_out(50);
+  EXPECT_EQ(buffer.why_shed(buffer.expect(key(0))), Reason::builders_unreachable);
+  EXPECT_EQ(buffer.why_shed(buffer.expect(key(50))), Reason::no_builder);
+}
 
 TEST_F(DispatcherScript, AKeptPromiseNeedsOnlyOneOffer) {
   read_out(0);
@@ -295,7 +309,8 @@ TEST_F(DispatcherScript, AStoredTrainIsBuiltAgainOnlyIfVerdictsCanBeWritten) {
   EXPECT_THAT(after(10s), ElementsAre("builder-0: build train 0"));
   catalog_works = true;
   EXPECT_THAT(after(800ms), IsEmpty());
-  EXPECT_THAT(after(200ms), ElementsAre("builder-0: build train 0"));
+  EXPECT_THAT(after(200ms),
+              ElementsAre("builder-0: build train 0", "builder-0: train 0 is stored"));
 }
 
 TEST_F(DispatcherScript, AFullBufferFirstLetsGoOfWhatTwoBuildersHold) {

@@ -1,18 +1,21 @@
 #pragma once
 
+#include <algorithm>
 #include <cstring>
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 
-#include "frontend/id_check.h"
-#include "protocol/id_judge.h"
+#include "builder/step_check.h"
+#include "frontend/id_order.h"
+#include "frontend/step_record.h"
 #include "sources/packet_sorter.h"
 
 namespace trainline {
 
-// The way from each module's packets to the trains that its front-end believes, with a control node
-// to rule on their IDs, on a made-up clock. A frame is one packet, whose pixels say what it is of.
+// The way from each module's packets to the fragments that a builder finds good, on a made-up
+// clock. A frame is one packet, whose pixels say what it is of.
 class PacketHall {
  public:
   struct Tag {
@@ -26,9 +29,14 @@ class PacketHall {
     std::vector<Tag> frames;
   };
 
-  PacketHall(unsigned modules, unsigned frames, Duration period)
-      : detector_{.shape = {modules, frames, 64, 64}}, frontends_(modules), clocks_ahead_(modules) {
+  enum class Headers : std::uint8_t { with_ids, with_timestamps, with_neither };
+
+  PacketHall(unsigned modules, unsigned frames, Duration period, Headers headers)
+      : detector_{.shape = {modules, frames, 64, 64}, .source = DetectorConfig::Source::udp},
+        frontends_(modules) {
     detector_.beat.period = period;
+    if (headers != Headers::with_ids) detector_.udp.train_id = UdpConfig::TrainIdType::frame_number;
+    detector_.trust_frame_counter = headers == Headers::with_neither;
     for (unsigned module = 0; module < modules; ++module) restart(0s, module);
   }
 
@@ -45,15 +53,10 @@ class PacketHall {
   void restart(Duration at, unsigned module) {
     events_.emplace(at, [=, this] { frontends_[module] = std::make_unique<Front>(*this, module); });
   }
-  void set_clock(unsigned module, Duration ahead) { clocks_ahead_[module] = ahead; }
-  // Trains come with no frame numbers or timestamps.
-  void act_as_plugin() { is_plugin_ = true; }
-  void stop_control() { has_control_ = false; }
-  // The front-ends take turns, so that their reports are of different trains.
-  void stagger_reports() { stagger_ = 3 * kTick; }
+  void tolerate_arrivals(Duration apart) { detector_.arrival_tolerance = apart; }
 
   std::vector<Stored> run() {
-    const Duration end = events_.rbegin()->first + 5s;
+    const Duration end = events_.rbegin()->first + 2 * kPatience;
     for (Duration at = kTick; at < end; at += kTick) events_.emplace(at, [this] { tick(); });
     for (const auto& [at, event] : events_) {
       elapsed_ = at;
@@ -65,28 +68,40 @@ class PacketHall {
  private:
   using PackedTrain = PackingIntake::PackedTrain;
   static constexpr Duration kTick = 20ms;
+  static constexpr Duration kPatience = 8s;
 
   struct Front {
     Front(PacketHall& hall, unsigned module)
         : sorter(hall.detector_, module,
                  [&hall, module](const auto& it) { hall.take(module, it); }),
-          ids(hall.detector_, [](TrainId /*discarded*/) {}) {
+          ids(hall.detector_, {[&hall, module](const PackedTrain& it, bool is_break) {
+                                 if (is_break) hall.note_break(module);
+                                 hall.offer(module, it);
+                               },
+                               [](TrainId /*discarded*/) {}}),
+          record(hall.detector_) {
       sorter.set_runs({{TrainId{}, TrainId{UINT64_MAX}, hall.detector_.shape.frames}});
     }
 
     PacketSorter sorter;
-    IdCheck ids;
+    IdOrder ids;
+    StepRecord record;
     std::map<TrainId, std::vector<Tag>> frames;  // By the train's `previous`.
   };
 
+  struct Offers {
+    Duration since;
+    std::map<unsigned, Evidence> evidence;
+    std::map<unsigned, std::vector<Tag>> frames;
+  };
+
   [[nodiscard]] Instant now() const { return Instant{1h + elapsed_}; }
-  [[nodiscard]] WallTime wall() const { return WallTime{now().time_since_epoch()}; }
 
   void take(unsigned module, const PacketSorter::Train& train) {
     Front& front = *frontends_[module];
-    // IdCheck passes `previous` on unread, so it can say which frames these are.
+    // IdOrder passes `previous` on unread, so it can say which frames these are.
     std::optional<TrainId> label;
-    if (train.count) label = TrainId{front.frames.size()};
+    if (!train.fault) label = TrainId{front.frames.size()};
     for (const PacketSorter::Frame& frame : train.frames) {
       Tag& tag = front.frames[label.value()].emplace_back();
       std::memcpy(static_cast<void*>(&tag), frame.packets[0], sizeof tag);
@@ -94,42 +109,67 @@ class PacketHall {
     front.ids.add(
         {.outcome = train.fault ? PackedTrain::Outcome::failed : PackedTrain::Outcome::whole,
          .train = train.id,
-         .arrived = WallTime{train.began.time_since_epoch() + clocks_ahead_[module]},
-         .pattern = {detector_.shape.frames},
-         .previous = label,
-         .lost_before = train.lost_before,
-         .count = is_plugin_ ? std::nullopt : train.count},
+         .sighting = train.sighting,
+         .previous = label},
         false, 1, now());
   }
 
-  void tick() {
-    for (unsigned module = 0; module < frontends_.size(); ++module) {
-      Front& front = *frontends_[module];
-      front.sorter.advance(now());
-      const bool is_due = (elapsed_ + stagger_ * module) % 200ms == 0s;
-      if (has_control_ && (front.ids.standing().awaits_ruling() || is_due)) {
-        const IdReport report{wall() + clocks_ahead_[module], front.ids.standing().report()};
-        if (const auto ruling = judge_.rule(module, report, true, now(), wall())) {
-          front.ids.hear(*ruling, now());
-        }
-      }
-      for (const PackedTrain& train : front.ids.release(now(), detector_.slots())) {
-        if (train.previous) stored_.push_back({module, train.train, front.frames[*train.previous]});
-      }
+  // Once all have other IDs, a new run may use the old ones again.
+  void note_break(unsigned module) {
+    broken_.insert(module);
+    if (broken_.size() < frontends_.size()) return;
+    broken_.clear();
+    decided_.clear();
+  }
+
+  void offer(unsigned module, const PackedTrain& train) {
+    Front& front = *frontends_[module];
+    auto [evidence, triggered] = front.record.add(train.train, train.sighting);
+    if (!train.previous || decided_.contains(train.train)) return;
+    evidence.triggered_at = WallTime{triggered.time_since_epoch()};
+    Offers& offers = offers_.try_emplace(train.train, Offers{elapsed_}).first->second;
+    offers.evidence.try_emplace(module, evidence);
+    offers.frames.try_emplace(module, front.frames[*train.previous]);
+    if (offers.frames.size() == frontends_.size()) build(train.train);
+  }
+
+  void build(TrainId train) {
+    const Offers offers = std::move(offers_.extract(train).mapped());
+    // In a hall, the other front-ends would say that they have other IDs.
+    const auto is_new = [](const auto& it) { return it.second.is_new || it.second.out_since; };
+    if (2 * offers.frames.size() <= frontends_.size() &&
+        std::ranges::all_of(offers.evidence, is_new))
+      return;
+    decided_.insert(train);
+    const StepCheck step = check_step(detector_, offers.evidence);
+    for (const auto& [module, evidence] : offers.evidence) {
+      const bool is_good = step.good.contains(module);
+      if (is_good) stored_.push_back({module, train, offers.frames.at(module)});
+      using enum StepFinding::Kind;
+      const StepFinding finding{{{}, train}, is_good ? in_step : out_of_step};
+      if ((step.slipped | step.confirmed).contains(module))
+        frontends_[module]->record.hear(finding);
     }
+  }
+
+  void tick() {
+    for (const std::unique_ptr<Front>& front : frontends_) {
+      front->sorter.advance(now());
+      front->ids.advance(now());
+    }
+    while (!offers_.empty() && elapsed_ - offers_.begin()->second.since > kPatience)
+      build(offers_.begin()->first);
   }
 
   DetectorConfig detector_;
   std::vector<std::unique_ptr<Front>> frontends_;
-  std::vector<Duration> clocks_ahead_;
   std::multimap<Duration, std::function<void()>> events_;
   std::deque<std::vector<std::byte>> datagrams_;
   std::vector<Stored> stored_;
   Duration elapsed_{};
-  Duration stagger_{};
-  IdJudge judge_{detector_, now(), wall()};
-  bool has_control_ = true;
-  bool is_plugin_ = false;
+  std::map<TrainId, Offers> offers_;
+  std::set<TrainId> decided_;
+  std::set<unsigned> broken_;
 };
 
 }  // namespace trainline

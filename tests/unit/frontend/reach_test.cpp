@@ -66,6 +66,19 @@ TEST_F(ReachTest, AShortBufferHasTimeForOnlyOne) {
   EXPECT_TRUE(hurried.has_held_up(kStart));
 }
 
+TEST_F(ReachTest, ThereIsDoubtFromTheLapseOfClaimsUntilACutIsCertain) {
+  hear(0, 80ms);
+  clock += 100ms;
+  reach.note_offer(0, kBuild);
+  reach.note_offer(1, kBuild);
+  clock += 200ms;
+  EXPECT_FALSE(reach.may_be_cut_off());
+  for (clock = kStart + 800ms; !reach.has_held_up(kStart); clock += 10ms) {
+    ASSERT_TRUE(reach.may_be_cut_off());
+  }
+  EXPECT_GT(clock, kStart + 1s);
+}
+
 TEST_F(ReachTest, AnAnswerEndsTheOutageOnlyForLaterFragments) {
   unlinked = {0, 1, 2};
   reach.watch_links();

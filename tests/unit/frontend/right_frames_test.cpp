@@ -2,7 +2,6 @@
 // labelled.
 
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -13,6 +12,8 @@
 
 namespace trainline {
 namespace {
+
+using enum PacketHall::Headers;
 
 struct Setting {
   unsigned modules = 3;
@@ -38,7 +39,10 @@ class Script {
   };
 
   explicit Script(const Setting& setting)
-      : hall(setting.modules, setting.frames, setting.period),
+      : hall(setting.modules, setting.frames, setting.period,
+             setting.has_feed     ? with_ids
+             : setting.has_stamps ? with_timestamps
+                                  : with_neither),
         quirks(setting.modules),
         setting_(setting) {}
 
@@ -181,8 +185,9 @@ void befall(Script& script, const Setting& setting, Fault fault, std::mt19937& r
     case Fault::steady_offset:
       own.id_offset = setting.modules > 1 ? offset : 0;
       script.trains(2 + below(40));
-      own = {.may_lack = offset == 1};  // Its first right ID repeats the last wrong one.
-      script.trains(1);
+      // Its first right IDs repeat the last wrong ones.
+      own = {.may_lack = offset > 0 && offset <= 30};
+      script.trains(own.may_lack ? offset : 1);
       break;
   }
   own = {};
@@ -200,16 +205,51 @@ TEST(RightFrames, WhateverGoesWrongAtRandom) {
                                     seed, setting.modules, setting.frames, setting.period / 1ms,
                                     setting.has_feed, setting.has_stamps);
     Script script(setting);
-    script.counter += random() % 100;
+    // A counter that is trusted is counted off from frame 1, whatever the bursts are.
+    const bool is_trusted = !setting.has_feed && !setting.has_stamps;
+    script.counter += random() % 100 * (is_trusted ? setting.frames : 1);
     script.trains(8);
     for (unsigned faults = random() % 5; faults > 0; --faults) {
       const unsigned kinds = setting.has_feed ? raw(Fault::steady_offset) + 1 : raw(Fault::jump);
       const auto fault = static_cast<Fault>(random() % kinds);
+      if (is_trusted && (fault == Fault::short_burst || fault == Fault::long_burst)) continue;
       story += fmt::format(" fault {} at {} ms", raw(fault), script.time / 1ms);
       befall(script, setting, fault, random);
       script.trains(6 + 300ms / setting.period);
     }
     SCOPED_TRACE(story);
+    script.check();
+  }
+}
+
+TEST(RightFrames, AWrongIdIsNotBelievedThoughAPauseLeftJustTheTimeForIt) {
+  for (const unsigned modules : {1, 2, 3}) {
+    for (const Duration period : {1000ms, 100ms, 10ms, 1ms}) {
+      for (const int skipped : {1, 2, 5, 30}) {
+        SCOPED_TRACE(
+            fmt::format("{} modules, {} periods of {} ms", modules, skipped, period / 1ms));
+        Script script({.modules = modules, .period = period, .has_stamps = true});
+        script.trains(20);
+        script.time += period * skipped;
+        script.quirks[0].id_offset = skipped;
+        script.trains(1);
+        script.quirks[0] = {};
+        script.trains(40);
+        script.check();
+      }
+    }
+  }
+}
+
+TEST(RightFrames, AWrongIdIsNotBelievedForBeingAFrontEndsFirst) {
+  for (const int offset : {-3, 3}) {
+    Script script({.modules = 1, .has_stamps = true});
+    script.quirks[0].id_offset = offset;
+    script.trains(1);
+    script.quirks[0] = {.may_lack = true};
+    script.trains(offset);
+    script.quirks[0] = {};
+    script.trains(20);
     script.check();
   }
 }
@@ -242,22 +282,15 @@ TEST(RightFrames, AModuleWhoseIdsLeapAloneIsLeftOutThoughItsCounterDiffers) {
   }
 }
 
-void make_counters_useless(Script& script, bool is_plugin) {
-  if (is_plugin) script.hall.act_as_plugin();
-  script.quirks[0].counter_offset = 400'000;
-}
-
 TEST(RightFrames, AnOffsetIsLeftOutAfterARestartThoughNoCounterShowsIt) {
-  for (const bool is_plugin : {false, true}) {
+  for (const bool has_stamps : {false, true}) {
     for (const Duration period : {100ms, 10ms}) {
       for (const int trains_before : {0, 100}) {
         for (const int offset : {-3, -1, 1, 3}) {
-          // Nothing tells that from a source that has come back a little slower or faster.
-          if (is_plugin && trains_before == 0 && abs(period * offset) <= 20ms) continue;
-          SCOPED_TRACE(fmt::format("plugin {}, {} ms, off by {} for {} trains before", is_plugin,
+          SCOPED_TRACE(fmt::format("stamps {}, {} ms, off by {} for {} trains before", has_stamps,
                                    period / 1ms, offset, trains_before));
-          Script script({.period = period});
-          make_counters_useless(script, is_plugin);
+          Script script({.period = period, .has_stamps = has_stamps});
+          script.quirks[0].counter_offset = 400'000;
           script.trains(100);
           script.quirks[0].id_offset = offset;
           script.trains(trains_before);
@@ -273,21 +306,7 @@ TEST(RightFrames, AnOffsetIsLeftOutAfterARestartThoughNoCounterShowsIt) {
   }
 }
 
-TEST(RightFrames, AFrontEndWithAWrongClockIsBelievedAfterItsRestart) {
-  for (const Duration ahead : {-200ms, 100ms, 5000ms}) {
-    Script script({});
-    script.hall.act_as_plugin();
-    script.hall.set_clock(0, ahead);
-    script.quirks[0] = {.may_lack = true, .is_deaf = true};
-    script.trains(20);
-    script.hall.restart(script.time - 1ms, 0);
-    script.quirks[0] = {};
-    script.trains(20);
-    script.check();
-  }
-}
-
-TEST(RightFrames, TimestampsShowASmallOffsetWhereTheCountersDiffer) {
+TEST(RightFrames, ASmallOffsetIsLeftOutWhereTheCountersDiffer) {
   for (const Duration period : {10ms, 1ms}) {
     for (const int offset : {-2, -1, 1}) {
       Script script({.period = period, .has_stamps = true});
@@ -306,11 +325,12 @@ TEST(RightFrames, AHoldUpDoesNotHideALeapThatCountersAndTimestampsShow) {
   script.check();
 }
 
-TEST(RightFrames, TimestampsClearAModuleThatIsAsLateAsItsCounterIsAhead) {
+TEST(RightFrames, AModuleThatIsAsLateAsItsCounterIsAheadIsKeptIfThatDelayIsDeclared) {
   for (const Duration period : {100ms, 1ms}) {
     for (const std::int64_t trains : {1, 3}) {
       Script script({.period = period, .has_stamps = true});
       script.quirks[2] = {.counter_offset = 4 * trains, .delay = period * trains};
+      script.hall.tolerate_arrivals(period * (trains + 1));
       script.trains(1000);
       script.check();
     }
@@ -374,7 +394,6 @@ TEST(RightFrames, WithNoFeedTriggersThatJitterByNearlyHalfAPeriodAreKept) {
       SCOPED_TRACE(fmt::format("{} ms, seed {}", period / 1ms, seed));
       Script script(
           {.modules = seed % 3 + 1, .period = period, .has_feed = false, .has_stamps = true});
-      script.hall.stagger_reports();
       script.trains(2s / period);
       jitter(script, period, 900, seed);
       script.check();
@@ -389,7 +408,6 @@ TEST(RightFrames, ASteadyDelayOfAllPacketsThatEndsAtOnceCostsNothing) {
         SCOPED_TRACE(fmt::format("feed {}, {} periods of {} ms", has_feed, periods, period / 1ms));
         Script script({.period = period, .has_feed = has_feed});
         if (has_feed) script.quirks[0].counter_offset = 4L * periods;
-        script.hall.stagger_reports();
         for (int turn = 0; turn < 9; ++turn) {
           script.trains(1600ms / period + turn);
           // The last delayed train has come before the first that is not.
@@ -410,9 +428,8 @@ TEST(RightFrames, ALongBurstIsNotTakenForTheEndOfADelayOfAnotherLength) {
   for (const Duration period : {100ms, 10ms}) {
     for (const int percent : {30, 60, 70, 100, 130, 160, 200, 250, 300, 690}) {
       for (const int trains : {2, 3}) {
-        if (percent == 100 * (trains - 1)) continue;  // The packets are those of a delay that ends.
         SCOPED_TRACE(fmt::format("{} trains, {}% of {} ms", trains, percent, period / 1ms));
-        Script script({.modules = 1, .period = period, .has_feed = false});
+        Script script({.modules = 1, .period = period, .has_feed = false, .has_stamps = true});
         script.trains(20);
         script.time += period * percent / 100;
         script.trains(20);
@@ -446,7 +463,6 @@ TEST(RightFrames, JitterDoesNotRefuteAModuleWhoseCounterDiffersByAFewTrains) {
         SCOPED_TRACE(fmt::format("stamps {}, {} ms, seed {}", has_stamps, period / 1ms, seed));
         Script script({.modules = 2 + seed % 2, .period = period, .has_stamps = has_stamps});
         script.quirks[0].counter_offset = 4;
-        script.hall.stagger_reports();
         script.trains(3s / period);
         jitter(script, period, seed <= 4 ? 600 : 900, seed);
         script.check();
@@ -485,14 +501,13 @@ TEST(RightFrames, ARateThatIsALittleOffNeitherFeignsNorHidesAnOffset) {
 }
 
 TEST(RightFrames, NoTrainMixesTriggersWhenMostModulesLeap) {
-  for (const bool is_plugin : {false, true}) {
+  for (const bool has_stamps : {false, true}) {
     for (const Duration period : {100ms, 20ms, 2ms}) {
       for (const int leap : {-3, 1, 3}) {
         for (const unsigned behind : {0, 2}) {
-          SCOPED_TRACE(fmt::format("plugin {}, {} ms, by {}, without module {}", is_plugin,
+          SCOPED_TRACE(fmt::format("stamps {}, {} ms, by {}, without module {}", has_stamps,
                                    period / 1ms, leap, behind));
-          Script script({.period = period});
-          if (is_plugin) script.hall.act_as_plugin();
+          Script script({.period = period, .has_stamps = has_stamps});
           script.trains(1s / period);
           for (Script::Quirks& own : script.quirks) own = {.may_lack = true};
           script.id += leap;
@@ -508,15 +523,14 @@ TEST(RightFrames, NoTrainMixesTriggersWhenMostModulesLeap) {
   }
 }
 
-TEST(RightFrames, WithNeitherIdsNorTimestampsBurstsOfSeveralTrainsAreNeverStored) {
+TEST(RightFrames, WithNoFeedBurstsOfSeveralTrainsAreNeverStored) {
   for (const Duration period : {1000ms, 100ms, 10ms}) {
     for (const Duration pause : {0ms, 5030ms}) {
       for (const int bursts : {1, 2, 30}) {
         for (const unsigned frames : {8, 12}) {
-          if (pause > 0ms && bursts == 1) continue;  // It may be trains that were held up.
           SCOPED_TRACE(fmt::format("{} ms, {} of {} frames after {} ms", period / 1ms, bursts,
                                    frames, pause / 1ms));
-          Script script({.modules = 1, .period = period, .has_feed = false});
+          Script script({.modules = 1, .period = period, .has_feed = false, .has_stamps = true});
           script.trains(20);
           script.time += pause;
           for (int burst = 0; burst < bursts; ++burst) script.trigger(frames);
@@ -542,21 +556,8 @@ TEST(RightFrames, AModuleThatIsHeldUpAndCatchesUpSlowlyLosesNothing) {
   }
 }
 
-TEST(RightFrames, NeitherAWrongClockNorAnotherCounterAloneRefutesAModule) {
-  for (const Duration ahead : {0ms, 100ms, -200ms, 5000ms}) {
-    for (const int counter_offset : {0, 4000, 4001}) {
-      Script script({});
-      script.hall.set_clock(2, ahead);
-      script.quirks[2].counter_offset = counter_offset;
-      script.trains(50);
-      script.check();
-    }
-  }
-}
-
-TEST(RightFrames, PausesAndJumpsCostNothingWhileTheControlNodesAreDown) {
+TEST(RightFrames, PausesAndJumpsCostNothing) {
   Script script({});
-  script.hall.stop_control();
   script.trains(20);
   script.id += 5;
   script.trains(20);
@@ -567,7 +568,7 @@ TEST(RightFrames, PausesAndJumpsCostNothingWhileTheControlNodesAreDown) {
 
 TEST(RightFrames, AShortAcquisitionsSuccessorIsNotTakenForRepeatedPackets) {
   for (const unsigned frames : {1, 4}) {
-    PacketHall hall(1, frames, 100ms);
+    PacketHall hall(1, frames, 100ms, with_timestamps);
     for (unsigned trigger = 0; trigger < 20; ++trigger) {
       for (unsigned at = 0; at < frames; ++at) {
         const Duration taken = 100ms * (trigger % 10) + 20us * (at + 1);
@@ -602,25 +603,33 @@ TEST(RightFrames, WithNoFeedAModuleThatMissedATriggerIsLeftOut) {
 }
 
 TEST(RightFrames, WithNoFeedBurstsOfAnotherLengthAreNeverStored) {
-  for (const bool has_stamps : {false, true}) {
-    for (const unsigned frames : {1, 4, 8, 15, 17, 24}) {
-      SCOPED_TRACE(fmt::format("{} frames, stamps {}", frames, has_stamps));
-      Script script({.modules = 1, .frames = 16, .has_feed = false, .has_stamps = has_stamps});
-      for (int trigger = 0; trigger < 40; ++trigger) script.trigger(frames);
-      script.check();
+  for (const unsigned frames : {2, 4, 8, 15, 17, 24}) {
+    SCOPED_TRACE(frames);
+    Script script({.modules = 1, .frames = 16, .has_feed = false, .has_stamps = true});
+    for (int trigger = 0; trigger < 40; ++trigger) script.trigger(frames);
+    script.check();
+  }
+}
+
+TEST(RightFrames, ASenderWithNeitherIdsNorTimestampsIsRefusedUnlessItsCounterIsTrusted) {
+  for (const auto headers : {with_ids, with_timestamps, with_neither}) {
+    PacketHall hall(1, 4, 100ms, headers);
+    for (unsigned frame = 0; frame < 40; ++frame) {
+      hall.send(1s + 100ms * (frame / 4), {.frame = frame + 1}, {frame / 4, frame % 4});
     }
+    EXPECT_EQ(hall.run().size(), headers == with_neither ? 10 : 0);
   }
 }
 
 TEST(RightFrames, WithNoFeedASenderThatStallsAgainAndAgainLosesNothing) {
   for (unsigned seed = 0; seed < 200; ++seed) {
     std::mt19937 random(seed);
-    PacketHall hall(1, 4, 100ms);
+    PacketHall hall(1, 4, 100ms, with_neither);
     Duration sent{};
     for (unsigned frame = 0; frame < 400; ++frame) {
       sent = std::max<Duration>(sent + 20us, 1s + 100ms * (frame / 4));
       if (frame > 20 && frame < 350 && random() % 20 == 0) sent += 1ms * (50 + random() % 450);
-      hall.send(sent, {.frame = frame + 3}, {frame / 4, frame % 4});
+      hall.send(sent, {.frame = frame + 1}, {frame / 4, frame % 4});
     }
     const std::vector<PacketHall::Stored> stored = hall.run();
     EXPECT_EQ(std::ranges::count(stored, 0U, [](const auto& it) { return it.frames[0].position; }),
@@ -629,12 +638,11 @@ TEST(RightFrames, WithNoFeedASenderThatStallsAgainAndAgainLosesNothing) {
   }
 }
 
-// The second stall passes for a pause, and the later ones for the rests of a new acquisition.
-TEST(RightFrames, KnownIssueLongStallsWithinBurstsThatFollowEachOtherMixTriggers) {
+TEST(RightFrames, LongStallsWithinBurstsThatFollowEachOtherMixNoTriggers) {
   std::map<unsigned, Duration> stalls{{30, 393ms},  {45, 694ms},  {67, 536ms},  {79, 339ms},
                                       {111, 643ms}, {124, 619ms}, {130, 403ms}, {131, 241ms},
                                       {135, 631ms}, {151, 104ms}, {156, 350ms}};
-  PacketHall hall(1, 4, 100ms);
+  PacketHall hall(1, 4, 100ms, with_neither);
   Duration sent{};
   for (unsigned frame = 0; frame < 400; ++frame) {
     sent = std::max<Duration>(sent + 20us, 1s + 100ms * (frame / 4)) + stalls[frame];
@@ -642,7 +650,7 @@ TEST(RightFrames, KnownIssueLongStallsWithinBurstsThatFollowEachOtherMixTriggers
   }
   const auto mixed =
       std::ranges::count_if(hall.run(), [](const auto& it) { return it.frames[0].position != 0; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(mixed, 0), "mixed");
+  EXPECT_EQ(mixed, 0);
 }
 
 TEST(RightFrames, WithNoFeedEvenFramesAreCountedFromTheFirstHoweverTheyAreHeldUp) {

@@ -8,6 +8,8 @@
 namespace trainline {
 namespace {
 
+using enum PacketHall::Headers;
+
 constexpr unsigned kFrames = 4;
 constexpr Duration kPeriod = 100ms;
 constexpr std::uint64_t kFirstId = 21'000'000'000;
@@ -28,7 +30,7 @@ std::map<unsigned, unsigned> expect_none_mixed(PacketHall& hall) {
 }
 
 TEST(SameTrigger, AWrongIdCostsOneTrainIfEveryBurstIsCountedFromOne) {
-  PacketHall hall(3, kFrames, 200ms);
+  PacketHall hall(3, kFrames, 200ms, with_ids);
   for (unsigned trigger = 0; trigger < 40; ++trigger) {
     for (std::uint16_t module = 0; module < 3; ++module) {
       for (unsigned at = 0; at < kFrames; ++at) {
@@ -48,7 +50,7 @@ TEST(SameTrigger, AModuleThatHasRestartedIsKeptOnlyIfItsIdsAreRight) {
   for (const std::uint16_t modules : {2, 3}) {
     for (const int offset : {-5, -1, 0, 1}) {
       SCOPED_TRACE(fmt::format("{} modules, off by {}", modules, offset));
-      PacketHall hall(modules, kFrames, kPeriod);
+      PacketHall hall(modules, kFrames, kPeriod, with_ids);
       for (unsigned trigger = 0; trigger < 100; ++trigger) {
         for (std::uint16_t module = 0; module < modules; ++module) {
           const bool is_new = module == 0 && trigger >= 30;
@@ -91,19 +93,14 @@ void send_even_frames(PacketHall& hall, bool has_feed, unsigned from, unsigned s
 
 TEST(SameTrigger, AModuleWhoseEvenFramesSlipByAPartOfATrainIsLeftOut) {
   for (const bool has_feed : {false, true}) {
-    for (const bool is_staggered : {false, true}) {
-      for (const unsigned from : {0, 120, 121, 122, 123, 124, 126}) {
-        for (const unsigned slip : {0, 1, 2, 3, 5}) {
-          if (is_staggered && from == 0) continue;  // That takes two reports of one train.
-          SCOPED_TRACE(fmt::format("feed {}, staggered {}, by {} from {}", has_feed, is_staggered,
-                                   slip, from));
-          PacketHall hall(3, kFrames, kPeriod);
-          if (is_staggered) hall.stagger_reports();
-          send_even_frames(hall, has_feed, from, slip);
-          auto trains = expect_none_mixed(hall);
-          EXPECT_EQ(trains[0], 80);
-          EXPECT_EQ(trains[1] == 80, slip == 0);
-        }
+    for (const unsigned from : {0, 120, 121, 122, 123, 124, 126}) {
+      for (const unsigned slip : {0, 1, 2, 3, 5}) {
+        SCOPED_TRACE(fmt::format("feed {}, by {} from {}", has_feed, slip, from));
+        PacketHall hall(3, kFrames, kPeriod, has_feed ? with_ids : with_timestamps);
+        send_even_frames(hall, has_feed, from, slip);
+        auto trains = expect_none_mixed(hall);
+        EXPECT_EQ(trains[0], 80);
+        EXPECT_EQ(trains[1] == 80, slip == 0);
       }
     }
   }
@@ -111,7 +108,8 @@ TEST(SameTrigger, AModuleWhoseEvenFramesSlipByAPartOfATrainIsLeftOut) {
 
 TEST(SameTrigger, AClockThatBeganAFrameEarlierCostsNothingAndNorDoesSuchADelay) {
   for (const bool is_delayed : {false, true}) {
-    PacketHall hall(3, kFrames, kPeriod);
+    PacketHall hall(3, kFrames, kPeriod, with_timestamps);
+    if (is_delayed) hall.tolerate_arrivals(kPeriod / 2);
     for (unsigned trigger = 0; trigger < 40 * kFrames; ++trigger) {
       for (std::uint16_t module = 0; module < 3; ++module) {
         const Duration taken = kPeriod / kFrames * trigger;
@@ -123,6 +121,131 @@ TEST(SameTrigger, AClockThatBeganAFrameEarlierCostsNothingAndNorDoesSuchADelay) 
       }
     }
     EXPECT_EQ(expect_none_mixed(hall)[1], 40);
+  }
+}
+
+TEST(SameTrigger, ASlipIsNotForgottenAfterManyPausesThoughArrivalsShowNothing) {
+  constexpr Duration kSpacing = 625us;
+  PacketHall hall(2, kFrames, kSpacing * kFrames, with_timestamps);
+  hall.tolerate_arrivals(1500ms);
+  Duration time{};
+  for (unsigned trigger = 0; trigger < 8000; ++trigger, time += kSpacing) {
+    if (trigger > 6000 && trigger % 100 == 2) time += 20ms;
+    for (std::uint16_t module = 0; module < 2; ++module) {
+      if (module == 0 && trigger == 1702) continue;
+      const unsigned frame = trigger + (module == 0 && trigger > 1702 ? 0 : 1);
+      hall.send(1s + time, {.frame = frame, .time = stamp(time), .module = module}, {trigger});
+    }
+  }
+  EXPECT_EQ(expect_none_mixed(hall)[1], 2000);
+}
+
+// By how many trains module 0 differs from the others in each.
+struct Lead {
+  int id = 0;
+  int counter = 0;
+  int clock = 0;
+  int arrival = 0;
+};
+
+unsigned trains_kept_of_50(Duration period, const Lead& lead, bool is_declared = false) {
+  PacketHall hall(3, kFrames, period, with_ids);
+  if (is_declared) hall.tolerate_arrivals(3 * period);
+  for (int trigger = 10; trigger < 60; ++trigger) {
+    for (std::uint16_t module = 0; module < 3; ++module) {
+      const Lead own = module == 0 ? lead : Lead{};
+      for (unsigned at = 0; at < kFrames; ++at) {
+        hall.send(1s + period * (trigger + own.arrival) + 20us * at,
+                  {.frame = (trigger + own.counter) * kFrames + at + 1,
+                   .bunch_id = kFirstId + trigger + own.id,
+                   .time = stamp(period * (trigger + own.clock) + 20us * at),
+                   .module = module},
+                  {static_cast<unsigned>(trigger), at});
+      }
+    }
+  }
+  auto trains = expect_none_mixed(hall);
+  EXPECT_EQ(trains[1], 50);
+  return trains[0];
+}
+
+TEST(SameTrigger, AtAHighRateAnOffsetFromTheStartIsLeftOutWhateverCountersAndClocksSay) {
+  for (const Duration period : {2500us, 500us}) {
+    for (const int by : {-2, -1, 1, 2}) {
+      SCOPED_TRACE(fmt::format("{} us, by {}", period / 1us, by));
+      EXPECT_EQ(trains_kept_of_50(period, {.id = by}), 0);
+      EXPECT_EQ(trains_kept_of_50(period, {.id = by, .counter = 700, .clock = 31}), 0);
+      EXPECT_EQ(trains_kept_of_50(period, {.counter = by, .clock = by}), 50);
+      // These are the packets of a module whose IDs are off, at the same times.
+      for (const Lead late : {Lead{.counter = by, .arrival = by}, {.clock = by, .arrival = by}}) {
+        EXPECT_EQ(trains_kept_of_50(period, late), 0);
+        EXPECT_EQ(trains_kept_of_50(period, late, true), 50);
+      }
+    }
+  }
+}
+
+TEST(TriggerTimes, WithNoTimestampsEveryTrainThatWasHeldUpIsDoubtful) {
+  for (const Duration period : {100'000us, 2500us, 500us}) {
+    for (const int percent : {1, 60, 100}) {  // Of a period between trains. At 100 it was a pause.
+      SCOPED_TRACE(fmt::format("{} us, {}%", period / 1us, percent));
+      DetectorConfig detector;
+      detector.beat.period = period;
+      StepRecord record(detector);
+      Instant arrived{};
+      for (int trigger = 0; trigger < 600; ++trigger) {
+        const Instant due{1h + period * trigger};
+        arrived = std::max(due, arrived + period * percent / 100);
+        if (trigger == 100) arrived += period * 100;
+        const bool is_doubtful =
+            record.add(TrainId{kFirstId + trigger}, {.arrived = arrived}).evidence.is_time_doubtful;
+        if (trigger == 99 || trigger >= 500) {
+          ASSERT_FALSE(is_doubtful) << trigger;
+        } else if (percent < 100 && arrived > due) {
+          ASSERT_TRUE(is_doubtful) << trigger;
+        }
+      }
+    }
+  }
+}
+
+// How far each train's time is from its trigger's, at the most.
+Duration time_error(Duration period, const std::function<Duration(int)>& triggered,
+                    const std::function<Duration(int)>& arrived) {
+  DetectorConfig detector;
+  detector.beat.period = period;
+  Duration worst{};
+  int passed = 0;
+  HoldUps hold_ups(detector, [&](const HoldUps::PackedTrain& it, bool /*is_break*/) {
+    const Instant time = it.sighting.arrived - it.sighting.held_up;
+    worst = std::max(worst, abs(time - Instant{triggered(passed++)}));
+  });
+  for (int trigger = 0; trigger < 600; ++trigger) {
+    const Instant now{arrived(trigger)};
+    hold_ups.advance(now);
+    hold_ups.add({.train = TrainId{kFirstId + trigger}, .sighting = {.arrived = now}}, false, now);
+  }
+  EXPECT_EQ(passed, 600);
+  return worst;
+}
+
+TEST(TriggerTimes, WithNoTimestampsTrainsThatCatchUpGetTheTimesOfTheirTriggers) {
+  for (const Duration period : {1'000'000us, 100'000us, 2500us, 500us}) {
+    const auto triggered = [&](int trigger) { return period * trigger; };
+    const auto arrived = [&](int trigger) {
+      return std::max(triggered(trigger), trigger < 100 ? 0ns : period * 1304 / 10);
+    };
+    // A train cannot wait for one that is a second later.
+    EXPECT_EQ(time_error(period, triggered, arrived), period == 1s ? 400ms : 0ms);
+  }
+}
+
+TEST(TriggerTimes, FasterTriggersAfterAPauseAreNoHoldUp) {
+  for (const Duration period : {100'000us, 2500us, 500us}) {
+    const auto triggered = [&](int trigger) {
+      return trigger < 100 ? period * trigger : period * 100 + 80ms + period / 3 * (trigger - 100);
+    };
+    EXPECT_EQ(time_error(period, triggered, triggered), 0ns);
   }
 }
 

@@ -1,12 +1,12 @@
-#include "processing/chunk.h"
+#include "processing/codec/chunk.h"
 
 #include <gtest/gtest.h>
 #include <zlib.h>
 
 #include <algorithm>
 
-#include "processing/chunk_decoder.h"
-#include "processing/frame_splitter.h"
+#include "processing/codec/chunk_decoder.h"
+#include "processing/codec/frame_splitter.h"
 #include "samples.h"
 
 namespace trainline {

@@ -1,4 +1,4 @@
-#include "processing/common_mode.h"
+#include "processing/calibration/common_mode.h"
 
 #include <gtest/gtest.h>
 
@@ -26,14 +26,15 @@ class CommonMode : public testing::Test {
       values[i] = i % 100 == 0 ? kMaskedPixel : static_cast<std::int16_t>(std::lrint(adu));
     }
     const Chip chip{values.data(), kChipSide, kChipSide, kChipSide};
-    const int level = common_mode_of(SimdPath::portable, chip, kPhoton);
-    for (const SimdPath path : simd_paths()) EXPECT_EQ(common_mode_of(path, chip, kPhoton), level);
-    return level;
+    found_ = common_mode_of(SimdPath::portable, chip, kPhoton);
+    for (const SimdPath path : simd_paths()) EXPECT_EQ(common_mode_of(path, chip, kPhoton), found_);
+    return found_.adu;
   }
   std::function<int()> light(double mean) {
     return [this, poisson = std::poisson_distribution(mean)]() mutable { return poisson(random_); };
   }
 
+  trainline::CommonMode found_;
   std::mt19937 random_{1};
   std::normal_distribution<double> normal_;
 };
@@ -86,10 +87,29 @@ TEST_F(CommonMode, IgnoresABroadSpreadOfNegativeValues) {
   EXPECT_NEAR(estimate([&] { return ++pixel % 5 == 0 ? wild(random_) : 0; }, 10), 10, 1);
 }
 
+TEST_F(CommonMode, IsRightOrDoubtful) {
+  for (const double mean : {1e-9, 0.01, 1.0, 3.0, 4.0, 5.0, 6.0, 7.0, 10.0, 20.0, 100.0}) {
+    for (int shift = -300; shift <= 300; shift += 5) {
+      const int error = std::abs(estimate(light(mean), shift, 0) - shift);
+      EXPECT_TRUE(error <= 3 || found_.is_doubtful) << mean << " photons, shifted by " << shift;
+    }
+  }
+}
+
+TEST_F(CommonMode, IsNotDoubtfulWhereManyPixelsHaveNoPhoton) {
+  for (const double mean : {0.01, 0.3, 1.0, 2.0}) {
+    for (int shift = -300; shift <= 160; shift += 5) {
+      estimate(light(mean), shift);
+      EXPECT_FALSE(found_.is_doubtful) << mean << " photons, shifted by " << shift;
+    }
+  }
+}
+
 TEST_F(CommonMode, IsZeroForAMaskedChip) {
   const std::vector<std::int16_t> values(6, kMaskedPixel);
   for (const double adu_per_photon : {1.0, 66.0, 32767.0}) {
-    EXPECT_EQ(common_mode_of(best_simd_path(), {values.data(), 2, 3, 3}, adu_per_photon), 0);
+    EXPECT_EQ(common_mode_of(best_simd_path(), {values.data(), 2, 3, 3}, adu_per_photon),
+              trainline::CommonMode{});
   }
 }
 

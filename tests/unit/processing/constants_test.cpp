@@ -1,4 +1,4 @@
-#include "processing/constants.h"
+#include "processing/calibration/constants.h"
 
 #include <gtest/gtest.h>
 

@@ -1,14 +1,14 @@
-// The values themselves are checked against NumPy, in tests/system/test_processing.py.
+// The values themselves are checked against NumPy, in tests/system/processing/test_processing.py.
 
-#include "processing/corrector.h"
+#include "processing/calibration/corrector.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <cmath>
 
-#include "processing/calibrator.h"
-#include "processing/constants.h"
+#include "processing/calibration/constants.h"
+#include "processing/reading/calibrator.h"
 #include "samples.h"
 
 namespace trainline {
@@ -21,9 +21,10 @@ struct Output {
   bool operator==(const Output&) const = default;
 };
 
-// What does not fit the 16 bits of an output counts as clipped only if there is that output.
+// What does not fit the 16 bits that stages get is counted only if there is that output.
 bool agree(FrameSums without_output, const FrameSums& with_output) {
-  without_output.clipped = std::max(without_output.clipped, with_output.clipped);
+  if (without_output.clipped_for_stages != 0) return false;
+  without_output.clipped_for_stages = with_output.clipped_for_stages;
   return without_output == with_output;
 }
 
@@ -49,11 +50,16 @@ TEST(Corrector, GivesTheSameOnEveryPathWithOrWithoutOutput) {
       for (const Pixels& frame :
            {gaussian_pixels(count, pedestal + 7, 40, 20), uniform_pixels(count, 21),
             Pixels(count, 37000), Pixels(count, 0)}) {
-        for (const auto stored : {Processing::raw, Processing::offset, Processing::photons}) {
+        for (const auto& [stored, common_mode] : {std::pair(Processing::raw, false),
+                                                  {Processing::raw, true},
+                                                  {Processing::offset, false},
+                                                  {Processing::offset, true},
+                                                  {Processing::photons, true}}) {
           std::optional<Output> first;
           std::optional<FrameSums> first_without_output;
           for (const SimdPath path : simd_paths()) {
-            const Corrector corrector(shape, 0, constants, stored, {}, tuning, path);
+            const Corrector corrector(shape, 0, constants, stored, {.common_mode = common_mode},
+                                      tuning, path);
             const auto bytes = std::as_bytes(std::span(frame));
             Output out{{},
                        std::vector<std::int16_t>(count),
@@ -87,7 +93,8 @@ TEST(Corrector, GainsOfOnlyOneAndZeroGiveTheSameAsTheFullCorrection) {
         std::vector<std::int16_t> corrected(count);
         for (const auto stored : {Processing::raw, Processing::offset}) {
           for (const SimdPath path : simd_paths()) {
-            const Corrector corrector(shape, 0, constants, stored, {}, {}, path);
+            const Corrector corrector(shape, 0, constants, stored, {.common_mode = false}, {},
+                                      path);
             const FrameSums sums = corrector.correct(bytes, 5);
             EXPECT_GT(sums.lit, 0U);
             EXPECT_TRUE(agree(sums, corrector.correct(bytes, 5, corrected)))
@@ -117,7 +124,9 @@ TEST(Corrector, CountsGoodPixelsAtTheCeilingInEveryMode) {
     const auto bytes = std::as_bytes(std::span(frame));
     for (const SimdPath path : simd_paths()) {
       const auto corrector = [&](Processing stored) {
-        return Corrector(shape, 0, constants, stored, {.ceiling_adu = it.configured}, {}, path);
+        return Corrector(
+            shape, 0, constants, stored,
+            {.common_mode = stored == Processing::photons, .ceiling_adu = it.configured}, {}, path);
       };
       EXPECT_EQ(corrector(Processing::raw).correct(bytes, 0).clipped, it.clipped);
       // The bad pixel is stored too, and wraps around.

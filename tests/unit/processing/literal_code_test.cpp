@@ -1,4 +1,4 @@
-#include "processing/literal_code.h"
+#include "processing/codec/literal_code.h"
 
 #include <gtest/gtest.h>
 

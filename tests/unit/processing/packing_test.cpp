@@ -1,4 +1,4 @@
-#include "processing/packing.h"
+#include "processing/packing/packing.h"
 
 #include <gtest/gtest.h>
 
@@ -7,9 +7,9 @@
 #include <optional>
 #include <random>
 
-#include "processing/bit_fields.h"
-#include "processing/constants.h"
-#include "processing/difference_meter.h"
+#include "processing/calibration/constants.h"
+#include "processing/calibration/difference_meter.h"
+#include "processing/packing/bit_fields.h"
 #include "processing/piece.h"
 
 namespace trainline {
@@ -200,7 +200,8 @@ TEST(DifferenceMeter, GivesTheSumsAndThePieceThatRawFramesDo) {
   frames[5][1] = 65535;
 
   for (const SimdPath path : simd_paths()) {
-    const Corrector corrector(shape, 0, reference.constants, Processing::offset, {}, tuning, path);
+    const Corrector corrector(shape, 0, reference.constants, Processing::offset,
+                              {.common_mode = false}, tuning, path);
     const DifferenceMeter meter = DifferenceMeter::for_plan(corrector.plan(), path).value();
     PieceWriter from_raw(shape, reference.constants, 1);
     PieceWriter from_stream(shape, reference.constants, 1);

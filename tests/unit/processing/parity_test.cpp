@@ -1,11 +1,12 @@
-#include "processing/parity.h"
+#include "processing/parity/parity.h"
 
 #include <gtest/gtest.h>
+#include <isa-l/erasure_code.h>
 
 #include <algorithm>
 #include <numeric>
 
-#include "processing/galois.h"
+#include "processing/parity/galois.h"
 #include "samples.h"
 
 namespace trainline {
@@ -18,17 +19,17 @@ Bytes random_piece(std::size_t size, unsigned seed) {
 TEST(Parity, AnyRowsRebuildAsManyPiecesOfUnevenSize) {
   std::mt19937 random(1);
   for (unsigned round = 0; round < 200; ++round) {
-    const unsigned count = round == 0 ? 64 : 1 + random() % 20;
+    const unsigned count = round < 4 ? 128 : 1 + random() % 20;
     std::vector<Bytes> pieces;
     std::vector<std::uint32_t> sizes;
     for (unsigned i = 0; i < count; ++i) {
       sizes.push_back(random() % 8 == 0 ? 0 : random() % (round % 4 == 0 ? 90'000 : 200));
       pieces.push_back(random_piece(sizes.back(), random()));
     }
-    std::vector<unsigned> rows(64);
+    std::vector<unsigned> rows(128);
     std::iota(rows.begin(), rows.end(), 0);
     std::ranges::shuffle(rows, random);
-    rows.resize(round == 0 ? 64 : 1 + random() % count);
+    rows.resize(round == 0 ? 128 : 1 + random() % count);
     const auto made = make_parity(pieces, rows);
     std::map<unsigned, Bytes> parity;
     for (std::size_t i = 0; i < rows.size(); ++i) parity[rows[i]] = made[i];
@@ -38,6 +39,19 @@ TEST(Parity, AnyRowsRebuildAsManyPiecesOfUnevenSize) {
     for (std::size_t i = 0; i < rows.size(); ++i) left[(first + i) % count] = {};
     ASSERT_TRUE(rebuild_pieces(left, sizes, parity));
     for (unsigned i = 0; i < count; ++i) ASSERT_TRUE(left[i].text() == pieces[i].text());
+  }
+}
+
+TEST(Parity, TheCoefficientsThatReleasesHaveStoredStay) {
+  std::vector<unsigned> rows(64);
+  std::iota(rows.begin(), rows.end(), 0);
+  for (unsigned piece = 0; piece < 64; ++piece) {
+    std::vector<Bytes> pieces(64);
+    pieces[piece] = Bytes::copy_of(std::string("\1"));
+    const std::vector<Bytes> made = make_parity(pieces, rows);
+    for (const unsigned row : rows) {
+      ASSERT_EQ(made[row].span()[0], std::byte{gf_inv((64 + row) ^ piece)});
+    }
   }
 }
 

@@ -1,11 +1,11 @@
-#include "processing/sign_filter.h"
+#include "processing/codec/sign_filter.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <random>
 
-#include "processing/blocks.h"
+#include "processing/codec/blocks.h"
 
 namespace trainline {
 namespace {

@@ -1,4 +1,4 @@
-#include "processing/stage_correction.h"
+#include "processing/calibration/stage_correction.h"
 
 #include <gtest/gtest.h>
 
@@ -6,9 +6,9 @@
 #include <cmath>
 #include <random>
 
-#include "processing/constants.h"
-#include "processing/difference_meter.h"
-#include "processing/stage_renewal.h"
+#include "processing/calibration/constants.h"
+#include "processing/calibration/difference_meter.h"
+#include "processing/calibration/stage_renewal.h"
 
 namespace trainline {
 namespace {
@@ -146,7 +146,7 @@ Bytes constants_with_bad_cells(const Shape& shape) {
 TEST(BadCells, AreMaskedOnlyInTheirOwnFrames) {
   const Shape shape{1, 1500, 8, 8};
   const Bytes constants = constants_with_bad_cells(shape);
-  const Corrector corrector(shape, 0, constants, Processing::offset, {}, {});
+  const Corrector corrector(shape, 0, constants, Processing::offset, {.common_mode = false}, {});
   const std::vector<std::uint16_t> frame(64, 5660);
   const std::vector<std::int16_t> differences(64, 660);
   std::vector<std::uint16_t> photons(64);

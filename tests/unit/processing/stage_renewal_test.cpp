@@ -1,6 +1,5 @@
-#include "processing/stage_renewal.h"
+#include "processing/calibration/stage_renewal.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -31,9 +30,19 @@ TEST(StageRenewal, OneStageWithoutCellsHoldsForAllCellsOfAJungfrau) {
   EXPECT_TRUE(std::isnan(pedestal.at(15, 1)[0]));
 }
 
-TEST(StageRenewal, KnownIssueOneStageWithoutCellsMissesAnAgipdsHigherCells) {
-  const Shape shape{1, 4, 64, 64, GainStages::agipd};
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(after_two_imports(shape).covers(15)), "covers");
+TEST(StageRenewal, OneStageWithoutCellsHoldsForAllCellsOfAnAgipd) {
+  const FloatPlanes pedestal = after_two_imports({1, 4, 64, 64, GainStages::agipd});
+  ASSERT_TRUE(pedestal.covers(351));
+  EXPECT_EQ(pedestal.at(351, 0)[0], 3000);
+  EXPECT_EQ(pedestal.at(3, 1)[0], 2000);
+  EXPECT_TRUE(std::isnan(pedestal.at(351, 1)[0]));
+}
+
+TEST(StageRenewal, WhatHeldForAllCellsOfAnAgipdOutlastsTheRenewalOfSome) {
+  FloatPlanes pedestal{1, 1, 1, {3000}};
+  widen_to_cell({1, 4, 1, 1, GainStages::agipd}, pedestal, 3, NAN);
+  ASSERT_TRUE(pedestal.covers(351));
+  EXPECT_EQ(pedestal.at(351, 0)[0], 3000);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "protocol/catalog_mirror.h"
+#include "protocol/mirror/catalog_mirror.h"
 
 #include <gtest/gtest.h>
 
@@ -22,7 +22,8 @@ class ClientsMirror : public testing::Test, public Host {
     catalog.apply(encode_entry({writer * 1000 + catalog.index(), {command}, writer}));
   }
   static void confirm(Catalog& catalog, std::uint64_t writer) {
-    append(catalog, writer, Confirm{.identity = catalog.identity(), .hall = HallId{7}});
+    append(catalog, writer, CallEpoch{Epoch{writer}, catalog.called()});
+    append(catalog, writer, BeginEpoch{Epoch{writer}, HallId{7}});
   }
   void hear(const Catalog& catalog) {
     mirror.on_message(control_node(0), CatalogSnapshot{}, Bytes::copy_of(catalog.snapshot()));
@@ -46,6 +47,13 @@ TEST_F(ClientsMirror, KeepsItsCatalogIfAControlNodeOnlyLags) {
   hear(earlier);
   EXPECT_FALSE(mirror.forked());
   EXPECT_NE(mirror.catalog().find(RunId{1}), nullptr);
+}
+
+TEST_F(ClientsMirror, NeverGoesBackToAnEarlierEpoch) {
+  for (std::uint64_t request = 5; request < 15; ++request)
+    append(earlier, 1, WithdrawStart{request});
+  hear(earlier);
+  EXPECT_EQ(mirror.catalog().epoch(), current.epoch());
 }
 
 TEST_F(ClientsMirror, NoticesALogThatHasGoneBack) {

@@ -1,4 +1,4 @@
-#include "protocol/grant_scheduler.h"
+#include "protocol/transfer/grant_scheduler.h"
 
 #include <gmock/gmock.h>
 

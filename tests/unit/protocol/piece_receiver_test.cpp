@@ -1,4 +1,4 @@
-#include "protocol/piece_receiver.h"
+#include "protocol/transfer/piece_receiver.h"
 
 #include <gtest/gtest.h>
 

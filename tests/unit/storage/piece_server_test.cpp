@@ -80,7 +80,7 @@ class Serving : public testing::Test {
   EndlessShelf shelf;
   PieceReceiver receiver{host, {}, 0};
   RangeReader reader{host, receiver, 2};
-  Rebuilder rebuilder{host, reader, 0};
+  Rebuilder rebuilder{host, catalog, reader, 0};
   SpareTime spare{host, 128 << 10, [] { return false; }};
   PieceServer server{host, catalog, shelf, rebuilder, spare, [](RangeKey /*range*/) {}};
 };

@@ -28,5 +28,27 @@ TEST(Room, IsKeptFromRepairOnlyForTheNodesShareOfTheRun) {
   EXPECT_NEAR(modules_kept(2), 2.2, 0.1);
 }
 
+TEST(Room, EachUseLeavesSomeToThoseThatMatterMore) {
+  Config config;
+  config.hall.storage = 1;
+  config.hall.keep_free_bytes = 100'000'000;
+  config.detector.shape = {.modules = 1, .frames = 8, .rows = 256, .cols = 256};
+  Room room(config, storage_node(0));
+  room.measured(1'000'000'000, 0);
+  const auto at_first = static_cast<double>(room.for_trains());
+  const auto use_up = [&](RoomUse use) {
+    const std::uint64_t before = room.spent();
+    while (room.take(use, 10'000, {.bytes = 1e8, .endless = RunId{1}})) {
+    }
+    return static_cast<double>(room.spent() - before);
+  };
+  EXPECT_NEAR(use_up(RoomUse::move), at_first / 2, 1e5);
+  EXPECT_NEAR(use_up(RoomUse::repair), at_first / 2 - 1e8, 1e5);
+  EXPECT_NEAR(use_up(RoomUse::recording), 1e8, 1e5);
+  EXPECT_GT(use_up(RoomUse::closing), 1e6);
+  EXPECT_GT(use_up(RoomUse::parity), 1e6);
+  EXPECT_NEAR(static_cast<double>(room.spent()), 9e8, 1e5);
+}
+
 }  // namespace
 }  // namespace trainline

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "protocol/piece_receiver.h"
+#include "protocol/transfer/piece_receiver.h"
 #include "storage/yielding_sender.h"
 
 namespace trainline {

@@ -2,8 +2,9 @@
 
 #include <deque>
 #include <random>
+#include <set>
 
-#include "control/stream_dealer.h"
+#include "control/streams/stream_dealer.h"
 #include "stream/group_seat.h"
 
 namespace trainline {
@@ -51,7 +52,7 @@ class World {
     }
     unruly_ = false;
     coordinates_ = {true};
-    for (unsigned step = 0; step < 1000; ++step) advance();
+    for (unsigned step = 0; step < 1000 * (1 + dead_.size()); ++step) advance();
     return lost;
   }
 
@@ -77,6 +78,16 @@ class World {
     for (unsigned step = 0; step < 50; ++step) advance();
     save_one_as_the_dealer_restarts();
   }
+
+  // The last dealer still reaches the workers, but its catalog stays as it was before the run.
+  void cut_off_a_dealer() {
+    dealers_.pop_back();
+    dealers_.emplace_back(ends_[kControls - 1], stale_catalog_);
+    informed_dealers_ = kControls - 1;
+  }
+
+  // From now on, all workers but the first die for good at some moment.
+  void doom_workers() { are_doomed_ = true; }
 
   [[nodiscard]] const GroupState& group() const { return seats_.front().group(); }
   std::vector<TrainId> got;
@@ -104,13 +115,18 @@ class World {
   bool is_frozen(NodeId node) {
     Instant& until = frozen_until_[node];
     if (unruly_ && one_in(1000)) until = time_ + kStep * (random_() % 250);
+    if (unruly_ && are_doomed_ && node.role == Role::client && node.index != 0 &&
+        seats_[node.index].is_taking() && one_in(20)) {
+      dead_.insert(node);
+    }
+    if (dead_.contains(node)) return true;
     if (time_ < until) slept_[node] += kStep;
     return time_ < until;
   }
 
   void apply(const Command& command) {
     catalog_.apply(encode_entry({random_(), {command}}), [this](const Command& applied) {
-      for (StreamDealer& dealer : dealers_) dealer.on_command(applied);
+      for (unsigned at = 0; at < informed_dealers_; ++at) dealers_[at].on_command(applied);
     });
   }
 
@@ -157,8 +173,12 @@ class World {
   std::mt19937_64 random_;
   Config config_;
   Catalog catalog_;
+  Catalog stale_catalog_;
+  unsigned informed_dealers_ = kControls;
   Instant time_{1h};
   bool unruly_ = false;
+  bool are_doomed_ = false;
+  std::set<NodeId> dead_;
   std::array<bool, kControls> coordinates_{true};
   std::map<NodeId, Instant> frozen_until_;
   std::map<NodeId, Duration> slept_;  // Host::now stands still meanwhile.
@@ -174,6 +194,20 @@ void expect_each_train_settled_once(World& world) {
   EXPECT_EQ(world.got.size(), world.group().taken);
   EXPECT_EQ(world.got.size() + world.group().skipped, kTrains);
   EXPECT_EQ(world.told_skipped + world.group().untold, world.group().skipped);
+  EXPECT_EQ(world.group().unconfirmed, 0U);
+}
+
+TEST(Dealing, ATrainThatAWorkerTakesAsItDiesCountsAsUnconfirmed) {
+  std::uint64_t unconfirmed = 0;
+  for (std::uint64_t seed = 0; seed < 30; ++seed) {
+    SCOPED_TRACE(seed);
+    World world(seed, kLongestStreamLag);
+    world.doom_workers();
+    world.record();
+    EXPECT_EQ(world.got.size() + world.group().skipped + world.group().unconfirmed, kTrains);
+    unconfirmed += world.group().unconfirmed;
+  }
+  EXPECT_GT(unconfirmed, 0U);
 }
 
 TEST(Dealing, PatientWorkersGetEachSavedTrainOnceUnderRivalDealers) {
@@ -183,6 +217,16 @@ TEST(Dealing, PatientWorkersGetEachSavedTrainOnceUnderRivalDealers) {
     const unsigned lost = world.record();
     expect_each_train_settled_once(world);
     EXPECT_EQ(world.group().skipped, lost);
+  }
+}
+
+TEST(Dealing, ADealerThatHasNotHeardOfARunDoesNotDropIt) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(seed);
+    World world(seed, kLongestStreamLag);
+    world.cut_off_a_dealer();
+    world.record();
+    expect_each_train_settled_once(world);
   }
 }
 

@@ -101,6 +101,7 @@ def _make_parser() -> argparse.ArgumentParser:
     add("--check-every", type=int, default=1, metavar="N", help="compares only every Nth train")
     add("--toml", nargs="+", default=[], metavar="LINE", help="more tables for the configuration")
     add("--start-after-s", type=float, default=0, help="from the step's start to its timed run")
+    add("--doomed", nargs="+", default=[], metavar="HOST", help="you end them in the last step")
     add("--give-up-s", type=float, default=360, help="from the last trigger, for the run to finish")
     add("--logs", type=Path, metavar="DIR", help="keeps each step's logs, history and traces")
 

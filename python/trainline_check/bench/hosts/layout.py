@@ -30,7 +30,7 @@ class Layout:
         """Sums a figure over each role's hosts. The nodes of one host get equal shares of it."""
         sharers = Counter(self.nodes.values())
         return {
-            role: sum(per_host[host] / sharers[host] for host in hosts)
+            role: sum(per_host.get(host, 0) / sharers[host] for host in hosts)
             for role, hosts in self.roles.items()
             if hosts
         }

@@ -30,7 +30,7 @@ class _Minutes:
     """The chair's record of what each host has handed in at each meeting."""
 
     def __init__(self, hosts: Sequence[str], chair: str) -> None:
-        self._hosts, self._chair = hosts, chair
+        self._hosts, self._chair = list(hosts), chair
         self._values: dict[str, dict[str, Any]] = defaultdict(dict)
         self._held: list[str] = []
         self._failure: str | None = None
@@ -41,6 +41,8 @@ class _Minutes:
             if "failure" in request:
                 self._failure = self._failure or f"{request['host']}: {request['failure']}"
                 self._changed.notify_all()
+            elif "excused" in request:
+                self._hosts = [host for host in self._hosts if host not in request["excused"]]
             elif "meeting" in request:
                 self._attend(request["meeting"], request["host"], request["value"])
                 if request["meeting"] in self._held:
@@ -119,6 +121,11 @@ class Party:
         self.step += 1
         result = None if self._key("result") in self._missed else work()
         return self.from_chair("result", lambda: result)
+
+    def excuse(self, hosts: Sequence[str]) -> None:
+        """No later meeting waits for these hosts, and they must come to none."""
+        if self.is_chair:
+            self._ask({"excused": hosts})
 
     def give_up(self, failure: str) -> None:
         with suppress(PartyError, OSError):

@@ -116,6 +116,7 @@ def summary(step: Step, figures: Figures, hosts: Mapping[str, Json]) -> Json:
     """`hosts` has what each one's `host_meter` said."""
     layout, gb, times = step.layout, figures.input_gb, figures.trigger_to_saved
     machines = layout.by_role({name: host["machine_cpu_s"] / gb for name, host in hosts.items()})
+    cores = {name: host["machine_cpu_s"] / host["seconds"] for name, host in hosts.items()}
     stillest = max(hosts, key=lambda name: hosts[name]["longest_standstill_s"])
     window = max(1, round(_WINDOW_S * figures.rate_hz))
     saved_s = figures.saved_after_s
@@ -134,7 +135,7 @@ def summary(step: Step, figures: Figures, hosts: Mapping[str, Json]) -> Json:
         "source_cpu_s_per_gb": figures.source_cpu_s / gb,
         "machine_cpu_s_per_gb": {"all": sum(machines.values())} | machines,
         "busiest_machine_cores": {
-            role: max(hosts[name]["machine_cpu_s"] / hosts[name]["seconds"] for name in names)
+            role: max(cores.get(name, 0) for name in names)
             for role, names in layout.roles.items()
             if names
         },

@@ -18,6 +18,7 @@ from .tcp_links import Links, Tuning
 # How many times smaller than raw a fragment is: on its way to a builder, and to storage.
 _ORDINARY_RATIOS = (2.43, 2.30)
 _BRIGHT_RATIOS = (1.27, 1.27)
+_NODES_TO_SURVIVE_TWO = 10
 _RAMP_S = 3  # Of the hall's pattern, before its bytes count.
 
 Transfer = Callable[[], None]
@@ -27,13 +28,15 @@ Transfer = Callable[[], None]
 class _Sizes:
     fragment: int
     piece: int
-    pieces: int  # Of a train, with enough parity to lose one storage node.
+    pieces: int  # Of a train, with the parity that a hall gives it by default.
 
     @classmethod
     def of(cls, step: Step) -> "_Sizes":
         packing, storing = _BRIGHT_RATIOS if step.options.bright else _ORDINARY_RATIOS
         raw, modules = step.shape.fragment_bytes, step.shape.modules
-        parity = math.ceil(modules / max(1, len(step.options.storage) - 1))
+        nodes = len(step.options.storage)
+        losses = 2 if nodes >= _NODES_TO_SURVIVE_TWO else 1
+        parity = losses * math.ceil(modules / max(1, nodes - losses))
         fragment = raw if step.options.unpacked else round(raw / packing)
         return cls(fragment, round(raw / storing), modules + parity)
 

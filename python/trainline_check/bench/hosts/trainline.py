@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import signal
 import sys
 import tempfile
 import time
@@ -47,6 +48,9 @@ def _record(step: Step, spec: HallSpec) -> Json | None:
         try:
             mine.launch(*step.layout.nodes_on(party.me))
             sample_run = party.from_chair("prepared", lambda: operator.prepare(start_at))
+            party.excuse(step.options.doomed)
+            while party.me in step.options.doomed:
+                signal.pause()
             with recording.host_meter(step, mine.pids) as used:
                 party.from_chair("recorded", operator.record)
             hosts = party.meet("used", used)
@@ -140,6 +144,9 @@ class _Operator:
             "status_said": self._watch.since(run.trigger_of(run.first)),
         }
         if logs := _log_folder(self._step):
+            # In case a host fails during the check.
+            unchecked = recording.summary(self._step, self.figures, hosts) | self.placement
+            (logs / "figures.json").write_text(json.dumps(unchecked))
             self._keep_story(run, after, logs)
         if not run.sealed_at or not recording.wants_check(self._step, self.figures):
             return None

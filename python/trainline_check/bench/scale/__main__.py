@@ -8,7 +8,7 @@ from pathlib import Path
 
 from ...rig.client import default_program
 from ...rig.network import HOST_QUEUE_KIB
-from . import fill, growth, limp, memory, model, repair, soak, starve
+from . import crowd, fill, growth, limp, memory, model, repair, soak, starve
 
 
 def main() -> None:
@@ -38,6 +38,7 @@ def main() -> None:
     add("buffer", memory.fill_buffer)
     add("shift", growth.one_shift, trains=432_000, rate=3000.0, modules=16)
     add("runs", growth.many_runs, runs=1000, modules=16)
+    add("crowd", crowd.crowd, modules=64, builders=400, storage=64, seconds=10.0)
     add("repair", repair.repair, trains=32, rate=2.0, shrink=1, builders=8, load=0.0, bright=False)
     add(
         "model",
@@ -46,6 +47,7 @@ def main() -> None:
         seconds=10.0,
         rate=10.0,
         shrink=32,
+        modules=16,
         builders=40,
         storage=8,
         buffer_s=2.0,

@@ -33,6 +33,7 @@ def model(
     seconds: float,
     rate: float,
     shrink: int,
+    modules: int,
     builders: int,
     storage: int,
     buffer_s: float,
@@ -45,7 +46,7 @@ def model(
     of what it sends. It needs root."""
     if unknown := set(cases.split(",")) - set(CASES.split(",")):
         raise SystemExit(f"bench/scale: {unknown.pop()} is not one of {CASES}")
-    shape, link = Shape(16, 352, 512 // shrink, 128), LINK_BYTES_PER_S / shrink
+    shape, link = Shape(modules, 352, 512 // shrink, 128), LINK_BYTES_PER_S / shrink
     spec = HallSpec(shape, builders, storage, rate_hz=rate, buffer_s=buffer_s, bright=bright)
     with networked(spec, data_dir, spec.nodes()) as (hall, network), ExitStack() as caps:
         network.sender_queue_kib = sender_queue_kib

@@ -3,11 +3,11 @@
 import { useLayoutEffect, useMemo } from "./vendor/hooks.js";
 import { bound, setting, ticked } from "./address.js";
 import { GRADIENT, autoRange, coloured, unshade } from "./colours.js";
-import { WHOLE_VIEW, moduleMiddles, moved, pixelAt, placing, zoomed } from "./placing.js";
+import { WHOLE_VIEW, moduleMiddles, moved, pixelAt, placing, spotPlaces, zoomed } from "./placing.js";
 import { useRead } from "./reads.js";
 import { Panel, html, numberIn, rounded, useRef, useState } from "./ui.js";
 
-function draw(canvas, image, colours, view, labelled) {
+function draw(canvas, image, colours, view, labelled, ringed) {
   canvas.width = canvas.clientWidth * devicePixelRatio;
   canvas.height = canvas.clientHeight * devicePixelRatio;
   canvas.dataset.train = image.train_id;
@@ -16,8 +16,16 @@ function draw(canvas, image, colours, view, labelled) {
   context.scale(devicePixelRatio, devicePixelRatio);
   context.imageSmoothingEnabled = scale < 1;
   context.drawImage(colours, left, top, image.width * scale, image.height * scale);
+  const rings = ringed ? spotPlaces(image) : [];
+  canvas.dataset.spots = rings.length;
+  context.strokeStyle = "#ff5ad1";
+  for (const { x, y } of rings) {
+    context.beginPath();
+    context.arc(left + x * scale, top + y * scale, Math.max(4, (4 * scale) / image.bin), 0, 2 * Math.PI);
+    context.stroke();
+  }
   if (!labelled) return;
-  Object.assign(context, { font: "12px system-ui", textAlign: "center", textBaseline: "middle", fillStyle: "#fff", lineWidth: 3 });
+  Object.assign(context, { font: "12px system-ui", textAlign: "center", textBaseline: "middle", fillStyle: "#fff", strokeStyle: "#000", lineWidth: 3 });
   for (const { module, x, y } of moduleMiddles(image)) {
     context.strokeText(module, left + x * scale, top + y * scale);
     context.fillText(module, left + x * scale, top + y * scale);
@@ -54,10 +62,11 @@ export function ImagePanel({ newest, whole, describe, prefix = "", modular, stal
   if (top > range.low) range.high = top;
   const colours = useMemo(() => image && coloured(image, range, log), [image, log, top]);
   const labelled = modular && setting(`${prefix}numbers`) !== "";
+  const ringed = setting(`${prefix}plain`) === "";
   const size = `${canvas.current?.clientWidth} ${canvas.current?.clientHeight}`;
   useLayoutEffect(() => {
-    if (image) draw(canvas.current, image, colours, view, labelled);
-  }, [colours, view, labelled, size]);
+    if (image) draw(canvas.current, image, colours, view, labelled, ringed);
+  }, [colours, view, labelled, ringed, size]);
 
   const pointOf = (event) => ({ x: event.offsetX, y: event.offsetY });
   const gestures = image && {
@@ -101,6 +110,7 @@ export function ImagePanel({ newest, whole, describe, prefix = "", modular, stal
       <button class="hold ${held ? "chosen" : ""}" disabled=${!image} onClick=${held ? release : hold}
         title="Scroll on the image to zoom, drag to move, and double-click to see all of it">${held ? "Go live" : "Hold"}</button>
       <span class="grow"></span>
+      ${image?.spots && html`<label><input ...${ticked(`${prefix}plain`)} /> no rings</label>`}
       ${modular && html`<label><input ...${ticked(`${prefix}numbers`)} /> modules</label>`}
       <label><input ...${ticked(`${prefix}log`)} /> log</label>
       <label>max <input class="short" placeholder="auto" aria-invalid=${setting(`${prefix}max`) !== "" && !(top > range.low)} ...${bound(`${prefix}max`)} /></label>

@@ -1,3 +1,4 @@
+import { change } from "./address.js";
 import { useCommands } from "./commands.js";
 import { ForOperators } from "./session.js";
 import { WHOLE_NUMBER, html, useRef } from "./ui.js";
@@ -13,12 +14,14 @@ export const labelsIn = (form) => ({
   comment: form.get("comment").trim(),
 });
 
-// `attributes` gives an input its text, by its name.
-export const LabelInputs = ({ form, attributes }) =>
-  NAMES.map((name) => {
+// `attributes` gives an input its text, by its name. The children go beside the comment.
+export function LabelInputs({ form, attributes, children }) {
+  const [sample, proposal, comment] = NAMES.map((name) => {
     const kind = name === "proposal" ? WHOLE_NUMBER : { class: "grow" };
     return html`<input name=${name} form=${form} placeholder=${name} aria-label=${name} ...${kind} ...${attributes(name)} />`;
   });
+  return html`<div class="controls">${sample}${proposal}</div><div class="controls">${comment}${children}</div>`;
+}
 
 export function LabelEditor({ run }) {
   const [outcome, send] = useCommands();
@@ -41,10 +44,11 @@ export function LabelEditor({ run }) {
       if (input) shown[name] = label;
     },
   });
+  // A page with no chosen run follows the newest, and must not do so under the hands of a typist.
+  const stay = () => change({}, run.run);
   return html`<${ForOperators}>
-      <form id="labels" class="controls" onSubmit=${save}>
-        <${LabelInputs} attributes=${attributes} />
-        <button>Save labels</button>
+      <form id="labels" class="rows" onSubmit=${save} onfocusin=${stay}>
+        <${LabelInputs} attributes=${attributes}><button>Save labels</button><//>
       </form>
     <//>
     ${outcome}`;

@@ -1,12 +1,13 @@
-import { change, link, setting } from "./address.js";
+import { bound, change, link, setting } from "./address.js";
 import { labelsOf } from "./labels.js";
 import { live } from "./live.js";
 import { useRead } from "./reads.js";
 import { modeOf } from "./run.js";
 import { Summary, useSafety } from "./summary.js";
-import { Panel, Table, WHOLE_NUMBER, bytes, clock, count, dated, html, useState } from "./ui.js";
+import { Panel, Table, WHOLE_NUMBER, bytes, count, dated, html, instant, useState, zone } from "./ui.js";
 
-const TONES = { partial: "warn", lost: "bad" };
+const TONES = { partial: "warn", lost: "bad", destroyed: "bad" };
+const fateOf = (row) => (row.destroyed_modules ? "destroyed" : row.outcome);
 const PAGE_ROWS = 200;
 
 // A verdict says how a train was recorded. It is green only if the run's data is still `whole`.
@@ -16,7 +17,7 @@ function Rows({ run, whole }) {
   const [scrolled, setScrolled] = useState(false);
   const query = { run: run.run, ...(losses && { losses }), ...(before && { before }) };
   // A search for losses reads the whole ledger, so it is repeated only when there are new ones.
-  const version = run.partial + run.lost + (losses ? 0 : run.complete);
+  const version = [run.partial + run.lost + (losses ? 0 : run.complete), run.damaged_trains].join();
   const { data: rows, error } = useRead("ledger", query, { version, paused: scrolled });
   function goTo({ target }) {
     if (target.reportValidity()) change({ before: target.value && Number(target.value) + 1 }, run.run);
@@ -32,17 +33,17 @@ function Rows({ run, whole }) {
       <button disabled=${!before} onClick=${() => change({ before: "" })}>Newest</button>
       <button id="older" disabled=${!more} onClick=${() => change({ before: oldest }, run.run)}>Older</button>
     </div>
-    <${Table} heads=${["Train", "Triggered", "Outcome", "Frames", "Stored", "Decided after", "Cause"]}
+    <${Table} heads=${["Train", `Triggered (${zone(rows?.[0]?.triggered_at ?? run.first_trigger_at)})`, "Outcome", "Frames", "Stored", "Decided after", "Cause"]}
       onScroll=${({ target }) => setScrolled(target.scrollTop > 0)}>
       ${rows?.map(
         (row) => html`<tr key=${row.train_id}>
           <td>${row.train_id}</td>
-          <td>${clock(row.triggered_at)}${(row.triggered_at % 1).toFixed(3).slice(1)}</td>
-          <td class=${TONES[row.outcome] ?? (whole ? "good" : "muted")}>${row.outcome}</td>
+          <td>${instant(row.triggered_at)}</td>
+          <td class=${TONES[fateOf(row)] ?? (whole ? "good" : "muted")}>${fateOf(row)}</td>
           <td>${row.frames}</td>
           <td>${bytes(row.bytes)}</td>
           <td>${(row.decided_at - row.triggered_at).toFixed(2)} s</td>
-          <td class="words">${row.outcome === "partial" && `lacks module ${row.missing_modules.join(", ")}: `}${row.reason}</td>
+          <td class="words">${fateOf(row) === "destroyed" && `storage has lost module ${row.destroyed_modules.join(", ")}. `}${row.outcome === "partial" && `lacks module ${row.missing_modules.join(", ")}: `}${row.reason}</td>
         </tr>`,
       )}
       ${rows?.length === 0 && html`<tr><td colspan="7" class="muted">No such trains.</td></tr>`}
@@ -65,23 +66,26 @@ function Run({ number }) {
 }
 
 export function LedgerPage({ chosen }) {
-  const { data: runs, error } = useRead("runs", {}, { every: 2 });
+  const words = setting("search").trim();
+  const { data: runs, error } = useRead("runs", { words }, { every: 2 });
   const shown = chosen || runs?.[0]?.run;
-  const note = runs?.length === 0 && (live.trains?.newest_run === 0 ? "none yet" : "none is stored");
+  const note = runs?.length === 0 && (words ? "none has such labels" : live.trains?.newest_run === 0 ? "none yet" : "none is stored");
   return html`<main class="split even">
     <${Panel} id="runs" title="Runs" note=${note} stale=${error}>
-      <${Table} heads=${["Run", "Started", "Mode and state", "Complete", "Partial", "Lost", "Stored", "Labels"]}>
+      <input id="search" type="search" placeholder="Search by sample, proposal or comment" aria-label="Search"
+        maxlength="200" ...${bound("search")} />
+      <${Table} heads=${["Run", "Started", "Mode and state", "Complete", "Partial", "Lost", "Stored"]}>
         ${runs?.map(
           (run) => html`<tr key=${run.run} class=${run.run === Number(shown) ? "chosen" : ""}>
             <td><a href=${link("ledger", run.run, { before: "" })}>Run ${run.run}</a></td>
             <td class="words">${dated(run.first_trigger_at).replaceAll("-", "\u2011")}</td>
-            <td class="words">${[modeOf(run), run.state, run.end_label].filter(Boolean).join(", ")}</td>
+            <td class="words">${[modeOf(run), run.state, run.end_label].filter(Boolean).join(", ")}${run.damaged && html`, <b class="bad">damaged</b>`}</td>
             <td>${count(run.complete)}</td>
             <td class=${run.partial ? "warn" : ""}>${count(run.partial)}</td>
             <td class=${run.lost ? "bad" : ""}>${count(run.lost)}</td>
             <td>${bytes(run.stored_bytes)}</td>
-            <td class="wide">${labelsOf(run)}</td>
-          </tr>`,
+          </tr>
+          ${labelsOf(run) && html`<tr key=${`${run.run} labels`} class="labels"><td></td><td class="wide" colspan="6">${labelsOf(run)}</td></tr>`}`,
         )}
       <//>
     <//>

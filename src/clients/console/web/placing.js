@@ -52,6 +52,18 @@ export function pixelAt(image, view, canvas, point) {
   }
 }
 
+// Where the frame's spots are, in the picture's pixels.
+export function spotPlaces({ patches, spots }) {
+  return (spots ?? []).flatMap(([module, row, col]) =>
+    patches.flatMap((it) => {
+      const [down, along] = [row + 0.5 - it.row, col + 0.5 - it.col];
+      if (it.module !== module || down < 0 || along < 0 || down >= it.rows || along >= it.cols) return [];
+      const place = (axis) => it.corner[axis] + along * it.col_step[axis] + down * it.row_step[axis];
+      return [{ x: place(0), y: place(1) }];
+    }),
+  );
+}
+
 // Each module's number and middle, in the picture's pixels.
 export function moduleMiddles({ patches }) {
   return [...new Set(patches.map(({ module }) => module))].map((module) => {

@@ -1,4 +1,4 @@
-import { clock, dated, html, rounded, useEffect, useRef } from "./ui.js";
+import { clock, dated, html, rounded, useEffect, useRef, zone } from "./ui.js";
 
 export const COLOURS = ["#3fb6a8", "#f0b34b", "#8ea8ff", "#e98ac4"];
 
@@ -15,7 +15,7 @@ export function Plot({ data, version, labels, format = rounded, fromZero, steppe
       ticks: { show: false },
     };
     const clocks = (_, times) =>
-      times.map((at) => (times.at(-1) - times[0] > 86400 ? dated(at).slice(5, -3) : clock(at)));
+      times.map((at) => (times.at(-1) - times[0] > 86400 ? dated(at, {}).slice(5, -3) : clock(at, {})));
     const range = (_, low, high) => [0, Math.max(fromZero, high * 1.1)];
     plot.current = new uPlot(
       {
@@ -53,7 +53,7 @@ export function Plot({ data, version, labels, format = rounded, fromZero, steppe
     };
   }, [labels.length]);
   useEffect(() => plot.current.setData(data), [version]);
-  return html`<div class="plot"><div ref=${box}></div></div>`;
+  return html`<div class="plot"><div ref=${box}></div>${time && data[0].length > 0 && html`<span class="zone">${zone(data[0].at(-1))}</span>`}</div>`;
 }
 
 export const Legend = ({ labels }) =>

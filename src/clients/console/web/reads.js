@@ -3,8 +3,8 @@ import { useEffect, useRef, useState } from "./ui.js";
 
 const RETRY_AFTER_S = 3;
 
-// Reads `path`, unless that is false, and returns { data, error, failed }. Old data stays beside an
-// error, except if the read has `failed`, which means that what it asks for is not there.
+// Reads `path`, unless that is false, and returns { data, version, error, failed }. Old data stays
+// beside an error, except if the read has `failed`, which means that what it asks for is not there.
 //   every     seconds from each answer to the next read
 //   version   it reads again when this changes
 //   paused    it keeps the data that it has
@@ -40,7 +40,7 @@ export function useRead(path, query, { every, version, paused, patience = 15 } =
       }
       last = { version, error: news.error, at: performance.now() };
       if (over) return;
-      setState((old) => ({ url, data: old.url === url && !news.failed ? old.data : undefined, ...news }));
+      setState((old) => ({ url, version, data: old.url === url && !news.failed ? old.data : undefined, ...news }));
     }
     async function tick() {
       if (isDue()) await read();

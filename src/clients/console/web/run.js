@@ -13,7 +13,7 @@ export function catalogStaleness() {
 }
 
 export const modeOf = (run) =>
-  run.dark ? "dark" : run.processing + (run.keep === "hits" ? ", hits only" : "") + (run.pulses ? `, ${run.frames_per_train} pulses` : "");
+  run.dark ? "dark" : run.processing + ({ hits: ", hits only", spots: ", spots" }[run.keep] ?? "") + (run.pulses ? `, ${run.frames_per_train} pulses` : "");
 
 async function start(event, send) {
   event.preventDefault();
@@ -23,7 +23,7 @@ async function start(event, send) {
     trains: form.get("trains") === "" ? null : Number(form.get("trains")),
     dark: mode === "dark",
     processing: mode === "dark" || mode === "" ? null : mode,
-    keep: form.has("hits") ? "hits" : "all",
+    keep: form.has("spots") ? "spots" : form.has("hits") ? "hits" : "all",
     pulses: form.get("pulses").trim() || null,
     cells: form.get("cells").trim() || null,
     ...labelsIn(form),
@@ -73,16 +73,17 @@ export function RunControl() {
     ${run?.dark && run.state === "finished" && html`<${DarkWarnings} run=${run.run} />`}
     <div id="room" class="muted">Room on disk: ${live.nodes?.recording_left ? `about ${live.nodes.recording_left} of recording` : "unknown"}</div>
     <${ForOperators}>
-      <div class="controls" onKeyDown=${ignoreEnter}><${LabelInputs} form="new-run" attributes=${bound} />
+      <div class="rows" onKeyDown=${ignoreEnter}><${LabelInputs} form="new-run" attributes=${bound}>
         <input name="pulses" form="new-run" placeholder="pulses" title="Such as 0-124/4" aria-label="Pulse IDs; empty for full trains" ...${bound("pulses")} />
-        <input name="cells" form="new-run" placeholder="cells" title="Such as 1-32" aria-label="The pulses' memory cells; empty for the usual ones" ...${bound("cells")} /></div>
+        <input name="cells" form="new-run" placeholder="cells" title="Such as 1-32" aria-label="The pulses' memory cells; empty for the usual ones" ...${bound("cells")} /><//></div>
       <form id="new-run" class="controls" onSubmit=${(event) => start(event, send)}>
         <input name="trains" placeholder="trains" aria-label="Trains; empty for a run until stopped" ...${WHOLE_NUMBER} ...${bound("trains")} />
         <select name="mode" aria-label="Processing" ...${bound("mode")}>
           <option value="">default</option>
           ${["raw", "offset", "photons", "dark"].map((mode) => html`<option value=${mode}>${mode}</option>`)}
         </select>
-        <label class="grow"><input name="hits" ...${ticked("hits")} /> hits only</label>
+        <label title="Keep only the frames with enough lit pixels"><input name="hits" ...${ticked("hits")} /> hits</label>
+        <label class="grow" title="Keep the frames with Bragg spots instead, and 1% of all"><input name="spots" ...${ticked("spots")} /> spots</label>
         <button id="start" class="primary" disabled=${recording}>Start</button>
         <button id="stop" type="button" class=${confirming ? "danger" : ""} disabled=${!recording}
           onClick=${stop} onBlur=${() => setArmed(null)}>${confirming ? "Confirm" : "Stop"}</button>

@@ -1,6 +1,7 @@
 // What the trains showed, and what became of them.
 
 import { useLayoutEffect } from "./vendor/hooks.js";
+import { setting } from "./address.js";
 import { useCommands } from "./commands.js";
 import { live, staleness, trainStaleness } from "./live.js";
 import { Legend, Plot } from "./plot.js";
@@ -100,7 +101,7 @@ export function Throughput() {
 }
 
 // An empty field shows the threshold that the newest train had, and leaves it as it is.
-function Thresholds({ tuning }) {
+function Thresholds({ tuning, ofSpots }) {
   const [outcome, send, refuse] = useCommands();
   async function apply(event) {
     event.preventDefault();
@@ -109,15 +110,25 @@ function Thresholds({ tuning }) {
     const unclear = given.find(([, text]) => !Number.isFinite(numberIn(text)));
     if (unclear) return refuse("tune", "Tune", `"${unclear[1]}" is no clear number; write it like 1.5 or 1500`);
     const request = Object.fromEntries(given.map(([name, text]) => [name, numberIn(text)]));
-    const describe = (it) => `Lit ${it.lit_photons}, hit ${it.hit_percent}%, from train ${it.from_train}.`;
+    const describe = (it) =>
+      (ofSpots
+        ? `${it.min_spots} spots of ${it.spot_pixels} pixels, sigma ${it.spot_sigma}, dispersion ${it.spot_dispersion}`
+        : `Lit ${it.lit_photons}, hit ${it.hit_percent}%`) + `, from train ${it.from_train}.`;
     if (await send("tune", request, { name: "Tune", describe })) form.reset();
   }
   const field = (name) =>
     html`<input name=${name} class="short" inputmode="decimal" autocomplete="off" placeholder=${tuning?.[name]} />`;
   return html`<${ForOperators}>
-      <form class="controls" onSubmit=${apply}>
-        <label title="A pixel is lit above this">lit ${field("lit_photons")} photons</label>
-        <label class="grow" title="A frame is a hit if more of its pixels are lit">hit ${field("hit_percent")} %</label>
+      <form class="controls ${ofSpots ? "wrapping" : ""}" onSubmit=${apply}>
+        ${
+          ofSpots
+            ? html`<label key="spots" title="A hit has at least this many">spots ${field("min_spots")}</label>
+              <label key="pixels" title="A spot has at least this many pixels">px ${field("spot_pixels")}</label>
+              <label key="sigma" title="Each is this far above its background">σ ${field("spot_sigma")}</label>
+              <label key="dispersion" class="grow" title="The variance around them is this far above shot noise">disp. ${field("spot_dispersion")}</label>`
+            : html`<label title="A pixel is lit above this">lit ${field("lit_photons")} photons</label>
+              <label class="grow" title="A frame is a hit if more of its pixels are lit">hit ${field("hit_percent")} %</label>`
+        }
         <button id="tune">Tune</button>
       </form>
     <//>
@@ -142,7 +153,7 @@ export function Results() {
       <${Figure} label="photons/frame" value=${rounded(train?.intensity)} />
       ${Object.entries(train?.regions ?? {}).map(([name, sum]) => html`<${Figure} label=${name} value=${rounded(sum)} />`)}
     </div>
-    <${Thresholds} tuning=${train?.tuning} />
+    <${Thresholds} tuning=${train?.tuning} ofSpots=${train?.run ? train.keep === "spots" : setting("spots") !== ""} />
     ${
       stages.length > 0 &&
       html`<div class="muted"><${Legend} labels=${names} /></div>

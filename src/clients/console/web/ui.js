@@ -16,8 +16,13 @@ export const rounded = (number) =>
 // Without the noise in a float's last digits.
 export const precise = (number) =>
   Math.abs(number) >= 1e4 ? +number.toFixed(3) : +number.toPrecision(7);
-export const clock = (time) => new Date(time * 1000).toLocaleTimeString("en-GB");
-export const dated = (time) => `${new Date(time * 1000).toLocaleDateString("sv")} ${clock(time)}`;
+
+// Times are in the browser's zone, which need not be the hall's, so they name it.
+const DIGITS = { hour: "2-digit", minute: "2-digit", second: "2-digit" };
+export const clock = (time, options = { timeZoneName: "short" }) => new Date(time * 1000).toLocaleTimeString("en-GB", { ...DIGITS, ...options });
+export const dated = (time, options) => `${new Date(time * 1000).toLocaleDateString("sv")} ${clock(time, options)}`;
+export const instant = (time) => clock(time + 0.0005, { fractionalSecondDigits: 3 });
+export const zone = (time) => clock(time).split(" ").at(-1);
 
 export function bytes(number) {
   const power = Math.min(4, Math.floor(Math.log10(Math.max(1, number * 1.0005)) / 3));

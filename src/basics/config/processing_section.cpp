@@ -1,0 +1,68 @@
+#include "config/processing_section.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "config/units.h"
+
+namespace trainline {
+
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr unsigned kMaxStages = 4;
+constexpr double kJungfrauAduPerPhoton = 508;  // At 12.4 keV.
+constexpr std::uint16_t kJungfrauCeilingAdu = 16383;
+
+}  // namespace
+
+void read_processing(Section& section, const fs::path& folder, Config& config) {
+  ProcessingConfig& processing = config.processing;
+  Conversion& conversion = processing.conversion;
+  if (config.detector.shape.gain_stages == GainStages::jungfrau) {
+    if (config.detector.source != DetectorConfig::Source::synthetic)
+      conversion.adu_per_photon = kJungfrauAduPerPhoton;
+    conversion.common_mode = false;
+  }
+  const std::optional<double> adu_per_photon = section.number("adu_per_photon", 1, 32767);
+  conversion.adu_per_photon = adu_per_photon.value_or(conversion.adu_per_photon);
+  processing.follows_wavelength = !adu_per_photon && config.detector.shape.stages() > 1 &&
+                                  config.detector.source != DetectorConfig::Source::synthetic;
+  conversion.common_mode = section.flag("common_mode").value_or(conversion.common_mode);
+  // UDP packets come from a JUNGFRAU. If its gain stages are not decoded, the words of later stages
+  // are above its 14-bit ceiling, and must not pass for the values of a 16-bit detector.
+  if (config.detector.source == DetectorConfig::Source::udp &&
+      config.detector.shape.gain_stages == GainStages::none) {
+    conversion.ceiling_adu = kJungfrauCeilingAdu;
+  }
+  conversion.ceiling_adu =
+      section.whole("ceiling_adu", 1, UINT16_MAX).value_or(conversion.ceiling_adu);
+  if (const auto file = section.path("gain_file")) {
+    processing.gain_file = (folder / *file).lexically_normal();
+  }
+  processing.gain_dataset = section.text("gain_dataset").value_or(processing.gain_dataset);
+  // A train that waits three times takeover_s for its verdict is handed to another builder.
+  const Duration longest = 2 * config.recovery.takeover;
+  processing.stage_deadline = std::min(processing.stage_deadline, longest);
+  read_seconds(section, "stage_deadline_s", processing.stage_deadline, 0.001, to_seconds(longest));
+  for (Section& table : section.tables("stages")) {
+    StageConfig stage{table.text("name").value_or("")};
+    if (!is_plain_name(stage.name)) table.fail("name", kPlainNameRule);
+    if (std::ranges::count(processing.stages, stage.name, &StageConfig::name) != 0) {
+      table.fail("name", "another stage has this name");
+    }
+    const auto plugin = table.path("plugin");
+    if (!plugin) table.fail("plugin", "must name the stage's shared library");
+    stage.plugin = (folder / *plugin).lexically_normal();
+    stage.options_json = table.unread_as_json();
+    processing.stages.push_back(std::move(stage));
+  }
+  if (processing.stages.size() > kMaxStages) {
+    section.fail("stages", fmt::format("there may be at most {}", kMaxStages));
+  }
+  section.refuse_unread();
+}
+
+}  // namespace trainline

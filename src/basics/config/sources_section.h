@@ -1,0 +1,11 @@
+#pragma once
+
+#include "config/config.h"
+#include "config/section.h"
+
+namespace trainline {
+
+// Adds one of the [[sources]]. The detector must have been read.
+void read_source(Section& section, Config& config);
+
+}  // namespace trainline

@@ -1,0 +1,139 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "client/fetch/batch_fetch.h"
+#include "client/runs/ledger_pages.h"
+#include "files/layout/run_tables.h"
+
+namespace trainline {
+namespace {
+
+struct Tables {
+  std::vector<std::filesystem::path> files;
+  TableForm form;
+};
+
+class TablesFetch final : public BatchFetch {
+ public:
+  TablesFetch(FetchContext& context, const Manifest::Batch& batch)
+      : BatchFetch(context, batch),
+        session_(context.session),
+        pages_(session_, context.run, run().range_of(batch.first).index,
+               run().range_of(batch.last).index + 1) {}
+
+ private:
+  [[nodiscard]] const Run& run() const { return session_.run(context().run); }
+
+  std::optional<Written> write() override {
+    if (written_.idle()) {
+      if (!read()) return std::nullopt;
+      if (is_unreadable_) {
+        own_report().losses.push_back(describe_unreadable_ledger(run(), range_) +
+                                      ", so DA01 and DA02 are not written");
+        return Written{.whole = false};
+      }
+      start_writing();
+    }
+    if (written_.result() == nullptr) return std::nullopt;
+    const Tables& tables = *written_.result();
+    if (context().follows && has_neighbours() && context().table_form != tables.form) {
+      for (const auto& draft : tables.files) std::filesystem::remove(draft);
+      context().tables_are_outgrown = true;
+      own_report().losses.push_back(
+          fmt::format("DA01 and DA02 of trains {} to {}, which have to be joined with the others",
+                      raw(batch().first), raw(batch().last)));
+      return Written{.whole = false};
+    }
+    context().table_form = tables.form;
+    return Written{tables.files};
+  }
+
+  // Whether other tables will be in the folder beside these.
+  [[nodiscard]] bool has_neighbours() const {
+    return std::ranges::any_of(context().manifest.all(batch().kind), [this](const auto* other) {
+      return other->files && other->sequence != batch().sequence &&
+             std::ranges::count(batch().replaces, other->sequence) == 0;
+    });
+  }
+
+  // True when there is no more to read.
+  bool read() {
+    while (pending_readings_ || !pages_.finished()) {
+      if (!pending_readings_) {
+        if (!make_room()) return false;
+        std::optional<LedgerPage> page = pages_.next();
+        if (!page) return false;
+        range_ = page->range.index;
+        if (!page->verdicts) return is_unreadable_ = true;
+        std::ranges::move(*page->verdicts, std::back_inserter(verdicts_));
+        if (run().unread == run().first) continue;
+        pending_readings_.emplace(session_, [this](auto done) {
+          session_.reader().readings(run(), range_, std::move(done));
+        });
+      }
+      if (!pending_readings_->advance()) return false;
+      std::optional<std::vector<Readings>> readings = pending_readings_->take();
+      pending_readings_.reset();
+      if (!readings) return is_unreadable_ = true;
+      arrays_->take_from(*readings);
+      std::ranges::move(*readings, std::back_inserter(readings_));
+    }
+    return true;
+  }
+
+  // True when the arrays so far take little memory.
+  bool make_room() {
+    if (flushed_.idle()) {
+      if (!arrays_->wants_flush()) return true;
+      flushed_.start(session_.host(), [arrays = arrays_, folder = folder()] {
+        arrays->flush(folder);
+        return true;
+      });
+    }
+    if (flushed_.result() == nullptr) return false;
+    flushed_ = {};
+    return true;
+  }
+
+  void start_writing() {
+    Run part = run();
+    part.settings = context().settings();
+    part.first = batch().first;
+    part.last = batch().last;
+    std::erase_if(verdicts_, [&](const Verdict& verdict) { return !part.contains(verdict.train); });
+    TableForm form = has_neighbours() ? context().table_form.value_or(TableForm{}) : TableForm{};
+    written_.start(
+        session_.host(), [folder = folder(), part = std::move(part), sequence = batch().sequence,
+                          verdicts = std::move(verdicts_), readings = std::move(readings_),
+                          arrays = arrays_, form = std::move(form)] {
+          Tables tables{.form = form};
+          if (!readings.empty()) {
+            tables.files.push_back(
+                export_readings(folder, part, readings, *arrays, sequence, tables.form, verdicts));
+          }
+          arrays->clear();
+          tables.files.push_back(export_ledger(folder, part, verdicts, sequence, tables.form));
+          return tables;
+        });
+  }
+
+  Session& session_;
+  LedgerPages pages_;
+  std::uint32_t range_ = 0;  // Of the last page.
+  std::optional<StubbornRead<std::vector<Readings>>> pending_readings_;
+  bool is_unreadable_ = false;
+  LedgerBlock verdicts_;
+  std::vector<Readings> readings_;
+  std::shared_ptr<ArraySpill> arrays_ = std::make_shared<ArraySpill>();
+  DiskWork<bool> flushed_;
+  DiskWork<Tables> written_;
+};
+
+}  // namespace
+
+std::unique_ptr<BatchFetch> fetch_tables(FetchContext& context, const Manifest::Batch& batch) {
+  return std::make_unique<TablesFetch>(context, batch);
+}
+
+}  // namespace trainline

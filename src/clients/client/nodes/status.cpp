@@ -1,0 +1,67 @@
+#include "client/nodes/status.h"
+
+#include <algorithm>
+
+#include "client/nodes/status_probe.h"
+#include "config/addresses.h"
+#include "config/fingerprint.h"
+#include "config/load.h"
+#include "net/another_release.h"
+#include "net/socket_host.h"
+
+namespace trainline {
+
+bool NodeStatus::is_stranger() const {
+  const std::string cause = fields.value("cause", "");
+  return cause.starts_with(SocketHost::kSecretsDiffer) || cause.starts_with(kAnotherHall) ||
+         cause.starts_with(net::kAnotherRelease);
+}
+
+std::optional<double> recording_left_s(const std::vector<NodeStatus>& statuses) {
+  std::optional<double> seconds;
+  for (const NodeStatus& status : statuses) {
+    const auto said = status.fields.find("recording_left_s");
+    if (said == status.fields.end() || !said->is_number()) continue;
+    if (!seconds || status.says("coordinator")) seconds = said->get<double>();
+  }
+  return seconds;
+}
+
+void require_own_hall(const NodeStatus& status) {
+  const std::string cause = status.fields.value("cause", "");
+  if (cause.starts_with(kAnotherHall)) throw ConfigError(cause);
+}
+
+void require_own_hall(const Config& config) {
+  if (spans_hosts(config)) return;
+  std::vector<NodeId> nodes = config.nodes();
+  std::erase_if(nodes, [](NodeId node) { return node.role != Role::control; });
+  for (const NodeStatus& status : query_status(config, {.nodes = std::move(nodes)})) {
+    require_own_hall(status);
+  }
+}
+
+std::vector<NodeStatus> query_status(const Config& config, const StatusOptions& options) {
+  StatusProbe* listener = nullptr;
+  SocketHost host(
+      config, SocketHost::new_client(),
+      {.dial =
+           [&](NodeId peer) {
+             if (options.none_listens) return false;
+             return options.nodes.empty() || std::ranges::count(options.nodes, peer) != 0;
+           },
+       .on_dial_failed = [&](NodeId peer,
+                             const std::string& cause) { listener->on_dial_failed(peer, cause); },
+       .on_dial_progress = [&](NodeId peer) { listener->on_progress(peer); },
+       .follows_roster = false});
+  StatusProbe probe(host, config, options, [&] { host.stop(); });
+  listener = &probe;
+  if (options.none_listens) {
+    for (const NodeId node : config.nodes()) probe.on_dial_failed(node, "it does not listen");
+  } else {
+    host.run(probe);
+  }
+  return probe.statuses();
+}
+
+}  // namespace trainline

@@ -1,0 +1,57 @@
+#include "client/runs/ledger_pages.h"
+
+#include <fmt/format.h>
+
+#include "client/runs/run_facts.h"
+
+namespace trainline {
+namespace {
+
+constexpr std::size_t kReadAhead = 64;
+
+}  // namespace
+
+std::optional<LedgerPage> LedgerPages::next() {
+  while (reads_.size() < kReadAhead && next_ + reads_.size() < end_) {
+    const auto range = static_cast<std::uint32_t>(next_ + reads_.size());
+    const auto read = [&session = session_, run = run_, range](auto done) {
+      session.reader().ledger(session.run(run), range, std::move(done));
+    };
+    reads_.emplace_back(session_, read).advance();
+  }
+  if (reads_.empty() || !reads_.front().advance()) return std::nullopt;
+  LedgerPage page{.range = {run_, next_++}};
+  page.verdicts = reads_.front().take();
+  reads_.pop_front();
+  return page;
+}
+
+std::string describe_unreadable_ledger(const Run& run, std::uint32_t range) {
+  return fmt::format("no storage node that answers has the ledger of {}", trains_of(run, range));
+}
+
+Session::Step ledger_before_step(Session& session, RunId id, TrainId end, std::uint64_t most,
+                                 LedgerBlock& verdicts) {
+  const auto pages = std::make_shared<std::optional<LedgerPages>>();
+  return [&session, &verdicts, id, end, most, pages, first = TrainId{}]() mutable {
+    const Run& run = session.run(id);
+    if (!*pages) {
+      end = std::min(end, run.newest_decided + 1);
+      if (end <= run.first || most == 0) return true;
+      first = run.train_number(run.trains_before(end) - std::min(most, run.trains_before(end)));
+      pages->emplace(session, id, run.range_of(first).index, run.range_of(end - 1).index + 1);
+    }
+    while (auto page = (*pages)->next()) {
+      if (!page->verdicts) {
+        throw ClientError(ClientError::Kind::failed,
+                          describe_unreadable_ledger(run, page->range.index));
+      }
+      for (Verdict& verdict : *page->verdicts) {
+        if (verdict.train >= first && verdict.train < end) verdicts.push_back(std::move(verdict));
+      }
+    }
+    return (*pages)->finished();
+  };
+}
+
+}  // namespace trainline

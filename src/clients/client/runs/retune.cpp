@@ -1,0 +1,177 @@
+#include "client/runs/retune.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "client/deadline.h"
+#include "protocol/mirror/proposer.h"
+
+namespace trainline {
+namespace {
+
+using Kind = ClientError::Kind;
+
+// Builders usually hear of the change within this, and so repeat no work.
+constexpr Duration kNotice = 500ms;
+// While a run throws frames away. Within this, a builder has either heard of the change, or has
+// noticed that it is out of touch and keeps all frames.
+constexpr Duration kSafeNotice = 1s;
+constexpr Duration kAskEvery = 20ms;
+constexpr Duration kWaitForBuilders = 5s;
+
+void apply(const RetuneRequest& request, const Shape& shape, Tuning& tuning) {
+  tuning.lit_photons = request.lit_photons.value_or(tuning.lit_photons);
+  tuning.hit_percent = request.hit_percent.value_or(tuning.hit_percent);
+  tuning.spots = {request.min_spots.value_or(tuning.spots.min_spots),
+                  request.spot_pixels.value_or(tuning.spots.min_pixels),
+                  request.spot_sigma.value_or(tuning.spots.sigma),
+                  request.spot_dispersion.value_or(tuning.spots.dispersion)};
+  for (const std::string& name : request.dropped_regions) {
+    if (std::erase_if(tuning.regions, [&](const Region& it) { return it.name == name; }) == 0) {
+      throw ClientError(Kind::bad_request, fmt::format("there is no region {}", name));
+    }
+  }
+  for (const Region& region : request.regions) {
+    if (!region.fits(shape)) {
+      throw ClientError(Kind::bad_request,
+                        fmt::format("the region {} is empty, or not within the detector's {} "
+                                    "modules of {} rows and {} columns",
+                                    region.name, shape.modules, shape.rows, shape.cols));
+    }
+    const auto old = std::ranges::find(tuning.regions, region.name, &Region::name);
+    (old == tuning.regions.end() ? tuning.regions.emplace_back() : *old) = region;
+  }
+  if (const std::string flaw = tuning.flaw(); !flaw.empty()) {
+    throw ClientError(Kind::bad_request, flaw);
+  }
+}
+
+class Retuning {
+ public:
+  Retuning(Session& session, RetuneRequest request, Tuning& made)
+      : session_(session),
+        request_(std::move(request)),
+        made_(made),
+        proposer_(session.host(), session.mirror()),
+        deadline_(session, "the change may or may not have been made", "tune") {}
+
+  bool operator()() {
+    const Catalog& catalog = session_.catalog();
+    if (proposer_.has_begun() && has_made(catalog)) return true;
+    deadline_.require_wanted();
+    const std::optional<WallTime> now = session_.hall_time();
+    if (!now) {
+      deadline_.enforce();
+      return false;
+    }
+    // A proposal is replaced only once the catalog can no longer accept it.
+    if (!proposer_.has_begun() || catalog.newest_tuning().revision >= made_.revision ||
+        made_.from < catalog.retunable_from(horizon_)) {
+      draft(catalog, *now);
+    }
+    deadline_.enforce();
+    // A run from before train IDs were lowered is still closing, which takes a few seconds.
+    if (made_.from > horizon_) return false;
+    proposer_.pursue({Retune{made_, horizon_, drafted_at_, request_.from.has_value()}});
+    return false;
+  }
+
+ private:
+  // If the detector's IDs have fallen behind since, it begins at a lower one than was drafted.
+  bool has_made(const Catalog& catalog) {
+    const auto found = std::ranges::find(catalog.tunings(), made_.revision, &Tuning::revision);
+    if (found == catalog.tunings().end()) return false;
+    Tuning expected = made_;
+    if (!request_.from) expected.from = std::min(made_.from, found->from);
+    if (*found != expected) return false;
+    made_ = std::move(expected);
+    return true;
+  }
+
+  void draft(const Catalog& catalog, WallTime now) {
+    const DetectorConfig& detector = session_.config().detector;
+    const Beat beat = detector.beat.from(session_.mirror().newest_train());
+    drafted_at_ = beat.train_at(now);
+    horizon_ = tuning_horizon(beat, drafted_at_);
+    const bool is_filtering = std::ranges::any_of(catalog.open_runs(), [&](RunId run) {
+      return catalog.find(run)->settings.keep != Keep::all;
+    });
+    const TrainId passed = is_filtering ? beat.train_at(now + kSafeNotice) : drafted_at_;
+    const TrainId earliest =
+        beat.train_from(std::max(catalog.retunable_from(horizon_), passed + 1));
+    made_ = catalog.newest_tuning();
+    apply(request_, detector.shape, made_);
+    ++made_.revision;
+    made_.from =
+        beat.train_from(request_.from.value_or(std::max(earliest, beat.train_at(now + kNotice))));
+    if (made_.from < earliest) {
+      throw ClientError(Kind::failed,
+                        fmt::format("it is too late for train {}; the earliest is now {}",
+                                    raw(made_.from), raw(earliest)));
+    }
+    if (request_.from && made_.from > beat.train_at(now + kFurthestTuning)) {
+      throw ClientError(Kind::bad_request,
+                        fmt::format("train {} is more than an hour away", raw(made_.from)));
+    }
+  }
+
+  Session& session_;
+  RetuneRequest request_;
+  Tuning& made_;
+  TrainId drafted_at_{};
+  TrainId horizon_{};
+  Proposer proposer_;
+  Deadline deadline_;
+};
+
+// `question` is called once, as the step begins. Every control node is asked, since one may be cut
+// off from the builders.
+Session::Step ask_about_builders(Session& session, std::function<TuningRequest()> question,
+                                 const ClientError& otherwise) {
+  return
+      [&session, question = std::move(question), otherwise, id = session.host().random(),
+       request = std::optional<TuningRequest>(), until = Instant{}, ask_at = Instant{}]() mutable {
+        Host& host = session.host();
+        if (!request) {
+          request = question();
+          until = host.now() + kWaitForBuilders;
+        }
+        const bool is_due = host.now() >= ask_at;
+        if (is_due) ask_at = host.now() + kAskEvery;
+        for (unsigned control = 0; control < session.mirror().control_nodes(); ++control) {
+          request->request = id + control;
+          const std::optional<Reply> reply = session.take_reply(request->request);
+          if (reply && reply->result == Kind::done) return true;
+          if (is_due && host.linked(control_node(control)))
+            host.send(control_node(control), *request);
+        }
+        if (host.now() > until) throw ClientError(otherwise);
+        return false;
+      };
+}
+
+}  // namespace
+
+Session::Step builders_in_reach_step(Session& session, std::optional<TrainId> from) {
+  return ask_about_builders(
+      session, [from] { return TuningRequest{.from = from}; },
+      ClientError(Kind::refused,
+                  "the builders of the run are out of reach, so the tuning was not changed; see "
+                  "`trainline status`"));
+}
+
+Session::Step builders_retuned_step(Session& session, const Tuning& made) {
+  return ask_about_builders(
+      session,
+      [&] { return TuningRequest{.from = made.from, .changes = session.catalog().changes()}; },
+      ClientError(Kind::unknown,
+                  "the tuning was changed, but the builders may not have heard of it; see "
+                  "`trainline status`"));
+}
+
+Session::Step retune_step(Session& session, RetuneRequest request, Tuning& made) {
+  return Session::make_step<Retuning>(session, std::move(request), made);
+}
+
+}  // namespace trainline

@@ -1,0 +1,45 @@
+#include "client/runs/tuning_json.h"
+
+namespace trainline {
+
+using Json = nlohmann::ordered_json;
+
+Json tuning_json(const Tuning& tuning) {
+  Json regions = Json::object();
+  for (const Region& region : tuning.regions) {
+    regions[region.name] = {{"module", region.module},
+                            {"rows", {region.row, region.row + region.rows}},
+                            {"cols", {region.col, region.col + region.cols}}};
+  }
+  return {{"revision", tuning.revision},
+          {"from_train", raw(tuning.from)},
+          {"lit_photons", tuning.lit_photons},
+          {"hit_percent", tuning.hit_percent},
+          {"min_spots", tuning.spots.min_spots},
+          {"spot_pixels", tuning.spots.min_pixels},
+          {"spot_sigma", tuning.spots.sigma},
+          {"spot_dispersion", tuning.spots.dispersion},
+          {"regions", regions}};
+}
+
+Json result_json(const TrainResult& result, const Tuning& tuning) {
+  Json regions = Json::object();
+  for (std::size_t i = 0; i < std::min(result.regions.size(), tuning.regions.size()); ++i) {
+    regions[tuning.regions[i].name] = result.regions[i];
+  }
+  Json stages = Json::object();
+  for (const StageResult& stage : result.stages) {
+    stages[stage.name] = {{"state", stage_state_name(stage.state)}, {"values", stage.values}};
+  }
+  return {{"dark_run", raw(result.dark_run)},
+          {"frames", result.frames},
+          {"hits", result.is_measured() ? Json(result.hits) : Json()},
+          {"hit_rate", result.hit_rate()},
+          {"intensity", result.intensity},
+          {"regions", regions},
+          {"clipped", result.clipped},
+          {"missing_modules", result.missing.members()},
+          {"stages", stages}};
+}
+
+}  // namespace trainline

@@ -1,0 +1,1 @@
+trainline_component(salvage trainline_client)

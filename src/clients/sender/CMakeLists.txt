@@ -1,0 +1,1 @@
+trainline_component(sender trainline_client trainline_supplier)

@@ -1,0 +1,276 @@
+#include "device_server/publishing/publisher.h"
+
+#include <algorithm>
+
+#include "device_protocol/directory.h"
+
+namespace trainline::devices {
+namespace {
+
+constexpr std::size_t kIntroductionsAhead = 2;  // Batches with current values that await an Ack.
+constexpr Duration kLongestHiddenStep = 100ms;
+// For this long a silent source holds back the time that is vouched for. With a heartbeat on top,
+// that must be less than a run waits for its values.
+constexpr Duration kDoubtAfter = 350ms;
+
+std::size_t footprint(const Change& change) {
+  return sizeof change + payload_bytes(change.reading.value);
+}
+
+}  // namespace
+
+std::uint32_t Publisher::add_device(std::string name, const std::vector<Property>& properties,
+                                    std::vector<Value> values, WallTime wall) {
+  const auto first_slot = static_cast<std::uint32_t>(latest_.size());
+  follow_clock(wall);
+  time_ = std::max(time_, wall);
+  for (Value& value : values) {
+    latest_.push_back(
+        {0, static_cast<std::uint32_t>(latest_.size()), false, {time_, std::move(value)}});
+  }
+  by_name_.emplace(name, devices_.size());
+  devices_.push_back({std::move(name), &properties, first_slot});
+  return first_slot;
+}
+
+void Publisher::replace_first_values(std::uint32_t first_slot, std::vector<Value> values) {
+  for (std::uint32_t slot = first_slot; Value & value : values)
+    latest_[slot++].reading.value = std::move(value);
+}
+
+void Publisher::rely_on(std::uint32_t slot, const std::shared_ptr<const LastHeard>& source) {
+  for (auto& [other, slots] : slots_by_source_) slots.erase(slot);
+  std::erase_if(slots_by_source_, [](const auto& entry) { return entry.second.empty(); });
+  if (source) slots_by_source_[source].insert(slot);
+}
+
+void Publisher::follow_clock(WallTime wall) {
+  if (time_ - wall <= kLongestHiddenStep) return;
+  time_ = wall;
+  vouched_ = std::min(vouched_, wall);
+  past_.begin_again(wall);
+  for (const Change& change : latest_) {
+    if (change.reading.time > wall) append(change.slot, change.reading.value, wall);
+  }
+}
+
+void Publisher::publish(std::uint32_t slot, Value value, WallTime wall) {
+  follow_clock(wall);
+  pauses_.observe(wall);
+  append(slot, std::move(value), wall);
+}
+
+void Publisher::append(std::uint32_t slot, Value value, WallTime wall) {
+  const auto goal = open_goals_.find(slot);
+  if (goal != open_goals_.end() && goal->second == latest_[slot].reading.value &&
+      goal->second != value && type_of(value) != Type::unknown) {
+    open_goals_.erase(goal);
+  }
+  time_ = std::max(time_ + 1ns, wall);
+  latest_[slot] = {++head_, slot, pauses_.in_doubt(), {time_, std::move(value)}};
+  log_.push_back(latest_[slot]);
+  log_bytes_ += footprint(log_.back());
+  if (past_.keeps(slot)) past_.add(latest_[slot], doubted_since(slot));
+}
+
+std::optional<WallTime> Publisher::doubted_since(std::uint32_t slot) const {
+  const auto doubt = std::ranges::find(doubts_, slot, &Doubt::slot);
+  if (doubt != doubts_.end()) return std::min(doubt->since, vouched_);
+  return pauses_.in_doubt() ? std::optional(vouched_) : std::nullopt;
+}
+
+void Publisher::copy_since(std::uint64_t number, std::vector<Change>& out) const {
+  const auto count = static_cast<std::ptrdiff_t>(head_ - std::max(number, tail()));
+  out.insert(out.end(), log_.end() - count, log_.end());
+}
+
+void Publisher::trim() {
+  while (!log_.empty() &&
+         (log_bytes_ > limits_.log_bytes || time_ - log_.front().reading.time > limits_.log_age)) {
+    log_bytes_ -= footprint(log_.front());
+    log_.pop_front();
+  }
+}
+
+// Adds the matching devices among those that have come since the last call.
+void Publisher::select(Stream& stream) {
+  const std::uint32_t first = std::exchange(stream.examined, devices_.size());
+  std::vector<std::uint32_t> found;
+  std::erase_if(stream.selection.patterns, [&](const std::string& pattern) {
+    if (has_wildcard(pattern)) {
+      for (std::uint32_t device = first; device < devices_.size(); ++device) {
+        if (matches(pattern, devices_[device].name)) found.push_back(device);
+      }
+      return false;
+    }
+    const auto named = by_name_.find(pattern);
+    if (named != by_name_.end()) found.push_back(named->second);
+    return named != by_name_.end();
+  });
+  stream.selection.patterns.shrink_to_fit();
+  std::ranges::sort(found);
+  found.erase(std::ranges::unique(found).begin(), found.end());
+  if (found.empty()) return;
+
+  stream.selected.resize(latest_.size());
+  const auto& wanted = stream.selection.properties;
+  for (const std::uint32_t device : found) {
+    stream.devices.push_back(device);
+    std::uint32_t slot = devices_[device].first_slot;
+    for (const Property& property : *devices_[device].properties) {
+      stream.selected[slot] = wanted.empty() || std::ranges::count(wanted, property.name) != 0;
+      if (stream.selected[slot] && stream.wants_doubts) past_.keep(latest_[slot]);
+      ++slot;
+    }
+  }
+}
+
+void Publisher::on_open(const Peer& from, const Open& open, Instant now) {
+  auto found = streams_.find({from.name, open.stream});
+  if (found == streams_.end()) {
+    if (streams_.size() >= limits_.streams) return;
+    found = streams_.emplace(std::pair(from.name, open.stream), Stream{.id = open.stream}).first;
+    found->second.selection = open.selection;
+    found->second.wants_doubts = open.wants_doubts;
+    select(found->second);
+  } else if (open.round <= found->second.round) {
+    return;
+  }
+  Stream& stream = found->second;
+  stream.peer = from;
+  stream.round = open.round;
+  stream.begins = open.incarnation != incarnation_ || open.position < tail() ||
+                  open.position > head_ || open.known > stream.devices.size();
+  stream.sent = stream.scanned = open.position;
+  stream.known = open.known;
+  stream.introduction_bytes = std::min<std::size_t>(open.introduction_bytes, limits_.batch_bytes);
+  stream.introductions.clear();
+  stream.unacknowledged.clear();
+  stream.window_used = 0;
+  stream.heard = stream.beat_due = now;
+}
+
+void Publisher::on_ack(const Peer& from, const Ack& ack, Instant now) {
+  const auto found = streams_.find({from.name, ack.stream});
+  if (found == streams_.end() || ack.incarnation != incarnation_) return;
+  Stream& stream = found->second;
+  stream.peer = from;
+  stream.heard = now;
+  std::erase_if(stream.unacknowledged, [&](const Sent& sent) {
+    if (sent.through <= ack.position) stream.window_used -= sent.bytes;
+    return sent.through <= ack.position;
+  });
+  std::erase_if(stream.introductions, [&](std::uint32_t known) { return known <= ack.known; });
+}
+
+void Publisher::on_close(const Peer& from, const Close& close) {
+  streams_.erase({from.name, close.stream});
+}
+
+void Publisher::add_changes(Stream& stream, Batch& batch) const {
+  const std::size_t first_unknown_slot = stream.known < stream.devices.size()
+                                             ? devices_[stream.devices[stream.known]].first_slot
+                                             : stream.selected.size();
+  std::size_t bytes = 0;
+  auto change = log_.end() - static_cast<std::ptrdiff_t>(head_ - stream.scanned);
+  for (; change != log_.end() && bytes < limits_.batch_bytes; ++change, ++stream.scanned) {
+    if (change->slot >= first_unknown_slot || !stream.selected[change->slot]) continue;
+    batch.changes.push_back(*change);
+    bytes += weight(*change);
+  }
+  if (bytes != 0) stream.unacknowledged.push_back({stream.scanned, bytes});
+  stream.window_used += bytes;
+}
+
+Change Publisher::current(std::uint32_t slot, const Selection& selection) const {
+  Change change = latest_[slot];
+  if (!selection.only_reached) return change;
+  const auto goal = open_goals_.find(slot);
+  const auto mark = unreached_.find(slot);
+  if (goal != open_goals_.end() && goal->second == change.reading.value) {
+    change.reading.value = {};
+  } else if (mark != unreached_.end() && mark->second.time == change.reading.time) {
+    change.reading = mark->second;
+  }
+  return change;
+}
+
+void Publisher::introduce(Stream& stream, Batch& batch) const {
+  std::size_t bytes = 0;
+  while (stream.known < stream.devices.size() && bytes <= stream.introduction_bytes) {
+    const Device& device = devices_[stream.devices[stream.known++]];
+    DeviceSnapshot& snapshot = batch.introduced.emplace_back(DeviceSnapshot{device.name});
+    bytes += device.name.size();
+    for (std::uint32_t slot = device.first_slot; const Property& property : *device.properties) {
+      if (stream.selected[slot]) {
+        snapshot.properties.push_back(
+            {property.name, current(slot, stream.selection), property.unit});
+        bytes += weight(latest_[slot]);
+      }
+      ++slot;
+    }
+  }
+  if (!batch.introduced.empty()) stream.introductions.push_back(stream.known);
+}
+
+void Publisher::send_batches(Stream& stream, Instant now, Outbox& out) {
+  if (std::exchange(stream.begins, false)) {
+    stream.sent = stream.scanned = head_;
+    stream.known = 0;
+    out[stream.peer].emplace_back(Begin{stream.id, stream.round, incarnation_, head_});
+  }
+  if (stream.scanned < tail()) {
+    // The subscriber sees a hole, opens again, and begins afresh.
+    stream.sent = stream.scanned = head_;
+    stream.beat_due = now;
+  }
+  for (;;) {
+    Batch batch{stream.id, incarnation_, stream.known, stream.sent};
+    if (stream.window_used < limits_.window_bytes) add_changes(stream, batch);
+    const bool up_to_date = stream.scanned == head_;
+    if (up_to_date && stream.introductions.size() < kIntroductionsAhead) introduce(stream, batch);
+    if (batch.changes.empty() && batch.introduced.empty() && now < stream.beat_due) return;
+    batch.through = stream.sent = stream.scanned;
+    if (up_to_date && stream.known == stream.devices.size()) batch.as_of = vouched_;
+    if (batch.as_of && stream.wants_doubts) {
+      std::ranges::copy_if(doubts_, std::back_inserter(batch.doubts), [&](const Doubt& doubt) {
+        return doubt.slot < stream.selected.size() && stream.selected[doubt.slot];
+      });
+    }
+    stream.beat_due = now + limits_.heartbeat;
+    out[stream.peer].emplace_back(std::move(batch));
+  }
+}
+
+void Publisher::vouch() {
+  vouched_ = time_;
+  doubts_.clear();
+  for (const auto& [source, slots] : slots_by_source_) {
+    const WallTime heard = *source;
+    if (time_ - heard < kDoubtAfter) {
+      vouched_ = std::min(vouched_, heard);
+      continue;
+    }
+    for (const std::uint32_t slot : slots) {
+      if (type_of(latest_[slot].reading.value) != Type::unknown) doubts_.push_back({slot, heard});
+    }
+  }
+}
+
+Outbox Publisher::flush(Instant now, WallTime wall) {
+  follow_clock(wall);
+  time_ = std::max(time_, wall);
+  pauses_.observe(wall);
+  if (!pauses_.in_doubt()) vouch();
+  Outbox out;
+  for (auto entry = streams_.begin(); entry != streams_.end();) {
+    Stream& stream = entry->second;
+    if (stream.examined != devices_.size()) select(stream);
+    send_batches(stream, now, out);
+    entry = now - stream.heard > limits_.lease ? streams_.erase(entry) : std::next(entry);
+  }
+  trim();
+  return out;
+}
+
+}  // namespace trainline::devices

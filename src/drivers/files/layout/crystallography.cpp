@@ -1,0 +1,259 @@
+#include "files/layout/crystallography.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "base/panels.h"
+#include "config/geometry_file.h"
+#include "files/hdf5.h"
+#include "files/layout/exdf.h"
+#include "files/layout/nxmx_master.h"
+#include "files/layout/peak_lists.h"
+#include "files/names.h"
+#include "files/whole_file.h"
+#include "processing/calibration/ceiling.h"
+#include "processing/calibration/constants.h"
+#include "processing/calibration/median_gain.h"
+
+namespace trainline {
+namespace {
+
+namespace fs = std::filesystem;
+using hdf5::Handle;
+using hdf5::read_all;
+
+// HDF5 keeps open every file that a virtual dataset has read from, and silently gives the fill
+// value for one that it cannot open. A process may usually have 1024.
+constexpr std::size_t kOtherOpenFiles = 128;
+constexpr std::size_t kMostFilesPerMaster = 1024 - kOtherOpenFiles;
+// From this catalog format on, builders store a bad cell's count as kUnknownCount.
+constexpr unsigned kFormatThatMarksBadCells = 4;
+
+struct Frames {
+  std::vector<ModuleFile> files;  // Those that have any, by sequence number and then by module.
+  std::map<unsigned, std::set<std::pair<unsigned, unsigned>>>
+      cells;  // By module: row of the offsets, and cell.
+};
+
+Frames frames_in(const FetchedRun& run) {
+  const RunSettings& settings = run.settings;
+  Frames found;
+  for (const fs::directory_entry& entry : fs::directory_iterator(run.folder)) {
+    const std::string name = entry.path().filename();
+    const std::optional<FileKey> key = parse_file_name(run.id, name);
+    if (!key || name != visible_name(*key, settings.processing, settings.detector_name)) continue;
+    const auto lock = hdf5::lock();
+    const Handle file = hdf5::open_to_read(entry.path());
+    const std::string image = image_path(settings.detector_name, key->part.index);
+    const std::vector trains = read_all<std::uint64_t>(file, image + "trainId");
+    const std::vector pulses = read_all<std::uint64_t>(file, image + "pulseId");
+    const std::vector cells = read_all<std::uint16_t>(file, image + "cellId");
+    const std::vector rows =
+        read_all<std::uint64_t>(file, image + (settings.pulses.empty() ? "pulseId" : "offsetRow"));
+    if (trains.empty()) continue;
+    ModuleFile& its = found.files.emplace_back(ModuleFile{entry.path(), *key});
+    for (std::size_t frame = 0; frame < trains.size(); ++frame) {
+      its.frames.emplace_back(trains[frame], pulses.at(frame));
+      found.cells[key->part.index].emplace(rows.at(frame), cells.at(frame));
+    }
+  }
+  std::ranges::sort(found.files, {}, [](const ModuleFile& file) {
+    return std::pair(file.key.range.index, file.key.part.index);
+  });
+  return found;
+}
+
+// Each has whole sequences.
+std::vector<std::span<const ModuleFile>> split_for_masters(std::span<const ModuleFile> files) {
+  std::vector<std::span<const ModuleFile>> parts;
+  while (!files.empty()) {
+    std::size_t count = std::min(files.size(), kMostFilesPerMaster);
+    while (count < files.size() && files[count].key.range == files[count - 1].key.range) --count;
+    parts.push_back(files.first(count));
+    files = files.subspan(count);
+  }
+  return parts;
+}
+
+// An `offset` run's pixels each saturate at a value of their own, and the master file has one range
+// for all. So it is the range in which no good pixel has saturated, or wrapped around.
+void find_range_of_differences(const FetchedRun& run, ValueMeaning& values) {
+  const Shape& shape = run.settings.shape;
+  const Conversion& conversion = run.settings.conversion;
+  const std::size_t pixels = shape.frame_pixels();
+  values.lowest = kMaskedPixel + 1;
+  values.highest = INT16_MAX;
+  values.fill = kMaskedPixel;
+  values.per_photon = 0;
+  for (const auto& [module, constants] : run.constants) {
+    values.per_photon += median_adu_per_photon(shape, conversion, constants) /
+                         static_cast<double>(run.constants.size());
+    const std::span offsets = offsets_in(shape, constants);
+    const std::span mask = std::span(values.mask).subspan(module * pixels, pixels);
+    std::int32_t least = UINT16_MAX, most = 0;
+    for (std::size_t first = 0; first < offsets.size(); first += pixels) {
+      for (std::size_t i = 0; i < pixels; ++i) {
+        least = std::min<std::int32_t>(least, mask[i] == 0 ? offsets[first + i] : UINT16_MAX);
+        most = std::max<std::int32_t>(most, mask[i] == 0 ? offsets[first + i] : 0);
+      }
+    }
+    values.highest = std::min(values.highest, ceiling_for(conversion.ceiling_adu, most) - 1 - most);
+    const std::int32_t largest = ceiling_for(conversion.ceiling_adu, UINT16_MAX) - least;
+    if (largest > INT16_MAX) values.lowest = std::max(values.lowest, largest - UINT16_MAX);
+  }
+}
+
+ValueMeaning meaning_of_values(const FetchedRun& run, const Frames& frames,
+                               std::vector<std::string>& notes) {
+  const RunSettings& settings = run.settings;
+  const Shape& shape = settings.shape;
+  const bool is_counted = settings.processing == Processing::photons;
+  const bool marks_bad_cells =
+      is_counted && (run.as_photons || settings.ledger_format >= kFormatThatMarksBadCells);
+  ValueMeaning values{.highest = kUnknownCount - 1,
+                      .fill = kUnknownCount,
+                      .mask = std::vector(shape.modules * shape.frame_pixels(), kNxmxMasked)};
+  const std::vector double_size = double_size_pixels(settings.geometry.value().sensor, shape);
+  std::size_t for_bad_cells = 0;
+  for (const auto& [module, cells] : frames.cells) {
+    const Bytes& constants = run.constants.at(module);
+    const std::span mask =
+        std::span(values.mask).subspan(module * shape.frame_pixels(), shape.frame_pixels());
+    std::ranges::transform(pixel_maps_in(shape, constants).mask, mask.begin(),
+                           [](std::uint32_t bits) { return bits == 0 ? 0 : kNxmxMasked; });
+    for (const std::size_t pixel : double_size) mask[pixel] = kNxmxMasked;
+    if (marks_bad_cells) continue;
+    // DIALS takes only one mask for all frames.
+    for_bad_cells += std::ranges::count(mask, 0);
+    for (const auto& [row, cell] : cells) {
+      std::ranges::transform(frame_mask_in(shape, constants, row, cell), mask, mask.begin(),
+                             [](std::uint32_t bits, std::uint32_t before) {
+                               return bits == 0 ? before : kNxmxMasked;
+                             });
+    }
+    for_bad_cells -= std::ranges::count(mask, 0);
+  }
+  if (for_bad_cells != 0) {
+    notes.push_back(fmt::format(
+        "Pixels that are bad in only some frames are masked in all frames of the master file: "
+        "{}.{}",
+        for_bad_cells,
+        is_counted ? "" : " With --as photons, they are masked only where they are bad."));
+  }
+  if (!is_counted) find_range_of_differences(run, values);
+  return values;
+}
+
+std::string crystfel_direction(const Panel::Vector& step) {
+  return fmt::format("{:+.9f}x {:+.9f}y", step[0], step[1]) +
+         (step[2] == 0 ? "" : fmt::format(" {:+.9f}z", step[2]));
+}
+
+std::string crystfel_geometry(RunId id, const RunSettings& run, const ValueMeaning& values) {
+  const Geometry& geometry = run.geometry.value();
+  std::string out = fmt::format(
+      "; {} as it is stored in the master file of run {}\n\n"
+      "wavelength = {} A\nclen = {:.9g}\nres = {:.9g}\nadu_per_photon = {:.7g}\n\n"
+      "data = /entry/data/data\ndim0 = %\ndim1 = ss\ndim2 = fs\n"
+      "flag_equal = {}\nflag_lessthan = {}\nflag_morethan = {}\n"
+      "mask0_data = /entry/instrument/detector/pixel_mask\nmask0_goodbits = 0\n"
+      "mask0_badbits = {:#x}\n",
+      run.detector_name, raw(id), geometry.wavelength_angstrom, geometry.distance_mm / 1000,
+      1000 / geometry.pixel_mm, values.per_photon, values.fill, values.lowest, values.highest,
+      kNxmxMasked);
+  if (run.keep == Keep::spots) {
+    out += fmt::format("peak_list = /{}\npeak_list_type = cxi\n", kPeakListPath);
+  }
+  const std::vector<Panel> panels = panels_of(geometry, run.shape);
+  const bool has_chips = panels.size() > run.shape.modules;
+  std::map<std::string, std::vector<std::string>> groups;
+  for (const Panel& panel : panels) {
+    const std::string module = fmt::format("p{}", panel.module);
+    const std::string name = has_chips ? fmt::format("{}a{}", module, panel.chip) : module;
+    groups[module].push_back(name);
+    const ChipArea& area = panel.area;
+    const unsigned first_row = panel.module * run.shape.rows + area.row;
+    out += fmt::format(
+        "\n{0}/min_fs = {1}\n{0}/max_fs = {2}\n{0}/min_ss = {3}\n{0}/max_ss = {4}\n"
+        "{0}/fs = {5}\n{0}/ss = {6}\n{0}/corner_x = {7:.9g}\n{0}/corner_y = {8:.9g}\n"
+        "{0}/coffset = {9:.9f}\n",
+        name, area.col, area.col + area.cols - 1, first_row, first_row + area.rows - 1,
+        crystfel_direction(panel.col_step), crystfel_direction(panel.row_step), panel.corner[0],
+        panel.corner[1], panel.corner[2] * geometry.pixel_mm / 1000);
+  }
+  if (!has_chips) return out;
+  // So that refinement can move a module's chips together.
+  for (const auto& [module, chips] : groups) {
+    out += fmt::format("\ngroup_{} = {}", module, fmt::join(chips, ","));
+  }
+  return out + fmt::format("\ngroup_all = {}\n", fmt::join(groups | std::views::keys, ","));
+}
+
+// Nothing if it has not been stated.
+std::optional<Geometry> oriented_geometry(const FetchedRun& run) {
+  const Geometry& own = run.settings.geometry.value();
+  if (is_oriented(own)) return own;
+  if (!run.configured || !is_oriented(*run.configured) || run.configured->sensor != own.sensor ||
+      run.configured->modules.size() != own.modules.size()) {
+    return std::nullopt;
+  }
+  return oriented_like(own, with_file_read(run.configured, run.settings.shape).value(),
+                       run.settings.shape);
+}
+
+CrystallographyFiles none_because(std::string_view cause) {
+  return {.notes = {fmt::format(
+              "No geometry or master file was written for DIALS and CrystFEL: {}.", cause)}};
+}
+
+}  // namespace
+
+CrystallographyFiles export_for_crystallography(const FetchedRun& fetched, const fs::path& into) {
+  FetchedRun run = fetched;
+  RunSettings& settings = run.settings;
+  if (settings.dark) return {};
+  settings.geometry = oriented_geometry(fetched);
+  if (!settings.geometry) {
+    return none_because(
+        "the detector's orientation is not stated, and a wrong one gives a mirror image. Set "
+        R"(geometry.orientation to "psi" or "euxfel", and fetch again)");
+  }
+  if (!settings.needs_constants()) return none_because("the run was recorded without constants");
+  if (run.constants.empty()) return none_because("the run's constants are lost");
+  if (settings.processing == Processing::raw ||
+      (settings.processing == Processing::offset && settings.shape.stages() > 1)) {
+    return none_because("they need photon counts. Fetch with --as photons");
+  }
+  const Frames frames = frames_in(run);
+  if (frames.files.empty()) return {};
+
+  CrystallographyFiles written;
+  if (settings.geometry != fetched.settings.geometry) {
+    written.notes.push_back(fmt::format(
+        "Run {} began with no orientation stated, so it has that of today's configuration.",
+        raw(run.id)));
+  }
+  const ValueMeaning values = meaning_of_values(run, frames, written.notes);
+  const std::string stem = run_folder_name(run.id);
+  const std::vector parts = split_for_masters(frames.files);
+  for (std::size_t part = 0; part < parts.size(); ++part) {
+    const std::string name =
+        parts.size() == 1 ? stem + ".nxs" : fmt::format("{}-{:03}.nxs", stem, part);
+    written.paths.push_back(write_nxmx_master(into / name, run.id, settings, parts[part], values));
+  }
+  if (parts.size() > 1) {
+    written.notes.push_back(fmt::format(
+        "The frames are divided among {} master files, because one would need more open files than "
+        "a program may have. One that keeps them all open needs `ulimit -n {}`, or HDF5 gives it "
+        "some frames as masked.",
+        parts.size(), frames.files.size() + parts.size() + kOtherOpenFiles));
+  }
+  written.paths.push_back(
+      write_text_file(into / (stem + ".geom"), crystfel_geometry(run.id, settings, values)));
+  return written;
+}
+
+}  // namespace trainline

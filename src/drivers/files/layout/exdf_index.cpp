@@ -1,0 +1,67 @@
+#include "files/layout/exdf_index.h"
+
+#include <array>
+
+#include "files/hdf5.h"
+
+namespace trainline {
+namespace {
+
+using hdf5::create_group;
+using hdf5::Handle;
+using hdf5::write_array;
+
+void write_metadata(hid_t file, RangeKey sequence, const RunLabels& labels,
+                    const std::vector<ExdfSource>& sources) {
+  const Handle metadata = create_group(file, "METADATA");
+  hdf5::write_texts(metadata, "dataFormatVersion", {"1.2"});
+  write_array(metadata, "runNumber", std::array{run_number(sequence.run)});
+  write_array(metadata, "proposalNumber", std::array{labels.proposal});
+  for (const auto& [name, text] :
+       {std::pair("sample", labels.sample), {"comment", labels.comment}}) {
+    if (!text.empty()) hdf5::write_texts(metadata, name, {text}, H5T_CSET_UTF8);
+  }
+  write_array(metadata, "sequenceNumber", std::array{sequence.index});
+  std::vector<std::string> ids, roots, names;
+  for (const ExdfSource& source : sources) {
+    ids.push_back(source.root + "/" + source.name);
+    roots.push_back(source.root);
+    names.push_back(source.name);
+  }
+  const Handle listed = create_group(metadata, "dataSources");
+  hdf5::write_texts(listed, "dataSourceId", ids);
+  hdf5::write_texts(listed, "root", roots);
+  hdf5::write_texts(listed, "deviceId", names);
+}
+
+}  // namespace
+
+void write_exdf_index(hid_t file, RangeKey sequence, const RunSettings& run,
+                      const RunLabels& labels, const std::vector<std::uint64_t>& trains,
+                      const TrainTimes& times, const std::vector<ExdfSource>& sources) {
+  hdf5::set_attribute(file, "trainline_version", TRAINLINE_VERSION);
+  hdf5::set_attribute(file, "identified_by", std::string(name_of(run.identified_by)).c_str());
+  hdf5::set_attribute(file, "checked_by", std::string(name_of(run.checked_by)).c_str());
+  if (run.arrival_tolerance != 0ns) {
+    hdf5::set_attribute(file, "arrival_tolerance_s", to_seconds(run.arrival_tolerance));
+  }
+  write_metadata(file, sequence, labels, sources);
+  std::vector<std::uint64_t> timestamps;
+  for (const std::uint64_t train : trains) {
+    const auto own = times.find(TrainId{train});
+    const WallTime time = own != times.end() ? own->second : run.beat.trigger_of(TrainId{train});
+    timestamps.push_back(time.time_since_epoch().count());
+  }
+  const Handle index = create_group(file, "INDEX");
+  write_array(index, "trainId", trains);
+  write_array(index, "timestamp", timestamps);
+  write_array(index, "flag", std::vector<std::int32_t>(trains.size(), 1));
+  write_array(index, "origin", std::vector<std::int32_t>(trains.size(), -1));
+  for (const ExdfSource& source : sources) {
+    const Handle group = create_group(index, source.name);
+    write_array(group, "first", source.first);
+    write_array(group, "count", source.count);
+  }
+}
+
+}  // namespace trainline

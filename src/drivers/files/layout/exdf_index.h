@@ -1,0 +1,33 @@
+#pragma once
+
+#include <hdf5.h>
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "catalog/keys.h"
+#include "catalog/run_labels.h"
+#include "catalog/run_settings.h"
+
+namespace trainline {
+
+// A source of an EXDF file, and where each train's entries lie in its datasets.
+struct ExdfSource {
+  std::string root;  // INSTRUMENT or CONTROL.
+  std::string name;
+  std::span<const std::uint64_t> first;
+  std::span<const std::uint64_t> count;
+};
+
+// Of the trains whose time is in their verdict, and not that of the run's beat.
+using TrainTimes = std::map<TrainId, WallTime>;
+
+// Writes the groups METADATA and INDEX, which every EXDF file has.
+void write_exdf_index(hid_t file, RangeKey sequence, const RunSettings& run,
+                      const RunLabels& labels, const std::vector<std::uint64_t>& trains,
+                      const TrainTimes& times, const std::vector<ExdfSource>& sources);
+
+}  // namespace trainline

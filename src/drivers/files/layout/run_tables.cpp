@@ -1,0 +1,374 @@
+#include "files/layout/run_tables.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <functional>
+#include <limits>
+#include <numeric>
+#include <utility>
+
+#include "base/overloaded.h"
+#include "catalog/tracks.h"
+#include "catalog/trigger_time.h"
+#include "files/hdf5.h"
+#include "files/layout/exdf_index.h"
+#include "files/layout/result_table.h"
+#include "files/names.h"
+#include "files/whole_file.h"
+#include "processing/calibration/constants.h"
+
+namespace trainline {
+namespace {
+
+namespace fs = std::filesystem;
+using devices::Reading;
+using devices::Type;
+using hdf5::checked;
+using hdf5::create_group;
+using hdf5::Handle;
+using hdf5::write_array;
+
+constexpr double kUnknown = std::numeric_limits<double>::quiet_NaN();
+constexpr std::int64_t kExactInFloat = std::int64_t{1} << std::numeric_limits<double>::digits;
+// EXtra-data would repeat a single column across the width of a run that it is joined with.
+constexpr std::size_t kLeastWidth = 2;
+constexpr std::size_t kNumbersAtOnce = 1 << 17;
+// Older releases gave no unit until they had asked for it, so in their runs a stretch with none
+// counts as in the one that follows.
+constexpr unsigned kFormatWithAllUnits = 5;
+// Older runs are fetched as they always were, so that their manifests hold.
+constexpr unsigned kFormatWithExact = 6;
+
+std::uint64_t nanoseconds(WallTime time) { return time.time_since_epoch().count(); }
+
+std::vector<std::uint64_t> count_up(std::uint64_t from, std::size_t size, std::uint64_t step = 1) {
+  std::vector<std::uint64_t> numbers(size);
+  for (std::size_t i = 0; i < size; ++i) numbers[i] = from + i * step;
+  return numbers;
+}
+
+// Writes a file whose sources each have one entry for every train of the run.
+fs::path write_table(const fs::path& path, const Run& run, std::uint32_t sequence,
+                     const LedgerBlock& verdicts, std::vector<ExdfSource> sources,
+                     const std::function<void(hid_t file)>& write_data) {
+  const std::size_t size = run.trains_before(*run.last + 1);
+  const std::vector<std::uint64_t> first = count_up(0, size);
+  const std::vector<std::uint64_t> count(size, 1);
+  for (ExdfSource& source : sources) std::tie(source.first, source.count) = std::tie(first, count);
+  TrainTimes times;
+  for (const Verdict& verdict : verdicts)
+    times[verdict.train] = trigger_time(run.settings, verdict);
+  return write_hdf5_file(path, [&](hid_t file) {
+    write_exdf_index(file, {run.id, sequence}, run.settings, run.settings.labels,
+                     count_up(raw(run.first), size, run.step()), times, sources);
+    write_data(file);
+  });
+}
+
+// A row for each fragment that is kept apart, with the header of its first frame.
+void write_out_of_step(hid_t file, const LedgerBlock& verdicts) {
+  std::vector<std::uint64_t> trains, numbers;
+  std::vector<std::uint32_t> modules;
+  std::vector<std::int64_t> stamps;
+  for (const Verdict& verdict : verdicts) {
+    for (const auto& [module, header] : verdict.out_of_step) {
+      trains.push_back(raw(verdict.train));
+      modules.push_back(module);
+      numbers.push_back(header.number);
+      stamps.push_back(header.stamp.value_or(-1ns).count());
+    }
+  }
+  if (trains.empty()) return;
+  const Handle group = create_group(file, "OUT_OF_STEP");
+  write_array(group, "trainId", trains);
+  write_array(group, "module", modules);
+  write_array(group, "frameNumber", numbers);
+  write_array(group, "timestamp", H5T_NATIVE_INT64, stamps.data(), stamps.size());
+}
+
+// One property for each train: null where it is unknown.
+using Column = std::vector<const Reading*>;
+
+struct Stretch {
+  const Series* series;
+  TrainId first;
+  TrainId last;
+};
+
+Column spread(const Run& run, const std::vector<Stretch>& stretches) {
+  Column column(run.trains_before(*run.last + 1));
+  const Reading* in_force = nullptr;
+  for (const auto& [series, first, last] : stretches) {
+    auto step = series->steps.begin();
+    for (TrainId train = first; train <= std::min(last, *run.last); train = train + run.step()) {
+      for (; step != series->steps.end() && step->from <= train; ++step) {
+        const bool known = devices::type_of(step->reading.value) != Type::unknown;
+        in_force = known ? &step->reading : nullptr;
+      }
+      if (train >= run.first) column[run.trains_before(train)] = in_force;
+    }
+  }
+  return column;
+}
+
+using Form = TableForm::Values;
+
+// A property's values in one unit, and of types that one dataset can hold.
+struct Measure {
+  Form form;
+  Column column;
+};
+
+bool needs_64_bits(const Reading* reading) {
+  const auto* whole = reading != nullptr ? std::get_if<std::int64_t>(&reading->value) : nullptr;
+  return whole != nullptr && (*whole > kExactInFloat || *whole < -kExactInFloat);
+}
+
+// The last comes first. They include the forms that the folder's other files have.
+std::vector<Measure> split_by_form(const Run& run, const std::vector<Stretch>& stretches,
+                                   const std::vector<Form>& others) {
+  const Column whole = spread(run, stretches);
+  const bool keeps_integers = std::ranges::any_of(whole, needs_64_bits) ||
+                              std::ranges::any_of(others, &Form::needs_64_bits);
+  std::vector<Measure> measures;
+  const auto column_for = [&](const Form& form) -> Column& {
+    auto found = std::ranges::find_if(measures, [&](const Measure& it) {
+      return it.form ==
+             Form{form.unit, form.is_text, form.needs_64_bits, it.form.width, it.form.has_exact};
+    });
+    if (found == measures.end()) found = measures.insert(found, {form, Column(whole.size())});
+    found->form.width = std::max(found->form.width, form.width);
+    found->form.has_exact = found->form.has_exact || form.has_exact;
+    return found->column;
+  };
+  std::string unit;
+  std::string last_unit;
+  for (auto stretch = stretches.rbegin(); stretch != stretches.rend(); ++stretch) {
+    if (!stretch->series->unit.empty() || run.settings.ledger_format >= kFormatWithAllUnits) {
+      unit = stretch->series->unit;
+    }
+    if (last_unit.empty()) last_unit = unit;
+    const TrainId last = std::min(stretch->last, *run.last);
+    const TrainId first = std::max(stretch->first, run.first);
+    if (first > last) continue;
+    for (auto row = run.trains_before(last + 1); row-- > run.trains_before(first);) {
+      if (whole[row] == nullptr) continue;
+      const devices::Value& value = whole[row]->value;
+      const auto* text = std::get_if<std::string>(&value);
+      if (text != nullptr && text->find('\0') != std::string::npos) continue;  // HDF5 would cut it.
+      const auto* array = std::get_if<ArraySpill::Ticket>(&value);
+      const std::size_t width =
+          array != nullptr ? std::max(ArraySpill::length_of(*array), kLeastWidth) : 0;
+      const bool is_integer = devices::type_of(value) == Type::integer;
+      column_for({unit, text != nullptr, keeps_integers && is_integer, width,
+                  is_integer && run.settings.ledger_format >= kFormatWithExact})[row] = whole[row];
+    }
+  }
+  for (const Form& form : others) column_for(form);
+  if (measures.empty()) column_for({last_unit});
+  return measures;
+}
+
+// Integers and booleans are stored as floats too, so that an unknown one can be NaN.
+std::vector<double> as_rows(std::span<const Reading* const> column, std::size_t stride,
+                            const ArraySpill& arrays) {
+  std::vector<double> numbers(column.size() * stride, kUnknown);
+  for (std::size_t row = 0; row < column.size(); ++row) {
+    if (column[row] == nullptr) continue;
+    double* cell = &numbers[row * stride];
+    std::visit(Overloaded{[](std::monostate) {}, [](const std::string&) {},
+                          [&](const ArraySpill::Ticket& array) { arrays.copy(array, cell); },
+                          [&](auto number) { *cell = static_cast<double>(number); }},
+               column[row]->value);
+  }
+  return numbers;
+}
+
+void write_numbers(hid_t group, std::span<const Reading* const> column, std::size_t width,
+                   const ArraySpill& arrays) {
+  const std::size_t stride = std::max<std::size_t>(width, 1);
+  const std::array<hsize_t, 2> shape = {column.size(), width};
+  Handle dataset =
+      hdf5::create_dataset(group, "value", H5T_IEEE_F64LE, {shape.data(), width == 0 ? 1U : 2U},
+                           hdf5::timeless(H5P_DATASET_CREATE));
+  const Handle in_file(H5Dget_space(dataset));
+  const std::size_t most_rows = kNumbersAtOnce / stride + 1;
+  for (std::size_t row = 0; row < column.size(); row += most_rows) {
+    const std::array<hsize_t, 2> start = {row, 0};
+    const std::array<hsize_t, 2> count = {std::min(most_rows, column.size() - row), width};
+    checked(
+        H5Sselect_hyperslab(in_file, H5S_SELECT_SET, start.data(), nullptr, count.data(), nullptr));
+    const Handle in_memory(H5Screate_simple(width == 0 ? 1 : 2, count.data(), nullptr));
+    checked(H5Dwrite(dataset, H5T_NATIVE_DOUBLE, in_memory, in_file, H5P_DEFAULT,
+                     as_rows(column.subspan(row, count[0]), stride, arrays).data()));
+  }
+  dataset.close();
+}
+
+// NumPy's int64, in h5py's way of storing a type that HDF5 must not convert. EXtra-data reads
+// joined runs as the first one's type, and so fails where it would otherwise round.
+Handle unconvertible_int64() {
+  Handle type(H5Tcreate(H5T_OPAQUE, sizeof(std::int64_t)));
+  checked(H5Tset_tag(type, "NUMPY:<i8"));
+  return type;
+}
+
+void write_integers(hid_t group, const char* name, hid_t type,
+                    std::span<const Reading* const> column) {
+  std::vector<std::int64_t> integers;
+  for (const Reading* reading : column) {
+    const auto* whole = reading != nullptr ? std::get_if<std::int64_t>(&reading->value) : nullptr;
+    integers.push_back(whole != nullptr ? *whole : std::numeric_limits<std::int64_t>::min());
+  }
+  write_array(group, name, type, integers.data(), integers.size());
+}
+
+void write_property(hid_t group, std::span<const Reading* const> column, const Form& form,
+                    WallTime first_time, const ArraySpill& arrays) {
+  std::vector<std::uint8_t> known;
+  std::vector<std::uint64_t> timestamps;
+  std::vector<std::string> texts;
+  WallTime time = first_time;  // Readers need times that never fall, also where unknown.
+  for (const Reading* reading : column) {
+    known.push_back(reading != nullptr ? 1 : 0);
+    if (reading != nullptr) time = std::max(time, reading->time);
+    timestamps.push_back(nanoseconds(time));
+    const auto* text = reading != nullptr ? std::get_if<std::string>(&reading->value) : nullptr;
+    if (form.is_text) texts.push_back(text != nullptr ? *text : "");
+  }
+  write_array(group, "known", known);
+  write_array(group, "timestamp", timestamps);
+  if (form.has_exact) write_integers(group, "exact", H5T_NATIVE_INT64, column);
+  if (form.needs_64_bits && form.has_exact) {
+    return write_integers(group, "value", unconvertible_int64(), column);
+  }
+  if (form.needs_64_bits) return write_integers(group, "value", H5T_NATIVE_INT64, column);
+  form.is_text ? hdf5::write_text_column(group, "value", texts)
+               : write_numbers(group, column, form.width, arrays);
+}
+
+void write_measure(hid_t file, const std::string& path, const Run& run, const Measure& measure,
+                   const ArraySpill& arrays) {
+  const Column& column = measure.column;
+  WallTime first_time = run.settings.beat.trigger_of(run.first);
+  for (const Reading* reading : column) {
+    if (reading != nullptr) first_time = std::min(first_time, reading->time);
+  }
+  for (const auto& [root, rows] : {std::pair("CONTROL", column.size()), {"RUN", 1}}) {
+    const Handle group = create_group(file, fmt::format("{}/{}", root, path));
+    write_property(group, {column.data(), rows}, measure.form, first_time, arrays);
+    if (measure.form.unit.empty()) continue;
+    hdf5::set_attribute(group, "unitSymbol", measure.form.unit.c_str());
+    hdf5::set_attribute(group, "metricPrefixSymbol", "");
+  }
+}
+
+void write_measures(hid_t file, const std::string& path, const Run& run,
+                    const std::vector<Stretch>& stretches, const ArraySpill& arrays,
+                    std::vector<Form>& forms) {
+  for (const Measure& measure : split_by_form(run, stretches, std::exchange(forms, {}))) {
+    const std::string suffix = forms.empty() ? "" : fmt::format("-{}", forms.size());
+    forms.push_back(measure.form);
+    write_measure(file, path + suffix, run, measure, arrays);
+  }
+}
+
+}  // namespace
+
+std::string readings_file_name(RangeKey sequence, Processing processing) {
+  return exdf_name(sequence, processing, "DA01");
+}
+std::string ledger_file_name(RangeKey sequence, Processing processing) {
+  return exdf_name(sequence, processing,
+                   is_track(sequence.run) ? track_tag(sequence.run, "LEDGER") : "DA02");
+}
+
+fs::path export_readings(const fs::path& folder, const Run& run,
+                         const std::vector<Readings>& readings, const ArraySpill& arrays,
+                         std::uint32_t sequence, TableForm& form, const LedgerBlock& verdicts) {
+  std::map<std::string, std::map<std::string, std::vector<Stretch>>> devices;
+  for (const Readings& part : readings) {
+    for (const Series& series : part.series) {
+      devices[series.device][series.property].push_back({&series, part.first, part.last});
+      form.devices[series.device].try_emplace(series.property);
+    }
+  }
+  std::vector<ExdfSource> sources;
+  for (const auto& [device, properties] : form.devices) sources.push_back({"CONTROL", device});
+  const fs::path path = folder / readings_file_name({run.id, sequence}, run.settings.processing);
+  return write_table(path, run, sequence, verdicts, sources, [&](hid_t file) {
+    for (auto& [device, properties] : form.devices) {
+      for (auto& [property, forms] : properties) {
+        write_measures(file, fmt::format("{}/{}", device, property), run, devices[device][property],
+                       arrays, forms);
+      }
+    }
+  });
+}
+
+fs::path export_ledger(const fs::path& folder, const Run& run, const LedgerBlock& verdicts,
+                       std::uint32_t sequence, TableForm& form) {
+  std::vector<std::uint64_t> trains, decided;
+  std::vector<std::uint32_t> frames;
+  std::vector<std::string> outcomes, reasons, qualities;
+  for (const Verdict& verdict : verdicts) {
+    trains.push_back(raw(verdict.train));
+    decided.push_back(nanoseconds(verdict.decided_at));
+    frames.push_back(verdict.frames);
+    outcomes.emplace_back(is_track(run.id) ? outcome_in_track(verdict.saved())
+                                           : outcome_name(verdict));
+    qualities.emplace_back(name_of(verdict.time_quality));
+    reasons.emplace_back(explain(verdict));
+  }
+  std::vector<ExdfSource> sources{{"INSTRUMENT", kLedgerSource}, {"INSTRUMENT", kResultsSource}};
+  if (const auto& source = run.settings.source) {
+    sources = {{"INSTRUMENT", fmt::format("HLS_DAQ/LEDGER_OF/{}/ledger", source->name)}};
+  }
+  return write_table(
+      folder / ledger_file_name({run.id, sequence}, run.settings.processing), run, sequence,
+      verdicts, sources, [&](hid_t file) {
+        const Handle group = create_group(file, "INSTRUMENT/" + sources.front().name);
+        write_array(group, "trainId", trains);
+        if (!is_track(run.id)) write_missing_modules(group, run, verdicts, &Verdict::good);
+        write_array(group, "decidedAt", decided);
+        if (!is_track(run.id)) write_array(group, "frames", frames);
+        hdf5::write_text_column(group, "outcome", outcomes);
+        hdf5::write_text_column(group, "reason", reasons);
+        if (is_track(run.id)) return;
+        hdf5::write_text_column(group, "timeQuality", qualities);
+        write_out_of_step(file, verdicts);
+        write_results(create_group(file, std::string("INSTRUMENT/") + kResultsSource), run,
+                      verdicts, form);
+      });
+}
+
+fs::path export_pixel_maps(const fs::path& folder, const RunSettings& settings,
+                           const std::vector<Bytes>& constants) {
+  const Shape& shape = settings.shape;
+  std::vector<float> gain, noise;
+  std::vector<std::uint32_t> mask;
+  for (const Bytes& module : constants) {
+    const PixelMaps maps = pixel_maps_in(shape, module);
+    gain.insert(gain.end(), maps.gain.begin(), maps.gain.end());
+    noise.insert(noise.end(), maps.noise.begin(), maps.noise.end());
+    mask.insert(mask.end(), maps.mask.begin(), maps.mask.end());
+  }
+  return write_hdf5_file(folder / "calibration" / "pixels.h5", [&](hid_t file) {
+    const std::vector<hsize_t> extent{shape.modules, shape.rows, shape.cols};
+    hdf5::set_attribute(file, "dark_run", raw(settings.dark_run));
+    hdf5::write_shaped(file, "gain", gain, extent);
+    hdf5::write_shaped(file, "noise", noise, extent);
+    hdf5::write_shaped(file, "mask", mask, extent);
+    const Handle supplements = create_group(file, "supplement");
+    hdf5::set_attribute(supplements, "gain_stages", std::uint32_t{raw(shape.gain_stages)});
+    for (unsigned module = 0; module < constants.size(); ++module) {
+      const auto bytes = constants[module].span().subspan(constants_bytes(shape));
+      write_array(supplements, std::to_string(module).c_str(), H5T_STD_U8LE, bytes.data(),
+                  bytes.size());
+    }
+  });
+}
+
+}  // namespace trainline

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "files/layout/exdf_index.h"
+#include "files/store/records.h"
+#include "processing/spots/frame_notes.h"
+
+namespace trainline {
+
+std::string selection_source_name(std::string_view detector, unsigned module);
+// Gives the dataset `reason` in this group the names of its values.
+void name_frame_reasons(hid_t group);
+
+// The source in a module's fetched file that has each frame's decision, the module's spots, and the
+// originals of the audited frames (docs/files.md).
+class SelectionSource {
+ public:
+  // `annexes` has that of each piece in the log. Throws if one does not fit the run.
+  SelectionSource(const RunSettings& run, unsigned module, std::span<const std::uint64_t> trains,
+                  const Log& log, const std::map<TrainId, Annex>& annexes);
+
+  // They point into this object.
+  [[nodiscard]] std::vector<ExdfSource> sources() const;
+  // Makes the dataset `data` of raw frames in a group, from their chunks' offsets and sizes.
+  using WriteFrames =
+      std::function<void(hid_t, std::span<const std::uint64_t>, std::span<const std::uint32_t>)>;
+  // The caller holds hdf5::lock().
+  void write(hid_t file, const WriteFrames& write_frames) const;
+
+ private:
+  struct Table {
+    std::string name;                           // Empty if the run has no such table.
+    std::vector<std::uint64_t> first, count;    // By train.
+    std::vector<std::uint64_t> trains, pulses;  // By row.
+
+    void add_row(TrainId train, std::uint64_t pulse);
+  };
+
+  void add(const RunSettings& run, const Record& record, const Annex& annex);
+
+  Table frames_, spots_, audit_;
+  std::vector<std::uint8_t> kept_, reasons_, audited_;
+  std::vector<std::uint16_t> counts_, pixels_;
+  std::vector<std::uint32_t> tunings_, chunk_sizes_;
+  std::vector<float> rows_, cols_, photons_;
+  std::vector<std::uint64_t> chunk_offsets_;
+};
+
+}  // namespace trainline

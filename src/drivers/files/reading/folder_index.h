@@ -1,0 +1,42 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "files/folders/manifest.h"
+#include "files/store/seal.h"
+
+namespace trainline {
+
+// Which files of a fetched folder hold which trains, at one moment, and what the folder lacks.
+// It throws std::invalid_argument if the folder holds no run, and otherwise runtime_error.
+class FolderIndex {
+ public:
+  // With a `track`, it is of that source, and not of the detector.
+  explicit FolderIndex(const std::filesystem::path& folder, RunId track = {});
+
+  // The modules' files of some consecutive trains.
+  using Files = std::map<unsigned, FileSum>;
+
+  // Throws unless the index is intact, and is that of the file that was fetched.
+  [[nodiscard]] Seal seal_of(const FileSum& file) const;
+
+  std::filesystem::path folder;
+  std::optional<Manifest> manifest;
+  RunId run{};
+  ModuleSet modules;
+  std::vector<Files> files;
+  std::map<TrainId, std::size_t> trains;  // Each one's place in `files`.
+  std::vector<std::string> gaps;          // Each names trains, and why they cannot be read.
+
+ private:
+  void read();
+  void add_listed(const std::map<std::uint32_t, Files>& present);
+  [[nodiscard]] std::vector<TrainId> trains_in(const FileSum& file) const;
+  void add(const Files& batch, const std::string& which_trains);
+};
+
+}  // namespace trainline

@@ -1,0 +1,82 @@
+#include "files/reading/ledger_frames.h"
+
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "files/hdf5.h"
+#include "files/layout/run_tables.h"
+
+namespace trainline {
+namespace {
+
+namespace fs = std::filesystem;
+using hdf5::checked;
+using hdf5::Handle;
+
+// A fetch writes a train's tables just after its frames.
+constexpr Duration kTablesPatience = 5s;
+
+// All of a column, or the first row of a table.
+template <class T>
+std::vector<T> read_line(hid_t file, const char* path) {
+  const Handle dataset(H5Dopen2(file, path, H5P_DEFAULT));
+  std::vector<hsize_t> extent = hdf5::extent_of(dataset);
+  if (extent.size() == 2) extent.front() = 1;
+  const Handle stored(H5Dget_space(dataset));
+  const std::vector<hsize_t> corner(extent.size());
+  checked(
+      H5Sselect_hyperslab(stored, H5S_SELECT_SET, corner.data(), nullptr, extent.data(), nullptr));
+  const hsize_t size = checked(H5Sget_select_npoints(stored));
+  std::vector<T> values(size);
+  checked(H5Dread(dataset, hdf5::type_of<T>(), Handle(H5Screate_simple(1, &size, nullptr)), stored,
+                  H5P_DEFAULT, values.data()));
+  return values;
+}
+
+fs::path find_table(const FolderIndex& index, Processing processing, TrainId train) {
+  const auto deadline = std::chrono::steady_clock::now() + kTablesPatience;
+  while (const std::optional<Manifest> manifest = read_manifest(index.folder)) {
+    for (const Manifest::Batch* batch : manifest->all(Manifest::Batch::Kind::tables)) {
+      if (train < batch->first || train > batch->last || !batch->files) continue;
+      for (const FileSum& sum : *batch->files) {
+        if (sum.name == ledger_file_name({index.run, batch->sequence}, processing) &&
+            !find_change(index.folder, sum)) {
+          return index.folder / sum.name;
+        }
+      }
+    }
+    if (manifest->ended || std::chrono::steady_clock::now() > deadline) {
+      throw std::runtime_error(fmt::format("{} has no intact DA02 file with train {}; fetch again",
+                                           index.folder.string(), raw(train)));
+    }
+    std::this_thread::sleep_for(50ms);
+  }
+  return index.folder / ledger_file_name({index.run, 0}, processing);
+}
+
+}  // namespace
+
+LedgerFrames read_ledger_frames(const FolderIndex& index, Processing processing, TrainId train) {
+  const fs::path path = find_table(index, processing, train);
+  const auto lock = hdf5::lock();
+  const Handle file = hdf5::open_to_read(path);
+  const Handle sources(H5Gopen2(file, "INSTRUMENT", H5P_DEFAULT));
+  const Handle ledger(H5Gopen2(sources, kLedgerSource, H5P_DEFAULT));
+  const Handle results(H5Gopen2(sources, kResultsSource, H5P_DEFAULT));
+  const std::vector trains = read_line<std::uint64_t>(ledger, "trainId");
+  const std::vector counts = read_line<std::uint32_t>(ledger, "frames");
+  LedgerFrames found;
+  for (std::size_t row = 0; row < std::min(trains.size(), counts.size()); ++row) {
+    found.counts[TrainId{trains[row]}] = counts[row];
+  }
+  if (!found.counts.contains(train)) {
+    throw std::runtime_error(fmt::format("{} lacks train {}", path.string(), raw(train)));
+  }
+  if (checked(H5Lexists(results, "frames", H5P_DEFAULT)) != 0) {
+    found.pulses = read_line<std::uint32_t>(results, "frames/pulseId");
+  }
+  return found;
+}
+
+}  // namespace trainline

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "files/reading/folder_index.h"
+
+namespace trainline {
+
+// What one DA02 file of a fetched folder says of its trains' frames.
+struct LedgerFrames {
+  std::map<TrainId, std::uint32_t> counts;  // How many each module has stored.
+  std::vector<std::uint32_t> pulses;        // Of a whole train. None in runs of 0.2.0 and 0.1.0.
+};
+
+// Of the file that has `train`. Throws std::runtime_error if that is missing or damaged.
+LedgerFrames read_ledger_frames(const FolderIndex& index, Processing processing, TrainId train);
+
+}  // namespace trainline

@@ -1,0 +1,237 @@
+#include "files/reading/run_reader.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "files/hdf5.h"
+#include "files/layout/constants_files.h"
+#include "files/names.h"
+#include "processing/reading/train_decoder.h"
+
+namespace trainline {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t kCacheBytes = 16 << 20;
+
+std::runtime_error damaged(const fs::path& file) {
+  return std::runtime_error(file.string() + " is damaged; fetch the run into this folder again");
+}
+
+std::vector<Chunk> read_chunks(const fs::path& path, const Record& record) {
+  const std::size_t size = record.info.digest.size;
+  const std::size_t tail = std::min(size, max_index_bytes({.frames = record.info.frames}));
+  const DiskFile file(path, DiskFile::Mode::read_only);
+  const auto index = read_piece_index(file.read(record.end() - tail, tail).span(), size);
+  if (!index) throw damaged(path);
+  return index->chunks;
+}
+
+}  // namespace
+
+RunReader::RunReader(const fs::path& folder) : index_(folder) {
+  if (index_.manifest) conversion_ = index_.manifest->conversion;
+  if (index_.files.empty()) return;
+  const auto& [module, file] = *index_.files.back().begin();  // A fetch replaces the oldest first.
+  learn_settings(module, file);
+}
+
+void RunReader::learn_settings(unsigned module, const FileSum& sum) {
+  const fs::path path = index_.folder / sum.name;
+  const Seal seal = index_.seal_of(sum);
+  if (!seal.processing) {
+    throw damaged(path);
+  }
+  processing_ = *seal.processing;
+
+  const auto lock = hdf5::lock();
+  const hdf5::Handle file = hdf5::open_to_read(path);
+  std::array<char, 256> detector{};
+  hdf5::checked(H5Lget_name_by_idx(file, "INSTRUMENT", H5_INDEX_NAME, H5_ITER_INC, 0,
+                                   detector.data(), detector.size(), H5P_DEFAULT));
+  const std::string name = "INSTRUMENT/" + source_name(detector.data(), module) + "/image/data";
+  const std::vector<hsize_t> extent =
+      hdf5::extent_of(hdf5::Handle(H5Dopen2(file, name.c_str(), H5P_DEFAULT)));
+  if (extent.size() < 3) throw damaged(path);
+  planes_ = extent.size() == 3 ? 1 : extent[1];
+  rows_ = extent[extent.size() - 2];
+  cols_ = extent.back();
+  has_constants_ = hdf5::number_attribute(file, "dark_run") != 0;
+  gains_misfit_ = H5Aexists(file, "gains_misfit") != 0;
+  conversion_.adu_per_photon = hdf5::number_attribute(file, "adu_per_photon");
+  if (hdf5::checked(H5Aexists(file, "ceiling_adu")) != 0) {
+    conversion_.ceiling_adu =
+        static_cast<std::uint16_t>(hdf5::number_attribute(file, "ceiling_adu"));
+  }
+}
+
+std::optional<Record> RunReader::find_record(unsigned module, const FileSum& file, TrainId train,
+                                             bool with_out_of_step) {
+  const std::scoped_lock lock(mutex_);
+  auto& [name, seal, out_of_step] = seals_[module];
+  if (name != file.name) {
+    seal = index_.seal_of(file);
+    out_of_step = seal.unlisted();
+    name = file.name;
+  }
+  const auto train_of = [](const Seal::Entry& entry) { return entry.info.key.train; };
+  const auto found = std::ranges::lower_bound(seal.entries, train, {}, train_of);
+  if (found == seal.entries.end() || train_of(*found) != train) return std::nullopt;
+  if (!with_out_of_step && std::ranges::binary_search(out_of_step, found->info.key)) return {};
+  return Record{*found};
+}
+
+RunReader::Train RunReader::locate(TrainId train, std::span<const unsigned> modules,
+                                   bool with_out_of_step) {
+  const std::string folder = index_.folder;
+  const auto place = index_.trains.find(train);
+  if (place == index_.trains.end()) {
+    throw std::invalid_argument(fmt::format("{} has no train {}", folder, raw(train)));
+  }
+  const FolderIndex::Files& files = index_.files[place->second];
+  Train found{train};
+  for (const unsigned module : modules) {
+    if (!files.contains(module)) {
+      throw std::runtime_error(
+          fmt::format("{} lacks the file with module {} of train {}", folder, module, raw(train)));
+    }
+    const FileSum& file = files.at(module);
+    found.modules.push_back(
+        {module, index_.folder / file.name, find_record(module, file, train, with_out_of_step)});
+  }
+  for (const auto& [module, file] : files) {
+    if (const std::optional<Record> record = find_record(module, file, train, true)) {
+      for (const Chunk& chunk : read_chunks(index_.folder / file.name, *record)) {
+        found.positions.push_back(chunk.position);
+        found.pulses.push_back(chunk.pulse_id());
+        found.cells.push_back(chunk.cell());
+      }
+      found.is_described = true;
+      break;
+    }
+  }
+  return found;
+}
+
+std::pair<std::uint32_t, std::vector<std::uint32_t>> RunReader::frames_by_ledger(TrainId train) {
+  const std::scoped_lock lock(mutex_);
+  if (!ledger_.counts.contains(train)) ledger_ = read_ledger_frames(index_, processing_, train);
+  return {ledger_.counts.at(train), ledger_.pulses};
+}
+
+// A reader that has come from the train before will most likely want the same of the next.
+std::vector<PiecePlace> RunReader::likely_next(const Train& train) try {
+  const auto place = index_.trains.find(train.id);
+  {
+    const std::scoped_lock lock(mutex_);
+    const std::optional<TrainId> before = std::exchange(last_read_, train.id);
+    if (place == index_.trains.begin() || std::prev(place)->first != before) return {};
+  }
+  if (std::next(place) == index_.trains.end()) return {};
+  const auto [next, files] = *std::next(place);
+  std::vector<PiecePlace> places;
+  for (const PiecePlace& piece : train.modules) {
+    const auto file = index_.files[files].find(piece.module);
+    if (file == index_.files[files].end()) break;
+    places.push_back({piece.module, index_.folder / file->second.name,
+                      find_record(piece.module, file->second, next)});
+  }
+  return places;
+} catch (const std::runtime_error&) {
+  return {};  // It is no fault of this train.
+}
+
+const Calibrator& RunReader::calibrator(unsigned module, const fs::path& file) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto known = calibrators_.find(module); known != calibrators_.end()) {
+    return known->second;
+  }
+  std::uint32_t crc = 0;
+  {
+    const auto hdf5_lock = hdf5::lock();
+    crc = static_cast<std::uint32_t>(
+        hdf5::number_attribute(hdf5::open_to_read(file), "constants_crc32c"));
+  }
+  const Shape shape = shape_of_constants(index_.folder);
+  if (shape.rows != rows_ || shape.cols != cols_ ||
+      shape.as_stored(processing_).planes() != planes_) {
+    throw std::runtime_error("the constants in " + index_.folder.string() +
+                             " are of another detector");
+  }
+  const Bytes constants = read_constants(index_.folder, shape, module, crc);
+  return calibrators_.try_emplace(module, shape, module, constants, processing_, conversion_)
+      .first->second;
+}
+
+// `put` is given a module's place in `train.modules`, a frame's chunk, its planes and its place.
+template <class Pixel, class Put>
+void RunReader::read(const Train& train, std::span<Pixel> out, unsigned threads, Put put) {
+  const std::size_t frames = train.positions.size();
+  const std::size_t words = planes_ * rows_ * cols_;
+  const std::size_t pixels = std::is_integral_v<Pixel> ? words : rows_ * cols_;
+  check(out.size() == frames * train.modules.size() * pixels, "the array fits the train");
+  std::vector<PiecePlace> places = train.modules;
+  std::ranges::move(likely_next(train), std::back_inserter(places));
+  std::unique_lock lock(mutex_);
+  PieceLoader loader(std::move(places), 1 + threads * 3 / 4, std::exchange(read_ahead_, {}));
+  lock.unlock();
+  try {
+    decode_train<Pixel>({train.modules.size(), train.positions, words,
+                         [&](std::size_t slot) { return loader.get(slot); }},
+                        out, threads, put);
+  } catch (const DamagedPiece& piece) {
+    throw damaged(train.modules[piece.slot].file);
+  }
+  PieceLoader::Loaded next = loader.take_from(train.modules.size());
+  lock.lock();
+  read_ahead_ = std::move(next);
+}
+
+// Null for a module that the train lacks.
+std::vector<const Calibrator*> RunReader::calibrators_of(const Train& train) {
+  std::vector<const Calibrator*> calibrators;
+  calibrators.reserve(train.modules.size());
+  for (const PiecePlace& module : train.modules) {
+    calibrators.push_back(module.record ? &calibrator(module.module, module.file) : nullptr);
+  }
+  return calibrators;
+}
+
+void RunReader::read_stored(const Train& train, std::span<std::uint16_t> out, unsigned threads) {
+  const bool is_large = out.size_bytes() > kCacheBytes;
+  const bool marks = processing_ == Processing::photons;
+  const auto calibrators = marks ? calibrators_of(train) : std::vector<const Calibrator*>{};
+  read(train, out, threads,
+       [&](std::size_t slot, const Chunk& chunk, Planes planes, std::span<std::uint16_t> place) {
+         is_large && !marks ? planes.join_past_cache(place) : planes.join(place);
+         if (marks) calibrators[slot]->mark_masked(chunk, place);
+       });
+  if (!marks) return;
+  const std::size_t words = planes_ * rows_ * cols_;
+  for (std::size_t image = 0; image * words < out.size(); ++image) {
+    if (train.modules[image % train.modules.size()].record) continue;
+    std::ranges::fill(out.subspan(image * words, words), kUnknownCount);
+  }
+}
+
+void RunReader::read_photons(const Train& train, std::span<float> out, unsigned threads) {
+  if (!has_constants_) {
+    throw std::invalid_argument(fmt::format(
+        "run {} was recorded without constants, so it cannot be calibrated", raw(index_.run)));
+  }
+  if (gains_misfit_) {
+    throw std::invalid_argument(
+        fmt::format("the gains of run {} are for another wavelength, or it has none, so it cannot "
+                    "be calibrated",
+                    raw(index_.run)));
+  }
+  const std::vector<const Calibrator*> calibrators = calibrators_of(train);
+  read(train, out, threads,
+       [&](std::size_t slot, const Chunk& chunk, Planes planes, std::span<float> place) {
+         calibrators[slot]->render(planes, chunk, place);
+       });
+}
+
+}  // namespace trainline

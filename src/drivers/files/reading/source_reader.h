@@ -1,0 +1,34 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "files/reading/folder_index.h"
+
+namespace trainline {
+
+// Reads one further source's arrays from a fetched folder, and checks them. Thread-safe. It throws
+// as FolderIndex does.
+class SourceReader {
+ public:
+  SourceReader(const std::filesystem::path& folder, RunId track);
+
+  [[nodiscard]] const FolderIndex& index() const { return index_; }
+  // Nothing if the folder has no data of it.
+  [[nodiscard]] const std::optional<SourceSpec>& source() const { return source_; }
+  // In the source's order. None if the folder has nothing of it for this train.
+  std::vector<Bytes> read(TrainId train);
+
+ private:
+  std::shared_ptr<const Seal> seal_of(std::size_t file);
+
+  FolderIndex index_;
+  std::optional<SourceSpec> source_;
+  std::mutex mutex_;
+  std::pair<std::size_t, std::shared_ptr<const Seal>> last_seal_;
+};
+
+}  // namespace trainline

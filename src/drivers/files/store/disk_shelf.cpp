@@ -1,0 +1,267 @@
+#include "files/store/disk_shelf.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <boost/container_hash/hash.hpp>
+
+#include <algorithm>
+#include <list>
+#include <map>
+#include <set>
+
+#include "files/checked_archive.h"
+#include "files/names.h"
+#include "files/part_file.h"
+#include "files/store/piece_file.h"
+
+namespace trainline {
+namespace {
+
+namespace fs = std::filesystem;
+
+// How many files' indexes stay in memory: about 1 MB each for the hall's detector. Open files have
+// their own allowance, so that a sweep over sealed ones cannot make them need a scan.
+constexpr std::size_t kMostOpenFiles = 2048;
+constexpr std::size_t kMostOtherFiles = 96;
+
+// Reading a folder of this many bytes costs about as much as trying every name of one range.
+constexpr off_t kLargestFolderToRead = 640 << 10;
+
+constexpr const char* kMarkName = "catalog-mark";
+
+std::vector<FileKey> possible_files(RangeKey range) {
+  std::vector<FileKey> files{{range, parity_part(0)}, file_of(ledger_key(range))};
+  const auto kind = range.is_constants() ? Part::Kind::constants : Part::Kind::module;
+  for (std::uint8_t module = 0; module < ModuleSet::kCapacity; ++module) {
+    files.push_back({range, {kind, module}});
+  }
+  return files;
+}
+
+bool is_possible(FileKey file) { return std::ranges::count(possible_files(file.range), file) > 0; }
+
+// This range's files in `folder`, once for each name, unless it is too large to be worth reading.
+std::optional<std::multiset<FileKey>> files_if_few(const fs::path& folder, RangeKey range) {
+  struct stat status {};
+  if (::stat(folder.c_str(), &status) != 0 || status.st_size > kLargestFolderToRead)
+    return std::nullopt;
+  std::multiset<FileKey> files;
+  std::error_code error;
+  for (fs::directory_iterator next(folder, error), end; !error && next != end;
+       next.increment(error)) {
+    const std::string name = next->path().filename();
+    if (range_index_in(name) != range.index) continue;
+    if (const std::optional<FileKey> file = parse_file_name(range.run, name)) files.insert(*file);
+  }
+  return error ? std::nullopt : std::optional(std::move(files));
+}
+
+}  // namespace
+
+// At most one PieceFile for each key, of which the least recently used are forgotten.
+class DiskShelf::Files {
+ public:
+  explicit Files(const fs::path& node_dir) : label(node_dir), folders(node_dir) {}
+
+  std::shared_ptr<PieceFile> get(FileKey key) {
+    const std::scoped_lock lock(mutex_);
+    auto [place, is_new] = places_.try_emplace(key);
+    if (is_new) {
+      place->second =
+          recent_.emplace(recent_.begin(), key, std::make_shared<PieceFile>(folders, key));
+    } else {
+      recent_.splice(recent_.begin(), recent_, place->second);
+    }
+    auto file = place->second->second;
+    if (is_new) trim();
+    return file;
+  }
+
+  bool remembers(FileKey key) {
+    const std::scoped_lock lock(mutex_);
+    return places_.contains(key);
+  }
+
+  LabelFile<DiskLabel> label;
+  RunFolders folders;
+
+ private:
+  using Recent = std::list<std::pair<FileKey, std::shared_ptr<PieceFile>>>;
+
+  void trim() {
+    std::size_t open = 0;
+    std::size_t others = 0;
+    for (auto next = recent_.begin(); next != recent_.end();) {
+      const auto& [key, file] = *next;
+      const bool too_many = file->is_open() ? ++open > kMostOpenFiles : ++others > kMostOtherFiles;
+      if (too_many && file.use_count() == 1) {
+        places_.erase(key);
+        next = recent_.erase(next);
+      } else {
+        ++next;
+      }
+    }
+  }
+
+  std::mutex mutex_;
+  Recent recent_;  // Newest first.
+  std::map<FileKey, Recent::iterator> places_;
+};
+
+DiskShelf::DiskShelf(fs::path node_dir)
+    : node_dir_(std::move(node_dir)), files_(std::make_unique<Files>(node_dir_)) {}
+
+DiskShelf::~DiskShelf() = default;
+
+std::vector<RangeKey> DiskShelf::ranges() { return files_->folders.ranges(); }
+
+void DiskShelf::store(std::span<const Piece> pieces) {
+  if (pieces.empty()) return;
+  const FileKey file = file_of(pieces.front().info.key);
+  for (const Piece& piece : pieces) {
+    check(file_of(piece.info.key) == file, "pieces that are stored together share a file");
+  }
+  if (!is_possible(file)) throw std::runtime_error("a piece's key names no file");
+  limit_.watch([&] { files_->get(file)->store(pieces); });
+}
+
+std::optional<Piece> DiskShelf::read(const PieceKey& key) {
+  if (!is_possible(file_of(key))) return std::nullopt;
+  return files_->get(file_of(key))->read(key);
+}
+
+std::vector<Piece> DiskShelf::read_together(std::span<const PieceKey> keys) {
+  std::vector<Piece> pieces = files_->get(file_of(keys.front()))->read_at_once(keys);
+  return pieces.size() == keys.size() ? pieces : Shelf::read_together(keys);
+}
+
+ShelfListing DiskShelf::list(RangeKey range, bool audit) {
+  files_->folders.sync_once(range.run);
+  // Trying each possible name costs the same however many files the run's folder has.
+  const fs::path folder = files_->folders.path(range.run);
+  const std::optional<std::multiset<FileKey>> seen = files_if_few(folder, range);
+  const auto is_there = [&](const std::string& name) { return is_taken(folder / name); };
+  const auto exists = [&](FileKey file) {
+    return seen ? seen->contains(file) : std::ranges::any_of(possible_names(file), is_there);
+  };
+  ShelfListing listing;
+  for (const FileKey file : possible_files(range)) {
+    // A file that is being renamed can slip between the look-ups, but it is then remembered.
+    if (exists(file) || files_->remembers(file)) {
+      try {
+        files_->get(file)->list(audit, listing, /*may_have_twins=*/!seen || seen->count(file) != 1);
+      } catch (const Unrecognised& stranger) {
+        listing.problems.emplace_back(stranger.what());
+      }
+    }
+  }
+  std::ranges::sort(listing.pieces);
+  return listing;
+}
+
+bool DiskShelf::has(FileKey file) {
+  const fs::path folder = files_->folders.path(file.range.run);
+  const auto exists = [&, names = possible_names(file)] {
+    return std::ranges::any_of(names, [&](const auto& name) { return is_taken(folder / name); });
+  };
+  if (is_taken(folder / open_name(file))) return true;  // This must not wait for a write to it.
+  // A rename can slip between the look-ups.
+  return (exists() || (files_->remembers(file) && exists())) && files_->get(file)->exists();
+}
+
+ShelfListing DiskShelf::list_file(FileKey file) {
+  ShelfListing listing;
+  files_->get(file)->list(/*audit=*/false, listing);
+  return listing;
+}
+
+ShelfListing DiskShelf::audit_around_pieces(RangeKey range) {
+  ShelfListing listing = list(range, /*audit=*/false);
+  const auto is_sound = [this](const auto& file) {
+    return files_->get(file.first)->is_intact_around_pieces();
+  };
+  if (std::ranges::all_of(listing.files, is_sound)) return listing;
+  return list(range, /*audit=*/true);  // It finds the damage, and deals with it.
+}
+
+void DiskShelf::seal(FileKey file, std::span<const PieceKey> keep,
+                     const std::optional<FileContents>& contents) {
+  limit_.watch([&] {
+    files_->get(file)->seal(keep, file.part.kind == Part::Kind::module ? contents : std::nullopt);
+  });
+}
+
+void DiskShelf::set_visible(FileKey file, bool visible) { files_->get(file)->set_visible(visible); }
+
+void DiskShelf::remove(FileKey file) { files_->get(file)->remove(); }
+
+void DiskShelf::probe() {
+  const fs::path label = node_dir_ / kLabelName;
+  if (stamp_of(label)) std::ignore = DiskFile(label, DiskFile::Mode::read_only).read(0, 1);
+}
+
+std::uint64_t DiskShelf::free_bytes() {
+  fs::create_directories(node_dir_);
+  return limit_.is_reached() ? 0 : free_bytes_at(node_dir_);
+}
+
+std::uint64_t DiskShelf::device() {
+  fs::create_directories(node_dir_);
+  struct stat status {};
+  return ::stat(node_dir_.c_str(), &status) == 0 ? status.st_dev + 1 : 0;
+}
+
+// A label's file tells a copy of the folder from the folder itself. Without one, the folder must.
+Mount DiskShelf::mount() {
+  auto [label, stamp] = files_->label.get();
+  if (!stamp) {
+    fs::create_directories(node_dir_);
+    struct stat status {};
+    if (::stat(node_dir_.c_str(), &status) != 0) {
+      throw std::system_error(errno, std::generic_category(),
+                              "cannot look up " + node_dir_.string());
+    }
+    stamp = FileStamp{.device = status.st_dev, .inode = status.st_ino};
+  }
+  return {label, boost::hash_value(std::tie(stamp->device, stamp->inode, stamp->modified_ns))};
+}
+
+void DiskShelf::set_label(const DiskLabel& label) {
+  files_->label.set(label);
+  sync_folder(node_dir_ / "..");
+}
+
+std::vector<RunId> DiskShelf::run_folders() { return files_->folders.runs(); }
+
+std::vector<RangeKey> DiskShelf::ranges_of(RunId run) { return files_->folders.ranges_of(run); }
+
+std::optional<RunLabel> DiskShelf::run_label(RunId run) { return files_->folders.label(run); }
+
+void DiskShelf::set_run_label(RunId run, const RunLabel& label) {
+  limit_.watch([&] { files_->folders.set_label(run, label); });
+}
+
+void DiskShelf::remove_run_folder(RunId run) { files_->folders.remove(run); }
+
+CatalogMark DiskShelf::mark() {
+  const fs::path path = node_dir_ / kMarkName;
+  if (!stamp_of(path)) return {};
+  const DiskFile file(path, DiskFile::Mode::read_only);
+  const std::size_t size = to_checked_archive(CatalogMark{}).size();
+  const auto mark = from_checked_archive<CatalogMark>(file.read(0, size).text());
+  if (!mark) spdlog::warn("{} is damaged, and counts as empty", path.string());
+  return mark.value_or(CatalogMark{});
+}
+
+std::vector<std::string> DiskShelf::read_catalog() { return catalog_file_.read_catalog(); }
+
+void DiskShelf::replace_catalog(HallId hall, const std::string& snapshot) {
+  limit_.watch([&] { catalog_file_.replace_catalog(hall, snapshot); });
+}
+
+void DiskShelf::append_to_catalog(std::span<const std::string> entries) {
+  limit_.watch([&] { catalog_file_.append_to_catalog(entries); });
+}
+
+}  // namespace trainline

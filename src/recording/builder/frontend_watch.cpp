@@ -1,0 +1,48 @@
+#include "builder/frontend_watch.h"
+
+#include <utility>
+
+namespace trainline {
+
+FrontendWatch::FrontendWatch(Host& host, const Config& config, const IntakeMeter& meter)
+    : host_(host),
+      meter_(meter),
+      times_(config),
+      buffer_(config.detector.buffer),
+      modules_(config.detector.shape.modules, {.unlinked_since = host.now()}) {}
+
+void FrontendWatch::on_link(unsigned module, bool up) {
+  modules_.at(module).unlinked_since = up ? std::nullopt : std::optional(host_.now());
+  gone_.erase(module);
+}
+
+void FrontendWatch::on_beat(const ControlBeat& beat) {
+  // A control node that hears none is more likely to be cut off itself.
+  if (beat.frontends.empty()) return;
+  last_beat_ = host_.now();
+  for (unsigned module = 0; module < modules_.size(); ++module) {
+    if (beat.frontends.contains(module)) modules_[module].vouched_for = last_beat_;
+  }
+}
+
+ModuleSet FrontendWatch::on_tick() {
+  const Instant now = host_.now();
+  const ModuleSet before = std::exchange(gone_, {});
+  ModuleSet changed;
+  lapsed_or_back_ = {};
+  for (unsigned module = 0; module < modules_.size(); ++module) {
+    Module& state = modules_[module];
+    const Duration unheard = now - meter_.heard(module);
+    const bool is_silent = unheard > times_.takeover;
+    const bool has_lapsed = unheard > times_.lease;
+    if (std::exchange(state.is_silent, is_silent) != is_silent) changed.insert(module);
+    if (std::exchange(state.has_lapsed, has_lapsed) != has_lapsed) lapsed_or_back_.insert(module);
+    if (now - state.unlinked_since.value_or(now) > buffer_ + times_.takeover &&
+        now - last_beat_ < times_.lease && last_beat_ - state.vouched_for > times_.lease) {
+      gone_.insert(module);
+    }
+  }
+  return changed | lapsed_or_back_ | (gone_ - before);
+}
+
+}  // namespace trainline

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "config/detector_config.h"
+#include "protocol/messages/evidence.h"
+
+namespace trainline {
+
+// Whether the fragments of one train are of one trigger. It is a function of their evidence alone.
+//
+// - A frame's train follows from its header alone (sources/). Nothing here renumbers it.
+// - Two modules are in step only if that is proven: both remember a train that reached them
+//   together, the witness, and their clocks agree on the time since, too closely to hide a trigger.
+// - Once the clocks have disagreed, arrivals alone prove nothing. The clocks must agree again, or
+//   show the same pause before the same train.
+// - What builders have found before can only ask for a better witness, and say which of two camps
+//   is believed. So a finding that is late, lost or wrong joins no modules that would else be
+//   apart.
+// - An ID that its own module could not confirm needs a second module.
+// - The frames of a module that is not good are stored all the same.
+struct StepCheck {
+  WallTime triggered_at{};
+  TimeQuality time_quality = TimeQuality::scheduled;
+  ModuleSet good;
+  std::map<unsigned, std::string> failures;  // By module. Each is a Verdict's detail.
+  ModuleSet confirmed;  // Good ones whose own evidence need no longer doubt it.
+  ModuleSet slipped;    // The others, if the doubt extends to their next trains.
+};
+
+// `fragments` are by module, and there is at least one.
+StepCheck check_step(const DetectorConfig& detector, const std::map<unsigned, Evidence>& fragments);
+
+}  // namespace trainline

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "catalog/run.h"
+
+namespace trainline {
+
+// Refused while another run has triggers at or after `first`, or if its dark run is gone.
+struct StartRun {
+  std::uint64_t request = 0;
+  RunSettings settings;
+  TrainId first{};
+  std::optional<TrainId> last;
+  TrainId horizon = kNoHorizon;  // See tuning_horizon.
+  // A dark run is refused if it would not renew the newest constants. False up to release 0.3.1.
+  bool checks_renewal = false;
+  RunId above{};                    // Its number is higher than this, which the archive has.
+  std::vector<SourceSpec> sources;  // Each gets a track.
+};
+
+// Lowers the run's last train, but never below one that has a verdict.
+struct StopRun {
+  RunId run{};
+  TrainId last{};
+  EndCause cause = EndCause::stopped;
+};
+
+// Refused until every train has its verdict. Constants stay for as long as a run needs them.
+struct DeleteRun {
+  RunId run{};
+  std::optional<RunUid> uid;  // An unconfirmed start can lose its number to another run.
+};
+
+// Takes effect only if the request has started no run. From then on it never will.
+struct WithdrawStart {
+  std::uint64_t request = 0;
+};
+
+// Takes effect only as the run's next edit.
+struct EditLabels {
+  RunId run{};
+  RunLabels labels;
+};
+
+// The detector's own train IDs have got to `now`. A tuning that should be in force `soon`, and lies
+// beyond that, was made before they fell, and holds from `now`. One for a train that a user has
+// named is never moved, but is cancelled if it lies beyond `horizon`.
+struct FollowIds {
+  std::uint32_t revision = 0;  // It takes effect only while this tuning is the newest.
+  TrainId now{};
+  TrainId soon{};
+  TrainId horizon{};
+};
+
+// Takes effect only as the next revision, and not before Catalog::retunable_from.
+struct Retune {
+  Tuning tuning;
+  TrainId horizon = kNoHorizon;  // See tuning_horizon.
+  std::optional<TrainId> now;    // The newest train when it was made. Up to 0.3.1 none was given.
+  bool names_train = false;      // The user chose its first train. Otherwise it is due at a time.
+};
+
+}  // namespace trainline

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "catalog/run.h"
+
+namespace trainline {
+
+// The compare-and-swap: it takes effect only if the train has no verdict yet.
+struct Decide {
+  RunId run{};
+  Verdict verdict;
+};
+
+// Takes effect only for trains that have no readings yet, in a range that has not been placed.
+struct RecordReadings {
+  RunId run{};
+  Readings readings;
+};
+
+}  // namespace trainline

@@ -1,0 +1,97 @@
+#include "catalog/tracks.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "catalog/trigger_time.h"
+
+namespace trainline {
+namespace {
+
+std::optional<TrainId> first_due(const Run& run, const SourceSpec& source) {
+  for (std::uint32_t number = 0; number < source.step; ++number) {
+    const TrainId train = run.train_number(number);
+    if (run.contains(train) && raw(train) % source.step == source.offset) return train;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::uint32_t trains_per_due(const RunSettings& run, const SourceSpec& source) {
+  return source.step / std::gcd(source.step, run.beat.step);
+}
+
+Run make_track(const Run& run, unsigned index, const SourceSpec& source) {
+  const RunSettings& whole = run.settings;
+  const std::optional<TrainId> due = first_due(run, source);
+  const TrainId first = due.value_or(run.first);
+  const std::uint32_t every = trains_per_due(whole, source);
+  Run track{.id = track_id(run.id, index),
+            .request = run.request,
+            .settings = {.shape = {.modules = 1,
+                                   .frames = static_cast<std::uint32_t>(source.arrays.size()),
+                                   .rows = 1,
+                                   .cols = 1},
+                         .beat = {whole.beat.period * every,
+                                  {{first, whole.beat.trigger_of(first)}},
+                                  whole.beat.step * every},
+                         .trains_per_file = std::max(1U, whole.trains_per_file / every),
+                         .builders = whole.builders,
+                         .storage = whole.storage,
+                         .redundancy = whole.redundancy,
+                         .labels = whole.labels,
+                         .protection = whole.protection,
+                         .identified_by = whole.identified_by,
+                         .source = source},
+            .first = first,
+            .undecided = first,
+            .newest_decided = first - 1};
+  if (!due) track.last = first - 1;
+  if (due && run.last) track.last = *run.last - (*run.last - first) % track.step();
+  track.unread = first;
+  track.uid = run_uid(track.id, run.request, first);
+  track.tunings = {Tuning{}};
+  track.missing_by_module.resize(1);
+  return track;
+}
+
+std::vector<RunId> track_ids(const Run& run) {
+  std::vector<RunId> ids;
+  for (unsigned index = 0; !run.deleted && index < run.settings.tracks; ++index) {
+    ids.push_back(track_id(run.id, index));
+  }
+  return ids;
+}
+
+std::vector<RunId> with_tracks(const Run& run) {
+  std::vector<RunId> ids = track_ids(run);
+  ids.insert(ids.begin(), run.id);
+  return ids;
+}
+
+// It counts back from a later train, as the detector may have paused since an earlier one.
+std::optional<WallTime> latest_trigger(const Beat& beat, TrainId train) {
+  const auto next = std::ranges::lower_bound(beat.anchors, train, {}, &Anchor::train);
+  if (next == beat.anchors.end()) return std::nullopt;
+  return beat.from(*next).trigger_of(train);
+}
+
+std::optional<WallTime> latest_trigger(const Run& run, TrainId train) {
+  if (!run.settings.has_own_ids()) return run.settings.beat.trigger_of(train);
+  if (train > run.newest_decided) return std::nullopt;
+  const auto own = run.verdicts.find(train);
+  if (own != run.verdicts.end()) return trigger_time(run.settings, own->second);
+  return latest_trigger(run.settings.beat, train).value_or(run.settings.beat.trigger_of(train));
+}
+
+void take_time(const Run& run, Verdict& verdict) {
+  if (!run.settings.has_own_ids()) return;
+  const auto own = run.verdicts.find(verdict.train);
+  verdict.time_quality =
+      own != run.verdicts.end() ? own->second.time_quality : TimeQuality::estimated;
+  verdict.triggered_at =
+      latest_trigger(run, verdict.train).value_or(run.settings.beat.trigger_of(verdict.train));
+}
+
+}  // namespace trainline

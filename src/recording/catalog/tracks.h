@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "catalog/run.h"
+
+// A run records each of its further sources as a *track*. A track is a Run of one module, whose
+// trains are those of the run for which the source is due. It has its own verdicts, ranges and
+// exports, so storage keeps it as it keeps any run, and no other source waits for it.
+//
+// It starts, stops, is labelled and is deleted with its run. A train gets its verdict in a track
+// only once the run has decided that train or a later one, so no track outgrows its run.
+namespace trainline {
+
+// The source is due for one in so many of the run's trains, if for any.
+std::uint32_t trains_per_due(const RunSettings& run, const SourceSpec& source);
+
+// The track of a run that has just begun.
+Run make_track(const Run& run, unsigned index, const SourceSpec& source);
+
+// None if the run has been deleted, or is a track itself.
+std::vector<RunId> track_ids(const Run& run);
+// The run first.
+std::vector<RunId> with_tracks(const Run& run);
+
+inline std::string_view outcome_in_track(bool is_saved) { return is_saved ? "stored" : "missing"; }
+
+// The latest time at which the train can have been triggered. Nothing if a detector with its own
+// IDs is not known to have reached it.
+std::optional<WallTime> latest_trigger(const Run& run, TrainId train);
+// The same for such a detector, by the trains that are known to have come.
+std::optional<WallTime> latest_trigger(const Beat& beat, TrainId train);
+
+// Gives a track's verdict the time that its train has in `run`.
+void take_time(const Run& run, Verdict& verdict);
+
+}  // namespace trainline

@@ -1,0 +1,54 @@
+#include "control/placement/exposure.h"
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+#include <string_view>
+#include <utility>
+
+#include "catalog/margin.h"
+
+namespace trainline {
+
+StorageSet absent_storage(const HallView& view) {
+  StorageSet absent = StorageSet::first(StorageSet::kCapacity);
+  for (const NodeId node : view.up(Role::storage)) {
+    const StorageReport& report = view.peer(node).report.storage;
+    if (!report.wrong_folder && !report.failing) absent.erase(node.index);
+  }
+  return absent;
+}
+
+void describe_exposure(const Catalog& catalog, const HallView& view, nlohmann::json& status,
+                       std::vector<std::string>& warnings) {
+  const Roster& roster = catalog.roster();
+  if (roster.revision == 0) return;
+  const StorageSet absent = absent_storage(view);
+  const StorageSet members = StorageSet::first(roster.count(Role::storage));
+  // The next run counts too.
+  Margin least =
+      Margin::of_layouts(roster.protection, roster.protection, roster.storage() - absent, {});
+  std::vector<std::pair<RunId, Tolerance>> exposed;
+  for (const auto& [id, run] : catalog.runs()) {
+    if (run.deleted || !run.settings.redundancy) continue;
+    const Margin margin = margin_of(catalog, run, absent);
+    least.include(margin);
+    const Tolerance due = catalog.protection_of(run.settings).best_on(members);
+    if (!margin.meets(due) && (exposed.empty() || exposed.back().first != main_of(id))) {
+      exposed.emplace_back(main_of(id), due);
+    }
+  }
+  status["losses_survived"] = least.losses;
+  status["exposed_runs"] = exposed.size();
+  // That a node is missing is plain without a warning.
+  if (exposed.empty() || exposed.back().second == Tolerance{1, Domain::node}) return;
+  warnings.push_back(
+      fmt::format("the loss of {} could destroy part of run {}{}. That is mended once its files "
+                  "are sealed, and "
+                  "enough storage nodes work and have room",
+                  exposed.back().second.text().substr(std::string_view("any ").size()),
+                  raw(exposed.back().first),
+                  exposed.size() == 1 ? "" : fmt::format(" and {} more", exposed.size() - 1)));
+}
+
+}  // namespace trainline

@@ -1,0 +1,401 @@
+#include "control/placement/placer.h"
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+#include "catalog/damage.h"
+#include "catalog/layout.h"
+#include "catalog/limping.h"
+#include "catalog/margin.h"
+#include "control/placement/room_forecast.h"
+
+namespace trainline {
+namespace {
+
+constexpr Duration kScanEvery = 250ms;
+constexpr Duration kProposeAgainAfter = 500ms;
+constexpr std::size_t kMostMoving = 8;  // Sealed ranges that are being rebuilt at once.
+// Settled ranges in one scan.
+constexpr std::size_t kMostSpotted = 4096;
+constexpr std::size_t kMostConsidered = 512;
+constexpr Duration kMoveCountsFor = 60s;
+constexpr Duration kWidenAfter = 15s;
+// A range is widened at once only from these versions, so a node that keeps leaving cannot hold it.
+constexpr std::uint32_t kEarlyVersions = 16;
+constexpr Duration kTryFor = 2s;  // Before a placement that a full disk holds up is changed.
+constexpr std::uint64_t kBytesToSeal = 64 << 10;
+constexpr Duration kWarnAfter = 5s;
+// Nodes measure their room at different times, so one may only seem to have more than the others.
+constexpr Duration kEvenOutAfter = 3s;
+
+void warn_of_damage(const Catalog& catalog, std::vector<std::string>& warnings) {
+  std::vector<RunId> damaged;
+  for (const auto& [id, run] : catalog.runs()) {
+    const bool is_listed = !damaged.empty() && damaged.back() == main_of(id);
+    if (!is_listed && !run.deleted && damage_of(run).exists()) damaged.push_back(main_of(id));
+  }
+  if (damaged.empty()) return;
+  warnings.push_back(fmt::format(
+      "storage has lost part of run {}{}; see `trainline run show`. Bring the disks back, or fetch "
+      "what is left and delete the run",
+      raw(damaged.back()),
+      damaged.size() == 1 ? "" : fmt::format(" and {} more", damaged.size() - 1)));
+}
+
+std::uint64_t trains_in(const Run& run, RangeKey range) {
+  if (range.is_constants()) return 1;
+  return run.trains_before(run.range_last(range.index) + 1) -
+         run.trains_before(run.range_first(range.index));
+}
+
+}  // namespace
+
+void Placer::on_command(const Command& command) {
+  changed_ |= unsettled_.on_command(keeper_.catalog(), command);
+  if (const auto* place = std::get_if<Place>(&command)) {
+    placed_at_[place->range] = host_.now();
+    proposed_at_.erase(place->range);
+  } else if (const auto* hold = std::get_if<Hold>(&command)) {
+    if (keeper_.catalog().placement(hold->range)->settled()) {
+      placed_at_.erase(hold->range);
+      changed_ = true;
+    }
+  }
+}
+
+void Placer::on_tick() {
+  const Instant now = host_.now();
+  if (!changed_ && now - scanned_ < kScanEvery)
+    return host_.tick_within(scanned_ + kScanEvery - now);
+  changed_ = false;
+  scanned_ = now;
+  std::erase_if(proposed_at_, [&](const auto& it) { return now - it.second > kProposeAgainAfter; });
+  std::erase_if(placed_at_, [&](const auto& it) {
+    const Placement* placement = keeper_.catalog().placement(it.first);
+    return placement == nullptr || placement->settled();
+  });
+  std::erase_if(relieved_by_, [&](const auto& it) { return !placed_at_.contains(it.first); });
+  finder_.on_tick();
+  const std::size_t moving =
+      proposed_at_.size() + std::ranges::count_if(placed_at_, [&](const auto& it) {
+        return keeper_.catalog().placement(it.first)->sealed && now - it.second < kMoveCountsFor;
+      });
+
+  Scan scan{.storages = classify(), .moving = moving};
+  for (const RangeKey range : unsettled_.in(keeper_.catalog())) consider(range, scan);
+  spot_degraded(scan.storages);
+  move_settled(scan);
+  keeper_.propose(std::move(scan.commands));
+}
+
+void Placer::spot_degraded(const Storages& storages) {
+  spotter_.advance(keeper_.catalog(), kMostSpotted, [&](RangeKey range, const Placement& it) {
+    const auto gone = static_cast<int>((it.nodes & storages.dead).size());
+    if (it.settled() && gone != 0) degraded_.emplace(-gone, range);
+    return true;
+  });
+}
+
+void Placer::move_settled(Scan& scan) {
+  const auto look_at = [&](RangeKey range, const Placement& placement) {
+    if (placement.settled()) consider(range, scan);
+    return scan.moving < kMostMoving;
+  };
+  for (std::size_t looked = 0; !degraded_.empty() && looked < kMostConsidered; ++looked) {
+    if (scan.moving >= kMostMoving) return;
+    const RangeKey range = degraded_.extract(degraded_.begin()).value().second;
+    if (const Placement* placement = keeper_.catalog().placement(range)) look_at(range, *placement);
+  }
+  if (scan.moving < kMostMoving) mover_.advance(keeper_.catalog(), kMostConsidered, look_at);
+}
+
+void Placer::consider(RangeKey range, Scan& scan) {
+  const Run& run = *keeper_.catalog().find(range.run);
+  const Placement& placement = *run.placement(range.index);
+  if (placement.version == 0 && readings_.holds_back(run, range.index)) return;
+  if (proposed_at_.contains(range)) return;
+  if (const RangeKey last = std::exchange(scan.ruled, range);
+      last.run != range.run || last.is_constants() != range.is_constants()) {
+    scan.rule = keeper_.catalog().rule_for(range);
+  }
+  std::optional<Place> place = next_place(range, run, scan.rule, placement, scan.storages);
+  if (!place) return;
+  if (placement.sealed) {
+    const StorageSet keepers =
+        placement.settled() || !placement.former ? placement.nodes : placement.former->nodes;
+    place->degraded = !(keepers & scan.storages.dead).empty() ||
+                      !can_stand_for(scan.rule, keepers, place->nodes) ||
+                      !is_laid_out_for(scan.rule, run, placement);
+    scan.moving += placement.settled() ? 1 : 0;
+  }
+  proposed_at_[range] = host_.now();
+  scan.commands.emplace_back(std::move(*place));
+}
+
+Placer::Storages Placer::classify() {
+  Storages storages{
+      .working = view_.working_storage(),
+      .dead = StorageSet::first(StorageSet::kCapacity) - StorageSet::first(config_.hall.storage)};
+  storages.lost = storages.dead;
+  storages.full = view_.full_storage();
+  for (const auto& [node, patient] : health_.patients()) storages.slow.insert(node);
+  storages.leaving = view_.draining_storage() - storages.working;
+  const Duration wait = std::min(HallView::kGrace, config_.recovery.repair_after);
+  for (unsigned index = 0; index < config_.hall.storage; ++index) {
+    const NodeId node = storage_node(index);
+    // A node without its own folder, or whose disk fails, answers, but its share is as much out
+    // of reach.
+    const Duration away =
+        view_.peer(node).report.storage.wrong_folder || view_.peer(node).report.storage.failing
+            ? host_.now() - view_.peer(node).working
+            : view_.silence(node);
+    if (away > config_.recovery.repair_after) storages.dead.insert(index);
+    if (away > std::max(config_.recovery.repair_after, config_.recovery.patience)) {
+      storages.lost.insert(index);
+    }
+    // A written-off node reports that it works until it has read the catalog.
+    const Catalog& catalog = keeper_.catalog();
+    if (catalog.written_off_in(index) != Epoch{} && catalog.roster().duty_of(node) == Duty::gone) {
+      storages.working.erase(index);
+    }
+    if (storages.leaving.contains(index)) continue;
+    if (host_.now() - view_.peer(node).working < wait) storages.expected.insert(index);
+    if (!view_.is_up(node)) continue;
+    const Report& report = view_.peer(node).report;
+    if (report.storage.full &&
+        (report.storage.blocked || report.storage.free_bytes < kBytesToSeal)) {
+      storages.choked.insert(index);
+    }
+    if (report.storage.blocked) storages.blocked.insert(index);
+    if (report.storage.blocked || report.stalled) doubted_until_[index] = host_.now() + kWidenAfter;
+    if (host_.now() >= doubted_until_[index]) storages.sound.insert(index);
+  }
+  if (storages.sound - storages.slow ==
+      StorageSet::first(config_.hall.storage) - storages.leaving) {
+    storages.imbalance =
+        Imbalance::among(rooms_of(config_, view_, storages.sound - view_.draining_storage()));
+  }
+  if (storages.imbalance.crowded.empty()) balanced_at_ = host_.now();
+  if (host_.now() - balanced_at_ < kEvenOutAfter) storages.imbalance = {};
+  return storages;
+}
+
+std::optional<Place> Placer::next_place(RangeKey range, const Run& run, const RunSettings& rule,
+                                        const Placement& placement, Storages storages) {
+  if (std::optional<Place> place = return_to_former(range, placement, storages)) return place;
+  // Slow nodes must stand in for one that cannot write, if there are too few others.
+  if (!storages.choked.empty() &&
+      !meets_floor(rule, storages.working - storages.slow - storages.choked)) {
+    storages.slow = {};
+  }
+  // A node that is slow or full joins a placement only for pieces that it has, or if it is needed.
+  StorageSet shunned = (storages.slow | storages.full) - placement.nodes;
+  if (!shunned.empty()) {
+    const StorageSet given_up = placement.version == 0 ? StorageSet{} : storages.choked;
+    shunned = shunned - (landed_on(run, range.index) - given_up);
+  }
+  if (meets_floor(rule, storages.working - shunned)) {
+    if (!can_stand_for(rule, storages.working - shunned, storages.working)) {
+      shunned = shunned & storages.full;
+    }
+    for (StorageSet* nodes : {&storages.working, &storages.expected, &storages.sound}) {
+      *nodes = *nodes - shunned;
+    }
+  }
+  if (std::optional<Place> place = relieve_choked(range, run, placement, storages)) return place;
+  if (std::optional<Place> place = relieve_full(range, run, placement, storages)) return place;
+  const StorageSet nodes = choose(range, rule, placement, storages);
+  if (!nodes.empty() && nodes != placement.nodes) return place_on(range, run, nodes, storages);
+  if (placement.settled() && (placement.nodes - storages.working).empty() &&
+      !is_laid_out_for(rule, run, placement)) {
+    return place_on(range, run, storages.working, storages);
+  }
+  return placement.settled() ? hand_back(range, run, rule, storages.imbalance) : std::nullopt;
+}
+
+std::optional<Place> Placer::hand_back(RangeKey range, const Run& run, const RunSettings& rule,
+                                       const Imbalance& imbalance) const {
+  if (!rule.redundancy || imbalance.crowded.empty()) return std::nullopt;
+  const Placement& placement = *run.placement(range.index);
+  StorageSet nodes = placement.nodes;
+  nodes.insert(imbalance.roomiest);
+  const double share_bytes = expected_piece_footprint(keeper_.catalog(), rule, &run) *
+                             static_cast<double>(trains_in(run, range)) * parity_rows(rule, nodes);
+  if (share_bytes * kMostMoving > imbalance.spare_bytes) return std::nullopt;
+  return even_out(range, rule, placement, imbalance, share_bytes);
+}
+
+// No node deletes anything until a placement has settled, so all that the former one named is still
+// there. If a node has come back with an empty disk, it refills that. Those that have filled up
+// meanwhile need no room for it.
+std::optional<Place> Placer::return_to_former(RangeKey range, const Placement& placement,
+                                              const Storages& storages) {
+  if (!placement.former) return std::nullopt;
+  const Arrangement& former = *placement.former;
+  const StorageSet fit =
+      (storages.working & storages.sound) - storages.choked - (storages.full - placement.nodes);
+  if ((former.nodes - placement.nodes).empty() || !(former.nodes - fit).empty())
+    return std::nullopt;
+  Place place{range, placement.version + 1, former.nodes};
+  place.homes = former.homes;
+  place.takers = former.takers;
+  place.protection = former.protection;
+  return place;
+}
+
+Offers Placer::offers_of(const Run& run, StorageSet nodes, const Storages& storages) const {
+  Offers offers{.nodes = nodes, .refusing = storages.choked};
+  const double piece_bytes = expected_piece_footprint(keeper_.catalog(), run.settings, &run);
+  for (const auto& [node, bytes] :
+       rooms_of(config_, view_, (nodes & storages.working) - storages.slow)) {
+    offers.room[node] = static_cast<std::uint64_t>(bytes / piece_bytes);
+  }
+  return offers;
+}
+
+Place Placer::place_on(RangeKey range, const Run& run, StorageSet nodes,
+                       const Storages& storages) const {
+  Place place{range, run.placement(range.index)->version + 1, nodes};
+  place.protection = keeper_.catalog().rule_for(range).protection;
+  if (range.is_constants()) return place;
+  Offers offers = offers_of(run, nodes, storages);
+  place.takers = offers.takers();
+  place.homes = choose_homes(run, range.index, offers);
+  return place;
+}
+
+// A full node is first asked only to seal what it has. If it cannot, the others take its share,
+// provided that they have room for it.
+std::optional<Place> Placer::relieve_choked(RangeKey range, const Run& run,
+                                            const Placement& placement,
+                                            const Storages& storages) const {
+  const StorageSet stuck = (placement.nodes - placement.holding) & storages.choked;
+  const auto placed = placed_at_.find(range);
+  if (stuck.empty() || (placed != placed_at_.end() && host_.now() - placed->second < kTryFor)) {
+    return std::nullopt;
+  }
+  const Place lighter = place_on(range, run, placement.nodes, storages);
+  if (lighter.homes != placement.homes || !(placement.takers & stuck).empty()) return lighter;
+
+  const StorageSet others = storages.working - stuck;
+  const Offers offers = offers_of(run, others, storages);
+  const std::uint64_t trains = trains_in(run, range);
+  const unsigned share = run.settings.shape.modules / placement.nodes.size() + 1;
+  if (!meets_floor(keeper_.catalog().rule_for(run.settings), offers.takers()) ||
+      std::accumulate(offers.room.begin(), offers.room.end(), 0ULL) <
+          trains * share * stuck.size()) {
+    return std::nullopt;
+  }
+  return place_on(range, run, others, storages);
+}
+
+// Nodes that have filled up during a repair keep what they have, and those with room get the rest.
+std::optional<Place> Placer::relieve_full(RangeKey range, const Run& run,
+                                          const Placement& placement, const Storages& storages) {
+  if (!placement.sealed || placement.is_freed() || range.is_constants() ||
+      ((placement.nodes - placement.holding) & storages.full).empty()) {
+    return std::nullopt;
+  }
+  const StorageSet roomy = (storages.working & storages.sound) - storages.full - storages.slow;
+  const StorageSet nodes = placement.nodes | roomy;
+  const Instant since = placed_at_.try_emplace(range, host_.now()).first->second;
+  if (host_.now() - since < kTryFor || (roomy - relieved_by_[range]).empty() ||
+      nodes.size() <= keeper_.catalog().protection_of(run.settings).floor.any + 1U ||
+      !(nodes - storages.working).empty()) {
+    return std::nullopt;
+  }
+  const std::shared_ptr<Survey> found = finder_.find(range, nodes);
+  if (!found) return std::nullopt;
+  relieved_by_[range] = relieved_by_[range] | roomy;
+  Place place = place_on(range, run, nodes, storages);
+  Offers offers = offers_of(run, nodes, storages);
+  offers.refusing = storages.full;
+  place.homes = choose_homes(run, range.index, offers, &found->pieces);
+  return place;
+}
+
+void Placer::describe(nlohmann::json& /*status*/, std::vector<std::string>& warnings) const {
+  warn_of_damage(keeper_.catalog(), warnings);
+  for (const auto& [range, since] : placed_at_) {
+    const Placement* placement = keeper_.catalog().placement(range);
+    if (placement == nullptr || placement->sealed || host_.now() - since < kWarnAfter) continue;
+    for (const unsigned node : (placement->nodes - placement->holding).members()) {
+      warnings.push_back(fmt::format("the sealing of run {} waits for {}, which {}",
+                                     run_number(range.run), node_name(storage_node(node)),
+                                     why_not_holding(node)));
+    }
+    return;
+  }
+}
+
+std::string Placer::why_not_holding(unsigned node) const {
+  if (node >= config_.hall.storage || !view_.is_up(storage_node(node))) return "does not answer";
+  const Report& report = view_.peer(storage_node(node)).report;
+  if (report.storage.full) return "has a full disk; fetch and delete runs to make room";
+  if (report.stalled) return "does no work";
+  if (report.storage.blocked) return "cannot get its pieces from the others";
+  const auto limping = limping_nodes(keeper_.catalog(), view_.hall_time());
+  return limping.contains(node) ? fmt::format("has a {}", limp_name(limping.at(node)))
+                                : "is still copying or rebuilding pieces";
+}
+
+// The nodes that the range should be on, or none to leave it.
+StorageSet Placer::choose(RangeKey range, const RunSettings& rule, const Placement& placement,
+                          const Storages& storages) {
+  const StorageSet working = storages.working;
+  const StorageSet expected = storages.expected;
+  if (placement.version == 0) return working.empty() ? StorageSet{} : expected;
+  if (!meets_floor(rule, placement.nodes) && meets_floor(rule, working)) return working;
+
+  const StorageSet owing = placement.nodes - placement.holding;
+  if (!placement.sealed) {
+    if (!(owing - expected).empty()) return working.empty() ? StorageSet{} : expected;
+    // One node that cannot get its pieces, while all the others can, is cut off.
+    if (owing.size() == 1 && (owing - storages.blocked).empty() &&
+        meets_floor(rule, working - owing) && (working - placement.nodes).empty()) {
+      return working - owing;
+    }
+    // A node that was only out of reach still has its share, which the others would have to
+    // rebuild. But it has no constants, and may be slow to make them.
+    const StorageSet returned = storages.sound - placement.nodes;
+    if (!returned.empty() && !range.is_constants() && placement.version <= kEarlyVersions &&
+        (placement.nodes - working).empty()) {
+      return placement.nodes | returned;
+    }
+  } else {
+    // With more gone than parity covers, too little is left to rebuild from, so they are waited
+    // for.
+    const StorageSet gone = (placement.nodes & storages.dead) | (owing - expected);
+    const bool can_spread =
+        tolerance_on(rule, placement.nodes).is_below(tolerance_on(rule, working));
+    const bool is_misplaced = !(placement.nodes & storages.leaving).empty() || can_spread;
+    const auto can_be_rebuilt = [&] {
+      const Protection then = rule_of(*keeper_.catalog().find(range.run), placement).protection;
+      return Margin::of_layouts(then, then, placement.nodes, gone).meets({});
+    };
+    const bool must_move = gone.empty() ? is_misplaced && placement.settled()
+                                        : gone.size() == 1 || (rule.redundancy && can_be_rebuilt());
+    // What has fallen below the floor gets as much protection as is to be had.
+    const bool is_better = meets_floor(rule, working) || (!gone.empty() && working.size() >= 2);
+    if (must_move && is_better && working == expected) return working;
+    // Not for ever: whichever nodes are left then take what there is, and note what is lost. Of a
+    // freed range there is only the ledger, which each of them has.
+    const StorageSet awaited = gone - (placement.is_freed() ? storages.dead : storages.lost);
+    if (!gone.empty() && !must_move && awaited.empty() && working == expected) return working;
+  }
+  // Nodes that have come back may hold just what the others are missing. But one may still be slow,
+  // so a range that a run is waiting for goes to it only if the others are getting nowhere.
+  const bool is_moving_along = !placement.sealed && (owing & storages.blocked).empty();
+  if (!placement.settled() && !is_moving_along && !(working - placement.nodes).empty() &&
+      working == expected) {
+    const Instant since = placed_at_.try_emplace(range, host_.now()).first->second;
+    if (host_.now() - since > kWidenAfter) return working;
+  }
+  return {};
+}
+
+}  // namespace trainline

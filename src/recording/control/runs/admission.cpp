@@ -1,0 +1,219 @@
+#include "control/runs/admission.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "catalog/constants_coverage.h"
+#include "catalog/dark_runs.h"
+#include "catalog/margin.h"
+#include "config/roster.h"
+#include "control/placement/room_forecast.h"
+#include "control/runs/beam.h"
+#include "control/runs/clock_step.h"
+#include "control/runs/constants_admission.h"
+#include "control/runs/pulse_admission.h"
+#include "control/runs/stored_constants.h"
+
+namespace trainline {
+namespace {
+
+constexpr Duration kOpenEndedRoom = 5s;  // It ends by itself when the room is used up.
+constexpr std::uint64_t kMostTrains = 1'000'000'000;
+
+std::optional<Objection> lack_of_room(const Config& config, const Catalog& catalog,
+                                      const HallView& view, const RunSettings& settings,
+                                      const StartRequest& request) {
+  std::optional<std::uint64_t> trains = request.trains;
+  const std::optional<RoomForecast> room =
+      forecast_room(config, catalog, view, settings, nullptr, request.sources);
+  const std::uint64_t for_now = std::max<std::uint64_t>(3, kOpenEndedRoom / settings.beat.period);
+  // With an archive, room is made as the run goes.
+  if (config.archive.exists() && trains > for_now) trains.reset();
+  const auto count = static_cast<double>(trains.value_or(for_now));
+  if (!room || count <= room->trains) return std::nullopt;
+  // It may pass, because the files of a run that was just deleted take a moment to go.
+  return Objection{
+      Objection::Kind::passing,
+      fmt::format("not enough room on disk: {} has {:.3g} GB for trains, and the run needs about "
+                  "{:.3g} GB there; fetch and delete runs to make room",
+                  node_name(room->node), room->room_bytes / 1e9,
+                  count * room->bytes_per_train / 1e9)};
+}
+
+// Those of a dark run without redundancy may have yet to get their second copy.
+std::optional<Objection> lack_of_copies(const Catalog& catalog, const RunSettings& settings) {
+  const Run* dark = catalog.find(settings.dark_run);
+  if (!settings.redundancy || settings.dark || dark == nullptr || dark->settings.redundancy) {
+    return std::nullopt;
+  }
+  const Placement& kept = dark->placements.at(RangeKey::kConstants);
+  if (kept.settled() && meets_floor(settings, kept.nodes)) return std::nullopt;
+  return Objection{
+      Objection::Kind::passing,
+      fmt::format("the constants of dark run {} have no second copy yet; try again, or "
+                  "take a new dark run",
+                  raw(dark->id))};
+}
+
+// The catalog knows which nodes are drained, but may lag behind the files for a moment.
+Protection protection_for_new_runs(const Config& config, const Catalog& catalog) {
+  const Roster own = roster_of(config);
+  return (own.fingerprint() == catalog.roster().fingerprint() ? catalog.roster() : own).protection;
+}
+
+std::optional<Objection> misfit_of_sources(const Config& config, const Catalog& catalog,
+                                           const StartRequest& request) {
+  using enum Objection::Kind;
+  if (std::string flaw = flaw_of(request.sources, config.detector.name); !flaw.empty()) {
+    return Objection{final, std::move(flaw)};
+  }
+  if (!request.sources.empty() && catalog.next_run() > kLastRunWithTracks) {
+    return Objection{final, fmt::format("runs after number {} cannot have [[sources]]",
+                                        raw(kLastRunWithTracks))};
+  }
+  for (const SourceSpec& source : config.sources) {
+    if (std::ranges::count(request.sources, source.name, &SourceSpec::name) != 0 ||
+        std::ranges::count(request.left_out, source.name) != 0) {
+      continue;
+    }
+    return Objection{for_now, fmt::format("the hall has the source {}, and this configuration does "
+                                          "not; if it has been removed, run `trainline reload`",
+                                          source.name)};
+  }
+  return std::nullopt;
+}
+
+std::optional<Objection> overload_of(const Catalog& catalog, const HallView& view) {
+  using enum Objection::Kind;
+  const auto most_report = [&](Role role, bool Report::*flag) {
+    const std::vector<NodeId> nodes = view.up(role);
+    const auto reports = [&](NodeId node) { return view.peer(node).report.*flag; };
+    return 2 * std::ranges::count_if(nodes, reports) > std::ssize(nodes);
+  };
+  if (most_report(Role::frontend, &Report::overloaded)) {
+    return Objection{for_now, "the hall is overloaded, and is still shedding trains"};
+  }
+  // The builders' memory hides an overload from the front-ends for a long time.
+  if (most_report(Role::builder, &Report::stalled) && !catalog.open_runs().empty()) {
+    return Objection{passing, "the hall is overloaded: builders still hold the last run's trains"};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+RunSettings settings_for(const Config& config, const Catalog& catalog,
+                         const StartRequest& request) {
+  const Run* dark = dark_in_use(catalog, config.detector.shape);
+  const bool has_offsets =
+      dark != nullptr && modules_without_dark(*dark).size() < config.detector.shape.modules;
+  const Processing processing = request.processing.value_or(
+      request.dark || !has_offsets ? Processing::raw : Processing::offset);
+  RunSettings settings{.shape = config.detector.shape,
+                       .beat = config.detector.beat,
+                       .dark = request.dark,
+                       .processing = processing,
+                       .keep = request.keep,
+                       .trains_per_file = config.hall.trains_per_file,
+                       .builders = config.hall.builders,
+                       .storage = config.hall.storage,
+                       .redundancy = config.hall.redundancy,
+                       .conversion = conversion_for(config.processing.conversion,
+                                                    config.processing.follows_wavelength,
+                                                    config.detector.shape, request.geometry, dark),
+                       .detector_name = config.detector.name,
+                       .geometry = request.geometry,
+                       .dark_stage = request.dark_stage,
+                       .labels = request.labels,
+                       .protection = protection_for_new_runs(config, catalog)};
+  settings.audited_per_million = request.audited_per_million;
+  settings.tracks = static_cast<std::uint8_t>(request.sources.size());
+  if (request.dark) {
+    settings.dark_run = dark_to_renew(catalog, settings.shape);
+  } else if (dark != nullptr) {
+    (settings.needs_constants() ? settings.dark_run : settings.measured_with) = dark->id;
+    settings.gains_misfit = gains_misfit(config, *dark, settings);
+  } else if (const Run* first = pending_dark(catalog, settings.shape)) {
+    settings.measured_with = first->id;
+  }
+  return settings;
+}
+
+std::optional<Objection> object_to(const Config& config, const Catalog& catalog,
+                                   const HallView& view, const RunSettings& settings,
+                                   const StartRequest& request) {
+  using enum Objection::Kind;
+  const std::optional<std::uint64_t> trains = request.trains;
+  if (trains && (*trains == 0 || *trains > kMostTrains)) {
+    return Objection{final, fmt::format("a run has from 1 to {} trains", kMostTrains)};
+  }
+  if (const auto fault = fault_in(settings.labels)) return Objection{final, *fault};
+  if (settings.dark_stage >= settings.shape.stages() ||
+      (settings.geometry && settings.geometry->modules.size() != settings.shape.modules)) {
+    return Objection{final,
+                     "the hall was started with another [detector] than this configuration has"};
+  }
+  if (auto step = clocks_stepped_back(catalog, view)) return Objection{for_now, std::move(*step)};
+  const Beam beam(config, view);
+  if (std::string cause = beam.hindrance(); !cause.empty()) {
+    return Objection{passing, std::move(cause)};
+  }
+  if (const Run* other = catalog.triggering_at(view.hall_time());
+      other != nullptr && (!other->last || beam.reached(*other) < other->last)) {
+    // The report of its last train may be on its way.
+    const bool is_due =
+        other->last && other->settings.beat.trigger_of(*other->last) < view.hall_time();
+    return Objection{
+        is_due ? passing : for_now,
+        fmt::format("run {} still has triggers to come; wait for it, or use `run stop`",
+                    raw(other->id))};
+  }
+  if (config.geometry && !settings.geometry) {
+    return Objection{for_now,
+                     "the hall has a [geometry], and this configuration has none; if it is being "
+                     "saved, try again, and otherwise run `trainline reload`"};
+  }
+  if (request.recorded_devices != 0 &&
+      request.recorded_devices != recording_fingerprint(config.devices)) {
+    return Objection{for_now,
+                     "the hall records other devices than this configuration lists; run `trainline "
+                     "reload`, or restart this client if its file is older"};
+  }
+  if (auto objection = misfit_of_sources(config, catalog, request)) return objection;
+  if (auto objection = misfit_of_pulses(config, catalog, view, settings, request.pulses)) {
+    return objection;
+  }
+  if (auto objection = lack_of_room(config, catalog, view, settings, request)) return objection;
+  std::optional<Objection> overload = overload_of(catalog, view);
+  if (const StorageSet working = view.working_storage(); !meets_floor(settings, working)) {
+    // Either may be the cause of the other.
+    return Objection{passing, fmt::format("{} of {} storage nodes are working, and {} needs {}{}",
+                                          working.size(), settings.storage,
+                                          settings.redundancy ? "redundancy" : "a run",
+                                          fewest_domains_text(settings.protection.floor),
+                                          overload ? "; " + overload->cause : "")};
+  }
+  if (auto objection = lack_of_constants(config, catalog, view, settings, request))
+    return objection;
+  if (auto objection = loss_of_constants(catalog, view, settings)) return objection;
+  if (auto objection = lack_of_copies(catalog, settings)) return objection;
+  const std::size_t builders = view.up(Role::builder).size();
+  if (view.up(Role::frontend).empty()) return Objection{passing, "no front-end is up"};
+  if (builders == 0) return Objection{passing, "no builder is up"};
+  if (overload) return overload;
+  if (const unsigned loading = builders_without(view, settings.dark_run); loading > 0) {
+    return Objection{loading * 2 > builders ? passing : advisory,
+                     fmt::format("{} builders have not loaded the constants of dark run {}",
+                                 loading, raw(settings.dark_run))};
+  }
+  return std::nullopt;
+}
+
+unsigned builders_without(const HallView& view, RunId dark_run) {
+  return std::ranges::count_if(view.up(Role::builder), [&](NodeId node) {
+    return dark_run != RunId{} && view.peer(node).report.builder.constants != dark_run;
+  });
+}
+
+}  // namespace trainline

@@ -1,0 +1,126 @@
+#include "control/runs/constants_admission.h"
+
+#include <fmt/core.h>
+
+#include "base/nominal_gains.h"
+#include "catalog/constants_coverage.h"
+#include "catalog/dark_runs.h"
+#include "catalog/pulse_plan.h"
+
+namespace trainline {
+namespace {
+
+constexpr double kMostAduPerPhoton = 32767;
+
+// Why the run's ADU could not be turned into photons of the right energy.
+std::string why_energy_is_unknown(const Config& config, const Run& dark,
+                                  const RunSettings& settings) {
+  if (!settings.geometry && gains_in_unit(dark, GainUnit::per_kev) != nullptr) {
+    return "the gains are in ADU a keV; give geometry.wavelength_angstrom";
+  }
+  // Spots are told from shot noise, which only true photons show.
+  const bool counts = settings.processing == Processing::photons || settings.keep == Keep::spots;
+  if (counts && !settings.geometry && gains_misfit(config, dark, settings)) {
+    return "the gains are nominal, and the energy of a photon is not known; give "
+           "geometry.wavelength_angstrom or processing.adu_per_photon";
+  }
+  if (!settings.geometry) return {};  // Hits are tuned by eye, so nominal gains do for them.
+  const std::string misfit = why_gains_misfit(dark, settings);
+  if (misfit.empty() || (!counts && settings.keep == Keep::all)) return {};
+  return misfit + "; import gains for this one, or in ADU a keV";
+}
+
+std::string why_photons_are_lost(const Config& config, const HallView& view,
+                                 const RunSettings& settings, const Run& dark) {
+  const ModuleSet uncalibrated = modules_without_dark(dark);
+  for (const NodeId frontend : view.up(Role::frontend)) {
+    // The synthetic detector never leaves its first stage.
+    if (config.detector.source != DetectorConfig::Source::synthetic) {
+      const Sending seen = view.peer(frontend).report.frontend.sending.value_or(Sending{});
+      std::string why =
+          why_counts_are_lost(dark, frontend.index, seen.mode, cells_in_use(settings, seen.pattern),
+                              settings.shape.stages());
+      if (!why.empty()) return why;
+    }
+    if (!uncalibrated.contains(frontend.index)) continue;
+    return fmt::format(
+        "dark run {} has no frames of module {}, so its photons cannot be counted; take a new dark "
+        "run",
+        raw(dark.id), frontend.index);
+  }
+  return {};
+}
+
+}  // namespace
+
+bool gains_misfit(const Config& config, const Run& dark, const RunSettings& settings) {
+  if (settings.geometry) return !why_gains_misfit(dark, settings).empty();
+  return gains_in_unit(dark, GainUnit::per_kev) != nullptr ||
+         (config.processing.follows_wavelength &&
+          gains_in_unit(dark, GainUnit::nominal) != nullptr);
+}
+
+std::string why_offsets_misfit(const Catalog& catalog, const HallView& view,
+                               const RunSettings& settings) {
+  const Run* dark = catalog.find(settings.dark_run);
+  if (dark == nullptr || settings.processing != Processing::offset) return {};
+  for (const NodeId frontend : view.up(Role::frontend)) {
+    const ModuleConstants& constants = dark->constants.at(frontend.index);
+    const std::optional<Sending>& seen = view.peer(frontend).report.frontend.sending;
+    if (!seen || seen->pattern.frames == 0 || constants.dark_trains == 0) continue;
+    std::string why =
+        why_exposure_misfits(frontend.index, seen->mode.exposure, constants.offsets_exposure);
+    if (!why.empty()) return why;
+    if (settings.shape.stages() == 1) continue;
+    if (seen->mode.high_gain != constants.offsets_in_high_gain) {
+      return fmt::format("module {} is in {} gain, and its offsets are not", frontend.index,
+                         seen->mode.high_gain ? "high" : "normal");
+    }
+    for (unsigned at = 0; at < seen->pattern.cells.size(); ++at) {
+      const unsigned cell = seen->pattern.cells[at];
+      if (cell_in_row(constants, pulse_at(settings.pulses, at).row).value_or(cell) != cell) {
+        return fmt::format("frame {} of module {} is in cell {}, and its offsets are not", at,
+                           frontend.index, cell);
+      }
+    }
+  }
+  return {};
+}
+
+std::optional<Objection> lack_of_constants(const Config& config, const Catalog& catalog,
+                                           const HallView& view, const RunSettings& settings,
+                                           const StartRequest& request) {
+  using enum Objection::Kind;
+  if (const double adu = settings.conversion.adu_per_photon; adu < 1 || adu > kMostAduPerPhoton) {
+    return Objection{final,
+                     fmt::format("at this geometry.wavelength_angstrom a photon gives {:.3g} "
+                                 "ADU, and the limits are 1 and {}",
+                                 adu, kMostAduPerPhoton)};
+  }
+  if (const Run* dark =
+          dark_to_await(catalog, settings.shape, request.dark, request.processing, request.keep)) {
+    return Objection{passing,
+                     fmt::format("the constants of dark run {0} are not ready; see `trainline run "
+                                 "wait {0}`. To go on without them, choose an earlier dark run "
+                                 "with `trainline constants use`, or use --processing raw",
+                                 raw(dark->id))};
+  }
+  if (!settings.needs_constants()) return std::nullopt;
+  const Run* dark = catalog.find(settings.dark_run);
+  if (dark == nullptr) {
+    return Objection{
+        for_now, "this processing needs a dark run of this detector shape; take one with --dark"};
+  }
+  if (settings.processing == Processing::photons) {
+    if (const std::string why = why_photons_are_lost(config, view, settings, *dark); !why.empty()) {
+      return Objection{for_now, why + ", or leave --processing out"};
+    }
+  }
+  if (const std::string why = why_offsets_misfit(catalog, view, settings); !why.empty()) {
+    return Objection{for_now, why + "; take a dark run, or leave --processing out"};
+  }
+  std::string why = why_energy_is_unknown(config, *dark, settings);
+  return why.empty() ? std::nullopt : std::optional(Objection{for_now, std::move(why)});
+}
+
+}  // namespace trainline

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <vector>
+
+#include "catalog/run.h"
+#include "control/hall_view.h"
+
+namespace trainline {
+
+// A train that is overdue, and that no front-end and no builder holds.
+struct Orphan {
+  TrainId train{};
+  Reason reason{};
+};
+
+// Finds a run's orphans in the nodes' reports, and says what became of their modules. What storage
+// has of them is the Sweeper's business.
+class Orphans {
+ public:
+  Orphans(const Config& config, const HallView& view) : config_(config), view_(view) {}
+
+  // Call it once in each sweep.
+  void watch_storage();
+  // Oldest first.
+  [[nodiscard]] std::vector<Orphan> find(const Run& run) const;
+  // These two complete a verdict with what the front-ends say.
+  void explain_partial(const Run& run, Verdict& verdict) const;
+  void explain_lost(const Run& run, Verdict& lost) const;
+
+ private:
+  [[nodiscard]] Reason why_missing(const Run& run, TrainId train, NodeId frontend) const;
+
+  const Config& config_;
+  const HallView& view_;
+  bool is_storage_out_ = false;  // Too few nodes work to save a train.
+  WallTime storage_out_at_{};    // When that was last so at two sweeps in a row.
+};
+
+}  // namespace trainline

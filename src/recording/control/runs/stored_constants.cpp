@@ -1,0 +1,89 @@
+#include "control/runs/stored_constants.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <string>
+
+#include "catalog/damage.h"
+#include "catalog/layout.h"
+
+namespace trainline {
+namespace {
+
+// How long after its start a node's check is waited for. Less than a request waits, so that a long
+// check refuses no run.
+constexpr Duration kFirstCheck = 2s;
+
+enum class Finding : std::uint8_t { not_missed, awaited, missed };
+
+// The catalog takes a few seconds to record a loss. Until then this goes by the nodes' reports: one
+// that should have the module's constants lacks them, and no other that is up has them.
+Finding reported_of(const Run& dark, const HallView& view, unsigned module) {
+  using enum Finding;
+  const Placement& placement = dark.placements.at(RangeKey::kConstants);
+  if (!placement.settled()) return not_missed;
+  const StorageSet holders = constants_holders(rule_of(dark, placement), placement.nodes, module);
+  Finding finding = not_missed;
+  for (const unsigned holder : holders.members()) {
+    const NodeId node = storage_node(holder);
+    if (!view.is_up(node)) {
+      // It may be back already, and linked only to another control node.
+      if (view.silence(node) < kFirstCheck) finding = std::max(finding, awaited);
+      continue;
+    }
+    const StorageReport& report = view.peer(node).report.storage;
+    const auto lacking = report.lacking_constants.find(dark.id);
+    if (lacking != report.lacking_constants.end() && lacking->second.contains(module)) {
+      finding = missed;
+    } else if (report.is_checking_constants && report.folder.age < kFirstCheck) {
+      finding = std::max(finding, awaited);
+    } else {
+      return not_missed;
+    }
+  }
+  return finding;
+}
+
+std::string remedy_for(const Catalog& catalog, const RunSettings& settings) {
+  if (settings.dark) {
+    return "a new dark run would renew those, so delete that one first, and import again any gains "
+           "that it had";
+  }
+  std::string passed_over;
+  for (const Run& later : catalog.runs(RunIndex::Group::dark)) {
+    if (later.id > settings.dark_run && !later.deleted && later.finished() &&
+        later.settings.shape == settings.shape) {
+      passed_over =
+          fmt::format("dark run {0} has not taken over (`trainline run show {0}` says why), so ",
+                      raw(later.id));
+    }
+  }
+  return passed_over + "take a new dark run, or use --processing raw";
+}
+
+}  // namespace
+
+std::optional<Objection> loss_of_constants(const Catalog& catalog, const HallView& view,
+                                           const RunSettings& settings) {
+  const Run* dark = catalog.find(settings.dark_run);
+  if (dark == nullptr || !dark->has_constants()) return std::nullopt;
+  const ModuleSet destroyed = destroyed_constants(*dark);
+  for (unsigned module = 0; module < settings.shape.modules; ++module) {
+    Finding finding = destroyed.contains(module) ? Finding::missed : Finding::not_missed;
+    if (destroyed.empty()) finding = reported_of(*dark, view, module);
+    if (finding == Finding::not_missed) continue;
+    if (finding == Finding::awaited) {
+      return Objection{Objection::Kind::passing,
+                       fmt::format("storage has yet to check dark run {}'s constants; try again",
+                                   raw(dark->id))};
+    }
+    return Objection{destroyed.empty() ? Objection::Kind::passing : Objection::Kind::for_now,
+                     fmt::format("storage no longer has dark run {}'s constants for module {}; {}",
+                                 raw(dark->id), module, remedy_for(catalog, settings))};
+  }
+  return std::nullopt;
+}
+
+}  // namespace trainline

@@ -1,0 +1,342 @@
+#include "control/runs/sweeper.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <functional>
+#include <ranges>
+
+#include "catalog/tracks.h"
+#include "control/log/quorum.h"
+#include "control/runs/storage_word.h"
+#include "protocol/survey/adoption.h"
+
+namespace trainline {
+namespace {
+
+// Reports are up to 200 ms old, so a train may be on its way between two nodes in one sweep.
+constexpr Duration kSweepEvery = 500ms;
+// Salvage adds modules first and parity then, so it does not end just as it has got somewhere.
+constexpr Duration kTimeForNextPieces = 3s;
+
+// Without those that were drained.
+unsigned count_absent(const HallView& view, Role role) {
+  return std::ranges::count_if(view.peers(), [&](const auto& it) {
+    return it.first.role == role && !view.is_up(it.first) && it.second.report.duty != Duty::drained;
+  });
+}
+
+StorageSet seen_with_own_folder(const HallView& view, StorageSet nodes) {
+  StorageSet seen;
+  for (const unsigned node : nodes.members()) {
+    const HallView::Peer& peer = view.peer(storage_node(node));
+    if (peer.reported && !peer.report.storage.wrong_folder) seen.insert(node);
+  }
+  return seen;
+}
+
+// With copies, of the attempt that has most. Builders that keep trying add some, but get no
+// further.
+std::size_t count_pieces(const Survey& survey, TrainId train) {
+  std::map<AttemptId, std::size_t> counts;
+  std::size_t most = 0;
+  for (auto it = survey.pieces.lower_bound({survey.range, train, {}, {}});
+       it != survey.pieces.end() && it->first.train == train; ++it) {
+    most = std::max(most, counts[it->first.attempt] += it->second.nodes.size());
+  }
+  return most;
+}
+
+// Those with a piece of the train that the verdict does not list.
+StorageSet nodes_with_more(const Survey& survey, const Verdict& verdict) {
+  StorageSet nodes;
+  for (auto it = survey.pieces.lower_bound({survey.range, verdict.train, {}, {}});
+       it != survey.pieces.end() && it->first.train == verdict.train; ++it) {
+    const PieceKey& key = it->first;
+    const bool is_listed = key.attempt == verdict.attempt && verdict.has({key.part});
+    if (!is_listed && key.attempt != kTrialAttempt) nodes = nodes | it->second.nodes;
+  }
+  return nodes;
+}
+
+}  // namespace
+
+void Sweeper::on_tick(bool is_coordinator) {
+  surveyor_.on_tick();
+  if (const Duration wait = swept_ + kSweepEvery - host_.now(); wait > 0ns) {
+    if (is_coordinator) host_.tick_within(wait);
+    return;
+  }
+  swept_ = host_.now();
+  if (const Epoch now = keeper_.catalog().epoch(); std::exchange(epoch_, now) != now) {
+    seen_.clear();
+    orphaned_.clear();
+  }
+  const std::set<TrainKey> seen_before = std::exchange(seen_, {});
+  std::map<TrainKey, Instant> orphaned_before = std::exchange(orphaned_, {});
+  orphans_.watch_storage();
+  std::erase_if(salvaging_, [&](const auto& it) { return keeper_.catalog().is_closed(it.first); });
+  warnings_.clear();
+  if (is_cut_off()) cut_off_at_ = swept_;
+  suppliers_.listen(cut_off_at_ == swept_ || !keeper_.writable());
+  const bool sweeps_tracks = is_coordinator || (keeper_.writable() && suppliers_.knows_them_best());
+  if (!sweeps_tracks || cut_off_at_ == swept_ || !view_.knows_the_time()) return;
+
+  if (is_coordinator) suppliers_.add_warnings(keeper_.catalog(), warnings_);
+  std::map<RangeKey, std::vector<Orphan>> due;
+  const Instant heard_enough = heard_enough_until();
+  for (const RunId id : keeper_.catalog().open_runs_and_tracks()) {
+    if (!is_coordinator && !is_track(id)) continue;
+    const Run& run = *keeper_.catalog().find(id);
+    std::vector<Orphan> orphans =
+        is_track(id) ? suppliers_.find_orphans(keeper_.catalog(), run) : orphans_.find(run);
+    for (const Orphan& orphan : orphans) {
+      orphaned_.insert(*orphaned_before.try_emplace({id, orphan.train}, swept_).first);
+    }
+    std::erase_if(orphans, [&](const Orphan& it) {
+      return orphaned_.at({id, it.train}) > heard_enough;
+    });
+    set_aside_doubted(run, orphans);
+    // No run ends before its newest verdict, so verdicts wait until the log has taken the stop.
+    const std::optional<TrainId> end = earlier_end(run, orphans);
+    if (end) keeper_.propose({StopRun{id, *end, EndCause::hall_down}});
+    for (const Orphan& orphan : orphans) {
+      seen_.insert({id, orphan.train});
+      if (!end && seen_before.contains({id, orphan.train}))
+        due[run.range_of(orphan.train)].push_back(orphan);
+    }
+  }
+
+  prolong_salvage();
+
+  // A node that knows more than the catalog may know that its pieces were cut from their run.
+  StorageSet storage;
+  for (const NodeId node : view_.up(Role::storage)) {
+    if (view_.peer(node).report.storage.folder.is_checked) storage.insert(node.index);
+  }
+  for (auto& [range, orphans] : due) {
+    if (!surveying_.insert(range).second) continue;
+    surveyor_.survey(
+        range, storage, false, HallView::kGrace,
+        [this, orphans = std::move(orphans)](const std::shared_ptr<Survey>& survey) {
+          surveying_.erase(survey->range);
+          decide(*survey, orphans);
+        },
+        std::bind_front(&Sweeper::can_do_without_slow_disks, this));
+  }
+}
+
+// A source often leaves trains out, and one that it has stored can be read from the other nodes.
+// Of the detector's trains, a slow disk may have the modules that they lack.
+bool Sweeper::can_do_without_slow_disks(const Survey& survey) const {
+  const Catalog& catalog = keeper_.catalog();
+  const Run* run = catalog.find(survey.range.run);
+  if (run == nullptr || !is_track(run->id)) return false;
+  const StorageSet speakers = speakers_for(view_, *run, run->range_first(survey.range.index));
+  const StorageSet heard = (speakers & survey.answered) - survey.failed - survey.withholding;
+  return survey.problems.empty() &&
+         can_do_without(catalog, *run, nodes_to_hear(config_, catalog, *run) - heard);
+}
+
+// Builders are at work, and their verdicts have no way here.
+bool Sweeper::is_cut_off() const {
+  return view_.up(Role::frontend).empty() && view_.up(Role::builder).empty() &&
+         std::ranges::any_of(view_.up(Role::storage), [&](NodeId node) {
+           return view_.peer(node).report.storage.has_builders;
+         });
+}
+
+// A train that nobody has held since then waits for no node. One that has lately fallen silent is
+// waited for, but only once for each train, since it may keep crashing. After a cut, links come
+// back one by one.
+Instant Sweeper::heard_enough_until() const {
+  Instant until = swept_;
+  for (const auto& [node, peer] : view_.peers()) {
+    const Duration silence = std::min(view_.silence(node), swept_ - cut_off_at_);
+    if (node.role != Role::control && !view_.is_up(node) && silence <= HallView::kGrace) {
+      until = std::min({until, peer.came_up, swept_ - HallView::kGrace});
+    }
+  }
+  return until;
+}
+
+// The control nodes may be the ones that are cut off, while a builder that they do not hear stores
+// the train.
+bool Sweeper::is_in_doubt(const Run& run, const Orphan& orphan) const {
+  const bool may_be_cut_off = count_absent(view_, Role::builder) != 0 &&
+                              (orphan.reason == Reason::frontend_silent ||
+                               2 * view_.up(Role::storage).size() < config_.hall.storage ||
+                               (count_absent(view_, Role::frontend) != 0 &&
+                                count_absent(view_, Role::storage) >
+                                    keeper_.catalog().protection_of(run.settings).floor.any));
+  return may_be_cut_off || orphan.reason == Reason::hall_down ||
+         orphan.train <= run.in_doubt_through;
+}
+
+// Leaves out the trains of which too few storage nodes can speak. The oldest has the fewest.
+void Sweeper::set_aside_doubted(const Run& run, std::vector<Orphan>& orphans) {
+  if (run.gives_up || orphans.empty() || !is_in_doubt(run, orphans.front())) return;
+  const StorageSet heard = speakers_for(view_, run, orphans.front().train);
+  const StorageSet absent = nodes_to_hear(config_, keeper_.catalog(), run) - heard;
+  if (can_do_without(keeper_.catalog(), run, absent)) return;
+  std::erase_if(orphans, [&](const Orphan& orphan) { return is_in_doubt(run, orphan); });
+  warnings_.push_back(fmt::format(
+      "run {} stays open after an outage, because {} may have saved trains of it. Start them with "
+      "their own folders. If those are gone for good, run `trainline recover --give-up`",
+      run_number(run.id), list_storage(absent)));
+}
+
+// The run keeps every train that can have been in flight when the hall went down.
+std::optional<TrainId> Sweeper::earlier_end(const Run& run,
+                                            const std::vector<Orphan>& orphans) const {
+  const auto dark = std::ranges::find(orphans, Reason::hall_down, &Orphan::reason);
+  if (dark == orphans.end()) return std::nullopt;
+  const Beat& beat = run.settings.beat;
+  const WallTime went_down = beat.trigger_of(std::max(dark->train, run.newest_decided));
+  // Builders go on storing while the control nodes are down, so storage may have later ones.
+  const std::optional<std::uint32_t> range = last_range_on_disk(view_, run);
+  const TrainId stored = range ? run.range_last(*range) : TrainId{};
+  const TrainId last =
+      std::min(beat.train_at(view_.hall_time()),
+               std::max(stored, beat.train_at(went_down + config_.recovery.patience)));
+  if (run.last && *run.last <= std::max(last, run.newest_decided)) return std::nullopt;
+  return last;
+}
+
+void Sweeper::decide(const Survey& survey, const std::vector<Orphan>& orphans) {
+  const Run* run = keeper_.catalog().find(survey.range.run);
+  if (run == nullptr) return;
+  const StorageSet heard =
+      (speakers_for(view_, *run, orphans.front().train) & survey.answered) - survey.failed;
+  std::vector<Command> commands;
+  for (const Orphan& orphan : orphans) {
+    if (auto command = decide(*run, survey, heard, orphan)) commands.push_back(std::move(*command));
+  }
+  keeper_.propose(std::move(commands));
+}
+
+std::optional<Command> Sweeper::decide(const Run& run, const Survey& survey, StorageSet heard,
+                                       const Orphan& orphan) {
+  if (!seen_.contains({run.id, orphan.train})) return {};  // Someone has it now.
+  const StorageSet all = nodes_to_hear(config_, keeper_.catalog(), run);
+  const bool has_proof = can_do_without(keeper_.catalog(), run, all - heard);
+  const bool may_have_been_saved = is_in_doubt(run, orphan) && has_proof;
+  note_progress(survey, orphan.train);
+  // A train that cannot reach its aim in time is still saved, if it meets the floor.
+  const StorageSet takers = is_salvage_overdue({run.id, orphan.train})
+                                ? StorageSet{}
+                                : view_.working_storage() & survey.answered;
+  Adoption adoption = adopt(run, keeper_.catalog().rule_for(run.settings), survey, orphan.train,
+                            takers, may_have_been_saved);
+  // A train that can be read without one node may have been saved with it.
+  const bool is_unproven =
+      is_in_doubt(run, orphan) && !(adoption.readable ? (all - heard).empty() : has_proof);
+  if (adoption.safe && adoption.safe->outcome == Outcome::partial) {
+    const bool was_interrupted =
+        orphan.reason == Reason::hall_down && is_unfinished(survey, *adoption.safe);
+    adoption.safe->reason = is_unproven ? Reason::given_up : Reason::hall_down;
+    if (!is_unproven && !was_interrupted) orphans_.explain_partial(run, *adoption.safe);
+  }
+  // What an earlier survey found is not gone because a node could not list it this time.
+  if (const auto so_far = salvaging_.find({run.id, orphan.train});
+      so_far != salvaging_.end() && !is_salvage_overdue(so_far->first) &&
+      adoption.modules() < so_far->second.modules) {
+    return {};
+  }
+  const bool others_may_know_more =
+      adoption.readable && !run.gives_up && is_unfinished(survey, *adoption.readable);
+  const StorageSet unheard = all - survey.answered;
+  if (others_may_know_more && awaits_any_of(unheard | survey.failed, {run.id, orphan.train})) {
+    return {};
+  }
+  // A node that has just reported is surveyed only once it has checked its folder.
+  if (orphan.train <= run.in_doubt_through && adoption.modules() < run.settings.shape.modules &&
+      awaits_any_of(seen_with_own_folder(view_, unheard), {run.id, orphan.train})) {
+    return {};
+  }
+  if (adoption.readable && salvage(run, survey, *adoption.readable)) return {};
+  if (is_unproven && !run.gives_up) return {};
+
+  Verdict lost{.train = orphan.train,
+               .outcome = Outcome::lost,
+               .reason = is_unproven ? Reason::given_up : orphan.reason};
+  if (!is_track(run.id)) orphans_.explain_lost(run, lost);
+  Verdict verdict = adoption.safe.value_or(lost);
+  if (is_track(run.id)) take_time(*keeper_.catalog().find(main_of(run.id)), verdict);
+  if (verdict.outcome != Outcome::complete) {
+    verdict.more_on = nodes_with_more(survey, verdict);
+    verdict.maybe_more_on = unheard | (all & survey.failed);
+  }
+  return Decide{run.id, std::move(verdict)};
+}
+
+// Such a node may have the modules that the others lack, or the ledger of freed trains.
+bool Sweeper::awaits_any_of(StorageSet late, TrainKey train) const {
+  const Duration patience = config_.recovery.patience;
+  return host_.now() - orphaned_.at(train) < patience &&
+         std::ranges::any_of(late.members(), [&](unsigned node) {
+           return view_.silence(storage_node(node)) < patience;
+         });
+}
+
+// Has storage add the pieces that the train lacks. False once that has taken too long.
+bool Sweeper::salvage(const Run& run, const Survey& survey, const Verdict& verdict) {
+  const Salvaging fresh{host_.now() + config_.recovery.patience,
+                        count_pieces(survey, verdict.train), host_.now()};
+  Salvaging& so_far = salvaging_.try_emplace({run.id, verdict.train}, fresh).first->second;
+  so_far.modules = std::max(so_far.modules, verdict.present().size());
+  const RunSettings rule = keeper_.catalog().rule_for(run.settings);
+  const StorageSet working = view_.working_storage() & survey.answered;
+  const StorageSet roomy = working - view_.full_storage();
+  const StorageSet nodes = meets_floor(rule, roomy) ? roomy : working;
+  for (const auto& [node, request] : plan_salvage(rule, survey, verdict, nodes)) {
+    host_.send(storage_node(node), request);
+  }
+  return !is_salvage_overdue({run.id, verdict.train});
+}
+
+void Sweeper::note_progress(const Survey& survey, TrainId train) {
+  const auto found = salvaging_.find({survey.range.run, train});
+  if (found == salvaging_.end()) return;
+  Salvaging& so_far = found->second;
+  const std::size_t pieces = count_pieces(survey, train);
+  if (pieces <= so_far.pieces) return;
+  so_far.pieces = pieces;
+  so_far.busy_until = std::max(so_far.busy_until, host_.now() + kTimeForNextPieces);
+  oldest_advanced_ = std::min(oldest_advanced_.value_or(so_far.began), so_far.began);
+}
+
+// The patience begins anew whenever too few nodes work. Not so on full disks, since a run that is
+// open cannot be deleted. It also does while storage works off the trains that came with this one
+// or before it. Those are only so many, so the wait ends.
+void Sweeper::prolong_salvage() {
+  const Duration patience = config_.recovery.patience;
+  const StorageSet working = view_.working_storage();
+  const bool has_room = view_.full_storage().empty();
+  const std::optional<Instant> advanced = std::exchange(oldest_advanced_, std::nullopt);
+  std::optional<RunId> held_up;
+  for (auto& [train, so_far] : salvaging_) {
+    const Run* run = keeper_.catalog().find(train.run);
+    if (!seen_.contains(train) || run->gives_up) continue;
+    if (has_room && !meets_floor(keeper_.catalog().rule_for(run->settings), working)) {
+      so_far.until = swept_ + patience;
+    }
+    if (advanced && *advanced < so_far.began + patience && !is_salvage_overdue(train)) {
+      so_far.busy_until = std::max(so_far.busy_until, swept_ + patience);
+    }
+    if (swept_ < so_far.until && swept_ > so_far.began + patience) held_up = train.run;
+  }
+  if (!held_up) return;
+  warnings_.push_back(fmt::format(
+      "run {} stays open, because too few storage nodes can write the parity that some of its "
+      "trains lack. To do without those trains, run `trainline recover --give-up`",
+      run_number(*held_up)));
+}
+
+bool Sweeper::is_salvage_overdue(TrainKey train) const {
+  const auto found = salvaging_.find(train);
+  return found != salvaging_.end() &&
+         host_.now() > std::max(found->second.until, found->second.busy_until);
+}
+
+}  // namespace trainline

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "control/hall_view.h"
+#include "control/log/catalog_keeper.h"
+#include "control/runs/orphans.h"
+#include "control/runs/suppliers.h"
+#include "protocol/survey/surveyor.h"
+
+namespace trainline {
+
+// Makes sure that every train gets a verdict. Normally its builder proposes one. The coordinator
+// decides here on the trains that no front-end and no builder holds any more.
+//
+// It first asks storage whether an attempt left enough pieces to save the train. Otherwise the
+// train is lost, and this is the only place that says so. A train that an outage has left in doubt
+// stays open until enough of storage has answered (storage_word.h), or an operator gives it up.
+class Sweeper {
+ public:
+  Sweeper(Host& host, const Config& config, const HallView& view, CatalogKeeper& keeper)
+      : host_(host), config_(config), view_(view), keeper_(keeper), surveyor_(host) {}
+
+  bool on_message(NodeId from, const Message& message) {
+    return surveyor_.on_message(from, message);
+  }
+  void on_link(NodeId peer, bool up) { surveyor_.on_link(peer, up); }
+  void on_client_report(NodeId from, const Report& report) { suppliers_.note(from, report); }
+  void on_tick(bool is_coordinator);
+  // Of the runs that wait for storage nodes.
+  [[nodiscard]] const std::vector<std::string>& warnings() const { return warnings_; }
+
+ private:
+  struct Salvaging {
+    Instant until;
+    std::size_t pieces = 0;
+    Instant began{};
+    unsigned modules = 0;  // The most that could be read.
+    // Time that it has earned by getting further, or by waiting behind trains that did.
+    Instant busy_until{};
+  };
+
+  void note_progress(const Survey& survey, TrainId train);
+  void prolong_salvage();
+  [[nodiscard]] bool can_do_without_slow_disks(const Survey& survey) const;
+  [[nodiscard]] bool is_cut_off() const;
+  [[nodiscard]] Instant heard_enough_until() const;
+  [[nodiscard]] bool is_in_doubt(const Run& run, const Orphan& orphan) const;
+  void set_aside_doubted(const Run& run, std::vector<Orphan>& orphans);
+  [[nodiscard]] std::optional<TrainId> earlier_end(const Run& run,
+                                                   const std::vector<Orphan>& orphans) const;
+  void decide(const Survey& survey, const std::vector<Orphan>& orphans);
+  [[nodiscard]] std::optional<Command> decide(const Run& run, const Survey& survey,
+                                              StorageSet heard, const Orphan& orphan);
+  [[nodiscard]] bool awaits_any_of(StorageSet late, TrainKey train) const;
+  bool salvage(const Run& run, const Survey& survey, const Verdict& verdict);
+  [[nodiscard]] bool is_salvage_overdue(TrainKey train) const;
+
+  Host& host_;
+  const Config& config_;
+  const HallView& view_;
+  CatalogKeeper& keeper_;
+  Surveyor surveyor_;
+  Orphans orphans_{config_, view_};
+  Suppliers suppliers_{host_, view_};
+  std::map<TrainKey, Instant> orphaned_;  // Since when no report has held each.
+  std::set<TrainKey> seen_;  // Those of them that waited for no node in the last sweep.
+  std::set<RangeKey> surveying_;
+  std::map<TrainKey, Salvaging> salvaging_;
+  // Of the salvages that have got further since the last sweep, when the first began.
+  std::optional<Instant> oldest_advanced_;
+  Epoch epoch_{};  // As of the last sweep.
+  Instant swept_{};
+  Instant cut_off_at_{};  // The last sweep that found it so.
+  std::vector<std::string> warnings_;
+};
+
+}  // namespace trainline

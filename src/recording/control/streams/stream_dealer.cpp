@@ -1,0 +1,62 @@
+#include "control/streams/stream_dealer.h"
+
+#include <fmt/core.h>
+
+#include <ranges>
+
+namespace trainline {
+namespace {
+
+constexpr std::size_t kMostWorkers = 128;  // Builders serve 256 viewers of all kinds.
+constexpr std::size_t kMostVerdicts = 20'000;
+constexpr Duration kLongestFetch = 30s;  // A train that a worker holds for longer is skipped.
+// After this node restarts, it must know the trains that were saved before it hears of a group.
+constexpr Duration kWorkersReturnWithin = 10s;
+constexpr Duration kOldest = 24h * 3650;
+
+}  // namespace
+
+void StreamDealer::on_wish(NodeId from, const StreamWish& wish) {
+  if (from.role != Role::client || wish.age < 0s || wish.age > kOldest) return;
+  if (!group_of_.contains(from) && group_of_.size() >= kMostWorkers) {
+    host_.send(from, StreamDeal{.refusal = fmt::format("a hall serves at most {} streams at once",
+                                                       kMostWorkers)});
+    return;
+  }
+  const std::string& name = group_of_.try_emplace(from, wish.group).first->second;
+  StreamGroup& group = groups_.try_emplace(name, host_, catalog_, recent_).first->second;
+  group.note(from.index, wish);
+  if (coordinates_) group.deal();
+}
+
+void StreamDealer::on_unlinked(NodeId peer) {
+  const auto entry = group_of_.extract(peer);
+  if (entry.empty()) return;
+  StreamGroup& group = groups_.at(entry.mapped());
+  group.remove(peer.index);
+  if (group.empty()) groups_.erase(entry.mapped());
+}
+
+void StreamDealer::on_command(const Command& command) {
+  const auto* decide = std::get_if<Decide>(&command);
+  if (decide == nullptr || is_track(decide->run) || !decide->verdict.saved()) return;
+  recent_[{decide->run, decide->verdict.train}] = {decide->verdict, host_.now()};
+  if (coordinates_ && !groups_.empty()) host_.tick_within(0s);
+}
+
+void StreamDealer::on_tick(bool coordinates) {
+  coordinates_ = coordinates;
+  Duration keep = kWorkersReturnWithin;
+  for (const StreamGroup& group : groups_ | std::views::values) {
+    keep = std::max(keep, group.max_lag() + kLongestFetch);
+  }
+  while (!recent_.empty() &&
+         (recent_.size() > kMostVerdicts || host_.now() - recent_.begin()->second.came > keep)) {
+    recent_.erase(recent_.begin());
+  }
+  for (StreamGroup& group : groups_ | std::views::values) {
+    coordinates ? group.deal() : group.stand_down();
+  }
+}
+
+}  // namespace trainline

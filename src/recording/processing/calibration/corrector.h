@@ -1,0 +1,79 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/simd.h"
+#include "base/tuning.h"
+#include "processing/calibration/stage_maps.h"
+
+namespace trainline {
+
+struct FrameSums {
+  std::uint32_t lit = 0;
+  std::uint32_t clipped =
+      0;                  // Pixels that are not masked, but whose count is unknown or too large.
+  std::uint64_t adu = 0;  // In lit pixels.
+  std::array<std::uint64_t, Tuning::kMostRegions> regions{};  // The same.
+  std::uint32_t uncalibrated = 0;        // Of those clipped, the pixels that lack constants.
+  std::uint32_t invalid = 0;             // Of those clipped, the words that no working pixel gives.
+  std::uint32_t clipped_for_stages = 0;  // Other pixels, that do not fit the `corrected` output.
+  std::uint32_t doubtful_chips = 0;      // See CommonMode.
+
+  bool operator==(const FrameSums&) const = default;
+};
+
+// Corrects and measures one module's frames (docs/guide/processing.md has the arithmetic). It works
+// on one row of chips at a time, which stays in L1 cache. Every path gives the same results.
+class Corrector {
+ public:
+  // `stored` decides which values are too large.
+  Corrector(const Shape& shape, unsigned module, Bytes constants, Processing stored,
+            const Conversion& conversion, const Tuning& tuning, SimdPath path = best_simd_path());
+
+  // The frame may have any alignment. `corrected` (ADU, or kMaskedPixel) and `photons` (counts, or
+  // kUnknownCount) are each filled, unless they are empty. `position` is the frame's in a full
+  // train, which is its row of the offsets. `cell` is its memory cell, if that is another number.
+  [[nodiscard]] FrameSums correct(std::span<const std::byte> frame, unsigned position,
+                                  std::span<std::int16_t> corrected = {},
+                                  std::span<std::uint16_t> photons = {},
+                                  std::optional<unsigned> cell = {}, GainMode mode = {}) const;
+  // The raw frame in photons, neither rounded nor freed of common mode. NaN marks a pixel that is
+  // bad, and with stage maps also one that is saturated.
+  void render(std::span<const std::byte> frame, unsigned position, std::span<float> out,
+              std::optional<unsigned> cell = {}, GainMode mode = {}) const;
+
+  // What a frame gives that the constants do not fit.
+  [[nodiscard]] FrameSums unmeasured() const;
+  [[nodiscard]] bool fits(unsigned cell, GainMode mode) const;
+
+  struct Plan {
+    Shape shape;
+    Bytes constants;
+    Processing stored{};
+    Conversion conversion;
+    bool common_mode = false;
+    std::int32_t lit_above = 0;
+    float photons_per_adu = 0;
+    std::vector<Region> regions;
+    std::vector<std::uint32_t> unit_gains;  // See light_sums.h. It may be empty.
+    std::optional<StageMaps> stage_maps;    // They lie in `constants`.
+    float lit_photons = 0;
+    ExposureTime exposure = 0;  // Of constants without stage maps.
+  };
+  [[nodiscard]] const Plan& plan() const { return plan_; }
+
+ private:
+  [[nodiscard]] FrameSums correct_one_stage(std::span<const std::byte> frame, unsigned position,
+                                            std::span<std::int16_t> corrected,
+                                            std::span<std::uint16_t> photons) const;
+
+  Plan plan_;
+  SimdPath path_;
+};
+
+}  // namespace trainline

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <span>
+
+#include "processing/calibration/corrector.h"
+
+// The Corrector's work for constants with stage maps (stage_maps.h). It is done in photons, as
+// floats, because the last stage spans millions of the first stage's ADU.
+namespace trainline {
+
+// Each is filled unless it is empty.
+struct StageOutputs {
+  std::span<std::int16_t> corrected;
+  std::span<std::uint16_t> photons;
+  std::span<float> calibrated;  // NaN where a pixel is bad, or its photons are unknown.
+};
+
+// The constants must fit the frame.
+FrameSums correct_by_stage(const Corrector::Plan& plan, SimdPath path,
+                           std::span<const std::byte> frame, unsigned cell, GainMode mode,
+                           const StageOutputs& outputs);
+
+// The stage of each pixel: 0, 1 or 2, or 3 if it is invalid. An AGIPD's frame needs `maps`.
+void find_stages(const Shape& shape, const std::optional<StageMaps>& maps,
+                 std::span<const std::uint16_t> frame, unsigned cell,
+                 std::span<std::uint8_t> stages);
+
+// The saturated and invalid pixels of a frame for which there are no constants.
+FrameSums count_clipped(const Shape& shape, const Conversion& conversion,
+                        std::span<const std::byte> frame, GainMode mode);
+
+}  // namespace trainline

@@ -1,0 +1,133 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/constants_part.h"
+#include "base/gain_mode.h"
+#include "base/shape.h"
+
+// Constants for each gain mode, gain stage and memory cell. A detector with gain stages has them,
+// and so has any detector whose constants were imported. They follow the offsets and pixel maps of
+// constants.h, which lossless runs go on using.
+namespace trainline {
+
+// An array of (cells, planes, pixels). With one cell, that cell stands for all.
+template <class Values>
+struct CellPlanes {
+  unsigned cells = 0;
+  unsigned planes = 0;
+  std::size_t pixels = 0;
+  Values values;
+
+  [[nodiscard]] bool covers(unsigned cell) const { return cells == 1 || cell < cells; }
+  [[nodiscard]] std::size_t start_of(unsigned cell, unsigned plane) const {
+    return (std::size_t{cells == 1 ? 0 : cell} * planes + plane) * pixels;
+  }
+  [[nodiscard]] auto at(unsigned cell, unsigned plane) const {
+    return std::span(values).subspan(start_of(cell, plane), pixels);
+  }
+  [[nodiscard]] auto at(unsigned cell, unsigned plane) {
+    return std::span(values).subspan(start_of(cell, plane), pixels);
+  }
+};
+
+template <class T>
+using ViewOf = std::span<const T>;
+template <class T>
+using VectorOf = std::vector<T>;
+using FloatPlanes = CellPlanes<std::vector<float>>;
+
+// Gives the array at least so many cells. Those that it did not cover are filled with `unknown`.
+template <class T>
+void widen(CellPlanes<std::vector<T>>& array, unsigned cells, T unknown) {
+  if (cells <= array.cells) return;
+  const std::size_t one = array.planes * array.pixels;
+  array.values.resize(one * cells, unknown);
+  for (unsigned cell = 1; array.cells == 1 && cell < cells; ++cell) {
+    std::copy_n(array.values.data(), one, array.values.data() + cell * one);
+  }
+  array.cells = cells;
+}
+
+// Whether any pixel of that plane has a number.
+bool has_values(std::span<const float> plane);
+
+// A pixel has (ADC value - pedestal) / gain * scale photons, with the constants of its stage. NaN
+// marks a constant that is bad or unknown. In the first stage it masks the pixel for that cell.
+template <template <class> class Array>
+struct ModeArrays {
+  CellPlanes<Array<float>> pedestal;  // In ADU, by stage.
+  CellPlanes<Array<float>> gain;      // By stage.
+  GainUnit unit = GainUnit::nominal;
+  float nominal_adu_per_photon = 0;  // What nominal gains were made for.
+
+  // For a run with so many ADU a photon. Those are the nominal gain times the photons' energy.
+  [[nodiscard]] float scale(GainStages kind, double adu_per_photon) const;
+  [[nodiscard]] bool has_pedestals(unsigned cell, unsigned stage) const {
+    return pedestal.covers(cell) && has_values(pedestal.at(cell, stage));
+  }
+};
+
+// The exposure time of some pedestals. Stored as it is.
+struct PedestalExposure {
+  std::uint16_t mode = 0;  // See mode_index.
+  std::uint16_t stage = 0;
+  std::uint16_t first_cell = 0;
+  std::uint16_t last_cell = 0;
+  ExposureTime exposure = 0;
+};
+
+template <template <class> class Array>
+struct StageArrays {
+  std::array<ModeArrays<Array>, 2> modes;  // Normal gain, and a JUNGFRAU's high gain.
+  // AGIPD only. A pixel's stage is the number of these two that its gain signal is above.
+  CellPlanes<Array<std::uint16_t>> threshold;
+  // AGIPD only: the gain signal in each stage's dark run, or 0 if there has been none.
+  CellPlanes<Array<std::uint16_t>> level;
+  bool has_imported_thresholds = false;
+  // Why pixels are masked, which renewing one of the causes needs to know.
+  Array<std::uint8_t> flaws;  // By pixel: the mask bits from the last dark run, and of thresholds.
+  CellPlanes<Array<std::uint8_t>> file_mask;
+  Array<PedestalExposure> exposures;  // Pedestals that are not listed fit any.
+};
+
+// As builders use them. Every masked pixel has a gain of NaN in the first stage.
+struct StageMaps : StageArrays<ViewOf> {
+  // Null if there are no constants for such frames.
+  [[nodiscard]] const ModeArrays<ViewOf>* for_frame(const Shape& shape, unsigned cell,
+                                                    GainMode mode) const;
+  [[nodiscard]] bool fits_exposure(const Shape& shape, unsigned cell, unsigned stage,
+                                   GainMode mode) const;
+};
+
+// One module's constants while they are made. The masks have not been applied to the gains.
+struct StageConstants : StageArrays<VectorOf> {
+  std::vector<std::uint16_t> offsets;  // By frame position, for every word of a frame.
+  std::vector<float> noise;            // By pixel, in the first stage.
+  // The cell of each row of the offsets, which the catalog keeps. Empty if it is the row's number.
+  std::vector<std::uint8_t> cells;
+
+  [[nodiscard]] unsigned cell_in(unsigned row) const {
+    return row < cells.size() ? cells[row] : row;
+  }
+};
+
+// Which of the two sets of constants frames of this mode need. Nothing in fixed gain.
+std::optional<unsigned> mode_index(const Shape& shape, GainMode mode);
+
+// Nothing for constants that have only offsets and pixel maps.
+std::optional<StageMaps> stage_maps_in(const Shape& shape, const Bytes& constants);
+
+Bytes encode_constants(const Shape& shape, const StageConstants& constants, double adu_per_photon);
+// The reverse, for constants of any kind and release. From no bytes it gives constants that have
+// nothing yet.
+StageConstants decode_constants(const Shape& shape, const Bytes& constants, double adu_per_photon,
+                                std::vector<std::uint8_t> cells = {});
+
+}  // namespace trainline

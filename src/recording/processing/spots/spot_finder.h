@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/simd.h"
+#include "base/spots.h"
+
+namespace trainline {
+
+// The spots in one module's photon counts, of which kUnknownCount is masked, in the order of their
+// first pixels. Nothing if the frame is crowded. docs/guide/spots.md has the arithmetic, and every
+// path gives the same results.
+std::optional<std::vector<Spot>> find_spots(std::span<const std::uint16_t> counts, std::size_t cols,
+                                            const SpotTuning& tuning,
+                                            SimdPath path = best_simd_path());
+
+// If there are more than `most`, drops those with the fewest photons.
+void keep_strongest(std::vector<Spot>& spots, std::size_t most);
+
+}  // namespace trainline

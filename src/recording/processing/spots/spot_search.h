@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/geometry.h"
+#include "base/pulses.h"
+#include "processing/calibration/corrector.h"
+
+namespace trainline {
+
+struct FoundSpots {
+  std::vector<Spot> spots;
+  std::optional<FrameReason> doubt;  // Why the frame may have more.
+};
+
+// Finds the spots in one module's frames, with its bad pixels and the edges of its chips left out.
+class SpotSearch {
+ public:
+  SpotSearch(Corrector corrector, Sensor sensor, const SpotTuning& tuning);
+
+  // `counts` and `sums` are what the corrector made of the raw `frame`. It spoils the counts.
+  [[nodiscard]] FoundSpots find(std::span<const std::byte> frame, Pulse pulse, GainMode mode,
+                                const FrameSums& sums, std::span<std::uint16_t> counts) const;
+
+ private:
+  Corrector corrector_;
+  SpotTuning tuning_;
+  std::vector<std::size_t> masked_;
+};
+
+}  // namespace trainline

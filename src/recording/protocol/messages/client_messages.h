@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/source_spec.h"
+#include "catalog/run.h"
+
+namespace trainline {
+
+// ---- From clients
+
+struct StartRequest {
+  std::uint64_t request = 0;
+  std::optional<std::uint64_t> trains;
+  bool dark = false;
+  std::optional<Processing> processing;
+  Keep keep = Keep::all;
+  std::uint32_t recorded_devices = 0;  // The client's `recording_fingerprint`.
+  std::uint8_t dark_stage = 0;
+  std::optional<Geometry> geometry;  // From the client's file, so that a change needs no restart.
+  RunLabels labels;
+  PulseRequest pulses;
+  std::uint32_t audited_per_million = 0;
+  std::vector<SourceSpec> sources;    // To be recorded. They are from the client's file too.
+  std::vector<std::string> left_out;  // The names of that file's other sources.
+};
+
+struct StopRequest {
+  std::uint64_t request = 0;
+  RunId run{};  // So that a copy that comes late stops no other.
+};
+
+// Asks whether every builder that is up has loaded this dark run's constants, or newer ones.
+struct ConstantsRequest {
+  std::uint64_t request = 0;
+  RunId dark_run{};
+};
+
+// Asks whether the builders of a run that has this train, or else the present one, can be relied
+// on to know so many of the catalog's changes.
+struct TuningRequest {
+  std::uint64_t request = 0;
+  std::optional<TrainId> from;
+  std::uint64_t changes = 0;
+};
+
+// Has the catalog served as the running nodes know it.
+struct RecoverRequest {
+  std::uint64_t request = 0;
+  StorageSet without;      // Their folders are written off.
+  bool only_asks = false;  // For the newest run that the other nodes know of.
+};
+
+struct Reply {
+  // The command line's exit codes.
+  enum class Result : std::uint8_t { done, failed, bad_request, refused, unknown };
+  std::uint64_t request = 0;
+  Result result{};
+  RunId run{};
+  std::string cause;
+};
+
+// The node reads the hall's nodes and hosts from its file again. Its status tells the outcome.
+struct ReloadRequest {};
+
+// An operator's order to a node. A storage node passes it on to the builders.
+struct Drain {
+  bool draining = true;
+};
+
+struct StatusRequest {};
+
+struct StatusReply {
+  std::string json;
+};
+
+}  // namespace trainline

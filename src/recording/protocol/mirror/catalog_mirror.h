@@ -1,0 +1,116 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "protocol/mirror/catalog_gossip.h"
+#include "protocol/node.h"
+
+namespace trainline {
+
+// Commands that keep coming while the hall runs, and that give no idle node anything to do.
+bool is_routine(const Command& command);
+
+// The catalog in a node's or client's memory, fed by whichever control node is keeping up. While
+// none is in reach, it gets what its peers know (catalog_gossip.h).
+//
+// It may be behind, and it never goes back to an earlier epoch. The node says in its reports how
+// far it has got, so control nodes that have forgotten something notice, and restore it.
+class CatalogMirror {
+ public:
+  struct Hooks {
+    Catalog::Observer on_command;                    // Called while an entry is applied.
+    std::function<void()> on_replaced;               // The catalog has jumped to a snapshot.
+    std::function<void()> on_changed;                // After an entry or a snapshot.
+    std::function<void(Report&)> report;             // Fills in the heartbeat.
+    std::function<void(std::string_view)> on_entry;  // After an entry, unless it made a jump.
+    std::function<const Catalog&()> furthest;  // For a node that may know more than its mirror.
+  };
+
+  CatalogMirror(Host& host, unsigned control_nodes, Hooks hooks);
+
+  // True if the message was for the mirror.
+  bool on_message(NodeId from, const Message& message, const Bytes& payload);
+  void on_link(NodeId peer, bool up);
+  void on_tick();
+  // That happens by itself every 200 ms. Call it for news that cannot wait.
+  void send_report(std::optional<NodeId> only = std::nullopt);
+  // How long the mirror can do without a tick. It asks for one when the catalog has news.
+  [[nodiscard]] Duration rest();
+
+  [[nodiscard]] const Catalog& catalog() const { return catalog_; }
+  // The catalog holds all that was agreed before this mirror was made.
+  [[nodiscard]] bool synced() const { return synced_; }
+  // It is synced, or has the catalog from a peer, or the control nodes have been waiting for
+  // witnesses for a while. A node may then count as started, so machines can start in any order.
+  [[nodiscard]] bool is_ready() const;
+  // The catalog has been replaced by one that lacks part of it: another hall's, or that of an
+  // epoch which began without its last, unconfirmed changes.
+  [[nodiscard]] bool forked() const { return forked_; }
+  // The catalog is known to be confirmed up to this change of it.
+  [[nodiscard]] bool is_confirmed(Watermark change) const {
+    return confirmed_.epoch == catalog_.epoch() && change <= confirmed_;
+  }
+  // A control node that can write to the log has answered lately.
+  [[nodiscard]] bool in_contact();
+  // Why the control nodes do not serve the catalog although they have a quorum. Usually empty.
+  [[nodiscard]] std::string hindrance() const;
+  // Of a detector that gives its own IDs, as the control nodes last told it.
+  [[nodiscard]] const std::optional<Anchor>& newest_train() const { return newest_train_; }
+  [[nodiscard]] unsigned control_nodes() const { return controls_.size(); }
+  // The control node that requests should go to.
+  [[nodiscard]] std::optional<NodeId> feed() const { return feed_; }
+
+  // Sends commands towards the log, once. Pass a higher `retry` each time that the same ones are
+  // repeated, so that they take another way.
+  void propose(std::vector<Command> commands, unsigned retry = 0);
+
+ private:
+  struct Control {
+    ControlBeat beat;
+    Instant heard{};
+  };
+
+  struct Lag {
+    std::uint64_t index = 0;  // Some control node had this entry...
+    Instant since;            // ...at this time.
+  };
+
+  void receive(NodeId from, const ControlBeat& beat);
+  void receive(NodeId from, const CatalogEntry& entry);
+  void receive_snapshot(const Bytes& payload);
+  bool on_peer_message(NodeId from, const Message& message, const Bytes& payload);
+  void jump_to(Catalog catalog);
+  void update_gossip();
+  [[nodiscard]] const Catalog& furthest() const;
+  void send_barrier();
+  void choose_feed();
+  void follow(NodeId control);
+  [[nodiscard]] bool usable(unsigned control);
+
+  Host& host_;
+  Hooks hooks_;
+  Catalog catalog_;
+  CatalogGossip gossip_{host_, catalog_};
+  std::vector<Control> controls_;
+  std::optional<NodeId> feed_;
+  std::optional<Anchor> newest_train_;
+  Instant followed_{};
+  std::optional<Lag> lag_;
+  Watermark confirmed_;
+  Instant born_;
+  Instant report_at_{};
+  std::uint64_t barrier_;
+  Instant barrier_sent_{};
+  unsigned barrier_tries_ = 0;
+  std::optional<Instant> hindered_since_;
+  bool synced_ = false;
+  bool from_peer_ = false;
+  bool forked_ = false;
+  bool wants_snapshot_ = false;
+};
+
+}  // namespace trainline

@@ -1,0 +1,154 @@
+#include "protocol/mirror/verdict_queue.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "catalog/margin.h"
+#include "protocol/train_spans.h"
+
+namespace trainline {
+namespace {
+
+constexpr Duration kRepeatAfter = 300ms;
+constexpr std::size_t kSmallestBatch = 32;
+constexpr std::size_t kLargestBatch = 500;
+constexpr std::size_t kMostResultBytes = 4 << 20;  // In one batch.
+// Beyond both of these the oldest are forgotten. The coordinator then adopts those trains from
+// storage.
+constexpr std::size_t kAlwaysKept = 20'000;
+constexpr std::size_t kMostMemory = 1 << 30;
+
+std::size_t memory_of(const Verdict& verdict) {
+  constexpr std::size_t kWithoutFrames = 1024;
+  const auto& result = verdict.result;
+  return kWithoutFrames +
+         (result ? result->by_frame.lit.size() * sizeof(float) *
+                       (2 + result->regions.size() + (result->by_frame.reasons.empty() ? 0 : 1))
+                 : 0);
+}
+
+}  // namespace
+
+void VerdictQueue::add(TrainKey train, Verdict verdict) {
+  Propose propose{{Decide{train.run, verdict}}};
+  news_.push_back(train);
+  unshared_.insert(train);
+  keep(train, std::move(verdict));
+  if (!mirror_.in_contact() || waited() >= kRepeatAfter) {
+    if (const std::optional<NodeId> frontend = next_frontend()) share(*frontend, propose);
+  }
+  mirror_.propose(std::move(propose.commands));
+}
+
+void VerdictQueue::keep(TrainKey train, Verdict verdict) {
+  if (waiting_.empty()) repeats_ = 0;
+  const std::size_t most = std::max(kAlwaysKept, kMostMemory / memory_of(verdict));
+  waiting_[train] = {std::move(verdict), host_.now()};
+  if (waiting_.size() > most) unshared_.erase(waiting_.extract(waiting_.begin()).key());
+}
+
+void VerdictQueue::remove(TrainKey train) {
+  removed_ += waiting_.erase(train);
+  unshared_.erase(train);
+}
+
+void VerdictQueue::remove_closed(CatalogChange change) {
+  for (const TrainKey train : closed_among(waiting_, mirror_.catalog(), change)) remove(train);
+}
+
+void VerdictQueue::remove_out_of_tune() {
+  for (auto next = waiting_.begin(); next != waiting_.end();) {
+    const auto& [train, waiting] = *next++;
+    const Run* run = mirror_.catalog().find(train.run);
+    if (run == nullptr || !run->is_in_tune(waiting.verdict)) remove(train);
+  }
+}
+
+Propose VerdictQueue::batch_of(auto&& trains, std::size_t most) const {
+  Propose propose;
+  std::size_t frames = 0;
+  for (const TrainKey train : trains | std::views::take(most)) {
+    const Waiting& waiting = waiting_.at(train);
+    if (host_.now() - waiting.since >= kRepeatAfter) {
+      propose.commands.emplace_back(Decide{train.run, waiting.verdict});
+      frames += waiting.verdict.result ? waiting.verdict.result->by_frame.lit.size() : 0;
+    }
+    if (frames * FrameResults::kMostBytesPerFrame > kMostResultBytes) break;
+  }
+  return propose;
+}
+
+// The batch is small while nothing comes of it, and grows as verdicts arrive. Once it is through,
+// the next follows at once, by the same way.
+void VerdictQueue::on_tick() {
+  const Instant now = host_.now();
+  const bool is_due = now - repeated_ >= kRepeatAfter;
+  const bool is_through = end_of_batch_ && !contains(*end_of_batch_);
+  // Nodes have moved together since it was stored. The coordinator will add parity, and adopt it.
+  while (is_due && waited() >= kRepeatAfter) {
+    const auto& [train, waiting] = *waiting_.begin();
+    const Run* run = mirror_.catalog().find(train.run);
+    if (run == nullptr || meets_floor(mirror_.catalog(), *run, waiting.verdict)) break;
+    remove(train);
+  }
+  if ((!is_due && !is_through) || waited() < kRepeatAfter) return;
+  repeated_ = now;
+  Propose propose =
+      batch_of(waiting_ | std::views::keys,
+               std::min(kSmallestBatch + 4 * std::exchange(removed_, 0), kLargestBatch));
+  const auto& last = std::get<Decide>(propose.commands.back());
+  end_of_batch_ = {last.run, last.verdict.train};
+  if (is_due) ++repeats_;
+  if (const std::optional<NodeId> frontend = next_frontend()) {
+    if (is_due || !mirror_.in_contact()) share(*frontend, propose);
+    while (share(*frontend, batch_of(unshared_, kLargestBatch))) {
+    }
+  }
+  mirror_.propose(std::move(propose.commands), repeats_);
+}
+
+std::optional<NodeId> VerdictQueue::next_frontend() const {
+  for (unsigned step = 0; step < frontends_; ++step) {
+    const NodeId frontend = frontend_node((host_.self().index + repeats_ + step) % frontends_);
+    if (host_.linked(frontend)) return frontend;
+  }
+  return std::nullopt;
+}
+
+bool VerdictQueue::share(NodeId frontend, const Propose& batch) {
+  if (batch.commands.empty()) return false;
+  for (const Command& command : batch.commands) {
+    const auto& decide = std::get<Decide>(command);
+    unshared_.erase({decide.run, decide.verdict.train});
+  }
+  host_.send(frontend, batch);
+  return true;
+}
+
+std::vector<std::pair<TrainKey, ModuleSet>> VerdictQueue::take_news() {
+  std::vector<std::pair<TrainKey, ModuleSet>> news;
+  for (const TrainKey train : std::exchange(news_, {})) {
+    if (const auto found = waiting_.find(train); found != waiting_.end()) {
+      news.emplace_back(train, found->second.verdict.present());
+    }
+  }
+  return news;
+}
+
+// A long queue is given as one span. That only keeps the coordinator off the trains in between
+// until the queue has drained.
+void VerdictQueue::report(std::vector<TrainSpan>& spans) const {
+  if (waiting_.size() > kSmallestBatch) {
+    spans.push_back({waiting_.begin()->first.train, waiting_.rbegin()->first.train});
+    return;
+  }
+  for (const TrainKey train : waiting_ | std::views::keys) {
+    add_train(spans, train.train, Reason::none);
+  }
+}
+
+Duration VerdictQueue::waited() const {
+  return waiting_.empty() ? 0ns : host_.now() - waiting_.begin()->second.since;
+}
+
+}  // namespace trainline

@@ -1,0 +1,152 @@
+#include "protocol/survey/adoption.h"
+
+#include <ranges>
+
+#include "catalog/trigger_time.h"
+#include "protocol/storage_pace.h"
+#include "protocol/survey/found_layout.h"
+
+namespace trainline {
+namespace {
+
+// Keeps the bits that name the attempt's tuning.
+AttemptId attempt_beside(AttemptId attempt, std::uint64_t step) {
+  constexpr std::uint64_t kRandom = (1ULL << 48U) - 1;
+  return AttemptId{(raw(attempt) & ~kRandom) | ((raw(attempt) + step) & kRandom)};
+}
+
+// Never 0, and unlike for any two sets that are likely to meet.
+std::uint64_t step_to_copy(ModuleSet modules) {
+  std::uint64_t hash = 0;
+  for (const unsigned module : modules.members()) hash = (hash + module + 1) * 0x9e3779b97f4a7c15;
+  return hash >> 16U | 1U;
+}
+
+// An attempt that shows no parity may have some on an absent node, made of other modules. New
+// parity must not get the same key, so the modules are copied to an attempt of their own.
+AttemptId copy_of(const Verdict& verdict) {
+  return attempt_beside(verdict.attempt, step_to_copy(verdict.present()));
+}
+
+// Of a readable attempt: the modules that must be copied or rebuilt before all else.
+ModuleSet unknown_modules(const Survey& survey, const Verdict& verdict) {
+  ModuleSet unknown;
+  for (const unsigned module : verdict.present().members()) {
+    if (!survey.pieces.contains(verdict.key(survey.range, module_part(module)))) {
+      unknown.insert(module);
+    }
+  }
+  return unknown;
+}
+
+// The attempts of which storage has enough to give every module. Parity says which those are. A
+// module that only parity can give has the parity's size for now.
+std::vector<Verdict> readable_attempts(const Run& run, const Survey& survey, TrainId train,
+                                       bool may_have_been_saved) {
+  const unsigned modules = run.settings.shape.modules;
+  std::map<AttemptId, Verdict> attempts;
+  std::map<AttemptId, ModuleSet> covered;  // By parity.
+  for (auto it = survey.pieces.lower_bound({survey.range, train, {}, {}});
+       it != survey.pieces.end() && it->first.train == train; ++it) {
+    const PieceInfo& info = it->second.info;
+    if (info.key.attempt == kTrialAttempt) continue;
+    Verdict& verdict = attempts[info.key.attempt];
+    verdict.pieces.resize(modules);
+    verdict.frames = info.frames;
+    if (info.triggered_at != WallTime{}) {
+      verdict.triggered_at = info.triggered_at;
+      verdict.time_quality = TimeQuality::measured;
+    }
+    verdict.out_of_step.insert(info.out_of_step.begin(), info.out_of_step.end());
+    if (info.key.part.kind == Part::Kind::parity) {  // It is listed after the modules.
+      covered[info.key.attempt] = info.modules;
+      for (const unsigned module : (info.modules & ModuleSet::first(modules)).members()) {
+        if (verdict.pieces[module].size == 0) verdict.pieces[module].size = info.digest.size;
+      }
+    } else if (info.key.part.index < modules) {
+      verdict.pieces[info.key.part.index] = info.digest;
+    }
+  }
+  std::vector<Verdict> readable;
+  for (auto& [attempt, verdict] : attempts) {
+    const ModuleSet present = verdict.present();
+    const bool complete = present.size() == modules;
+    verdict.train = train;
+    verdict.attempt = attempt;
+    estimate_time(run, verdict);
+    std::erase_if(verdict.out_of_step, [&](const auto& it) { return !present.contains(it.first); });
+    verdict.reason = verdict.out_of_step.empty() ? Reason::none : Reason::out_of_step;
+    if (!complete) verdict.reason = Reason::frontend_silent;
+    verdict.outcome = verdict.reason == Reason::none ? Outcome::complete : Outcome::partial;
+    const bool is_finished =
+        complete || covered[attempt] == present || attempts.contains(original_of(verdict));
+    if (present.empty() || !(is_finished || may_have_been_saved) || !run.is_in_tune(verdict) ||
+        !can_rebuild(present, survey.copies_of(verdict))) {
+      continue;
+    }
+    readable.push_back(verdict);
+    if (!is_finished && run.settings.redundancy) readable.back().attempt = copy_of(verdict);
+  }
+  return readable;
+}
+
+unsigned modules_in(const std::optional<Verdict>& verdict) {
+  return verdict ? verdict->present().size() : 0;
+}
+
+}  // namespace
+
+unsigned Adoption::modules() const { return std::max(modules_in(safe), modules_in(readable)); }
+
+AttemptId original_of(const Verdict& copy) {
+  return attempt_beside(copy.attempt, -step_to_copy(copy.present()));
+}
+
+bool is_unfinished(const Survey& survey, const Verdict& verdict) {
+  Verdict original = verdict;
+  original.attempt = original_of(verdict);
+  return !survey.copies_of(original).empty();
+}
+
+Adoption adopt(const Run& run, const RunSettings& rule, const Survey& survey, TrainId train,
+               StorageSet working, bool may_have_been_saved) {
+  Adoption found;
+  const Tolerance due =
+      meets_floor(rule, working) ? tolerance_on(rule, working) : rule.protection.floor;
+  for (Verdict& verdict : readable_attempts(run, survey, train, may_have_been_saved)) {
+    if (unknown_modules(survey, verdict).empty()) {
+      verdict.layout = found_layout(rule, due.of, verdict, survey.copies_of(verdict));
+    }
+    const bool is_safe =
+        losses_survived(rule.protection, due.of, verdict.present(), verdict.layout) >= due.any;
+    std::optional<Verdict>& best = is_safe ? found.safe : found.readable;
+    // Of equals the last wins, which has the newest tuning.
+    if (verdict.present().size() >= modules_in(best)) best = verdict;
+  }
+  if (modules_in(found.readable) <= modules_in(found.safe)) found.readable.reset();
+  return found;
+}
+
+std::map<unsigned, SalvageRequest> plan_salvage(const RunSettings& rule, const Survey& survey,
+                                                const Verdict& verdict, StorageSet nodes) {
+  if (!meets_floor(rule, nodes)) return {};
+  const Copies copies = survey.copies_of(verdict);
+  SalvageRequest request{.range = survey.range, .verdict = verdict};
+  request.unknown = unknown_modules(survey, verdict);
+  Verdict source = verdict;
+  if (!can_rebuild(verdict.present(), copies)) source.attempt = original_of(verdict);
+  for (const auto& [part, holders] : survey.copies_of(source)) {
+    request.sources.push_back(survey.pieces.at(source.key(survey.range, part)));
+  }
+  std::map<unsigned, SalvageRequest> requests;
+  const Layout layout = lay_out(rule, nodes, verdict.train);
+  for (const auto& [part, node] : layout.parts(verdict.present())) {
+    if (copies.contains(part) && copies.at(part).contains(node)) continue;
+    const bool is_unknown = part.kind == Part::Kind::module && request.unknown.contains(part.index);
+    if (!request.unknown.empty() && !is_unknown) continue;  // Those come first.
+    requests.try_emplace(node, request).first->second.wanted.push_back(part);
+  }
+  return requests;
+}
+
+}  // namespace trainline

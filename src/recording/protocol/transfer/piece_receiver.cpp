@@ -1,0 +1,225 @@
+#include "protocol/transfer/piece_receiver.h"
+
+#include <algorithm>
+#include <cstring>
+#include <vector>
+
+#include "base/crc.h"
+
+namespace trainline {
+namespace {
+
+constexpr std::uint32_t kLargestPiece = 1U << 31U;
+// A transfer that stands still for this long gives its memory back. Its sender starts again.
+constexpr Duration kPatience = 5s;
+constexpr Duration kCheckEvery = kPatience / 10;
+constexpr Duration kLongestQueue = 10s;
+constexpr Duration kLongestBacklog = 1min;  // Of one builder's pieces.
+// A client's one thread takes in what all storage nodes send, so others sum its large pieces.
+constexpr std::uint32_t kWorthAnotherThread = 1U << 20U;
+
+// The pieces of new trains wait for memory. Those of a track come from its source's program.
+bool is_new(const PieceKey& key, NodeId sender) {
+  return sender.role == Role::builder || (sender.role == Role::client && is_track(key.range.run));
+}
+
+}  // namespace
+
+PieceReceiver::PieceReceiver(Host& host, const NetworkConfig& network, std::uint64_t memory_limit)
+    : host_(host),
+      grants_(host, network),
+      memory_limit_(memory_limit),
+      reserved_(std::make_shared<std::atomic<std::uint64_t>>(0)) {}
+
+bool PieceReceiver::on_message(NodeId from, const Message& message, const Bytes& payload) {
+  if (const auto* data = std::get_if<PieceData>(&message)) {
+    receive(from, *data, payload);
+  } else if (const auto* offer = std::get_if<PieceOffer>(&message)) {
+    receive(from, *offer);
+  } else if (const auto* cancel = std::get_if<PieceCancel>(&message)) {
+    end({cancel->key, from}, std::nullopt);
+  } else if (const auto* ping = std::get_if<Ping>(&message)) {
+    if (!ping->reply) host_.send(from, Ping{true});
+  } else {
+    return false;
+  }
+  if (from.role == Role::storage) heard_from_storage_[from.index] = host_.now();
+  grant();
+  return true;
+}
+
+void PieceReceiver::on_link(NodeId peer, bool up) {
+  if (up) return;
+  std::vector<Id> broken;
+  for (auto it = transfers_.ordered().lower_bound({{}, peer});
+       it != transfers_.end() && it->first.second == peer; ++it) {
+    broken.push_back(it->first);
+  }
+  for (const Id& id : broken) end(id, std::nullopt);
+}
+
+void PieceReceiver::on_tick() {
+  const Instant now = host_.now();
+  std::vector<Id> stalled;
+  while (!checks_.empty() && checks_.front().first <= now) {
+    auto& [due, id] = checks_.front();
+    if (now - last_progress(id.second, transfers_.at(id)) > kPatience) stalled.push_back(id);
+    due = now + kCheckEvery;
+    checks_.splice(checks_.end(), checks_, checks_.begin());
+  }
+  for (const Id& id : stalled) refuse(id);
+  grant();
+  reassure_storage(now);
+}
+
+// While others' bytes are arriving, a node that waits for its turn must neither take its offers
+// back, which reads as if it lacked the pieces, nor be taken for silent.
+void PieceReceiver::reassure_storage(Instant now) {
+  if (now - reassured_at_ < kCheckEvery || storage_bytes_at_ <= reassured_at_) return;
+  reassured_at_ = now;
+  grants_.reassure([&](NodeId sender, const PiecePull& pull, bool is_queued) {
+    host_.send(sender, pull);
+    if (is_queued) heard_from_storage_[sender.index] = now;
+  });
+}
+
+// Bytes may wait long for their turn, while their sender is sending other pieces. If they were
+// refused for that, those already granted would fill the link and then be thrown away.
+Instant PieceReceiver::last_progress(NodeId sender, const Transfer& transfer) const {
+  if (sender.role == Role::storage) return last_heard(sender);
+  const auto found = builder_bytes_at_.find(sender.index);
+  if (sender.role != Role::builder || found == builder_bytes_at_.end() ||
+      transfer.received.size >= transfer.offer.info.digest.size) {
+    return transfer.active;
+  }
+  return std::clamp(found->second, transfer.active, transfer.active + kLongestBacklog);
+}
+
+Bytes PieceReceiver::landing(NodeId from, const Message& message, std::size_t size) {
+  const auto* data = std::get_if<PieceData>(&message);
+  if (data == nullptr || !grants_.expects(from, data->key, data->offset, size)) return {};
+  return transfers_.at({data->key, from}).buffer.slice(data->offset, size);
+}
+
+// On a slow link, what one node has offered can wait for seconds behind the others' bytes.
+Instant PieceReceiver::last_heard(NodeId sender) const {
+  const auto found = heard_from_storage_.find(sender.index);
+  if (found == heard_from_storage_.end()) return {};
+  if (!grants_.has_streams(sender)) return found->second;
+  return std::clamp(storage_bytes_at_, found->second, found->second + kLongestQueue);
+}
+
+void PieceReceiver::receive(NodeId from, const PieceOffer& offer) {
+  const Id id{offer.info.key, from};
+  const auto handler = handlers_.find(from.role);
+  const std::uint32_t size = offer.info.digest.size;
+  if (handler == handlers_.end() || !handler->second.wanted(from, id.first) || size == 0 ||
+      size > offer.max_size || offer.max_size > kLargestPiece) {
+    refuse(id);
+    return;
+  }
+  Transfer& transfer = transfers_.try_emplace(id).first;
+  transfer.offer = offer;
+  if (!transfer.buffer.empty()) {
+    advance(id, transfer);
+  } else if (is_new(id.first, from)) {
+    waiting_.insert(id);
+  } else {
+    admit(id, transfer);
+  }
+}
+
+void PieceReceiver::receive(NodeId from, const PieceData& data, const Bytes& payload) {
+  if (data.key.part.kind != Part::Kind::ledger) received_bytes_ += payload.size();
+  const Bytes fresh = grants_.accept(from, data.key, data.offset, payload);
+  if (fresh.empty()) return;
+  const Id id{data.key, from};
+  Transfer& transfer = transfers_.at(id);
+  std::byte* place = transfer.buffer.data() + transfer.received.size;
+  if (fresh.data() != place) std::memcpy(place, fresh.data(), fresh.size());
+  transfer.received.size += fresh.size();
+  if (from.role == Role::storage) storage_bytes_at_ = host_.now();
+  if (from.role == Role::builder) builder_bytes_at_[from.index] = host_.now();
+  if (host_.self().role != Role::client || transfer.buffer.size() < kWorthAnotherThread) {
+    transfer.received.crc = crc32c(fresh.span(), transfer.received.crc);
+    transfer.summed = transfer.received.size;
+  }
+  advance(id, transfer);
+}
+
+void PieceReceiver::admit(const Id& id, Transfer& transfer) {
+  const PieceOffer& offer = transfer.offer;
+  const std::size_t size =
+      offer.max_size;  // One size, so that any freed buffer fits the next piece.
+  transfer.buffer = Bytes::allocate(size, Bytes::Use::direct_io);
+  if (is_new(id.first, id.second)) {
+    *reserved_ += size;
+    const auto release = [buffer = transfer.buffer, reserved = reserved_](std::byte* /*data*/) {
+      *reserved -= buffer.size();
+    };
+    transfer.buffer = Bytes({transfer.buffer.data(), release}, size);
+  }
+  transfer.check = checks_.emplace(checks_.end(), host_.now() + kCheckEvery, id);
+  advance(id, transfer);
+}
+
+void PieceReceiver::advance(const Id& id, Transfer& transfer) {
+  const PieceInfo& info = transfer.offer.info;
+  transfer.active = host_.now();
+  const bool all_in = transfer.offer.whole && transfer.received.size >= info.digest.size;
+  if (all_in && transfer.summed < transfer.received.size) return sum_aside(id, transfer);
+  if (info.digest.size > transfer.buffer.size() || (all_in && transfer.received != info.digest)) {
+    refuse(id);
+  } else if (all_in) {
+    end(id, Piece{info, transfer.buffer.slice(0, info.digest.size)});
+  } else {
+    grants_.want(id.second, id.first, 0, info.digest.size);
+  }
+}
+
+void PieceReceiver::sum_aside(const Id& id, Transfer& transfer) {
+  if (std::exchange(transfer.is_summing, true)) return;
+  const Bytes bytes = transfer.buffer.slice(0, transfer.received.size);
+  const auto crc = std::make_shared<std::uint32_t>();
+  host_.offload(
+      Host::Pool::read, [bytes, crc] { *crc = crc32c(bytes.span()); },
+      [this, id, bytes, crc](const std::exception_ptr& /*none*/) {
+        Transfer* found = transfers_.find(id);
+        if (found == nullptr || found->buffer.data() != bytes.data()) return;
+        found->is_summing = false;
+        found->received.crc = *crc;
+        found->summed = bytes.size();
+        advance(id, *found);
+        grant();
+      });
+}
+
+void PieceReceiver::end(Id id, std::optional<Piece> piece) {
+  if (const Transfer* ended = transfers_.find(id); ended != nullptr && ended->check) {
+    checks_.erase(*ended->check);
+  }
+  transfers_.erase(id);
+  waiting_.erase(id);
+  grants_.forget(id.second, id.first);
+  if (const auto handler = handlers_.find(id.second.role); handler != handlers_.end()) {
+    handler->second.ended(id.second, id.first, std::move(piece));
+  }
+}
+
+void PieceReceiver::refuse(const Id& id) {
+  host_.send(id.second, PieceAck{id.first, false});
+  end(id, std::nullopt);
+}
+
+void PieceReceiver::grant() {
+  while (!waiting_.empty()) {
+    const Id id = *waiting_.begin();
+    Transfer& transfer = transfers_.at(id);
+    if (*reserved_ != 0 && *reserved_ + transfer.offer.max_size > memory_limit_) break;
+    waiting_.erase(waiting_.begin());
+    admit(id, transfer);
+  }
+  grants_.grant([this](NodeId sender, const PiecePull& pull) { host_.send(sender, pull); });
+}
+
+}  // namespace trainline

@@ -1,0 +1,21 @@
+"""Open bugs of the control nodes and of event building. See docs/known-issues.md."""
+
+from recording.test_known_requests import known
+
+from catalog.test_cut_off_builder import await_verdict, store_beyond_a_cut
+
+
+@known("such a cut looks like the death of a machine, after which the run must finish")
+def test_a_train_that_the_only_builder_stores_beyond_a_cut_is_saved(rig):
+    hall, run, held = store_beyond_a_cut(rig, rig.stack)
+    assert await_verdict(hall, run, held)["outcome"] != "lost"
+
+
+@known("a train that takes longer to enter a builder than the buffer lasts wastes its link")
+def test_builders_with_very_slow_links_save_nine_tenths_of_what_those_carry(rig):
+    spec = rig.spec(noise=True, modules=2, frames=64, builders=6, storage=3, rate_hz=3)
+    hall = rig.start(spec, dark=False, apart=spec.nodes("builder"))
+    for node in spec.nodes("builder"):
+        rig.stack.enter_context(rig.network.capped(node, spec.shape.train_bytes / 3))
+    summary = hall.record_when_ready("--trains", 60).wait(60)
+    assert summary["complete"] >= 0.9 * 60 / 1.5, (summary["partial"], summary["reasons"])

@@ -1,0 +1,116 @@
+#include "processing/spots/spot_finder.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "processing/spots/frame_notes.h"
+
+namespace trainline {
+namespace {
+
+struct Image {
+  Image(std::size_t rows, std::size_t width, double background) : cols(width), counts(rows * cols) {
+    std::mt19937 random(rows + cols);
+    std::poisson_distribution<std::uint16_t> photons(background);
+    for (std::uint16_t& count : counts) count = photons(random);
+  }
+  std::uint16_t& at(std::size_t row, std::size_t col) { return counts.at(row * cols + col); }
+  void add_square(std::size_t row, std::size_t col, unsigned photons) {
+    for (const unsigned i : {0, 1, 2, 3}) at(row + i / 2, col + i % 2) += photons;
+  }
+  [[nodiscard]] std::optional<std::vector<Spot>> spots() const {
+    auto found = find_spots(counts, cols, {}, SimdPath::portable);
+    for (const SimdPath path : simd_paths()) EXPECT_EQ(find_spots(counts, cols, {}, path), found);
+    return found;
+  }
+
+  std::size_t cols;
+  std::vector<std::uint16_t> counts;
+};
+
+TEST(SpotFinder, FindsNothingInShotNoiseOfAnyStrength) {
+  for (const double background : {0.01, 1.5, 40.0, 2000.0}) {
+    EXPECT_EQ(Image(300, 500, background).spots().value().size(), 0U) << background;
+  }
+}
+
+TEST(SpotFinder, FindsSpotsInTheCornersOfFramesOfAnySize) {
+  for (const auto& [rows, cols] :
+       {std::pair(20, 27), {21, 28}, {131, 32}, {17, 2463}, {512, 128}}) {
+    Image image(rows, cols, 1.5);
+    for (const int row : {0, rows - 2}) {
+      for (const int col : {0, cols - 2}) image.add_square(row, col, 200);
+    }
+    const std::vector<Spot> spots = image.spots().value();
+    ASSERT_EQ(spots.size(), 4U) << cols;
+    EXPECT_NEAR(spots.back().row, rows - 1.5, 0.05);
+    EXPECT_NEAR(spots.back().col, cols - 1.5, 0.05);
+    EXPECT_NEAR(spots.back().photons, 800, 20);
+  }
+  EXPECT_EQ(Image(1, 1, 1.5).spots().value().size(), 0U);
+}
+
+TEST(SpotFinder, FindsASpotOnceInWhicheverRowOfALargeFrameItIs) {
+  Image image(400, 2100, 1.5);
+  for (unsigned row = 0; row < 399; ++row) image.add_square(row, row * 47 % 2098, 100);
+  const std::vector<Spot> spots = image.spots().value();
+  ASSERT_EQ(spots.size(), 399U);
+  for (const Spot& spot : spots) EXPECT_NEAR(spot.photons, 400, 30);
+}
+
+TEST(SpotFinder, TakesAHotPixelForNoSpotAndSeesOneBesideAMask) {
+  Image image(64, 64, 1.5);
+  image.at(10, 10) = 60000;
+  image.at(10, 11) = 9;
+  image.add_square(40, 40, 50);
+  for (unsigned row = 0; row < 64; ++row) image.at(row, 42) = kUnknownCount;
+  const std::vector<Spot> spots = image.spots().value();
+  ASSERT_EQ(spots.size(), 1U);
+  EXPECT_NEAR(spots[0].row, 40.5, 0.2);
+}
+
+TEST(SpotFinder, DoesNotJudgeAFrameWithoutABackground) {
+  Image wrong_gain(64, 64, 1.5);
+  for (std::uint16_t& count : wrong_gain.counts) count *= 10;
+  EXPECT_FALSE(wrong_gain.spots());
+  EXPECT_FALSE(Image(64, 64, 30000).spots());
+}
+
+TEST(FrameNotes, TravelInAPieceThatHasNoFrames) {
+  const Shape shape{1, 2, 4, 8};
+  PieceWriter writer(shape, {}, 0);
+  for (const unsigned value : {1, 2}) {
+    writer.add_frame(std::vector(shape.frame_bytes(), static_cast<std::byte>(value)));
+  }
+  writer.finish();
+  const Bytes originals = writer.bytes();
+  const FrameNotes notes{
+      7, {FrameReason::blank, FrameReason::blank}, {0, 1}, {{1, 0, 2, 3, 40, 5}}};
+  writer.keep_only({}, make_annex(notes, originals));
+  const Bytes piece = writer.bytes();
+  const Annex annex =
+      read_annex(piece, read_piece_index(piece.span(), piece.size()).value()).value();
+  EXPECT_EQ(annex.notes.spots, notes.spots);
+  EXPECT_EQ(annex.notes.reasons, notes.reasons);
+  std::vector<std::uint16_t> frame(shape.frame_words());
+  const Chunk& last = annex.originals.at(1);
+  ASSERT_TRUE(decode_chunk(piece.span().subspan(last.offset, last.size), frame));
+  EXPECT_THAT(frame, testing::Each(0x0202));
+}
+
+TEST(Audit, HasItsShareOfEachPulseAndOfTrainsAtAnyStep) {
+  for (const unsigned step : {1, 4, 100}) {
+    for (const unsigned pulse : {0, 1, 351}) {
+      unsigned audited = 0;
+      for (unsigned i = 0; i < 100'000; ++i) {
+        audited +=
+            is_audited(TrainId{17'000'000'000 + std::uint64_t{i} * step}, pulse, 10'000) ? 1 : 0;
+      }
+      EXPECT_NEAR(audited, 1000, 10);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace trainline

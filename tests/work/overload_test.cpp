@@ -1,0 +1,127 @@
+// Nodes whose processors have little or nothing to spare, in simulated time.
+
+#include <fmt/core.h>
+#include <gtest/gtest-spi.h>
+
+#include <algorithm>
+#include <map>
+#include <vector>
+
+#include "sim/script.h"
+#include "work/blocks.h"
+
+namespace trainline::sim {
+namespace {
+
+constexpr unsigned kRate = 2000;
+// At each end. It stands for the encoding, the system calls and the pixels, which are not counted.
+constexpr double kBlocksForAMessage = 500;
+
+class SlowProcessors : public Script {
+ protected:
+  // Each node with one of these roles gets `factor` times the work a second that the beam needs.
+  void limit(Hall& hall, const BlockCounter& blocks, const std::vector<Role>& roles,
+             double factor) {
+    hall.network.holds_up = [this](NodeId from, NodeId to, const Message& /*message*/) {
+      ++messages_[from];
+      ++messages_[to];
+      return 0ns;
+    };
+    hall.wait(1500ms);
+    for (const NodeId node : hall.config.nodes()) {
+      if (std::ranges::count(roles, node.role) == 0) continue;
+      hall.machine(node).compute_delay = 1ns;  // So the checker knows that it is slow.
+      processors_.push_back({node, work_of(blocks, node) / 1.5 * factor, work_of(blocks, node)});
+    }
+  }
+
+  // With twice the train rate that these nodes can carry.
+  void overload(Role role, bool is_known_to_miss) {
+    Hall& hall = open(fast_hall(Duration(1s) / kRate));
+    const auto& run = start(22 * kRate);
+    until_trigger(run.first + kRate);
+    const BlockCounter blocks(hall);
+    limit(hall, blocks, {role}, 0.5);
+    crawl(hall, blocks, 5s);
+    const std::uint64_t before = run.tally.complete;
+    crawl(hall, blocks, 8s);
+    const double share = static_cast<double>(run.tally.complete - before) / (8 * kRate / 2.0);
+    const TrainId normal = hall.config.detector.beat.train_at(world.wall() + 5s);
+    until([&] { return run.all_decided(); });
+
+    fmt::print("saved {:.0f}% of capacity; {} partial, {} lost\n", 100 * share, run.tally.partial,
+               run.tally.lost);
+    if (is_known_to_miss) {
+      EXPECT_NONFATAL_FAILURE(EXPECT_GE(share, 0.8), "share");
+      EXPECT_GE(share, 0.6) << "it has got worse";
+    } else {
+      EXPECT_GE(share, 0.8);
+    }
+    EXPECT_LT(share, 1.2) << "the processors were not the limit";
+    EXPECT_LT(run.tally.partial, 13 * kRate / 50);
+    for (TrainId train = normal; train <= *run.last; ++train) {
+      ASSERT_EQ(verdict(run, train).outcome, Outcome::complete);
+      const WallTime saved = hall.checker.trains().at({run.id, train}).committed;
+      ASSERT_LT(saved - hall.config.detector.beat.trigger_of(train), 500ms);
+    }
+  }
+
+  // A node reads no message for as long as its last work would have taken.
+  void crawl(Hall& hall, const BlockCounter& blocks, Duration time) {
+    for (const Duration end = world.now() + time; world.now() < end && !world.failed();) {
+      world.step(end);
+      for (auto& [node, blocks_per_s, paid] : processors_) {
+        const double work = work_of(blocks, node) - paid;
+        if (work == 0) continue;
+        paid += work;
+        Duration& until = hall.machine(node).busy_until;
+        until = std::max(until, world.now()) + from_seconds(work / blocks_per_s);
+      }
+    }
+  }
+
+ private:
+  struct Processor {
+    NodeId node;
+    double blocks_per_s = 0;
+    double paid = 0;
+  };
+
+  double work_of(const BlockCounter& blocks, NodeId node) {
+    return blocks.of(node) + kBlocksForAMessage * messages_[node];
+  }
+
+  std::vector<Processor> processors_;
+  std::map<NodeId, double> messages_;
+};
+
+TEST_P(SlowProcessors, OfBuildersShedWholeTrains) { overload(Role::builder, false); }
+TEST_P(SlowProcessors, OfStorageNodesStoreWhatTheyCan) { overload(Role::storage, false); }
+// Known issue 2.38.
+TEST_P(SlowProcessors, OfFrontendsShedWholeTrains) { overload(Role::frontend, true); }
+
+// The second copies of a stall already take two to three times the usual work.
+TEST_P(SlowProcessors, TakeNewTrainsWhileALongStallOfStorageIsMadeUpFor) {
+  constexpr unsigned kTrains = 28 * kRate;
+  Plan plan = fast_hall(Duration(1s) / kRate);
+  plan.config.hall.builders = 3;
+  plan.config.hall.trains_per_file = 2048;
+  plan.config.hall.builder_memory_bytes = Config().hall.builder_memory_bytes;
+  plan.config.recovery.patience = Config().recovery.patience;
+  Hall& hall = open(plan);
+  const auto& run = start(kTrains);
+  until_trigger(run.first + kRate);
+  const BlockCounter blocks(hall);
+  limit(hall, blocks, {Role::frontend, Role::builder, Role::storage}, 4);
+  const Fault stall = on_all(hall, Role::storage, pause);
+  crawl(hall, blocks, 20s);
+  stall.heal();
+  crawl(hall, blocks, 6s);
+  until([&] { return run.all_decided(); });
+  EXPECT_EQ(run.tally.complete, kTrains);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sim, SlowProcessors, testing::Values(0));
+
+}  // namespace
+}  // namespace trainline::sim

@@ -1,0 +1,1 @@
+trainline_component(v4 trainline_base)

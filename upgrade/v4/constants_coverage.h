@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+
+#include "v4/run.h"
+
+// What the parts of a dark run's constants (base/constants_part.h) mean for the runs that use them.
+namespace trainline::v4 {
+
+// A gain of the dark run that is in this unit, or null.
+const ConstantsPart* gains_in_unit(const Run& dark, GainUnit unit);
+
+// Why some of the dark run's gains do not count photons of the run's wavelength. Empty if all do.
+std::string why_gains_misfit(const Run& dark, const RunSettings& run);
+
+// The cells that a train named, or else the run's, in rising order.
+std::vector<unsigned> cells_in_use(const RunSettings& run, const FramePattern& sent);
+
+// Why a `photons` run would lose counts of the frames that a module sends in these rising cells,
+// in the first `stages` gain stages. Empty if it would not.
+std::string why_counts_are_lost(const Run& dark, unsigned module, GainMode mode,
+                                std::span<const unsigned> cells, unsigned stages);
+
+// The configured conversion, with the ADU that a photon of the geometry's wavelength gives at
+// nominal gain. That applies if the configuration `follows_wavelength`, or gains are in ADU a keV.
+Conversion conversion_for(Conversion configured, bool follows_wavelength, const Shape& shape,
+                          const std::optional<Geometry>& geometry, const Run* dark);
+
+// What is missing to count every photon in these rising cells, such as "pedestals of stage 2 in
+// cells 12-15". Empty if nothing is.
+std::string what_is_missing(std::span<const ConstantsPart> parts, unsigned stages, bool high_gain,
+                            std::span<const unsigned> cells);
+
+}  // namespace trainline::v4

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "v4/ids.h"
+
+namespace trainline::v4 {
+
+// Drawn at random by `trainline archive init`, and kept in the archive's label.
+enum class ArchiveId : std::uint64_t {};
+// Drawn at random for each export. ExportId{} means none.
+enum class ExportId : std::uint64_t {};
+
+// A copy of a run that the storage nodes write to a shared folder.
+struct Export {
+  // Stored: add only at the end.
+  enum class State : std::uint8_t {
+    writing,
+    complete,
+    partial,  // It lacks trains that the hall has freed, and nothing more can be written.
+  };
+  struct Range {
+    ModuleSet written;    // Their files have been fsynced, and read back past the cache.
+    bool listed = false;  // All of them have, and the folder's manifest names them.
+    // A catalog that has been merged in had freed it under another ledger. So its pieces may be
+    // gone, and it is freed again as soon as the files are proved to fit this one.
+    bool is_overdue = false;
+  };
+
+  ExportId id{};
+  std::string folder;
+  ArchiveId archive{};  // None if an operator chose the folder. Nothing is then freed for it.
+  State state = State::writing;
+  std::map<std::uint32_t, Range> ranges;
+
+  [[nodiscard]] Range range(std::uint32_t index) const {
+    const auto found = ranges.find(index);
+    return found == ranges.end() ? Range{} : found->second;
+  }
+};
+
+}  // namespace trainline::v4

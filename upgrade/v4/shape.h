@@ -1,0 +1,49 @@
+#pragma once
+
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+
+namespace trainline::v4 {
+
+enum class Processing : std::uint8_t { raw, offset, photons };
+enum class Keep : std::uint8_t { all, hits };
+
+// A pixel with gain stages lowers its gain when it gets much light, and tells which gain it used.
+// Stored: add only at the end.
+enum class GainStages : std::uint8_t {
+  none,
+  jungfrau,  // The top two bits of a pixel's value are its stage.
+  agipd,     // A frame has a second plane, whose values tell the stage by their level.
+};
+
+// The size and kind of the detector's frames. They consist of 16-bit words.
+struct Shape {
+  std::uint32_t modules = 16;
+  std::uint32_t frames = 352;  // In one train.
+  std::uint32_t rows = 512;
+  std::uint32_t cols = 128;
+  GainStages gain_stages = GainStages::none;
+
+  [[nodiscard]] unsigned stages() const { return gain_stages == GainStages::none ? 1 : 3; }
+  [[nodiscard]] unsigned planes() const { return gain_stages == GainStages::agipd ? 2 : 1; }
+  [[nodiscard]] std::size_t frame_pixels() const { return std::size_t{rows} * cols; }
+  [[nodiscard]] std::size_t frame_words() const { return frame_pixels() * planes(); }
+  [[nodiscard]] std::size_t frame_bytes() const { return frame_words() * 2; }
+  [[nodiscard]] std::size_t fragment_bytes() const { return frame_bytes() * frames; }
+  [[nodiscard]] std::size_t train_bytes() const { return fragment_bytes() * modules; }
+  // Photon counts have neither stages nor a second plane.
+  [[nodiscard]] Shape as_stored(Processing processing) const {
+    return processing == Processing::photons ? Shape{modules, frames, rows, cols} : *this;
+  }
+  auto operator<=>(const Shape&) const = default;
+};
+
+inline constexpr std::uint32_t kMostTrainsPerFile = 16384;
+
+// Stands for a bad pixel in a corrected frame.
+inline constexpr std::int16_t kMaskedPixel = -32768;
+// Stands for a pixel whose photons could not be counted, because it saturated.
+inline constexpr std::uint16_t kUnknownCount = 65535;
+
+}  // namespace trainline::v4
