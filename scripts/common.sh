@@ -169,14 +169,25 @@ run_ctest() {
     timed) part=(--label-exclude untimed) ;;
   esac
   ctest --test-dir "$1" -j "${CTEST_PARALLEL_LEVEL:-$(nproc)}" --output-on-failure \
-    --no-tests=error --timeout 1200 "${part[@]}" "${@:2}"
+    --no-tests=error --timeout 1200 "${part[@]}" "${@:2}" | note_failures
+}
+
+# Copies CTest's output, and adds the time of each failed test as scripts/stalls reads it.
+note_failures() {
+  local line failure='Test +#[0-9]+: (.*[^ .]) [. ]*\*\*\*(.*[^ ]) +([0-9]+)\.[0-9]+ sec$'
+  while IFS= read -r line; do
+    printf '%s\n' "$line"
+    [[ $line =~ $failure && ${BASH_REMATCH[2]} != Skipped ]] || continue
+    echo "FAILURE ${BASH_REMATCH[1]} [from $((EPOCHSECONDS - BASH_REMATCH[3] - 1)) to $EPOCHSECONDS]"
+  done
 }
 
 # run_pytest FOLDER [PYTEST_OPTION...]
-# Each test runs a small hall, which mostly waits for the beam and averages half a core.
+# Most tests run a small hall, which mostly waits for the beam and averages half a core. Those that
+# are marked `alone` follow, one at a time.
 run_pytest() {
-  local cores
-  cores=$(nproc)
-  build/venv/bin/python -m pytest -ra -n "$((cores < 16 ? cores / 2 + 1 : cores * 2 / 3))" \
-    --dist worksteal --timeout 1200 "$@"
+  local pytest=(build/venv/bin/python -m pytest -ra --timeout 1200) together=0 alone=0
+  "${pytest[@]}" -m "not alone" -n "$(($(nproc) / 2 + 1))" --dist worksteal "$@" || together=$?
+  "${pytest[@]}" -m alone "$@" -n 1 || alone=$?
+  [[ $together:$alone =~ ^(0:0|0:5|5:0)$ ]] # With 5, pytest says that it selected no test.
 }

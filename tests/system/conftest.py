@@ -53,7 +53,7 @@ def pytest_configure(config):
     os.environ["XDG_CACHE_HOME"] = cache.name
     config.add_cleanup(cache.cleanup)
     config.addinivalue_line("markers", "hall_only: needs --profile hall")
-    config.addinivalue_line("markers", "fills_two_cores: on a small machine, it must run alone")
+    config.addinivalue_line("markers", "alone: needs much CPU, disk or network, so no other runs")
 
 
 def pytest_runtest_setup(item):
@@ -88,8 +88,19 @@ def pytest_runtest_makereport(item):
         item.stash[_FAILED] = True
         if "rig" in getattr(item, "funcargs", {}):
             where = f"logs and history.json: {item.funcargs['rig'].folder}"
-            report.sections.append(("hall", f"{where}\nload: {os.getloadavg()}"))
+            report.sections.append(("hall", where))
     return report
+
+
+def pytest_terminal_summary(terminalreporter):
+    """Gives each failure's time as scripts/stalls reads it, and its assertion."""
+    for report in terminalreporter.getreports("failed") + terminalreporter.getreports("error"):
+        times = f"[from {getattr(report, 'start', 0):.0f} to {getattr(report, 'stop', 0):.0f}]"
+        terminalreporter.line(f"FAILURE {report.nodeid} {times}")
+        lines = report.longreprtext.splitlines()
+        marked = [line for line in lines if line.startswith((">", "E "))]
+        for line in marked[:5] or lines[-2:]:
+            terminalreporter.line(f"FAILURE   {line}")
 
 
 @pytest.fixture(scope="session")
@@ -97,22 +108,6 @@ def inputs(tmp_path_factory):
     folder = tmp_path_factory.mktemp("inputs")
     yield folder
     shutil.rmtree(folder)
-
-
-@pytest.fixture(autouse=True)
-def _take_turns_on_a_small_machine(request, tmp_path_factory):
-    if len(os.sched_getaffinity(0)) >= 4 or not hasattr(request.config, "workerinput"):
-        yield
-        return
-    alone = request.node.get_closest_marker("fills_two_cores")
-    shared_by_workers = tmp_path_factory.getbasetemp().parent
-    with open(shared_by_workers / "cores.lock", "a") as cores:
-        # Whoever waits for the cores holds the queue, so that no later test gets in first.
-        with open(shared_by_workers / "queue.lock", "a") as queue:
-            fcntl.flock(queue, fcntl.LOCK_EX)
-            fcntl.flock(cores, fcntl.LOCK_EX if alone else fcntl.LOCK_SH)
-        yield
-        fcntl.flock(cores, fcntl.LOCK_UN)  # A forked child may still have the file open.
 
 
 @pytest.fixture

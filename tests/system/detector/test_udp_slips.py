@@ -83,7 +83,7 @@ class DriftingDetector(TaggedDetector):
         return missed
 
 
-@pytest.mark.parametrize("rate_hz", [1, 10, 200, 2000])
+@pytest.mark.parametrize("rate_hz", [1, 10, 200, pytest.param(2000, marks=pytest.mark.alone)])
 def test_with_the_facilitys_ids_a_missed_trigger_costs_its_module_one_train(rig, rate_hz):
     detector = DriftingDetector(rig, 2, rate_hz, counters=[1, 7665])
     run = detector.start_run()
@@ -99,7 +99,10 @@ def test_with_the_facilitys_ids_a_missed_trigger_costs_its_module_one_train(rig,
     assert (run["identified_by"], run["checked_by"]) == ("facility_id", "timestamps")
 
 
-@pytest.mark.parametrize(("modules", "rate_hz"), [(2, 1), (3, 10), (2, 200), (2, 2000)])
+@pytest.mark.parametrize(
+    ("modules", "rate_hz"),
+    [(2, 1), (3, 10), (2, 200), pytest.param(2, 2000, marks=pytest.mark.alone)],
+)
 def test_by_counters_alone_a_module_that_slips_is_kept_apart(rig, modules, rate_hz):
     detector = DriftingDetector(rig, modules, rate_hz, keys=NO_FEED)
     hall, run = detector.hall, detector.start_run()

@@ -35,6 +35,7 @@ def assert_held(trial):
 
 
 @sizes
+@pytest.mark.alone
 def test_no_update_is_late_and_no_command_fails_while_one_broker_is_paused_or_killed(rig, size):
     trial = Trial(rig, size, apart=False)
     with trial.phase("no fault"):
@@ -86,6 +87,7 @@ def test_the_promises_hold_while_servers_lose_power_and_their_disks_stall(rig):
 
 
 @sizes
+@pytest.mark.alone
 def test_commands_and_updates_keep_their_promises_through_every_kind_of_fault(rig, size):
     trial = Trial(rig, size, apart=True)
     hall, cut = trial.hall, trial.network.cut

@@ -61,7 +61,7 @@ def open_run(run, folder):
     return RunDirectory(folder)
 
 
-@pytest.mark.fills_two_cores
+@pytest.mark.alone
 def test_the_promises_hold_while_the_ioc_is_killed_and_restarted(rig, monkeypatch, tmp_path):
     ioc, hall, connection = start_beamline(rig, monkeypatch, DATABASE, TABLES)
     await_connected(connection)

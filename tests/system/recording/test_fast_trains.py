@@ -8,7 +8,7 @@ from recording.test_frontend_faults import FOREVER, IN_FLIGHT_S, lack_only
 from trainline_check.rig import faults
 from trainline_check.rig.waiting import sleep_until
 
-pytestmark = pytest.mark.fills_two_cores
+pytestmark = pytest.mark.alone
 
 
 def record_fast(rig, seconds):

@@ -7,6 +7,8 @@ import expect
 import pytest
 from halls import need_privileges
 
+pytestmark = pytest.mark.alone
+
 
 @pytest.mark.parametrize(
     ("mtu", "cores"), [(65536, "all"), (65536, "one"), (9000, "one"), (1500, "one")]

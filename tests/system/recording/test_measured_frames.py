@@ -107,7 +107,7 @@ def test_jungfrau_packets_read_back_after_a_node_is_added_one_drained_and_a_mach
         assert np.array_equal(science.stored(fetched, module, "data"), sent)
 
 
-@pytest.mark.fills_two_cores
+@pytest.mark.alone
 def test_jungfrau_packets_at_100_hz_lack_only_a_dead_front_ends_module_through_a_stall(
     rig, tmp_path
 ):

@@ -8,7 +8,7 @@ from device_halls import trainline
 from trainline_check.rig import faults
 
 
-@pytest.mark.fills_two_cores
+@pytest.mark.alone
 @pytest.mark.parametrize(
     ("modules", "storage"), [(66, 3), pytest.param(128, 128, marks=pytest.mark.hall_only)]
 )

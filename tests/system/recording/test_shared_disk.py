@@ -1,0 +1,69 @@
+"""All nodes have one disk, which keeps stalling. That may cost time, and nothing else."""
+
+import time
+from contextlib import contextmanager
+
+import archives
+import expect
+import pytest
+from halls import need_privileges
+
+from trainline_check.rig import injected
+from trainline_check.rig.archive import listed
+from trainline_check.rig.disks import VolatileDisk
+from trainline_check.rig.waiting import repeating
+
+STALL_S = 3
+REFUSED, UNKNOWN = 3, 4
+
+
+@pytest.fixture
+def disk(rig):
+    need_privileges()
+    disk = VolatileDisk(rig.folder / "hall/data", rig.folder / "disk.img", 20_000 * archives.MB)
+    rig.stack.callback(disk.close)
+    return disk
+
+
+@contextmanager
+def stalling(disk):
+    """For half of the time."""
+
+    def stall():
+        with disk.frozen():
+            time.sleep(STALL_S)
+
+    with injected.lasting("disk"), injected.lasting("paused"), repeating(stall, STALL_S):
+        yield
+
+
+def test_the_stalls_cost_no_train(rig, disk):
+    hall = rig.start()
+    run = hall.record(seconds=16)
+    with stalling(disk):
+        run.await_trigger(run.last)
+    expect.survives(hall, run)
+    assert max(row.latency_s for row in run.history.heard().values()) > STALL_S - 1
+
+
+def test_edits_are_answered_truly_and_a_freed_runs_only_copy_stays_whole(rig, disk):
+    hall, archive = archives.start(rig)
+    archives.free(hall, archives.record(hall, 4))
+    frames = archives.frames_in(folder := archive / "r0001")
+    possible, answers = {""}, []
+    with stalling(disk):
+        until = time.time() + 6 * STALL_S
+        while time.time() < until:
+            reply = hall.cli("run", "edit", 1, "--sample", sample := f"sample {len(answers)}")
+            answers.append(reply.code)
+            assert reply.code in (0, REFUSED, UNKNOWN), reply
+            if reply.code != REFUSED:
+                possible = {sample} | (possible if reply.code == UNKNOWN else set())
+            if (shown := hall.cli("run", "list")).code == 0:
+                assert shown.lines()[0]["sample"] in possible
+            hall.cli("fetch", 1, folder)
+            assert archives.frames_in(folder) == frames
+    assert 0 in answers
+    hall.await_up()
+    assert listed(hall, 1)["sample"] in possible
+    assert archives.fetched(hall, 1, folder) == frames
