@@ -22,12 +22,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr unsigned kDeepestRunFolder = 4;  // HALL/data/storage-0/runs/r0001
-
 }  // namespace
 
 FoundRuns::FoundRuns(std::span<const fs::path> folders) {
-  for (const fs::path& folder : folders) search(fs::canonical(folder), 0);
+  for (const fs::path& folder : folders) search(fs::canonical(folder));
   std::ranges::stable_sort(copies_, std::greater{}, &Catalog::changes);
   place_unlabelled();
   if (!runs.empty()) add_saved_runs();
@@ -47,17 +45,17 @@ std::vector<const Catalog*> FoundRuns::copies_with(const FoundRun& run) const {
   return copies;
 }
 
-void FoundRuns::search(const fs::path& folder, unsigned depth) try {
+void FoundRuns::search(const fs::path& folder) try {
   if (const std::optional<RunId> id = parse_run_folder_name(folder.filename().native())) {
     if (!fs::exists(folder / kManifestName)) add_run_folder(*id, fs::canonical(folder));
     return;
   }
-  if (depth == kDeepestRunFolder || folder.filename() == "lost+found") return;
+  if (folder.filename() == "lost+found" || !searched_.insert(fs::canonical(folder)).second) return;
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
     const std::string name = entry.path().filename();
     std::error_code unreadable;
     if (entry.is_directory(unreadable)) {
-      search(entry.path(), depth + 1);
+      search(entry.path());
     } else if (unreadable) {
       problems.push_back(fmt::format("{}: {}", entry.path().string(), unreadable.message()));
     } else if (name.starts_with("catalog-") && name != "catalog-mark") {

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -31,13 +32,14 @@ class FoundRuns {
   std::vector<std::string> problems;  // What could not be read.
 
  private:
-  void search(const std::filesystem::path& folder, unsigned depth);
+  void search(const std::filesystem::path& folder);
   void read_copy(const std::filesystem::path& file);
   void add_run_folder(RunId id, const std::filesystem::path& folder);
   void place_unlabelled();
   void add_saved_runs();
 
   std::vector<Catalog> copies_;
+  std::set<std::filesystem::path> searched_;  // Links can lead in a circle.
 };
 
 }  // namespace trainline

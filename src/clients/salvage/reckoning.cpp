@@ -158,6 +158,8 @@ Reckoning reckon(const Run& run, RangeKey range, std::span<const Run* const> kno
                                 : "salvage: the folders have less of it than was saved";
     } else if (verdict != decided) {
       ++reckoning.unconfirmed;
+      const bool is_whole = verdict.present().size() == run.settings.shape.modules;
+      reckoning.unknown += is_unknown && !is_whole && train < record.undecided ? 1 : 0;
       verdict.detail = "salvage: stored, but no verdict in the folders confirms it";
     } else if (is_unknown) {
       reckoning.unknown += known.empty() || train < record.undecided ? 1 : 0;

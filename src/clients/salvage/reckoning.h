@@ -17,8 +17,9 @@ struct Reckoning {
   std::optional<Digest> stored_as;  // If a stored ledger says just this.
   std::uint64_t unconfirmed = 0;    // Trains with modules that no verdict calls saved.
   std::uint64_t damaged = 0;        // Trains that lack modules which a verdict calls saved.
-  std::uint64_t unknown = 0;  // Trains that the hall had decided, and of which nothing is left.
-  std::uint64_t freed = 0;    // Trains that are only in the archive.
+  std::uint64_t unknown =
+      0;  // Trains that the hall had decided, and that lack a verdict and modules.
+  std::uint64_t freed = 0;  // Trains that are only in the archive.
 };
 
 // `known` is the run as each copy of the catalog has it. The range must have been checked.

@@ -4,12 +4,14 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 #include <stdexcept>
 #include <utility>
 
 #include "catalog/run_sums.h"
 #include "catalog/tracks.h"
 #include "client/error.h"
+#include "files/folders/archive_label.h"
 #include "files/folders/manifest.h"
 #include "files/names.h"
 #include "salvage/folder_host.h"
@@ -187,7 +189,8 @@ class RunSalvage {
     };
     tell(report_.fetched.losses, report_.damaged_trains,
          "were saved with more modules than these folders can give");
-    tell(report_.fetched.losses, unknown, "have neither a verdict nor a piece in these folders");
+    tell(report_.fetched.losses, unknown,
+         "have no verdict in these folders, and lack some or all of their modules");
     tell(report_.fetched.notes, freed, "had been freed, and are only in the archive.");
   }
 
@@ -195,7 +198,9 @@ class RunSalvage {
     run_.newest_decided = run_.range_last(range.index);
     run_.undecided = run_.newest_decided + run_.step();
     if (!reckoning.readings.empty()) run_.unread = run_.undecided;
+    const std::uint64_t bytes_before = run_.stored_bytes;
     for (const Verdict& verdict : reckoning.verdicts) count(run_, verdict);
+    bytes_from_[run_.range_first(range.index)] = run_.stored_bytes - bytes_before;
     Placement& placement = run_.placements[range.index] = sealed_placement(run_.settings);
     if (reckoning.stored_as) {
       placement.ledger = *reckoning.stored_as;
@@ -215,17 +220,29 @@ class RunSalvage {
     return constants_->read(key, dark_->constants.at(key.part.index).digest);
   }
 
-  // A fetch keeps what its folder has, as the hall's verdicts never change. Those of a salvage do.
-  void require_same_trains() const {
+  // A fetch keeps the frames that its folder has, and renews the rest from the catalog. A salvage
+  // may know more or less than whoever wrote them. So it only adds to what it would write itself.
+  void require_same_files() const {
     const std::optional<Manifest> there = read_manifest(report_.folder, run_.id);
-    if (!there || there->all(Manifest::Batch::Kind::tables).empty()) return;
-    std::uint64_t bytes = 0;
-    for (const Manifest::Batch* batch : there->all(Manifest::Batch::Kind::frames)) {
-      bytes += batch->stored_bytes;
-    }
-    if (bytes == run_.stored_bytes) return;
+    if (!there) return;
+    const auto is_same = [this](const Manifest::Batch& batch) {
+      using Kind = Manifest::Batch::Kind;
+      if (!batch.files || batch.kind == Kind::constants) return true;
+      if (batch.sequence >= Manifest::Batch::kFirstShort ||
+          batch.label_edits != run_.settings.labels.edits || batch.last > run_.last) {
+        return false;
+      }
+      if (batch.kind != Kind::frames) return batch.last == run_.last;
+      std::uint64_t bytes = 0;
+      for (auto it = bytes_from_.lower_bound(batch.first);
+           it != bytes_from_.end() && it->first <= batch.last; ++it) {
+        bytes += it->second;
+      }
+      return bytes == batch.stored_bytes;
+    };
+    if (std::ranges::all_of(there->batches | std::views::values, is_same)) return;
     throw std::runtime_error(report_.folder.string() +
-                             " already has a run with other trains, so choose another folder");
+                             " already has other trains or labels, so choose another folder");
   }
 
   void fetch() {
@@ -239,9 +256,8 @@ class RunSalvage {
       dark_->placements[RangeKey::kConstants] = sealed_placement(dark_->settings);
       hall.catalog.runs[dark_->id] = *dark_;
     }
-    require_same_trains();
+    require_same_files();
     FetchReport fetched = fetch_from(hall, run_.id, report_.folder, watcher_);
-    if (fetched.losses.empty()) require_same_trains();
     for (const auto list : {&FetchReport::losses, &FetchReport::notes}) {
       std::ranges::copy(report_.fetched.*list, std::back_inserter(fetched.*list));
     }
@@ -256,6 +272,7 @@ class RunSalvage {
   std::vector<const Run*> known_;  // In each of those.
   StoredPieces pieces_;
   Run run_;
+  std::map<TrainId, std::uint64_t> bytes_from_;  // Of each range, by its first train.
   std::optional<Run> dark_;
   std::optional<StoredPieces> constants_;
 };
@@ -279,6 +296,10 @@ RunUid uid_of_its_run(const FoundRuns& all, const FoundRun& found) {
 
 void require_apart(const FoundRuns& found, const fs::path& to) {
   const fs::path target = fs::weakly_canonical(fs::absolute(to) / "run");
+  if (is_an_archive(target.parent_path())) {
+    throw ClientError(ClientError::Kind::bad_request,
+                      to.string() + " is an archive, which only its hall may write");
+  }
   for (const FoundRun& run : found.runs) {
     for (const fs::path& folder : run.folders) {
       const fs::path runs = folder.parent_path();

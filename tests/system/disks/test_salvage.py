@@ -4,6 +4,7 @@ import hashlib
 import json
 import shutil
 
+import archives
 import h5py
 import numpy as np
 import pytest
@@ -218,3 +219,48 @@ def test_two_halls_without_labels_are_not_taken_for_one(rig):
     for label in data.rglob("identity.json"):
         label.unlink()
     assert "several halls" in salvage(hall, data, other, code=1)[RUN]["problems"][0]
+
+
+@pytest.mark.parametrize("edited", [False, True])
+def test_a_poorer_salvage_leaves_a_fetched_run_as_it_is(rig, edited):
+    hall = rig.start()
+    run = hall.record("--trains", 20)
+    run.wait()
+    if edited:
+        hall.cli("run", "edit", run.run, "--sample", "salt").ok()
+    folder = run.fetch(hall.folder / "out/r0002")
+    hall.cli("down").ok()
+    before = datasets(folder)
+    forget_catalog(data := hall.folder / "data")
+    hall.cli("salvage", data, "--to", hall.folder / "out")
+    np.testing.assert_equal(datasets(folder), before)
+
+
+def test_it_refuses_to_write_into_an_archive(rig):
+    hall, archive = archives.start(rig)
+    archives.await_archived(hall, archives.record(hall))
+    hall.cli("down").ok()
+    before = fingerprint(archive)
+    reply = hall.cli("salvage", hall.folder / "data", "--to", archive)
+    assert reply.code == 2 and "is an archive" in reply.err
+    assert fingerprint(archive) == before
+
+
+def test_saved_modules_are_missed_without_their_ledger_too(rig):
+    hall, data = unpack(rig)
+    for path in list(data.glob("*/runs/r0002/ledger*")):
+        path.unlink()
+    assert salvage(hall, data)[RUN]["complete"] == TRAINS
+    shutil.rmtree(hall.folder / "out")
+    for path in [*data.glob("*/runs/r0002/parity*"), *data.glob("*/runs/r0002/*AGIPD01*")]:
+        path.unlink()
+    assert f"{TRAINS} of its trains" in salvage(hall, data, code=1)[RUN]["problems"][0]
+
+
+def test_nodes_folders_are_found_at_any_depth_and_past_a_circle_of_links(rig):
+    hall, data = unpack(rig)
+    (deep := rig.folder / "old-disk/var/lib/trainline/hall").mkdir(parents=True)
+    (deep / "up").symlink_to(deep.parent)
+    for node in ("storage-1", "storage-2"):
+        (data / node).rename(deep / node)
+    assert salvage(hall, data, rig.folder / "old-disk")[RUN]["complete"] == TRAINS
