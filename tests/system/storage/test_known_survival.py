@@ -1,0 +1,72 @@
+"""Open bugs of declared protection. See docs/known-issues.md."""
+
+import subprocess
+
+import pytest
+from catalog.small_halls import happens
+from membership.test_maintenance import await_trains
+from membership.test_membership import edit
+
+from storage.test_declared_survival import declared, destroy, losses_survived
+from storage.test_survival import light, on, recorded
+from trainline_check.rig import faults
+
+
+class BrokenPromiseError(Exception):
+    pass
+
+
+def known(reason):
+    return pytest.mark.xfail(reason=reason, raises=BrokenPromiseError, strict=True)
+
+
+def require(holds, text):
+    if not holds:
+        raise BrokenPromiseError(text)
+
+
+@known("the verdicts' layouts are believed until their range is sealed")
+def test_no_loss_is_claimed_while_a_wiped_node_lacks_its_pieces_of_the_open_range(rig):
+    hall = rig.start(light(rig, storage=4, trains_per_file=4096), dark=False)
+    run = hall.record()
+    await_trains(run, 10)
+    saved = max(run.history.heard())
+    destroy(hall, "storage-1")
+    hall.revive("storage-1")
+    if happens(lambda: losses_survived(hall, "node") == 1, 15):
+        faults.kill(hall, "storage-2")
+        fetch = hall.cli("fetch", run.run, rig.folder / "fetched", "--trains", f":{saved}")
+        require(fetch.code == 0, fetch.text)
+
+
+@known("an aim that does not cover a run's floor is ignored")
+def test_a_run_that_survives_two_machines_is_raised_to_a_rack(rig):
+    keys = declared("survive", 2, "machine")
+    hall = rig.start(light(rig, hall_keys=keys, **on(*range(6))), dark=False)
+    recorded(hall, 5)
+    hosts = list(hall.spec.hosts.values())
+    racks = f"[racks]\na = {hosts[:3]}\nb = {hosts[3:]}\n"
+    edit(rig, hall, hall_keys=declared("survive", 1, "rack"), extra_toml=racks)
+    hall.cli("reload").ok()
+    require(happens(lambda: losses_survived(hall, "rack") == 1, 10), "it survives no rack")
+
+
+@known("only aims of machines and racks refuse a drain")
+def test_a_drain_that_leaves_too_few_nodes_for_the_aim_is_refused(rig):
+    hall = rig.start(light(rig, storage=3, hall_keys=declared("survive", 2, "node")), dark=False)
+    recorded(hall, 5)
+    with subprocess.Popen(hall.cli.argv("drain", "storage-2")) as drain:
+        has_ended = happens(lambda: drain.poll() is not None, 10)
+        drain.kill()
+    require(has_ended, "it neither ends nor is refused")
+    assert drain.returncode == 3
+
+
+@known("a change needs more copies than the loss of the fullest machine leaves")
+def test_runs_start_after_the_loss_of_the_machine_that_the_hall_aims_to_survive(rig):
+    hall = rig.start(light(rig, **on(0, 1, 2, 0)), dark=False)
+    recorded(hall, 5)
+    faults.kill(hall, "storage-0", "storage-3")
+    start = hall.cli("run", "start", "--trains", 5)
+    require("not yet safe" not in start.text, start.text)
+    start.ok()
