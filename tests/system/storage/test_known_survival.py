@@ -1,15 +1,18 @@
 """Open bugs of declared protection. See docs/known-issues.md."""
 
 import subprocess
+from contextlib import ExitStack
 
 import pytest
 from catalog.small_halls import happens
 from membership.test_maintenance import await_trains
 from membership.test_membership import edit
 
-from storage.test_declared_survival import declared, destroy, losses_survived
+from storage.test_declared_survival import SOON, declared, destroy, losses_survived
 from storage.test_survival import light, on, recorded
 from trainline_check.rig import faults
+from trainline_check.rig.preloads import SlowDisks
+from trainline_check.rig.waiting import sleep_until
 
 
 class BrokenPromiseError(Exception):
@@ -37,6 +40,24 @@ def test_no_loss_is_claimed_while_a_wiped_node_lacks_its_pieces_of_the_open_rang
         faults.kill(hall, "storage-2")
         fetch = hall.cli("fetch", run.run, rig.folder / "fetched", "--trains", f":{saved}")
         require(fetch.code == 0, fetch.text)
+
+
+@known("a moving range's former arrangement is believed, though one of its nodes is back empty")
+def test_no_loss_is_claimed_while_a_wiped_node_lacks_its_share_of_a_moving_range(rig):
+    spec = light(rig, frames=44, storage=4, trains_per_file=256, extra_toml=SOON)
+    nodes, disks = spec.nodes("storage"), SlowDisks(rig.folder)
+    hall = rig.start(spec, dark=False, wrappers={node: disks.wrapper(node) for node in nodes})
+    run = recorded(hall, 50)
+    with ExitStack() as slow:
+        for node in nodes:
+            slow.enter_context(disks.capped(node, 100e3))
+        sleep_until(destroy(hall, "storage-1") + 4)
+        hall.revive("storage-1")
+        if not happens(lambda: losses_survived(hall, "node") == 1, 10):
+            return
+        faults.kill(hall, "storage-2")
+    fetch = hall.cli("fetch", run.run, rig.folder / "fetched")
+    require(fetch.code == 0, fetch.text)
 
 
 @known("an aim that does not cover a run's floor is ignored")
