@@ -12,7 +12,7 @@ from storage.test_declared_survival import SOON, declared, destroy, losses_survi
 from storage.test_survival import light, on, recorded
 from trainline_check.rig import faults
 from trainline_check.rig.preloads import SlowDisks
-from trainline_check.rig.waiting import sleep_until
+from trainline_check.rig.waiting import sleep_until, wait_for
 
 
 class BrokenPromiseError(Exception):
@@ -91,3 +91,43 @@ def test_runs_start_after_the_loss_of_the_machine_that_the_hall_aims_to_survive(
     start = hall.cli("run", "start", "--trains", 5)
     require("not yet safe" not in start.text, start.text)
     start.ok()
+
+
+def floor_of(count, domain):
+    return declared("survive", count, domain) | declared("at_least", count, domain)
+
+
+def holders_of_constants(hall, dark):
+    name = f"runs/r{dark:04}/constants00.*"
+    return [node for node in hall.spec.nodes("storage") if any(hall.folders[node].glob(name))]
+
+
+@known("a start does not wait for its constants to be raised to its floor")
+def test_no_train_is_saved_before_its_constants_meet_a_raised_floor(rig):
+    spec = light(rig, frames=44, storage=5, trains_per_file=1)
+    nodes, disks = spec.nodes("storage"), SlowDisks(rig.folder)
+    hall = rig.start(spec, dark=False, wrappers={node: disks.wrapper(node) for node in nodes})
+    recorded(hall, 30)
+    hall.record_when_ready("--dark", "--trains", 30).wait()
+    recorded(hall, 30)
+    for node in nodes:
+        rig.stack.enter_context(disks.capped(node, 300e3))
+    edit(rig, hall, hall_keys=floor_of(2, "node"))
+    hall.cli("reload").ok()
+    if hall.cli("run", "start", "--trains", 1).code == 3:
+        return
+    wait_for("its train", lambda: hall.cli("run", "show", 4).one()["complete"], 60)
+    require(len(holders_of_constants(hall, 2)) >= 3, "its constants have too few copies")
+
+
+@known("shared constants get the floor that ranks highest, which need not cover the others")
+def test_constants_keep_the_floor_of_two_machines_when_a_run_for_a_rack_uses_them(rig):
+    hall = rig.start(light(rig, hall_keys=floor_of(2, "machine"), **on(*range(6))))
+    recorded(hall, 5)
+    assert len(holders_of_constants(hall, 1)) >= 3
+    hosts = list(hall.spec.hosts.values())
+    racks = f"[racks]\na = {hosts[:3]}\nb = {hosts[3:]}\n"
+    edit(rig, hall, hall_keys=floor_of(1, "rack"), extra_toml=racks)
+    hall.cli("reload").ok()
+    recorded(hall, 5)
+    require(not happens(lambda: len(holders_of_constants(hall, 1)) < 3, 20), "a copy is deleted")
