@@ -23,6 +23,7 @@ constexpr unsigned kMostRelapses = 9;
 constexpr Duration kCauseMemory = 2s;
 constexpr Duration kRemembered = 1min;
 constexpr Duration kReturnTogether = 2s;
+constexpr int kDipPerQueue = 4;  // Times the wait in the sound nodes' queues.
 constexpr double kProbingPerS = 0.05;
 constexpr double kSlower = 0.95;
 constexpr double kMuchSlower = 0.85;
@@ -87,6 +88,7 @@ void StorageHealth::follow_speeds(const Means& recent, Duration beam_time) {
   for (auto& [node, standing] : standings_) {
     const bool has_queue = recent.contains(node) && recent.at(node) > no_queue;
     standing.speed.follow(pace_of(node), has_queue, beam_time);
+    standing.slower_for = relative_speed(node) < kSlower ? standing.slower_for + beam_time : 0ns;
     if (!has_queue && standing.phase == Phase::sound) standing.disk_was_slower = {};
     // The waits of a node that rests are old, and its idle disk seems fast. So does a slow disk
     // whose work has just begun, which is why the disk counts more.
@@ -160,6 +162,13 @@ std::optional<Duration> StorageHealth::usual(const Means& means, unsigned except
   return median_of(others);
 }
 
+// While all nodes have a queue, each in turn waits for builders that serve the others, and seems
+// slow. To relieve it would send its queue a second time, through links that have no time to spare.
+bool StorageHealth::only_dips(unsigned node, const Means& recent) const {
+  const Duration queue = usual(recent, node).value_or(0ns) - config_.recovery.takeover;
+  return standings_.at(node).slower_for < std::min(kDipPerQueue * queue, kLasting.time);
+}
+
 // Pieces also wait longer for a node that merely has more of them. So it must be slower too: the
 // more so the shorter the wait.
 bool StorageHealth::is_late(unsigned node, const Means& recent, const Means& lasting) const {
@@ -172,6 +181,7 @@ bool StorageHealth::is_late(unsigned node, const Means& recent, const Means& las
   const bool pauses = pace_of(node).bottleneck == Limp::pauses;
   if (pauses && exceeds(lasting, 1, takeover / 12) && exceeds(recent, 1, takeover / 12))
     return true;
+  if (!pauses && only_dips(node, recent)) return false;
   if ((pauses || speed < kMuchSlower) && exceeds(recent, 1.5, takeover / 6)) return true;
   return speed_of(node).shown() < kSlower * usual_speed() && exceeds(recent, 2, takeover * 2 / 3) &&
          exceeds(lasting, 2, takeover / 3);

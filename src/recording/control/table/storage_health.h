@@ -60,6 +60,7 @@ class StorageHealth {
     Duration failed{};      // and in which it could take no more than a part.
     double bytes_per_s = 0;
     SpeedEstimate speed;
+    Duration slower_for{};  // Than the others, with no break.
     // For how much longer its disk than its link was the slower, lately and while pieces queued.
     // Without a queue, the link always seems to be.
     Duration disk_was_slower{};
@@ -73,6 +74,7 @@ class StorageHealth {
   // The median of the other nodes that are sound.
   [[nodiscard]] std::optional<Duration> usual(const Means& means, unsigned except) const;
   [[nodiscard]] Duration longest_without_queue(const Means& recent) const;
+  [[nodiscard]] bool only_dips(unsigned node, const Means& recent) const;
   [[nodiscard]] bool is_late(unsigned node, const Means& recent, const Means& lasting) const;
   [[nodiscard]] std::vector<double> of_sound_nodes(float StoragePace::*figure,
                                                    unsigned except) const;
