@@ -111,6 +111,10 @@ bool meets_floor(const Catalog& catalog, const Run& run, const Verdict& verdict)
          protection.floor.any;
 }
 
+Margin margin_of_constants(const Catalog& catalog, const Run& dark, StorageSet absent) {
+  return margin_of_range(catalog.protection_of(dark.settings), dark, RangeKey::kConstants, absent);
+}
+
 Margin margin_of(const Catalog& catalog, const Run& run, StorageSet absent) {
   const Protection now = catalog.protection_of(run.settings);
   Margin margin;
@@ -132,7 +136,7 @@ Margin margin_of(const Catalog& catalog, const Run& run, StorageSet absent) {
   }
   const Run* dark = catalog.find(run.settings.dark_run);
   if (!run.deleted && run.settings.needs_constants() && dark != nullptr && dark->has_constants()) {
-    margin.include(margin_of_range(now, *dark, RangeKey::kConstants, absent));
+    margin.include(margin_of_constants(catalog, *dark, absent));
   }
   return margin;
 }

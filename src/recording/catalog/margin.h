@@ -38,6 +38,8 @@ std::string fewest_domains_text(Tolerance tolerance);
 // Whether the catalog may take this verdict. It needs a roster to tell what fails together.
 bool meets_floor(const Catalog& catalog, const Run& run, const Verdict& verdict);
 
+// The dark run must have them.
+Margin margin_of_constants(const Catalog& catalog, const Run& dark, StorageSet absent);
 // Of the run's saved trains, ledgers and constants, going by where the catalog puts them.
 Margin margin_of(const Catalog& catalog, const Run& run, StorageSet absent);
 

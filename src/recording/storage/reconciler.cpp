@@ -62,6 +62,7 @@ Reconciler::Reconciler(Host& host, const Config& config, CatalogMirror& mirror, 
                   host_.tick_within({});
                 }),
       losses_(host, config.recovery.patience),
+      unsettled_(host, mirror.catalog(), shelf),
       scrubber_(host, config, mirror.catalog(), shelf, spare,
                 [this](RangeKey range, const std::vector<std::string>& problems) {
                   note_damage(problems);
@@ -70,11 +71,14 @@ Reconciler::Reconciler(Host& host, const Config& config, CatalogMirror& mirror, 
 
 void Reconciler::on_command(const Command& command) {
   std::visit(Overloaded{[&](const Place& place) {
+                          if (doubted_.contains(place.range)) unsettled_.doubt(place.range);
                           queue(place.range);
                           if (!is_closing(place.range)) closing_[place.range] = host_.now();
                         },
                         [&](const Hold& hold) {
-                          if (context_.catalog.placement(hold.range)->settled()) queue(hold.range);
+                          if (!context_.catalog.placement(hold.range)->settled()) return;
+                          unsettled_.on_settled(hold.range);
+                          queue(hold.range);
                         },
                         [&](const NoteLoss& note) { queue(note.range); },
                         [&](const FreeRange& order) { queue(order.range); },
@@ -92,6 +96,7 @@ void Reconciler::check_everything() {
       doubted_.insert({id, range});
     }
   }
+  unsettled_.check_everything();
   queue_unplaced();
 }
 
@@ -148,8 +153,9 @@ Duration Reconciler::rest() const {
 }
 
 std::size_t Reconciler::exposed_runs(bool doubts_all) const {
-  if (!doubts_all && doubted_.empty()) return 0;
+  if (!doubts_all && doubted_.empty() && !unsettled_.has_doubts()) return 0;
   return std::ranges::count_if(context_.catalog.runs() | std::views::values, [&](const Run& run) {
+    if (unsettled_.may_lack_part_of(run, doubts_all)) return true;
     return std::ranges::any_of(run.placements, [&](const auto& it) {
       return it.second.holding.contains(host_.self().index) &&
              (doubts_all || doubted_.contains({run.id, it.first}));

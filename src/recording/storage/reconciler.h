@@ -13,6 +13,7 @@
 #include "storage/range_repair.h"
 #include "storage/scrubber.h"
 #include "storage/spare_time.h"
+#include "storage/unsettled_shares.h"
 
 namespace trainline {
 
@@ -109,6 +110,7 @@ class Reconciler {
   RangeRepair::Context context_;
   Handover handover_;
   LossWatch losses_;
+  UnsettledShares unsettled_;
   std::array<std::set<RangeKey>, raw(Lane::recheck) + 1> queues_;
   std::map<RunId, ModuleSet> lacking_constants_;
   std::set<RangeKey> doubted_;           // Until a pass has found the whole share.

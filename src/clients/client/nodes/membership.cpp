@@ -113,6 +113,12 @@ void refuse_to_lower_protection(const Catalog& catalog, const std::vector<Run>& 
                                   "add a node, or fetch and delete such runs first",
                                   run_number(run.id), protection.floor.text()));
   }
+  if (domains <= now.any) {
+    throw ClientError(Kind::refused,
+                      fmt::format("without {} too few storage nodes would be left for runs to "
+                                  "survive {}; add one first",
+                                  node_name(node), now.text()));
+  }
   const std::optional<Tolerance> floor = catalog.roster().at_least;
   if (!floor || rule.protection.can_meet(*floor, left)) return;
   throw ClientError(

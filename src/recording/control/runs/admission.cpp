@@ -41,19 +41,19 @@ std::optional<Objection> lack_of_room(const Config& config, const Catalog& catal
                   count * room->bytes_per_train / 1e9)};
 }
 
-// Those of a dark run without redundancy may have yet to get their second copy.
+// Those of a dark run with a lower floor may have yet to get their further copies.
 std::optional<Objection> lack_of_copies(const Catalog& catalog, const RunSettings& settings) {
   const Run* dark = catalog.find(settings.dark_run);
-  if (!settings.redundancy || settings.dark || dark == nullptr || dark->settings.redundancy) {
+  const Tolerance floor = settings.protection.floor;
+  if (!settings.redundancy || settings.dark || dark == nullptr ||
+      (dark->settings.redundancy && dark->settings.protection.floor.covers(floor)) ||
+      margin_of_constants(catalog, *dark, {}).meets(floor)) {
     return std::nullopt;
   }
-  const Placement& kept = dark->placements.at(RangeKey::kConstants);
-  if (kept.settled() && meets_floor(settings, kept.nodes)) return std::nullopt;
-  return Objection{
-      Objection::Kind::passing,
-      fmt::format("the constants of dark run {} have no second copy yet; try again, or "
-                  "take a new dark run",
-                  raw(dark->id))};
+  return Objection{Objection::Kind::passing,
+                   fmt::format("the constants of dark run {} have too few copies to survive {} "
+                               "yet; try again, or take a new dark run",
+                               raw(dark->id), floor.text())};
 }
 
 // The catalog knows which nodes are drained, but may lag behind the files for a moment.

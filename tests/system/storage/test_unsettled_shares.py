@@ -1,0 +1,88 @@
+"""Data that has yet to reach its place counts only for what it survives where it is."""
+
+from contextlib import ExitStack
+
+from catalog.small_halls import happens
+from membership.test_maintenance import await_trains
+from membership.test_membership import edit
+
+from storage.test_declared_survival import SOON, declared, destroy, losses_survived
+from storage.test_survival import light, recorded
+from trainline_check.rig import faults
+from trainline_check.rig.preloads import SlowDisks
+from trainline_check.rig.waiting import sleep_until, wait_for
+
+
+def floor_of(count, domain):
+    return declared("survive", count, domain) | declared("at_least", count, domain)
+
+
+def holders_of_constants(hall, dark):
+    name = f"runs/r{dark:04}/constants00.*"
+    return [node for node in hall.spec.nodes("storage") if any(hall.folders[node].glob(name))]
+
+
+def on_slow_disks(rig, **changes):
+    spec, disks = light(rig, frames=44, **changes), SlowDisks(rig.folder)
+    wrappers = {node: disks.wrapper(node) for node in spec.nodes("storage")}
+    return rig.start(spec, dark=False, wrappers=wrappers), disks
+
+
+def await_a_margin(hall):
+    wait_for("a node's loss to be survived", lambda: losses_survived(hall, "node") == 1, 90)
+
+
+def test_a_node_counts_for_the_open_range_only_if_it_has_its_pieces(rig):
+    hall = rig.start(light(rig, storage=4, trains_per_file=4096), dark=False)
+    run = hall.record()
+    await_trains(run, 10)
+    faults.kill(hall, "storage-3")
+    hall.revive("storage-3")
+    await_a_margin(hall)
+
+    destroy(hall, "storage-1")
+    hall.revive("storage-1")
+    assert not happens(lambda: losses_survived(hall, "node") == 1, 8)
+    hall.cli("run", "stop").ok()
+    await_a_margin(hall)
+    faults.kill(hall, "storage-2")
+    hall.cli("fetch", run.run, rig.folder / "fetched").ok()
+
+
+def test_a_node_that_is_back_empty_does_not_count_for_a_moving_range(rig):
+    hall, disks = on_slow_disks(rig, storage=4, trains_per_file=256, extra_toml=SOON)
+    run = recorded(hall, 50)
+    with ExitStack() as slow:
+        for node in hall.spec.nodes("storage"):
+            slow.enter_context(disks.capped(node, 100e3))
+        sleep_until(destroy(hall, "storage-1") + 4)
+        hall.revive("storage-1")
+        if not happens(lambda: losses_survived(hall, "node") == 1, 10):
+            slow.close()
+            await_a_margin(hall)
+        faults.kill(hall, "storage-2")
+    hall.cli("fetch", run.run, rig.folder / "fetched").ok()
+
+
+def test_no_run_starts_before_its_constants_meet_a_raised_floor(rig):
+    hall, disks = on_slow_disks(rig, storage=5, trains_per_file=1)
+    recorded(hall, 30)
+    hall.record_when_ready("--dark", "--trains", 30).wait()
+    recorded(hall, 30)
+    with ExitStack() as slow:
+        for node in hall.spec.nodes("storage"):
+            slow.enter_context(disks.capped(node, 300e3))
+        edit(rig, hall, hall_keys=floor_of(2, "node"))
+        hall.cli("reload").ok()
+        start = hall.cli("run", "start", "--trains", 1)
+        assert start.code == 3 or len(holders_of_constants(hall, 2)) >= 3, start
+    hall.record_when_ready("--trains", 1).wait()
+    assert len(holders_of_constants(hall, 2)) >= 3
+
+
+def test_a_drain_that_leaves_too_few_nodes_for_the_aim_is_refused(rig):
+    hall = rig.start(light(rig, storage=3, hall_keys=declared("survive", 2, "node")), dark=False)
+    recorded(hall, 5)
+    reply = hall.cli("drain", "storage-2", timeout_s=30)
+    assert reply.code == 3 and "any two storage nodes" in reply.text
+    assert losses_survived(hall, "node") == 2
