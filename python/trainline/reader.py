@@ -125,7 +125,8 @@ class FetchedRun:
             if stored.is_described:
                 return out
             count, _ = reader.frames_by_ledger(train)
-            return np.full((count, *out.shape[1:]), np.nan if calibrated else 0, dtype)
+            lacking = np.iinfo(dtype).max if self.processing == "photons" and not calibrated else 0
+            return np.full((count, *out.shape[1:]), np.nan if calibrated else lacking, dtype)
 
         return self._ask(read)
 

@@ -1,5 +1,5 @@
 // A camera that counts its trains from 1 in each acquisition. Every pixel is the acquisition's
-// number.
+// number, plus its cell's if the option `first_cell` has it name cells.
 
 #include <algorithm>
 #include <chrono>
@@ -21,10 +21,12 @@ class Fickle final : public Source {
   void run(Sink& sink, std::stop_token stop) override {
     static std::uint16_t acquisition = 0;
     ++acquisition;
+    const auto first_cell = static_cast<unsigned>(setup_.number("first_cell", 0));
     const auto commit = [&](unsigned train, unsigned first, unsigned end) {
       for (unsigned position = first; position < end; ++position) {
-        std::ranges::fill(sink.room(), acquisition);
-        sink.commit(train, position, std::nullopt);
+        const auto cell = first_cell == 0 ? std::nullopt : std::optional(first_cell + position);
+        std::ranges::fill(sink.room(), acquisition + cell.value_or(0));
+        sink.commit(train, position, cell);
       }
     };
     // It leaves this train unfinished.

@@ -16,14 +16,18 @@ enum class GainUnit : std::uint8_t { nominal, per_photon, per_kev };
 // measured. The key is the stage, plus 3 in high gain.
 using LaterNoise = std::map<std::uint8_t, float>;
 
+// The same of the first stage, by memory cell.
+using CellNoise = std::map<std::uint16_t, float>;
+
 // Something that a module's constants have, and where it came from.
 struct ConstantsPart {
-  enum class Kind : std::uint8_t { pedestals, gains, mask };  // Stored: add only at the end.
+  // Stored: add only at the end.
+  enum class Kind : std::uint8_t { pedestals, gains, mask, thresholds };
   static constexpr std::uint16_t kEveryCell = UINT16_MAX;
 
   Kind kind = Kind::pedestals;
   bool high_gain = false;
-  std::uint8_t stage = 0;  // Of pedestals. Gains are for all stages.
+  std::uint8_t stage = 0;  // Of pedestals, or below thresholds. Gains are for all stages.
   std::uint16_t first_cell = 0;
   std::uint16_t last_cell = kEveryCell;
 

@@ -12,6 +12,8 @@ namespace trainline {
 
 // Pulse IDs and cells are below this. EXtra-data selects no higher pulse.
 inline constexpr unsigned kMostPulses = 2700;
+// The cells that a detector names are below this. Frames carry them in ten bits.
+inline constexpr unsigned kMostNamedCells = 1023;
 
 // What the frame at one position of a run's trains is.
 struct Pulse {
@@ -36,8 +38,8 @@ inline unsigned frames_of(const Shape& shape, std::span<const Pulse> pulses) {
 
 // The frames that a detector has sent for one train.
 struct FramePattern {
-  std::uint32_t frames = 0;         // 0 if that is not known.
-  std::vector<std::uint8_t> cells;  // By position. Empty unless it named every one.
+  std::uint32_t frames = 0;          // 0 if that is not known.
+  std::vector<std::uint16_t> cells;  // By position. Empty unless it named every one.
   bool operator==(const FramePattern&) const = default;
 };
 

@@ -82,6 +82,9 @@ struct Conversion {
   double adu_per_photon = 66;
   bool common_mode = true;        // See RunSettings::applied_conversion.
   std::uint16_t ceiling_adu = 0;  // The detector's highest raw value, or 0 to go by the frames.
+  // The configured value, for modules with nominal gains, if the other modules' gains have made
+  // `adu_per_photon` follow the wavelength. Otherwise 0.
+  double nominal_adu_per_photon = 0;
   bool operator==(const Conversion&) const = default;
 };
 

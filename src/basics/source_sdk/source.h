@@ -35,9 +35,10 @@ class Sink {
   // Room for one frame, row by row. It is the same room until the next `commit`.
   virtual std::span<std::uint16_t> room() = 0;
   // The room holds the frame at `position` in the train. Frames may come in any order, and those
-  // of up to four trains may be mixed. `cell` is the storage cell, below 255, if the detector
-  // names one. A train is delivered with its last missing frame.
-  virtual void commit(std::uint64_t train, unsigned position, std::optional<std::uint8_t> cell) = 0;
+  // of up to four trains may be mixed. `cell` is the storage cell, if the detector names one. One
+  // above 1022 fails the train. A train is delivered with its last missing frame.
+  virtual void commit(std::uint64_t train, unsigned position,
+                      std::optional<std::uint64_t> cell) = 0;
   // The train will never be whole. `cause` completes the sentence "The detector ...".
   virtual void fail(std::uint64_t train, std::string_view cause, std::uint32_t lost_packets) = 0;
   // The train has fewer frames than `Setup::frames`. Say so before committing the first of them.
@@ -67,6 +68,6 @@ class Source {
 // Names a plugin's Source, which is constructed from a Setup. The symbol has the SDK's version.
 #define TRAINLINE_SOURCE_PLUGIN(Class)                                          \
   extern "C" __attribute__((visibility("default"))) trainline::sources::Source* \
-  trainline_source_plugin_2(const trainline::sources::Setup& setup) {           \
+  trainline_source_plugin_3(const trainline::sources::Setup& setup) {           \
     return new Class(setup);                                                    \
   }

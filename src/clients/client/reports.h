@@ -20,6 +20,7 @@ struct ConstantsReport {
   ModuleSet missing;                    // The modules that the dark run lacks.
   std::uint32_t gain_crc = 0;           // Of the gain file's values, or 0 if there was none.
   unsigned stages = 1;
+  bool needs_thresholds = false;
   // Each with the modules that have it. Empty for plain offsets, and from releases up to 0.2.0.
   std::vector<std::pair<ConstantsPart, ModuleSet>> parts;
 };

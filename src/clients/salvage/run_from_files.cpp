@@ -40,6 +40,10 @@ void read_hdf5(const std::filesystem::path& path, RunSettings& settings) {
     const bool is_agipd = hdf5::text_attribute(file, "gain_stages") == "agipd";
     settings.shape.gain_stages = is_agipd ? GainStages::agipd : GainStages::jungfrau;
   }
+  if (H5Aexists(file, "nominal_adu_per_photon") > 0) {
+    settings.conversion.nominal_adu_per_photon =
+        hdf5::number_attribute(file, "nominal_adu_per_photon");
+  }
   if (H5Aexists(file, "ceiling_adu") > 0) {
     settings.conversion.ceiling_adu =
         static_cast<std::uint16_t>(hdf5::number_attribute(file, "ceiling_adu"));

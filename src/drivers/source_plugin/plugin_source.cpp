@@ -12,6 +12,7 @@
 
 #include "base/clock_pair.h"
 #include "base/plugin.h"
+#include "base/pulses.h"
 #include "source_sdk/source.h"
 
 namespace trainline {
@@ -23,17 +24,13 @@ constexpr Duration kRestAfterFailure = 1s;
 constexpr Duration kWarnFor = 60s;
 constexpr std::size_t kTrainsRemembered = 4;  // As many as may be mixed.
 
-// The first version of the SDK lacks only the last method of Sink.
 Factory load(const DetectorConfig& detector) {
-  std::string failure;
-  for (const char* symbol : {"trainline_source_plugin_1", "trainline_source_plugin_2"}) {
-    try {
-      return plugin_function<sources::Source*(const sources::Setup&)>(detector.plugin, symbol);
-    } catch (const std::runtime_error& error) {
-      failure = error.what();
-    }
+  try {
+    return plugin_function<sources::Source*(const sources::Setup&)>(detector.plugin,
+                                                                    "trainline_source_plugin_3");
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format("detector.plugin: {}", error.what()));
   }
-  throw std::runtime_error("detector.plugin: " + failure);
 }
 
 sources::Setup setup_of(const DetectorConfig& detector, unsigned module) {
@@ -94,8 +91,12 @@ class PluginSource final : public Source, private sources::Sink {
     return {reinterpret_cast<std::uint16_t*>(slot_->bytes.data()), frame_bytes_ / 2};
   }
 
-  void commit(std::uint64_t train, unsigned position, std::optional<std::uint8_t> cell) override {
+  void commit(std::uint64_t train, unsigned position, std::optional<std::uint64_t> cell) override {
     if (!slot_) throw std::logic_error("it committed a frame without asking for room");
+    if (cell >= kMostNamedCells) {
+      return fail(train,
+                  fmt::format("named cell {}, and the last is {}", *cell, kMostNamedCells - 1), 0);
+    }
     Slot slot = *slot_;
     slot_.reset();
     slot.cell = cell;

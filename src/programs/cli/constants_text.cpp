@@ -14,10 +14,11 @@ namespace {
 using Json = nlohmann::ordered_json;
 using Kind = ConstantsPart::Kind;
 
-constexpr std::array kKindNames{"pedestals", "gains", "mask"};
+constexpr std::array kKindNames{"pedestals", "gains", "mask", "thresholds"};
 constexpr std::array kUnitNames{"nominal", "ADU a photon", "ADU a keV"};
 
 const char* mode_name(const ConstantsPart& part) { return part.high_gain ? "high" : "normal"; }
+bool has_stage(Kind kind) { return kind == Kind::pedestals || kind == Kind::thresholds; }
 bool is_nominal(const ConstantsPart& part) {
   return part.kind == Kind::gains && part.unit == GainUnit::nominal;
 }
@@ -26,7 +27,7 @@ Json part_json(const ConstantsPart& part, ModuleSet modules) {
   const bool has_every_cell = part.last_cell == ConstantsPart::kEveryCell;
   return {{"kind", kKindNames.at(raw(part.kind))},
           {"mode", part.kind == Kind::mask ? Json() : Json(mode_name(part))},
-          {"stage", part.kind == Kind::pedestals ? Json(part.stage) : Json()},
+          {"stage", has_stage(part.kind) ? Json(part.stage) : Json()},
           {"cells", has_every_cell ? Json() : Json{part.first_cell, part.last_cell}},
           {"modules", modules.members()},
           {"run", is_nominal(part) ? Json() : Json(raw(part.run))},
@@ -74,7 +75,7 @@ std::string constants_table(const ConstantsReport& constants) {
   };
   const auto add_rows = [&](Kind kind, bool high_gain, unsigned stage) {
     const char* mode = kind == Kind::mask ? "all" : mode_name({.high_gain = high_gain});
-    const std::string stages = kind == Kind::pedestals ? std::to_string(stage) : "all";
+    const std::string stages = has_stage(kind) ? std::to_string(stage) : "all";
     const std::size_t before = table.size();
     for (const auto& [part, modules] : constants.parts) {
       if (part.kind != kind || part.high_gain != high_gain || part.stage != stage) continue;
@@ -92,6 +93,9 @@ std::string constants_table(const ConstantsReport& constants) {
     for (unsigned stage = 0; stage < constants.stages; ++stage) {
       add_rows(Kind::pedestals, high_gain, stage);
     }
+  }
+  for (unsigned below = 0; below < 2 && constants.needs_thresholds; ++below) {
+    add_rows(Kind::thresholds, false, below);
   }
   add_rows(Kind::mask, false, 0);
   return table;

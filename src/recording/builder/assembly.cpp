@@ -138,7 +138,7 @@ FrameSink Assembly::sink(unsigned module) {
   return {.on_frame = [this, module](auto frame) { add_frame(module, frame); },
           .on_differences = [this, module](auto frame) { add_differences(module, frame); },
           .differences_limit = meter != nullptr ? meter->limit() : std::uint16_t{0},
-          .on_cell = [this, module](std::uint8_t cell) { modules_[module].cell = cell; },
+          .on_cell = [this, module](std::uint16_t cell) { modules_[module].cell = cell; },
           .on_mode = [this, module](GainMode mode) { modules_[module].mode = mode; }};
 }
 

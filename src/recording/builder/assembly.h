@@ -104,7 +104,7 @@ class Assembly {
     const SpotSearch* spots = nullptr;
     bool calibrated = false;
     unsigned frames = 0;
-    std::optional<std::uint8_t> cell;    // Of the next frame, if the detector named it.
+    std::optional<std::uint16_t> cell;   // Of the next frame, if the detector named it.
     GainMode mode;                       // Of the next frame.
     std::vector<std::uint32_t> lit;      // By frame.
     std::vector<std::uint64_t> adu;      // Likewise.

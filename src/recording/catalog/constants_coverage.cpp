@@ -107,7 +107,7 @@ std::string why_counts_are_lost(const Run& dark, unsigned module, GainMode mode,
     const auto is_covered = [&](unsigned cell) { return part.covers(cell); };
     if (!why.empty() && std::ranges::any_of(cells, is_covered)) return why + kRenewThem;
   }
-  const std::string missing = what_is_missing(parts, stages, mode.high_gain, cells);
+  const std::string missing = what_is_missing(shape, parts, stages, mode.high_gain, cells);
   if (missing.empty()) return {};
   return fmt::format(
       "module {}{} has no {}, so the counts there would be lost; take dark runs with the detector "
@@ -120,14 +120,17 @@ Conversion conversion_for(Conversion configured, bool follows_wavelength, const 
                           const std::optional<Geometry>& geometry, const Run* dark) {
   if (geometry &&
       (follows_wavelength || (dark != nullptr && gains_in_unit(*dark, GainUnit::per_kev)))) {
+    if (!follows_wavelength && gains_in_unit(*dark, GainUnit::nominal) != nullptr) {
+      configured.nominal_adu_per_photon = configured.adu_per_photon;
+    }
     configured.adu_per_photon =
         nominal_gains(shape.gain_stages)[0] * photon_kev(geometry->wavelength_angstrom);
   }
   return configured;
 }
 
-std::string what_is_missing(std::span<const ConstantsPart> parts, unsigned stages, bool high_gain,
-                            std::span<const unsigned> cells) {
+std::string what_is_missing(const Shape& shape, std::span<const ConstantsPart> parts,
+                            unsigned stages, bool high_gain, std::span<const unsigned> cells) {
   using enum ConstantsPart::Kind;
   const auto cells_without = [&](ConstantsPart::Kind kind, unsigned stage) {
     std::vector<unsigned> lacking;
@@ -148,6 +151,20 @@ std::string what_is_missing(std::span<const ConstantsPart> parts, unsigned stage
     if (lacking.empty()) continue;
     clauses.push_back(fmt::format("pedestals of stage{} {} in {}", some.size() == 1 ? "" : "s",
                                   fmt::join(some, ", "), cells_text(lacking)));
+  }
+  if (shape.planes() == 2 && clauses.empty()) {
+    std::set<unsigned> lacking;
+    for (unsigned below = 0; below < 2; ++below) {
+      std::ranges::copy(cells_without(thresholds, below), std::inserter(lacking, lacking.end()));
+    }
+    // A dark run of the first stage shows by itself which pixels are in that one.
+    std::erase_if(lacking, [&](unsigned cell) {
+      return stages == 1 && std::ranges::any_of(parts, [&](const ConstantsPart& it) {
+               return it.kind == pedestals && it.stage == 0 && it.file.empty() && it.covers(cell);
+             });
+    });
+    if (!lacking.empty())
+      clauses.push_back("thresholds of " + cells_text({lacking.begin(), lacking.end()}));
   }
   if (const auto lacking = cells_without(gains, 0); !lacking.empty()) {
     clauses.push_back("gains of " + cells_text(lacking));

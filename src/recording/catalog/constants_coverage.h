@@ -29,12 +29,13 @@ std::string why_counts_are_lost(const Run& dark, unsigned module, GainMode mode,
 
 // The configured conversion, with the ADU that a photon of the geometry's wavelength gives at
 // nominal gain. That applies if the configuration `follows_wavelength`, or gains are in ADU a keV.
+// Modules with nominal gains keep a configured value.
 Conversion conversion_for(Conversion configured, bool follows_wavelength, const Shape& shape,
                           const std::optional<Geometry>& geometry, const Run* dark);
 
 // What is missing to count every photon in these rising cells, such as "pedestals of stage 2 in
 // cells 12-15". Empty if nothing is.
-std::string what_is_missing(std::span<const ConstantsPart> parts, unsigned stages, bool high_gain,
-                            std::span<const unsigned> cells);
+std::string what_is_missing(const Shape& shape, std::span<const ConstantsPart> parts,
+                            unsigned stages, bool high_gain, std::span<const unsigned> cells);
 
 }  // namespace trainline

@@ -89,6 +89,54 @@ std::string too_noisy(const Run& dark, ModuleSet noisy) {
                      listed(noisy), highest);
 }
 
+const CellNoise& noisy_cells_in(const ModuleConstants& module, bool high_gain) {
+  return high_gain ? module.noisy_cells_in_high_gain : module.noisy_cells;
+}
+
+double most_cell_noise(const Run& dark, const Run* in_use, unsigned module, bool high_gain,
+                       unsigned cell) {
+  if (in_use != nullptr) {
+    const ModuleConstants& before = in_use->constants[module];
+    const CellNoise& cells = noisy_cells_in(before, high_gain);
+    if (cells.contains(cell)) return most_noise_after(cells.at(cell));
+    if (const auto noise = noise_in_mode(before, high_gain)) return most_noise_after(*noise);
+  }
+  return kSuspectNoise * dark.settings.conversion.adu_per_photon;
+}
+
+// Empty unless the first stage has far too much noise in a module or in one of its cells. The many
+// cells that get no pulse hide the light in a few.
+std::string noisy_first_stage(const Run& dark, const Run* in_use) {
+  if (const ModuleSet noisy = noisy_modules(dark, in_use); !noisy.empty()) {
+    return too_noisy(dark, noisy);
+  }
+  for (unsigned module = 0; module < dark.constants.size(); ++module) {
+    for (const bool high_gain : {false, true}) {
+      for (const auto& [cell, noise] : noisy_cells_in(dark.constants[module], high_gain)) {
+        if (noise <= most_cell_noise(dark, in_use, module, high_gain, cell)) continue;
+        return fmt::format(
+            "the noise of module {} in cell {} is as high as {:.1f} ADU, as if light fell on the "
+            "detector",
+            module, cell, noise);
+      }
+    }
+  }
+  return {};
+}
+
+// Empty unless an AGIPD seems to have been in another stage than the run was told.
+std::string unswitched(const Run& dark) {
+  ModuleSet modules;
+  for (unsigned module = 0; module < dark.constants.size(); ++module) {
+    if (dark.constants[module].unswitched_cells != 0) modules.insert(module);
+  }
+  if (modules.empty()) return {};
+  return fmt::format(
+      "the gain signal of {} does not set stage {} apart from the others, as if the detector was "
+      "not held in it",
+      listed(modules), dark.settings.dark_stage);
+}
+
 // `key` is as in LaterNoise. Pedestals that were imported, or are absent, have no measured noise to
 // compare with.
 std::optional<double> most_later_noise(const LaterNoise& in_use, const Shape& shape,
@@ -106,6 +154,7 @@ std::string noisy_later_stage(const Run& dark, const Run* in_use) {
         in_use == nullptr ? LaterNoise{} : in_use->constants[module].later_noise;
     for (const ConstantsPart& part : own.parts) {
       const auto noise = own.later_noise.find(part.stage + (part.high_gain ? 3 : 0));
+      if (part.kind != ConstantsPart::Kind::pedestals) continue;
       if (part.stage == 0 || !part.file.empty() || noise == own.later_noise.end()) continue;
       const auto most = most_later_noise(before, dark.settings.shape, noise->first);
       if (most && noise->second > *most) {
@@ -117,6 +166,14 @@ std::string noisy_later_stage(const Run& dark, const Run* in_use) {
     }
   }
   return {};
+}
+
+// Why its frames may not be dark ones of their stage.
+void add_doubts(const Run& dark, const Run* in_use, std::vector<std::string>& clauses) {
+  for (const std::string& clause :
+       {noisy_first_stage(dark, in_use), noisy_later_stage(dark, in_use), unswitched(dark)}) {
+    if (!clause.empty()) clauses.push_back(clause);
+  }
 }
 
 bool is_dark_of(const Run& run, const Shape& shape) {
@@ -182,12 +239,7 @@ std::vector<std::string> weaknesses_of(const Run& dark) {
     clauses.push_back(few_trains(dark));
   }
   if (!modules_without_frames(dark).empty()) clauses.push_back(lacks_modules(dark));
-  if (const ModuleSet noisy = noisy_modules(dark, nullptr); !noisy.empty()) {
-    clauses.push_back(too_noisy(dark, noisy));
-  }
-  if (std::string noisy = noisy_later_stage(dark, nullptr); !noisy.empty()) {
-    clauses.push_back(std::move(noisy));
-  }
+  add_doubts(dark, nullptr, clauses);
   return clauses;
 }
 
@@ -201,12 +253,7 @@ std::vector<std::string> why_worse(const Run& dark, const Run& in_use) {
       modules_without_dark(dark).size() > modules_without_dark(in_use).size()) {
     clauses.push_back(lacks_modules(dark));
   }
-  if (const ModuleSet noisy = noisy_modules(dark, &in_use); !noisy.empty()) {
-    clauses.push_back(too_noisy(dark, noisy));
-  }
-  if (std::string noisy = noisy_later_stage(dark, &in_use); !noisy.empty()) {
-    clauses.push_back(std::move(noisy));
-  }
+  add_doubts(dark, &in_use, clauses);
   return clauses;
 }
 

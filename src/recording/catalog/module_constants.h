@@ -11,7 +11,7 @@
 namespace trainline {
 
 struct ModuleConstants {
-  static constexpr std::uint8_t kNoCell = 255;
+  static constexpr std::uint16_t kNoCell = UINT16_MAX;
 
   Digest digest;                  // Size 0 until they are computed.
   std::uint32_t dark_trains = 0;  // 0 if the dark run lacks the module.
@@ -21,10 +21,15 @@ struct ModuleConstants {
   std::vector<ConstantsPart> parts;  // Empty without stage maps, and from releases up to 0.2.0.
   bool noise_in_high_gain = false;
   bool only_fixed_gain = false;  // All the dark run's frames were in a mode that has no constants.
-  std::vector<std::uint8_t> cells;  // Of each row of offsets. Empty unless the detector named them.
+  std::vector<std::uint16_t>
+      cells;  // Of each row of offsets. Empty unless the detector named them.
   bool offsets_in_high_gain = false;
   LaterNoise later_noise;
   ExposureTime offsets_exposure = 0;
+  CellNoise noisy_cells;  // The others have about the module's noise.
+  CellNoise noisy_cells_in_high_gain;
+  // An AGIPD's cells whose gain signal, in this dark run, was not that of the stage it was given.
+  std::uint16_t unswitched_cells = 0;
 };
 
 // An operator has put a dark run in use.

@@ -21,6 +21,10 @@ void upgrade(const v4::RunSettings& old, RunSettings& now) {
   now.protection = protection_on(old.machines);
 }
 
+void upgrade(const v4::ModuleConstants& /*old*/, ModuleConstants& now) {
+  std::ranges::replace(now.cells, v4::ModuleConstants::kNoCell, ModuleConstants::kNoCell);
+}
+
 void upgrade(const v4::Placement& old, Placement& now) {
   if (old.machines) now.protection = protection_on(*old.machines);
 }
@@ -32,7 +36,7 @@ void carry(const From& from, To& to) {
   const auto backward = [](auto& old, const auto& now) { carry(now, old); };
   if constexpr (std::is_same_v<From, To>) {
     to = from;
-  } else if constexpr (std::is_enum_v<From>) {
+  } else if constexpr (std::is_enum_v<From> || std::is_same_v<From, std::uint8_t>) {
     to = static_cast<To>(from);
   } else if constexpr (requires { from.has_value(); }) {
     if (from) carry(*from, to.emplace());

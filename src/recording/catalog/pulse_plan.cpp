@@ -17,7 +17,7 @@ bool has_pedestals_by_cell(const ModuleConstants& module) {
 
 }  // namespace
 
-std::span<const std::uint8_t> cells_by_row(const Run* dark) {
+std::span<const std::uint16_t> cells_by_row(const Run* dark) {
   if (dark == nullptr) return {};
   for (const ModuleConstants& module : dark->constants) {
     if (!module.cells.empty()) return module.cells;
@@ -44,7 +44,8 @@ std::optional<unsigned> cell_in_row(const ModuleConstants& constants, unsigned r
   return has_pedestals_by_cell(constants) ? std::optional(row) : std::nullopt;
 }
 
-bool has_other_cells(const RunSettings& run, const Run* dark, std::span<const std::uint8_t> cells) {
+bool has_other_cells(const RunSettings& run, const Run* dark,
+                     std::span<const std::uint16_t> cells) {
   if (!goes_by_rows(run, dark)) return false;
   if (const auto named = cells_by_row(dark); !named.empty()) {
     return !std::ranges::equal(cells, named);

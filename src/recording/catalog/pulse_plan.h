@@ -5,7 +5,7 @@
 namespace trainline {
 
 // The cell of each row of the offsets. Empty if the detector named none, or `dark` is null.
-std::span<const std::uint8_t> cells_by_row(const Run* dark);
+std::span<const std::uint16_t> cells_by_row(const Run* dark);
 
 // Whether each frame of the run needs its own cell's row of the offsets. Imported constants go by
 // the cell, but an `offset` run still stores its frames less their rows. With gain stages that
@@ -21,7 +21,7 @@ std::optional<unsigned> cell_of_row(const RunSettings& run, const Run* dark, uns
                                     unsigned row);
 
 // Whether a full train in these cells would get offsets of others, by position.
-bool has_other_cells(const RunSettings& run, const Run* dark, std::span<const std::uint8_t> cells);
+bool has_other_cells(const RunSettings& run, const Run* dark, std::span<const std::uint16_t> cells);
 
 // The position that the cell had in the dark run, and so the row of its offsets. If it had several,
 // `position` is preferred. Nothing if the offsets have no such cell. `dark` may be null.

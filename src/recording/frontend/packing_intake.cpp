@@ -127,7 +127,7 @@ void PackingIntake::pack_what_is_next(OpenTrain& train) {
     train.mode = mode;
     for (unsigned i = 0; i < count; ++i) {
       train.packer.add(slots_[slot].bytes.span().subspan(i * size, size),
-                       cell ? std::optional<std::uint8_t>(*cell + i) : std::nullopt, mode);
+                       cell ? std::optional<std::uint16_t>(*cell + i) : std::nullopt, mode);
       if (cell) train.pattern.cells.push_back(*cell + i);
     }
     if (const std::optional<unsigned> previous = std::exchange(train.previous, slot)) {

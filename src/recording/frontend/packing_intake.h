@@ -68,7 +68,7 @@ class PackingIntake final : public Intake {
   struct Frames {
     unsigned slot = 0;
     unsigned count = 0;
-    std::optional<std::uint8_t> cell;
+    std::optional<std::uint16_t> cell;
     GainMode mode;
   };
   struct OpenTrain {

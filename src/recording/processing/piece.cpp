@@ -16,8 +16,10 @@ namespace {
 struct Entry {
   std::uint32_t size;
   std::uint16_t position;
-  std::uint8_t flags;  // Bit 0: it has a cell. The rest is GainMode::code.
-  std::uint8_t cell;
+  std::uint8_t has_cell : 1;
+  std::uint8_t mode : 4;  // GainMode::code.
+  std::uint8_t cell_high : 3;
+  std::uint8_t cell_low;
 };
 struct Footer {
   std::uint32_t constants_crc;
@@ -72,9 +74,11 @@ void store(std::byte* to, const T& value) {
 void write_index(const PieceIndex& index, Extras extras, std::span<std::byte> stored) {
   std::byte* next = stored.data();
   for (const Chunk& chunk : index.chunks) {
-    store(next, Entry{chunk.size, static_cast<std::uint16_t>(chunk.position),
-                      static_cast<std::uint8_t>(chunk.mode.code() * 2 + (chunk.named_cell ? 1 : 0)),
-                      chunk.named_cell.value_or(0)});
+    const unsigned cell = chunk.named_cell.value_or(0);
+    store(next,
+          Entry{chunk.size, static_cast<std::uint16_t>(chunk.position),
+                chunk.named_cell.has_value(), chunk.mode.code(),
+                static_cast<std::uint8_t>(cell / 256), static_cast<std::uint8_t>(cell % 256)});
     if (chunk.pulse) store(next + sizeof(Entry), *chunk.pulse);
     if (extras.exposures) store(next + extras.exposure_at(), chunk.mode.exposure);
     next += extras.entry_bytes();
@@ -113,10 +117,10 @@ std::optional<PieceIndex> read_piece_index(std::span<const std::byte> tail,
     const auto entry = load<Entry>(place);
     if (i > 0 && entry.position <= index.chunks.back().position) return std::nullopt;
     index.chunks.push_back({static_cast<std::uint32_t>(offset), entry.size, entry.position});
-    if ((entry.flags & 1U) != 0) index.chunks.back().named_cell = entry.cell;
+    if (entry.has_cell != 0)
+      index.chunks.back().named_cell = entry.cell_high * 256 + entry.cell_low;
     index.chunks.back().mode = GainMode::from_code(
-        entry.flags >> 1U,
-        extras->exposures ? load<ExposureTime>(place + extras->exposure_at()) : 0);
+        entry.mode, extras->exposures ? load<ExposureTime>(place + extras->exposure_at()) : 0);
     if (extras->pulses) index.chunks.back().pulse = load<Pulse>(place + sizeof(Entry));
     offset += entry.size;
   }

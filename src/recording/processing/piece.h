@@ -21,8 +21,8 @@ namespace trainline {
 struct Chunk {
   std::uint32_t offset = 0;  // In the piece.
   std::uint32_t size = 0;
-  std::uint32_t position = 0;              // Of the frame in its train.
-  std::optional<std::uint8_t> named_cell;  // The storage cell, if the detector named it.
+  std::uint32_t position = 0;               // Of the frame in its train.
+  std::optional<std::uint16_t> named_cell;  // The storage cell, if the detector named it.
   GainMode mode;
   std::optional<Pulse> pulse;  // If the run has pulses of its own.
 
@@ -79,7 +79,7 @@ class PieceWriter {
   // The same, for a frame from which the offsets have already been subtracted.
   void add_differences(std::span<const std::byte> frame) { encode(frame, {}); }
   // The last frame came from this storage cell.
-  void name_cell(std::uint8_t cell) { index_.chunks.back().named_cell = cell; }
+  void name_cell(std::uint16_t cell) { index_.chunks.back().named_cell = cell; }
   void name_mode(GainMode mode) { index_.chunks.back().mode = mode; }
   // Appends the index.
   void finish();

@@ -26,7 +26,7 @@ struct Slot {
   unsigned number = 0;
   // The storage cell that its first frame was read from, if not the frame's position in the train.
   // Further frames are from the cells that follow.
-  std::optional<std::uint8_t> cell;
+  std::optional<std::uint16_t> cell;
   GainMode mode;
 };
 

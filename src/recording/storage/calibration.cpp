@@ -188,6 +188,13 @@ struct Job : std::enable_shared_from_this<Job> {
     }
   }
 
+  Bytes make_anew(const Shape& shape, std::span<const float> gain, ModuleConstants& record) const {
+    CellNoise noise;
+    Bytes constants = compute_constants(shape, pieces, gain, &noise);
+    record.noisy_cells = noisy_cells_among(std::move(noise), {});
+    return constants;
+  }
+
   Bytes renew(const RunSettings& settings, std::span<const float> gain, ModuleConstants& record) {
     RenewedConstants renewed = compute_stage_constants(
         settings.shape, {pieces, settings.dark_stage, earlier, settings.conversion.adu_per_photon,
@@ -202,13 +209,17 @@ struct Job : std::enable_shared_from_this<Job> {
       record.later_noise[earlier_record.noise_in_high_gain ? 3 : 0] = *earlier_record.noise;
     }
     record.later_noise.merge(earlier_record.later_noise);
+    record.noisy_cells = noisy_cells_among(renewed.cell_noise[0], earlier_record.noisy_cells);
+    record.noisy_cells_in_high_gain =
+        noisy_cells_among(renewed.cell_noise[1], earlier_record.noisy_cells_in_high_gain);
+    record.unswitched_cells = renewed.unswitched_cells;
     has_new_offsets = renewed.noise_in_high_gain.has_value();
     record.only_fixed_gain = renewed.only_fixed_gain;
     return renewed.constants;
   }
 
-  [[nodiscard]] std::vector<std::uint8_t> cells_by_row(const Shape& shape) const {
-    std::vector<std::uint8_t> cells = earlier_record.cells;
+  [[nodiscard]] std::vector<std::uint16_t> cells_by_row(const Shape& shape) const {
+    std::vector<std::uint16_t> cells = earlier_record.cells;
     if (!has_new_offsets && earlier_record.dark_trains != 0) return cells;
     for (const DarkFrame& frame : dark_frames_in(shape, pieces)) {
       if (!frame.chunk.named_cell) return {};
@@ -253,7 +264,7 @@ struct Job : std::enable_shared_from_this<Job> {
           self->drop_trains_of_other_exposures(shape);
           if (!has_stage_maps) self->drop_trains_in_other_cells(shape);
           const Bytes constants = has_stage_maps ? self->renew(settings, gain, record)
-                                                 : compute_constants(shape, self->pieces, gain);
+                                                 : self->make_anew(shape, gain, record);
           record.digest = digest_of(constants);
           record.offsets_exposure = self->has_new_offsets ? exposure_of_dark(shape, self->pieces)
                                                           : self->earlier_record.offsets_exposure;

@@ -1,7 +1,10 @@
-"""Source plugins that throw, or that mix the frames of their trains."""
+"""Source plugins that throw, mix the frames of their trains, or name high cells."""
 
 import expect
+import numpy as np
+import pytest
 from device_halls import trainline
+from gain_stages import write
 from halls import await_train_ids
 from tagged_detector import start_raw_run
 
@@ -40,3 +43,21 @@ def test_a_train_may_be_finished_after_the_next(rig):
     hall.cli("run", "wait", run).ok()
     rows = hall.cli("ledger", run).lines()
     assert {row["train_id"] % 10 for row in rows if row["outcome"] == "complete"} == set(range(10))
+
+
+@pytest.mark.parametrize("first_cell", [254, 1019])
+def test_a_frame_has_the_id_and_the_constants_of_a_high_cell(rig, tmp_path, first_cell):
+    hall = fickle_hall(rig, f"first_cell = {first_cell}\n[processing]\ncommon_mode = false")
+    await_train_ids(hall)
+    pedestal = np.maximum(np.arange(1024) + 1 - 3 * 66, 1).astype("u2")
+    by_cell = np.broadcast_to(pedestal[:, None, None], (1, 1, 1024, 64, 64))
+    hall.cli("constants", "import", write(tmp_path / "c.h5", pedestal=by_cell)).ok()
+    run = trainline.connect(hall.cli.config).start_run(20, processing="photons").wait()
+    fetched = trainline.open_run(run.fetch(tmp_path / "run"))
+    assert fetched.cells(fetched.trains[-1]) == tuple(range(first_cell, first_cell + 4))
+    assert (fetched.frames(fetched.trains[-1]) == 3).all()
+
+
+def test_a_cell_that_no_frame_can_carry_fails_its_train(rig):
+    hall = fickle_hall(rig, "first_cell = 1020")
+    expect.warning(hall, "frontend-0", "named cell 1023", timeout_s=30)

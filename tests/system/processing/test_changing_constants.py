@@ -69,3 +69,15 @@ def test_a_raw_run_masks_a_pixel_that_is_stuck_at_the_ceiling(rig, tmp_path):
     run = science.record(hall, 3, "--processing", "raw")
     masks = np.concatenate(science.stored(science.fetch(hall, run, tmp_path / "out"), 0, "mask"))
     assert masks[:, 5, 5].all()
+
+
+def test_the_masks_of_one_import_all_hold(rig, tmp_path):
+    hall = calibrated_hall(rig)
+    always, by_cell = np.zeros((1, SIDE, SIDE)), np.zeros((1, 4, SIDE, SIDE))
+    always[0, 1] = by_cell[0, 2, :, 3] = 1
+    files = write(tmp_path / "a.h5", mask=always), write(tmp_path / "b.h5", pixel_mask=by_cell)
+    for number, order in enumerate((files, files[::-1])):
+        hall.cli("constants", "import", *order).ok()
+        run = science.record(hall, 1, "--processing", "photons")
+        (mask,) = science.stored(science.fetch(hall, run, tmp_path / str(number)), 0, "mask")
+        assert mask[:, 1].all() and mask[2, :, 3].all() and not mask[1, :, 3].all()

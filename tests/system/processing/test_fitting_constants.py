@@ -2,7 +2,9 @@
 
 import numpy as np
 import pytest
+import science
 from device_halls import trainline
+from gain_stages import write
 from udp_scenes import FORCED, HIGH_GAIN, SIDE, Scenes, beam, level, planes
 
 PEDESTALS = (3000, 14000, 15000)
@@ -80,6 +82,46 @@ def test_gains_in_adu_a_kev_leave_another_modules_configured_gain(rig):
     detector.take(pedestal=planes(*PEDESTALS, modules=2))
     detector.take("--module", 1, "--gain-unit", "kev", gain=planes(300, -10.5, -0.84) / 6.1992)
     assert detector.counts(0) == detector.counts(1) == {20}
+
+
+@pytest.mark.parametrize("key_comes_first", [True, False])
+def test_nominal_gains_follow_the_key_whenever_it_is_set(rig, tmp_path, key_comes_first):
+    detector = Scenes(rig, level(9000), toml=beam(2.0), modules=2, gain_stages="jungfrau")
+    hall, config = detector.hall, detector.hall.cli.config
+    detector.take(pedestal=planes(*PEDESTALS, modules=2))
+
+    def set_key():
+        hall.cli("down").ok()
+        config.write_text(config.read_text() + "\n[processing]\nadu_per_photon = 300\n")
+        hall.revive(*hall.spec.nodes())
+        detector.show(level(9000))
+
+    def import_gains():
+        detector.take("--module", 1, "--gain-unit", "kev", gain=planes(250, -8.8, -0.7) / 6.1992)
+
+    for step in (set_key, import_gains) if key_comes_first else (import_gains, set_key):
+        step()
+    assert (detector.counts(0), detector.counts(1)) == ({20}, {24})
+    run = detector.record()
+    assert detector.medians(run, "--as", "photons") == {20}
+    hall.cli("fetch", run["run"], tmp_path / "plain").ok()
+    fetched = trainline.open_run(tmp_path / "plain")
+    photons = np.nanmedian(fetched.frames(fetched.trains[-1], calibrated=True), axis=(0, 2, 3))
+    assert photons[~np.isnan(photons)].size and np.nanmax(np.abs(photons - [20, 24])) < 0.1
+
+
+def test_no_master_file_states_gains_of_another_wavelength(rig, tmp_path):
+    toml = beam(1.0) + 'orientation = "euxfel"\n'
+    hall = science.start(rig, toml, dark=True, modules=1, frames=2, rows=SIDE, cols=SIDE)
+    hall.cli("constants", "import", write(tmp_path / "g.h5", gain=planes(66))).ok()
+
+    def fetch(name):
+        return hall.cli("fetch", science.record(hall, 2)["run"], tmp_path / name).one()
+
+    assert fetch("fitting")["crystallography"]
+    hall.cli.config.write_text(hall.cli.config.read_text().replace(beam(1.0), beam(2.0)))
+    report = fetch("misfit")
+    assert not report["crystallography"] and "another wavelength" in " ".join(report["notes"])
 
 
 def test_a_lit_dark_run_of_a_later_stage_is_not_used(rig):

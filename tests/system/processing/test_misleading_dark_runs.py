@@ -2,6 +2,7 @@
 
 import gain_stages as stages
 import numpy as np
+import pytest
 import science
 from device_halls import trainline
 from udp_scenes import HIGH_GAIN, SIDE, STAGE_BITS, Scenes, level, planes
@@ -75,3 +76,20 @@ def test_deleting_a_dark_run_that_is_not_in_use_leaves_the_constants_alone(rig):
     detector.hall.cli("run", "delete", 2, "--yes").ok()
     assert detector.in_use() == 3
     assert detector.dark(frames(10, 5330))["run"] == detector.in_use()
+
+
+@pytest.mark.parametrize("kind", ["none", "jungfrau"])
+def test_light_in_one_cell_of_many_shows_beside_a_cell_that_is_always_noisy(rig, kind):
+    def trains(lit_noise):
+        noise = np.full((8, 64, 1, 1), 10)
+        noise[:, 0], noise[:, 5] = 80, lit_noise
+        return frames(8 * 64, 3000, noise=noise.reshape(-1, 1, 1))[None]
+
+    hall = stages.start(rig, kind, trains(10), 64, SETTINGS.format(500))
+
+    def dark(lit_noise):
+        stages.replay(rig, hall, trains(lit_noise))
+        return science.record(hall, 8, "--dark")["constants"]
+
+    assert dark(10)["in_use"] and dark(12)["in_use"]
+    assert "module 0 in cell 5" in dark(60)["why_unused"]

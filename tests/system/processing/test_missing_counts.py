@@ -1,5 +1,6 @@
 """A module that was not recorded has no count, and 0 is one."""
 
+import numpy as np
 import science
 from device_halls import trainline
 
@@ -18,3 +19,5 @@ def test_a_missing_modules_counts_are_unknown(rig, tmp_path):
     assert frames.shape == (4, 3, 64, 64) and (frames[:, 1] == 65535).all()
     assert (frames[:, ::2] == counts.frames(train, modules=[0, 2])).all()
     assert not trainline.open_run(run.fetch(tmp_path / "adu")).frames(train)[:, 1].any()
+    alone = trainline.open_run(run.fetch(tmp_path / "alone", modules=[1], as_photons=True))
+    assert np.array_equal(alone.frames(train), frames[:, 1:2])

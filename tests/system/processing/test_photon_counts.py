@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 import reference
 import science
+from device_halls import trainline
 from exposures import Exposures
 from science import result, stored
 
@@ -77,6 +78,9 @@ def test_pixels_at_the_ceiling_are_counted_in_every_mode_and_masked(rig, tmp_pat
     for processing in ("raw", "offset"):
         run = science.record(hall, 2, "--processing", processing)
         assert run["clipped"] == 20 and "ceiling" in " ".join(run["warnings"])
+    hall.cli("fetch", run["run"], tmp_path / "offset").ok()
+    calibrated = trainline.open_run(tmp_path / "offset").frames(run["first_train"], calibrated=True)
+    assert np.isnan(calibrated.swapaxes(0, 1)[photons == 2000]).all()
     assert hall.cli("live", "--trains", 1).one()["clipped"] == 10
 
     hall.cli("run", "delete", 1, "--yes").ok()

@@ -49,6 +49,7 @@ ConstantsReport report_constants(const Catalog& catalog, const Run& dark) {
                          .missing = modules_without_dark(dark),
                          .gain_crc = dark.constants.front().gain_crc,
                          .stages = dark.settings.shape.stages(),
+                         .needs_thresholds = dark.settings.shape.planes() == 2,
                          .parts = parts_by_module(dark)};
   if (!report.why_unused.empty() || dark.deleted || in_use == nullptr || in_use->id >= dark.id) {
     return report;

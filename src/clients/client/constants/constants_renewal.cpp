@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <ranges>
 
 #include "catalog/dark_runs.h"
 #include "catalog/layout.h"
@@ -41,6 +40,10 @@ void note_origins(const Config& config, const ImportedFile& file, ExposureTime e
   const ImportedArrays& arrays = file.arrays;
   std::vector<ConstantsPart> given;
   if (arrays.mask.cells != 0) given.push_back({.kind = mask});
+  for (std::uint8_t below = 0; below < 2 && arrays.threshold.cells != 0; ++below) {
+    given.push_back({.kind = thresholds, .stage = below});
+    if (arrays.threshold.cells > 1) given.back().last_cell = arrays.threshold.cells - 1;
+  }
   if (arrays.gain.cells != 0) {
     given.push_back({.kind = gains, .high_gain = arrays.high_gain, .unit = arrays.unit});
     if (config.geometry) given.back().wavelength_angstrom = config.geometry->wavelength_angstrom;
@@ -58,9 +61,11 @@ void note_origins(const Config& config, const ImportedFile& file, ExposureTime e
   origins.insert(origins.begin(), given.begin(), given.end());
 }
 
-bool has_gains_per_kev(const std::vector<std::vector<ImportedFile>>& modules) {
-  return std::ranges::any_of(modules | std::views::join, [](const ImportedFile& it) {
-    return it.arrays.gain.cells != 0 && it.arrays.unit == GainUnit::per_kev;
+bool has_both_thresholds(std::span<const ConstantsPart> parts) {
+  return std::ranges::all_of(std::array{0, 1}, [&](int below) {
+    return std::ranges::any_of(parts, [&](const ConstantsPart& it) {
+      return it.kind == ConstantsPart::Kind::thresholds && it.stage == below;
+    });
   });
 }
 
@@ -121,7 +126,9 @@ class Renewal {
     const ExposureTime exposure = present_exposure(module);
     const bool renews_offsets =
         std::ranges::any_of(files_[module], &ImportedArrays::gives_offsets, &ImportedFile::arrays);
+    bool gives_pedestals = false;
     for (ImportedFile& file : files_[module]) {
+      gives_pedestals |= file.arrays.pedestal.cells != 0;
       note_origins(config_, file, exposure, origins);
       if (file.arrays.gives_offsets()) {
         record.dark_trains = kLeastDarkTrains;
@@ -138,16 +145,13 @@ class Renewal {
     if (made.modes[0].gain.cells == 0) {
       set_nominal_gains(shape_, adu_per_photon, relative_gains(module), made);
     }
-    if (fixes_nominal_gains_ && made.modes[0].unit == GainUnit::nominal) {
-      made.modes[0].unit = GainUnit::per_photon;
-      origins.insert(origins.begin(), {.kind = ConstantsPart::Kind::gains,
-                                       .file = "processing.adu_per_photon",
-                                       .unit = GainUnit::per_photon});
-    }
-    if (shape_.planes() == 2 && made.threshold.cells == 0 && made.modes[0].pedestal.cells != 0) {
-      throw ClientError(Kind::bad_request, "an AGIPD's pedestals need the dataset /threshold");
-    }
     record.parts = parts_of(shape_, made, origins, result_.renewed);
+    record.unswitched_cells = 0;
+    if (shape_.planes() == 2 && gives_pedestals && !has_both_thresholds(record.parts)) {
+      throw ClientError(
+          Kind::bad_request,
+          "an AGIPD's pedestals need the dataset /threshold, or a dark run in each gain stage");
+    }
     note_exposures(record.parts, made);
     const Bytes& constants =
         result_.constants.emplace_back(encode_constants(shape_, made, adu_per_photon));
@@ -170,14 +174,14 @@ class Renewal {
                    ModuleConstants& record) const {
     const bool high_gain = frontend.says("high_gain");
     if (made.modes[high_gain ? 1 : 0].pedestal.cells != 0) record.offsets_in_high_gain = high_gain;
-    const auto cells = frontend.fields.value("cells", std::vector<std::uint8_t>{});
+    const auto cells = frontend.fields.value("cells", std::vector<std::uint16_t>{});
     if (!cells.empty()) {
       made.cells = cells;
       made.cells.resize(shape_.frames, ModuleConstants::kNoCell);
     }
     choose_offsets(shape_, record.offsets_in_high_gain, made);
     const bool is_by_cell = made.modes[record.offsets_in_high_gain ? 1 : 0].pedestal.cells > 1;
-    record.cells = is_by_cell ? made.cells : std::vector<std::uint8_t>{};
+    record.cells = is_by_cell ? made.cells : std::vector<std::uint16_t>{};
   }
 
   std::span<const float> relative_gains(unsigned module) {
@@ -194,9 +198,6 @@ class Renewal {
   RenewedModules& result_;
   std::optional<StubbornRead<Piece>> read_;
   std::vector<float> relative_;
-  // Gains in ADU a keV make all nominal gains follow the wavelength, which a configured one must
-  // not.
-  bool fixes_nominal_gains_ = !config_.processing.follows_wavelength && has_gains_per_kev(files_);
   bool has_begun_ = false;
   bool has_good_pixel_ = false;
 };

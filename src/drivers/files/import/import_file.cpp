@@ -1,6 +1,7 @@
 #include "files/import/import_file.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
@@ -48,6 +49,24 @@ void refuse_misnamed(hid_t file, std::string_view word, std::string_view right_n
   }
 }
 
+// Each mask would replace the one before it. A cell that one of them leaves out has none.
+void join_masks(std::vector<ImportedFile>& files) {
+  FloatPlanes all;
+  std::vector<std::string> names;
+  for (ImportedFile& file : files) {
+    FloatPlanes mask = std::exchange(file.arrays.mask, {});
+    if (mask.cells == 0) continue;
+    if (std::ranges::count(names, file.name) == 0) names.push_back(file.name);
+    if (all.cells <= 1 || (mask.cells > 1 && mask.cells < all.cells)) std::swap(all, mask);
+    for (unsigned cell = 0; cell < all.cells && mask.covers(cell); ++cell) {
+      std::ranges::transform(all.at(cell, 0), mask.at(cell, 0), all.at(cell, 0).begin(),
+                             [](float one, float other) { return one == 0 ? other : one; });
+    }
+  }
+  if (all.cells == 0) return;
+  files.push_back({fmt::to_string(fmt::join(names, " and ")), {.mask = std::move(all)}});
+}
+
 class Reader {
  public:
   Reader(const Config& config, const ImportRequest& request)
@@ -81,6 +100,7 @@ class Reader {
           "but {} were given; with --module N, give one",
           shape_.modules, binaries_));
     }
+    std::ranges::for_each(modules_, join_masks);
     return std::move(modules_);
   }
 

@@ -223,6 +223,7 @@ CrystallographyFiles export_for_crystallography(const FetchedRun& fetched, const
   }
   if (!settings.needs_constants()) return none_because("the run was recorded without constants");
   if (run.constants.empty()) return none_because("the run's constants are lost");
+  if (settings.gains_misfit) return none_because("the run's gains are of another wavelength");
   if (settings.processing == Processing::raw ||
       (settings.processing == Processing::offset && settings.shape.stages() > 1)) {
     return none_because("they need photon counts. Fetch with --as photons");

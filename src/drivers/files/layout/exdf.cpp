@@ -85,6 +85,9 @@ void write_attributes(hid_t root, const FileContents& contents) {
     hdf5::set_attribute(root, "gain_stages", run.shape.planes() == 2 ? "agipd" : "jungfrau");
   }
   hdf5::set_attribute(root, "adu_per_photon", run.conversion.adu_per_photon);
+  if (const double nominal = run.conversion.nominal_adu_per_photon; nominal != 0) {
+    hdf5::set_attribute(root, "nominal_adu_per_photon", nominal);
+  }
   if (const std::uint32_t ceiling = run.conversion.ceiling_adu; ceiling != 0) {
     hdf5::set_attribute(root, "ceiling_adu", ceiling);
   }

@@ -50,7 +50,7 @@ JungfrauSource::JungfrauSource(const RunSettings& run, unsigned module,
     trains_.push_back(trains[train]);
     cells_.resize(cells_.size() + places, kNoCell);
     for (const hsize_t end = frame + counts[train]; frame < end; ++frame) {
-      cells_.at(entry * places + positions[frame]) = static_cast<std::uint8_t>(cells[frame]);
+      cells_.at(entry * places + positions[frame]) = std::min<unsigned>(cells[frame], kNoCell);
       Stretch* const last = stretches_.empty() ? nullptr : &stretches_.back();
       if (last != nullptr && last->entry == entry &&
           last->position + last->positions == positions[frame]) {

@@ -61,6 +61,9 @@ void RunReader::learn_settings(unsigned module, const FileSum& sum) {
   has_constants_ = hdf5::number_attribute(file, "dark_run") != 0;
   gains_misfit_ = H5Aexists(file, "gains_misfit") != 0;
   conversion_.adu_per_photon = hdf5::number_attribute(file, "adu_per_photon");
+  if (hdf5::checked(H5Aexists(file, "nominal_adu_per_photon")) != 0) {
+    conversion_.nominal_adu_per_photon = hdf5::number_attribute(file, "nominal_adu_per_photon");
+  }
   if (hdf5::checked(H5Aexists(file, "ceiling_adu")) != 0) {
     conversion_.ceiling_adu =
         static_cast<std::uint16_t>(hdf5::number_attribute(file, "ceiling_adu"));

@@ -31,7 +31,7 @@ std::string why_not_sent(const DetectorConfig& detector, const FramePattern& sen
                        sending.frames, sending.frames == 1 ? "" : "s", request.size(),
                        request.size() == 1 ? "" : "s");
   }
-  const std::vector<std::uint16_t> cells(sending.cells.begin(), sending.cells.end());
+  const std::vector<std::uint16_t>& cells = sending.cells;
   if (cells.empty() || request.cells.empty() || cells == request.cells) return {};
   return fmt::format("the detector sends the cells {}, not {}; leave the cells out to take its own",
                      pulse_list_text(cells), pulse_list_text(request.cells));

@@ -90,6 +90,23 @@ struct DarkSums {
   std::uint64_t frames = 0;
 };
 
+// Of one cell, from a sample of its pixels.
+float noise_level_about(std::span<const std::uint16_t> medians, const std::uint16_t* samples,
+                        std::size_t stride, std::size_t frames) {
+  constexpr std::size_t kSampledPixels = 1024;
+  std::vector<float> noise;
+  for (std::size_t i = 0; i < medians.size(); i += (medians.size() / kSampledPixels) | 1U) {
+    std::int64_t squares = 0;
+    for (std::size_t frame = 0; frame < frames; ++frame) {
+      const std::int64_t distance = samples[frame * stride + i] - medians[i];
+      squares += distance * distance;
+    }
+    noise.push_back(
+        static_cast<float>(std::sqrt(static_cast<double>(squares) / static_cast<double>(frames))));
+  }
+  return noise_level_of(std::move(noise));
+}
+
 void write_pixel_maps(const DarkSums& sums, std::span<const float> given_gain, std::byte* out) {
   const std::size_t pixels = sums.offsets.size();
   const std::span gain(reinterpret_cast<float*>(out), pixels);
@@ -195,11 +212,13 @@ std::size_t constants_bytes(const Shape& shape) {
 }
 
 Bytes compute_constants(const Shape& shape, std::span<const Bytes> dark_pieces,
-                        std::span<const float> gain) {
+                        std::span<const float> gain, CellNoise* cell_noise) {
   check(gain.empty() || gain.size() == shape.frame_pixels(), "each pixel has a gain");
   check(shape.stages() == 1, "gain stages need stage maps");
   std::vector<std::vector<Bytes>> chunks(shape.frames);
+  std::vector<unsigned> cell_by_row(shape.frames);
   for (const DarkFrame& frame : dark_frames_in(shape, dark_pieces)) {
+    cell_by_row[frame.chunk.row()] = frame.chunk.cell();
     chunks[frame.chunk.row()].push_back(frame.bytes);
   }
   const std::size_t pixels = shape.frame_pixels();
@@ -223,6 +242,10 @@ Bytes compute_constants(const Shape& shape, std::span<const Bytes> dark_pieces,
     } else {
       take_medians(samples.data(), stride, frames.size(), {offsets, pixels});
       sums.add(samples.data(), stride, frames.size(), offsets);
+      if (cell_noise != nullptr && frames.size() >= kLeastFramesForCellNoise) {
+        (*cell_noise)[cell_by_row[&frames - chunks.data()]] =
+            noise_level_about({offsets, pixels}, samples.data(), stride, frames.size());
+      }
       for (const std::uint32_t pixel :
            find_bad_cells(samples.data(), stride, frames.size(), pixels)) {
         bad_cells.push_back((&frames - chunks.data()) * pixels + pixel);
@@ -298,6 +321,18 @@ float noise_level_of(std::vector<float> noise) {
   const auto level = noise.begin() + (std::ssize(noise) - 1) * 9 / 10;
   std::ranges::nth_element(noise, level);
   return *level;
+}
+
+CellNoise noisy_cells_among(CellNoise measured, CellNoise earlier) {
+  constexpr float kClearRatio = 1.5;
+  float quietest = INFINITY;
+  for (const auto& [cell, noise] : measured) {
+    quietest = std::min(quietest, noise);
+    earlier.erase(cell);
+  }
+  std::erase_if(measured, [&](const auto& it) { return it.second <= kClearRatio * quietest; });
+  measured.merge(earlier);
+  return measured;
 }
 
 }  // namespace trainline

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/constants_part.h"
 #include "base/shape.h"
 #include "processing/piece.h"
 
@@ -12,6 +13,9 @@ namespace trainline {
 
 // The most trains of a dark run that go into one module's constants.
 inline constexpr unsigned kMostDarkTrains = 32;
+
+// Fewer frames than this do not show the noise of one cell.
+inline constexpr unsigned kLeastFramesForCellNoise = 8;
 
 // Bits of a pixel's mask. A good pixel has none.
 inline constexpr std::uint32_t kBadOffset = 1U << 0U;
@@ -61,9 +65,9 @@ ExposureTime exposure_of_dark(const Shape& shape, std::span<const Bytes> pieces)
 
 // One module's calibration constants, from its raw pieces of a dark run. The same pieces give the
 // same bytes on every machine. With no pieces, the offsets are zero. Throws on a malformed piece.
-// `gain` is the module's relative gain, or empty for 1.
+// `gain` is the module's relative gain, or empty for 1. `cell_noise` is filled if it is given.
 Bytes compute_constants(const Shape& shape, std::span<const Bytes> dark_pieces,
-                        std::span<const float> gain = {});
+                        std::span<const float> gain = {}, CellNoise* cell_noise = nullptr);
 
 // (frames, rows, cols): the dark median of each pixel at each frame position. A median that
 // falls between two integers is rounded to the even one.
@@ -86,5 +90,8 @@ bool has_dark_frames(const Shape& shape, const Bytes& constants);
 // The noise that nine in ten of the module's pixels stay within, in ADU. NaN if it was imported.
 float noise_level_in(const Shape& shape, const Bytes& constants);
 float noise_level_of(std::vector<float> noise);
+// Of the cells that were `measured`, those that are clearly noisier than the quietest, and of the
+// others those that were so `earlier`. The rest have about the module's noise.
+CellNoise noisy_cells_among(CellNoise measured, CellNoise earlier);
 
 }  // namespace trainline

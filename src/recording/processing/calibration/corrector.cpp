@@ -394,6 +394,11 @@ void Corrector::render(std::span<const std::byte> frame, unsigned position, std:
   for (const std::uint32_t at : bad_cells_in(shape, plan_.constants, position)) {
     out[at % out.size()] = kNoValue;
   }
+  const std::uint16_t highest = highest_in(path_, frame);
+  const std::uint16_t ceiling = ceiling_for(plan_.conversion.ceiling_adu, highest);
+  for (std::size_t i = 0; highest >= ceiling && i < out.size(); ++i) {
+    if (raw_at(frame.data(), i) >= ceiling) out[i] = kNoValue;
+  }
 }
 
 FrameSums Corrector::correct_one_stage(std::span<const std::byte> frame, unsigned position,

@@ -43,7 +43,7 @@ class Corrector {
                                   std::span<std::uint16_t> photons = {},
                                   std::optional<unsigned> cell = {}, GainMode mode = {}) const;
   // The raw frame in photons, neither rounded nor freed of common mode. NaN marks a pixel that is
-  // bad, and with stage maps also one that is saturated.
+  // bad or saturated.
   void render(std::span<const std::byte> frame, unsigned position, std::span<float> out,
               std::optional<unsigned> cell = {}, GainMode mode = {}) const;
 

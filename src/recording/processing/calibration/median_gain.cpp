@@ -19,7 +19,7 @@ double median_adu_per_photon(const Shape& shape, const Conversion& conversion,
   if (gains.empty()) return conversion.adu_per_photon;
   const auto median = gains.begin() + std::ssize(gains) / 2;
   std::ranges::nth_element(gains, median);
-  return *median / normal.scale(shape.gain_stages, conversion.adu_per_photon);
+  return *median / normal.scale(shape.gain_stages, conversion);
 }
 
 }  // namespace trainline

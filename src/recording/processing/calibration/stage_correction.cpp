@@ -165,11 +165,12 @@ class StageCorrection {
     states_ = states.data();
 
     in_.analog = frame.data();
-    in_.scale = arrays.scale(shape_.gain_stages, plan.conversion.adu_per_photon);
+    in_.scale = arrays.scale(shape_.gain_stages, plan.conversion);
     for (unsigned stage = 0; stage < 3; ++stage) {
       in_.pedestal[stage] = arrays.pedestal.at(cell, stage % shape_.stages()).data();
       in_.gain[stage] = arrays.gain.at(cell, stage % shape_.stages()).data();
-      if (maps.fits_exposure(shape_, cell, stage, mode)) continue;
+      const bool is_told = shape_.planes() == 1 || maps.tells_stage(cell, stage);
+      if (is_told && maps.fits_exposure(shape_, cell, stage, mode)) continue;
       thread_local std::vector<float> unknown;
       unknown.resize(shape_.frame_pixels(), kNoValue);
       in_.pedestal[stage] = unknown.data();
@@ -447,11 +448,16 @@ void find_stages(const Shape& shape, const std::optional<StageMaps>& maps,
         "frames are whole");
   if (shape.gain_stages == GainStages::jungfrau) {
     std::ranges::transform(frame, stages.begin(), jungfrau::stage_of);
-  } else if (maps && maps->threshold.covers(cell)) {
+  } else if (maps && maps->tells_stage(cell, 0)) {
     const Input in{
         {.gain_signal = std::as_bytes(frame.subspan(stages.size())).data(),
          .threshold = {maps->threshold.at(cell, 0).data(), maps->threshold.at(cell, 1).data()}}};
-    for (std::size_t i = 0; i < stages.size(); ++i) stages[i] = in.stage<GainStages::agipd>(i);
+    const std::array is_told{true, maps->tells_stage(cell, 1), maps->tells_stage(cell, 2)};
+    for (std::size_t i = 0; i < stages.size(); ++i) {
+      const auto stage = static_cast<unsigned>(in.stage<GainStages::agipd>(i));
+      const bool is_sound = are_sound(in.threshold[0][i], in.threshold[1][i]);
+      stages[i] = is_told[stage] && is_sound ? stage : jungfrau::kNoStage;
+    }
   } else {
     std::ranges::fill(stages, jungfrau::kNoStage);
   }

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 #include <map>
+#include <ranges>
 #include <stdexcept>
 
 #include "processing/calibration/bad_cells.h"
@@ -19,9 +20,12 @@ namespace {
 constexpr float kUnknown = std::numeric_limits<float>::quiet_NaN();
 constexpr std::size_t kMostDarkBytes = 1'500'000'000;
 constexpr std::size_t kMostStageDarkTrains = 1500;
-// Until the next stage has had its dark run, a gain signal this far above a stage's level counts as
-// that next stage, whose photons are then unknown.
-constexpr int kLeastLevelStep = 300;
+// Until the next stage has had its dark run, a gain signal this far above a stage's level has left
+// that stage.
+constexpr int kGuessedStep = 300;
+// A threshold needs two levels that are so far apart, in ADU and in the gain signal's RMS.
+constexpr float kLeastStep = 50;
+constexpr float kLeastStepInNoise = 8;
 // A cell's frames in one mode and stage are strays if they are fewer than this, and the run has so
 // many times more of others.
 constexpr std::size_t kEnoughFrames = 8;
@@ -31,7 +35,7 @@ constexpr std::size_t kStrayRatio = 4;
 struct Sums {
   std::size_t frames = 0;
   std::vector<std::uint32_t> samples;
-  std::vector<std::uint64_t> adc, squares, gain_signal;
+  std::vector<std::uint64_t> adc, squares, gain_signal, signal_squares;
 
   [[nodiscard]] double mean(const std::vector<std::uint64_t>& sums, std::size_t i) const {
     return samples[i] == 0 ? kUnknown : static_cast<double>(sums[i]) / samples[i];
@@ -42,6 +46,10 @@ struct Sums {
   }
   [[nodiscard]] float noise(std::size_t i) const {
     return static_cast<float>(std::sqrt(static_cast<double>(spread(i))) / std::max(samples[i], 1U));
+  }
+  [[nodiscard]] float signal_noise(std::size_t i) const {
+    const std::uint64_t spread = signal_squares[i] * frames - gain_signal[i] * gain_signal[i];
+    return static_cast<float>(std::sqrt(static_cast<double>(spread)) / static_cast<double>(frames));
   }
 };
 
@@ -74,7 +82,7 @@ class Renewal {
     const unsigned last_cell = series.by_cell.rbegin()->first;
     widen_to_cell(shape_, pedestal_, last_cell, kUnknown);
     if (shape_.planes() == 2) {
-      widen_to_cell<std::uint16_t>(shape_, made_.threshold, last_cell, UINT16_MAX);
+      widen_to_cell<std::uint16_t>(shape_, made_.threshold, last_cell, kNoThreshold);
       widen_to_cell<std::uint16_t>(shape_, made_.level, last_cell, 0);
     }
     for (const auto& [cell, frames] : series.by_cell) measure(cell, frames, most_frames);
@@ -112,14 +120,18 @@ class Renewal {
       Sums& sums = by_stage[stage];
       ++sums.frames;
       sums.samples.resize(pixels_);
-      for (auto* sum : {&sums.adc, &sums.squares, &sums.gain_signal}) sum->resize(pixels_);
+      for (auto* sum : {&sums.adc, &sums.squares, &sums.gain_signal, &sums.signal_squares})
+        sum->resize(pixels_);
       for (std::size_t i = 0; i < pixels_; ++i) {
         if (is_jungfrau && stage_of_word(frame[i]) != stage) continue;
         const std::uint64_t adc = is_jungfrau ? frame[i] & jungfrau::kAdcBits : frame[i];
         ++sums.samples[i];
         sums.adc[i] += adc;
         sums.squares[i] += adc * adc;
-        if (shape_.planes() == 2) sums.gain_signal[i] += frame[pixels_ + i];
+        if (shape_.planes() == 1) continue;
+        const std::uint64_t signal = frame[pixels_ + i];
+        sums.gain_signal[i] += signal;
+        sums.signal_squares[i] += signal * signal;
       }
     }
     for (const auto& [stage, sums] : by_stage) {
@@ -141,12 +153,7 @@ class Renewal {
       pedestal[i] = static_cast<float>(sums.mean(sums.adc, i));
     }
     stage == 0 ? take_noise(cell, sums) : take_later_noise(stage, sums);
-    if (shape_.planes() == 1) return;
-    for (std::size_t i = 0; i < pixels_; ++i) {
-      const auto level = static_cast<int>(std::lrint(sums.mean(sums.gain_signal, i)));
-      made_.level.at(cell, stage)[i] = std::max(level, 1);
-      for (unsigned below = 0; below < 2; ++below) set_threshold(cell, below, i);
-    }
+    if (shape_.planes() == 2) take_levels(cell, stage, sums);
   }
 
   void take_noise(unsigned cell, const Sums& sums) {
@@ -159,6 +166,9 @@ class Renewal {
       noise[i] = sums.noise(i);
     }
     bad_by_cell_[cell] = find_bad_cells(noise, sums.frames);
+    if (sums.frames >= kLeastFramesForCellNoise) {
+      renewed_.cell_noise.at(high_gain_ ? 1 : 0)[cell] = noise_level_of(std::move(noise));
+    }
   }
 
   // That of the noisiest cell.
@@ -170,15 +180,54 @@ class Renewal {
     level = std::max(level, noise_level_of(std::move(noise)));
   }
 
-  void set_threshold(unsigned cell, unsigned below, std::size_t i) {
-    const int lower = made_.level.at(cell, below)[i];
-    const int upper = made_.level.at(cell, below + 1)[i];
-    std::uint16_t& threshold = made_.threshold.at(cell, below)[i];
-    if (lower != 0 && upper != 0) {
-      threshold = (lower + upper) / 2;
-    } else if (lower != 0 && !made_.has_imported_thresholds) {
-      threshold = std::min(lower + kLeastLevelStep, int{UINT16_MAX});
+  // An AGIPD's frames do not tell their stage, so their gain signal must bear out the user's word.
+  void take_levels(unsigned cell, unsigned stage, const Sums& sums) {
+    std::ranges::transform(
+        std::views::iota(std::size_t{0}, pixels_), made_.level.at(cell, stage).begin(),
+        [&](std::size_t i) { return std::max(std::lrint(sums.mean(sums.gain_signal, i)), 1L); });
+    bool has_switched = true;
+    for (unsigned below = stage == 2 ? 1 : 0; below <= std::min(stage, 1U); ++below) {
+      if (made_.threshold_origin(cell, below) == ThresholdOrigin::measured) {
+        has_switched &= measure_thresholds(cell, below, sums);
+      } else if (made_.knows_threshold(cell, below)) {
+        has_switched &= check_levels(cell, stage, below);
+      } else if (below == stage) {
+        std::ranges::transform(
+            made_.level.at(cell, stage), made_.threshold.at(cell, below).begin(),
+            [](int level) { return std::min(level + kGuessedStep, kNoThreshold - 1); });
+      }
     }
+    if (!has_switched) ++renewed_.unswitched_cells;
+  }
+
+  // False if most pixels get none.
+  bool measure_thresholds(unsigned cell, unsigned below, const Sums& sums) {
+    ConstantsPart& part = measured_.emplace_back(ConstantsPart{ConstantsPart::Kind::thresholds});
+    part.stage = below;
+    part.first_cell = part.last_cell = cell;
+    const std::span threshold = made_.threshold.at(cell, below);
+    for (std::size_t i = 0; i < pixels_; ++i) {
+      const int lower = made_.level.at(cell, below)[i];
+      const int upper = made_.level.at(cell, below + 1)[i];
+      const bool are_apart =
+          upper - lower >= std::max(kLeastStep, kLeastStepInNoise * sums.signal_noise(i));
+      threshold[i] = are_apart ? (lower + upper) / 2 : kBadThreshold;
+    }
+    return has_thresholds(threshold);
+  }
+
+  // A pixel that an imported threshold puts in another stage has given no pedestal of this one.
+  // False if that is so of most, when the thresholds may be at fault.
+  bool check_levels(unsigned cell, unsigned stage, unsigned below) {
+    std::vector<std::size_t> strays;
+    for (std::size_t i = 0; i < pixels_; ++i) {
+      const std::uint16_t threshold = made_.threshold.at(cell, below)[i];
+      const bool is_above = made_.level.at(cell, stage)[i] > threshold;
+      if (threshold != kBadThreshold && is_above != (stage > below)) strays.push_back(i);
+    }
+    if (2 * strays.size() > pixels_) return false;
+    for (const std::size_t i : strays) pedestal_.at(cell, stage)[i] = kUnknown;
+    return true;
   }
 
   void set_offsets(unsigned position, unsigned cell) {
@@ -201,8 +250,7 @@ class Renewal {
       if (samples_[i] == 0) mask[i] = kBadOffset;
     }
     mask_dark_outliers(levels, made_.noise, mask);
-    for (std::size_t i = 0; i < pixels_; ++i)
-      made_.flaws[i] = (made_.flaws[i] & kBadGain) | mask[i];
+    std::ranges::copy(mask, made_.flaws.begin());
     for (const auto& [cell, bad] : bad_by_cell_) {
       const std::span pedestal = pedestal_.at(cell, 0);
       for (const std::uint32_t pixel : bad) pedestal[pixel] = kUnknown;

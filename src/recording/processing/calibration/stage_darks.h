@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <span>
 #include <vector>
@@ -29,7 +30,9 @@ struct RenewedConstants {
   std::vector<ConstantsPart> parts;
   std::optional<bool> noise_in_high_gain;  // Nothing if the noise is the earlier one.
   bool only_fixed_gain = false;
-  LaterNoise later_noise;  // Of the stages that it has frames of.
+  LaterNoise later_noise;               // Of the stages that it has frames of.
+  std::array<CellNoise, 2> cell_noise;  // Likewise, in normal and in high gain.
+  unsigned unswitched_cells = 0;        // See ModuleConstants.
 };
 
 // One module's constants with stage maps (stage_maps.h). A stage's pedestal is the mean of the

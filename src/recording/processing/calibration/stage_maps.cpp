@@ -32,7 +32,7 @@ struct alignas(64) Header {
   std::array<std::uint32_t, 2> unmasked_gain_cells{};
   std::array<std::uint32_t, 2> hidden_gains{};
   std::uint32_t exposures = 0;
-  std::uint32_t unused = 0;
+  std::uint32_t imported_threshold_cells = 0;  // 0 for all, if any were imported.
 };
 static_assert(sizeof(Header) == 64);
 
@@ -83,10 +83,13 @@ std::optional<Stored> stored_in(const Shape& shape, const Bytes& constants) {
   }
   take(maps.exposures, header.exposures);
   normal.nominal_adu_per_photon = header.nominal_adu_per_photon;
-  maps.has_imported_thresholds = header.has_imported_thresholds != 0;
+  if (header.has_imported_thresholds != 0) {
+    const unsigned cells = header.imported_threshold_cells;
+    maps.imported_threshold_cells = cells == 0 ? ConstantsPart::kEveryCell : cells;
+  }
   if (header.has_causes == 0 && header.nominal_adu_per_photon == 0) {
     normal.unit = GainUnit::per_photon;
-    maps.has_imported_thresholds = true;
+    maps.imported_threshold_cells = ConstantsPart::kEveryCell;
   }
   return stored;
 }
@@ -99,8 +102,31 @@ void clear_where_known(const FloatPlanes& array, std::uint32_t bit, std::span<st
   }
 }
 
+// An AGIPD's pixels whose thresholds cannot be right, by cell. With one cell if all are alike in
+// that, so that the gains need no axis of cells to hide them.
+using BadThresholds = CellPlanes<std::vector<std::uint8_t>>;
+
+BadThresholds bad_thresholds_in(const StageConstants& constants) {
+  const auto& threshold = constants.threshold;
+  const std::size_t pixels = threshold.pixels;
+  BadThresholds bad{threshold.cells, 1, pixels,
+                    std::vector<std::uint8_t>(threshold.cells * pixels)};
+  std::span<const std::uint8_t> usual;
+  bool are_alike = true;
+  for (unsigned cell = 0; cell < bad.cells; ++cell) {
+    if (!constants.tells_stage(cell, 0)) continue;
+    std::ranges::transform(threshold.at(cell, 0), threshold.at(cell, 1), bad.at(cell, 0).begin(),
+                           [](auto lower, auto upper) { return !are_sound(lower, upper); });
+    if (usual.empty()) usual = bad.at(cell, 0);
+    are_alike = are_alike && std::ranges::equal(usual, bad.at(cell, 0));
+  }
+  if (!are_alike) return bad;
+  return {usual.empty() ? 0U : 1U, 1, pixels, {usual.begin(), usual.end()}};
+}
+
 // Why a pixel is bad in every cell and mode.
-std::vector<std::uint32_t> pixel_mask_of(const StageConstants& constants) {
+std::vector<std::uint32_t> pixel_mask_of(const StageConstants& constants,
+                                         const BadThresholds& bad) {
   std::vector<std::uint32_t> mask(constants.flaws.size(), kBadGain | kBadOffset);
   for (const auto& mode : constants.modes) {
     clear_where_known(mode.gain, kBadGain, mask);
@@ -115,18 +141,21 @@ std::vector<std::uint32_t> pixel_mask_of(const StageConstants& constants) {
     unsigned cell = 0;
     while (cell < file.cells && file.at(cell, 0)[i] != 0) ++cell;
     if (cell != 0 && cell == file.cells) mask[i] |= kMaskedByFile;
+    if (bad.cells == 1 && bad.values[i] != 0) mask[i] |= kBadGain;
   }
   return mask;
 }
 
-std::vector<HiddenGain> hide_masked(const StageConstants& constants, FloatPlanes& gain) {
+std::vector<HiddenGain> hide_masked(const StageConstants& constants, const BadThresholds& bad,
+                                    FloatPlanes& gain) {
   std::vector<HiddenGain> hidden;
   const auto& file = constants.file_mask;
-  if (gain.cells == 1) widen(gain, file.cells, kUnknown);
+  if (gain.cells == 1) widen(gain, file.cells > 1 ? file.cells : bad.cells, kUnknown);
   for (unsigned cell = 0; cell < gain.cells; ++cell) {
     for (std::size_t i = 0, at = gain.start_of(cell, 0); i < gain.pixels; ++i, ++at) {
       const bool is_named = file.cells != 0 && (!file.covers(cell) || file.at(cell, 0)[i] != 0);
-      if (constants.flaws[i] == 0 && !is_named) continue;
+      const bool is_bad = bad.covers(cell) && bad.at(cell, 0)[i] != 0;
+      if (constants.flaws[i] == 0 && !is_named && !is_bad) continue;
       hidden.push_back({static_cast<std::uint32_t>(at), std::exchange(gain.values[at], kUnknown)});
     }
   }
@@ -152,9 +181,10 @@ void copy_stored(const Stored& stored, StageConstants& made) {
   }
   made.threshold = copy_of(maps.threshold);
   made.level = copy_of(maps.level);
-  made.has_imported_thresholds = maps.has_imported_thresholds;
+  made.imported_threshold_cells = maps.imported_threshold_cells;
   made.file_mask = copy_of(maps.file_mask);
-  std::ranges::copy(maps.flaws, made.flaws.begin());
+  // Releases up to 0.4.0 masked a pixel in all cells for a bad threshold in one.
+  std::ranges::transform(maps.flaws, made.flaws.begin(), [](auto it) { return it & ~kBadGain; });
 }
 
 // Release 0.2.0 kept an imported mask only as gains of NaN.
@@ -175,10 +205,14 @@ void make_one_stage(const Shape& shape, const Bytes& constants, double adu_per_p
   if (!has_dark_frames(shape, constants)) return;
   auto& mode = made.modes[0];
   // The pedestals of one named cell must not stand for all.
-  const unsigned named = made.cells.empty() ? 0 : std::max(std::ranges::max(made.cells) + 1, 2);
-  widen(mode.pedestal, std::max(shape.frames, named), kUnknown);
+  unsigned cells = shape.frames;
+  for (const unsigned cell : made.cells) {
+    if (cell < kMostNamedCells) cells = std::max({cells, cell + 1, 2U});
+  }
+  widen(mode.pedestal, cells, kUnknown);
   const std::size_t pixels = shape.frame_pixels();
   for (unsigned row = 0; row < shape.frames; ++row) {
+    if (made.cell_in(row) >= cells) continue;  // The dark run had no frame there.
     const std::span pedestal = mode.pedestal.at(made.cell_in(row), 0);
     std::copy_n(made.offsets.data() + row * pixels, pixels, pedestal.begin());
     for (const std::uint32_t at : bad_cells_in(shape, constants, row)) {
@@ -198,13 +232,45 @@ bool has_values(std::span<const float> plane) {
   return !std::ranges::all_of(plane, [](float it) { return std::isnan(it); });
 }
 
+bool has_thresholds(std::span<const std::uint16_t> plane) {
+  return 2 * std::ranges::count(plane, kBadThreshold) <= std::ssize(plane);
+}
+
 template <template <class> class Array>
-float ModeArrays<Array>::scale(GainStages kind, double adu_per_photon) const {
+float ModeArrays<Array>::scale(GainStages kind, const Conversion& run) const {
   if (unit == GainUnit::per_photon) return 1;
-  if (unit == GainUnit::nominal) return nominal_adu_per_photon / static_cast<float>(adu_per_photon);
-  return static_cast<float>(nominal_gains(kind)[0] / adu_per_photon);
+  if (unit == GainUnit::per_kev)
+    return static_cast<float>(nominal_gains(kind)[0] / run.adu_per_photon);
+  const double wanted =
+      run.nominal_adu_per_photon != 0 ? run.nominal_adu_per_photon : run.adu_per_photon;
+  return nominal_adu_per_photon / static_cast<float>(wanted);
 }
 template struct ModeArrays<ViewOf>;
+
+template <template <class> class Array>
+ThresholdOrigin StageArrays<Array>::threshold_origin(unsigned cell, unsigned below) const {
+  using enum ThresholdOrigin;
+  if (!threshold.covers(cell)) return absent;
+  const auto has_level = [&](unsigned stage) {
+    return level.covers(cell) && level.at(cell, stage).front() != 0;
+  };
+  if (has_level(below) && has_level(below + 1)) return measured;
+  const auto is_set = [](std::uint16_t it) { return it != kNoThreshold; };
+  if (cell < imported_threshold_cells && std::ranges::any_of(threshold.at(cell, 0), is_set)) {
+    return imported;
+  }
+  return has_level(below) && is_set(threshold.at(cell, below).front()) ? guessed : absent;
+}
+
+template <template <class> class Array>
+bool StageArrays<Array>::tells_stage(unsigned cell, unsigned stage) const {
+  for (unsigned below = 0; below < stage; ++below) {
+    if (!knows_threshold(cell, below)) return false;
+  }
+  return stage == 2 || threshold_origin(cell, stage) != ThresholdOrigin::absent;
+}
+template struct StageArrays<ViewOf>;
+template struct StageArrays<VectorOf>;
 
 std::optional<unsigned> mode_index(const Shape& shape, GainMode mode) {
   if (shape.gain_stages != GainStages::jungfrau) return 0;
@@ -223,7 +289,7 @@ bool StageMaps::fits_exposure(const Shape& shape, unsigned cell, unsigned stage,
 const ModeArrays<ViewOf>* StageMaps::for_frame(const Shape& shape, unsigned cell,
                                                GainMode mode) const {
   const std::optional<unsigned> index = mode_index(shape, mode);
-  if (!index || (shape.planes() == 2 && !threshold.covers(cell))) return nullptr;
+  if (!index || (shape.planes() == 2 && !tells_stage(cell, 0))) return nullptr;
   if (file_mask.cells != 0 && !file_mask.covers(cell)) return nullptr;
   if (!fits_exposure(shape, cell, 0, mode)) return nullptr;
   const ModeArrays<ViewOf>& arrays = modes[*index];
@@ -238,28 +304,33 @@ std::optional<StageMaps> stage_maps_in(const Shape& shape, const Bytes& constant
 Bytes encode_constants(const Shape& shape, const StageConstants& constants, double adu_per_photon) {
   const auto& [normal, high] = constants.modes;
   std::array gains{normal.gain, high.gain};
-  const std::array hidden{hide_masked(constants, gains[0]), hide_masked(constants, gains[1])};
-  const std::vector<std::uint32_t> mask = pixel_mask_of(constants);
+  const BadThresholds bad = bad_thresholds_in(constants);
+  const std::array hidden{hide_masked(constants, bad, gains[0]),
+                          hide_masked(constants, bad, gains[1])};
+  const std::vector<std::uint32_t> mask = pixel_mask_of(constants, bad);
   std::vector<float> relative_gain(mask.size());
-  const double usual = adu_per_photon * normal.scale(shape.gain_stages, adu_per_photon);
+  const double usual = adu_per_photon * normal.scale(shape.gain_stages, {adu_per_photon});
   for (std::size_t i = 0; normal.gain.cells != 0 && i < mask.size(); ++i) {
     const double gain = usual / normal.gain.at(0, 0)[i];
     if (mask[i] == 0 && !std::isnan(gain)) relative_gain[i] = static_cast<float>(gain);
   }
-  const Header header{.nominal_adu_per_photon = normal.nominal_adu_per_photon,
-                      .pedestal_cells = normal.pedestal.cells,
-                      .gain_cells = gains[0].cells,
-                      .threshold_cells = constants.threshold.cells,
-                      .level_cells = constants.level.cells,
-                      .has_imported_thresholds = constants.has_imported_thresholds,
-                      .units = {normal.unit, high.unit},
-                      .high_pedestal_cells = high.pedestal.cells,
-                      .high_gain_cells = gains[1].cells,
-                      .mask_cells = constants.file_mask.cells,
-                      .unmasked_gain_cells = {normal.gain.cells, high.gain.cells},
-                      .hidden_gains = {static_cast<std::uint32_t>(hidden[0].size()),
-                                       static_cast<std::uint32_t>(hidden[1].size())},
-                      .exposures = static_cast<std::uint32_t>(constants.exposures.size())};
+  const unsigned imported = constants.imported_threshold_cells;
+  const Header header{
+      .nominal_adu_per_photon = normal.nominal_adu_per_photon,
+      .pedestal_cells = normal.pedestal.cells,
+      .gain_cells = gains[0].cells,
+      .threshold_cells = constants.threshold.cells,
+      .level_cells = constants.level.cells,
+      .has_imported_thresholds = imported != 0,
+      .units = {normal.unit, high.unit},
+      .high_pedestal_cells = high.pedestal.cells,
+      .high_gain_cells = gains[1].cells,
+      .mask_cells = constants.file_mask.cells,
+      .unmasked_gain_cells = {normal.gain.cells, high.gain.cells},
+      .hidden_gains = {static_cast<std::uint32_t>(hidden[0].size()),
+                       static_cast<std::uint32_t>(hidden[1].size())},
+      .exposures = static_cast<std::uint32_t>(constants.exposures.size()),
+      .imported_threshold_cells = imported == ConstantsPart::kEveryCell ? 0 : imported};
   const auto bytes = [](const auto& values) { return std::as_bytes(std::span(values)); };
   const std::array parts{std::as_bytes(std::span(&header, 1)),
                          bytes(normal.pedestal.values),
@@ -277,7 +348,7 @@ Bytes encode_constants(const Shape& shape, const StageConstants& constants, doub
 }
 
 StageConstants decode_constants(const Shape& shape, const Bytes& constants, double adu_per_photon,
-                                std::vector<std::uint8_t> cells) {
+                                std::vector<std::uint16_t> cells) {
   const std::size_t pixels = shape.frame_pixels();
   StageConstants made;
   made.cells = std::move(cells);

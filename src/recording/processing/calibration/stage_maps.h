@@ -11,6 +11,7 @@
 #include "base/constants_part.h"
 #include "base/gain_mode.h"
 #include "base/shape.h"
+#include "base/tuning.h"
 
 // Constants for each gain mode, gain stage and memory cell. A detector with gain stages has them,
 // and so has any detector whose constants were imported. They follow the offsets and pixel maps of
@@ -67,8 +68,8 @@ struct ModeArrays {
   GainUnit unit = GainUnit::nominal;
   float nominal_adu_per_photon = 0;  // What nominal gains were made for.
 
-  // For a run with so many ADU a photon. Those are the nominal gain times the photons' energy.
-  [[nodiscard]] float scale(GainStages kind, double adu_per_photon) const;
+  // With gains in ADU a keV, the run's ADU a photon are the nominal gain times the photons' energy.
+  [[nodiscard]] float scale(GainStages kind, const Conversion& run) const;
   [[nodiscard]] bool has_pedestals(unsigned cell, unsigned stage) const {
     return pedestal.covers(cell) && has_values(pedestal.at(cell, stage));
   }
@@ -83,6 +84,18 @@ struct PedestalExposure {
   ExposureTime exposure = 0;
 };
 
+// A guess lies a little above the one level that has been measured. It shows which pixels are still
+// in that stage, but not where the others are.
+enum class ThresholdOrigin : std::uint8_t { absent, guessed, measured, imported };
+// Two values that are no thresholds: of a pixel whose stages cannot be told apart, and none yet.
+inline constexpr std::uint16_t kBadThreshold = 0;
+inline constexpr std::uint16_t kNoThreshold = UINT16_MAX;
+inline bool are_sound(std::uint16_t lower, std::uint16_t upper) {
+  return lower != kBadThreshold && lower < upper;
+}
+// Whether most pixels of that plane have a threshold.
+bool has_thresholds(std::span<const std::uint16_t> plane);
+
 template <template <class> class Array>
 struct StageArrays {
   std::array<ModeArrays<Array>, 2> modes;  // Normal gain, and a JUNGFRAU's high gain.
@@ -90,11 +103,19 @@ struct StageArrays {
   CellPlanes<Array<std::uint16_t>> threshold;
   // AGIPD only: the gain signal in each stage's dark run, or 0 if there has been none.
   CellPlanes<Array<std::uint16_t>> level;
-  bool has_imported_thresholds = false;
+  unsigned imported_threshold_cells = 0;  // So many of the first, or ConstantsPart::kEveryCell.
   // Why pixels are masked, which renewing one of the causes needs to know.
-  Array<std::uint8_t> flaws;  // By pixel: the mask bits from the last dark run, and of thresholds.
+  Array<std::uint8_t> flaws;  // By pixel: the mask bits from the last dark run.
   CellPlanes<Array<std::uint8_t>> file_mask;
   Array<PedestalExposure> exposures;  // Pedestals that are not listed fit any.
+
+  // Of the threshold above the stage `below`.
+  [[nodiscard]] ThresholdOrigin threshold_origin(unsigned cell, unsigned below) const;
+  [[nodiscard]] bool knows_threshold(unsigned cell, unsigned below) const {
+    return threshold_origin(cell, below) >= ThresholdOrigin::measured;
+  }
+  // Whether the pixels that an AGIPD's thresholds put in this stage are known to be in it.
+  [[nodiscard]] bool tells_stage(unsigned cell, unsigned stage) const;
 };
 
 // As builders use them. Every masked pixel has a gain of NaN in the first stage.
@@ -111,7 +132,7 @@ struct StageConstants : StageArrays<VectorOf> {
   std::vector<std::uint16_t> offsets;  // By frame position, for every word of a frame.
   std::vector<float> noise;            // By pixel, in the first stage.
   // The cell of each row of the offsets, which the catalog keeps. Empty if it is the row's number.
-  std::vector<std::uint8_t> cells;
+  std::vector<std::uint16_t> cells;
 
   [[nodiscard]] unsigned cell_in(unsigned row) const {
     return row < cells.size() ? cells[row] : row;
@@ -128,6 +149,6 @@ Bytes encode_constants(const Shape& shape, const StageConstants& constants, doub
 // The reverse, for constants of any kind and release. From no bytes it gives constants that have
 // nothing yet.
 StageConstants decode_constants(const Shape& shape, const Bytes& constants, double adu_per_photon,
-                                std::vector<std::uint8_t> cells = {});
+                                std::vector<std::uint16_t> cells = {});
 
 }  // namespace trainline

@@ -51,16 +51,21 @@ void renew_pedestals(const Shape& shape, FloatPlanes given, FloatPlanes& pedesta
   }
 }
 
-void renew_thresholds(const FloatPlanes& given, StageConstants& made) {
-  made.threshold.cells = given.cells;
-  made.threshold.values.resize(given.values.size());
-  std::ranges::transform(given.values, made.threshold.values.begin(), as_word);
-  made.has_imported_thresholds = true;
-  std::ranges::fill(made.level.values, 0);  // The next dark run would make thresholds of them.
-  for (std::uint8_t& flaw : made.flaws) flaw &= ~kBadGain;
-  for (std::size_t at = 0; at < given.values.size(); ++at) {
-    if (std::isnan(given.values[at])) made.flaws[at % given.pixels] |= kBadGain;
+void renew_thresholds(const Shape& shape, const FloatPlanes& given, StageConstants& made) {
+  auto& threshold = made.threshold;
+  if (given.cells == 1 || threshold.cells == 0) {
+    threshold.cells = given.cells;
+    threshold.values.resize(given.values.size());
+  } else {
+    widen_to_cell(shape, threshold, given.cells - 1, kNoThreshold);
   }
+  std::ranges::transform(given.values, threshold.values.begin(),
+                         [](float it) { return std::isfinite(it) ? as_word(it) : kBadThreshold; });
+  const unsigned cells = given.cells == 1 ? ConstantsPart::kEveryCell : given.cells;
+  made.imported_threshold_cells = std::max(made.imported_threshold_cells, cells);
+  // The next dark run would make thresholds of these.
+  std::fill_n(made.level.values.begin(),
+              std::min(cells, made.level.cells) * made.level.planes * made.level.pixels, 0);
 }
 
 void set_offsets(const Shape& shape, const FloatPlanes& pedestal, StageConstants& made) {
@@ -137,7 +142,7 @@ void renew(const Shape& shape, ImportedArrays arrays, StageConstants& constants)
       if (!(std::abs(value) >= kLeastGain && std::abs(value) <= kLargestConstant)) value = kUnknown;
     }
   }
-  if (arrays.threshold.cells != 0) renew_thresholds(arrays.threshold, constants);
+  if (arrays.threshold.cells != 0) renew_thresholds(shape, arrays.threshold, constants);
   if (arrays.mask.cells != 0) {
     auto& mask = constants.file_mask;
     mask.cells = arrays.mask.cells;
@@ -186,6 +191,14 @@ std::vector<ConstantsPart> parts_of(const Shape& shape, const StageConstants& co
         if (!mode.has_pedestals(cell, stage)) continue;
         list.add({pedestals, high_gain, static_cast<std::uint8_t>(stage)}, cell,
                  mode.pedestal.cells);
+      }
+    }
+  }
+  for (std::uint8_t below = 0; below < 2; ++below) {
+    const auto& threshold = constants.threshold;
+    for (unsigned cell = 0; cell < threshold.cells; ++cell) {
+      if (constants.knows_threshold(cell, below) && has_thresholds(threshold.at(cell, below))) {
+        list.add({.kind = thresholds, .stage = below}, cell, threshold.cells);
       }
     }
   }

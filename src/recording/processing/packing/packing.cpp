@@ -14,17 +14,18 @@ namespace {
 
 enum class Code : std::uint8_t { as_it_is, against_offsets, against_previous };
 
-constexpr std::uint8_t kNoCell = 255;
+constexpr std::uint16_t kNoCell = kMostNamedCells;
 
 struct Header {
   std::uint32_t body_bytes = 0;
-  Code code : 4 = Code::as_it_is;
+  Code code : 2 = Code::as_it_is;
   std::uint8_t mode : 4 = 0;  // GainMode::code.
-  std::uint8_t cell = kNoCell;
+  std::uint16_t cell : 10 = kNoCell;
   std::uint16_t peak = 0;  // See PackedFields.
   ExposureTime exposure = 0;
   std::uint32_t sum = 0;
 };
+static_assert(sizeof(Header) == 16);
 
 // After a frame that does not pack, so many are sent as they are without a try.
 constexpr unsigned kFramesBetweenTries = 15;
@@ -91,7 +92,7 @@ FragmentPacker::FragmentPacker(const FragmentLabel& label, PackingReference refe
       stream_(max_stream_bytes(label.shape)),
       next_try_(reference_.constants.empty() ? 1 : 0) {}
 
-void FragmentPacker::add(std::span<const std::byte> frame, std::optional<std::uint8_t> cell,
+void FragmentPacker::add(std::span<const std::byte> frame, std::optional<std::uint16_t> cell,
                          GainMode mode) {
   const Shape& shape = label_.shape;
   check(frame.size() == shape.frame_bytes() && frames_ < shape.frames, "a frame fits its fragment");
@@ -220,7 +221,7 @@ std::optional<PackedStream> without_reference(const PackedStream& stream,
                                               const PackingReference& reference) {
   FragmentUnpacker unpacker(label, reference);
   FragmentPacker packer(label);
-  std::optional<std::uint8_t> cell;
+  std::optional<std::uint16_t> cell;
   GainMode mode;
   Bytes previous;
   const auto pack = [&](std::span<const std::byte> frame) {
@@ -230,7 +231,7 @@ std::optional<PackedStream> without_reference(const PackedStream& stream,
     previous = copy;
   };
   const FrameSink sink{.on_frame = pack,
-                       .on_cell = [&](std::uint8_t named) { cell = named; },
+                       .on_cell = [&](std::uint16_t named) { cell = named; },
                        .on_mode = [&](GainMode named) { mode = named; }};
   auto progress = FragmentUnpacker::Progress::more;
   while (progress == FragmentUnpacker::Progress::more && unpacker.offset() < stream.size()) {

@@ -48,7 +48,7 @@ class FragmentPacker {
                           SimdPath path = best_simd_path());
 
   // Takes the next frame, which must stay unchanged until the one after it has been added.
-  void add(std::span<const std::byte> frame, std::optional<std::uint8_t> cell = {},
+  void add(std::span<const std::byte> frame, std::optional<std::uint16_t> cell = {},
            GainMode mode = {});
 
   [[nodiscard]] unsigned frames() const { return frames_; }
@@ -74,7 +74,7 @@ struct FrameSink {
   std::function<void(std::span<const std::byte>)> on_differences;
   std::uint16_t differences_limit = 0;
   // Comes before a frame whose storage cell the detector named.
-  std::function<void(std::uint8_t)> on_cell;
+  std::function<void(std::uint16_t)> on_cell;
   // Comes before every frame.
   std::function<void(GainMode)> on_mode;
 };

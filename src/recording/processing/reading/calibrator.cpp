@@ -30,7 +30,8 @@ Calibrator::Calibrator(const Shape& shape, unsigned module, const Bytes& constan
       constants_(constants),
       stored_(stored),
       corrector_(shape, module, constants, Processing::photons, conversion, Tuning{}),
-      plain_(std::async(std::launch::deferred, plain_differences, shape, constants)) {
+      plain_(std::async(std::launch::deferred, plain_differences, shape, constants,
+                        conversion.ceiling_adu)) {
   const std::span mask = pixel_maps_in(shape, constants).mask;
   for (std::uint32_t pixel = 0; pixel < mask.size(); ++pixel) {
     if (mask[pixel] != 0) always_masked_.push_back(pixel);

@@ -8,6 +8,7 @@
 #include <limits>
 #include <vector>
 
+#include "processing/calibration/ceiling.h"
 #include "processing/calibration/constants.h"
 
 namespace trainline {
@@ -55,7 +56,8 @@ constexpr std::size_t kStep = 16;
 
 }  // namespace
 
-PlainDifferences plain_differences(const Shape& shape, const Bytes& constants) {
+PlainDifferences plain_differences(const Shape& shape, const Bytes& constants,
+                                   std::uint16_t ceiling_adu) {
   const std::span gains = pixel_maps_in(shape, constants).gain;
   // Less 32768, since every x86-64 processor compares signed words in vectors.
   std::vector<std::int16_t> least(gains.size(), INT16_MAX);
@@ -71,8 +73,9 @@ PlainDifferences plain_differences(const Shape& shape, const Bytes& constants) {
   PlainDifferences plain;
   for (std::size_t i = 0; i < gains.size(); ++i) {
     if (gains[i] == 0) continue;
+    const int ceiling = ceiling_for(ceiling_adu, most[i] - INT16_MIN);
     plain = {std::max(plain.lowest, INT16_MIN - least[i]),
-             std::min(plain.highest, INT16_MAX - most[i])};
+             std::min(plain.highest, ceiling - 1 - (most[i] - INT16_MIN))};
   }
   return plain;
 }

@@ -10,13 +10,15 @@
 namespace trainline {
 
 // An `offset` run stores each difference mod 65536. Those from `lowest` to `highest`, as int16,
-// cannot have wrapped in any pixel that has a gain, so they need no offsets to be understood.
+// cannot have wrapped or saturated in any pixel that has a gain, so they need no offsets to be
+// understood.
 struct PlainDifferences {
   int lowest = INT16_MIN;
   int highest = INT16_MAX;
 };
 // It reads all the offsets. They must be of one gain stage.
-PlainDifferences plain_differences(const Shape& shape, const Bytes& constants);
+PlainDifferences plain_differences(const Shape& shape, const Bytes& constants,
+                                   std::uint16_t ceiling_adu);
 
 // Writes what Corrector::render would, but for bad cells, in one pass and past the cache. False if
 // the frame needs the corrector after all.
