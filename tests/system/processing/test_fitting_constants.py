@@ -106,8 +106,10 @@ def test_nominal_gains_follow_the_key_whenever_it_is_set(rig, tmp_path, key_come
     assert detector.medians(run, "--as", "photons") == {20}
     hall.cli("fetch", run["run"], tmp_path / "plain").ok()
     fetched = trainline.open_run(tmp_path / "plain")
-    photons = np.nanmedian(fetched.frames(fetched.trains[-1], calibrated=True), axis=(0, 2, 3))
-    assert photons[~np.isnan(photons)].size and np.nanmax(np.abs(photons - [20, 24])) < 0.1
+    rows = hall.cli("ledger", run["run"]).lines()
+    train = next(it["train_id"] for it in rows if it["outcome"] == "complete")
+    photons = np.median(fetched.frames(train, calibrated=True), axis=(0, 2, 3))
+    assert photons == pytest.approx([20, 24], abs=0.1)
 
 
 def test_no_master_file_states_gains_of_another_wavelength(rig, tmp_path):
