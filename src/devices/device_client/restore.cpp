@@ -1,45 +1,71 @@
 #include "device_client/restore.h"
 
 #include <algorithm>
+#include <cmath>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
+#include <optional>
 #include <set>
 
 #include "device_bus/bus.h"
 #include "device_protocol/first_value.h"
+#include "device_protocol/values.h"
 
 namespace trainline::devices {
 namespace {
 
 constexpr std::size_t kUnansweredPerServer = 1024;
 constexpr Duration kPoll = 50ms;
-constexpr int kMostPasses = 8;  // Not counting those that find one more value to be rounded.
+constexpr int kMostPasses = 10;
+constexpr unsigned kTriesInCompany = 2;
+constexpr double kNoisePerRounding = 10;
 
 using Name = std::pair<std::string, std::string>;  // A device, and its property.
 
-// What the earlier passes of a restoration have done.
-struct Written {
-  std::map<std::string, std::string> last;  // The property, by device, in the last pass.
-  std::map<Name, unsigned> times;
-  std::map<Name, Value> rounded;
-  std::set<Name> drifted;        // From how they were rounded, with no write to their devices.
-  std::set<std::string> failed;  // Devices.
+// Nothing unless they are numbers, or arrays of one length.
+std::optional<double> distance(const Value& one, const Value& other) {
+  const std::vector<double> these = numbers_in(one);
+  const std::vector<double> those = numbers_in(other);
+  if (these.empty() || these.size() != those.size()) return std::nullopt;
+  double most = 0;
+  for (std::size_t at = 0; at < these.size(); ++at) {
+    const double apart = std::abs(these[at] - those[at]);
+    if (std::isnan(apart)) return std::nullopt;
+    most = std::max(most, apart);
+  }
+  return most;
+}
 
-  // Hardware may round a value, and writing it again would not help. But a setting may as well have
-  // been changed by a write to another device, so it gets a second try.
+// What the earlier passes of a restoration have done.
+//
+// Hardware may round a value, and writing it again would not help. But another write may as well
+// have changed it. Only a write with no other beside it tells the two apart.
+struct Written {
+  std::map<Name, unsigned> times;
+  std::map<Name, Value> rounded;  // As such a write left it.
+  std::set<Name> drifted;         // From that.
+  std::set<std::string> failed;   // Devices.
+
   bool is_as_its_write_left_it(const Difference& each) {
-    const auto latest = last.find(each.device);
     const Name name{each.device, each.property};
-    if (latest != last.end() && latest->second == each.property) {
-      if (last.size() > 1 && !each.moves && times.at(name) == 1) return false;
-      rounded[name] = each.now;
-      return true;
+    const auto left = rounded.find(name);
+    if (left == rounded.end()) return false;
+    if (left->second == each.now) return true;
+    // One that drifts a second time, and hardly further than it is rounded, is read back with
+    // noise.
+    const auto off = distance(each.now, each.saved);
+    const auto rounding = distance(left->second, each.saved);
+    return !drifted.insert(name).second && off && rounding && *off <= kNoisePerRounding * *rounding;
+  }
+
+  void read_back(Client& client, const Difference& each) {
+    rounded.erase({each.device, each.property});
+    const auto leave_to_the_next_pass = [](const Difference&, const Error&) {};
+    for (const Difference& left : compare_settings(
+             client, {{each.device, {{each.property, each.saved}}}}, leave_to_the_next_pass)) {
+      rounded[{each.device, each.property}] = left.now;
     }
-    if (!rounded.contains(name)) return false;
-    if (rounded.at(name) == each.now) return true;
-    // One that drifts a second time is read back with noise.
-    return latest == last.end() && !drifted.insert(name).second;
   }
 };
 
@@ -226,8 +252,7 @@ RestoreSummary restore_settings(Client& client, const SavedSettings& saved,
   Written written;
   // A write can change other values, of any device, so all are then looked at again.
   SavedSettings unsure = saved;
-  for (int pass = 0, last_pass = kMostPasses; !unsure.empty(); ++pass) {
-    const std::size_t rounded_before = written.rounded.size();
+  for (int pass = 0; !unsure.empty(); ++pass) {
     std::vector<Difference> writes =
         compare_settings(client, unsure, [&](const Difference& each, const Error& error) {
           options.report(each, {pass == 0 ? error.status : Status::unknown, error.what()});
@@ -237,19 +262,17 @@ RestoreSummary restore_settings(Client& client, const SavedSettings& saved,
       if (each.moves && !options.move) targets_left.emplace(each.device, each.property);
       return (each.moves && !options.move) || written.is_as_its_write_left_it(each);
     });
-    if (written.rounded.size() > rounded_before) ++last_pass;
     if (writes.empty()) break;
-    if (pass == last_pass) {
+    if (pass == kMostPasses) {
       for (const Difference& each : writes) {
         options.report(each, {Status::unknown, "other values keep changing it"});
       }
       break;
     }
     std::ranges::stable_sort(writes, {}, &Difference::moves);
-    written.last.clear();
+    bool one_at_a_time = writes.size() == 1;
     for (const Difference& each : writes) {
-      written.last[each.device] = each.property;
-      ++written.times[{each.device, each.property}];
+      if (++written.times[{each.device, each.property}] > kTriesInCompany) one_at_a_time = true;
     }
     RestoreOptions watched = options;
     watched.report = [&](const Difference& each, const Outcome& outcome) {
@@ -258,7 +281,16 @@ RestoreSummary restore_settings(Client& client, const SavedSettings& saved,
       }
       options.report(each, outcome);
     };
-    summary.not_begun = write_all(client, watched, given_at, std::move(writes));
+    if (one_at_a_time) {
+      for (const Difference& each : writes) {
+        summary.not_begun += write_all(client, watched, given_at, {each});
+        if (!options.interrupted() && !written.failed.contains(each.device)) {
+          written.read_back(client, each);
+        }
+      }
+    } else {
+      summary.not_begun = write_all(client, watched, given_at, std::move(writes));
+    }
     if (options.interrupted()) break;
     std::erase_if(unsure, [&](const auto& entry) { return written.failed.contains(entry.first); });
   }
