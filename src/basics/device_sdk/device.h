@@ -35,6 +35,8 @@ enum class Progress : std::uint8_t {
 
 // When something that reports only changes, such as a remote controller, was last heard from.
 using LastHeard = std::atomic<WallTime>;
+// A change that follows a longer silence may have happened at any time during it.
+inline constexpr std::chrono::milliseconds kLongestSilence{200};
 
 // A driver's link to its server.
 class Context {

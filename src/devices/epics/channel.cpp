@@ -35,10 +35,11 @@ std::shared_ptr<Channel::Link> Channel::link_to(const std::string& ioc) {
   return found;
 }
 
-Channel::Channel(std::string name, Type type, Listener listener)
+Channel::Channel(std::string name, Type type, Listener listener, const Channel* sibling)
     : name_(std::move(name)),
       type_(type),
       listener_(std::move(listener)),
+      attempt_(sibling != nullptr ? sibling->attempt_ : 0),
       search_anew_after_(kFirstSearch) {
   open();
 }
@@ -80,7 +81,11 @@ void Channel::note_heard(WallTime time) const {
 }
 
 Sample Channel::sample_of(const ca::Event& event) const {
-  if (event.status == ca::kNormal) note_heard(std::chrono::system_clock::now());
+  // What comes after a silence may have waited through it, until a fresh probe has been answered.
+  const WallTime now = std::chrono::system_clock::now();
+  if (event.status == ca::kNormal && now - link_->last_heard.load() <= kLongestSilence) {
+    note_heard(now);
+  }
   Sample sample = decode(type_, event);
   sample.source = {link_, &link_->last_heard};
   return sample;

@@ -17,7 +17,8 @@ class Channel {
  public:
   using Listener = std::function<void(const Sample&)>;
 
-  Channel(std::string name, Type type, Listener listener);
+  // With a `sibling`, it does not try a connection that the sibling has given up.
+  Channel(std::string name, Type type, Listener listener, const Channel* sibling = nullptr);
   // A scout for the same PV, which tries a new connection to its IOC.
   Channel(const Channel& other, Listener listener);
   ~Channel();

@@ -90,6 +90,7 @@ Sample decode(Type type, const ca::Event& event) {
     return sample;
   }
   const auto& stamp = *static_cast<const ca::Stamp*>(event.data);
+  sample.stamp = std::uint64_t{stamp.seconds} << 32 | stamp.nanoseconds;
   const auto status = static_cast<std::size_t>(stamp.status);
   if (stamp.status == ca::kStatusDisabled) {
     sample.fault = "is disabled";
@@ -123,12 +124,20 @@ Limits decode_limits(const Field& field, const ca::Event& event) {
   return limits;
 }
 
+std::vector<double> numbers_meant(const Value& value, const std::vector<std::string>& labels) {
+  if (const auto* flag = std::get_if<bool>(&value)) return {*flag ? 1.0 : 0.0};
+  const auto* text = std::get_if<std::string>(&value);
+  if (text == nullptr) return numbers_in(value);
+  const auto label = std::ranges::find(labels, *text);
+  if (label == labels.end()) return {};
+  return {static_cast<double>(label - labels.begin())};
+}
+
 void check_limits(const Value& value, const Limits& limits) {
   const Field& field = limits.field;
-  std::vector<double> numbers = numbers_in(value);
+  std::vector<double> numbers = numbers_meant(value, limits.labels);
   const auto* text = std::get_if<std::string>(&value);
-  if (text != nullptr && field.form != Form::string && !is_long_text(field) &&
-      std::ranges::count(limits.labels, *text) == 0) {
+  if (text != nullptr && field.form != Form::string && !is_long_text(field) && numbers.empty()) {
     // The IOC reads it as a number or as a label's index, and a blank as 0.
     char* rest = nullptr;
     const double number = std::strtod(text->c_str(), &rest);
@@ -147,12 +156,7 @@ void check_limits(const Value& value, const Limits& limits) {
 
 Encoded encode(const Value& value, const Field& field) {
   if (const auto* text = std::get_if<std::string>(&value)) return encode_text(*text, field);
-  std::vector<double> numbers;
-  if (const auto* list = std::get_if<std::vector<double>>(&value)) {
-    numbers = *list;
-  } else {
-    numbers = {as_number(value).value_or(value == Value{true} ? 1 : 0)};
-  }
+  std::vector<double> numbers = numbers_meant(value, {});
   if (type_of(value) == Type::integer && std::abs(numbers.front()) >= kExactInDouble) {
     throw std::invalid_argument("cannot be sent an integer of over 53 bits");
   }

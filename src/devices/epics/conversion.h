@@ -28,6 +28,8 @@ struct Limits {
 
 ca::Form form_of_limits(const Field& field);
 Limits decode_limits(const Field& field, const ca::Event& event);
+// A boolean stands for 0 or 1, and a label for its index. Any other text gives none.
+std::vector<double> numbers_meant(const Value& value, const std::vector<std::string>& labels);
 // Throws std::invalid_argument if the value is outside them, the field cannot hold it, or the IOC
 // would take it for another.
 void check_limits(const Value& value, const Limits& limits);

@@ -1,5 +1,6 @@
 #include <map>
 #include <optional>
+#include <thread>
 
 #include "device_protocol/values.h"
 #include "epics/declaration.h"
@@ -62,15 +63,13 @@ class Plain final : public PvDriver {
 
   Progress put(const Link& link, const Value& value) {
     unconfirmed_.erase(&link);
+    link.record.on_write();
     const std::shared_future<Receipt> receipt = link.pv.put_and_await(value);
-    if (link.declared.property.access == Access::target &&
-        receipt.wait_for(kPrompt) != std::future_status::ready && holds(link, value)) {
-      device().abandon("a later command is underway instead");
-      if (move_ && move_->link != &link) follow_up(*move_->link, move_->receipt);
-      move_ = {&link, receipt};
-      poll(++moves_);
-      refresh();
-      return Progress::underway;
+    const bool is_target = link.declared.property.access == Access::target;
+    const Instant due =
+        std::chrono::steady_clock::now() + (is_target ? kPrompt : link.declared.timeout);
+    if (is_target && receipt.wait_until(due) != std::future_status::ready && holds(link, value)) {
+      return begin_move(link, receipt);
     }
     Value sent;
     try {
@@ -79,13 +78,24 @@ class Plain final : public PvDriver {
       follow_up(link, receipt);
       throw;
     }
-    confirm_output(link, sent);
+    for (; !has_output(link, sent); std::this_thread::sleep_for(kPollEvery)) {
+      if (std::chrono::steady_clock::now() >= due) return begin_move(link, receipt);
+    }
     return Progress::finished;
   }
 
-  static void confirm_output(const Link& link, const Value& sent) {
+  Progress begin_move(const Link& link, const std::shared_future<Receipt>& receipt) {
+    device().abandon("a later command is underway instead");
+    if (move_ && move_->link != &link) follow_up(*move_->link, move_->receipt);
+    move_ = {&link, receipt};
+    poll(++moves_);
+    refresh();
+    return Progress::underway;
+  }
+
+  static bool has_output(const Link& link, const Value& sent) {
     confirm(link.pv, sent, link.declared.tolerance);
-    link.record.confirm_enabled();
+    return link.record.has_output(link.declared.tolerance);
   }
 
   // A write whose command has ended as unknown counts as reached if the IOC confirms it later.
@@ -100,7 +110,7 @@ class Plain final : public PvDriver {
         const auto& [link, receipt] = entry;
         if (receipt.wait_for(0s) != std::future_status::ready) return false;
         try {
-          confirm_output(*link, link->pv.require(receipt));
+          if (!has_output(*link, link->pv.require(receipt))) return false;
           const std::string& property = link->declared.property.name;
           device().set_reached(property, device().value(property));
         } catch (const std::runtime_error&) {
@@ -157,15 +167,15 @@ class Plain final : public PvDriver {
     device().after(kPollEvery, [this, move] {
       if (!move_ || move != moves_) return;
       if (move_->receipt.wait_for(0s) != std::future_status::ready) return poll(move);
-      const Move ended = *std::exchange(move_, std::nullopt);
-      refresh();
+      std::string doubt;
       try {
-        confirm(ended.link->pv, ended.link->pv.require(ended.receipt),
-                ended.link->declared.tolerance);
-        device().finish();
+        if (!has_output(*move_->link, move_->link->pv.require(move_->receipt))) return poll(move);
       } catch (const std::runtime_error& error) {
-        device().abandon(error.what());
+        doubt = error.what();
       }
+      move_.reset();
+      refresh();
+      doubt.empty() ? device().finish() : device().abandon(doubt);
     });
   }
 

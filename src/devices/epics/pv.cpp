@@ -40,16 +40,19 @@ Pv::Pv(Context& device, std::string name, Type type, Use use)
     : device_(device), name_(std::move(name)), use_(std::move(use)) {
   Client::instance().post([this, type] {
     auto& channels = Client::instance().channels();
-    channel_ = channels.emplace(channels.end(), name_, type, [this](const Sample& sample) {
+    const Channel* sibling = use_.sibling != nullptr ? &*use_.sibling->channel_ : nullptr;
+    const auto on_sample = [this](const Sample& sample) {
       const std::lock_guard lock(mutex_);
       take(sample);
-    });
+    };
+    channel_ = channels.emplace(channels.end(), name_, type, on_sample, sibling);
     if (field_of(name_) == "VAL") return;
     // A record tells the monitors of most other fields nothing of its alarm.
+    const auto on_alarm = [this](const Sample& sample) {
+      if (sample.reached) channel_->follow();
+    };
     alarm_channel_ = channels.emplace(channels.end(), record_of(name_) + ".STAT", Type::number,
-                                      [this](const Sample& sample) {
-                                        if (sample.reached) channel_->follow();
-                                      });
+                                      on_alarm, sibling);
   });
 }
 

@@ -31,6 +31,7 @@ class Pv {
     // Called from another thread when the fault or alarm changes, or a value that is not shown.
     std::function<void()> on_change = [] {};
     bool tells_each_value = false;  // Also one that is shown.
+    const Pv* sibling = nullptr;    // As for a Channel. It must outlive this one.
   };
 
   Pv(Context& device, std::string name, Type type, Use use);

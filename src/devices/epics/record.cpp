@@ -42,6 +42,8 @@ constexpr const char* kRecordsOfBase =
 constexpr std::array<std::string_view, 4> kArrayRecords{"aai", "aao", "subArray", "waveform"};
 constexpr std::array<std::string_view, 9> kLoopRecords{
     "ao", "bo", "dfanout", "int64out", "longout", "lso", "mbbo", "mbboDirect", "stringout"};
+// EPICS base's slowest period is 10 s.
+constexpr Duration kLongestScan = 15s;
 // How the fields of a multi-bit record's states begin.
 constexpr std::array kStates{"ZR", "ON", "TW", "TH", "FR", "FV", "SX", "SV",
                              "EI", "NI", "TE", "EL", "TV", "TT", "FT", "FF"};
@@ -71,7 +73,7 @@ Record::Record(Context& device, Pv& pv, bool has_limits)
 }
 
 Pv& Record::open(const std::string& name, Type type) {
-  return others_.try_emplace(name, device_, name, type, Pv::Use{}).first->second;
+  return others_.try_emplace(name, device_, name, type, Pv::Use{.sibling = &pv_}).first->second;
 }
 
 // One that does not exist is waited for only once after each of the IOC's returns.
@@ -93,9 +95,9 @@ std::string Record::kind() {
   return type_of(value) == Type::text ? std::get<std::string>(value) : "";
 }
 
-bool Record::has_state(const std::string& kind, double index) {
-  if (index == 0) return true;
-  if (kind == "bo") return index == 1;
+bool Record::has_state(const std::string& kind, double index,
+                       const std::vector<std::string>& labels) {
+  if (kind == "bo") return index == 0 || index == 1;
   if (kind != "mbbo") return true;
   if (index < 0 || index > UINT16_MAX) return false;
   // One that defines no states outputs any number as it is.
@@ -111,6 +113,7 @@ bool Record::has_state(const std::string& kind, double index) {
   const auto wanted = static_cast<std::size_t>(index);
   if (has_label(wanted) || has_raw_value(wanted)) return true;
   // In a table without labels, the state that outputs 0 looks undefined.
+  if (wanted == 0 && std::ranges::all_of(labels, &std::string::empty)) return true;
   for (std::size_t earlier = 0; earlier < wanted; ++earlier) {
     if (has_label(earlier) || !has_raw_value(earlier)) return wanted == 1 && has_limits_;
   }
@@ -156,11 +159,11 @@ void Record::check_fits_any_type(const std::vector<double>& numbers, ca::Form fo
 void Record::check_fits(const Value& value) {
   const Limits limits = pv_.check(value);
   check_is_whole();
-  const std::vector<double> numbers = numbers_in(value);
+  const std::vector<double> numbers = numbers_meant(value, limits.labels);
   if (numbers.empty()) return;
   const std::string record = kind();
   const std::string field = field_of(pv_.name());
-  if (field == "VAL" && !has_state(record, numbers.front())) {
+  if (field == "VAL" && !has_state(record, numbers.front(), limits.labels)) {
     throw Refusal(fmt::format("{} has no state {}", pv_.name(), numbers.front()));
   }
   std::string held(type_of_field(record, field));
@@ -181,15 +184,58 @@ void Record::check_fits(const Value& value) {
   }
 }
 
-void Record::confirm_enabled() {
+void Record::on_write() {
+  stamp_.reset();
+  scanned_at_ = std::chrono::steady_clock::now();
+}
+
+double Record::number_after_write(const std::string& name) {
+  return std::get<double>(require<Unconfirmed>(name, Type::number));
+}
+
+bool Record::has_output(double tolerance) {
+  if (field_of(pv_.name()) != "VAL") return true;
   const bool passive =
       as_number(connected(name_ + ".SCAN", Type::number).latest().value).value_or(0) == 0;
-  if (passive || field_of(pv_.name()) != "VAL") return;
+  if (!passive) confirm_enabled();
+  const std::string record = kind();
+  if (std::ranges::count(kLoopRecords, record) == 0 && record != "aao") return true;
+  if (!passive && !was_scanned_anew()) return false;
+  if (record != "dfanout" && number_after_write(name_ + ".SIMM") != 0) {
+    throw Unconfirmed(pv_.name() + " was sent the value, but is in simulation mode");
+  }
+  if (record != "ao" || number_after_write(name_ + ".OROC") == 0) return true;
+  const double output = number_after_write(name_ + ".OVAL");
+  if (std::abs(output - number_after_write(name_ + ".VAL")) <= tolerance) return true;
+  if (!passive) return false;
+  throw Unconfirmed(fmt::format("{} was sent the value, but its OROC has let it output only {}",
+                                pv_.name(), output));
+}
+
+bool Record::was_scanned_anew() {
+  const Instant now = std::chrono::steady_clock::now();
+  // Processing that began before the write outputs the earlier value.
+  if (stamp_ || number_after_write(name_ + ".PACT") == 0) {
+    const Sample sample = pv_.read();
+    if (!sample.fault.empty()) throw Unconfirmed(pv_.name() + ' ' + sample.fault);
+    if (std::exchange(stamp_, sample.stamp).value_or(sample.stamp) != sample.stamp) {
+      scanned_at_ = now;
+      return true;
+    }
+  }
+  if (now - scanned_at_ < kLongestScan) return false;
+  throw Unconfirmed(fmt::format("{} was sent the value, but has not been scanned for {} s",
+                                pv_.name(), to_seconds(kLongestScan)));
+}
+
+// The write has not processed a scanned record, so its alarm does not yet show that it is disabled.
+// In closed loop, its next scan replaces the value.
+void Record::confirm_enabled() {
   // The record copies this link's value to DISA only when it is next scanned.
   const std::string source =
       pv_in(std::get<std::string>(require<Unconfirmed>(name_ + ".SDIS$", Type::text)));
   const auto number = [this](const std::string& name) {
-    return std::trunc(std::get<double>(require<Unconfirmed>(name, Type::number)));
+    return std::trunc(number_after_write(name));
   };
   if (number(source.empty() ? name_ + ".DISA" : source) == number(name_ + ".DISV")) {
     throw Unconfirmed(pv_.name() + " was sent the value, but is disabled");

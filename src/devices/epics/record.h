@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,16 +20,19 @@ class Record {
   // 64-bit integers as wider types, and both kinds of byte as one. Likewise if the record has no
   // such state, or if the PV is only a part of its array, or as Pv::check() does.
   void check_fits(const Value& value);
-  // After a write. Throws Unconfirmed if the record is scanned and disabled: the write has not
-  // processed it, so its alarm does not show that yet. Likewise if its next scan will replace the
-  // value.
-  void confirm_enabled();
+  void on_write();
+  // Whether the record has given the value that it holds to its hardware since then. False while
+  // its scans may yet do so. Throws Unconfirmed if they will not, or if it has no scans.
+  bool has_output(double tolerance);
 
  private:
   std::string kind();  // Empty if it has no RTYP.
   void check_is_whole();
   void check_fits_any_type(const std::vector<double>& numbers, ca::Form form);
-  bool has_state(const std::string& kind, double index);
+  bool has_state(const std::string& kind, double index, const std::vector<std::string>& labels);
+  void confirm_enabled();
+  bool was_scanned_anew();
+  double number_after_write(const std::string& name);
   Pv& open(const std::string& name, Type type);
   Pv& connected(const std::string& name, Type type);
   template <class Error>
@@ -39,6 +43,8 @@ class Record {
   bool has_limits_;
   std::string name_;
   std::map<std::string, Pv> others_;
+  std::optional<std::uint64_t> stamp_;  // As last seen since the write.
+  Instant scanned_at_{};                // Or written, if that was later.
 };
 
 }  // namespace trainline::devices::epics

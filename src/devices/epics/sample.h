@@ -14,6 +14,7 @@ struct Sample {
   std::string fault;  // If not empty: why `value` cannot be trusted, to follow the PV's name.
   Alarm alarm = Alarm::alarm;
   std::shared_ptr<const LastHeard> source;  // Its IOC, if it is from one.
+  std::uint64_t stamp = 0;                  // It changes when the record is processed.
 
   [[nodiscard]] Value trusted() const { return fault.empty() ? value : Value{}; }
 };

@@ -141,3 +141,20 @@ def test_save_leaves_out_what_the_gateway_would_not_write_back(rig, monkeypatch)
         ioc.put("I", held)
         with pytest.warns(UserWarning, match="D empty"):
             wait_for("the values", lambda saved=saved: devices.save() == {"D": saved})
+
+
+def test_state_zero_and_a_boolean_are_checked_like_any_other_value(rig, monkeypatch):
+    database = record("mbbo", "FOIL", ONST="In", ONVL=1, TWST="Out", TWVL=2, **READY)
+    database += record("mbbo", "PLAIN", ONVL=1, TWVL=2, **READY)
+    database += record("ao", "V", VAL=8, DRVL=5, DRVH=10, PINI="YES")
+    bad = {"index": ("FOIL", "integer", 0), "label": ("FOIL", "text", "")}
+    bad |= {"flag": ("FOIL", "boolean", False), "on": ("V", "boolean", True)}
+    pvs = {name: writable(*it[:2]) for name, it in bad.items()}
+    table = plain_table(plain=writable("PLAIN", "integer"), **pvs)
+    ioc, _, devices = start(rig, monkeypatch, database, table)
+    await_value(devices["D"], "status", "")
+    for name, (_, _, value) in bad.items():
+        with pytest.raises(trainline.Failed):
+            devices["D"].set(name, value, timeout=60)
+    devices["D"].set("plain", 0, timeout=60)
+    assert [ioc.get(it) for it in ("FOIL.RVAL", "V", "PLAIN.RVAL")] == ["1", "8", "0"]

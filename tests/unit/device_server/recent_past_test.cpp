@@ -60,6 +60,13 @@ TEST_F(RecordedProperty, IsUnknownFromItsSourcesLastAnswer) {
   EXPECT_EQ(past(), "a@1 ?@3 b@5 ");
 }
 
+TEST_F(RecordedProperty, IsUnknownDuringAShortSilenceThatAChangeEnds) {
+  last_hear_its_source(3s);
+  run(2s, 3250ms);
+  publish(3250ms, "b");
+  EXPECT_EQ(past(), "a@1 ?@3 b@3 ");
+}
+
 TEST_F(RecordedProperty, HasNoPastOnceTheClockHasGoneBack) {
   run(2s, 9s);
   publish(9s, "b");

@@ -41,7 +41,8 @@ void Publisher::replace_first_values(std::uint32_t first_slot, std::vector<Value
 void Publisher::rely_on(std::uint32_t slot, const std::shared_ptr<const LastHeard>& source) {
   for (auto& [other, slots] : slots_by_source_) slots.erase(slot);
   std::erase_if(slots_by_source_, [](const auto& entry) { return entry.second.empty(); });
-  if (source) slots_by_source_[source].insert(slot);
+  source_by_slot_.erase(slot);
+  if (source) slots_by_source_[source_by_slot_[slot] = source].insert(slot);
 }
 
 void Publisher::follow_clock(WallTime wall) {
@@ -67,16 +68,24 @@ void Publisher::append(std::uint32_t slot, Value value, WallTime wall) {
     open_goals_.erase(goal);
   }
   time_ = std::max(time_ + 1ns, wall);
-  latest_[slot] = {++head_, slot, pauses_.in_doubt(), {time_, std::move(value)}};
+  latest_[slot] = {++head_, slot, held_up_since(slot).has_value(), {time_, std::move(value)}};
   log_.push_back(latest_[slot]);
   log_bytes_ += footprint(log_.back());
   if (past_.keeps(slot)) past_.add(latest_[slot], doubted_since(slot));
 }
 
+std::optional<WallTime> Publisher::held_up_since(std::uint32_t slot) const {
+  if (const auto source = source_by_slot_.find(slot); source != source_by_slot_.end()) {
+    const WallTime heard = *source->second;
+    if (time_ - heard > kLongestSilence) return std::min(heard, vouched_);
+  }
+  return pauses_.in_doubt() ? std::optional(vouched_) : std::nullopt;
+}
+
 std::optional<WallTime> Publisher::doubted_since(std::uint32_t slot) const {
   const auto doubt = std::ranges::find(doubts_, slot, &Doubt::slot);
   if (doubt != doubts_.end()) return std::min(doubt->since, vouched_);
-  return pauses_.in_doubt() ? std::optional(vouched_) : std::nullopt;
+  return held_up_since(slot);
 }
 
 void Publisher::copy_since(std::uint64_t number, std::vector<Change>& out) const {

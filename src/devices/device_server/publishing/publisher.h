@@ -106,6 +106,8 @@ class Publisher {
   void follow_clock(WallTime wall);
   void append(std::uint32_t slot, Value value, WallTime wall);
   void vouch();
+  // Nothing unless a change that comes now may have happened earlier.
+  [[nodiscard]] std::optional<WallTime> held_up_since(std::uint32_t slot) const;
   // Nothing if the slot's value is not in doubt.
   [[nodiscard]] std::optional<WallTime> doubted_since(std::uint32_t slot) const;
   [[nodiscard]] Change current(std::uint32_t slot, const Selection& selection) const;
@@ -133,6 +135,7 @@ class Publisher {
   std::map<std::uint32_t, Reading> unreached_;
   std::map<std::uint32_t, Value> open_goals_;
   std::map<std::shared_ptr<const LastHeard>, std::set<std::uint32_t>> slots_by_source_;
+  std::unordered_map<std::uint32_t, std::shared_ptr<const LastHeard>> source_by_slot_;
   std::map<std::pair<std::string, std::uint64_t>, Stream> streams_;
 };
 

@@ -1,0 +1,66 @@
+"""A write has finished only once its record has given the value to the hardware."""
+
+import pytest
+from device_halls import await_value, trainline
+from epics_ioc import record
+
+from epics.test_epics_truth import plain_table, start, writable
+from trainline_check.rig.waiting import wait_for
+
+
+def start_output(rig, monkeypatch, access, kind="ao", **fields):
+    database = record(kind, "V", VAL=0, PINI="YES", OUT="HARDWARE PP", **fields)
+    database += record("ao", "HARDWARE", VAL=0) + record("event", "TRIGGER", VAL="go")
+    table = plain_table(volts=writable("V", access=access))
+    ioc, _, devices = start(rig, monkeypatch, database, table)
+    devices.timeout = 60
+    await_value(devices["D"], "status", "")
+    return ioc, devices
+
+
+@pytest.mark.parametrize(
+    ("kind", "fields", "cause", "output"),
+    [
+        ("ao", {"OROC": 10}, "OROC", "10"),
+        ("ao", {"SIMM": "YES"}, "simulation", "0"),
+        ("longout", {"SIMM": "YES"}, "simulation", "0"),
+    ],
+)
+def test_a_value_that_the_record_keeps_to_itself_is_unknown(
+    rig, monkeypatch, kind, fields, cause, output
+):
+    ioc, devices = start_output(rig, monkeypatch, "target", kind, **fields)
+    with pytest.raises(trainline.Unknown, match=cause):
+        devices["D"].set("volts", 500).wait()
+    assert ioc.get("HARDWARE") == output
+    assert devices.compare({"D": {"volts": 500}})
+
+
+def test_a_step_within_the_slew_limit_finishes(rig, monkeypatch):
+    ioc, devices = start_output(rig, monkeypatch, "target", OROC=10)
+    devices["D"].set("volts", 8).wait()
+    assert ioc.get("HARDWARE") == "8"
+
+
+def test_a_scanned_ramp_finishes_as_it_arrives(rig, monkeypatch):
+    ioc, devices = start_output(rig, monkeypatch, "target", OROC=10, SCAN=".1 second")
+    devices["D"].set("volts", 300).wait()
+    assert ioc.get("HARDWARE") == "300"
+
+
+@pytest.mark.parametrize("access", ["setting", "target"])
+def test_a_write_to_a_scanned_record_is_underway_until_its_scan(rig, monkeypatch, access):
+    ioc, devices = start_output(rig, monkeypatch, access, SCAN="Event", EVNT="go")
+    write = devices["D"].set("volts", 5)
+    with pytest.raises(TimeoutError):
+        write.wait(0.5)
+    assert ioc.get("HARDWARE") == "0"
+    wait_for("its end", lambda: ioc.put("TRIGGER.PROC", 1) or devices["D"].state == "ON")
+    write.wait()
+    assert ioc.get("HARDWARE") == "5"
+
+
+def test_a_write_that_no_scan_follows_ends_as_unknown(rig, monkeypatch):
+    _, devices = start_output(rig, monkeypatch, "target", SCAN="Event", EVNT="never")
+    with pytest.raises(trainline.Unknown, match="has not been scanned"):
+        devices["D"].set("volts", 5).wait()
