@@ -201,5 +201,46 @@ TEST(Requester, AsksLittleAfterThousandsOfSettingsThatWaitForADisk) {
   EXPECT_EQ(ended, kSettings);
 }
 
+class FullGate : public testing::Test {
+ protected:
+  void fill(const Outcome& outcome) {
+    for (std::uint64_t id = 1; id <= CommandGate::kCapacity; ++id) {
+      ASSERT_TRUE(admits("script", id, "close"));
+      gate.settle({"script", id}, outcome, 1s, out);
+      out.clear();
+    }
+  }
+
+  bool admits(const std::string& client, std::uint64_t id, const std::string& name) {
+    const Command command{.verb = Command::Verb::call,
+                          .name = name,
+                          .incarnation = Incarnation{1},
+                          .deadline = 10min};
+    return gate.admit({client}, id, command, 1s, out);
+  }
+
+  CommandGate gate{Incarnation{1}, kFolder};
+  Outbox out;
+};
+
+TEST_F(FullGate, ForgetsTheOldestEndedCommandsAndLetsNoneOfThemThroughAgain) {
+  fill({});
+  EXPECT_TRUE(admits("shell", 1, "stop"));
+  EXPECT_TRUE(admits("script", CommandGate::kCapacity + 1, "close"));
+  EXPECT_EQ(gate.remembered(), CommandGate::kCapacity);
+  gate.on_tick(10min);
+  EXPECT_FALSE(admits("script", 1, "close"));
+  EXPECT_FALSE(admits("script", 2, "close"));
+  EXPECT_TRUE(out.empty());
+  EXPECT_FALSE(admits("script", 3, "close"));
+  EXPECT_EQ(out.size(), 1);
+}
+
+TEST_F(FullGate, LetsAStopThroughThoughNoCommandHasEnded) {
+  fill({.completion = Completion::storing});
+  EXPECT_FALSE(admits("shell", 1, "close"));
+  EXPECT_TRUE(admits("shell", 2, "stop"));
+}
+
 }  // namespace
 }  // namespace trainline::devices

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <optional>
 #include <string>
@@ -19,7 +20,7 @@ class CommandGate {
   };
 
   static constexpr Duration kLongestDeadline = 1h;
-  // For how long past its deadline, and past its end, a command is remembered.
+  // For how long past its deadline, and past its end, a command is remembered while there is room.
   static constexpr Duration kRetention = 15s;
   static constexpr std::size_t kCapacity = 1'000'000;
 
@@ -45,11 +46,27 @@ class CommandGate {
     Duration deadline;
     std::optional<Outcome> outcome;
   };
+  struct Ended;
+  using Schedule = std::multimap<Duration, std::list<Ended>::iterator>;
+  struct Ended {
+    std::map<Ticket, Entry>::iterator entry;
+    Schedule::iterator due;
+  };
+  // Some of a client's commands up to that ID were forgotten before their time.
+  struct Forgotten {
+    std::uint64_t through = 0;
+    Duration until{};
+  };
+
+  void make_room();
+  void forget(std::list<Ended>::iterator ended);
 
   const Incarnation incarnation_;
   const std::uint64_t folder_;
   std::map<Ticket, Entry> entries_;
-  std::multimap<Duration, std::map<Ticket, Entry>::iterator> forget_at_;
+  std::list<Ended> ended_;  // In the order of their ends.
+  Schedule forget_at_;
+  std::map<std::string, Forgotten> forgotten_;  // By client.
 };
 
 }  // namespace trainline::devices
