@@ -12,7 +12,8 @@ namespace {
 constexpr Duration kPatience = 700ms;
 // The longest outage of the catalog after which the values are still there to record.
 constexpr Duration kMemory = 2min;
-// Of arrays and long texts. This also limits how far behind the beam their recording can fall.
+// Of arrays, long texts and quick changes. This also limits how far behind the beam their recording
+// can fall.
 constexpr std::size_t kMostLargeBytes = 256'000'000;
 // After its start, it waits this long for servers to answer, and for what they remember.
 constexpr Duration kServersAnswerWithin = 10s;
@@ -59,11 +60,8 @@ Duration Recorder::age() const { return std::chrono::steady_clock::now() - born_
 void Recorder::reload(const Config& config) {
   if (std::ranges::none_of(config.devices, is_recorded)) return tables_.clear();
   client_ = client_ ? std::make_unique<Client>(config, *client_) : std::make_unique<Client>(config);
-  // A timeline keeps only a property's last reading in each period. If the triggers may come at any
-  // phase, it keeps more.
-  constexpr int kReadingsPerTrain = 20;
-  beat_ = config.detector.beat;
-  if (config.detector.gives_train_ids()) beat_.period /= kReadingsPerTrain;
+  triggers_ =
+      config.detector.gives_train_ids() ? std::nullopt : std::optional(config.detector.beat);
 
   std::vector<bool> recorded;
   std::ranges::transform(config.devices, std::back_inserter(recorded), is_recorded);
@@ -103,7 +101,7 @@ void Recorder::add_table(const std::vector<Directory::Entry>& entries,
                          std::vector<std::string> properties) {
   std::vector<std::string> devices;
   std::vector<std::string> servers;
-  Timeline timeline(beat_);
+  Timeline timeline(triggers_);
   for (const Directory::Entry& entry : entries) {
     devices.push_back(entry.name);
     servers.push_back(entry.server);

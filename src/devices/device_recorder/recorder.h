@@ -44,7 +44,7 @@ class Recorder final : public ReadingSource {
   std::list<Table> tables_;
   Instant born_;
   Recaller recaller_;
-  Beat beat_{};
+  std::optional<Beat> triggers_;  // Those of a real detector may come at any time.
   WallTime now_{};
 };
 

@@ -11,6 +11,7 @@ namespace {
 
 const Reading kUnknown;
 constexpr Duration kMostClockLead = 1s;
+constexpr std::size_t kFewReadings = 2400;  // Of one property: two minutes at 20 a second.
 
 std::size_t size_if_large(const Reading& reading) {
   const std::size_t bytes = payload_bytes(reading.value);
@@ -23,6 +24,10 @@ const Reading& Timeline::Track::at(WallTime time) const {
   if (doubted_since && time > *doubted_since) return kUnknown;
   const auto after = std::ranges::upper_bound(readings, time, {}, &Reading::time);
   return after == readings.begin() ? kUnknown : *std::prev(after);
+}
+
+std::size_t Timeline::Track::bytes_to_shed() const {
+  return large_bytes + (readings.size() > kFewReadings ? readings.size() * sizeof(Reading) : 0);
 }
 
 void Timeline::Track::drop_after(WallTime time) {
@@ -60,7 +65,9 @@ void Timeline::append(Track& track, Reading reading) const {
   if (!track.readings.empty()) {
     const WallTime before = track.readings.back().time;
     reading.time = std::max(reading.time, before);
-    if (beat_.train_at(before - 1ns) == beat_.train_at(reading.time - 1ns)) track.drop_last();
+    if (triggers_ && triggers_->train_at(before - 1ns) == triggers_->train_at(reading.time - 1ns)) {
+      track.drop_last();
+    }
   }
   track.large_bytes += size_if_large(reading);
   track.readings.push_back(std::move(reading));
@@ -163,7 +170,7 @@ void Timeline::forget_before(WallTime time) {
 void Timeline::shed_large_before(WallTime time) {
   for (Device& device : std::views::values(devices_)) {
     for (Track& track : std::views::values(device.tracks)) {
-      if (track.large_bytes == 0 || !track.drop_before(time)) continue;
+      if (track.bytes_to_shed() == 0 || !track.drop_before(time)) continue;
       device.shed_until = std::max(device.shed_until, track.readings.front().time);
     }
   }
@@ -231,7 +238,7 @@ std::size_t Timeline::changed_bytes(const Beat& beat, TrainId first, TrainId las
 std::size_t Timeline::large_bytes() const {
   std::size_t bytes = 0;
   for (const Device& device : std::views::values(devices_)) {
-    for (const Track& track : std::views::values(device.tracks)) bytes += track.large_bytes;
+    for (const Track& track : std::views::values(device.tracks)) bytes += track.bytes_to_shed();
   }
   return bytes;
 }
@@ -240,6 +247,7 @@ std::size_t Timeline::bytes_per_train() const {
   std::size_t bytes = 0;
   for (const Device& device : std::views::values(devices_)) {
     for (const Track& track : std::views::values(device.tracks)) {
+      if (track.large_bytes == 0) continue;
       std::size_t largest = 0;
       for (const Reading& reading : track.readings) {
         largest = std::max(largest, size_if_large(reading));

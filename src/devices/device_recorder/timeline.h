@@ -20,8 +20,8 @@ namespace trainline::devices {
 // during the pause, and so is one whose own source was silent. Free of sockets and clocks.
 class Timeline {
  public:
-  // Only the last change before each of the beat's triggers is kept.
-  explicit Timeline(Beat beat) : beat_(std::move(beat)) {}
+  // If the triggers are known beforehand, only the last change before each of them is kept.
+  explicit Timeline(std::optional<Beat> triggers) : triggers_(std::move(triggers)) {}
 
   // The subscription must include the property `state` of each device. It and `properties` are
   // listed even if the server never answers.
@@ -34,7 +34,8 @@ class Timeline {
   void add_past(std::string_view device, std::string_view property, std::string_view unit,
                 std::vector<Reading> past);
   void forget_before(WallTime time);
-  // Likewise, but only of properties with arrays or long texts. Their devices count as silent then.
+  // Likewise, but only of properties with arrays, long texts or very many changes. Their devices
+  // count as silent then.
   void shed_large_before(WallTime time);
 
   // The least of the servers' horizons, and of the times since which a value is in doubt.
@@ -43,7 +44,7 @@ class Timeline {
   void sample(const Beat& beat, Readings& readings) const;
   // About what the changes from train to train would take in such a sample. It copies no value.
   [[nodiscard]] std::size_t changed_bytes(const Beat& beat, TrainId first, TrainId last) const;
-  [[nodiscard]] std::size_t large_bytes() const;      // Of all its arrays and long texts.
+  [[nodiscard]] std::size_t large_bytes() const;      // Of all that can be shed.
   [[nodiscard]] std::size_t bytes_per_train() const;  // As in ReadingSource.
   [[nodiscard]] std::vector<std::string> silent_at(WallTime time) const;
 
@@ -59,6 +60,7 @@ class Timeline {
     std::optional<WallTime> next_doubt;     // and of the coming one.
     // Unknown if there is none so early, or if it is in doubt.
     [[nodiscard]] const Reading& at(WallTime time) const;
+    [[nodiscard]] std::size_t bytes_to_shed() const;
     void drop_after(WallTime time);
     void drop_last();
     // Keeps the reading that was in force then. Returns whether any went.
@@ -77,7 +79,7 @@ class Timeline {
   [[nodiscard]] bool in_view(const Device& device, WallTime time) const;
   [[nodiscard]] bool working(const Device& device, WallTime time) const;
 
-  Beat beat_;
+  std::optional<Beat> triggers_;
   std::map<std::string, Device, std::less<>> devices_;
   std::map<std::string, WallTime, std::less<>> horizons_;
   std::set<std::string> unsettled_;  // Devices that are stale, or have a value in doubt.

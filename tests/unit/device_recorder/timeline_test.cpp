@@ -107,6 +107,28 @@ TEST_F(OneDevice, AServerVouchesForNothingWhileItsClockIsAhead) {
   EXPECT_EQ(x(), "?aa???bb");
 }
 
+TEST(Timeline, KeepsEveryChangeForUnforeseenTriggersUntilItHasToShedThem) {
+  Timeline timeline{std::nullopt};
+  timeline.add_device("d", "server");
+  timeline.on_event({Kind::change, "d", "state", {WallTime(1s), std::string("ON")}});
+  for (std::int64_t ms = 1000; ms < 9000; ++ms) {
+    timeline.on_event({Kind::change, "d", "ms", {WallTime(ms * 1ms), ms}});
+  }
+  timeline.on_event({Kind::horizon, "server", {}, {WallTime(9s)}});
+  const auto sample = [&] {
+    Readings readings{TrainId{7}, TrainId{7}};
+    timeline.sample({.anchors = {{TrainId{7}, WallTime(1'232'500us)}}}, readings);
+    return readings;
+  };
+  EXPECT_EQ(sample().series.at(0).steps.at(0).reading.value, Value{std::int64_t{1232}});
+
+  EXPECT_EQ(timeline.large_bytes(), 8000 * sizeof(Reading));
+  timeline.shed_large_before(WallTime(8s));
+  EXPECT_EQ(timeline.large_bytes(), 0);
+  EXPECT_EQ(sample().series.at(0).steps.at(0).reading.value, Value{});
+  EXPECT_EQ(sample().silences.size(), 1);
+}
+
 TEST(Timeline, ShedsOnlyThePastOfLargeValuesThatChangedAndCountsTheirDevicesSilent) {
   Timeline timeline{Beat{}};
   const std::vector<double> array(1000);
