@@ -1,7 +1,5 @@
 #include "device_server/device_writer.h"
 
-#include <spdlog/spdlog.h>
-
 #include <atomic>
 #include <memory>
 #include <stdexcept>
@@ -12,7 +10,8 @@
 namespace trainline::devices {
 namespace {
 
-constexpr Duration kPatienceForReadings = 2s;
+constexpr Duration kPatienceForReadings = 15s;
+constexpr const char* kStalled = "its server's disk has stalled";
 
 // The hardware has acted whatever the disk does, so the command stays applied.
 Outcome not_stored(const std::string& cause) {
@@ -21,10 +20,6 @@ Outcome not_stored(const std::string& cause) {
 
 Outcome not_copied() {
   return {Status::done, "it is on one disk only, until the control nodes take a copy"};
-}
-
-Outcome without_readings() {
-  return {Status::done, "what it has changed is not yet on its server's disk, or not yet copied"};
 }
 
 }  // namespace
@@ -133,7 +128,7 @@ void DeviceWriter::settle_when_kept(const CommandGate::Ticket& ticket, const Out
       say_storing();
       finish_after_value(once(ticket), due);
     });
-    if (!posted) services_.settle(ticket, not_stored("its server's disk has stalled"));
+    if (!posted) services_.settle(ticket, not_stored(kStalled));
     return;
   }
   writes_.await();
@@ -162,27 +157,11 @@ void DeviceWriter::finish_after_value(const Finish& finish, std::optional<Durati
   });
 }
 
-// A sick disk must not keep a motor from being driven.
+// A script that drives a motor must not wait for ever on a sick disk.
 void DeviceWriter::finish_after_readings(const Finish& finish, std::optional<Duration> due) {
-  if (due) {
-    services_.executor.post_after(*due - services_.uptime(), strand_,
-                                  [finish] { finish(without_readings()); });
-  }
-  const auto past_the_disk = std::make_shared<std::atomic_flag>();
   services_.executor.post_after(kPatienceForReadings - services_.write_thread.lag(), strand_,
-                                [finish, past_the_disk] {
-                                  if (!past_the_disk->test_and_set()) finish(without_readings());
-                                });
-  writes_.offer([this, finish, past_the_disk] {
-    services_.syncer.await([this, finish, past_the_disk](const std::string& failure) {
-      if (!failure.empty()) finish(without_readings());
-      if (past_the_disk->test_and_set()) {
-        spdlog::warn("{}: the disk is slow, so a command ended before its readings were stored",
-                     device_);
-      }
-      finish_after_copy(finish);
-    });
-  });
+                                [finish] { finish(not_stored(kStalled)); });
+  writes_.offer([this, finish, due] { finish_after_value(finish, due); });
 }
 
 }  // namespace trainline::devices

@@ -13,14 +13,14 @@
 namespace trainline::devices {
 
 // Writes one device's values and commands, and sends each answer after what it relies on. A disk
-// that has stalled holds up no driver, and no answer but that to a setting or a lock.
+// that has stalled holds up no driver, but no command that has changed what is kept can finish.
 class DeviceWriter {
  public:
   // What must be kept before a command is answered.
   enum class Needs : std::uint8_t {
     nothing,
     stop_mark,
-    readings,  // What its driver has remembered or shown. It waits for those only so long.
+    readings,  // What its driver has remembered or shown. Its end is unknown if they take too long.
     value,     // It writes a setting or a lock.
     stop_mark_and_readings,
   };
@@ -40,7 +40,7 @@ class DeviceWriter {
   void await() { writes_.await(); }
   void log(std::string_view event, const CommandGate::Ticket& ticket, const Command& command,
            WallTime time);
-  // `due` is an uptime, after which the command no longer waits for the copy or for readings.
+  // `due` is an uptime, after which the command no longer waits for the copy.
   void answer(const CommandGate::Ticket& ticket, CommandRecord record, const Outcome& outcome,
               Needs needs, std::optional<Duration> due);
   // Of a command that was answered as underway.

@@ -128,6 +128,19 @@ void HostedDevice::show_doubts() {
   show(Common::status, shown_doubts_ = kept_.doubts());
 }
 
+void HostedDevice::retire() {
+  const std::lock_guard lock(mutex_);
+  retired_ = true;
+  show(Common::state, kUnknownState);
+}
+
+std::future<void> HostedDevice::close_on(Executor& executor) {
+  const auto task = std::make_shared<std::packaged_task<void()>>([this] { close(); });
+  std::future<void> closed = task->get_future();
+  executor.post(closing_strand_, [task] { (*task)(); });
+  return closed;
+}
+
 void HostedDevice::close() {
   exiting_ = true;
   driver_.reset();
@@ -476,7 +489,8 @@ void HostedDevice::set_state(State state) {
   state_ = state;
   state_set_at_ = std::chrono::steady_clock::now();
   blocked_ = false;
-  show(Common::state, state_name(state));
+  const std::lock_guard lock(mutex_);
+  if (!retired_) show(Common::state, state_name(state));
 }
 
 void HostedDevice::remember(std::string_view property) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <future>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -29,8 +30,12 @@ class HostedDevice final : public Context {
   // Settles the ticket, now or later.
   void submit(const CommandGate::Ticket& ticket, Command command);
 
+  // Shows the state UNKNOWN for good, as the driver is about to stop looking at its hardware.
+  void retire();
   // Ends the driver, none of whose calls may be running or run later.
   void close();
+  // Likewise, but as a job of another executor than its calls had.
+  std::future<void> close_on(Executor& executor);
 
   // Shows the state UNKNOWN until the driver's present call has returned, unless that call has
   // itself set the state lately.
@@ -117,6 +122,7 @@ class HostedDevice final : public Context {
   unsigned index_;
   std::uint32_t first_slot_ = 0;
   Executor::Strand strand_{&name_};
+  Executor::Strand closing_strand_{&name_};
   std::atomic<bool> started_ = false;
   std::atomic<bool> blocked_ = false;
   std::atomic<Instant> state_set_at_{};
@@ -125,9 +131,10 @@ class HostedDevice final : public Context {
   std::atomic<unsigned> generation_ = 0;       // Jobs of a driver that has thrown do not run.
   std::atomic<Alarm> driver_alarm_ = Alarm::none;
 
-  mutable std::mutex mutex_;  // For the queue and the image, and for working out the alarm.
+  mutable std::mutex mutex_;  // For what follows, and for working out the alarm.
   CommandQueue queue_{services_.stop_mark.before_start()};
   std::shared_ptr<const Image> image_;
+  bool retired_ = false;
 
   // Only on the strand.
   std::unique_ptr<Driver> driver_;

@@ -1,5 +1,8 @@
 #include "device_server/inventory.h"
 
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <mutex>
 #include <unordered_set>
@@ -53,10 +56,27 @@ HostedDevice* Inventory::find(const std::string& name) const {
   return found == devices_.end() ? nullptr : found->second.get();
 }
 
-void Inventory::close_all_but(const std::vector<std::string>& sorted_names) {
-  for (const auto& [name, device] : devices_) {
-    if (!std::ranges::binary_search(sorted_names, name)) device->close();
+bool Inventory::close_all() {
+  for (const auto& [name, device] : devices_) device->retire();
+  Executor closer;
+  std::vector<std::future<void>> closing;
+  std::vector<std::string> blocked;
+  bool idle = false;
+  for (const Duration patience : {Duration(1s), HostedDevice::kBlockedAfter - 1s}) {
+    idle = services_.executor.stop(patience);
+    blocked = services_.executor.blocked_for(0s);
+    for (const auto& [name, device] : devices_) {
+      if (!std::ranges::binary_search(blocked, name)) closing.push_back(device->close_on(closer));
+    }
+    if (idle) break;
   }
+  for (const std::string& name : blocked) spdlog::warn("{} is blocked, so it is not closed", name);
+  for (const std::future<void>& closed : closing) {
+    while (closed.wait_for(HostedDevice::kBlockedAfter) != std::future_status::ready) {
+      spdlog::warn("it waits for {} to close", fmt::join(closer.blocked_for(1s), ", "));
+    }
+  }
+  return idle;
 }
 
 std::size_t Inventory::size() const {

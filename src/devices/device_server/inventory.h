@@ -38,7 +38,9 @@ class Inventory {
 
   [[nodiscard]] HostedDevice* find(const std::string& name) const;  // Null if there is none.
   [[nodiscard]] std::size_t size() const;
-  void close_all_but(const std::vector<std::string>& sorted_names);
+  // Stops the executor, and closes the drivers side by side, however long that takes. False if some
+  // were blocked in a call, and so stay open.
+  bool close_all();
   void clear() { devices_.clear(); }  // Once no other thread uses it.
 
  private:

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include <condition_variable>
+#include <set>
 
 #include "base/overloaded.h"
 #include "config/roster.h"
@@ -39,8 +40,9 @@ class Server::Parts {
         devices_fingerprint_(devices_fingerprint(config)),
         inventory_(services_, name, classes) {
     Inventory::Added added = inventory_.add(inventory_.plan(config), {});
-    HistoryStore history(folder / "history.sqlite", std::move(added.slots),
-                         config.hall.device_history_bytes);
+    history_writer_.emplace(folder / "history.sqlite", std::move(added.slots),
+                            config.hall.device_history_bytes, settings_,
+                            std::bind_front(&Parts::answer, this));
     if (const auto node = parse_node_name(name); node && node->role == Role::device_server) {
       images_.emplace(
           Address{listen_host(config, *node), address_of(config, *node, Service::stream).port},
@@ -50,7 +52,6 @@ class Server::Parts {
             return found == nullptr ? nullptr : found->image();
           });
     }
-    history_writer_.emplace(std::move(history), settings_, std::bind_front(&Parts::answer, this));
     bus_.emplace(config, Bus::Kind::server, name, std::bind_front(&Parts::on_messages, this));
     bus_->listen();
     claim_keeper_.emplace(config, Directory(config), name, incarnation_, holder_, folder_owner_,
@@ -180,6 +181,13 @@ Server::Parts::Shortfall Server::Parts::grow(const Config& config) {
       auto stored = settings_.load();
       std::string obstacle = claim_keeper_->extend(Directory(config), plan.devices);
       if (!obstacle.empty()) return {std::move(obstacle), true};
+      std::set<std::string> names;
+      for (const Directory::Entry& entry : plan.devices) names.insert(entry.name);
+      try {
+        settings_copy_.inherit(names, stored);
+      } catch (const std::runtime_error& error) {
+        return {fmt::format("it waits for its new devices' settings: {}", error.what()), true};
+      }
       const Inventory::Added added = inventory_.add(std::move(plan), std::move(stored));
       history_writer_->add_slots(added.slots);
       publisher_thread_.record_all();
@@ -202,13 +210,15 @@ void Server::Parts::start(const std::vector<HostedDevice*>& devices) {
 // False if the control nodes are out of reach.
 bool Server::Parts::restore_settings(const std::vector<HostedDevice*>& devices) {
   // Their only values may have been lost with the disk.
+  std::set<std::string> names;
   for (const HostedDevice* device : devices) {
+    names.insert(device->name());
     if (device->group().starts_with_stored_values) stored_.try_emplace(device->name());
   }
   try {
     stop_mark_.reconcile();
     settings_copy_.reconcile(stored_, takes_over_);
-    if (takes_over_) claim_keeper_->finish_takeover();
+    takes_over_ ? claim_keeper_->finish_takeover() : settings_copy_.inherit(names, stored_);
   } catch (const std::runtime_error& error) {
     const std::lock_guard lock(mutex_);
     copy_failure_ = error.what();
@@ -226,12 +236,7 @@ bool Server::Parts::stop() {
   ticker_ = {};
   serving_ = false;
   bus_->stop_listening();
-  executor_.stop(1s);
-  inventory_.close_all_but(executor_.blocked_for(0s));
-  const bool idle = executor_.stop(kBlocked - 1s);
-  const std::vector<std::string> blocked = executor_.blocked_for(0s);
-  inventory_.close_all_but(blocked);
-  for (const std::string& name : blocked) spdlog::warn("{} is blocked, so it is not closed", name);
+  const bool idle = inventory_.close_all();
   disk_watch_.on_exit();
   write_thread_.drain();
   stop_mark_.drain();
@@ -260,6 +265,7 @@ void Server::Parts::keep_house(const std::stop_token& stop,
     gate_.on_tick(uptime());
     lock.unlock();
     disk_watch_.on_tick(std::chrono::steady_clock::now());
+    if (serving_ && history_writer_->take_wants_all()) publisher_thread_.record_all();
     const ClaimKeeper::Status::Kind status = claim_keeper_->status().kind;
     if (status == ClaimKeeper::Status::Kind::denied) serving_ = false;
     if (serving_ || status != ClaimKeeper::Status::Kind::held || bus_->brokers_up() == 0) continue;

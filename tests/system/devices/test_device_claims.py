@@ -138,7 +138,8 @@ def test_a_setting_is_finished_only_when_it_is_on_disk(rig):
     assert (reply.code, "applied" in reply.err, "may not survive" in reply.err) == (4, True, True)
     assert motor.speed == 5
     expect.warning(hall, SERVER, "power cut")
-    hall.cli("set", MOTOR, "targetPosition", 0.1, "--wait").ok()
+    reply = hall.cli("set", MOTOR, "targetPosition", 0.1, "--wait")
+    assert (reply.code, "may not survive" in reply.err, motor.actualPosition) == (4, True, 0.1)
 
 
 @pytest.mark.parametrize(

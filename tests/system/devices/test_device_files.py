@@ -7,7 +7,9 @@ import signal
 import subprocess
 
 import device_halls
-from device_halls import SERVERS, trainline
+import expect
+import pytest
+from device_halls import MOTOR, SERVERS, trainline
 
 from trainline_check.rig import faults
 from trainline_check.rig.waiting import wait_for
@@ -109,3 +111,23 @@ def test_a_server_refuses_a_folder_that_is_not_its_own_and_leaves_one_that_is_re
     hall.revive(*SERVERS)
     devices = trainline.connect(hall.cli.config)
     assert [devices[f"LOAD/{n}"].setpoint for n in range(3)] == [1, 2, 3]
+
+
+@pytest.mark.parametrize("page", [0, 1])
+def test_a_damaged_history_is_set_aside_and_keeps_no_device_down(rig, page):
+    hall, devices = device_halls.start(rig, modules=1)
+    devices.timeout = 60
+    devices[MOTOR].speed = 3
+    hall.cli("down", SERVERS[0]).ok()
+    history = hall.folders[SERVERS[0]] / "history.sqlite"
+    with open(history, "r+b") as file:
+        file.seek(4096 * page)
+        file.write(bytes(4096))
+    damaged = history.read_bytes()
+    hall.revive(SERVERS[0])
+    motor = trainline.connect(hall.cli.config, timeout=60)[MOTOR]
+    motor.stop().wait()
+    motor.speed = 4
+    assert [it.value for it in motor.history("speed")] == [3, 4]
+    expect.warning(hall, SERVERS[0], "history.sqlite.damaged")
+    assert history.with_suffix(".sqlite.damaged").read_bytes()[4096:] == damaged[4096:]

@@ -2,7 +2,8 @@
 
 import device_halls
 import expect
-from device_halls import MOTOR, SERVERS
+import pytest
+from device_halls import MOTOR, SERVERS, trainline
 
 from trainline_check.rig import disks, faults
 
@@ -14,8 +15,10 @@ def test_the_history_has_what_happened_while_its_disk_was_full(rig):
     with disks.small_disk(folder, 256 << 20):
         hall.revive(SERVERS[0])
         with disks.filled(folder):
-            motor.move(1)
+            with pytest.raises(trainline.Unknown, match="may not survive a restart"):
+                motor.move(1)
             expect.warning(hall, SERVERS[0], "history")
-            motor.move(2)
+            with pytest.raises(trainline.Unknown, match="may not survive a restart"):
+                motor.move(2)
         assert {1, 2} <= {it.value for it in motor.history("targetPosition")}
         assert [it.cause for it in motor.commands()] == ["finished"] * 2

@@ -158,6 +158,19 @@ def test_a_blocked_driver_keeps_no_other_from_closing(rig):
     assert closed.is_set()
 
 
+def test_a_close_that_hangs_keeps_no_other_from_closing(rig):
+    all_are_closing, met = threading.Barrier(5), []
+
+    class Gauge(trainline.Driver):
+        def close(self):
+            met.append(all_are_closing.wait(30))
+
+    hall, _ = device_halls.start(rig, table("G/{n}", "Gauge", "count = 5"), modules=1)
+    with trainline.Server(hall.cli.config, "lab", Gauge):
+        pass
+    assert len(met) == 5
+
+
 def test_ctrl_c_takes_no_event_from_a_subscription(rig):
     hall, _ = device_halls.start(rig, device_halls.counters(1, 20))
     script = """

@@ -168,7 +168,8 @@ def test_a_disk_that_stalled_until_a_crash_is_not_believed(rig, monkeypatch):
             supply.volts = 500
             stall.enter_context(disks.capped("lab", 1))
             supply.stop()  # The disk takes one write, and hangs in it.
-            supply.off().wait()
+            with pytest.raises(trainline.Unknown, match="its server's disk has stalled"):
+                supply.off().wait()
             time.sleep(3)  # The control nodes are told within a second.
     with lab.life() as supply:
         assert (supply.state, supply.given) == ("ERROR", None)

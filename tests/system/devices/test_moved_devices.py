@@ -8,8 +8,10 @@ import device_halls
 import pytest
 from device_halls import SERVERS, await_value, trainline
 
+from devices.test_device_disk_loss import lock_and_await_copy
 from devices.test_python_devices import table
 from trainline_check.rig import faults
+from trainline_check.rig.waiting import wait_for
 
 PLACED = '[[devices]]\nname = "X"\nclass = "motor"\nspeed = 0.01\nserver = "{}"\n'.format
 
@@ -63,3 +65,32 @@ def test_a_drivers_forked_worker_does_not_keep_its_server_from_restarting(rig):
                 await_value(devices["A"], "state", "ON")
             finally:
                 server.kill()
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_settings_and_positions_follow_a_device_to_another_server_and_back(rig, restarts):
+    def move(old, new):
+        faults.kill(hall, old, *[new] * restarts)
+        hall.cli.config.write_text(hall.cli.config.read_text().replace(PLACED(old), PLACED(new)))
+        hall.revive(old, *[new] * restarts)
+        hall.cli("reload")
+        wait_for("the motor", lambda: '"ON"' in hall.cli("get", "X", "state").out)
+        return trainline.connect(hall.cli.config, timeout=60)["X"]
+
+    hall, devices = device_halls.start(rig, PLACED(SERVERS[0]), modules=1)
+    devices.timeout = 60
+    motor = devices["X"]
+    for speed, position, servers in (20, 1, SERVERS[:2]), (30, 2, SERVERS[1::-1]):
+        motor.speed = speed
+        motor.move(position)
+        lock_and_await_copy(hall, motor, f"at-{position}")
+        motor = move(*servers)
+        assert (motor.speed, motor.actualPosition) == (speed, position)
+        assert "may be old: speed" in motor.status
+        assert motor.lockedBy == f"at-{position}"
+        hall.cli("unlock", "X", f"at-{position}").ok()
+
+    motor.speed = 40
+    faults.kill(hall, SERVERS[0])
+    hall.revive(SERVERS[0])
+    assert (motor.speed, motor.status) == (40, "")

@@ -5,10 +5,14 @@ from contextlib import ExitStack
 
 import device_halls
 import expect
-from device_halls import MOTOR, SERVERS, VALVE, frozen
+import pytest
+from device_halls import MOTOR, SERVERS, VALVE, frozen, trainline
+from halls import need_privileges
 
 from trainline_check.rig import faults
+from trainline_check.rig.disks import filled, small_disk
 from trainline_check.rig.preloads import SlowDisks
+from trainline_check.rig.waiting import wait_for
 
 
 def start(rig):
@@ -54,16 +58,21 @@ def test_such_a_stop_cancels_a_move_that_reaches_the_servers_next_life(rig):
     assert devices[MOTOR].targetPosition == 0
 
 
+def ends_as_unknown(command):
+    with pytest.raises(trainline.Unknown, match="may not survive a restart"):
+        command.wait(60)
+
+
 def test_motors_move_and_valves_close_while_the_disk_takes_no_write(rig):
     hall, devices, disks = start(rig)
     devices.timeout = 20
     valve = devices[VALVE]
     valve.open().wait()
     with disks.capped(SERVERS[0], 1):
-        devices[MOTOR].set("targetPosition", 5).wait(20)
+        ends_as_unknown(devices[MOTOR].set("targetPosition", 5))
         assert hall.cli("set", VALVE, "travelTime", 0.2, "--timeout", 2).code == 4
-        valve.open().wait(20)
-        valve.call("close").wait(20)
+        valve.open()
+        ends_as_unknown(valve.call("close"))
         assert (devices[MOTOR].actualPosition, valve.state) == (5, "CLOSED")
         expect.warning(hall, SERVERS[0], "its disk has stalled")
     valve.travelTime = 0.1  # The disk has caught up.
@@ -71,3 +80,19 @@ def test_motors_move_and_valves_close_while_the_disk_takes_no_write(rig):
     hall.revive(SERVERS[0])
     assert (devices[MOTOR].actualPosition, valve.isOpen) == (5, False)
     assert len(valve.commands()) == 5
+
+
+def test_a_move_whose_end_a_full_disk_did_not_take_has_not_finished(rig):
+    need_privileges()
+    (folder := rig.folder / "hall/data" / SERVERS[0]).mkdir(parents=True)
+    rig.stack.enter_context(small_disk(folder, 256 << 20))
+    hall, devices = device_halls.start(rig)
+    devices.timeout = 60
+    with filled(folder):
+        wait_for("a full disk", lambda: hall.cli("set", MOTOR, "speed", 10).code == 4)
+        ends_as_unknown(devices[MOTOR].set("targetPosition", 5))
+        ends_as_unknown(devices[VALVE].open())
+    devices[MOTOR].move(6)
+    faults.kill(hall, SERVERS[0])
+    hall.revive(SERVERS[0])
+    assert devices[MOTOR].actualPosition == 6

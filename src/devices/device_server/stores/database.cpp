@@ -50,7 +50,20 @@ Database::Database(std::filesystem::path file, int format, const char* schema)
 }
 
 void Database::require(bool succeeded) const {
-  if (!succeeded) throw std::runtime_error(file_.string() + ": " + sqlite3_errmsg(handle_.get()));
+  if (succeeded) return;
+  const std::string cause = file_.string() + ": " + sqlite3_errmsg(handle_.get());
+  const int code = sqlite3_errcode(handle_.get());
+  if (code == SQLITE_CORRUPT || code == SQLITE_NOTADB) throw Damaged(cause);
+  throw std::runtime_error(cause);
+}
+
+void Database::rename(const std::filesystem::path& file, const std::filesystem::path& to) {
+  for (const char* suffix : {"-shm", "-wal", ""}) {
+    std::filesystem::remove(to.string() + suffix);
+    if (std::filesystem::exists(file.string() + suffix)) {
+      std::filesystem::rename(file.string() + suffix, to.string() + suffix);
+    }
+  }
 }
 
 void Database::run(const char* sql, std::initializer_list<Parameter> parameters,

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <span>
+#include <stdexcept>
 #include <string_view>
 #include <variant>
 
@@ -21,6 +22,11 @@ class Database {
  public:
   using Parameter = std::variant<std::int64_t, std::string_view, std::span<const std::byte>>;
 
+  class Damaged : public std::runtime_error {
+   public:
+    using std::runtime_error::runtime_error;
+  };
+
   class Row {
    public:
     explicit Row(sqlite3_stmt* statement) : statement_(statement) {}
@@ -33,6 +39,9 @@ class Database {
 
   // Refuses, and leaves as it is, a file whose format is not `format`. A new one has no mark.
   Database(std::filesystem::path file, int format, const char* schema);
+
+  // Renames a file that is not open, with its log, in place of any that had the new name.
+  static void rename(const std::filesystem::path& file, const std::filesystem::path& to);
 
   // `sql` must be a literal. `visit` returns whether it wants more rows.
   void run(const char* sql, std::initializer_list<Parameter> parameters = {},

@@ -1,6 +1,7 @@
 #include "device_server/stores/history_writer.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -13,11 +14,35 @@ constexpr std::size_t kMaxQueries = 1000;
 
 }  // namespace
 
-HistoryWriter::HistoryWriter(HistoryStore history, SettingsStore& settings, Reply reply)
-    : history_(std::move(history)),
+HistoryWriter::HistoryWriter(std::filesystem::path file, std::vector<HistoryStore::Name> slots,
+                             std::uint64_t max_bytes, SettingsStore& settings, Reply reply)
+    : file_(std::move(file)),
+      max_bytes_(max_bytes),
+      slots_(std::move(slots)),
       settings_(settings),
-      reply_(std::move(reply)),
-      thread_([this] { run(); }) {}
+      reply_(std::move(reply)) {
+  try {
+    open();
+  } catch (const Database::Damaged&) {
+    // The first write meets it again.
+  }
+  thread_ = std::thread([this] { run(); });
+}
+
+void HistoryWriter::open() {
+  if (!history_) history_.emplace(file_, slots_, max_bytes_);
+}
+
+void HistoryWriter::set_aside(const Database::Damaged& damage) {
+  history_.reset();
+  const std::filesystem::path aside = file_.string() + ".damaged";
+  Database::rename(file_, aside);
+  wants_all_ = true;
+  const std::lock_guard lock(mutex_);
+  damage_ = fmt::format("its history has begun anew, and the earlier one is now {}: {}",
+                        aside.string(), damage.what());
+  spdlog::error(damage_);
+}
 
 HistoryWriter::~HistoryWriter() {
   {
@@ -60,7 +85,8 @@ void HistoryWriter::ask(const Peer& from, std::uint64_t id, const HistoryQuery& 
 
 std::string HistoryWriter::problem() {
   const std::lock_guard lock(mutex_);
-  if (!failure_.empty() || dropped_ == 0) return failure_;
+  if (!failure_.empty()) return failure_;
+  if (dropped_ == 0) return damage_;
   return fmt::format("the history lacks {} changes, because the disk did not take them", dropped_);
 }
 
@@ -80,7 +106,8 @@ void HistoryWriter::run() {
 
 std::vector<std::vector<Change>> HistoryWriter::take_unwritten() {
   const std::lock_guard lock(mutex_);
-  history_.add_slots(std::exchange(new_slots_, {}));
+  slots_.insert(slots_.end(), new_slots_.begin(), new_slots_.end());
+  history_->add_slots(std::exchange(new_slots_, {}));
   std::vector<Change> thinned;
   for (auto& [slot, kept] : std::exchange(overflow_, {})) {
     std::ranges::move(kept, std::back_inserter(thinned));
@@ -91,15 +118,25 @@ std::vector<std::vector<Change>> HistoryWriter::take_unwritten() {
   return std::exchange(unwritten_, {});
 }
 
+void HistoryWriter::append() {
+  open();
+  const bool retries = !writing_.empty();
+  history_->append(writing_);
+  writing_ = take_unwritten();
+  history_->on_clock(std::chrono::system_clock::now(), std::chrono::steady_clock::now());
+  history_->append(writing_);
+  if (!std::exchange(writing_, {}).empty() || retries) history_->sync();
+}
+
 void HistoryWriter::write() {
   std::string failure;
   try {
-    const bool retries = !writing_.empty();
-    history_.append(writing_);
-    writing_ = take_unwritten();
-    history_.on_clock(std::chrono::system_clock::now(), std::chrono::steady_clock::now());
-    history_.append(writing_);
-    if (!std::exchange(writing_, {}).empty() || retries) history_.sync();
+    try {
+      append();
+    } catch (const Database::Damaged& damage) {
+      set_aside(damage);
+      append();
+    }
   } catch (const std::runtime_error& error) {
     failure = error.what();
   }
@@ -109,10 +146,11 @@ void HistoryWriter::write() {
 
 void HistoryWriter::answer(const Peer& to, std::uint64_t id, const HistoryQuery& query) {
   try {
-    if (!query.property.empty() && !writing_.empty() && query.to > history_.through()) {
+    if (!query.property.empty() &&
+        (!history_ || (!writing_.empty() && query.to > history_->through()))) {
       throw std::runtime_error("the latest history waits for its disk: " + problem());
     }
-    reply_(to, id, {}, query.property.empty() ? settings_.commands(query) : history_.read(query));
+    reply_(to, id, {}, query.property.empty() ? settings_.commands(query) : history_->read(query));
   } catch (const std::runtime_error& error) {
     reply_(to, id, {Status::failed, error.what()}, {});
   }

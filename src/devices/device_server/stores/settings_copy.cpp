@@ -19,6 +19,8 @@ namespace {
 constexpr const char* kOwner = "*";
 constexpr const char* kRound = "copy round";
 constexpr const char* kChange = "last change";
+// Stored with a device: the revision of the other server's copy that it has last inherited.
+constexpr const char* kInherited = "inherited at";
 // Copies that hold only a number, in place of their round.
 constexpr const char* kLateChange = "* late change";
 constexpr const char* kWholeLife = "* whole life";
@@ -99,13 +101,14 @@ SettingsCopy::SettingsCopy(const Config& config, std::string server, SettingsSto
       settings_(settings),
       share_(share_of_each_server(config)),
       registry_(config),
+      reader_(config),
       thread_([this](const std::stop_token& stop) { send(stop); }) {}
 
-SettingsCopy::Copies SettingsCopy::read_all() {
+SettingsCopy::Copies SettingsCopy::read_all(const std::string& server) {
   Copies copies;
   try {
     for (std::string last;;) {
-      const Registry::Copies page = registry_.copies_after(server_, last, page_size_);
+      const Registry::Copies page = reader_.copies_after(server, last, page_size_);
       for (const auto& [name, bytes] : page) {
         if (auto copy = from_archive<Copy>(bytes)) copies.emplace(name, std::move(*copy));
       }
@@ -120,7 +123,7 @@ SettingsCopy::Copies SettingsCopy::read_all() {
 
 void SettingsCopy::reconcile(std::map<std::string, SettingsStore::Values>& stored, bool disk_wins) {
   if (disk_wins) registry_.remove_copies(server_);
-  Copies copies = read_all();
+  Copies copies = read_all(server_);
   const auto take_number = [&](const char* name) {
     const auto copy = copies.extract(name);
     return copy ? copy.mapped().round : 0;
@@ -153,6 +156,40 @@ void SettingsCopy::reconcile(std::map<std::string, SettingsStore::Values>& store
   const std::lock_guard lock(mutex_);
   life_ = round_ = round;
   found_ = std::move(copies);
+}
+
+// The other server may have had later values than it copied, and can no longer be asked.
+void SettingsCopy::inherit(const std::set<std::string>& devices,
+                           std::map<std::string, SettingsStore::Values>& stored) {
+  std::map<std::string, std::pair<std::int64_t, std::string>> last_copier;  // By device.
+  reader_.for_each_copy([&](const std::string& server, const std::string& name, auto revision) {
+    const std::string device = name.substr(0, name.rfind('/'));
+    if (!devices.contains(device)) return;
+    last_copier[device] =
+        std::max(last_copier[device], {static_cast<std::int64_t>(revision), server});
+  });
+  std::map<std::string, std::map<std::string, SettingsStore::Values>> by_server;
+  for (const auto& [device, last] : last_copier) {
+    const auto& [revision, server] = last;
+    const auto own = stored.find(device);
+    const bool is_inherited = own != stored.end() && own->second.contains(kInherited) &&
+                              own->second.at(kInherited) == Value(revision);
+    if (server != server_ && !is_inherited) by_server[server][device][kInherited] = revision;
+  }
+  for (auto& [server, heirs] : by_server) {
+    for (const auto& [name, copy] : read_all(server)) {
+      const auto heir = heirs.find(copy.device);
+      if (heir != heirs.end()) heir->second.try_emplace(copy.property, copy.value);
+    }
+  }
+  for (auto& [server, heirs] : by_server) {
+    spdlog::warn("{} device(s) get their settings and locks from {}", heirs.size(), server);
+    for (auto& [device, values] : heirs) {
+      values[KeptValues::kMaybeOutdated] = true;
+      for (const auto& [name, value] : values) note(device, name, stored[device][name] = value);
+      store(device, values);
+    }
+  }
 }
 
 void SettingsCopy::store(const std::string& device, const SettingsStore::Values& values) {

@@ -1,0 +1,82 @@
+"""A run knows a value only for the time that its source has vouched for."""
+
+import threading
+
+import device_halls
+from device_halls import await_value, trainline
+from udp_scenes import Scenes, level
+
+from devices.test_device_recording import await_trains, open_run, values_by_history
+from devices.test_python_devices import table
+from devices.test_recorded_truth import await_known, end, known_values
+
+
+def test_a_real_detectors_trains_have_the_last_change_before_their_triggers(rig, tmp_path):
+    class Counter(trainline.Driver):
+        count = trainline.Property(0)
+        poll_s = 0.001
+
+        def poll(self):
+            self.count += 1
+
+    detector = Scenes(rig, level(3000), toml=table("C", "Counter", "record = true"), rate_hz=2)
+    devices = trainline.connect(detector.hall.cli.config, timeout=60)
+    with trainline.Server(detector.hall.cli.config, "lab", Counter):
+        run = devices.start_run(16).wait()
+        data, ledger = open_run(run, tmp_path / "fetched"), run.ledger()
+        true = values_by_history(devices["C"], "count", ledger)
+    # A trigger's time is an estimate, which may be corrected after its values were taken.
+    stored = known_values(data, "C", "count")
+    assert len(stored & set(true)) > len(stored) / 2
+
+
+def test_a_driver_that_hangs_just_after_a_slow_step_is_unknown(rig):
+    stepped, released = threading.Event(), threading.Event()
+
+    class Stage(trainline.Driver):
+        target = trainline.Target()
+        poll_s = 0.05
+        is_dead = False
+
+        def poll(self):
+            if self.is_dead:
+                released.wait(120)
+
+        def set_target(self, _):
+            yield 0.1
+            stepped.wait(120)
+            self.is_dead = True
+
+    hall, devices = device_halls.start(rig, table("S", "Stage"), modules=1)
+    devices.timeout = 60
+    with trainline.Server(hall.cli.config, "lab", Stage):
+        try:
+            move = devices["S"].set("target", 1)
+            await_value(devices["S"], "state", "UNKNOWN")
+            stepped.set()
+            move.wait()
+            await_value(devices["S"], "state", "UNKNOWN")
+        finally:
+            stepped.set()
+            released.set()
+
+
+def test_a_server_that_is_closing_its_drivers_vouches_for_no_value(rig, tmp_path):
+    began = []
+
+    class Gauge(trainline.Driver):
+        pressure = trainline.Property(2.0)
+
+        def close(self):
+            began.append(devices.train_id())
+            self.state = "OFF"
+            await_trains(run, devices, 30)
+
+    hall, devices = device_halls.start(rig, table("G", "Gauge", "record = true"), modules=1)
+    devices.timeout = 60
+    with trainline.Server(hall.cli.config, "lab", Gauge):
+        run = devices.start_run()
+        await_known(run, devices, "G", "pressure")
+    data = end(run, devices, tmp_path)
+    assert data.train_ids[-1] >= began[0] + 30
+    assert not known_values(data, "G", "pressure", began[0])
