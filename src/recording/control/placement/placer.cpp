@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 #include <utility>
 
 #include "catalog/damage.h"
@@ -26,7 +27,8 @@ constexpr Duration kMoveCountsFor = 60s;
 constexpr Duration kWidenAfter = 15s;
 // A range is widened at once only from these versions, so a node that keeps leaving cannot hold it.
 constexpr std::uint32_t kEarlyVersions = 16;
-constexpr Duration kTryFor = 2s;  // Before a placement that a full disk holds up is changed.
+constexpr Duration kTryFor = 2s;         // Before a placement that a full disk holds up is changed.
+constexpr Duration kLeaveOutAfter = 5s;  // A full node that still owes its share after that.
 constexpr std::uint64_t kBytesToSeal = 64 << 10;
 constexpr Duration kWarnAfter = 5s;
 // Nodes measure their room at different times, so one may only seem to have more than the others.
@@ -50,6 +52,21 @@ std::uint64_t trains_in(const Run& run, RangeKey range) {
   if (range.is_constants()) return 1;
   return run.trains_before(run.range_last(range.index) + 1) -
          run.trains_before(run.range_first(range.index));
+}
+
+bool has_room_for_shares(RangeKey range, const Run& run, StorageSet stuck, const Offers& offers) {
+  const unsigned share = run.settings.shape.modules / run.placement(range.index)->nodes.size() + 1;
+  return std::accumulate(offers.room.begin(), offers.room.end(), 0ULL) >=
+         trains_in(run, range) * share * stuck.size();
+}
+
+// The nodes on which it last settled.
+StorageSet keepers_of(const Placement& placement) {
+  return placement.settled() || !placement.former ? placement.nodes : placement.former->nodes;
+}
+
+bool can_spare(const Protection& laid_out_for, StorageSet nodes, StorageSet gone) {
+  return Margin::of_layouts(laid_out_for, laid_out_for, nodes, gone).meets({});
 }
 
 }  // namespace
@@ -80,29 +97,48 @@ void Placer::on_tick() {
   });
   std::erase_if(relieved_by_, [&](const auto& it) { return !placed_at_.contains(it.first); });
   finder_.on_tick();
-  const std::size_t moving =
-      proposed_at_.size() + std::ranges::count_if(placed_at_, [&](const auto& it) {
-        return keeper_.catalog().placement(it.first)->sealed && now - it.second < kMoveCountsFor;
-      });
 
-  Scan scan{.storages = classify(), .moving = moving};
+  Scan scan{.storages = classify()};
+  for (const RangeKey range : proposed_at_ | std::views::keys) ++tally_for(range, scan);
+  for (const auto& [range, since] : placed_at_) {
+    if (keeper_.catalog().placement(range)->sealed && now - since < kMoveCountsFor) {
+      ++tally_for(range, scan);
+    }
+  }
   for (const RangeKey range : unsettled_.in(keeper_.catalog())) consider(range, scan);
   spot_degraded(scan.storages);
   move_settled(scan);
   keeper_.propose(std::move(scan.commands));
 }
 
+// Too much of it was on the dead nodes to rebuild it.
+bool Placer::is_hopeless(RangeKey range, const Storages& storages) const {
+  const Placement* placement = keeper_.catalog().placement(range);
+  if (placement == nullptr || !placement->sealed || placement->is_freed() || range.is_constants()) {
+    return false;
+  }
+  const StorageSet keepers = keepers_of(*placement);
+  const StorageSet gone = keepers & storages.dead;
+  if (gone.empty()) return false;
+  const RunSettings then = rule_of(*keeper_.catalog().find(range.run), *placement);
+  return !then.redundancy || (gone.size() > 1 && !can_spare(then.protection, keepers, gone));
+}
+
+std::size_t& Placer::tally_for(RangeKey range, Scan& scan) const {
+  return is_hopeless(range, scan.storages) ? scan.hopeless : scan.moving;
+}
+
 void Placer::spot_degraded(const Storages& storages) {
   spotter_.advance(keeper_.catalog(), kMostSpotted, [&](RangeKey range, const Placement& it) {
     const auto gone = static_cast<int>((it.nodes & storages.dead).size());
-    if (it.settled() && gone != 0) degraded_.emplace(-gone, range);
+    if (it.settled() && gone != 0 && !is_hopeless(range, storages)) degraded_.emplace(-gone, range);
     return true;
   });
 }
 
 void Placer::move_settled(Scan& scan) {
   const auto look_at = [&](RangeKey range, const Placement& placement) {
-    if (placement.settled()) consider(range, scan);
+    if (placement.settled() && tally_for(range, scan) < kMostMoving) consider(range, scan);
     return scan.moving < kMostMoving;
   };
   for (std::size_t looked = 0; !degraded_.empty() && looked < kMostConsidered; ++looked) {
@@ -125,12 +161,11 @@ void Placer::consider(RangeKey range, Scan& scan) {
   std::optional<Place> place = next_place(range, run, scan.rule, placement, scan.storages);
   if (!place) return;
   if (placement.sealed) {
-    const StorageSet keepers =
-        placement.settled() || !placement.former ? placement.nodes : placement.former->nodes;
+    const StorageSet keepers = keepers_of(placement);
     place->degraded = !(keepers & scan.storages.dead).empty() ||
                       !can_stand_for(scan.rule, keepers, place->nodes) ||
                       !is_laid_out_for(scan.rule, run, placement);
-    scan.moving += placement.settled() ? 1 : 0;
+    tally_for(range, scan) += placement.settled() ? 1 : 0;
   }
   proposed_at_[range] = host_.now();
   scan.commands.emplace_back(std::move(*place));
@@ -283,35 +318,42 @@ std::optional<Place> Placer::relieve_choked(RangeKey range, const Run& run,
 
   const StorageSet others = storages.working - stuck;
   const Offers offers = offers_of(run, others, storages);
-  const std::uint64_t trains = trains_in(run, range);
-  const unsigned share = run.settings.shape.modules / placement.nodes.size() + 1;
   if (!meets_floor(keeper_.catalog().rule_for(run.settings), offers.takers()) ||
-      std::accumulate(offers.room.begin(), offers.room.end(), 0ULL) <
-          trains * share * stuck.size()) {
+      !has_room_for_shares(range, run, stuck, offers)) {
     return std::nullopt;
   }
   return place_on(range, run, others, storages);
 }
 
 // Nodes that have filled up during a repair keep what they have, and those with room get the rest.
+// But a layout may still give a full node parity or constants. It is then left out, if the nodes
+// with room can protect the range as well without it.
 std::optional<Place> Placer::relieve_full(RangeKey range, const Run& run,
                                           const Placement& placement, const Storages& storages) {
-  if (!placement.sealed || placement.is_freed() || range.is_constants() ||
-      ((placement.nodes - placement.holding) & storages.full).empty()) {
-    return std::nullopt;
-  }
+  const StorageSet stuck = (placement.nodes - placement.holding) & storages.full;
+  if (!placement.sealed || placement.is_freed() || stuck.empty()) return std::nullopt;
   const StorageSet roomy = (storages.working & storages.sound) - storages.full - storages.slow;
-  const StorageSet nodes = placement.nodes | roomy;
-  const Instant since = placed_at_.try_emplace(range, host_.now()).first->second;
-  if (host_.now() - since < kTryFor || (roomy - relieved_by_[range]).empty() ||
+  StorageSet nodes = placement.nodes | roomy;
+  const Duration waited = host_.now() - placed_at_.try_emplace(range, host_.now()).first->second;
+  if (waited < kTryFor || roomy.empty() ||
       nodes.size() <= keeper_.catalog().protection_of(run.settings).floor.any + 1U ||
       !(nodes - storages.working).empty()) {
     return std::nullopt;
   }
-  const std::shared_ptr<Survey> found = finder_.find(range, nodes);
+  if (range.is_constants() || (roomy - relieved_by_[range]).empty()) {
+    const StorageSet protectors = range.is_constants() ? nodes - stuck : roomy;
+    if (waited < kLeaveOutAfter ||
+        !can_stand_for(keeper_.catalog().rule_for(range), protectors, nodes) ||
+        !has_room_for_shares(range, run, stuck, offers_of(run, roomy, storages))) {
+      return std::nullopt;
+    }
+    nodes = nodes - stuck;
+  }
+  Place place = place_on(range, run, nodes, storages);
+  if (range.is_constants()) return place;
+  const std::shared_ptr<Survey> found = finder_.find(range, placement.nodes | roomy);
   if (!found) return std::nullopt;
   relieved_by_[range] = relieved_by_[range] | roomy;
-  Place place = place_on(range, run, nodes, storages);
   Offers offers = offers_of(run, nodes, storages);
   offers.refusing = storages.full;
   place.homes = choose_homes(run, range.index, offers, &found->pieces);
@@ -375,7 +417,7 @@ StorageSet Placer::choose(RangeKey range, const RunSettings& rule, const Placeme
     const bool is_misplaced = !(placement.nodes & storages.leaving).empty() || can_spread;
     const auto can_be_rebuilt = [&] {
       const Protection then = rule_of(*keeper_.catalog().find(range.run), placement).protection;
-      return Margin::of_layouts(then, then, placement.nodes, gone).meets({});
+      return can_spare(then, placement.nodes, gone);
     };
     const bool must_move = gone.empty() ? is_misplaced && placement.settled()
                                         : gone.size() == 1 || (rule.redundancy && can_be_rebuilt());

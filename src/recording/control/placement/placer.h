@@ -61,11 +61,14 @@ class Placer {
   struct Scan {
     Storages storages;
     std::size_t moving = 0;
+    std::size_t hopeless = 0;  // These move too, but only until their losses are recorded.
     std::vector<Command> commands;
     RangeKey ruled;  // The range that was last looked at, and its rule.
     RunSettings rule;
   };
   [[nodiscard]] Storages classify();
+  [[nodiscard]] bool is_hopeless(RangeKey range, const Storages& storages) const;
+  std::size_t& tally_for(RangeKey range, Scan& scan) const;
   void spot_degraded(const Storages& storages);
   void move_settled(Scan& scan);
   void consider(RangeKey range, Scan& scan);
