@@ -2,11 +2,12 @@
 
 import shutil
 
+import expect
 from catalog.small_halls import happens, record, tiny
 from membership.test_membership import edit
 
 from storage.test_exposure import claims, survives
-from storage.test_survival import on
+from storage.test_survival import on, restart
 from trainline_check.rig import faults
 from trainline_check.rig.waiting import wait_for
 
@@ -86,3 +87,21 @@ def test_nothing_is_claimed_while_no_control_node_answers(rig):
     status = hall.cli("status").one()
     assert not any(status["survives"].values())
     assert status["losses_survived"] is None
+
+
+def test_nothing_is_claimed_while_the_hall_has_a_run_without_redundancy(rig):
+    hall = rig.start(tiny(rig, modules=2, storage=3, hall_keys={"redundancy": False}), dark=False)
+    wait_for("a whole train", lambda: hall.cli("run", "show", record(hall)).one()["complete"], 60)
+    restart(rig, hall, hall_keys={})
+    expect.warning(hall, "was recorded with no redundancy", timeout_s=60)
+    assert not claims(hall, "node")
+
+
+def test_nothing_is_claimed_if_nodes_that_have_shares_were_left_out_of_the_file(rig):
+    hall = rig.start(tiny(rig, modules=5, storage=5, extra_toml=LATE), dark=False)
+    wait_for("a whole train", lambda: hall.cli("run", "show", record(hall)).one()["complete"], 60)
+    hall.cli("down").ok()
+    edit(rig, hall, storage=3)
+    hall.launch(*hall.spec.nodes())
+    expect.warning(hall, "storage-3, storage-4", timeout_s=60)
+    assert not any(hall.cli("status").one()["survives"].values())

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
+#include <set>
 #include <string_view>
 #include <utility>
 
@@ -29,10 +30,15 @@ void describe_exposure(const Catalog& catalog, const HallView& view, nlohmann::j
   Margin least =
       Margin::of_layouts(roster.protection, roster.protection, roster.storage() - absent, {});
   std::vector<std::pair<RunId, Tolerance>> exposed;
+  std::set<RunId> bare;
   for (const auto& [id, run] : catalog.runs()) {
-    if (run.deleted || !run.settings.redundancy) continue;
+    if (run.deleted || !(run.settings.redundancy || roster.redundancy)) continue;
     const Margin margin = margin_of(catalog, run, absent);
     least.include(margin);
+    if (!run.settings.redundancy) {
+      if (!margin.meets({1, Domain::node})) bare.insert(main_of(id));
+      continue;
+    }
     const Tolerance due = catalog.protection_of(run.settings).best_on(members);
     if (!margin.meets(due) && (exposed.empty() || exposed.back().first != main_of(id))) {
       exposed.emplace_back(main_of(id), due);
@@ -40,6 +46,12 @@ void describe_exposure(const Catalog& catalog, const HallView& view, nlohmann::j
   }
   status["losses_survived"] = least.losses;
   status["exposed_runs"] = exposed.size();
+  if (!bare.empty()) {
+    warnings.push_back(
+        fmt::format("run {}{} was recorded with no redundancy, and gets none; fetch or archive it",
+                    raw(*bare.rbegin()),
+                    bare.size() == 1 ? "" : fmt::format(", like {} more,", bare.size() - 1)));
+  }
   // That a node is missing is plain without a warning.
   if (exposed.empty() || exposed.back().second == Tolerance{1, Domain::node}) return;
   warnings.push_back(
