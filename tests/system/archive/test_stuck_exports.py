@@ -1,8 +1,10 @@
 """A run or a folder that is stuck holds up no other's archiving or freeing."""
 
+import fcntl
 import os
 import signal
 import subprocess
+from contextlib import suppress
 
 import archives
 import expect
@@ -94,3 +96,19 @@ def test_a_hall_from_a_backup_skips_the_run_numbers_in_its_archive(rig, imports)
     else:
         assert start() == 2
         await_archived(hall, 2)
+
+
+def test_an_old_runs_folder_that_hangs_keeps_no_new_run_out_of_the_archive(rig):
+    """Whoever opens a file under another's lease waits for 45 s."""
+    hall, archive = archives.start(rig)
+    await_archived(hall, hall.take_dark().run)
+    with (archive / "r0001/manifest.jsonl").open() as manifest:
+
+        def has_lease():
+            with suppress(BlockingIOError):
+                fcntl.fcntl(manifest, fcntl.F_SETSIG, signal.SIGURG)
+                return fcntl.fcntl(manifest, fcntl.F_SETLEASE, fcntl.F_WRLCK) == 0
+
+        wait_for("the lease", has_lease)
+        run = record(hall)
+        wait_for("the new run to be archived", lambda: listed(hall, run)["archived"], 40)

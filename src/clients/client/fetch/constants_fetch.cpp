@@ -45,7 +45,7 @@ class ConstantsFetch final : public BatchFetch {
                                              is_export = context().is_export, exports] {
       return link_constants(
           folder, wanted,
-          is_export ? archived_folders(folder) : fetched_folders(folder, wanted, exports));
+          is_export ? archived_folders(folder, wanted) : fetched_folders(folder, wanted, exports));
     });
   }
 

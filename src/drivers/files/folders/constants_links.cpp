@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <fstream>
+#include <functional>
 #include <future>
 #include <thread>
 
@@ -29,8 +30,9 @@ std::vector<fs::path> folders_in(const fs::path& parent) try {
   return {};
 }
 
-std::vector<FileSum> link_from(const fs::path& from, const fs::path& folder,
-                               const Manifest& wanted) try {
+// Those that `from` lists, if they are the wanted ones and can be linked.
+std::vector<FileSum> constants_in(const fs::path& from, const fs::path& folder,
+                                  const Manifest& wanted) try {
   const std::optional<FileStamp> here = stamp_of(folder / kManifestName);
   const std::optional<FileStamp> there = stamp_of(from / kManifestName);
   if (!here || !there || here->device != there->device) return {};
@@ -38,7 +40,15 @@ std::vector<FileSum> link_from(const fs::path& from, const fs::path& folder,
   if (!found || found->hall != wanted.hall || found->dark_uid != wanted.dark_uid) return {};
   const auto batch = found->batches.find({Manifest::Batch::Kind::constants, 0});
   if (batch == found->batches.end() || !batch->second.files) return {};
-  for (const FileSum& sum : *batch->second.files) {
+  return *batch->second.files;
+} catch (const std::runtime_error&) {
+  return {};
+}
+
+std::vector<FileSum> link_from(const fs::path& from, const fs::path& folder,
+                               const Manifest& wanted) try {
+  std::vector<FileSum> sums = constants_in(from, folder, wanted);
+  for (const FileSum& sum : sums) {
     if (fs::is_symlink(from / sum.name) || find_change(from, sum)) return {};
     const fs::path link = drafts_folder(folder, RunId{}) / sum.name;
     make_subfolders(link.parent_path());
@@ -46,7 +56,7 @@ std::vector<FileSum> link_from(const fs::path& from, const fs::path& folder,
     fs::create_hard_link(from / sum.name, link);
     make_read_only(link);
   }
-  return *batch->second.files;
+  return sums;
 } catch (const std::runtime_error&) {
   return {};
 }
@@ -85,22 +95,42 @@ std::vector<fs::path> find_fetched(const fs::path& folder, const Manifest& wante
   return others;
 }
 
-}  // namespace
+// Old runs may have gone to tape, all but their manifests.
+std::vector<fs::path> find_archived(const fs::path& folder, const Manifest& wanted) {
+  if (!is_an_archive(folder.parent_path())) return {};
+  std::vector<fs::path> others = folders_in(folder.parent_path());
+  std::erase(others, folder);
+  std::ranges::sort(others, std::greater());
+  for (const fs::path& other : others) {
+    const std::vector<FileSum> sums = constants_in(other, folder, wanted);
+    const auto answers = [&](const FileSum& sum) {
+      return std::ifstream(other / sum.name).peek() != std::ifstream::traits_type::eof();
+    };
+    if (!sums.empty() && std::ranges::all_of(sums, answers)) return {other};
+  }
+  return {};
+}
 
-// Any of them may hang, and the constants can be fetched instead.
-std::vector<fs::path> fetched_folders(const fs::path& folder, const Manifest& wanted,
-                                      const std::set<fs::path>& exports) {
+// Any folder may hang, and the constants can be fetched instead.
+template <class Search, class... Arguments>
+std::vector<fs::path> unless_slow(Search search, const Arguments&... arguments) {
   constexpr Duration kLongestSearch = 10s;
-  std::packaged_task search(find_fetched);
-  auto found = search.get_future();
-  std::thread(std::move(search), folder, wanted, exports).detach();
+  std::packaged_task task(search);
+  auto found = task.get_future();
+  std::thread(std::move(task), arguments...).detach();
   if (found.wait_for(kLongestSearch) != std::future_status::ready) return {};
   return found.get();
 }
 
-std::vector<fs::path> archived_folders(const fs::path& folder) {
-  if (!is_an_archive(folder.parent_path())) return {};
-  return folders_in(folder.parent_path());
+}  // namespace
+
+std::vector<fs::path> fetched_folders(const fs::path& folder, const Manifest& wanted,
+                                      const std::set<fs::path>& exports) {
+  return unless_slow(find_fetched, folder, wanted, exports);
+}
+
+std::vector<fs::path> archived_folders(const fs::path& folder, const Manifest& wanted) {
+  return unless_slow(find_archived, folder, wanted);
 }
 
 void protect_shared_constants(const fs::path& folder, const Manifest& manifest) try {

@@ -16,8 +16,9 @@ namespace trainline {
 std::vector<std::filesystem::path> fetched_folders(const std::filesystem::path& folder,
                                                    const Manifest& wanted,
                                                    const std::set<std::filesystem::path>& exports);
-// Where an export looks: the other runs of the archive, if `folder` is in one.
-std::vector<std::filesystem::path> archived_folders(const std::filesystem::path& folder);
+// Where an export looks: the newest other run with these constants, if `folder` is in an archive.
+std::vector<std::filesystem::path> archived_folders(const std::filesystem::path& folder,
+                                                    const Manifest& wanted);
 
 // Gives `folder` drafts that are links to the constants that `wanted` names, if one of the `others`
 // has them intact, and returns their sums.
