@@ -12,9 +12,9 @@ for that run. `PieceFile` then refuses a file whose first page or train IDs are 
 | Place | Does | Why it is safe |
 |---|---|---|
 | `RangeRepair::withdraw`, a deleted run | Unlinks files | The catalog lists the run's identity as deleted, and the folder's label has it. A folder of a run that the catalog merely does not know stays |
-| `RangeRepair::free_frames` | Unlinks a freed range's module and parity files, or seals them down to their unlisted pieces | An exporter has just found their verified copies in the archive, under this ledger ([archive.md](archive.md)) |
+| `RangeRepair::free_frames` | Unlinks a freed range's module and parity files, or seals them down to their unlisted pieces | An exporter has found their verified copies in the archive within the last minute, under this ledger ([archive.md](archive.md)), and no pass has used that order yet. **Was unsafe:** a proof of any age would do |
 | `RangeRepair::withdraw`, a range past the run's end | Nothing | **Was unsafe:** a stale catalog ends a run too early ([absence.md](absence.md)) |
-| `RangeRepair::withdraw`, files of other nodes | Unlinks files | Every node of the placement has promised, after reading its copy. **Was unsafe:** it went by the catalog alone |
+| `RangeRepair::withdraw`, files of other nodes | Unlinks files | Every node of the placement has promised, after reading its copy, which is none of this node's files. **Was unsafe:** it went by the catalog alone, and later took a link for a copy |
 | `RangeRepair::withdraw`, `finish_files` | Renames between `.h5` and `.sealed` | No byte changes. `open` has merged any file that had the other name |
 | `RangeRepair::finish_files`, parity | Drops rows of other nodes, by `seal` | The same promises. **Was unsafe** in the same way |
 | `RangeRepair::finish_files`, modules | Drops attempts, by `seal` | The train's verdict, checked against the catalog's digest, names another attempt, in a run that has had no train in doubt. **Was unsafe** for lost and cut trains. A file is sealed only when it holds its whole share |
@@ -22,7 +22,8 @@ for that run. `PieceFile` then refuses a file whose first page or train IDs are 
 | `Log::add` | A second record of one key supersedes the first | A key names one attempt, whose bytes are fixed. The old record is punched only at the next seal, which checks the digest against the verdict |
 | `PieceFile::roll_back` | Truncates after a failed append or seal | To the size before that call, by descriptor. Nothing beyond it was acknowledged. Appends never rewrite a page |
 | `PieceFile::load`, `reopen` | Renames a damaged file to `.log` | No byte changes. This can also happen in another node's folder, or before the catalog is known, when a reader meets damage |
-| `PieceFile::absorb` | Unlinks a second name of one file | After its intact pieces were appended to the first, and synced. Neither may be another run's |
+| `PieceFile::absorb` | Unlinks a second name of one file | After its intact pieces were appended to the first, and synced. Neither may be another run's. **Was unsafe:** the first could be a link to the second |
+| `remove_spare` | Unlinks a file's part on another disk of the node | Each piece was read from the part that stays, which is looked up again and is another file. **Was unsafe:** a link showed one file on two disks |
 | `RunFolders::remove` | Unlinks a label, removes the folder | The run is deleted, the label has its identity, and none of its files is left. `rmdir` spares anything else there |
 | `PartFile` (labels) | Truncates and unlinks `NAME.part`, renames it over `NAME` | The draft is locked, and synced before the rename. An intact label is never replaced |
 

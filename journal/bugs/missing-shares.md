@@ -21,7 +21,7 @@ A node that has just started withholds the claim until it has listed its files.
 
 ## Open
 
-The claim is about saved trains, so a hall that is stopped or has no run is still judged by its configuration. Two partitions of one drive count as two disks.
+The claim is about saved trains, so a hall that is stopped or has no run is still judged by its configuration.
 
 Two drained nodes that are off count as absent, and a freed range that has lost two nodes never moves. `test_known_departed_nodes.py` shows both.
 The first needs drains in the catalog. The second changes when ranges move, and was not attempted.

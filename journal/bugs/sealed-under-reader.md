@@ -15,5 +15,8 @@ the file's place, and the reader keeps the old one.
 
 **Cost.** The copy counts as one write, so a large file can make its node look stalled meanwhile.
 **On a tight disk.** At first the file was still changed in place if the disk lacked room for twice its size, so the reader got the same zeros. The write is now refused, and repair tries again until the reader has gone.
-That costs time without redundancy, for which `status` names the file. Where the kernel gives no leases, nothing shows a reader, and the file is still changed.
+That costs time without redundancy, for which `status` names the file.
 The test is `AFileThatCannotBeCopiedDoesNotGrowUnderItsReader`. A drain on a real hall with a tight disk also waited, and ended once the file was closed.
+
+**Without leases.** There nothing shows a reader, and a file that could not be copied was still changed in place. A model found that by reading this entry. The write is now refused there too, so such a disk needs room for twice the file before repair can grow it.
+The test is `WithoutLeasesAFileThatCannotBeCopiedDoesNotChange`.

@@ -86,6 +86,26 @@ TEST_P(Archiving, WithTheArchiveGoneTheRunEndsWithoutLoss) {
   EXPECT_TRUE(reads_back(run));
 }
 
+TEST_P(Archiving, ANodeThatWasAwayKeepsItsFramesUntilTheArchiveIsReadAgain) {
+  Hall& hall = open_with_archive();
+  const trainline::Run& run = start(4);
+  rest();
+  until([&] { return complete_export(run) != nullptr; });
+  const FileKey file{{run.id, 0}, module_part(0)};
+  const unsigned away = run.placement(0)->homes[0].front().node;
+  const Fault fault = crash(hall, storage_node(away));
+  hall.client().exporter().is_reckless = true;
+  until([&] { return freed(run) == 1; });
+  hall.client().exporter().is_reckless = false;
+  hall.checker.saved.archive.is_there = false;
+  suffer(fault, 6s);
+  hall.wait(20s);
+  EXPECT_TRUE(hall.disks[away].image().files.contains(file));
+  hall.checker.saved.archive.is_there = true;
+  rest();
+  EXPECT_FALSE(hall.disks[away].image().files.contains(file));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Archiving, kScriptSeeds);
 
 }  // namespace

@@ -95,7 +95,9 @@ void Exporter::inspect(NoteExport note, const LedgerBlock& ledger, bool frees) {
     }
   }
   note.finding = note.modules.empty() ? Finding::listed : Finding::missing;
-  if (frees && note.modules.empty()) return propose(FreeRange{note.range, note.id, note.ledger});
+  if (frees && note.modules.empty()) {
+    return propose(FreeRange{note.range, note.id, note.ledger, host_.wall()});
+  }
   propose(note);
 }
 
@@ -107,7 +109,7 @@ void Exporter::free_at_random() {
           !world_.random.percent(15)) {
         continue;
       }
-      propose(FreeRange{{id, index}, copy->id, placement.ledger});
+      propose(FreeRange{{id, index}, copy->id, placement.ledger, host_.wall()});
     }
   }
 }

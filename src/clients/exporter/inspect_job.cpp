@@ -39,7 +39,8 @@ class InspectJob final : public Job {
       if (missing) {
         commands.emplace_back(note(range, Finding::missing, *missing));
       } else if (frees()) {
-        commands.emplace_back(FreeRange{range.files.range(), order().id, range.ledger});
+        commands.emplace_back(
+            FreeRange{range.files.range(), order().id, range.ledger, session().host().wall()});
       } else {
         commands.emplace_back(note(range, Finding::listed));
       }

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <utility>
 
+#include "disks/aliases.h"
 #include "disks/disk_call.h"
 
 namespace trainline {
@@ -181,11 +182,13 @@ ShelfListing DiskArray::list_all(RangeKey range, const std::function<ShelfListin
   for (int tries = 0; tries < kMostListings; ++tries) {
     const std::uint64_t before = joins();
     all.files.clear();
+    all.identities.clear();
     pieces.clear();
-    const View view = disks_.view();
+    const View view = without_aliases(disks_, disks_.view().of(range), range.run);
     for (auto& [volume, listing] : call_all(disks_, view, work)) {
       all.is_astray |= is_stray(view, volume) && !listing.files.empty();
       all.has_broken_file |= listing.has_broken_file;
+      all.identities.merge(listing.identities);
       std::set<FileKey> heads;
       for (const auto& [file, state] : listing.files) {
         if (head_of(file) == volume) heads.insert(file);
@@ -212,13 +215,23 @@ VolumePtr DiskArray::head_of(FileKey file) {
   return head == heads_.end() || head->second.volume->is_out ? nullptr : head->second.volume;
 }
 
+// The members that have the file under any name, even through a link to another's.
+DiskArray::View DiskArray::showing(FileKey file, View view) {
+  std::set<VolumePtr> found;
+  for (const auto& [volume, has] :
+       call_all(disks_, view, [file](DiskShelf& shelf) { return shelf.has(file); })) {
+    if (has) found.insert(volume);
+  }
+  std::erase_if(view.members, [&](const auto& it) { return !found.contains(it.volume); });
+  return view;
+}
+
 // The head is first, since it has the newest version of a piece.
 DiskArray::Volumes DiskArray::locate(FileKey file, const View& view) {
   const VolumePtr head = head_of(file);
   Volumes volumes;
-  for (const auto& [volume, has] :
-       call_all(disks_, view, [file](DiskShelf& shelf) { return shelf.has(file); })) {
-    if (has) volumes.insert(volume == head ? volumes.begin() : volumes.end(), volume);
+  for (const DiskSet::Member& member : without_aliases(disks_, showing(file, view), file).members) {
+    volumes.insert(member.volume == head ? volumes.begin() : volumes.end(), member.volume);
   }
   const Lock lock(mutex_);
   if (located_.size() == kMostLocated) located_.clear();
@@ -308,7 +321,7 @@ void DiskArray::store(std::span<const Piece> pieces) {
 
 VolumePtr DiskArray::choose_head(FileKey file, std::uint64_t bytes,
                                  const std::set<VolumePtr>& refused) {
-  const View all = disks_.view();
+  const View all = disks_.view().of(file.range);
   View view = all;
   const auto leave_out_refused = [&] {
     std::erase_if(view.members, [&](const auto& it) { return refused.contains(it.volume); });
@@ -355,7 +368,7 @@ void DiskArray::drop_copied_strays(FileKey file, const View& view, const VolumeP
     if (!part.is_stray) continue;
     DiskCall(disks_, head, labeller(file.range.run)).get();
     gather_parts(disks_, parts, part.keys(), head);
-    DiskCall(disks_, part.volume, [file](Shelf& shelf) { shelf.remove(file); }).get();
+    remove_spare(disks_, file, part.volume, head);
   }
 }
 
@@ -427,7 +440,7 @@ void DiskArray::begin_changes(RangeKey range) {
 }
 
 DiskArray::View DiskArray::view_to_change(RangeKey range) {
-  View view = disks_.view();
+  View view = disks_.view().of(range);
   const Lock lock(mutex_);
   const auto begun = begun_.find(range);
   if (begun == begun_.end() || begun->second != view.changes) throw disks_have_changed();
@@ -510,7 +523,7 @@ void DiskArray::join(FileKey file, std::span<const PieceKey> keep,
     if (part.is_stray && strays_stay) {
       keep_stray(part, file, keep, contents);
     } else {
-      DiskCall(disks_, part.volume, [file](Shelf& shelf) { shelf.remove(file); }).get();
+      remove_spare(disks_, file, part.volume, target);
     }
   }
   forget(file);
@@ -546,8 +559,10 @@ void DiskArray::set_visible(FileKey file, bool visible) {
 }
 
 void DiskArray::remove(FileKey file) {
-  for (const VolumePtr& volume : locate_to_change(file, view_to_change(file.range))) {
-    DiskCall(disks_, volume, [file](Shelf& shelf) { shelf.remove(file); }).get();
+  const View view = showing(file, view_to_change(file.range));
+  view_to_change(file.range);  // One may have failed to answer.
+  for (const DiskSet::Member& member : view.members) {
+    DiskCall(disks_, member.volume, [file](Shelf& shelf) { shelf.remove(file); }).get();
   }
   forget(file);
 }

@@ -73,6 +73,7 @@ class DiskArray final : public LabelledShelf {
   template <class Item, class Work>
   std::vector<Item> union_of(const Work& work);
   ShelfListing list_all(RangeKey range, const std::function<ShelfListing(Shelf&)>& work);
+  View showing(FileKey file, View view);
   Volumes locate(FileKey file, const View& view);
   Volumes last_located(FileKey file);
   VolumePtr head_of(FileKey file);

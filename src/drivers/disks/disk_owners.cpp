@@ -75,6 +75,13 @@ std::vector<std::size_t> RangeSpread::places_for(unsigned node) const {
   return places;
 }
 
+bool RangeSpread::has_strays(unsigned node) const {
+  return std::ranges::any_of(disks, [node](const Disk& disk) {
+    return disk.owner != node &&
+           std::ranges::count(disk.files | std::views::keys, node, &File::first) != 0;
+  });
+}
+
 bool RangeSpread::has_copied_its_strays(unsigned node) const {
   for (std::size_t disk = 0; disk < disks.size(); ++disk) {
     if (disks[disk].owner == node) continue;

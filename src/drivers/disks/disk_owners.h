@@ -45,6 +45,7 @@ struct RangeSpread {
   [[nodiscard]] std::vector<std::size_t> clear_disks(unsigned node) const;
   // Where the node may write a piece. None if it has to wait for another node's strays to move.
   [[nodiscard]] std::vector<std::size_t> places_for(unsigned node) const;
+  [[nodiscard]] bool has_strays(unsigned node) const;
   [[nodiscard]] bool has_copied_its_strays(unsigned node) const;
   [[nodiscard]] bool has_open_strays() const;
   // Whether one disk has the only copy of a file of this node, and of another's.

@@ -487,6 +487,15 @@ std::vector<std::shared_ptr<StrandedFiles>> DiskSet::stranded() {
   return all;
 }
 
+// Constants leave the node's own folder, since new runs on the disks depend on them.
+DiskSet::View DiskSet::View::of(RangeKey range) const {
+  View view = *this;
+  for (Member& member : view.members) {
+    if (member.duty == Duty::keeping && range.is_constants()) member.duty = Duty::leaving;
+  }
+  return view;
+}
+
 DiskSet::View DiskSet::view() {
   const Lock lock(mutex_);
   View view{

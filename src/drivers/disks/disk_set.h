@@ -41,7 +41,7 @@ class DiskSet {
  public:
   enum class Duty : std::uint8_t {
     listed,   // It takes new files.
-    keeping,  // The node's own folder, if it is not listed. The files that it has stay.
+    keeping,  // The node's own folder, if it is not listed. Its trains stay.
     leaving,  // It was listed once, or is another node's. Its files are moved to the others.
     left,
   };
@@ -58,6 +58,9 @@ class DiskSet {
     unsigned self = 0;
     StorageSet owners;        // The nodes that the disks are dealt to.
     bool is_crowded = false;  // There are too few to deal, so each node takes all for its own.
+
+    // As it holds for this range's files.
+    [[nodiscard]] View of(RangeKey range) const;
   };
 
   explicit DiskSet(DiskOptions options);

@@ -4,9 +4,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "disks/disk_call.h"
+#include "disks/drives.h"
 #include "files/names.h"
 
 namespace trainline {
@@ -33,43 +35,80 @@ RangeSpread without_files(const View& view) {
   return spread;
 }
 
+// One node's folder of a run, as one disk shows it.
+struct RunFolder {
+  unsigned node = 0;
+  std::optional<std::uint64_t> identity;
+  std::uint64_t device = 0;
+  std::map<FileKey, bool> files;  // Whether each is sealed.
+  std::size_t disk = 0;           // Its place in the view.
+};
+
 // A folder that cannot be read is its own node's to judge, which then rebuilds its files elsewhere.
-std::map<std::uint32_t, RangeSpread::Disk> files_on(const fs::path& disk, RunId run,
-                                                    StorageSet nodes,
-                                                    std::optional<std::uint32_t> only) {
-  std::map<std::uint32_t, RangeSpread::Disk> found;
+std::vector<RunFolder> folders_on(const fs::path& disk, RunId run, StorageSet nodes,
+                                  std::optional<std::uint32_t> only) {
+  std::vector<RunFolder> found;
   for (const unsigned node : nodes.members()) {
-    const fs::path folder = disk / node_name(storage_node(node)) / "runs" / run_folder_name(run);
-    std::error_code error;
-    for (fs::directory_iterator next(folder, error); !error && next != end(next);
-         next.increment(error)) {
-      const std::string name = next->path().filename();
-      if (only && only != range_index_in(name)) continue;
-      if (const std::optional<FileKey> key = parse_file_name(run, name)) {
-        auto& files = found[key->range.index].files;
-        files.try_emplace({node, key->part}, true).first->second &= name != open_name(*key);
+    const fs::path path = disk / node_name(storage_node(node)) / "runs" / run_folder_name(run);
+    RunFolder folder{node};
+    try {
+      folder.identity = identity_of(path);
+      if (!folder.identity) continue;
+      folder.device = space_at(path).device;
+      for (const fs::path& file : fs::directory_iterator(path)) {
+        const std::string name = file.filename();
+        if (only && only != range_index_in(name)) continue;
+        if (const std::optional<FileKey> key = parse_file_name(run, name)) {
+          folder.files.try_emplace(*key, true).first->second &= name != open_name(*key);
+        }
       }
+    } catch (const std::system_error&) {
+      continue;
     }
+    found.push_back(std::move(folder));
   }
   return found;
 }
 
+// Each node's own folder may be a disk by itself.
+void keep_those_beside(unsigned node, std::vector<RunFolder>& folders) {
+  const auto own = std::ranges::find(folders, node, &RunFolder::node);
+  const auto device = own == folders.end() ? std::nullopt : std::optional(own->device);
+  std::erase_if(folders, [&](const RunFolder& it) { return it.device != device; });
+}
+
 Spreads spreads_of(DiskSet& disks, const View& view, bool (*is_listed)(const Member&), RunId run,
                    StorageSet nodes, std::optional<std::uint32_t> only = std::nullopt) {
-  Spreads spreads;
+  std::vector<RunFolder> folders;
   for (std::size_t index = 0; index < view.members.size() && !nodes.empty(); ++index) {
     const Member& member = view.members[index];
     if (!is_listed(member)) continue;
     const auto list = [=, disk = member.volume->mount_folder()](Shelf& /*own*/) {
-      return files_on(disk, run, nodes, only);
+      return folders_on(disk, run, nodes, only);
     };
     try {
-      for (auto& [range, found] : DiskCall(disks, member.volume, list).get()) {
-        RangeSpread& spread = spreads.try_emplace(range, without_files(view)).first->second;
-        spread.disks[index].files = std::move(found.files);
-      }
+      std::vector<RunFolder> found = DiskCall(disks, member.volume, list).get();
+      if (member.duty == DiskSet::Duty::keeping) keep_those_beside(view.self, found);
+      for (RunFolder& folder : found) folders.emplace_back(std::move(folder)).disk = index;
     } catch (const DiskOut&) {
       continue;
+    }
+  }
+  // A folder that a link shows on two disks counts where it is.
+  std::ranges::stable_sort(folders, {}, [&](const RunFolder& it) {
+    const Member& member = view.members[it.disk];
+    return std::pair(it.device != member.device, it.node != member.owner);
+  });
+  std::set<std::pair<unsigned, std::optional<std::uint64_t>>> seen;
+  Spreads spreads;
+  for (const RunFolder& folder : folders) {
+    if (!seen.emplace(folder.node, folder.identity).second) continue;
+    for (const auto& [file, is_sealed] : folder.files) {
+      auto spread = spreads.find(file.range.index);
+      if (spread == spreads.end()) {
+        spread = spreads.emplace(file.range.index, without_files(view)).first;
+      }
+      spread->second.disks[folder.disk].files[{folder.node, file.part}] = is_sealed;
     }
   }
   return spreads;
@@ -77,12 +116,21 @@ Spreads spreads_of(DiskSet& disks, const View& view, bool (*is_listed)(const Mem
 
 bool is_own(const Member& member) { return member.duty == DiskSet::Duty::listed; }
 bool is_the_hosts(const Member& member) { return member.duty != DiskSet::Duty::keeping; }
+bool is_any(const Member& /*member*/) { return true; }
 
-// Such as two folders of one file system.
+// Such as two folders of one file system, or two partitions of one drive.
 bool is_anothers_too(const View& view, const Member& own) {
   return view.is_crowded || std::ranges::any_of(view.members, [&](const Member& other) {
-           return other.device == own.device && other.owner && other.owner != own.owner;
+           return other.owner && other.owner != view.self &&
+                  share_a_drive(other.device, own.device);
          });
+}
+
+// Leaves the files that are to move, or that those must make way for.
+void drop_those_that_stay(const View& view, RangeSpread& spread) {
+  for (std::size_t index = 0; index < view.members.size(); ++index) {
+    if (!is_the_hosts(view.members[index])) spread.disks[index].files.clear();
+  }
 }
 
 }  // namespace
@@ -132,18 +180,22 @@ StrayFiles::Findings StrayFiles::look(const View& view) {
     return all;
   };
   Findings found{.changes = view.changes};
-  found.shared =
-      ranges_on([&](const Member& it) { return is_own(it) && is_anothers_too(view, it); });
+  found.shared = ranges_on([&](const Member& it) {
+    return it.duty != DiskSet::Duty::leaving && is_anothers_too(view, it);
+  });
   std::optional<RunId> run;
   Spreads spreads;
-  for (const RangeKey range :
-       ranges_on([](const Member& it) { return it.duty == DiskSet::Duty::leaving; })) {
+  for (const RangeKey range : ranges_on(std::not_fn(is_own))) {
     if (std::exchange(run, range.run) != range.run) {
-      spreads = spreads_of(disks_, view, is_the_hosts, range.run, view.owners);
+      spreads = spreads_of(disks_, view, is_any, range.run, view.owners);
     }
-    const RangeSpread& spread = spreads[range.index];
+    RangeSpread& spread = spreads.try_emplace(range.index, without_files(view)).first->second;
     if (spread.shares_a_disk(view.self)) found.shared.insert(range);
-    if (spread.has_open_strays() || std::ranges::none_of(view.members, is_own)) continue;
+    drop_those_that_stay(view.of(range), spread);
+    if (!spread.has_strays(view.self) || spread.has_open_strays() ||
+        std::ranges::none_of(view.members, is_own)) {
+      continue;
+    }
     ++found.ranges;
     if (!spread.clear_disks(view.self).empty()) {
       found.due[range] = Step::move;

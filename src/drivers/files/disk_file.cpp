@@ -7,11 +7,16 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <boost/container_hash/hash.hpp>
+
 #include <algorithm>
 #include <cerrno>
 #include <climits>
 #include <csignal>
+#include <fstream>
+#include <string>
 #include <system_error>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -105,6 +110,23 @@ std::optional<FileStamp> stamp_of(const std::filesystem::path& path) {
   }
   if (!S_ISREG(status.st_mode)) return std::nullopt;
   return stamp_from(status);
+}
+
+// The time of birth, where there is one, tells a file from the last that had its inode.
+std::optional<std::uint64_t> identity_of(const std::filesystem::path& path) {
+  static const std::string kBoot = [] {
+    std::string id;
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+    return id;
+  }();
+  struct statx status {};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
+    if (errno == ENOENT || errno == ENOTDIR) return std::nullopt;
+    fail("look up", path);
+  }
+  return boost::hash_value(std::tuple(kBoot, status.stx_dev_major, status.stx_dev_minor,
+                                      status.stx_ino, status.stx_btime.tv_sec,
+                                      status.stx_btime.tv_nsec));
 }
 
 bool is_broken(const std::filesystem::path& path) {

@@ -29,6 +29,10 @@ struct FileStamp {
 // Nothing unless there is a regular file at `path`.
 std::optional<FileStamp> stamp_of(const std::filesystem::path& path);
 
+// Equal for all names of one file or folder on this machine, through any link or bind mount. No
+// other has it, on any machine. Nothing if there is none.
+std::optional<std::uint64_t> identity_of(const std::filesystem::path& path);
+
 // The file system reports damage when this file is opened, and again after the disk has read
 // another.
 bool is_broken(const std::filesystem::path& path);

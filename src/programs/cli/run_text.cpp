@@ -214,6 +214,9 @@ std::vector<std::string> export_lines(const Run& run, std::span<const Run> track
     }
     // An export that was ordered into the archive has the folder of the archive's own.
     if (std::ranges::count(lines, line) == 0) lines.push_back(std::move(line));
+    for (const std::string& folder : copy.former_folders) {
+      lines.push_back(fmt::format("Until the archive moved, it was written to {}", folder));
+    }
   }
   if (const std::uint64_t freed = freed_trains(run); freed != 0) {
     lines.push_back(

@@ -164,6 +164,7 @@ class Catalog {
   bool execute(const FinishExport& command);
   bool execute(const WithdrawExport& command);
   bool execute(const FreeRange& command);
+  bool execute(const NoteLeftovers& command);
 
   void index_all_runs() { index_ = RunIndex(state_.runs); }
   void index_runs_of(const Command& command);

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 
 #include "base/ids.h"
@@ -32,6 +33,8 @@ struct Export {
   ArchiveId archive{};  // None if an operator chose the folder. Nothing is then freed for it.
   State state = State::writing;
   std::map<std::uint32_t, Range> ranges;
+  // Where its archive was seen before. The present one may be a copy of that, which lacks files.
+  std::set<std::string> former_folders;
 
   [[nodiscard]] Range range(std::uint32_t index) const {
     const auto found = ranges.find(index);

@@ -55,14 +55,14 @@ bool has_nothing_to_write(const Run& run, const Export& copy) {
            const Export::Range done = copy.range(entry.first);
            return entry.first == RangeKey::kConstants || done.listed ||
                   (done.has_gaps && done.written.size() == run.settings.shape.modules) ||
-                  (entry.second.is_freed() && copy.archive != ArchiveId{});
+                  (!entry.second.has_frames() && copy.archive != ArchiveId{});
          });
 }
 
 bool may_be_freed(const Run& run, std::uint32_t range, const Export& copy) {
   if (copy.archive == ArchiveId{} || range == RangeKey::kConstants) return false;
   const Export::Range done = copy.range(range);
-  if (!done.listed || !run.is_placed(range) || run.placement(range)->is_freed()) return false;
+  if (!done.listed || !run.is_placed(range) || !run.placement(range)->has_frames()) return false;
   return run.archived(range) &&
          (!run.settings.dark || (run.has_constants() && destroyed_constants(run).empty()));
 }
@@ -80,8 +80,11 @@ bool Catalog::execute(const BeginExport& command) {
                   [&](const Export& it) { return is_ordered(it) && it.folder == folder; });
   };
   if (const Export* moved = export_to(*run, command.archive)) {
-    const std::string before = std::exchange(export_of(run, moved->id)->folder, command.folder);
+    Export& copy = *export_of(run, moved->id);
+    const std::string before = std::exchange(copy.folder, command.folder);
     if (before == command.folder) return false;
+    if (!copy.ranges.empty()) copy.former_folders.insert(before);
+    copy.former_folders.erase(command.folder);
     if (command.reads_all) forget_orders_for(before);
     return true;
   }
@@ -171,6 +174,26 @@ bool Catalog::execute(const FreeRange& command) {
   Placement& placement = run->placements.at(command.range.index);
   if (placement.ledger != command.ledger) return false;
   placement.freed_for = copy->id;
+  placement.leftovers = {};
+  return true;
+}
+
+bool Catalog::execute(const NoteLeftovers& command) {
+  Placement* placement = find_placement(command.range);
+  if (placement == nullptr || !placement->is_freed() || command.node >= StorageSet::kCapacity ||
+      placement->leftovers.contains(command.node) == command.has_any) {
+    return false;
+  }
+  if (!command.has_any) {
+    placement->leftovers.erase(command.node);
+    return true;
+  }
+  placement->leftovers.insert(command.node);
+  // An archive that was closed without the range can now be given it.
+  auto newest_first = state_.runs.at(command.range.run).exports | std::views::reverse;
+  const auto copy = std::ranges::find_if(
+      newest_first, [](const Export& it) { return it.archive != ArchiveId{}; });
+  if (!copy->range(command.range.index).listed) copy->state = Export::State::writing;
   return true;
 }
 

@@ -50,7 +50,11 @@ struct Placement {
   // In which this version was placed. An earlier epoch may have used its number, unconfirmed.
   Epoch epoch{};
 
+  // Nodes that have frames although it is freed. They keep them until it is freed again.
+  StorageSet leftovers;
+
   [[nodiscard]] bool is_freed() const { return freed_for != ExportId{}; }
+  [[nodiscard]] bool has_frames() const { return !is_freed() || !leftovers.empty(); }
   [[nodiscard]] bool settled() const { return version != 0 && holding == nodes; }
   [[nodiscard]] bool is_moving() const { return sealed && !settled(); }
   // The node keeps a share, or kept one that the others have yet to take over.

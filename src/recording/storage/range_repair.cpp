@@ -176,8 +176,10 @@ void RangeRepair::plan_trains(const Piece& ledger) {
   }
   ledger_ = std::move(*block);
   sort_pieces();
-  if (placement_.is_freed() && !std::exchange(has_freed_, true) && has_frames())
-    return free_frames();
+  if (placement_.is_freed()) {
+    if (std::exchange(occasion_.may_free, false) && has_frames()) return free_frames();
+    note_leftovers();
+  }
   if (!placement_.nodes.contains(context_.host.self().index)) {
     weigh_extras();
     return withdraw();
@@ -238,6 +240,15 @@ void RangeRepair::free_frames() {
         },
         &RangeRepair::on_listed);
   });
+}
+
+void RangeRepair::note_leftovers() {
+  const unsigned self = context_.host.self().index;
+  has_leftovers_ = has_frames();
+  if (has_leftovers_) is_settled_ = false;  // No other node has them in its share, to keep.
+  if (has_leftovers_ != placement_.leftovers.contains(self)) {
+    result_.to_propose.emplace_back(NoteLeftovers{range_, self, has_leftovers_});
+  }
 }
 
 void RangeRepair::get_constants(const PieceInfo& wanted) {
@@ -377,7 +388,7 @@ void RangeRepair::finish_files() {
       if (result_.obstacle.empty())
         result_.obstacle = "a piece is not the one that the catalog names";
     } else if (may_leave_gaps && std::ranges::any_of(share.pieces, is_held) &&
-               (!is_recheck_ || result_.repaired_bytes != 0)) {
+               (!occasion_.is_recheck || result_.repaired_bytes != 0)) {
       (is_open(file) ? doubtful : ready)[file] = pieces_to_keep(file, share);
     }
   }
@@ -463,6 +474,13 @@ void RangeRepair::verify_for_askers() {
     return asker.request.run != run_ || asker.request.version != placement_.version ||
            asker.request.epoch != placement_.epoch || std::ranges::any_of(gone_, is_asked_for);
   });
+  std::erase_if(brief_.askers, [this](const Handover::Asker& asker) {
+    if (!shares_a_file_with(asker.request)) return false;
+    result_.damage.push_back(
+        fmt::format("a link or mount shows its files of run {} in the folder of {} too. Remove it",
+                    run_number(range_.run), node_name(storage_node(asker.node))));
+    return true;
+  });
   if (brief_.askers.empty()) return withdraw();
   for (const FileShare& file : share_ | std::views::values) {
     for (const PieceInfo& piece : file.pieces) {
@@ -472,6 +490,12 @@ void RangeRepair::verify_for_askers() {
   }
   verifying_ = true;
   resume();
+}
+
+bool RangeRepair::shares_a_file_with(const KeepRequest& request) const {
+  return std::ranges::any_of(listing_.identities, [&](const auto& file) {
+    return share_.contains(file.first) && request.files.contains(file.second);
+  });
 }
 
 // One step of background work.
@@ -517,6 +541,9 @@ std::optional<KeepRequest> RangeRepair::extras() const {
                                  std::bind_front(&RangeRepair::is_extra, this));
   KeepRequest request{
       .range = range_, .run = run_, .version = placement_.version, .epoch = placement_.epoch};
+  for (const std::uint64_t file : listing_.identities | std::views::values) {
+    request.files.insert(file);
+  }
   for (const PieceKey& key : listed_) {
     const bool is_parity = key.part.kind == Part::Kind::parity;
     const bool is_own = is_parity ? own_parity.contains(key) : share_.contains(file_of(key));
@@ -547,7 +574,7 @@ bool RangeRepair::is_extra(FileKey file) const {
 
 // Hides, and then removes, the files that are not in this node's share.
 void RangeRepair::withdraw() {
-  if (!result_.obstacle.empty()) return end();
+  if (!result_.obstacle.empty() || has_leftovers_) return end();
   // On a slow disk, even a job with nothing to do waits its turn, and the Hold waits with it.
   const auto has_work = [this](const auto& file) {
     return is_extra(file.first) ||

@@ -28,9 +28,9 @@ enum class Departure : std::uint8_t {
 // has, fetches or rebuilds what is missing, and seals the files. What can be neither leaves a gap,
 // once the catalog calls it lost (loss_watch.h).
 //
-// It removes a saved train's piece in only three cases: its run is deleted, its range is freed for
-// the archive, or the nodes that are to keep the range have promised to (handover.h). Pieces that
-// the ledger does not list stay (retention.h).
+// It removes a saved train's piece in only three cases: its run is deleted, its range has just
+// been found in the archive, or the nodes that are to keep the range have promised to (handover.h).
+// Pieces that the ledger does not list stay (retention.h).
 class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
  public:
   struct Context {
@@ -61,9 +61,13 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
     std::uint64_t repaired_bytes = 0;
   };
 
-  // A recheck only looks whether lost pieces have turned up.
-  RangeRepair(const Context& context, RangeKey range, Handover::Brief brief, bool is_recheck)
-      : context_(context), range_(range), brief_(std::move(brief)), is_recheck_(is_recheck) {}
+  struct Occasion {
+    bool is_recheck = false;  // It only looks whether lost pieces have turned up.
+    bool may_free = false;    // There is a new order to.
+  };
+
+  RangeRepair(const Context& context, RangeKey range, Handover::Brief brief, Occasion occasion)
+      : context_(context), range_(range), brief_(std::move(brief)), occasion_(occasion) {}
 
   void start();
   // Starts more transfers, if `trains_at_once` now allows them.
@@ -93,6 +97,7 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   void plan_trains(const Piece& ledger);
   [[nodiscard]] bool has_frames() const;
   void free_frames();
+  void note_leftovers();
   void get_constants(const PieceInfo& wanted);
   void survey_returned_nodes();
   [[nodiscard]] bool is_placed_anew() const;
@@ -109,6 +114,7 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   [[nodiscard]] bool is_loss_recorded() const;
   [[nodiscard]] NoteLoss note_of_loss() const;
   void verify_for_askers();
+  [[nodiscard]] bool shares_a_file_with(const KeepRequest& request) const;
   void verify_some();
   void on_verified();
   void weigh_extras();
@@ -123,13 +129,13 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   const Context& context_;
   RangeKey range_;
   Handover::Brief brief_;
-  bool is_recheck_;
+  Occasion occasion_;
   Placement placement_;
   RunUid run_{};
   bool is_settled_ = false;  // And this node's other pieces add nothing to what it survives.
   bool extras_can_go_ = false;
   bool was_deleted_ = false;  // As the pass began.
-  bool has_freed_ = false;
+  bool has_leftovers_ = false;
   ShelfListing listing_;
   std::map<PieceKey, Digest> held_;
   std::set<PieceKey> listed_;  // Those of the listing that the ledger or the catalog names.

@@ -16,6 +16,7 @@ constexpr Duration kBlockedAfter = 8s;
 constexpr Duration kYieldAtBacklog = 500ms;
 constexpr Duration kLongestYield = 60s;  // To a range that others may never manage to seal.
 constexpr Duration kWarnFor = 60s;
+constexpr Duration kProofLasts = 60s;
 
 // Constants are worth recording even if their range was placed anew while they were computed.
 bool is_moot(const Catalog& catalog, const Command& command) {
@@ -27,6 +28,11 @@ bool is_moot(const Catalog& catalog, const Command& command) {
     const Placement* placement = catalog.placement(note->range);
     return placement == nullptr || placement->version != note->version ||
            placement->note_of(note->node).revision + 1 != note->note.revision;
+  }
+  if (const auto* note = std::get_if<NoteLeftovers>(&command)) {
+    const Placement* placement = catalog.placement(note->range);
+    return placement == nullptr || !placement->is_freed() ||
+           placement->leftovers.contains(note->node) == note->has_any;
   }
   const Hold& hold = std::get<Hold>(command);
   const Placement* placement = catalog.placement(hold.range);
@@ -77,7 +83,10 @@ void Reconciler::on_command(const Command& command) {
                           if (context_.catalog.placement(hold.range)->settled()) queue(hold.range);
                         },
                         [&](const NoteLoss& note) { queue(note.range); },
-                        [&](const FreeRange& order) { queue(order.range); },
+                        [&](const FreeRange& order) {
+                          proofs_[order.range] = order.proved_at;
+                          queue(order.range);
+                        },
                         [&](const StopRun& /*command*/) { queue_unplaced(); },
                         [&](const DeleteRun& /*command*/) { queue_unplaced(); },
                         [](const auto& /*other*/) {}},
@@ -85,6 +94,7 @@ void Reconciler::on_command(const Command& command) {
 }
 
 void Reconciler::check_everything() {
+  proofs_.clear();  // The disks or the catalog may be others than those that they were for.
   unlisted_.clear();
   for (const auto& [id, run] : context_.catalog.runs()) {
     for (const std::uint32_t range : run.placements | std::views::keys) {
@@ -231,6 +241,7 @@ void Reconciler::collect_ended() {
       continue;
     }
     conclude(range, *result);
+    if (pass.proof && !result->obstacle.empty()) proofs_.try_emplace(range, *pass.proof);
     // It may have written the range's first file after the shelf was searched for such ranges.
     if (!pass.deleted && is_deleted(context_.catalog, range)) queue(range);
     it = passes_.erase(it);
@@ -297,12 +308,21 @@ void Reconciler::start_from(Lane lane) {
       continue;
     }
     it = queue.erase(it);
-    const auto repair = std::make_shared<RangeRepair>(context_, range, handover_.begin_pass(range),
-                                                      lane == Lane::recheck);
-    passes_[range] = {repair, lane, is_deleted(context_.catalog, range)};
+    const std::optional<WallTime> proof = take_proof(range);
+    const auto repair = std::make_shared<RangeRepair>(
+        context_, range, handover_.begin_pass(range),
+        RangeRepair::Occasion{.is_recheck = lane == Lane::recheck, .may_free = proof.has_value()});
+    passes_[range] = {repair, lane, is_deleted(context_.catalog, range), proof};
     repair->start();
     ++running;
   }
+}
+
+// An order may have waited for long, here or on its way.
+std::optional<WallTime> Reconciler::take_proof(RangeKey range) {
+  const auto proof = proofs_.extract(range);
+  if (!proof || host_.wall() - proof.mapped() > kProofLasts) return std::nullopt;
+  return proof.mapped();
 }
 
 void Reconciler::note_damage(const std::vector<std::string>& problems) {

@@ -77,7 +77,8 @@ class Reconciler {
   struct Pass {
     std::shared_ptr<RangeRepair> repair;
     Lane lane = Lane::routine;
-    bool deleted = false;  // When it began.
+    bool deleted = false;           // When it began.
+    std::optional<WallTime> proof;  // That it has taken from `proofs_`.
   };
   struct Obstacle {
     Instant since;
@@ -96,6 +97,7 @@ class Reconciler {
   void retry_later(RangeKey range, const RangeRepair::Result& result);
   void propose(RangeKey range, std::vector<Command> commands);
   void start_from(Lane lane);
+  std::optional<WallTime> take_proof(RangeKey range);
   [[nodiscard]] bool is_closing(RangeKey range) const;
   [[nodiscard]] bool is_queued(RangeKey range) const;
   [[nodiscard]] bool is_noting_a_loss(RangeKey range) const;
@@ -114,6 +116,7 @@ class Reconciler {
   std::set<RangeKey> doubted_;           // Until a pass has found the whole share.
   std::map<RangeKey, Instant> closing_;  // Placed at that time, but not yet sealed by all.
   std::map<RangeKey, Instant> delayed_;
+  std::map<RangeKey, WallTime> proofs_;  // Of the orders to free that have yet to be carried out.
   std::map<RangeKey, Pass> passes_;
   std::map<RangeKey, Obstacle> obstacles_;
   std::map<RangeKey, Proposal> proposals_;

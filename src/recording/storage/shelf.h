@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 #include <system_error>
+#include <utility>
 #include <vector>
 
 #include "catalog/catalog_file.h"
@@ -37,6 +38,8 @@ struct ShelfListing {
   bool is_astray = false;        // Some file should go to another disk, which sealing it sees to.
   bool lacks_a_disk = false;     // One that is out of use may have more.
   bool has_broken_file = false;  // It cannot be opened, and is listed with no pieces.
+  // Equal for a file that links or mounts show in two places.
+  std::set<std::pair<FileKey, std::uint64_t>> identities;
 };
 
 // The newest catalog that release 0.1.0 acted on with this disk, by its last entry. It is only

@@ -102,3 +102,18 @@ def test_only_copies_among_the_drafts_outlast_the_manifest(rig):
     (folder / "manifest.jsonl").unlink()
     hall.cli("export", 1, folder).ok()
     assert frames_in(folder) == frames
+
+
+def test_a_run_that_the_archives_copy_lacks_is_found_where_the_archive_was(rig):
+    hall, folder, frames = with_freed_run(rig)
+    hall.kill_everything()
+    archives.move_archive(rig, hall, new := rig.folder / "new")
+    shutil.copy(folder.parent / "archive.json", new)
+    hall.start()
+    wait_for("the move", lambda: str(new) in hall.cli("run", "show", 1, as_json=False).out)
+    assert str(folder) in hall.cli("run", "show", 1, as_json=False).out
+    assert fetched(hall, 1, rig.folder / "out") == frames
+    reply = hall.cli("verify", 1)
+    assert reply.code == 1 and f"keep {folder}" in reply.out
+    hall.cli("export", 1, new / folder.name).ok()
+    assert frames_in(new / folder.name) == frames

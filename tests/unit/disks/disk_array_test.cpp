@@ -83,6 +83,34 @@ TEST_F(DiskArrayTest, KeepsTheIntactCopyOfAPieceWhenItJoinsAFile) {
   }
 }
 
+// Disk a has the file, which a link shows on disk b too.
+class LinkedFileTest : public DiskArrayTest, public testing::WithParamInterface<const char*> {};
+
+TEST_P(LinkedFileTest, IsNotTakenForASpareCopy) {
+  const std::vector pieces{module_piece(1), module_piece(2)};
+  array->store(pieces);
+  array->begin_changes(kRange);
+  array->seal(kModule, keys_of(pieces), std::nullopt);
+  start({"a", "b"});
+  const fs::path link = temp.path / "b/storage-0" / GetParam();
+  fs::create_directories(link.parent_path());
+  if (link.has_extension()) fs::copy(log_on("a").parent_path() / kLabelName, link.parent_path());
+  fs::create_symlink(temp.path / "a/storage-0" / GetParam(), link);
+
+  for (const std::vector<std::string>& disks : {std::vector<std::string>{"a", "b"}, {"b", "a"}}) {
+    start(disks);
+    array->begin_changes(kRange);
+    array->seal(kModule, keys_of(pieces), std::nullopt);
+    EXPECT_EQ(array->list(kRange, true).pieces.size(), 2U);
+  }
+  array->remove(kModule);
+  EXPECT_FALSE(fs::exists(log_on("a").parent_path() / sealed_name(kModule)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Links, LinkedFileTest,
+                         testing::Values("runs", "runs/r0001",
+                                         "runs/r0001/module03-S00000.sealed"));
+
 TEST_F(DiskArrayTest, ARunFolderOfAnotherRunOnOneDiskIsNotTakenForTheRuns) {
   start({"a", "b"});
   DiskShelf(temp.path / "b/storage-0").set_run_label(kRange.run, {HallId{7}, RunUid{10}});

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <cstdarg>
 #include <functional>
 
 #include "fixture.h"
@@ -13,6 +14,7 @@ namespace {
 
 // Returns an errno for the call to fail with, or 0.
 std::function<int(std::string_view call)> before_call;
+std::atomic<bool> gives_leases = true;
 
 template <class Function, class... Arguments>
 auto intercept(const char* name, Arguments... arguments) {
@@ -37,6 +39,17 @@ int fallocate(int file, int mode, off_t offset, off_t size) {
 int rename(const char* from, const char* to) noexcept {
   return intercept<decltype(rename)>("rename", from, to);
 }
+int fcntl(int file, int command, ...) {
+  std::va_list rest;
+  va_start(rest, command);
+  void* const argument = va_arg(rest, void*);
+  va_end(rest);
+  if (command == F_SETLEASE && !gives_leases) {
+    errno = EINVAL;
+    return -1;
+  }
+  return reinterpret_cast<decltype(fcntl)*>(dlsym(RTLD_NEXT, "fcntl"))(file, command, argument);
+}
 // One page at a time, so that writes are short and can be torn.
 ssize_t pwritev(int file, const iovec* parts, int count, off_t offset) {
   const iovec page{parts->iov_base, 4096};
@@ -52,7 +65,10 @@ using testing::ElementsAre;
 
 class FailingDiskTest : public ShelfTest {
  protected:
-  ~FailingDiskTest() override { before_call = nullptr; }
+  ~FailingDiskTest() override {
+    before_call = nullptr;
+    gives_leases = true;
+  }
 
   // Fails `work` at its n-th call: that call alone, or all from then on. False if it has fewer.
   static bool fail_at(int n, bool lasting, const std::function<void()>& work) {
@@ -100,6 +116,19 @@ TEST_F(FailingDiskTest, SyncsInTheOrderThatAPowerCutNeeds) {
   EXPECT_THAT(calls_of([&] { shelf->set_visible(kModule, false); }),
               ElementsAre("rename", "fsync"));
   EXPECT_THAT(calls_of([&] { shelf->remove(kModule); }), ElementsAre("fsync"));
+}
+
+TEST_F(FailingDiskTest, WithoutLeasesAFileThatCannotBeCopiedDoesNotChange) {
+  gives_leases = false;
+  store(pieces[0]);
+  publish({pieces[0]});
+  const std::string before = slurp(h5);
+  const DiskFile reader(h5, DiskFile::Mode::read_only);
+  fs::create_directory(h5.parent_path() / (open_name(kModule) + ".part"));  // Fails one copy.
+  EXPECT_THROW(store(pieces[1]), Unrecognised);
+  store(pieces[1]);
+  EXPECT_TRUE(reader.read(0, reader.stamp().size).text() == before);
+  expect_holds(pieces);
 }
 
 TEST_F(FailingDiskTest, AFailedStoreIsNotListedAndCanBeRepeated) {

@@ -105,6 +105,18 @@ TEST_F(ShelfTest, AFileThatCannotBeCopiedDoesNotGrowUnderItsReader) {
   expect_holds(pieces);
 }
 
+TEST_F(ShelfTest, ALinkUnderAnotherOfItsNamesDoesNotReplaceAFile) {
+  const std::vector pieces{module_piece(10), module_piece(11)};
+  shelf->store(pieces);
+  publish(pieces);
+  for (const std::string& name : {open_name(kModule), sealed_name(kModule)}) {
+    fs::create_symlink(h5, h5.parent_path() / name);
+    restart();
+    expect_holds(pieces);
+    EXPECT_TRUE(fs::is_regular_file(fs::symlink_status(h5)));
+  }
+}
+
 TEST_F(ShelfTest, SealingFreesLosersForGood) {
   const std::vector winners{module_piece(10, kLarge, 2), module_piece(11, kLarge, 2)};
   shelf->store(std::vector{module_piece(10, kLarge), winners[1], module_piece(12), winners[0],

@@ -161,7 +161,8 @@ class FramesFetch final : public BatchFetch {
   ModuleSet with_frames_;
   bool has_waited_in_vain_ = false;
   bool has_failed_ = false;
-  unsigned failures_ = 0;  // Of the next train to collect.
+  bool reads_leftovers_ = false;  // The archive has failed, and storage has frames after all.
+  unsigned failures_ = 0;         // Of the next train to collect.
 };
 
 std::optional<FramesFetch::Written> FramesFetch::write() {
@@ -176,7 +177,8 @@ std::optional<FramesFetch::Written> FramesFetch::write() {
     open_files(std::move(*page->verdicts));
   }
   collect();
-  if (freed_to(session_.run(range_.run), range_.index) != nullptr && gathering_.empty()) {
+  if (freed_to(session_.run(range_.run), range_.index) != nullptr && gathering_.empty() &&
+      !reads_leftovers_) {
     archive_ = folders_with(session_, range_);
   }
   if (collected_ < saved_.size() && (archive_ || last_resort_ || have_survey())) {
@@ -341,7 +343,13 @@ void FramesFetch::start_over() {
   const bool had_failed = std::exchange(has_failed_, true);
   last_resort_.reset();
   if (archive_) {
-    if (had_failed) give_up_on_archive();
+    const Placement* placement = session_.catalog().placement(range_);
+    reads_leftovers_ = placement != nullptr && !placement->leftovers.empty();
+    if (reads_leftovers_) {
+      archive_.reset();
+    } else if (had_failed) {
+      give_up_on_archive();
+    }
   } else if (const auto retry_at = session_.retry_at(++failures_)) {
     survey_ = {};
     survey_at_ = *retry_at;

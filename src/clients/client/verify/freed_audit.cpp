@@ -64,6 +64,7 @@ std::vector<fs::path> folders_with(const Session& session, RangeKey range) {
   }
   for (const Export& copy : run.exports | std::views::reverse) {
     if (copy.range(range.index).listed) add(copy.folder);
+    for (const std::string& folder : copy.former_folders) add(folder);
   }
   // An archive that has been given a new label and a new path passes for another one.
   if (const auto& archive = session.config().archive; archive.exists()) {

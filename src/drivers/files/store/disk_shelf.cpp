@@ -170,6 +170,14 @@ bool DiskShelf::has(FileKey file) {
   return (exists() || (files_->remembers(file) && exists())) && files_->get(file)->exists();
 }
 
+std::optional<std::uint64_t> DiskShelf::identity(FileKey file) {
+  return files_->get(file)->identity();
+}
+
+std::optional<std::uint64_t> DiskShelf::identity(RunId run) {
+  return identity_of(files_->folders.path(run));
+}
+
 ShelfListing DiskShelf::list_file(FileKey file) {
   ShelfListing listing;
   files_->get(file)->list(/*audit=*/false, listing);

@@ -48,6 +48,9 @@ class DiskShelf final : public LabelledShelf {
 
   // Whether it is there under any of its names.
   bool has(FileKey file);
+  // As identity_of.
+  std::optional<std::uint64_t> identity(FileKey file);
+  std::optional<std::uint64_t> identity(RunId run);  // Of its folder.
   // As `list`, without the audit.
   ShelfListing list_file(FileKey file);
   // As HiddenLimit::is_reached. `free_bytes` is then 0.

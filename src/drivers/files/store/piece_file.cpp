@@ -26,9 +26,10 @@ Unrecognised of_another_run(const fs::path& path) {
 }
 
 Unrecognised is_being_read(const fs::path& path) {
-  return Unrecognised{path.string() +
-                      " must change, but a program has it open and it cannot be copied. Close it, "
-                      "or make room for twice its size"};
+  return Unrecognised{
+      path.string() +
+      " must change, but a program may have it open and it cannot be copied. Close it, "
+      "or make room for twice its size"};
 }
 
 std::string copy_name(FileKey key) { return open_name(key) + ".part"; }
@@ -101,6 +102,7 @@ void PieceFile::list(bool audit, ShelfListing& listing, bool may_have_twins) {
   seek_twins_ = seek_twins_ || may_have_twins || !broken_.empty();
   if (open_for(audit || has_unread_ ? Need::audit : Need::records, lock)) {
     listing.files[key_] = state();
+    if (const auto identity = identity_of(path())) listing.identities.emplace(key_, *identity);
     for (const auto& [key, record] : log_.records) listing.pieces.push_back(record.info);
   }
   listing.problems.insert(listing.problems.end(), problems_.begin(), problems_.end());
@@ -200,12 +202,19 @@ bool PieceFile::exists() {
   return !find_names().empty();
 }
 
+std::optional<std::uint64_t> PieceFile::identity() {
+  const Lock lock(mutex_);
+  const std::vector<std::string> names = find_names();
+  return names.empty() ? std::nullopt : identity_of(folder_ / names.front());
+}
+
 PieceFile::State PieceFile::state() const {
   if (!seal_) return State::open;
   return name_ == sealed_name(key_) ? State::sealed : State::visible;
 }
 
-// Those under which this run's file is there.
+// Those under which this run's file is there. The first is the one to keep, so it is no link to
+// another of them.
 std::vector<std::string> PieceFile::find_names() {
   std::vector<std::string> names = possible_names(key_);
   broken_.clear();
@@ -219,6 +228,12 @@ std::vector<std::string> PieceFile::find_names() {
       return true;
     }
   });
+  const auto stands_alone = [this, all = names](const std::string& name) {
+    return !fs::is_symlink(folder_ / name) || std::ranges::none_of(all, [&](const auto& other) {
+      return other != name && fs::equivalent(folder_ / name, folder_ / other);
+    });
+  };
+  if (names.size() > 1) std::ranges::stable_partition(names, stands_alone);
   return names;
 }
 
@@ -516,28 +531,24 @@ void PieceFile::reopen() {
 }
 
 // Whoever opened the file while it was HDF5 keeps it as it is, and a copy takes its place. If
-// no copy can be made, the write waits for a reader that is known to be there.
+// no copy can be made, the write waits until it is known that no reader is there.
 DiskFile PieceFile::reopen_to_write(DiskFile file) {
   const auto has_room = [this] { return fs::space(folder_).available >= 2 * stamp_.size; };
-  if (state() == State::visible && !has_room() && file.is_open_elsewhere() == true) {
+  if (state() == State::visible && !has_room() && file.is_open_elsewhere() != false) {
     throw is_being_read(path());  // Under the name that it has for its readers.
   }
   reopen();
   if (!was_hdf5_) return file;
-  const std::optional<bool> has_reader = file.is_open_elsewhere();
-  was_hdf5_ = has_reader == true;
-  if (has_reader == false) return file;
+  was_hdf5_ = file.is_open_elsewhere() != false;
+  if (!was_hdf5_) return file;
   const fs::path copy = folder_ / copy_name(key_);
   try {
     if (!has_room()) throw std::runtime_error("it has no room");
     fs::copy_file(path(), copy, fs::copy_options::overwrite_existing);
     DiskFile(copy, DiskFile::Mode::existing).sync();
-  } catch (const std::runtime_error& error) {
+  } catch (const std::runtime_error&) {
     fs::remove(copy);
-    if (has_reader == true) throw is_being_read(path());
-    spdlog::warn("{} may change under a reader, as it cannot be copied: {}", path().string(),
-                 error.what());
-    return file;
+    throw is_being_read(path());
   }
   fs::rename(copy, path());
   was_hdf5_ = false;

@@ -39,6 +39,7 @@ class PieceFile {
   void set_visible(bool visible);
   void remove();
   bool exists();
+  std::optional<std::uint64_t> identity();
 
   // As of the last call. What is known of an open file takes a scan to learn again.
   [[nodiscard]] bool is_open() const { return open_; }

@@ -43,10 +43,20 @@ struct WithdrawExport {
 
 // The order on which storage removes a range's frames. An exporter gives it when it has just found
 // their verified files in the archive, with the pieces that this ledger names. Nothing undoes it.
+// A node obeys it only once, and only while it is new.
 struct FreeRange {
   RangeKey range;
   ExportId id{};
   Digest ledger;
+  WallTime proved_at{};
+};
+
+// Whether a storage node has frames of a freed range, and no new order to remove them. It was away
+// for the last one, or they have been restored, so the archive may have lost its own since.
+struct NoteLeftovers {
+  RangeKey range;
+  std::uint32_t node = 0;
+  bool has_any = false;
 };
 
 }  // namespace trainline

@@ -72,16 +72,16 @@ void ExportDesk::on_tick(bool coordinates) {
 }
 
 void ExportDesk::weigh_room(ArchiveId archive) {
-  to_free_.clear();
-  const std::optional<RoomWatch::Outlook> ahead = room_.outlook();
-  if (!ahead) return;
   const Catalog& catalog = keeper_.catalog();
-  const double bytes_per_s = ahead->train_bytes / to_seconds(ahead->period);
-  const double room_s = ahead->trains_left * to_seconds(ahead->period);
-  const double wanted_s = wanted_room_s(room_s, held_bytes(catalog) / bytes_per_s);
-  keeps_room_ = room_s >= wanted_s / 2;
-  to_free_ = ranges_to_free(catalog, archive, config_.detector.shape,
-                            (wanted_s - room_s) * bytes_per_s, for_archive_.stuck());
+  double bytes = 0;
+  if (const std::optional<RoomWatch::Outlook> ahead = room_.outlook()) {
+    const double bytes_per_s = ahead->train_bytes / to_seconds(ahead->period);
+    const double room_s = ahead->trains_left * to_seconds(ahead->period);
+    const double wanted_s = wanted_room_s(room_s, held_bytes(catalog) / bytes_per_s);
+    keeps_room_ = room_s >= wanted_s / 2;
+    bytes = (wanted_s - room_s) * bytes_per_s;
+  }
+  to_free_ = ranges_to_free(catalog, archive, config_.detector.shape, bytes, for_archive_.stuck());
 }
 
 std::pair<ArchiveId, StorageSet> ExportDesk::seen_archive() const {

@@ -75,7 +75,7 @@ class Planner {
         if (!done.has_gaps && list.ranges.size() < kMostRangesInAJob) list.ranges.push_back(range);
         continue;
       }
-      if ((placement.is_freed() && copy.archive != ArchiveId{}) || ++ahead > kMostRangesAhead) {
+      if ((!placement.has_frames() && copy.archive != ArchiveId{}) || ++ahead > kMostRangesAhead) {
         continue;
       }
       for (const auto& [node, modules] : share_out(run, range, all - done.written, able)) {
@@ -118,7 +118,7 @@ double range_bytes(const Catalog& catalog, const Run& run) {
 }
 
 bool is_on_the_hall(const std::pair<const std::uint32_t, Placement>& entry) {
-  return entry.first != RangeKey::kConstants && !entry.second.is_freed();
+  return entry.first != RangeKey::kConstants && entry.second.has_frames();
 }
 
 StorageSet writers_of(const Run& run, const Export& copy, StorageSet able,
@@ -137,10 +137,12 @@ std::vector<RangeKey> oldest_ranges(const Catalog& catalog, ArchiveId archive, c
     if (copy == nullptr || left_out.contains(copy->id)) continue;
     for (const std::uint32_t range : copy->ranges | std::views::keys) {
       if (ranges.size() == kMostRangesInAJob) return ranges;
-      const bool is_wanted = bytes > 0 && &run != in_use;
+      const Placement* placement = run.placement(range);
+      const bool is_left_over = placement != nullptr && !placement->leftovers.empty();
+      const bool is_wanted = is_left_over || (bytes > 0 && &run != in_use);
       if (!is_wanted || !may_be_freed(run, range, *copy)) continue;
       ranges.push_back({id, range});
-      bytes -= range_bytes(catalog, run);
+      if (!is_left_over) bytes -= range_bytes(catalog, run);
     }
   }
   return ranges;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "catalog/identity.h"
@@ -26,6 +27,7 @@ struct KeepRequest {
   std::uint32_t version = 0;  // Of the placement.
   Epoch epoch{};              // Likewise.
   std::map<TrainId, Parts> trains;
+  std::set<std::uint64_t> files;  // The identities of the sender's. None of them is a copy.
 
   // A ledger block is always included.
   [[nodiscard]] bool includes(const PieceKey& key) const {
@@ -37,6 +39,7 @@ struct KeepRequest {
   }
   [[nodiscard]] bool includes(const KeepRequest& other) const {
     return run == other.run && version == other.version && epoch == other.epoch &&
+           std::ranges::includes(files, other.files) &&
            std::ranges::all_of(other.trains, [this](const auto& wanted) {
              const auto found = trains.find(wanted.first);
              return found != trains.end() &&

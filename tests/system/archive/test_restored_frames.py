@@ -1,0 +1,51 @@
+"""Frames of a freed run that turn up on storage go only once the archive is found to have them."""
+
+import shutil
+
+import archives
+import pytest
+from archives import fetched, frames_in
+
+from trainline_check.rig.archive import listed
+from trainline_check.rig.waiting import wait_for
+
+
+def backed_up_and_freed(rig):
+    hall, archive = archives.start(rig)
+    frames = fetched(hall, archives.record(hall), rig.folder / "before")
+    for node in hall.spec.nodes("storage"):
+        shutil.copytree(hall.folders[node] / "runs", rig.folder / "backup" / node)
+    archives.free(hall, 1)
+    return hall, archive, frames
+
+
+def restore_and_start(rig, hall):
+    for backup in (rig.folder / "backup").iterdir():
+        shutil.copytree(backup, hall.folders[backup.name] / "runs", dirs_exist_ok=True)
+    hall.start()
+
+
+@pytest.mark.parametrize("archive_has", ["all", "nothing", "a part, and is closed"])
+def test_frames_from_a_backup_are_archived_again_before_they_go(rig, archive_has):
+    hall, archive, frames = backed_up_and_freed(rig)
+    folder = archive / "r0001"
+    if archive_has == "nothing":
+        shutil.rmtree(folder)
+    elif archive_has != "all":
+        min(folder.glob(archives.FRAMES)).unlink()
+        assert hall.cli("export", 1, folder).code == 1
+        assert not listed(hall, 1)["archived"]
+    hall.kill_everything()
+    restore_and_start(rig, hall)
+    archives.await_freed(hall, 1)
+    wait_for("a whole folder", lambda: hall.cli("verify", folder).code == 0)
+    assert frames_in(folder) == frames
+
+
+def test_frames_from_a_backup_are_served_while_the_archive_is_gone(rig):
+    hall, archive, frames = backed_up_and_freed(rig)
+    hall.kill_everything()
+    shutil.rmtree(archive)
+    restore_and_start(rig, hall)
+    wait_for("a fetch", lambda: hall.cli("fetch", 1, rig.folder / "out").code == 0)
+    assert frames_in(rig.folder / "out") == frames
