@@ -12,16 +12,17 @@ ReplayFrames::ReplayFrames(const DetectorConfig& detector, unsigned module)
   const ReplayFiles files(detector, module);
   images_ = Bytes::allocate(files.images() * shape_.frame_bytes());
   files.read(images_.span());
+  played_ = files.played();
 }
 
 Readout ReplayFrames::read(TrainId train, bool /*shutter_closed*/, unsigned first_frame,
                            std::span<std::byte> frames) {
   const unsigned count = frames_to_read(shape_, first_frame, frames);
   const std::size_t size = shape_.frame_bytes();
-  const std::size_t images = images_.size() / size;
+  const std::size_t images = played_.size();
   const std::size_t block = raw(train) % std::max<std::size_t>(1, images / shape_.frames);
   for (unsigned i = 0; i < count; ++i) {
-    const std::size_t image = (block * shape_.frames + first_frame + i) % images;
+    const std::size_t image = played_[(block * shape_.frames + first_frame + i) % images];
     std::memcpy(frames.data() + i * size, images_.data() + image * size, size);
   }
   return {train, count};

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "base/bytes.h"
 #include "sources/frame_maker.h"
 
@@ -17,6 +19,7 @@ class ReplayFrames final : public FrameMaker {
  private:
   Shape shape_;
   Bytes images_;
+  std::vector<std::size_t> played_;
 };
 
 }  // namespace trainline

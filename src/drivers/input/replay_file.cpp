@@ -7,6 +7,9 @@
 
 #include <boost/algorithm/string/replace.hpp>
 #include <cstring>
+#include <functional>
+#include <map>
+#include <numeric>
 #include <optional>
 #include <regex>
 #include <stdexcept>
@@ -50,6 +53,53 @@ void check_fits_memory(std::size_t images, const Shape& shape) {
   throw std::runtime_error(fmt::format(
       "replay keeps its {} images in memory, and they exceed half of this machine's {:.1f} GB",
       images, static_cast<double>(memory) / 1e9));
+}
+
+// Each image's train, from the `trainId` beside its dataset. Nothing unless every file has that.
+std::optional<std::vector<std::uint64_t>> trains_of_images(const DetectorConfig& detector,
+                                                           unsigned module) {
+  const std::string name =
+      fs::path(for_module(detector.replay_dataset, module)).replace_filename("trainId");
+  std::vector<std::uint64_t> trains;
+  for (const fs::path& path : files_matching(for_module(detector.replay_file, module))) {
+    const bool has_them = about("detector.replay_file: " + path.string(), [&] {
+      const Handle file = open_file(path);
+      if (H5Lexists(*file, name.c_str(), H5P_DEFAULT) <= 0) return false;
+      const Handle ids = open_dataset(*file, name);
+      const std::vector<hsize_t> sizes = sizes_of(*ids);
+      const std::size_t count = std::reduce(sizes.begin(), sizes.end(), 1UL, std::multiplies());
+      check_fits_memory(count, detector.shape);
+      trains.resize(trains.size() + count);
+      if (count != 0) read_part(*ids, {}, 0, H5T_NATIVE_UINT64, &trains[trains.size() - count]);
+      return true;
+    });
+    if (!has_them) return std::nullopt;
+  }
+  return trains;
+}
+
+std::map<std::uint64_t, std::size_t> images_by_train(const std::vector<std::uint64_t>& trains) {
+  std::map<std::uint64_t, std::size_t> images;
+  for (const std::uint64_t train : trains) ++images[train];
+  return images;
+}
+
+std::vector<std::size_t> images_to_play(const DetectorConfig& detector, unsigned module,
+                                        std::size_t images) {
+  std::vector<std::size_t> played(images);
+  std::iota(played.begin(), played.end(), 0);
+  const auto own = trains_of_images(detector, module);
+  if (!own || own->size() != images) return played;
+  std::map<std::uint64_t, std::size_t> common = images_by_train(*own);
+  for (unsigned other = 0; other < detector.shape.modules; ++other) {
+    const auto trains = about("replay needs every module's files, to play their trains together",
+                              [&] { return trains_of_images(detector, other); });
+    if (!trains) continue;
+    auto theirs = images_by_train(*trains);
+    std::erase_if(common, [&](const auto& it) { return theirs[it.first] != it.second; });
+  }
+  std::erase_if(played, [&](std::size_t image) { return !common.contains((*own)[image]); });
+  return played;
 }
 
 std::string type_name(hid_t dataset) {
@@ -216,6 +266,10 @@ ReplayFiles::ReplayFiles(const DetectorConfig& detector, unsigned module) : shap
     if (images_ == 0) throw std::runtime_error("it has no images");
     check_fits_memory(images_, shape_);
   });
+  played_ = images_to_play(detector, module, images_);
+  if (played_.empty()) {
+    throw std::runtime_error(datasets_.back().subject() + ": none of its trains has every module");
+  }
 }
 
 ReplayFiles::~ReplayFiles() = default;

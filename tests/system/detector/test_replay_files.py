@@ -36,17 +36,19 @@ def save_virtual(path, *sources, count=None):
     return path
 
 
-def client(folder, path, dataset="/data", image=IMAGE):
+def client(folder, path, dataset="/data", image=IMAGE, modules=1):
     config = folder / "replay.toml"
     config.write_text(
         f'[detector]\nsource = "replay"\nreplay_file = "{path}"\nreplay_dataset = "{dataset}"\n'
-        f"modules = 1\nframes_per_train = {FRAMES}\nrows = {image[0]}\ncols = {image[1]}\n"
+        f"modules = {modules}\nframes_per_train = {FRAMES}\n"
+        f"rows = {image[0]}\ncols = {image[1]}\n"
     )
     return Client(config)
 
 
-def frames_command(cli, trains=1):
-    argv = cli.argv("frames", "--first-train", 0, "--trains", trains, as_json=False)
+def frames_command(cli, trains=1, module=0):
+    options = ("--first-train", 0, "--trains", trains, "--module", module)
+    argv = cli.argv("frames", *options, as_json=False)
     return subprocess.run(argv, capture_output=True, check=False)
 
 
@@ -186,6 +188,21 @@ def test_measured_files_that_cannot_play_say_why(tmp_path):
     master = MEASURED / "Therm_6_2.nxs"
     refused(tmp_path, master, "broken link", dataset="/entry/data/data_000001")
     refused(tmp_path, master, "broken link", dataset="/entry/data/data", image=(4362, 4148))
+
+
+def test_modules_play_only_the_trains_that_all_of_them_have(tmp_path):
+    data = images(5 * FRAMES).reshape(5, FRAMES, *IMAGE)
+    for module, trains in enumerate([[0, 1, 2, 4], [0, 2, 3, 4]]):
+        with h5py.File(tmp_path / f"{module}.h5", "w") as file:
+            file["image/data"] = data[trains].reshape(-1, *IMAGE) + module
+            file["image/trainId"] = np.repeat(np.add(trains, 700), FRAMES).astype("u8")
+    cli = client(tmp_path, tmp_path / "{module}.h5", "/image/data", modules=2)
+    for module in range(2):
+        pixels = np.frombuffer(frames_command(cli, 4, module).stdout, "<u2")
+        assert np.array_equal(pixels, (data[[0, 2, 4, 0]] + module).ravel())
+
+    (tmp_path / "1.h5").unlink()
+    assert "every module's files" in frames_command(cli).stderr.decode()
 
 
 def test_up_starts_nothing_if_a_file_cannot_play(rig):
