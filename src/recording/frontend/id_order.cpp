@@ -7,6 +7,7 @@ namespace trainline {
 namespace {
 
 constexpr std::size_t kMostOvertaking = 3;  // A source may mix the frames of four trains.
+constexpr int kSteadyToPace = 64;
 
 }  // namespace
 
@@ -39,7 +40,9 @@ void IdOrder::advance(Instant now) {
 
 std::optional<IdOrder::Seen> IdOrder::pending() const {
   if (!doubted_) return std::nullopt;
-  if (absences_.newest() && !can_follow(newest_, doubted_->seen())) return std::nullopt;
+  if (absences_.newest() && !doubted_->is_hasty && !can_follow(newest_, doubted_->seen())) {
+    return std::nullopt;
+  }
   return doubted_->seen();
 }
 
@@ -78,7 +81,10 @@ void IdOrder::follow(Held held, Instant now) {
     // A source that does not count its trains may have lost some on both sides of the doubted one.
     const bool confirms = trains == triggers || have_counted_on(doubted, train) ||
                           (trains != 0 && !lost && (is_first || can_follow(newest_, doubted)));
-    if (is_first || (!is_due(train) && (confirms || can_follow(doubted, train)))) {
+    const bool stands = earlier->is_hasty
+                            ? against_stride(train) != std::strong_ordering::equal
+                            : !is_due(train) && (confirms || can_follow(doubted, train));
+    if (is_first || stands) {
       believe(std::move(*earlier), confirms, now);
       triggers_ = triggers;
     } else {
@@ -88,7 +94,9 @@ void IdOrder::follow(Held held, Instant now) {
   }
   if (triggers_ != triggers) held.train.sighting.lost_before = triggers_ - 1;
   // That the clock shows time for a gap proves nothing: the IDs may have paused too.
-  if (is_due(train)) {
+  held.is_hasty =
+      is_due(train) && is_steady_ && against_stride(train) == std::strong_ordering::less;
+  if (is_due(train) && !held.is_hasty) {
     believe(std::move(held), true, now);
   } else {
     doubted_ = std::move(held);
@@ -96,12 +104,14 @@ void IdOrder::follow(Held held, Instant now) {
 }
 
 void IdOrder::believe(Held held, bool is_confirmed, Instant now) {
+  is_steady_ = against_stride(held.seen()) == std::strong_ordering::equal;
+  stride_ = stride_to(held.seen());
   // In a series of single shots, the clock says which ID is due.
   const bool is_shot = absences_.newest() && trains_between(newest_, held.seen()) > 1 &&
                        have_counted_on(newest_, held.seen());
   const bool is_in_series = std::exchange(newest_is_shot_, is_shot) && is_shot;
-  held.train.sighting.is_id_unconfirmed =
-      !is_confirmed && !is_in_series && detector_.identified_by() == IdentifiedBy::facility_id;
+  held.train.sighting.is_id_unconfirmed = !is_confirmed && !held.is_hasty && !is_in_series &&
+                                          detector_.identified_by() == IdentifiedBy::facility_id;
   const bool is_break = absences_.newest() && !can_follow(newest_, held.seen(), kLongestJump);
   newest_ = held.seen();
   triggers_ = 0;
@@ -142,6 +152,25 @@ bool IdOrder::have_counted_on(const Seen& earlier, const Seen& later) const {
   const std::uint64_t by_stamps = periods_by_stamps(earlier, later);
   return trains_between(earlier, later) ==
          (by_stamps != 0 ? by_stamps : periods_by_arrivals(earlier, later));
+}
+
+// From the newest train, by a clock that runs. Nothing unless it has the facility's next ID.
+std::optional<Duration> IdOrder::stride_to(const Seen& train) const {
+  const std::optional<Duration>& from = newest_.sighting.header.stamp;
+  const std::optional<Duration>& to = train.sighting.header.stamp;
+  if (detector_.identified_by() != IdentifiedBy::facility_id ||
+      trains_between(newest_, train) != 1 || !from || !to || *to <= *from) {
+    return std::nullopt;
+  }
+  return *to - *from;
+}
+
+// If it is the train after the newest: whether it comes sooner or later than that one did.
+std::optional<std::strong_ordering> IdOrder::against_stride(const Seen& train) const {
+  const std::optional<Duration> stride = stride_to(train);
+  if (!stride || !stride_) return std::nullopt;
+  const Duration slack = std::max(*stride_ / kSteadyToPace, detector_.timestamp_tolerance);
+  return abs(*stride - *stride_) <= slack ? std::strong_ordering::equal : *stride <=> *stride_;
 }
 
 // A wrong ID takes the place of the right one, so it counts as a trigger too.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <compare>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -15,6 +16,9 @@ namespace trainline {
 // Puts one module's trains in order. An ID that is not the one that was due waits for the next
 // train, which tells a jump from a single wrong ID. In a steady stream no train waits. An ID that
 // is neither confirmed nor refuted in time goes on with a mark (builder/step_check.h).
+//
+// A train that comes before its time in a steady stream waits too. It may be of a spurious trigger
+// that got the next ID, and the real one then follows.
 class IdOrder {
  public:
   using PackedTrain = PackingIntake::PackedTrain;
@@ -44,6 +48,7 @@ class IdOrder {
     PackedTrain train;
     Absences::Heard heard;
     Instant since;
+    bool is_hasty = false;  // Its ID is due, and its time is not.
 
     [[nodiscard]] Seen seen() const { return {train.train, train.sighting}; }
   };
@@ -57,6 +62,8 @@ class IdOrder {
   [[nodiscard]] bool can_follow(const Seen& earlier, const Seen& later, Duration slack = {}) const;
   [[nodiscard]] bool have_counted_on(const Seen& earlier, const Seen& later) const;
   [[nodiscard]] bool is_due(const Seen& train) const;
+  [[nodiscard]] std::optional<Duration> stride_to(const Seen& train) const;
+  [[nodiscard]] std::optional<std::strong_ordering> against_stride(const Seen& train) const;
 
   const DetectorConfig& detector_;
   Hooks hooks_;
@@ -69,6 +76,8 @@ class IdOrder {
   std::uint64_t triggers_ = 0;   // Since then, by the count of trains that came or were lost.
   std::deque<Held> early_;       // They may have overtaken another.
   std::optional<Held> doubted_;
+  std::optional<Duration> stride_;  // That led to the newest train,
+  bool is_steady_ = false;          // and to the one before.
 };
 
 }  // namespace trainline

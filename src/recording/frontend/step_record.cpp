@@ -38,6 +38,10 @@ StepRecord::Entry StepRecord::add(TrainId train, const Sighting& sighting,
   const std::optional<Duration> stamp = sighting.header.stamp;
   if (stamp) {
     follow_clock(*stamp);
+    // Among trains that were missed, the clock may have begun anew and passed its old reading.
+    for (std::optional<Promptest>& it : promptest_) {
+      if (it && sighting.lost_before != 0 && *stamp < sighting.arrived - it->arrived) it.reset();
+    }
     entry.triggered = time_of(entry.triggered, *stamp);
   }
   if (stamp || !last_stamp_) {

@@ -33,6 +33,24 @@ bool has_fewer_rows(const DetectorConfig& detector, const Burst& burst, const Bu
   return is_again && (is_centred || 2 * band_of(burst) <= expected);
 }
 
+// Whether it is the end of one trigger's frames and the beginning of the next one's: the rest
+// between two triggers lies inside it, and a neighbour's frames lie as close as a burst's own.
+bool is_torn(const DetectorConfig& detector, const Burst& burst, const Burst* before,
+             const Burst* after) {
+  if (detector.identified_by() != IdentifiedBy::facility_id || burst.length < 2) return false;
+  const Duration period = detector.beat.period;
+  Duration outside = Duration::max();
+  if (follows(&burst, before))
+    outside = jungfrau::time_of(burst.stamps.first - before->stamps.last);
+  if (follows(after, &burst)) {
+    outside = std::min(outside, jungfrau::time_of(after->stamps.first - burst.stamps.last));
+  }
+  if (outside == Duration::max()) outside = std::max(period - burst.duration(), 0ns);
+  const Duration inside = burst.length > 2 ? jungfrau::time_of(burst.spacings.first) : 0ns;
+  return outside < widest_spacing_in_burst(detector, burst.length) &&
+         jungfrau::time_of(burst.spacings.last) > 2 * std::max(outside, inside) + period / 100;
+}
+
 ReadoutFault other_rows(const DetectorConfig& detector, const Burst& burst) {
   const Shape& shape = detector.shape;
   const std::uint64_t rows = band_of(burst) * (jungfrau::kPixelBytes / 2) / shape.cols;
@@ -68,6 +86,10 @@ bool Burst::is_over(const jungfrau::Header& header, Instant now, Duration period
 
 Duration Burst::duration() const {
   return stamps.last != 0 ? jungfrau::time_of(stamps.size() - 1) : heard - began;
+}
+
+Duration widest_spacing_in_burst(const DetectorConfig& detector, std::int64_t frames) {
+  return detector.beat.period / frames * 85 / 100;
 }
 
 bool is_stop(const DetectorConfig& detector, std::uint64_t frames_apart, std::uint64_t earlier,
@@ -126,6 +148,11 @@ std::optional<ReadoutFault> find_fault(const DetectorConfig& detector, const Bur
   const std::uint32_t expected = jungfrau::packets_per_frame(shape) * burst.length;
   if (burst.received < expected) {
     return ReadoutFault{Reason::packets_missing, {}, expected - burst.received};
+  }
+  if (is_torn(detector, burst, before, after)) {
+    return ReadoutFault{Reason::wrong_readout,
+                        "gets its next train ID in the middle of a burst (change the delay of its "
+                        "trigger or of its timing feed)"};
   }
   return std::nullopt;
 }

@@ -41,6 +41,7 @@ struct Burst {
   bool saw_drops = false;
   bool stored = false;
   BurstExtent stamps;           // The times in its headers.
+  BurstExtent spacings;         // Of those, from one frame to the next. Set as it closes.
   unsigned first_packet = 0;    // Of a frame, on the first port.
   std::uint8_t first_cell = 0;  // Of its first frame.
   bool has_several_cells = false;
@@ -56,6 +57,9 @@ struct Burst {
   // From its first frame to its last.
   [[nodiscard]] Duration duration() const;
 };
+
+// Frames that are further apart each have a trigger of their own.
+Duration widest_spacing_in_burst(const DetectorConfig& detector, std::int64_t frames);
 
 // Whether the detector stood still between two frames, by their timestamps. If its modules stop at
 // different frames, PSI's software sets all counters to a number beyond them, so those that lie

@@ -74,7 +74,7 @@ std::optional<Duration> BurstCutter::spacing_in_burst(const Moment& earlier,
                                                       const Moment& later) const {
   const std::int64_t frames = later.frame - earlier.frame;
   const Duration spacing = jungfrau::time_of(later.stamp - earlier.stamp) / frames;
-  if (frames >= length_ || spacing >= detector_.beat.period / length_ * 85 / 100) return {};
+  if (frames >= length_ || spacing >= widest_spacing_in_burst(detector_, length_)) return {};
   return spacing;
 }
 

@@ -105,7 +105,7 @@ void PacketSorter::sort(const BurstCutter::Packet& packet, const BurstCutter::Cu
   Frame& frame = entry->second;
   if (is_new) {
     frame = {std::vector<const std::byte*>(jungfrau::packets_per_frame(detector_.shape)),
-             header.cell(), header.mode()};
+             header.cell(), header.mode(), header.time};
   }
   const std::byte* pixels = datagram.data() + sizeof header;
   const std::byte*& known = frame.packets[*place];
@@ -241,6 +241,17 @@ bool PacketSorter::add_to_closed(TrainId id, const Header& header, unsigned port
   if (burst->stored && burst != closed_.begin() && std::prev(burst)->id != id &&
       std::prev(burst)->frames == burst->frames.with(header.frame)) {
     return false;
+  }
+  // Frames that are nearer to the beat than the stored ones may be the real trigger's.
+  if (burst->stored && burst != closed_.begin() && header.frame > burst->frames.last) {
+    const Duration period = detector_.beat.period;
+    const auto off_beat = [&](std::uint64_t stamp) {
+      return abs(jungfrau::time_of(stamp - std::prev(burst)->stamps.first) - period);
+    };
+    if (off_beat(header.time) + kMostReordering / 2 < off_beat(burst->stamps.first) &&
+        off_beat(header.time) < period / 16) {
+      return false;
+    }
   }
   if (note(*burst, header, port, now)) {
     ++(burst->stored ? counts_.repeated : counts_.late);
@@ -417,6 +428,10 @@ void PacketSorter::count_gap(const Burst& before, const Burst& burst, Sighting& 
 
 void PacketSorter::close(Open train) {
   Burst& burst = train.burst;
+  for (auto it = train.frames.begin(); it != train.frames.end(); ++it) {
+    if (it == train.frames.begin()) continue;
+    burst.spacings = burst.spacings.with(it->second.stamp - std::prev(it)->second.stamp);
+  }
   Train result{.id = burst.id, .sighting = {.arrived = burst.began}};
   result.fault = follow_length(burst) ? fault_of(burst) : ReadoutFault{Reason::wrong_readout};
   if (result.fault && !is_plausible(burst)) {

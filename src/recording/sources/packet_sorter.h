@@ -33,6 +33,7 @@ class PacketSorter {
     std::vector<const std::byte*> packets;  // The pixels of each. Null if it has not come.
     std::uint8_t cell = 0;
     GainMode mode;
+    std::uint64_t stamp = 0;
   };
   struct Train {
     TrainId id{};

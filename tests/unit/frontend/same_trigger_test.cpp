@@ -73,6 +73,78 @@ TEST(SameTrigger, AModuleThatHasRestartedIsKeptOnlyIfItsIdsAreRight) {
   }
 }
 
+TEST(SameTrigger, NoTrainIsStoredWhileTheIdChangesWithinEachBurst) {
+  for (const Duration pace : {kPeriod, kPeriod / 5, kPeriod * 3 / 2}) {
+    for (const unsigned frames : {2, 4, 16}) {
+      for (const unsigned change_at : {1U, frames / 2, frames - 1}) {
+        SCOPED_TRACE(fmt::format("{} ms, at {} of {}", pace / 1ms, change_at, frames));
+        PacketHall hall(1, frames, kPeriod, with_ids);
+        for (unsigned trigger = 0; trigger < 60; ++trigger) {
+          for (unsigned at = 0; at < frames; ++at) {
+            const bool is_torn = trigger < 40 && at >= change_at;
+            const Duration taken = pace * trigger + 20us * at;
+            if (trigger == 0 && !is_torn) continue;
+            hall.send(1s + taken,
+                      {.frame = trigger * frames + at + 1,
+                       .bunch_id = kFirstId + trigger + (is_torn ? 1 : 0),
+                       .time = stamp(taken)},
+                      {trigger, at});
+          }
+        }
+        const std::vector<PacketHall::Stored> stored = hall.run();
+        for (const auto& it : stored)
+          EXPECT_EQ(it.frames.front().trigger, it.frames.back().trigger);
+        EXPECT_GE(stored.size(), 19);
+      }
+    }
+  }
+}
+
+TEST(SameTrigger, ATrainWhoseFramesComeInTwoGroupsIsKept) {
+  PacketHall hall(1, kFrames, kPeriod, with_ids);
+  for (unsigned frame = 0; frame < 20 * kFrames; ++frame) {
+    const unsigned at = frame % kFrames;
+    const Duration taken = kPeriod * (frame / kFrames) + 20us * at + 30ms * (at / 2);
+    hall.send(1s + taken,
+              {.frame = frame + 1, .bunch_id = kFirstId + frame / kFrames, .time = stamp(taken)},
+              {frame / kFrames, at});
+  }
+  EXPECT_EQ(hall.run().size(), 20);
+}
+
+TEST(SameTrigger, ASpuriousTriggerOfAllModulesDoesNotTakeTheNextTrain) {
+  constexpr unsigned kSpurious = 1000;
+  for (const Duration period : {100ms, 1000ms}) {
+    for (const std::uint16_t modules : {1, 2}) {
+      for (const int percent : {15, 50, 80, 95}) {  // Of a period after trigger 19.
+        SCOPED_TRACE(fmt::format("{} ms, {} modules, at {}%", period / 1ms, modules, percent));
+        PacketHall hall(modules, kFrames, period, with_ids);
+        std::uint64_t counter = 0;
+        const auto burst = [&](Duration time, unsigned train, unsigned trigger) {
+          for (unsigned at = 0; at < kFrames; ++at) {
+            ++counter;
+            for (std::uint16_t module = 0; module < modules; ++module) {
+              hall.send(1s + time + 20us * at,
+                        {.frame = counter,
+                         .bunch_id = kFirstId + train,
+                         .time = stamp(time + 20us * at),
+                         .module = module},
+                        {trigger, at});
+            }
+          }
+        };
+        for (unsigned trigger = 0; trigger < 40; ++trigger) {
+          if (trigger == 20) burst(period * 19 + period * percent / 100, 20, kSpurious);
+          burst(period * trigger, trigger, trigger);
+        }
+        const std::vector<PacketHall::Stored> stored = hall.run();
+        for (const auto& it : stored) EXPECT_EQ(it.frames[0].trigger, raw(it.id) - kFirstId);
+        EXPECT_GE(stored.size(), modules * (percent == 15 ? 40 : 39));
+      }
+    }
+  }
+}
+
 // Each frame has a trigger of its own. From `from` on, module 1's trains begin `slip` frames late:
 // it gets its IDs late or, with no feed, has missed so many triggers.
 void send_even_frames(PacketHall& hall, bool has_feed, unsigned from, unsigned slip) {
@@ -207,6 +279,15 @@ TEST(TriggerTimes, WithNoTimestampsEveryTrainThatWasHeldUpIsDoubtful) {
       }
     }
   }
+}
+
+TEST(TriggerTimes, AClockThatBeganAnewAmongMissedTrainsIsNotCountedOnFromItsOldReading) {
+  const DetectorConfig detector;
+  StepRecord record(detector);
+  const Instant began{1h};
+  record.add(TrainId{kFirstId}, {.arrived = began, .header = {1, 40ms}});
+  const Sighting later{.arrived = began + 4s, .header = {141, 3500ms}, .lost_before = 34};
+  EXPECT_EQ(record.add(TrainId{kFirstId + 40}, later).triggered, later.arrived);
 }
 
 // How far each train's time is from its trigger's, at the most.
