@@ -424,10 +424,11 @@ void Attempt::check_step_of_modules() {
   // Modules whose IDs have run ahead must not use up the train before the others have got to it.
   const bool are_new =
       std::ranges::all_of(evidence_, [](const auto& it) { return it.second.is_new; });
-  if (elsewhere_.size() + (are_new ? 1 : 0) > evidence_.size()) {
+  const auto give_back = [&] {
     for (const auto& [module, evidence] : evidence_) tell(module, astray);
-    return abandon(Reason::none);
-  }
+    abandon(Reason::none);
+  };
+  if (elsewhere_.size() + (are_new ? 1 : 0) > evidence_.size()) return give_back();
 
   // A front-end that has restarted does not know what the ledger says of its module.
   for (auto& [module, evidence] : evidence_) {
@@ -438,7 +439,9 @@ void Attempt::check_step_of_modules() {
   if (evidence_.size() == 1 && lone_out_since_) {
     evidence_.begin()->second.out_since = lone_out_since_;
   }
-  const StepCheck& step = step_.emplace(check_step(context_.config.detector, evidence_));
+  StepCheck found = check_step(context_.config.detector, evidence_);
+  if (found.is_after_jump) return give_back();
+  const StepCheck& step = step_.emplace(std::move(found));
   FrameHeaders apart;
   for (const auto& [module, evidence] : evidence_) {
     if (!step.good.contains(module)) apart[module] = evidence.header;

@@ -87,6 +87,17 @@ std::string failure_of(const DetectorConfig& detector, unsigned module, const Ev
       module, milliseconds(own.triggered_at - other.triggered_at));
 }
 
+// A front-end that has started since the jump has not seen it.
+bool is_after_jump(const std::map<unsigned, Evidence>& fragments, ModuleSet good) {
+  bool has_jumped = false;
+  for (const unsigned module : good.members()) {
+    const Evidence& it = fragments.at(module);
+    if (!it.has_jumped && (!it.is_new || it.restarted_at != TrainId{})) return false;
+    has_jumped = has_jumped || it.has_jumped;
+  }
+  return has_jumped && good.size() > 1;
+}
+
 // Packets can be late but never early, so of two in the middle the earlier counts.
 void measure_time(const DetectorConfig& detector, const std::map<unsigned, Evidence>& fragments,
                   StepCheck& check) {
@@ -124,6 +135,7 @@ StepCheck check_step(const DetectorConfig& detector,
       check.confirmed.insert(module);
     }
   }
+  check.is_after_jump = is_after_jump(fragments, check.good);
   measure_time(detector, fragments, check);
   return check;
 }

@@ -27,6 +27,8 @@ struct StepCheck {
   std::map<unsigned, std::string> failures;  // By module. Each is a Verdict's detail.
   ModuleSet confirmed;  // Good ones whose own evidence need no longer doubt it.
   ModuleSet slipped;    // The others, if the doubt extends to their next trains.
+  // A good module has seen its IDs jump, and no other can tell that they are the run's again.
+  bool is_after_jump = false;
 };
 
 // `fragments` are by module, and there is at least one.

@@ -67,6 +67,15 @@ bool is_abandoned(const Run& run, Duration patience) {
          beat.trigger_of(run.newest_decided) + patience < beat.trigger_of(*run.last);
 }
 
+// 0 if the run has none of the module's trains. Verdicts that storage has taken may be any
+// module's.
+TrainId last_saved(const Run& run, unsigned module) {
+  for (const auto& [train, verdict] : run.verdicts | std::views::reverse) {
+    if (verdict.good().contains(module)) return train;
+  }
+  return run.verdicts.empty() && run.newest_decided >= run.first ? run.newest_decided : TrainId{};
+}
+
 }  // namespace
 
 Digitizer::Digitizer(Host& host, const DetectorConfig& detector, Duration patience, Feed feed,
@@ -135,6 +144,7 @@ void Digitizer::on_finding(const StepFinding& finding) {
     }
   } else if (finding.kind == in_step && left_after && train > *left_after) {
     left_after.reset();
+    share->second.has_jumped = false;
     may_place_ = share->second.has_joined = true;
   }
 }
@@ -352,29 +362,42 @@ void Digitizer::greet(const Run& run) {
     record_.vouch();
   }
   Share& share = shares_.at(run.id);
-  try_to_join(run, share);
+  if (trains_read_ == 0) share.given_before = last_saved(run, module);
+  follow_ids(run, share);
   if (was_there && share.has_joined && !run.settings.arrived_together.contains(module) &&
       newest_delivered_ > run.settings.beat.train_at(clock_.now() + detector_.buffer / 2)) {
     share.left_after = TrainId{};
   }
 }
 
-// The module has the run's IDs if its newest train fits the run's newest in time.
-void Digitizer::try_to_join(const Run& run, Share& share) {
+// The module has the run's IDs if its newest train fits the run's newest in time. So does one that
+// has jumped back a little while this front-end did not know the run, which is looked for first.
+void Digitizer::follow_ids(const Run& run, Share& share) {
   const Beat& beat = run.settings.beat;
-  if (share.has_joined || trains_believed_ == 0 || beat.anchors.empty()) return;
-  const Anchor& known = beat.anchors.back();
-  const WallTime time = clock_.time_of(newest_triggered_);
-  const Duration slack = detector_.buffer + beat.period;
-  share.has_joined =
-      beat.train_from(newest_delivered_) == newest_delivered_ &&
-      (newest_delivered_ <= known.train
-           ? time < beat.from(known).trigger_of(newest_delivered_) + kLongestJump &&
-                 time < known.time + slack
-           : time > known.time - slack && newest_delivered_ <= beat.train_at(time + kLongestJump));
+  if (trains_believed_ == 0 || beat.anchors.empty()) return;
+  if (lowest_arrived_ < share.given_before) share.jump_after(std::exchange(share.given_before, {}));
+  if (share.has_joined) return;
+  if (jumped_from_ && clock_.time_of(jumped_from_->second) > beat.anchors.front().time &&
+      is_on_beat(beat, jumped_from_->first, jumped_from_->second)) {
+    return share.jump_after(jumped_from_->first);
+  }
+  share.has_joined = is_on_beat(beat, newest_delivered_, newest_triggered_);
   may_place_ = may_place_ || share.has_joined;
   share.left_after.reset();
-  if (!share.has_joined && time > known.time) share.left_after = TrainId{};
+  if (!share.has_joined && clock_.time_of(newest_triggered_) > beat.anchors.back().time) {
+    share.left_after = TrainId{};
+  }
+}
+
+bool Digitizer::is_on_beat(const Beat& beat, TrainId train, Instant triggered) const {
+  const Anchor& known = beat.anchors.back();
+  const WallTime time = clock_.time_of(triggered);
+  const Duration slack = detector_.buffer + beat.period;
+  if (beat.train_from(train) != train) return false;
+  if (train > known.train) {
+    return time > known.time - slack && train <= beat.train_at(time + kLongestJump);
+  }
+  return time < beat.from(known).trigger_of(train) + kLongestJump && time < known.time + slack;
 }
 
 void Digitizer::collect() {
@@ -397,6 +420,10 @@ void Digitizer::take(PackedTrain delivery) {
     warn(delivery.train, delivery.fault.cause);
   }
   clock_.relate(delivery.sighting.arrived_by_wall, delivery.sighting.arrived);
+  if (!source_born_) {
+    const Duration age = host_.wall() - delivery.sighting.arrived_by_wall;
+    source_born_ = delivery.sighting.arrived + age - (host_.now() - born_);
+  }
   const bool interrupted = is_after_interruption(delivery);
   ids_.add(std::move(delivery), interrupted, state_.if_absent.lost_packets, host_.now());
 }
@@ -418,8 +445,13 @@ void Digitizer::on_believed(PackedTrain delivery, bool is_break) {
     waiting_.clear();
     placed_.clear();
     for (Share& share : shares_ | std::views::values) {
-      if (share.has_joined && !share.left_after) share.left_after = newest_delivered_;
+      if (share.has_joined) share.jump_after(newest_delivered_);
     }
+    if (is_newest_confirmed_) jumped_from_ = {newest_delivered_, newest_triggered_};
+  }
+  is_newest_confirmed_ = !delivery.sighting.is_id_unconfirmed;
+  if (is_newest_confirmed_ && delivery.sighting.arrived > source_born_) {
+    lowest_arrived_ = std::min(lowest_arrived_, delivery.train);
   }
   if (trains_believed_++ == 0 || is_break) started_after_ = delivery.train - 1;
   const StepRecord::Entry entry =
@@ -429,7 +461,7 @@ void Digitizer::on_believed(PackedTrain delivery, bool is_break) {
   believed_at_ = host_.now();
   buffer_.note_trigger(entry.triggered);
   for (const Demand::Window& window : demand_.windows) {
-    if (const Run* run = catalog_.find(window.run)) try_to_join(*run, shares_.at(window.run));
+    if (const Run* run = catalog_.find(window.run)) follow_ids(*run, shares_.at(window.run));
   }
   if (may_place_) sort_waiting();
   place_or_keep({host_.now(), std::move(delivery), entry});
@@ -506,7 +538,9 @@ bool Digitizer::try_to_place(Waiting& waiting, std::optional<RunId> asking) {
       continue;
     }
     Evidence evidence = waiting.entry.evidence;
-    evidence.is_new |= shares_.at(window.run).left_after.has_value();
+    const Share& share = shares_.at(window.run);
+    evidence.is_new |= share.left_after.has_value();
+    evidence.has_jumped = share.has_jumped;
     if (detector_.gives_train_ids()) {
       evidence.triggered_at = clock_.time_of(waiting.entry.triggered);
       evidence.is_time_doubtful |= clock_.is_doubtful();

@@ -96,13 +96,22 @@ class Digitizer {
     // Its IDs have since jumped, or are not the other modules'. It then gives a train only to a
     // builder that asks, until one finds it in step.
     std::optional<TrainId> left_after;
+    bool has_jumped = false;      // As in Evidence.
+    TrainId given_before{};       // The last train that it got from an earlier process.
     TrainId unexamined{};         // absent_trains looks at each train once,
     std::vector<TrainId> absent;  // and then only at these.
+
+    void jump_after(TrainId train) {
+      if (has_joined && left_after) return;
+      left_after = train;
+      has_joined = has_jumped = true;
+    }
   };
 
   void state_demand();
   void greet(const Run& run);
-  void try_to_join(const Run& run, Share& share);
+  void follow_ids(const Run& run, Share& share);
+  [[nodiscard]] bool is_on_beat(const Beat& beat, TrainId train, Instant triggered) const;
   [[nodiscard]] bool is_ours(const RunSettings& run) const;
   [[nodiscard]] TrainId newest_train() const;
   void collect();
@@ -146,6 +155,11 @@ class Digitizer {
   IdOrder ids_;
   StepRecord record_{detector_};
   Instant newest_triggered_{};  // On the source's clock.
+  bool is_newest_confirmed_ = false;
+  // The last train before the latest jump, and its trigger.
+  std::optional<std::pair<TrainId, Instant>> jumped_from_;
+  std::optional<Instant> source_born_;   // When this process began, on the source's clock.
+  TrainId lowest_arrived_ = kNoHorizon;  // Since then.
   Instant believed_at_{};
   std::uint64_t trains_believed_ = 0;
   std::optional<Instant> out_of_step_at_;

@@ -8,8 +8,10 @@ FragmentBuffer::FragmentBuffer(Host& host, const Config& config, TrainLog& log)
     : host_(host),
       log_(log),
       reach_(host, config),
-      fewest_slots_(config.detector.slots()),
-      most_slots_(config.detector.most_slots()),
+      // A train that has waited for the next one (id_order.h) comes together with that.
+      fewest_slots_(std::max<std::size_t>(config.detector.slots(),
+                                          config.detector.gives_train_ids() ? 2 : 1)),
+      most_slots_(std::max(config.detector.most_slots(), fewest_slots_)),
       span_(config.detector.beat.period * static_cast<Duration::rep>(fewest_slots_)),
       slots_(fewest_slots_),
       slot_bytes_(config.detector.shape.fragment_bytes()),

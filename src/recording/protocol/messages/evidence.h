@@ -37,7 +37,8 @@ struct Evidence {
   bool is_new = false;  // It has not been found in step since it or its front-end began anew.
   std::optional<TrainId> out_since;  // It was found out of step then, and not in step since.
   bool is_id_unconfirmed =
-      false;  // It was not the one that was due, and no train has borne it out.
+      false;                // It was not the one that was due, and no train has borne it out.
+  bool has_jumped = false;  // Its IDs have left the run's, and it has not been found in step since.
 };
 
 // A builder's word to a front-end whose fragment was not in step, or had that yet to prove.
