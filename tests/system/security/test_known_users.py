@@ -1,0 +1,43 @@
+"""Open bugs of who may use a hall on one machine. See docs/known-issues.md."""
+
+import stat
+
+from catalog.small_halls import record, tiny
+from halls import need_privileges
+from recording.test_known_requests import known
+
+from security.test_local_users import OWNER, ClientOf
+from trainline_check.rig.archive import unmounted
+from trainline_check.rig.namespaces import own_mounts
+from trainline_check.rig.waiting import paths_in, wait_for
+
+
+@known("a node admits its own user, root and `hall.users`, but not the hall's owner")
+def test_a_front_end_that_root_starts_serves_the_owners_hall(rig):
+    need_privileges()
+    hall = rig.configure(tiny(rig, modules=2, synthetic=True))
+    (owner := ClientOf(OWNER, hall))("up", "--detach").ok()
+    hall.cli("down", "frontend-0").ok()
+    if hall.cli("up", "frontend-0", "--detach").code == 0:
+        summary = wait_for("a run", lambda: run_of(owner))
+        assert summary["complete"] == 5, summary["reasons"]
+
+
+def run_of(client):
+    started = client("run", "start", "--trains", 5)
+    return started.code == 0 and client("run", "wait", started.one()["run"]).one()
+
+
+@known("a node closes its folder only as it starts")
+def test_a_disk_that_is_mounted_on_a_running_nodes_folder_is_closed_to_others(rig):
+    need_privileges()
+    own_mounts()
+    hall = rig.start(tiny(rig, storage=3, modules=2), dark=False)
+    record(hall)
+    folder = hall.folders["storage-0"]
+    rig.stack.enter_context(unmounted(folder))
+    folder.chmod(0o755)
+    wait_for("the node to label it", lambda: any(folder.iterdir()))
+    record(hall)
+    wait_for("frames on it", lambda: paths_in(folder, "runs/*/*"))
+    assert stat.S_IMODE(folder.stat().st_mode) == 0o700
