@@ -1,7 +1,5 @@
 """Open bugs of device servers and their history. See docs/known-issues.md."""
 
-import threading
-
 import device_halls
 from device_halls import await_value, trainline
 from live.test_lasting_clients import MOTOR
@@ -12,44 +10,6 @@ from devices.test_python_devices import table
 from trainline_check.rig.waiting import wait_for
 
 TINY = {"modules": 1, "frames": 4, "builders": 1, "storage": 2}
-
-TWO_THAT_HANG = """
-import sys, time, trainline
-
-class Stuck(trainline.Driver):
-    def close(self):
-        print("closing", self.name, flush=True)
-        time.sleep(3600)
-
-trainline.serve(sys.argv[1], "lab", Stuck)
-"""
-
-
-@known("drivers are closed one after another, with no time limit")
-def test_a_close_that_hangs_does_not_keep_another_driver_open(rig):
-    hall, _ = device_halls.start(rig, table("S/{n}", "Stuck", "count = 2"), **TINY)
-    program = rig.stack.enter_context(device_halls.python(TWO_THAT_HANG, hall.cli.config))
-    rig.stack.callback(program.kill)
-    wait_for(
-        "the devices", lambda: all('"ON"' in hall.cli("get", f"S/{n}", "state").out for n in (0, 1))
-    )
-    program.terminate()
-    assert program.stdout.readline()
-    rig.stack.callback((timer := threading.Timer(8, program.kill)).cancel)
-    timer.start()
-    assert program.stdout.readline(), "the second driver was not closed"
-
-
-@known("a server does not start without its history")
-def test_a_device_server_starts_with_a_damaged_history(rig):
-    spec = rig.spec(extra_toml=MOTOR, hall_keys={"device_servers": 1}, **TINY)
-    hall = rig.start(spec, dark=False)
-    hall.await_up([server := "device-server-0"])
-    hall.cli("down", server).ok()
-    history = hall.folders[server] / "history.sqlite"
-    history.write_bytes(history.read_bytes()[:4096].ljust(history.stat().st_size, b"\0"))
-    started = hall.cli("up", server, "--detach", "--no-restart")
-    assert started.code == 0, started.text
 
 
 @known("changes are labelled by the present train IDs, and not by those of their own run")

@@ -1,5 +1,7 @@
 """Open bugs of fetched folders and their readers. See docs/known-issues.md."""
 
+import signal
+import time
 import warnings
 from contextlib import suppress
 
@@ -62,7 +64,7 @@ def test_a_master_file_does_not_silently_state_gains_of_another_wavelength(rig, 
     hall.cli("constants", "import", "--gain-unit", "photon", gains).ok()
     edit(rig, hall, extra_toml=beam(0.75))
     report = hall.cli("fetch", science.record(hall, 2)["run"], tmp_path / "out").one()
-    if not report["notes"]:
+    if not any("gain" in note for note in report["notes"]):
         with h5py.File(report["crystallography"][0]) as master:
             assert round(1 / master["entry/data/data_scale_factor"][()]) == 160
 
@@ -75,6 +77,7 @@ def test_a_changed_digit_in_a_manifest_hides_no_train_silently(rig, tmp_path):
     [it for it in lines if "frames" in it.values()][-1]["sequence"] ^= 1
     archives.write_manifest(folder, lines)
     with warnings.catch_warnings(record=True) as said, suppress(trainline.Failed):
+        warnings.simplefilter("ignore")
         warnings.simplefilter("always", UserWarning)
         assert len(trainline.open_run(folder).trains) == 6 or said
 
@@ -91,9 +94,13 @@ def test_a_fetch_from_python_warns_that_the_run_is_still_recording(rig, tmp_path
 def test_a_followed_folder_goes_on_after_a_stall_of_storage(rig, tmp_path):
     hall, folder = science.start(rig, trains_per_file=4096, **FEW), tmp_path / "out"
     run = hall.record()
-    science.begin(rig, hall, "fetch", run.run, folder, "--follow")
+    follower = science.begin(rig, hall, "fetch", run.run, folder, "--follow")
     wait_for("short files", lambda: paths_in(folder, archives.FRAMES))
-    _, resumed = faults.pause(hall, 20, *hall.spec.nodes("storage"))
-    later = run.first + round((resumed - run.trigger_of(run.first)) * hall.spec.rate_hz)
+    follower.send_signal(signal.SIGSTOP)  # So that it has trains to read in the stall.
+    await_trains(run, 30)
+    with faults.paused(hall, *hall.spec.nodes("storage")):
+        follower.send_signal(signal.SIGCONT)
+        time.sleep(20)
+    later = run.first + round((time.time() - run.trigger_of(run.first)) * hall.spec.rate_hz)
     wait_for("later trains", lambda: later in run.history.heard())
     assert happens(lambda: later in trainline.open_run(folder, partial=True).trains, 15)

@@ -18,7 +18,7 @@ def test_a_front_end_that_root_starts_serves_the_owners_hall(rig):
     hall = rig.configure(tiny(rig, modules=2, synthetic=True))
     (owner := ClientOf(OWNER, hall))("up", "--detach").ok()
     hall.cli("down", "frontend-0").ok()
-    if hall.cli("up", "frontend-0", "--detach").code == 0:
+    if hall.cli("up", "frontend-0", "--detach").code != 2:  # It may be refused.
         summary = wait_for("a run", lambda: run_of(owner))
         assert summary["complete"] == 5, summary["reasons"]
 

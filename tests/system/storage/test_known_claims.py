@@ -1,5 +1,7 @@
 """Open bugs: `status` claims that runs survive, and they do not. See docs/known-issues.md."""
 
+import re
+
 import expect
 from catalog.small_halls import happens
 from recording.test_known_requests import known
@@ -15,7 +17,8 @@ def test_status_does_not_claim_that_a_run_without_parity_survives_a_machine(rig)
     restart(rig, hall, hall_keys={})
 
     def is_claimed():
-        return hall.cli("status").one()["survives"]["machine"] and not expect.warnings(hall)
+        warned = re.search("parity|redundancy", " ".join(expect.warnings(hall)))
+        return hall.cli("status").one()["survives"]["machine"] and not warned
 
     if happens(is_claimed, 60):
         faults.kill(hall, "storage-0")

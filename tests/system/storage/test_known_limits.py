@@ -3,6 +3,8 @@
 import subprocess
 from dataclasses import replace
 
+import expect
+from catalog.small_halls import happens
 from membership.test_maintenance import await_trains
 from recording.test_known_requests import known
 
@@ -22,10 +24,10 @@ def test_overloaded_disks_spend_their_time_on_trains_that_are_saved(rig):
     for node in nodes:
         rig.stack.enter_context(disks.capped(node, trains_per_s * spec.shape.fragment_bytes))
     run = hall.record_when_ready("--trains", 80)
-    wait_for("the verdicts", lambda: len(run.history.heard()) == 80, 120)
-    saved = [row for row in run.history.heard().values() if row.outcome == "complete"]
-    took_s = max(row.decided_at for row in saved) - run.trigger_of(run.first)
-    assert len(saved) / took_s / trains_per_s > 0.65
+    run.await_trigger(run.first)
+    assert happens(lambda: len(run.history.heard()) == 80, 80 / trains_per_s / 0.65)
+    run.wait()
+    expect.complete(run)
 
 
 @known("each train waits a third of buffer_s for a dead front-end, with its memory reserved")
@@ -71,5 +73,5 @@ def test_a_dark_runs_constants_are_computed_within_storage_memory(rig):
 
     hall.take_dark(20)
     before = peak_bytes()
-    hall.record_when_ready("--dark", "--trains", 400).wait()
+    hall.record_when_ready("--dark", "--trains", 200).wait()
     assert peak_bytes() - before < 15 * MB

@@ -2,12 +2,16 @@
 
 import device_halls
 import expect
+from catalog.small_halls import happens
 from devices.test_known_arrays import SPECTRA, changing_spectra
 from membership.test_maintenance import await_trains
 from recording.test_known_requests import known
 
 from storage.test_full_disks import MB, MOTOR, on_small_disks
+from storage.test_known_storage import TRIALS
+from trainline_check.rig.archive import listed
 from trainline_check.rig.disks import leave_free
+from trainline_check.rig.waiting import wait_for
 
 IMPATIENT = "[recovery]\npatience_s = 5\n"
 STORAGE = ["storage-0", "storage-1", "storage-2"]
@@ -24,13 +28,17 @@ def test_a_run_whose_trains_grow_ends_before_the_disks_are_full(rig):
     hall = rig.start(spec, dark=False)
     hall.await_up(["device-server-0"])
     hall.take_dark(20)
-    await_trains(run := hall.record_when_ready("--keep", "hits"), 240)
-    for disk in disks:
-        leave_free(disk, 27 * MB)
-    await_trains(run, 40)  # The room is ample for these.
-    hall.cli("set", "MOTOR", "targetPosition", 1).ok()
-    assert run.wait()["end_cause"] == "storage_full"
-    expect.complete(run)
+    for _ in range(TRIALS):
+        hall.cli("set", "MOTOR", "targetPosition", 0, "--wait").ok()
+        await_trains(run := hall.record_when_ready("--keep", "hits"), 240)
+        for disk in disks:
+            leave_free(disk, 27 * MB)
+        await_trains(run, 40)  # The room is ample for these.
+        hall.cli("set", "MOTOR", "targetPosition", 1).ok()
+        assert run.wait()["end_cause"] == "storage_full"
+        expect.complete(run)
+        for disk in disks:
+            leave_free(disk, 1000 * MB)
 
 
 @known("the room that device values take is not counted")
@@ -38,8 +46,9 @@ def test_a_run_with_recorded_arrays_ends_with_room_to_seal(rig):
     on_small_disks(rig, STORAGE, 12 * MB)
     hall, _ = device_halls.start(rig, IMPATIENT + SPECTRA, frames=8, trains_per_file=256, **SMALL)
     with changing_spectra(hall):
-        waited = hall.cli("run", "wait", hall.record().run)
-    assert waited.code == 0, waited.err
+        run = hall.record_when_ready().run
+        wait_for("its end", lambda: listed(hall, run).get("end_cause") == "storage_full", 120)
+        assert happens(lambda: listed(hall, run)["state"] == "finished", 15)
 
 
 @known("constants with gain stages are many times as large as the room that is kept for them")
@@ -47,6 +56,11 @@ def test_a_jungfraus_dark_run_is_refused_or_has_room_for_its_constants(rig):
     on_small_disks(rig, STORAGE, 12 * MB)
     sizes = {"frames": 1, "rows": 256, "cols": 512, "detector_keys": {"gain_stages": "jungfrau"}}
     hall = rig.start(rig.spec(**SMALL, **sizes, trains_per_file=256), dark=False)
-    if hall.cli("run", "start", "--dark", "--trains", 20).code == 0:
+
+    def ask():
+        reply = hall.cli("run", "start", "--dark", "--trains", 20)
+        return (reply.code == 0 or "not enough room" in reply.err) and reply
+
+    if wait_for("a start, or its refusal for lack of room", ask).code == 0:
         waited = hall.cli("run", "wait", 1)
         assert waited.code == 0, waited.err
