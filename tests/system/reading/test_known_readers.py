@@ -1,0 +1,57 @@
+"""Open bugs of fetched folders and their readers. See docs/known-issues.md."""
+
+import signal
+import time
+import warnings
+from contextlib import suppress
+
+import archives
+import pytest
+import science
+from catalog.small_halls import happens
+from device_halls import trainline
+from membership.test_maintenance import await_trains
+from recording.test_known_requests import known
+
+from reading.test_true_reading import SMALL
+from trainline_check.rig import faults
+from trainline_check.rig.waiting import paths_in, wait_for
+
+FEW = SMALL | {"builders": 1, "storage": 2}
+
+
+@known("a manifest has no checksum, and the reader does not compare it with the folder")
+def test_a_changed_digit_in_a_manifest_hides_no_train_silently(rig, tmp_path):
+    hall, folder = science.start(rig, trains_per_file=3, **FEW), tmp_path / "out"
+    hall.cli("fetch", science.record(hall, 6)["run"], folder).ok()
+    lines = archives.manifest_of(folder)
+    [it for it in lines if "frames" in it.values()][-1]["sequence"] ^= 1
+    archives.write_manifest(folder, lines)
+    with warnings.catch_warnings(record=True) as said, suppress(trainline.Failed):
+        warnings.simplefilter("ignore")
+        warnings.simplefilter("always", UserWarning)
+        assert len(trainline.open_run(folder).trains) == 6 or said
+
+
+@known("only the command words that note")
+def test_a_fetch_from_python_warns_that_the_run_is_still_recording(rig, tmp_path):
+    hall = science.start(rig, **FEW)
+    await_trains(run := hall.record())
+    with pytest.warns(UserWarning, match="still recording"):
+        trainline.connect(hall.cli.config).run(run.run).fetch(tmp_path / "out")
+
+
+@known("a set of short files that could not be read is tried again only when the files are joined")
+def test_a_followed_folder_goes_on_after_a_stall_of_storage(rig, tmp_path):
+    hall, folder = science.start(rig, trains_per_file=4096, **FEW), tmp_path / "out"
+    run = hall.record()
+    follower = science.begin(rig, hall, "fetch", run.run, folder, "--follow")
+    wait_for("short files", lambda: paths_in(folder, archives.FRAMES))
+    follower.send_signal(signal.SIGSTOP)  # So that it has trains to read in the stall.
+    await_trains(run, 30)
+    with faults.paused(hall, *hall.spec.nodes("storage")):
+        follower.send_signal(signal.SIGCONT)
+        time.sleep(20)
+    later = run.first + round((time.time() - run.trigger_of(run.first)) * hall.spec.rate_hz)
+    wait_for("later trains", lambda: later in run.history.heard())
+    assert happens(lambda: later in trainline.open_run(folder, partial=True).trains, 15)
