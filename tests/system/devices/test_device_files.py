@@ -131,3 +131,13 @@ def test_a_damaged_history_is_set_aside_and_keeps_no_device_down(rig, page):
     assert [it.value for it in motor.history("speed")] == [3, 4]
     expect.warning(hall, SERVERS[0], "history.sqlite.damaged")
     assert history.with_suffix(".sqlite.damaged").read_bytes()[4096:] == damaged[4096:]
+
+
+def test_a_damaged_owner_file_is_no_order_to_take_the_folder_over(rig):
+    hall, devices = device_halls.start(rig, modules=1)
+    devices.set(MOTOR, "speed", 3, timeout=60).wait()
+    faults.kill(hall, SERVERS[0])
+    (owner := hall.folders[SERVERS[0]] / "owner").write_text("")
+    reply = hall.cli("up", SERVERS[0], "--detach")
+    assert reply.code == 1 and "owner is damaged" in reply.err
+    assert owner.read_text() == ""

@@ -13,6 +13,10 @@ FolderOwner::FolderOwner(const std::filesystem::path& folder, std::string server
     : file_(folder / "owner"), server_(std::move(server)) {
   std::string owner;
   std::ifstream(file_) >> owner >> token_;
+  if (token_.empty() && std::filesystem::exists(file_)) {
+    throw std::runtime_error(
+        fmt::format("{} is damaged or unreadable. {}", file_.string(), remedy()));
+  }
   if (token_.empty() || owner == server_) return;
   throw std::runtime_error(
       fmt::format("{} belongs to {}, not to {}. {}", folder.string(), owner, server_, remedy()));

@@ -10,7 +10,8 @@ namespace trainline::devices {
 // overwrites them, also if the other belongs to another hall.
 class FolderOwner {
  public:
-  // Throws std::runtime_error, naming the true owner, if the folder is another server's.
+  // Throws std::runtime_error, naming the true owner, if the folder is another server's, and
+  // also if the file is there but does not tell.
   FolderOwner(const std::filesystem::path& folder, std::string server);
 
   // Empty if the folder has no owner yet.
