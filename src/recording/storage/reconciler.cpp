@@ -77,14 +77,11 @@ Reconciler::Reconciler(Host& host, const Config& config, CatalogMirror& mirror, 
 
 void Reconciler::on_command(const Command& command) {
   std::visit(Overloaded{[&](const Place& place) {
-                          if (doubted_.contains(place.range)) unsettled_.doubt(place.range);
                           queue(place.range);
                           if (!is_closing(place.range)) closing_[place.range] = host_.now();
                         },
                         [&](const Hold& hold) {
-                          if (!context_.catalog.placement(hold.range)->settled()) return;
-                          unsettled_.on_settled(hold.range);
-                          queue(hold.range);
+                          if (context_.catalog.placement(hold.range)->settled()) queue(hold.range);
                         },
                         [&](const NoteLoss& note) { queue(note.range); },
                         [&](const FreeRange& order) {
@@ -106,7 +103,6 @@ void Reconciler::check_everything() {
       doubted_.insert({id, range});
     }
   }
-  unsettled_.check_everything();
   queue_unplaced();
 }
 
@@ -124,6 +120,7 @@ bool Reconciler::is_closing(RangeKey range) const {
 }
 
 void Reconciler::advance() {
+  unsettled_.advance();
   // It only matters whether any is left.
   while (!closing_.empty() && !is_closing(closing_.begin()->first))
     closing_.erase(closing_.begin());
@@ -158,14 +155,15 @@ std::size_t Reconciler::ranges_to_check() const {
 }
 
 Duration Reconciler::rest() const {
-  if (ranges_to_check() != 0 || !proposals_.empty() || search_again_at_) return {};
+  if (ranges_to_check() != 0 || !proposals_.empty() || search_again_at_ || unsettled_.is_waiting())
+    return {};
   return scrubber_.rest();
 }
 
 std::size_t Reconciler::exposed_runs(bool doubts_all) const {
-  if (!doubts_all && doubted_.empty() && !unsettled_.has_doubts()) return 0;
   return std::ranges::count_if(context_.catalog.runs() | std::views::values, [&](const Run& run) {
-    if (unsettled_.may_lack_part_of(run, doubts_all)) return true;
+    if (unsettled_.may_lack_part_of(run)) return true;
+    if (!doubts_all && doubted_.empty()) return false;
     return std::ranges::any_of(run.placements, [&](const auto& it) {
       return it.second.holding.contains(host_.self().index) &&
              (doubts_all || doubted_.contains({run.id, it.first}));
@@ -266,6 +264,7 @@ void Reconciler::conclude(RangeKey range, const RangeRepair::Result& result) {
     doubted_.insert(range);
   } else if (!is_queued(range)) {
     doubted_.erase(range);
+    unsettled_.on_whole(range);
   }
   unlisted_.note(range, result.unlisted, host_.now());
   handover_.end_pass(range, result.to_promise, result.to_ask);

@@ -38,6 +38,8 @@ class Reconciler {
   }
   // Goes over every range in the catalog or on the shelf.
   void check_everything();
+  // Pieces may be gone from the shelf.
+  void doubt_disks() { unsettled_.doubt_disks(); }
   void suspect(RangeKey range);
   void set_departure(Departure departure) { context_.departure = departure; }
   [[nodiscard]] Departure departure() const { return context_.departure; }

@@ -92,7 +92,7 @@ Storage::Storage(Host& host, const Config& config, LabelledShelf& disk)
                  {.is_busy = [this] { return reconciler_.is_working(); },
                   .on_changed =
                       [this] {
-                        must_check_everything_ = true;
+                        doubt_disks();
                         // So that no run starts once `status` has told of it.
                         if (ownership_.is_somebody_elses()) mirror_.send_report();
                       }}),
@@ -368,6 +368,11 @@ void Storage::on_stored(const PieceKey& key) {
   if (mirror_.catalog().is_closed({key.range.run, key.train})) reconciler_.suspect(key.range);
 }
 
+void Storage::doubt_disks() {
+  must_check_everything_ = true;
+  reconciler_.doubt_disks();
+}
+
 void Storage::review_everything() {
   ownership_.on_replaced();
   must_check_everything_ = true;
@@ -407,7 +412,7 @@ void Storage::follow_disks() {
   if (disks_.changes == before) return;
   guard_.on_disks_changed();
   ownership_.on_disks_changed();
-  must_check_everything_ = true;
+  doubt_disks();
   if (measured_) measured_ = Instant{};
   host_.tick_within({});
 }
@@ -422,7 +427,7 @@ void Storage::probe_disk() {
       [this](const std::exception_ptr& error) {
         probed_ = host_.now();
         if (error) store_.note_failure(error);
-        if (is_unreadable_ && !error) must_check_everything_ = true;
+        if (is_unreadable_ && !error) doubt_disks();
         is_unreadable_ = error != nullptr;
       });
 }

@@ -5,28 +5,75 @@
 #include <ranges>
 #include <utility>
 
-namespace trainline {
+#include "catalog/trigger_time.h"
+#include "storage/retention.h"
 
-void UnsettledShares::check_everything() {
+namespace trainline {
+namespace {
+
+// After an outage of the catalog, until builders have told it of the newest trains.
+constexpr Duration kCaughtUpIn = 2s;
+
+}  // namespace
+
+void UnsettledShares::advance() {
+  if (std::exchange(is_check_due_, false)) doubt_everything();
+  for (auto next = awaited_.begin(); next != awaited_.end();) {
+    auto& [id, through] = *next;
+    const Run* run = catalog_.find(id);
+    if (run != nullptr && !run->all_decided()) {
+      if (!through && host_.now() - checked_ > kCaughtUpIn) {
+        through = newest_train(*run, host_.wall());
+      }
+      if (!through || run->undecided <= *through) {
+        ++next;
+        continue;
+      }
+    }
+    if (run != nullptr) {
+      for (auto& [range, pieces] : pieces_of(*run)) look_for(range, std::move(pieces));
+    }
+    next = awaited_.erase(next);
+  }
+}
+
+void UnsettledShares::doubt_everything() {
   ++checks_;
-  doubted_.clear();
-  for (const Run& run : catalog_.runs() | std::views::values) {
-    for (auto& [range, pieces] : shares_of(run)) {
-      doubted_.insert(range);
-      if (!pieces.empty()) look_for(range, std::move(pieces));
+  checked_ = host_.now();
+  unlisted_.clear();
+  unproved_.clear();
+  for (const auto& [id, run] : catalog_.runs()) {
+    awaited_[id].reset();
+    for (const std::uint32_t index : run.placements | std::views::keys) {
+      unproved_.insert({id, index});
     }
   }
 }
 
-void UnsettledShares::doubt(RangeKey range) {
+void UnsettledShares::on_whole(RangeKey range) {
   const Placement* placement = catalog_.placement(range);
-  if (placement != nullptr && is_moving_from_here(*placement)) doubted_.insert(range);
+  if (placement != nullptr && !placement->settled()) return;
+  unlisted_.erase(range);
+  unproved_.erase(range);
 }
 
-bool UnsettledShares::may_lack_part_of(const Run& run, bool doubts_all) const {
-  if (doubts_all) return !shares_of(run).empty();
-  const auto first = doubted_.lower_bound({run.id, 0});
-  return !run.deleted && first != doubted_.end() && first->run == run.id;
+bool UnsettledShares::may_lack_part_of(const Run& run) const {
+  if ((is_check_due_ || awaited_.contains(run.id)) && !pieces_of(run).empty()) return true;
+  const auto any_in = [&](const std::set<RangeKey>& ranges, const auto& counts) {
+    for (auto it = ranges.lower_bound({run.id, 0}); it != ranges.end() && it->run == run.id; ++it) {
+      if (!is_deleted(catalog_, *it) && counts(run.placement(it->index))) return true;
+    }
+    return false;
+  };
+  const auto is_open = [](const Placement* it) { return it == nullptr || !it->sealed; };
+  const auto is_moving = [this](const Placement* it) {
+    return it != nullptr && is_moving_from_here(*it);
+  };
+  if (is_check_due_) {
+    return std::ranges::any_of(run.placements,
+                               [&](const auto& it) { return is_moving(&it.second); });
+  }
+  return any_in(unlisted_, is_open) || any_in(unproved_, is_moving);
 }
 
 bool UnsettledShares::is_moving_from_here(const Placement& placement) const {
@@ -34,12 +81,9 @@ bool UnsettledShares::is_moving_from_here(const Placement& placement) const {
          placement.former->nodes.contains(host_.self().index);
 }
 
-UnsettledShares::Shares UnsettledShares::shares_of(const Run& run) const {
-  Shares shares;
+std::map<RangeKey, std::vector<PieceKey>> UnsettledShares::pieces_of(const Run& run) const {
+  std::map<RangeKey, std::vector<PieceKey>> shares;
   if (run.deleted) return shares;
-  for (const auto& [index, placement] : run.placements) {
-    if (is_moving_from_here(placement)) shares.try_emplace({run.id, index});
-  }
   for (const Verdict& verdict : run.verdicts | std::views::values) {
     const RangeKey range = run.range_of(verdict.train);
     const Placement* placement = run.placement(range.index);
@@ -53,6 +97,7 @@ UnsettledShares::Shares UnsettledShares::shares_of(const Run& run) const {
 }
 
 void UnsettledShares::look_for(RangeKey range, std::vector<PieceKey> pieces) {
+  unlisted_.insert(range);
   const auto has_all = std::make_shared<bool>();
   host_.offload(
       Host::Pool::read,
@@ -64,7 +109,7 @@ void UnsettledShares::look_for(RangeKey range, std::vector<PieceKey> pieces) {
       },
       // If the disk fails to say, the doubt stays.
       [this, has_all, range, check = checks_](const std::exception_ptr& /*error*/) {
-        if (*has_all && check == checks_) doubted_.erase(range);
+        if (*has_all && check == checks_) unlisted_.erase(range);
       });
 }
 

@@ -11,7 +11,7 @@ from storage.test_survival import light, on, recorded
 
 from membership.test_maintenance import await_trains
 from trainline_check.rig import faults
-from trainline_check.rig.disks import VolatileDisk, small_disk
+from trainline_check.rig.disks import VolatileDisk, memory_disk, small_disk
 from trainline_check.rig.waiting import paths_in, wait_for
 
 NODE = "storage-2"
@@ -40,6 +40,8 @@ def a_train_relies_on_it(hall, run):
 @pytest.mark.parametrize("fault", ["restart", "unmounted"])
 def test_a_node_is_not_drained_while_the_file_in_progress_is_on_it(rig, fault):
     need_privileges()
+    # Shares go by free room. Beside much larger disks it would get no module.
+    rig.stack.enter_context(memory_disk(rig.folder / "hall/a", 12_000_000_000))
     disk = VolatileDisk(rig.folder / "hall/a" / NODE, rig.folder / "disk.img", 4_000_000_000)
     rig.stack.enter_context(closing(disk))
     spec = light(rig, trains_per_file=2048, hall_keys={"disks": ["a"]})

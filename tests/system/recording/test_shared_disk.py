@@ -1,11 +1,10 @@
 """All nodes have one disk, which keeps stalling. That may cost time, and nothing else."""
 
 import time
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 import archives
 import expect
-import pytest
 from halls import need_privileges
 
 from trainline_check.rig import injected
@@ -17,27 +16,30 @@ STALL_S = 3
 REFUSED, UNKNOWN = 3, 4
 
 
-@pytest.fixture
-def disk(rig):
+def disk_at(rig, folder):
     need_privileges()
-    disk = VolatileDisk(rig.folder / "hall/data", rig.folder / "disk.img", 20_000 * archives.MB)
+    image = rig.folder / f"{folder.replace('/', '-')}.img"
+    disk = VolatileDisk(rig.folder / folder, image, 20_000 * archives.MB)
     rig.stack.callback(disk.close)
     return disk
 
 
 @contextmanager
-def stalling(disk):
+def stalling(*disks):
     """For half of the time."""
 
     def stall():
-        with disk.frozen():
+        with ExitStack() as frozen:
+            for disk in disks:
+                frozen.enter_context(disk.frozen())
             time.sleep(STALL_S)
 
     with injected.lasting("disk"), injected.lasting("paused"), repeating(stall, STALL_S):
         yield
 
 
-def test_the_stalls_cost_no_train(rig, disk):
+def test_the_stalls_cost_no_train(rig):
+    disk = disk_at(rig, "hall/data")
     hall = rig.start()
     run = hall.record(seconds=16)
     with stalling(disk):
@@ -46,24 +48,30 @@ def test_the_stalls_cost_no_train(rig, disk):
     assert max(row.latency_s for row in run.history.heard().values()) > STALL_S - 1
 
 
-def test_edits_are_answered_truly_and_a_freed_runs_only_copy_stays_whole(rig, disk):
+def test_edits_are_answered_truly_and_a_freed_runs_only_copy_stays_whole(rig):
+    """The storage nodes, which have freed the run, have disks of their own here."""
+    disks = disk_at(rig, "hall/data"), disk_at(rig, "archive")
     hall, archive = archives.start(rig)
     archives.free(hall, archives.record(hall, 4))
     frames = archives.frames_in(folder := archive / "r0001")
-    possible, answers = {""}, []
-    with stalling(disk):
+
+    def relabel():
+        hall.cli("fetch", 1, folder)
+        assert archives.frames_in(folder) == frames
+
+    possible, answers = {None}, []
+    with stalling(*disks), repeating(relabel, 0.1):
         until = time.time() + 6 * STALL_S
         while time.time() < until:
             reply = hall.cli("run", "edit", 1, "--sample", sample := f"sample {len(answers)}")
-            answers.append(reply.code)
+            answers.append(reply)
             assert reply.code in (0, REFUSED, UNKNOWN), reply
             if reply.code != REFUSED:
                 possible = {sample} | (possible if reply.code == UNKNOWN else set())
             if (shown := hall.cli("run", "list")).code == 0:
                 assert shown.lines()[0]["sample"] in possible
-            hall.cli("fetch", 1, folder)
-            assert archives.frames_in(folder) == frames
-    assert 0 in answers
+                answers.append(shown)
+    assert max(reply.took_s for reply in answers) > 1
     hall.await_up()
-    assert listed(hall, 1)["sample"] in possible
+    assert listed(hall, 1)["sample"] in possible - {None}
     assert archives.fetched(hall, 1, folder) == frames

@@ -6,7 +6,6 @@ from membership.test_membership import edit
 
 from storage.test_declared_survival import declared, losses_survived
 from storage.test_survival import light, on, recorded
-from storage.test_unsettled_shares import floor_of, holders_of_constants
 from trainline_check.rig import faults
 
 
@@ -43,16 +42,3 @@ def test_runs_start_after_the_loss_of_the_machine_that_the_hall_aims_to_survive(
     start = hall.cli("run", "start", "--trains", 5)
     require("not yet safe" not in start.text, start.text)
     start.ok()
-
-
-@known("shared constants get the floor that ranks highest, which need not cover the others")
-def test_constants_keep_the_floor_of_two_machines_when_a_run_for_a_rack_uses_them(rig):
-    hall = rig.start(light(rig, hall_keys=floor_of(2, "machine"), **on(*range(6))))
-    recorded(hall, 5)
-    assert len(holders_of_constants(hall, 1)) >= 3
-    hosts = list(hall.spec.hosts.values())
-    racks = f"[racks]\na = {hosts[::2]}\nb = {hosts[1::2]}\n"
-    edit(rig, hall, hall_keys=floor_of(1, "rack"), extra_toml=racks)
-    hall.cli("reload").ok()
-    recorded(hall, 5)
-    require(not happens(lambda: len(holders_of_constants(hall, 1)) < 3, 20), "a copy is deleted")

@@ -75,7 +75,10 @@ def test_a_node_that_has_recovered_takes_its_share_again(limps):
     hall.await_up()
     wait_for(f"{SLOW} to take its share", takes_its_share, 30)
     hall.cli("run", "stop").ok()
-    expect.flawless(hall, run)
+    expect.reads_back(hall, run)
+    expect.complete(run)
+    hall.cli("verify", run.run).ok()
+    expect.repaired(hall, run)  # Its files are on their way back to it.
 
 
 def opens_where_it_lies(hall, run):

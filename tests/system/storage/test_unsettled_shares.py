@@ -1,5 +1,6 @@
 """Data that has yet to reach its place counts only for what it survives where it is."""
 
+import time
 from contextlib import ExitStack
 
 from catalog.small_halls import happens
@@ -7,10 +8,10 @@ from membership.test_maintenance import await_trains
 from membership.test_membership import edit
 
 from storage.test_declared_survival import SOON, declared, destroy, losses_survived
-from storage.test_survival import light, recorded
+from storage.test_survival import light, on, recorded
 from trainline_check.rig import faults
 from trainline_check.rig.preloads import SlowDisks
-from trainline_check.rig.waiting import sleep_until, wait_for
+from trainline_check.rig.waiting import paths_in, sleep_until, wait_for
 
 
 def floor_of(count, domain):
@@ -75,7 +76,7 @@ def test_no_run_starts_before_its_constants_meet_a_raised_floor(rig):
         edit(rig, hall, hall_keys=floor_of(2, "node"))
         hall.cli("reload").ok()
         start = hall.cli("run", "start", "--trains", 1)
-        assert start.code == 3 or len(holders_of_constants(hall, 2)) >= 3, start
+        assert "too few copies" in start.text or len(holders_of_constants(hall, 2)) >= 3, start
     hall.record_when_ready("--trains", 1).wait()
     assert len(holders_of_constants(hall, 2)) >= 3
 
@@ -86,3 +87,62 @@ def test_a_drain_that_leaves_too_few_nodes_for_the_aim_is_refused(rig):
     reply = hall.cli("drain", "storage-2", timeout_s=30)
     assert reply.code == 3 and "any two storage nodes" in reply.text
     assert losses_survived(hall, "node") == 2
+
+
+def test_a_drain_is_refused_for_an_aim_of_nodes_beside_one_of_machines(rig):
+    hall = rig.start(light(rig, **on(0, 1, 2)), dark=False)
+    recorded(hall, 5)
+    edit(rig, hall, hall_keys=declared("survive", 2, "node"))
+    hall.cli("reload").ok()
+    recorded(hall, 5)
+    assert hall.cli("drain", "storage-2", timeout_s=30).code == 3
+
+
+def test_constants_for_one_machine_are_raised_to_a_floor_of_two_nodes(rig):
+    hall = rig.start(light(rig, **on(0, 1, 2, 3)))
+    edit(rig, hall, hall_keys=floor_of(2, "node"))
+    hall.cli("reload").ok()
+    hall.record_when_ready("--trains", 1).wait()
+    assert len(holders_of_constants(hall, 1)) >= 3
+
+
+def test_constants_that_lie_in_one_rack_serve_no_run_that_must_survive_it(rig):
+    hall = rig.start(light(rig, hall_keys=floor_of(2, "machine"), **on(*range(6))))
+    recorded(hall, 5)
+    hosts = list(hall.spec.hosts.values())
+    racks = f"[racks]\na = {hosts[:3]}\nb = {hosts[3:]}\n"
+    edit(rig, hall, hall_keys=floor_of(1, "rack"), extra_toml=racks)
+    hall.cli("reload").ok()
+    start = hall.cli("run", "start", "--trains", 5)
+    assert start.code == 3 and "take a new dark run" in start.text
+    hall.record_when_ready("--dark", "--trains", 5).wait()
+    recorded(hall, 5)
+    assert len(holders_of_constants(hall, 1)) >= 3
+
+
+def test_a_node_that_is_back_empty_does_not_count_for_verdicts_that_come_later(rig):
+    hall = rig.start(light(rig, storage=4, trains_per_file=4096), dark=False)
+    run = hall.record()
+    with faults.paused(hall, *hall.spec.nodes("control")):
+        logs = f"data/storage-1/runs/r{run.run:04}/*.log"
+        wait_for("its first pieces", lambda: paths_in(hall.folder, logs))
+        time.sleep(2)
+        destroy(hall, "storage-1")
+        hall.launch("storage-1")
+        time.sleep(2)
+    hall.await_up()
+    await_trains(run, 10)
+    assert not happens(lambda: losses_survived(hall, "node") == 1, 8)
+    hall.cli("run", "stop").ok()
+    await_a_margin(hall)
+
+
+def test_constants_keep_their_copies_for_two_machines_when_a_run_for_a_rack_uses_them(rig):
+    hall = rig.start(light(rig, hall_keys=floor_of(2, "machine"), **on(*range(6))))
+    recorded(hall, 5)
+    hosts = list(hall.spec.hosts.values())
+    racks = f"[racks]\na = {hosts[::2]}\nb = {hosts[1::2]}\n"
+    edit(rig, hall, hall_keys=floor_of(1, "rack"), extra_toml=racks)
+    hall.cli("reload").ok()
+    recorded(hall, 5)
+    assert not happens(lambda: len(holders_of_constants(hall, 1)) < 3, 20)

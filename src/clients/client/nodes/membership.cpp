@@ -113,11 +113,16 @@ void refuse_to_lower_protection(const Catalog& catalog, const std::vector<Run>& 
                                   "add a node, or fetch and delete such runs first",
                                   run_number(run.id), protection.floor.text()));
   }
-  if (domains <= now.any) {
+  // Aims of different kinds do not rank, so each counts.
+  std::vector<RunSettings> rules{strictest_rule(catalog, {})};
+  for (const Run& run : runs) rules.push_back(catalog.rule_for(run.settings));
+  for (const RunSettings& each : rules) {
+    const Tolerance met = tolerance_on(each, left | StorageSet::only(node.index));
+    if (each.protection.can_meet(met, left)) continue;
     throw ClientError(Kind::refused,
                       fmt::format("without {} too few storage nodes would be left for runs to "
                                   "survive {}; add one first",
-                                  node_name(node), now.text()));
+                                  node_name(node), met.text()));
   }
   const std::optional<Tolerance> floor = catalog.roster().at_least;
   if (!floor || rule.protection.can_meet(*floor, left)) return;

@@ -74,7 +74,9 @@ RunSettings Catalog::rule_for(RangeKey range) const {
     strictest.aim = {std::max(strictest.aim.any, user.aim.any),
                      std::max(strictest.aim.of, user.aim.of)};
   };
-  if (state_.roster.revision != 0 && state_.roster.redundancy) serve({});
+  if (state_.roster.revision != 0 && state_.roster.redundancy) {
+    serve({.aim = state_.roster.protection.aim});
+  }
   for (const Run& user : state_.runs | std::views::values) {
     if (user.deleted || user.settings.dark_run != run.id || !user.settings.redundancy) continue;
     serve(user.settings.protection);
