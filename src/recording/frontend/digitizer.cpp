@@ -67,13 +67,14 @@ bool is_abandoned(const Run& run, Duration patience) {
          beat.trigger_of(run.newest_decided) + patience < beat.trigger_of(*run.last);
 }
 
-// 0 if the run has none of the module's trains. Verdicts that storage has taken may be any
-// module's.
+// 0 if the run is not known to have a train of the module.
 TrainId last_saved(const Run& run, unsigned module) {
   for (const auto& [train, verdict] : run.verdicts | std::views::reverse) {
     if (verdict.good().contains(module)) return train;
   }
-  return run.verdicts.empty() && run.newest_decided >= run.first ? run.newest_decided : TrainId{};
+  // Storage may have taken the verdicts.
+  const bool has_all = run.tally.complete != 0 && run.tally.complete == run.tally.total();
+  return has_all ? run.newest_decided : TrainId{};
 }
 
 }  // namespace
