@@ -6,7 +6,8 @@ A model found this on 0.4.0, testing real halls. It still showed after the redes
 
 **Cause.** The sorter joined the frames of one ID by their numbers. Its guard for one stray frame needed an unbroken chain back to the first torn burst, and a pause broke that.
 
-**Fix.** `is_torn` (`sources/burst.cpp`) judges each train by its timestamps. It is torn if the widest gap inside it is over twice the gap to a neighbour's frame, and that gap is as narrow as a burst's spacing.
+**Fix.** `is_torn` (`sources/burst.cpp`) judges each train by its timestamps. It is torn if the widest gap inside it is over twice the gap to a neighbour's frame, and that gap is as narrow as the train's own spacing, or under an eighth of a period if it has two frames.
+The first version took any gap that a burst could have. A model that reviewed it lost every train with frames at 0 and 70 ms, at 10 Hz.
 
 | Rejected | Against |
 |---|---|
@@ -17,3 +18,4 @@ A model found this on 0.4.0, testing real halls. It still showed after the redes
 **Tests.** `NoTrainIsStoredWhileTheIdChangesWithinEachBurst`, and `ATrainWhoseFramesComeInTwoGroupsIsKept` for the other side.
 
 **Cost.** Such trains are not stored. A sender with no timestamps is not checked, and nor is a burst whose rest is under twice its spacing.
+A sound train whose last frame lies as close to the next train's first sends the headers of a torn one, and is not stored either.

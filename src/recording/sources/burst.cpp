@@ -47,7 +47,9 @@ bool is_torn(const DetectorConfig& detector, const Burst& burst, const Burst* be
   }
   if (outside == Duration::max()) outside = std::max(period - burst.duration(), 0ns);
   const Duration inside = burst.length > 2 ? jungfrau::time_of(burst.spacings.first) : 0ns;
-  return outside < widest_spacing_in_burst(detector, burst.length) &&
+  // Two frames show no spacing of their own.
+  const Duration as_close = burst.length > 2 ? 2 * inside + period / 100 : period / 8;
+  return outside < std::min(as_close, widest_spacing_in_burst(detector, burst.length)) &&
          jungfrau::time_of(burst.spacings.last) > 2 * std::max(outside, inside) + period / 100;
 }
 

@@ -101,15 +101,22 @@ TEST(SameTrigger, NoTrainIsStoredWhileTheIdChangesWithinEachBurst) {
 }
 
 TEST(SameTrigger, ATrainWhoseFramesComeInTwoGroupsIsKept) {
-  PacketHall hall(1, kFrames, kPeriod, with_ids);
-  for (unsigned frame = 0; frame < 20 * kFrames; ++frame) {
-    const unsigned at = frame % kFrames;
-    const Duration taken = kPeriod * (frame / kFrames) + 20us * at + 30ms * (at / 2);
-    hall.send(1s + taken,
-              {.frame = frame + 1, .bunch_id = kFirstId + frame / kFrames, .time = stamp(taken)},
-              {frame / kFrames, at});
+  using Times = std::vector<Duration>;
+  for (const Times& times :
+       {Times{0us, 20us, 30ms, 30020us}, Times{0ms, 70ms}, Times{0ms, 1ms, 2ms, 90ms}}) {
+    PacketHall hall(1, times.size(), kPeriod, with_ids);
+    for (unsigned trigger = 0; trigger < 20; ++trigger) {
+      for (unsigned at = 0; at < times.size(); ++at) {
+        const Duration taken = kPeriod * trigger + times[at];
+        hall.send(1s + taken,
+                  {.frame = trigger * times.size() + at + 1,
+                   .bunch_id = kFirstId + trigger,
+                   .time = stamp(taken)},
+                  {trigger, at});
+      }
+    }
+    EXPECT_EQ(hall.run().size(), 20) << times.back() / 1ms;
   }
-  EXPECT_EQ(hall.run().size(), 20);
 }
 
 TEST(SameTrigger, ASpuriousTriggerOfAllModulesDoesNotTakeTheNextTrain) {
