@@ -10,4 +10,6 @@
 
 **Test.** `test_pixels_at_the_ceiling_are_counted_in_every_mode_and_masked`.
 
+**What failed.** `test_every_viewer_shows_values_from_all_over_the_16_bits` expected a number for a pixel at the ceiling in live frames. It now expects NaN there, as it did in a `photons` run.
+
 **Cost.** A frame whose differences could reach the ceiling takes the slower way, which adds the offsets back.

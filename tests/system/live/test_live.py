@@ -91,7 +91,7 @@ def test_every_viewer_shows_values_from_all_over_the_16_bits(rig, tmp_path, mode
         constants, unit = reference.calibrate(blocks), "photons"
         adu = np.where(constants.mask[:, None], np.nan, blocks.astype(int) - constants.offset)
         assert np.nanmin(adu) < -40_000 and np.nanmax(adu) > 40_000
-        expected = adu / 64.5
+        expected = np.where(blocks == 65535, np.nan, adu / 64.5)  # The ceiling.
     if mode == "photons":
         corrected = [reference.correct(it, constants, True, 64.5) for it in blocks]
         counts = np.array([reference.photons(it, 64.5, saturated) for it, saturated in corrected])
