@@ -32,3 +32,7 @@ plant_disk_bug(stray_removed_at_once "if (!copy) return false" "if (!copy) conti
   "losing 1 disks")
 plant_disk_bug(only_own_disk_cleared "relied_on.push_back(*copy)" "continue" "losing [1-3] disks")
 plant_disk_bug(open_copy_counted " && copy->second" " " "losing [1-3] disks")
+plant_disk_bug(no_disk_is_vacant "return !is_clear(disk) &&" "return false &&"
+  "a node can never take its share")
+plant_disk_bug(keepers_disk_taken "return !keepers.contains(file.first)" "return true"
+  "losing [1-3] disks")

@@ -1,6 +1,7 @@
 // Runs the storage nodes of one host over the files of one range, in any order of their steps, with
 // crashes and repairs in between. They decide by disks/disk_owners.h, whose invariant is checked
 // after each step. It begins as release 0.4.0 may have left the disks, and must end with no stray.
+// Each seed runs again with a node that dies or loses its disks, and whose share the others take.
 
 #include <fmt/core.h>
 
@@ -13,6 +14,7 @@
 #include <set>
 #include <stdexcept>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "disks/disk_owners.h"
@@ -41,19 +43,32 @@ class Machine {
   void run() {
     for (int round = 0; round < 300 || has_strays(); ++round) {
       if (round == 10'000) throw std::runtime_error("the files never reach their own disks");
-      const bool is_rough = round < 300;
-      const unsigned node = below(steps_.size());
-      if (is_rough && below(20) == 0) steps_[node].clear();  // It crashes.
-      if (!steps_[node].empty()) {
-        steps_[node].front()();
-        steps_[node].pop_front();
-      } else if (const File file = any_file_of(node); is_rough && below(8) == 0) {
-        store(file);
-      } else {
-        plan_seal(file);
-      }
-      check_losses();
+      step(/*is_rough=*/round < 300);
     }
+  }
+
+  void run_without_a_node() {
+    const unsigned gone = below(steps_.size());
+    if (below(2) == 0) {
+      lose_disks_of(gone);
+    } else {
+      for (unsigned rounds = below(40); rounds > 0; --rounds) step(/*is_rough=*/true);
+    }
+    keepers_.erase(gone);
+    first_repaired_ = next_piece_;
+    const auto has_repaired = [this](unsigned node) {
+      return std::ranges::any_of(
+          saved_, [&](const auto& it) { return it.first == node && it.second >= first_repaired_; });
+    };
+    for (int round = 0; !std::ranges::all_of(keepers_.members(), has_repaired); ++round) {
+      if (round == 10'000) throw std::runtime_error("a node can never take its share");
+      step(/*is_rough=*/true);
+    }
+    for (auto& files : disks_) {
+      std::erase_if(files, [gone](const auto& it) { return it.first.first == gone; });
+    }
+    std::erase_if(saved_, [gone](const auto& it) { return it.first == gone; });
+    run();
   }
 
  private:
@@ -64,6 +79,30 @@ class Machine {
 
   unsigned below(std::size_t count) { return random_() % count; }
   [[nodiscard]] unsigned owner_of(std::size_t disk) const { return disk % steps_.size(); }
+
+  void step(bool is_rough) {
+    const unsigned node = below(steps_.size());
+    if (!keepers_.contains(node)) return;
+    if (is_rough && below(20) == 0) steps_[node].clear();  // It crashes.
+    if (!steps_[node].empty()) {
+      steps_[node].front()();
+      steps_[node].pop_front();
+    } else if (const File file = any_file_of(node); is_rough && below(8) == 0) {
+      store(file);
+    } else {
+      plan_seal(file);
+    }
+    check_losses();
+  }
+
+  // They stay, as empty ones that no keeper owns.
+  void lose_disks_of(unsigned node) {
+    for (std::size_t disk = node; disk < disks_.size(); disk += steps_.size()) {
+      for (const auto& [file, part] : std::exchange(disks_[disk], {})) {
+        for (const unsigned piece : part.pieces) std::erase(saved_, std::pair(file.first, piece));
+      }
+    }
+  }
 
   [[nodiscard]] RangeSpread spread() const {
     RangeSpread spread;
@@ -110,7 +149,7 @@ class Machine {
 
   // As DiskArray::store.
   void store(const File& file) {
-    const std::vector<std::size_t> places = spread().places_for(file.first);
+    const std::vector<std::size_t> places = spread().places_for(file.first, keepers_);
     const std::vector<std::size_t> parts = disks_with(file);
     if (places.empty()) return;
     const std::size_t head = parts.size() == 1 ? parts.front() : choose(places, file);
@@ -166,13 +205,17 @@ class Machine {
       }
     }
     for (unsigned lost = 0; lost < 1U << disks_.size(); ++lost) {
-      unsigned harmed = 0;
+      StorageSet of_old_placement;
+      StorageSet of_new_placement;
       for (const auto& [node, piece] : saved_) {
-        if ((holders[piece] & ~lost) == 0) harmed |= 1U << node;
+        if ((holders[piece] & ~lost) != 0) continue;
+        if (piece < first_repaired_) of_old_placement.insert(node);
+        if (keepers_.contains(node)) of_new_placement.insert(node);
       }
-      if (std::popcount(harmed) <= std::popcount(lost)) continue;
-      throw std::runtime_error(fmt::format("losing {} disks would harm {} nodes",
-                                           std::popcount(lost), std::popcount(harmed)));
+      const unsigned harmed = std::max(of_old_placement.size(), of_new_placement.size());
+      if (std::cmp_less_equal(harmed, std::popcount(lost))) continue;
+      throw std::runtime_error(
+          fmt::format("losing {} disks would harm {} nodes", std::popcount(lost), harmed));
     }
   }
 
@@ -180,7 +223,9 @@ class Machine {
   std::vector<std::deque<std::function<void()>>> steps_;  // That each node has before it.
   std::vector<std::map<File, Part>> disks_;
   std::vector<std::pair<unsigned, unsigned>> saved_;  // Nodes and their pieces.
+  StorageSet keepers_ = StorageSet::first(steps_.size());
   unsigned next_piece_ = 0;
+  unsigned first_repaired_ = 0;  // The first piece that only the new placement has.
 };
 
 }  // namespace
@@ -192,6 +237,7 @@ int main(int argc, char** argv) {
   for (unsigned seed = 1; seed <= seeds; ++seed) {
     try {
       trainline::Machine(seed).run();
+      trainline::Machine(seed).run_without_a_node();
     } catch (const std::runtime_error& error) {
       fmt::print("seed {} FAILED: {}\n", seed, error.what());
       return 1;

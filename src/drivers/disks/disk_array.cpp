@@ -319,6 +319,16 @@ void DiskArray::store(std::span<const Piece> pieces) {
   }
 }
 
+void DiskArray::note_keepers(RangeKey range, StorageSet nodes) {
+  const Lock lock(mutex_);
+  keepers_[range] = nodes;
+}
+
+StorageSet DiskArray::keepers_of(RangeKey range) {
+  const Lock lock(mutex_);
+  return keepers_[range];
+}
+
 VolumePtr DiskArray::choose_head(FileKey file, std::uint64_t bytes,
                                  const std::set<VolumePtr>& refused) {
   const View all = disks_.view().of(file.range);
@@ -333,7 +343,8 @@ VolumePtr DiskArray::choose_head(FileKey file, std::uint64_t bytes,
   }
 
   const Volumes parts = locate(file, all);
-  const std::vector<std::size_t> places = spread_of(disks_, all, file.range).places_for(all.self);
+  const std::vector<std::size_t> places =
+      spread_of(disks_, all, file.range).places_for(all.self, keepers_of(file.range));
   view.members.clear();
   for (std::size_t index = 0; index < all.members.size(); ++index) {
     DiskSet::Member member = all.members[index];

@@ -26,6 +26,7 @@ class DiskArray final : public LabelledShelf {
   ShelfListing list(RangeKey range, bool audit) override;
   ShelfListing audit_around_pieces(RangeKey range) override;
   void begin_changes(RangeKey range) override;
+  void note_keepers(RangeKey range, StorageSet nodes) override;
   void seal(FileKey file, std::span<const PieceKey> keep,
             const std::optional<FileContents>& contents) override;
   void set_visible(FileKey file, bool visible) override;
@@ -77,6 +78,7 @@ class DiskArray final : public LabelledShelf {
   Volumes locate(FileKey file, const View& view);
   Volumes last_located(FileKey file);
   VolumePtr head_of(FileKey file);
+  StorageSet keepers_of(RangeKey range);
   VolumePtr choose_head(FileKey file, std::uint64_t bytes, const std::set<VolumePtr>& refused);
   void drop_copied_strays(FileKey file, const View& view, const VolumePtr& head);
   std::vector<FilePart> parts_on(const Volumes& volumes, FileKey file, const View& view);
@@ -102,6 +104,7 @@ class DiskArray final : public LabelledShelf {
   std::map<FileKey, Volumes> located_;       // A hint for reading.
   std::map<RunId, RunLabel> labels_;         // As last read or set.
   std::map<RangeKey, std::uint64_t> begun_;  // The disks' changes at begin_changes.
+  std::map<RangeKey, StorageSet> keepers_;   // As last noted.
   std::map<RangeKey, std::uint64_t> joins_;  // Counts them, for a listing that one overtakes.
   std::map<std::size_t, std::uint64_t> chosen_at_;  // By disk.
   std::uint64_t choices_ = 0;

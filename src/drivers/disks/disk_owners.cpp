@@ -61,7 +61,7 @@ std::vector<std::size_t> RangeSpread::clear_disks(unsigned node) const {
   return clear;
 }
 
-std::vector<std::size_t> RangeSpread::places_for(unsigned node) const {
+std::vector<std::size_t> RangeSpread::disks_counted_for(unsigned node) const {
   std::vector<std::size_t> places = clear_disks(node);
   // With no stray, its files on a disk that is not clear have shared it from the start.
   for (const bool is_own : {false, true}) {
@@ -73,6 +73,46 @@ std::vector<std::size_t> RangeSpread::places_for(unsigned node) const {
     }
   }
   return places;
+}
+
+// Its owner's files there must be mere copies of strays.
+bool RangeSpread::is_vacant(std::size_t disk, StorageSet keepers) const {
+  const auto is_spare = [&](const File& file) {
+    const auto has_stray = [&](const Disk& it) {
+      return it.owner != file.first && it.files.contains(file);
+    };
+    return !keepers.contains(file.first) ||
+           (file.first == disks[disk].owner && std::ranges::any_of(disks, has_stray));
+  };
+  return !is_clear(disk) && std::ranges::all_of(disks[disk].files | std::views::keys, is_spare);
+}
+
+// The keepers that wait are paired with the vacant disks so that no pair changes when another's
+// node has begun to write: each with its own if it can be, and the rest in order.
+std::vector<std::size_t> RangeSpread::places_for(unsigned node, StorageSet keepers) const {
+  if (std::vector places = disks_counted_for(node); !places.empty()) return places;
+  StorageSet waiting;
+  for (const Disk& disk : disks) {
+    if (disk.owner && keepers.contains(*disk.owner) && disks_counted_for(*disk.owner).empty()) {
+      waiting.insert(*disk.owner);
+    }
+  }
+  std::vector<std::size_t> spare;
+  StorageSet housed;
+  for (std::size_t disk = 0; disk < disks.size(); ++disk) {
+    if (!is_vacant(disk, keepers)) continue;
+    const std::optional<unsigned> owner = disks[disk].owner;
+    if (owner && (waiting - housed).contains(*owner)) {
+      if (owner == node) return {disk};
+      housed.insert(*owner);
+    } else {
+      spare.push_back(disk);
+    }
+  }
+  const std::vector<unsigned> rest = (waiting - housed).members();
+  const std::size_t turn = std::ranges::find(rest, node) - rest.begin();
+  if (turn < std::min(rest.size(), spare.size())) return {spare[turn]};
+  return {};
 }
 
 bool RangeSpread::has_strays(unsigned node) const {

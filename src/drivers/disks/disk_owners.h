@@ -12,14 +12,18 @@
 // owner, and a node's files belong on its own disks. A file that lies elsewhere is a stray: it is
 // from before the disk changed hands, or from a release up to 0.4.0.
 //
-// The invariant: losing any k disks costs at most k nodes any file of one range. So a disk never
-// counts for more than a node does. Three rules keep it, whichever node stops at whichever step:
+// The invariant: losing any k disks costs at most k nodes any file of one range's placement. So a
+// disk never counts for more than a node does. Four rules keep it, whichever node stops at
+// whichever step:
 //
 // 1. A node counts on its own disk for a range only if that is *clear*: each stray there has a
 //    sealed copy on a disk of that stray's node, and those disks are clear too.
 // 2. Until it has a clear disk, a node may copy its strays but removes none, and writes new pieces
 //    only where it has strays.
 // 3. Once it has, it removes a stray before it changes that stray's copy.
+// 4. A *keeper* is a node of the range's newest placement. One that has neither a clear disk nor a
+//    file writes to a *vacant* disk: one that counts only for nodes that are no keepers. Those may
+//    be dead or have no disk, and keep their strays until the keepers have everything.
 //
 // Nothing here touches a disk.
 namespace trainline {
@@ -44,7 +48,7 @@ struct RangeSpread {
 
   [[nodiscard]] std::vector<std::size_t> clear_disks(unsigned node) const;
   // Where the node may write a piece. None if it has to wait for another node's strays to move.
-  [[nodiscard]] std::vector<std::size_t> places_for(unsigned node) const;
+  [[nodiscard]] std::vector<std::size_t> places_for(unsigned node, StorageSet keepers) const;
   [[nodiscard]] bool has_strays(unsigned node) const;
   [[nodiscard]] bool has_copied_its_strays(unsigned node) const;
   [[nodiscard]] bool has_open_strays() const;
@@ -54,6 +58,8 @@ struct RangeSpread {
  private:
   [[nodiscard]] std::optional<std::size_t> copy_of(std::size_t disk, const File& stray) const;
   [[nodiscard]] bool is_clear(std::size_t disk) const;
+  [[nodiscard]] std::vector<std::size_t> disks_counted_for(unsigned node) const;
+  [[nodiscard]] bool is_vacant(std::size_t disk, StorageSet keepers) const;
 };
 
 }  // namespace trainline

@@ -72,6 +72,7 @@ class GuardedShelf final : public Shelf {
   ShelfListing list(RangeKey range, bool audit) override;
   ShelfListing audit_around_pieces(RangeKey range) override;
   void begin_changes(RangeKey range) override { disk_.begin_changes(range); }
+  void note_keepers(RangeKey range, StorageSet nodes) override { disk_.note_keepers(range, nodes); }
   void seal(FileKey file, std::span<const PieceKey> keep,
             const std::optional<FileContents>& contents) override;
   void set_visible(FileKey file, bool visible) override;

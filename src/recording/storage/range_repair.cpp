@@ -35,6 +35,7 @@ void RangeRepair::start() {
   if (const Placement* placement = context_.catalog.placement(range_)) placement_ = *placement;
   was_deleted_ = is_deleted(context_.catalog, range_);
   context_.shelf.begin_changes(range_);
+  context_.shelf.note_keepers(range_, placement_.nodes);
   // A piece that once failed to read is not listed. If it is called lost, it gets a last chance
   // before its file is removed.
   const bool audit = brief_.promised && !placement_.loss().is_nothing();
@@ -475,7 +476,8 @@ void RangeRepair::verify_for_askers() {
            asker.request.epoch != placement_.epoch || std::ranges::any_of(gone_, is_asked_for);
   });
   std::erase_if(brief_.askers, [this](const Handover::Asker& asker) {
-    if (!shares_a_file_with(asker.request)) return false;
+    if (asker.node == context_.host.self().index || !shares_a_file_with(asker.request))
+      return false;
     result_.damage.push_back(
         fmt::format("a link or mount shows its files of run {} in the folder of {} too. Remove it",
                     run_number(range_.run), node_name(storage_node(asker.node))));

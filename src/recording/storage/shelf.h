@@ -115,6 +115,8 @@ class Shelf : public CatalogFile {
   // Call before the listing by which a range's files will be sealed, shown or removed. Those calls
   // throw Unrecognised if a disk has come or gone since. Does not block.
   virtual void begin_changes(RangeKey /*range*/) {}
+  // The nodes of the range's newest placement, which must not share a disk. Does not block.
+  virtual void note_keepers(RangeKey /*range*/, StorageSet /*nodes*/) {}
 
   // Keeps only these pieces, which the file must hold, and frees the others' space. With
   // `contents`, a module's file becomes HDF5. Creates the file if need be. A visible file stays so.

@@ -100,6 +100,22 @@ TEST_F(OpenRange, IsNotBegunOnADiskThatHasJustChangedHands) {
   store(1, 2, 10);
 }
 
+TEST_F(OpenRange, IsRebuiltOnADiskThatHasChangedHandsOnceItsFormerOwnerKeepsItNoMore) {
+  start(0, "abc");
+  start(1, "abc");
+  store(0, 0, 0);
+  store(0, 1, 0);
+  const std::string disks = disks_with(0, 0);
+  nodes[0].reset();
+  start(1, disks);
+  nodes[1]->note_keepers(kRange, StorageSet::first(2));
+  EXPECT_THROW(store(1, 0, 0), Unrecognised);
+  nodes[1]->note_keepers(kRange, StorageSet::only(1));
+  store(1, 0, 0);
+  EXPECT_TRUE(nodes[1]->read(piece(0, 0).info.key));
+  EXPECT_EQ(disks_with(0, 0), disks);
+}
+
 TEST_F(OpenRange, ANodeWithAnOlderListDoesNotTakeItsDiskBack) {
   start(0, "badc");
   start(1, "badc");
