@@ -19,6 +19,7 @@ The first version broke `test_pvs_come_back_though_their_old_connection_stays_si
 
 ## Cost, and what was rejected
 
-Each write takes one or two more reads, and opens channels for them. A write to a scanned setting takes until its scan, and holds up its device for at most `timeout_s`. If it then goes underway, a move of the same device ends as `unknown`.
+Each write takes one or two more reads, and opens channels for them. A write to a scanned record finishes only at its scan. Of several at once to one device, only the last can finish, since a device has one command underway. The others are applied, end as `unknown`, and count as reached after their scans. A record whose timestamp stands still gives `unknown`.
+At first a setting waited in the driver for its scan, and then took a move's place. A model that reviewed this saw commands time out behind it, and moves end as `unknown`.
 A scan that comes within a millisecond or so of the write may be missed, and the write then waits for the next.
 Repeating a write until a passive record has arrived was rejected, since that would defeat its slew limit.

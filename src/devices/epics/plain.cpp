@@ -10,7 +10,7 @@
 namespace trainline::devices::epics {
 namespace {
 
-// A target whose processing outlasts this is underway.
+// A target whose processing outlasts this is underway, and so is any write that awaits a scan.
 constexpr Duration kPrompt = 200ms;
 constexpr Duration kPollEvery = 20ms;
 constexpr Duration kFollowUpEvery = 100ms;
@@ -66,8 +66,11 @@ class Plain final : public PvDriver {
     link.record.on_write();
     const std::shared_future<Receipt> receipt = link.pv.put_and_await(value);
     const bool is_target = link.declared.property.access == Access::target;
+    // A device has one command underway, and a setting does not take that place from a target.
+    const bool waits =
+        !is_target && move_ && move_->link->declared.property.access == Access::target;
     const Instant due =
-        std::chrono::steady_clock::now() + (is_target ? kPrompt : link.declared.timeout);
+        std::chrono::steady_clock::now() + (waits ? link.declared.timeout : kPrompt);
     if (is_target && receipt.wait_until(due) != std::future_status::ready && holds(link, value)) {
       return begin_move(link, receipt);
     }
@@ -79,7 +82,10 @@ class Plain final : public PvDriver {
       throw;
     }
     for (; !has_output(link, sent); std::this_thread::sleep_for(kPollEvery)) {
-      if (std::chrono::steady_clock::now() >= due) return begin_move(link, receipt);
+      if (std::chrono::steady_clock::now() < due) continue;
+      if (!waits) return begin_move(link, receipt);
+      follow_up(link, receipt);
+      throw Unconfirmed(link.pv.name() + " was sent the value, but has yet to output it");
     }
     return Progress::finished;
   }

@@ -64,3 +64,20 @@ def test_a_write_that_no_scan_follows_ends_as_unknown(rig, monkeypatch):
     _, devices = start_output(rig, monkeypatch, "target", SCAN="Event", EVNT="never")
     with pytest.raises(trainline.Unknown, match="has not been scanned"):
         devices["D"].set("volts", 5).wait()
+
+
+def test_a_scanned_setting_neither_holds_up_its_device_nor_ends_its_move(rig, monkeypatch):
+    database = record("ao", "V", VAL=0, PINI="YES", SCAN="Event", EVNT="never")
+    database += record("ao", "TO", VAL=0, FLNK="WAIT") + record("calcout", "WAIT", ODLY=1000)
+    patient = writable("V").replace("}", ", timeout_s = 30 }")
+    table = plain_table(patient=patient, volts=writable("V"), to=writable("TO", access="target"))
+    _, _, devices = start(rig, monkeypatch, database, table)
+    devices.timeout = 60
+    await_value(devices["D"], "to", 0)
+    await_value(devices["D"], "patient", 0)
+    devices["D"].set("patient", 1, timeout=20)
+    move = devices["D"].set("to", 1)
+    with pytest.raises(trainline.Unknown, match="has yet to output it"):
+        devices["D"].set("volts", 2)
+    with pytest.raises(TimeoutError):
+        move.wait(0.5)
