@@ -17,5 +17,5 @@ One that later drifts twice, and stays within ten times its rounding, is taken f
 
 ## Cost, and what was rejected
 
-A value that the hardware rounds is written up to three times, the last time alone, so thousands of them take minutes. Values that `save` wrote are rounded already.
+A value that the hardware rounds is written up to three times, the last time alone, so thousands of them take minutes. A model that reviewed it measured 32 s instead of 1 s for 30 axes that each stop a little off. Its idea, to accept an error that is small beside the travel, would hide a slightly detuned gap.
 A fixed tolerance was rejected, since the client does not know how coarse a device is. So was "stop when no value comes right any more": an energy that is rounded is rewritten in each pass, and spoils the gap each time.

@@ -19,8 +19,9 @@ namespace {
 constexpr const char* kOwner = "*";
 constexpr const char* kRound = "copy round";
 constexpr const char* kChange = "last change";
-// Stored with a device: the revision of the other server's copy that it has last inherited.
-constexpr const char* kInherited = "inherited at";
+// Of a device: how often its values have passed to another server. Each device's copy has it,
+// unless a release up to 0.4.0 left that behind, which moved devices without their values.
+constexpr const char* kHandovers = "server changes";
 // Copies that hold only a number, in place of their round.
 constexpr const char* kLateChange = "* late change";
 constexpr const char* kWholeLife = "* whole life";
@@ -46,6 +47,11 @@ double share_of_each_server(const Config& config) {
 std::int64_t number_in(const Value& value) {
   const auto* number = std::get_if<std::int64_t>(&value);
   return number != nullptr ? *number : 0;
+}
+
+std::optional<std::int64_t> handovers_in(const SettingsStore::Values& values) {
+  const auto found = values.find(kHandovers);
+  return found == values.end() ? std::nullopt : std::optional(number_in(found->second));
 }
 
 class Allowance {
@@ -156,6 +162,9 @@ void SettingsCopy::reconcile(std::map<std::string, SettingsStore::Values>& store
   const std::lock_guard lock(mutex_);
   life_ = round_ = round;
   found_ = std::move(copies);
+  for (const auto& [device, values] : stored) {
+    if (handovers_in(values)) counted_.insert(device);
+  }
 }
 
 // The other server may have had later values than it copied, and can no longer be asked.
@@ -170,22 +179,26 @@ void SettingsCopy::inherit(const std::set<std::string>& devices,
   });
   std::map<std::string, std::map<std::string, SettingsStore::Values>> by_server;
   for (const auto& [device, last] : last_copier) {
-    const auto& [revision, server] = last;
-    const auto own = stored.find(device);
-    const bool is_inherited = own != stored.end() && own->second.contains(kInherited) &&
-                              own->second.at(kInherited) == Value(revision);
-    if (server != server_ && !is_inherited) by_server[server][device][kInherited] = revision;
+    if (last.second != server_) by_server[last.second].try_emplace(device);
   }
   for (auto& [server, heirs] : by_server) {
     for (const auto& [name, copy] : read_all(server)) {
       const auto heir = heirs.find(copy.device);
-      if (heir != heirs.end()) heir->second.try_emplace(copy.property, copy.value);
+      if (heir != heirs.end()) heir->second.emplace(copy.property, copy.value);
     }
+    // With fewer, it is from before this server had the device, as on an old control disk.
+    std::erase_if(heirs, [&](const auto& heir) {
+      const auto theirs = handovers_in(heir.second);
+      return !theirs || *theirs < handovers_in(stored[heir.first]).value_or(0);
+    });
   }
+  std::erase_if(by_server, [](const auto& entry) { return entry.second.empty(); });
   for (auto& [server, heirs] : by_server) {
     spdlog::warn("{} device(s) get their settings and locks from {}", heirs.size(), server);
     for (auto& [device, values] : heirs) {
       values[KeptValues::kMaybeOutdated] = true;
+      values[kHandovers] = number_in(values[kHandovers]) + 1;
+      note(device, kHandovers, values[kHandovers]);
       for (const auto& [name, value] : values) note(device, name, stored[device][name] = value);
       store(device, values);
     }
@@ -202,10 +215,14 @@ void SettingsCopy::store(const std::string& device, const SettingsStore::Values&
 
 void SettingsCopy::note(const std::string& device, const std::string& property,
                         const Value& value) {
-  const std::string name = device + '/' + property;
   const std::lock_guard lock(mutex_);
-  if (const auto found = found_.extract(name); found && found.mapped().value == value) return;
-  noted_[name] = {0, device, property, value};
+  const auto add = [&](const std::string& key, const Value& it) {
+    const std::string name = device + '/' + key;
+    if (const auto found = found_.extract(name); found && found.mapped().value == it) return;
+    noted_[name] = {0, device, key, it};
+  };
+  if (counted_.insert(device).second && property != kHandovers) add(kHandovers, std::int64_t{0});
+  add(property, value);
 }
 
 void SettingsCopy::sync() {

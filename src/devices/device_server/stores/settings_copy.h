@@ -89,6 +89,7 @@ class SettingsCopy {
   std::int64_t round_ = 0;
   Copies found_;  // In the registry at the start, and not noted since.
   Copies noted_;
+  std::set<std::string> counted_;  // Devices whose number of handovers is stored or noted.
   Copies unsent_;
   Waiters waiters_;  // A device stays until it is copied, also if its waiters have been let go.
   bool out_of_reach_ = false;
