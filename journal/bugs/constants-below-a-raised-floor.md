@@ -6,6 +6,8 @@ A model that had not written the code found it. After `at_least` was raised to t
 
 **Fix.** It checks them whenever the dark run's floor does not cover the new run's.
 
-**Test.** `test_no_run_starts_before_its_constants_meet_a_raised_floor`.
+**What failed.** That alone refused runs for good after a change from one machine to two nodes, since only a run had raised the constants for an aim of another kind. Another model found it, and also that a test's racks had been changed so as to miss it. Constants now always serve the hall's aim, and both layouts of racks have a test.
+
+**Tests.** `test_no_run_starts_before_its_constants_meet_a_raised_floor`, and those of constants in `test_unsettled_shares.py`.
 
 **Cost.** Starts are refused until repair has raised the constants, or a new dark run is taken. Constants are never raised from two machines to a rack, which is a known issue, so that change can need the dark run.

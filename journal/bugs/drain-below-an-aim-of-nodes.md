@@ -6,6 +6,8 @@ A model that had not written the code found it: three storage nodes, `survive` o
 
 **Fix.** It refuses for nodes too, with exit 3, as the manual says.
 
-**Test.** `test_a_drain_that_leaves_too_few_nodes_for_the_aim_is_refused`.
+**What failed.** The first fix checked only the aim that ranks highest, and another model hung a drain with runs for one machine and for two nodes. Each run's aim is checked now.
+
+**Tests.** The two of drains in `test_unsettled_shares.py`.
 
 **Cost.** None.

@@ -28,16 +28,21 @@ The halls discard 1 to 1.7 GB/s on that disk, probably etcd's preallocated logs.
 
 Three tests of earlier refusals passed both in the crowd and under the freezes, and their output is gone: `test_a_pause_of_3_s_costs_what_left_the_buffer`, `test_a_hall_with_too_few_machines_says_what_it_survives` and `test_a_run_is_refused_while_storage_lacks_its_constants`. The last was a wrong test, and had been replaced. The causes of the other two are unknown.
 
-In the crowd, both cases of `test_a_node_is_not_drained_while_the_file_in_progress_is_on_it` never reached their starting state. That node's disk is a loop device, which at a load of 246 had 13% to 19% of the others' speed, so the hall rightly gave the node no trains.
+## Two wrong tests
+
+| Test | Fault | Now |
+|---|---|---|
+| `test_a_node_is_not_drained_while_the_file_in_progress_is_on_it` | Its node has a disk of 4 GB, and shares go by free room. With about 60 GB free for the others it got no module, so the test never began. A slow loop device was blamed first | The others have 12 GB between them |
+| `test_a_node_that_has_recovered_takes_its_share_again` | It looked once at the folders, about 2 s after the run. Files move back to the node from 1.6 to 2.7 s, and once the look missed one | `verify` must still pass at once, and the folders are judged when the move is over |
 
 ## The fix
 
-- Each timed stage has an ext4 file system of its own, in memory (`scripts/in-memory`). `scripts/test` by itself still uses the disk.
+- Each timed stage has `TMPDIR` on an ext4 file system of its own, in memory (`scripts/in-memory`). `scripts/test` by itself still uses the disk, and so does the demo.
 - The timed stages follow a `sync`, and the system tests no longer run beside the sanitizers' halls. 17 run at once in place of 21, and those that are marked `alone` follow one at a time.
 - `scripts/stalls` records the machine, and CI ends with each failure's assertion, time and worst stalls.
 - `test_shared_disk.py` injects the stall. It costs no train, no edit is answered wrongly, and the only copy stays whole.
 
-No test's limits, timing, workload or seed changed.
+Apart from those two, no test's limits, timing, workload or seed changed.
 
 ## Wrong guess
 
