@@ -6,18 +6,19 @@ A model that had not written the code found this by reading the manual, which on
 
 Settings, and the control nodes' copies of them, were kept by server, and a server read only its own.
 
-## Fix
+## A fix that was undone
 
-Before it starts devices, a server lists the names of all copies, with etcd's revisions. If another server copied a device last, it takes that copy over. A device's values count how often they have so passed on, and a copy with a lower count than the server's own is ignored.
-The values count as from a copy that may be old, since the other server may have had later ones. So a driver of real hardware waits for `reset`.
+Before it started devices, a server listed all copies, and took over that of a device which another server had copied last. A model that reviewed this gave hardware values that nobody had asked for, in three ways:
 
-The first version only noted which revision it had taken. A model that reviewed it made an old control disk overwrite newer settings. It also showed that a device which had moved under 0.4.0 got its old settings and lock at the upgrade. The count mends both, since copies of 0.4.0 have none and are not taken.
+| Way | Result | Mended? |
+|---|---|---|
+| An old control disk comes back | A finished 10 V became 500 V | Yes, by counting each device's changes of server |
+| The device had moved under 0.4.0 | It got its old settings and lock at the upgrade | The same |
+| A simulated motor stood in for a real one of the same name | The real one came up `ON` with the simulator's position, and a move to 4 drove it to −35 | No |
 
-## Tests
+That is worse than settings that stay behind, so the fix was taken out, and **the bug is open**. Commits b7fcd528 and 6b38c380 have it.
+The next try should take over only from the same class, and make a device wait for `reset` also if it has only remembered readings.
 
-`test_settings_and_positions_follow_a_device_to_another_server_and_back` in `test_moved_devices.py`, by a restart and by a reload. Two more there have the old control disk, and a copy with no count.
+## Test
 
-## Cost, and what was rejected
-
-Each device with kept values has one more key in etcd. Each start, and each reload that adds devices, reads all the names, a thousand to a request. Looking only when a server's own list has changed would miss a device that left and came back while that server was down.
-The old server's mark that its copy is whole would spare the `reset`, but that server usually starts a new life first, which replaces the mark.
+`test_a_finished_setting_follows_its_device_to_another_server`, an expected failure.

@@ -5,7 +5,6 @@
 #include <nlohmann/json.hpp>
 
 #include <condition_variable>
-#include <set>
 
 #include "base/overloaded.h"
 #include "config/roster.h"
@@ -181,13 +180,6 @@ Server::Parts::Shortfall Server::Parts::grow(const Config& config) {
       auto stored = settings_.load();
       std::string obstacle = claim_keeper_->extend(Directory(config), plan.devices);
       if (!obstacle.empty()) return {std::move(obstacle), true};
-      std::set<std::string> names;
-      for (const Directory::Entry& entry : plan.devices) names.insert(entry.name);
-      try {
-        settings_copy_.inherit(names, stored);
-      } catch (const std::runtime_error& error) {
-        return {fmt::format("it waits for its new devices' settings: {}", error.what()), true};
-      }
       const Inventory::Added added = inventory_.add(std::move(plan), std::move(stored));
       history_writer_->add_slots(added.slots);
       publisher_thread_.record_all();
@@ -210,15 +202,13 @@ void Server::Parts::start(const std::vector<HostedDevice*>& devices) {
 // False if the control nodes are out of reach.
 bool Server::Parts::restore_settings(const std::vector<HostedDevice*>& devices) {
   // Their only values may have been lost with the disk.
-  std::set<std::string> names;
   for (const HostedDevice* device : devices) {
-    names.insert(device->name());
     if (device->group().starts_with_stored_values) stored_.try_emplace(device->name());
   }
   try {
     stop_mark_.reconcile();
     settings_copy_.reconcile(stored_, takes_over_);
-    takes_over_ ? claim_keeper_->finish_takeover() : settings_copy_.inherit(names, stored_);
+    if (takes_over_) claim_keeper_->finish_takeover();
   } catch (const std::runtime_error& error) {
     const std::lock_guard lock(mutex_);
     copy_failure_ = error.what();

@@ -60,7 +60,7 @@ def test_such_a_stop_cancels_a_move_that_reaches_the_servers_next_life(rig):
 
 def ends_as_unknown(command):
     with pytest.raises(trainline.Unknown, match="may not survive a restart"):
-        command.wait(60)
+        command.wait(20)
 
 
 def test_motors_move_and_valves_close_while_the_disk_takes_no_write(rig):

@@ -173,8 +173,7 @@ std::string KeptValues::doubts() const {
   const std::string copied = names_in(Setting::State::copied);
   if (copied.empty()) return "";
   return fmt::format(
-      "it has changed servers, or its server's disk was empty or behind, so these are from a copy "
-      "that may be old: {:.700}{}",
+      "its server's disk was empty or behind, so these are from a copy that may be old: {:.700}{}",
       copied,
       group_.confirms_settings ? ". Set those that are wrong; `reset` then starts its driver" : "");
 }

@@ -19,9 +19,6 @@ namespace {
 constexpr const char* kOwner = "*";
 constexpr const char* kRound = "copy round";
 constexpr const char* kChange = "last change";
-// Of a device: how often its values have passed to another server. Each device's copy has it,
-// unless a release up to 0.4.0 left that behind, which moved devices without their values.
-constexpr const char* kHandovers = "server changes";
 // Copies that hold only a number, in place of their round.
 constexpr const char* kLateChange = "* late change";
 constexpr const char* kWholeLife = "* whole life";
@@ -47,11 +44,6 @@ double share_of_each_server(const Config& config) {
 std::int64_t number_in(const Value& value) {
   const auto* number = std::get_if<std::int64_t>(&value);
   return number != nullptr ? *number : 0;
-}
-
-std::optional<std::int64_t> handovers_in(const SettingsStore::Values& values) {
-  const auto found = values.find(kHandovers);
-  return found == values.end() ? std::nullopt : std::optional(number_in(found->second));
 }
 
 class Allowance {
@@ -107,14 +99,13 @@ SettingsCopy::SettingsCopy(const Config& config, std::string server, SettingsSto
       settings_(settings),
       share_(share_of_each_server(config)),
       registry_(config),
-      reader_(config),
       thread_([this](const std::stop_token& stop) { send(stop); }) {}
 
-SettingsCopy::Copies SettingsCopy::read_all(const std::string& server) {
+SettingsCopy::Copies SettingsCopy::read_all() {
   Copies copies;
   try {
     for (std::string last;;) {
-      const Registry::Copies page = reader_.copies_after(server, last, page_size_);
+      const Registry::Copies page = registry_.copies_after(server_, last, page_size_);
       for (const auto& [name, bytes] : page) {
         if (auto copy = from_archive<Copy>(bytes)) copies.emplace(name, std::move(*copy));
       }
@@ -129,7 +120,7 @@ SettingsCopy::Copies SettingsCopy::read_all(const std::string& server) {
 
 void SettingsCopy::reconcile(std::map<std::string, SettingsStore::Values>& stored, bool disk_wins) {
   if (disk_wins) registry_.remove_copies(server_);
-  Copies copies = read_all(server_);
+  Copies copies = read_all();
   const auto take_number = [&](const char* name) {
     const auto copy = copies.extract(name);
     return copy ? copy.mapped().round : 0;
@@ -162,47 +153,6 @@ void SettingsCopy::reconcile(std::map<std::string, SettingsStore::Values>& store
   const std::lock_guard lock(mutex_);
   life_ = round_ = round;
   found_ = std::move(copies);
-  for (const auto& [device, values] : stored) {
-    if (handovers_in(values)) counted_.insert(device);
-  }
-}
-
-// The other server may have had later values than it copied, and can no longer be asked.
-void SettingsCopy::inherit(const std::set<std::string>& devices,
-                           std::map<std::string, SettingsStore::Values>& stored) {
-  std::map<std::string, std::pair<std::int64_t, std::string>> last_copier;  // By device.
-  reader_.for_each_copy([&](const std::string& server, const std::string& name, auto revision) {
-    const std::string device = name.substr(0, name.rfind('/'));
-    if (!devices.contains(device)) return;
-    last_copier[device] =
-        std::max(last_copier[device], {static_cast<std::int64_t>(revision), server});
-  });
-  std::map<std::string, std::map<std::string, SettingsStore::Values>> by_server;
-  for (const auto& [device, last] : last_copier) {
-    if (last.second != server_) by_server[last.second].try_emplace(device);
-  }
-  for (auto& [server, heirs] : by_server) {
-    for (const auto& [name, copy] : read_all(server)) {
-      const auto heir = heirs.find(copy.device);
-      if (heir != heirs.end()) heir->second.emplace(copy.property, copy.value);
-    }
-    // With fewer, it is from before this server had the device, as on an old control disk.
-    std::erase_if(heirs, [&](const auto& heir) {
-      const auto theirs = handovers_in(heir.second);
-      return !theirs || *theirs < handovers_in(stored[heir.first]).value_or(0);
-    });
-  }
-  std::erase_if(by_server, [](const auto& entry) { return entry.second.empty(); });
-  for (auto& [server, heirs] : by_server) {
-    spdlog::warn("{} device(s) get their settings and locks from {}", heirs.size(), server);
-    for (auto& [device, values] : heirs) {
-      values[KeptValues::kMaybeOutdated] = true;
-      values[kHandovers] = number_in(values[kHandovers]) + 1;
-      note(device, kHandovers, values[kHandovers]);
-      for (const auto& [name, value] : values) note(device, name, stored[device][name] = value);
-      store(device, values);
-    }
-  }
 }
 
 void SettingsCopy::store(const std::string& device, const SettingsStore::Values& values) {
@@ -215,14 +165,10 @@ void SettingsCopy::store(const std::string& device, const SettingsStore::Values&
 
 void SettingsCopy::note(const std::string& device, const std::string& property,
                         const Value& value) {
+  const std::string name = device + '/' + property;
   const std::lock_guard lock(mutex_);
-  const auto add = [&](const std::string& key, const Value& it) {
-    const std::string name = device + '/' + key;
-    if (const auto found = found_.extract(name); found && found.mapped().value == it) return;
-    noted_[name] = {0, device, key, it};
-  };
-  if (counted_.insert(device).second && property != kHandovers) add(kHandovers, std::int64_t{0});
-  add(property, value);
+  if (const auto found = found_.extract(name); found && found.mapped().value == value) return;
+  noted_[name] = {0, device, property, value};
 }
 
 void SettingsCopy::sync() {

@@ -6,7 +6,6 @@
 #include <map>
 #include <mutex>
 #include <optional>
-#include <set>
 #include <string>
 #include <thread>
 #include <vector>
@@ -34,10 +33,6 @@ class SettingsCopy {
   // reach, it throws std::runtime_error, and may be called again. If even later values may have
   // been lost, each device in `stored` gets KeptValues::kMaybeOutdated.
   void reconcile(std::map<std::string, SettingsStore::Values>& stored, bool disk_wins);
-  // After that, and before these devices start. Gives each what another server has copied of it, if
-  // that one did so last, along with KeptValues::kMaybeOutdated. It throws as reconcile() does.
-  void inherit(const std::set<std::string>& devices,
-               std::map<std::string, SettingsStore::Values>& stored);
   // From any thread, as the value is given to the store.
   void note(const std::string& device, const std::string& property, const Value& value);
   // Syncs the store, and then has what was noted sent. For one thread.
@@ -64,7 +59,7 @@ class SettingsCopy {
   using Waiters = std::map<std::string, std::vector<Done>>;  // By device.
   struct Call;
 
-  Copies read_all(const std::string& server);
+  Copies read_all();
   void store(const std::string& device, const SettingsStore::Values& values);
   // These three with the lock held. They return those that are to wait no longer.
   Waiters take_awaited(Call& call);
@@ -77,7 +72,6 @@ class SettingsCopy {
   SettingsStore& settings_;
   const double share_;  // Of what all the hall's servers may send.
   Registry registry_;   // For reconcile(), and then for the thread.
-  Registry reader_;     // For reconcile() and inherit().
   std::size_t page_size_ = 1000;
   std::optional<bool> maybe_outdated_;    // By the copy as it was before this life wrote to it.
   std::atomic<std::int64_t> life_ = 0;    // Its first round.
@@ -89,7 +83,6 @@ class SettingsCopy {
   std::int64_t round_ = 0;
   Copies found_;  // In the registry at the start, and not noted since.
   Copies noted_;
-  std::set<std::string> counted_;  // Devices whose number of handovers is stored or noted.
   Copies unsent_;
   Waiters waiters_;  // A device stays until it is copied, also if its waiters have been let go.
   bool out_of_reach_ = false;
