@@ -12,7 +12,7 @@ for that run. `PieceFile` then refuses a file whose first page or train IDs are 
 | Place | Does | Why it is safe |
 |---|---|---|
 | `RangeRepair::withdraw`, a deleted run | Unlinks files | The catalog lists the run's identity as deleted, and the folder's label has it. A folder of a run that the catalog merely does not know stays |
-| `RangeRepair::free_frames` | Unlinks a freed range's module and parity files, or seals them down to their unlisted pieces | An exporter has found their verified copies in the archive within the last minute, under this ledger ([archive.md](archive.md)), and no pass has used that order yet. **Was unsafe:** a proof of any age would do |
+| `RangeRepair::free_frames` | Unlinks a freed range's module and parity files, or seals them down to their unlisted pieces | An exporter has found their verified copies in the archive under this ledger ([archive.md](archive.md)). Its order arrived within the last minute, and no pass has used it yet. **Was unsafe:** a proof of any age would do |
 | `RangeRepair::withdraw`, a range past the run's end | Nothing | **Was unsafe:** a stale catalog ends a run too early ([absence.md](absence.md)) |
 | `RangeRepair::withdraw`, files of other nodes | Unlinks files | Every node of the placement has promised, after reading its copy, which is none of this node's files. **Was unsafe:** it went by the catalog alone, and later took a link for a copy |
 | `RangeRepair::withdraw`, `finish_files` | Renames between `.h5` and `.sealed` | No byte changes. `open` has merged any file that had the other name |

@@ -8,7 +8,10 @@
 
 **Fix.** Constants move to the node's disks, like files on a disk that has left the list. Trains stay, and count as sharing a disk if another node has files of their range on the same file system.
 
-**Test.** The last in `test_first_disks.py`. `test_disks_are_added_reordered_and_removed_in_a_hall_that_has_data` demanded that nothing leaves `data_dir`, and now demands that the constants do and nothing else.
+**Test.** The last in `test_first_disks.py`.
+
+**What the first fix broke,** as a reviewing model showed. With fewer disks than nodes, it could put all copies of old constants on one disk. They now stay there, and no disk is claimed in such a hall.
+A write-protected dark run made its nodes count as failed, and is now only copied.
 
 **Rejected.** To move the trains too. That could fill the new disks under a run, and nobody has asked for it.
 

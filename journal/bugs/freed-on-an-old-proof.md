@@ -6,7 +6,7 @@
 
 **Cause.** The catalog's note that a range is freed served as leave to delete for ever. A node that had been away for a week used it too.
 
-**Fix.** A node deletes only on an order that it has seen arrive, once, and within a minute of the exporter's proof. Frames that it finds at any other time are *leftovers*, which it notes in the catalog.
+**Fix.** A node deletes only on an order that it has seen arrive, once, and within a minute of its arrival. Frames that it finds at any other time are *leftovers*, which it notes in the catalog.
 The range is then treated like one that is yet to be freed: its files are read back, written again if they are missing, and freed by a new order. `fetch` turns to the leftovers if the archive fails it.
 
 **Tests.** `test_restored_frames.py`, and `ANodeThatWasAwayKeepsItsFramesUntilTheArchiveIsReadAgain` in the simulator.
@@ -14,4 +14,9 @@ The range is then treated like one that is yet to be freed: its files are read b
 **Rejected.** To take the freeing back. Every other node would then owe a share that it has rightly deleted, each time that one node returns.
 
 **Cost.** What was freed while a node was away is read from the archive once more. If the run has left the archive by then, that node's frames stay until the run is deleted, and `status` warns.
-A node whose clock is a minute ahead of an exporter's frees nothing. The log has one more command.
+The log has one more command.
+
+**What the first fix broke,** as a reviewing model showed. It timed the order by the exporter's clock, so one wrong clock stopped all freeing. And one node's leftovers of a run that had gone to tape
+made the hall call it unarchived and try for ever to write it, which kept new runs out of the archive. The archive is now written only if the leftovers are enough for every train.
+
+**Left open.** A node that was paused or cut off, and not restarted, obeys the orders that it then catches up with.

@@ -106,6 +106,20 @@ TEST_P(Archiving, ANodeThatWasAwayKeepsItsFramesUntilTheArchiveIsReadAgain) {
   EXPECT_FALSE(hall.disks[away].image().files.contains(file));
 }
 
+TEST_P(Archiving, ANodeWithAWrongClockFreesLikeTheOthers) {
+  Hall& hall = open_with_archive();
+  const trainline::Run& run = start(4);
+  rest();
+  const Fault fault = skew_clock(hall, storage_node(run.placement(0)->homes[0].front().node), 120s);
+  hall.client().exporter().is_reckless = true;
+  until([&] { return freed(run) == 1; });
+  const auto has_frames = [&](const Disk& disk) {
+    return disk.image().files.contains({{run.id, 0}, module_part(0)});
+  };
+  EXPECT_TRUE(hall.await([&] { return std::ranges::none_of(hall.disks, has_frames); }, 30s));
+  suffer(fault, 0s);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Archiving, kScriptSeeds);
 
 }  // namespace

@@ -95,9 +95,7 @@ void Exporter::inspect(NoteExport note, const LedgerBlock& ledger, bool frees) {
     }
   }
   note.finding = note.modules.empty() ? Finding::listed : Finding::missing;
-  if (frees && note.modules.empty()) {
-    return propose(FreeRange{note.range, note.id, note.ledger, host_.wall()});
-  }
+  if (frees && note.modules.empty()) return propose(FreeRange{note.range, note.id, note.ledger});
   propose(note);
 }
 
@@ -109,7 +107,7 @@ void Exporter::free_at_random() {
           !world_.random.percent(15)) {
         continue;
       }
-      propose(FreeRange{{id, index}, copy->id, placement.ledger, host_.wall()});
+      propose(FreeRange{{id, index}, copy->id, placement.ledger});
     }
   }
 }

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <future>
 
+#include "catalog/exports.h"
 #include "exporter/job.h"
 
 namespace trainline::exporter {
@@ -37,10 +38,10 @@ class InspectJob final : public Job {
     for (const Range& range : *ranges()) {
       const std::optional<ModuleSet>& missing = found_.result()->at(commands.size());
       if (missing) {
+        require_its_frames(range);
         commands.emplace_back(note(range, Finding::missing, *missing));
       } else if (frees()) {
-        commands.emplace_back(
-            FreeRange{range.files.range(), order().id, range.ledger, session().host().wall()});
+        commands.emplace_back(FreeRange{range.files.range(), order().id, range.ledger});
       } else {
         commands.emplace_back(note(range, Finding::listed));
       }
@@ -55,6 +56,15 @@ class InspectJob final : public Job {
   using SoundFiles = std::map<std::string, FileStamp>;
 
   [[nodiscard]] bool frees() const { return order().kind == ExportJob::Kind::free; }
+
+  // A run may leave the archive once it is freed. If it cannot be written again, it is left alone.
+  void require_its_frames(const Range& range) const {
+    const Placement* placement = run().placement(range.files.range().index);
+    if (!frees() || placement == nullptr || is_whole_on_storage(run(), *placement)) return;
+    throw std::runtime_error(
+        "some storage nodes still have frames that were freed, and keep them until the run is back "
+        "in that folder or is deleted");
+  }
 
   // A file that the archive lacks is written again. That never ends if its writer has it already.
   void require_progress(const Findings& findings) {

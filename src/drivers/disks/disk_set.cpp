@@ -11,6 +11,7 @@
 
 #include "disks/disk_claim.h"
 #include "disks/disk_owners.h"
+#include "disks/drives.h"
 #include "files/store/run_folders.h"
 
 namespace trainline {
@@ -487,11 +488,18 @@ std::vector<std::shared_ptr<StrandedFiles>> DiskSet::stranded() {
   return all;
 }
 
-// Constants leave the node's own folder, since new runs on the disks depend on them.
+// Constants leave the node's own folder, since new runs on the disks depend on them. But on
+// disks that nodes share, all their copies could be lost at once.
 DiskSet::View DiskSet::View::of(RangeKey range) const {
   View view = *this;
+  const auto is_shared = [this](const Member& own) {
+    return own.duty == Duty::listed && std::ranges::any_of(members, [&](const Member& other) {
+             return other.owner && other.owner != self && share_a_drive(own.device, other.device);
+           });
+  };
+  if (!range.is_constants() || is_crowded || std::ranges::any_of(members, is_shared)) return view;
   for (Member& member : view.members) {
-    if (member.duty == Duty::keeping && range.is_constants()) member.duty = Duty::leaving;
+    if (member.duty == Duty::keeping) member.duty = Duty::leaving;
   }
   return view;
 }

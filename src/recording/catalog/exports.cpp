@@ -5,6 +5,8 @@
 
 #include "catalog/catalog.h"
 #include "catalog/damage.h"
+#include "catalog/homes.h"
+#include "catalog/margin.h"
 #include "catalog/tracks.h"
 
 namespace trainline {
@@ -50,12 +52,23 @@ std::uint64_t trains_in_range(const Run& run, std::uint32_t range) {
   return run.trains_before(run.range_last(range) + 1) - run.trains_before(run.range_first(range));
 }
 
+bool is_whole_on_storage(const Run& run, const Placement& placement) {
+  if (placement.leftovers.empty()) return !placement.is_freed();
+  const auto is_left = [&](const Segment& it) { return placement.leftovers.contains(it.node); };
+  const Homes homes = homes_of(run.settings, placement);
+  if (std::ranges::all_of(homes | std::views::join, is_left)) return true;
+  const Protection then = rule_of(run, placement).protection;
+  return run.settings.redundancy &&
+         Margin::of_layouts(then, then, placement.nodes, placement.nodes - placement.leftovers)
+             .meets({});
+}
+
 bool has_nothing_to_write(const Run& run, const Export& copy) {
   return run.all_decided() && std::ranges::all_of(run.placements, [&](const auto& entry) {
            const Export::Range done = copy.range(entry.first);
            return entry.first == RangeKey::kConstants || done.listed ||
                   (done.has_gaps && done.written.size() == run.settings.shape.modules) ||
-                  (!entry.second.has_frames() && copy.archive != ArchiveId{});
+                  (!is_whole_on_storage(run, entry.second) && copy.archive != ArchiveId{});
          });
 }
 
@@ -189,6 +202,7 @@ bool Catalog::execute(const NoteLeftovers& command) {
     return true;
   }
   placement->leftovers.insert(command.node);
+  if (!is_whole_on_storage(*find(command.range.run), *placement)) return true;
   // An archive that was closed without the range can now be given it.
   auto newest_first = state_.runs.at(command.range.run).exports | std::views::reverse;
   const auto copy = std::ranges::find_if(

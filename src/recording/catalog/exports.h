@@ -18,6 +18,8 @@ const Export* freed_to(const Run& run, std::uint32_t range);
 
 std::uint64_t trains_in_range(const Run& run, std::uint32_t range);
 
+// The range has not been freed, or its leftovers are enough to give every train.
+bool is_whole_on_storage(const Run& run, const Placement& placement);
 // The run has all its trains, and each range is either listed in the export or freed.
 bool has_nothing_to_write(const Run& run, const Export& copy);
 // The range is listed in this archive, its ledger is final, and no constants are to be made of it.

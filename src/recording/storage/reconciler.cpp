@@ -85,7 +85,7 @@ void Reconciler::on_command(const Command& command) {
                         },
                         [&](const NoteLoss& note) { queue(note.range); },
                         [&](const FreeRange& order) {
-                          proofs_[order.range] = order.proved_at;
+                          proofs_[order.range] = host_.wall();
                           queue(order.range);
                         },
                         [&](const StopRun& /*command*/) { queue_unplaced(); },
@@ -323,7 +323,7 @@ void Reconciler::start_from(Lane lane) {
   }
 }
 
-// An order may have waited for long, here or on its way.
+// Its age counts from its arrival, since the exporter's clock may differ.
 std::optional<WallTime> Reconciler::take_proof(RangeKey range) {
   const auto proof = proofs_.extract(range);
   if (!proof || host_.wall() - proof.mapped() > kProofLasts) return std::nullopt;

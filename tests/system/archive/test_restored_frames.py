@@ -3,6 +3,7 @@
 import shutil
 
 import archives
+import expect
 import pytest
 from archives import fetched, frames_in
 
@@ -49,3 +50,20 @@ def test_frames_from_a_backup_are_served_while_the_archive_is_gone(rig):
     restore_and_start(rig, hall)
     wait_for("a fetch", lambda: hall.cli("fetch", 1, rig.folder / "out").code == 0)
     assert frames_in(rig.folder / "out") == frames
+
+
+def test_one_nodes_frames_of_a_run_that_has_left_the_archive_stay_and_change_nothing(rig):
+    hall, archive, _ = backed_up_and_freed(rig)
+    hall.kill_everything()
+    (archive / "r0001").rename(tape := rig.folder / "tape")
+    files = sorted((rig.folder / "backup").glob("*/r0001/*S00000.h5"))
+    for backup in (rig.folder / "backup").iterdir():
+        if backup not in files[0].parents:
+            shutil.rmtree(backup)
+    restore_and_start(rig, hall)
+    expect.warning(hall, "run 1", "still have frames that were freed", timeout_s=60)
+    assert listed(hall, 1)["archived"] and hall.stored_files(1)
+    assert not (archive / "r0001").exists()
+    assert str(archive / "r0001") in hall.cli("fetch", 1, rig.folder / "out").err
+    tape.rename(archive / "r0001")
+    archives.await_freed(hall, 1)

@@ -27,6 +27,9 @@ def test_runs_that_were_moved_to_a_disk_and_left_a_link_stay(rig, part):
     for each in (run, later):
         expect.reads_back(hall, each)
     assert not expect.warnings(hall)
+    restart(rig, hall, hall_keys={"disks": ["b"]})
+    wait_for("the files to move", lambda: not paths_in(hall.folder, "a/*/runs/*/*-S*"))
+    expect.reads_back(hall, run)
 
 
 def test_no_node_gives_up_a_file_for_which_another_has_only_a_link(rig):

@@ -207,12 +207,12 @@ def test_disks_are_added_reordered_and_removed_in_a_hall_that_has_data(rig):
     runs = [hall.record(seconds=2)]
     runs[0].wait()
     homes = [hall.folders[node] for node in hall.spec.nodes("storage")]
-    at_home = {path: it for path, it in sealed_in(*homes).items() if "constants" not in path.name}
+    at_home = sealed_in(*homes)
 
     restart_with(rig, hall, with_disks(rig, "abc"))
     runs.append(hall.record(seconds=5))
     expect.flawless(hall, runs[1])
-    wait_for("only the constants to leave", lambda: sealed_in(*homes) == at_home)
+    assert sealed_in(*homes) == at_home
     on_disks = sealed_in(*hall.folder.glob("?/storage-*"))
 
     restart_with(rig, hall, with_disks(rig, "cab"))

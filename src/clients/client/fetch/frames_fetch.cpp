@@ -344,7 +344,8 @@ void FramesFetch::start_over() {
   last_resort_.reset();
   if (archive_) {
     const Placement* placement = session_.catalog().placement(range_);
-    reads_leftovers_ = placement != nullptr && !placement->leftovers.empty();
+    reads_leftovers_ = had_failed && placement != nullptr &&
+                       is_whole_on_storage(session_.run(range_.run), *placement);
     if (reads_leftovers_) {
       archive_.reset();
     } else if (had_failed) {

@@ -75,7 +75,8 @@ class Planner {
         if (!done.has_gaps && list.ranges.size() < kMostRangesInAJob) list.ranges.push_back(range);
         continue;
       }
-      if ((!placement.has_frames() && copy.archive != ArchiveId{}) || ++ahead > kMostRangesAhead) {
+      if ((!is_whole_on_storage(run, placement) && copy.archive != ArchiveId{}) ||
+          ++ahead > kMostRangesAhead) {
         continue;
       }
       for (const auto& [node, modules] : share_out(run, range, all - done.written, able)) {
@@ -118,7 +119,7 @@ double range_bytes(const Catalog& catalog, const Run& run) {
 }
 
 bool is_on_the_hall(const std::pair<const std::uint32_t, Placement>& entry) {
-  return entry.first != RangeKey::kConstants && entry.second.has_frames();
+  return entry.first != RangeKey::kConstants && !entry.second.is_freed();
 }
 
 StorageSet writers_of(const Run& run, const Export& copy, StorageSet able,
@@ -182,8 +183,11 @@ std::vector<Command> exports_to_begin(const Catalog& catalog, ArchiveId archive,
     if (run.deleted || run.settings.imported || commands.size() == kMostBegun) continue;
     const std::string folder = fmt::format("{}/r{:04}", dir, run_number(id));
     const Export* copy = export_to(run, archive);
+    const auto can_be_written = [&run = run](const auto& entry) {
+      return entry.first != RangeKey::kConstants && is_whole_on_storage(run, entry.second);
+    };
     const bool is_elsewhere = !run.exports.empty() && run.all_decided() &&
-                              std::ranges::none_of(run.placements, is_on_the_hall);
+                              std::ranges::none_of(run.placements, can_be_written);
     if (copy == nullptr ? !is_elsewhere : copy->folder != folder) {
       commands.emplace_back(BeginExport{id, ExportId{(random + 2 * raw(id)) | 1U}, folder, archive,
                                         /*reads_all=*/true});
