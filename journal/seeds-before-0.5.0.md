@@ -44,3 +44,12 @@ The simulator had missed it because its runs end, and the drain with them.
 
 **A pause looked like a leap of the clock.** A front-end doubts a wall clock that runs ahead of `Host::now`, but that one stands still in a pause. So for 1.5 s after a pause, the simulated detector gave trains that its buffer would no longer have had.
 `Host::steady` counts pauses, and is used for this. The test that shows it was not among those run for the change: run the whole area's tests, however small the change.
+
+## Trigger seeds after the fixes for torn bursts and jumps
+
+Of `--triggers` 400,001 to 442,000, two failed, and both did before those fixes too. None stored a frame under another trigger. Neither is fixed.
+
+| Seed | What happened | Judgement |
+|---|---|---|
+| 431652 | With no timestamps, a pause of 68 ms fell in a hold-up. A time was 13 ms early, and called doubtful | As 309334: arrivals do not say where in a rush the pause was |
+| 436748 | A time was 47 ns early, and called measured | That is under the 100 ns in which the headers count, and the checker allows no early time at all |
