@@ -32,6 +32,10 @@ add_test(NAME Simulate.ClockRestartsInAPause COMMAND simulate --triggers --seeds
 add_test(NAME Simulate.Machines COMMAND simulate --machines --seeds 1..100)
 add_test(NAME Simulate.DrainWithForgottenConstants COMMAND simulate --machines --seeds 112339)
 add_test(NAME Simulate.Sources COMMAND simulate --sources --seeds 1..200)
+# Under sanitizers these take minutes, so they begin first.
+set_tests_properties(Simulate.Sources Simulate.Outages Simulate.Machines Simulate.Triggers1To250
+                     Simulate.Triggers251To500 Simulate.Triggers501To750 Simulate.Triggers751To1000
+                     PROPERTIES COST 1000)
 
 # Builds the simulator with one wrong line in a copy of a production file, whose object takes the
 # place of the library's, and tests that some seed then fails with `symptom`. Further arguments go
