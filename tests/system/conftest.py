@@ -92,17 +92,6 @@ def pytest_runtest_makereport(item):
     return report
 
 
-def pytest_terminal_summary(terminalreporter):
-    """Gives each failure's time as scripts/stalls reads it, and its assertion."""
-    for report in terminalreporter.getreports("failed") + terminalreporter.getreports("error"):
-        times = f"[from {getattr(report, 'start', 0):.0f} to {getattr(report, 'stop', 0):.0f}]"
-        terminalreporter.line(f"FAILURE {report.nodeid} {times}")
-        lines = report.longreprtext.splitlines()
-        marked = [line for line in lines if line.startswith((">", "E "))]
-        for line in marked[:5] or lines[-2:]:
-            terminalreporter.line(f"FAILURE   {line}")
-
-
 @pytest.fixture(scope="session")
 def inputs(tmp_path_factory):
     folder = tmp_path_factory.mktemp("inputs")

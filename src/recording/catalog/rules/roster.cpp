@@ -70,7 +70,9 @@ RunSettings Catalog::rule_for(RangeKey range) const {
   Protection& strictest = rule.protection;
   if (run.deleted || !rule.redundancy) strictest.aim = strictest.floor = {};
   const auto serve = [&strictest](const Protection& user) {
-    if (strictest.floor.is_below(user.floor)) strictest.floor = user.floor;
+    // The number decides first, so that a floor of a larger kind takes no copy away.
+    const auto rank = [](Tolerance it) { return std::pair(it.any, it.of); };
+    strictest.floor = std::ranges::max(strictest.floor, user.floor, {}, rank);
     strictest.aim = {std::max(strictest.aim.any, user.aim.any),
                      std::max(strictest.aim.of, user.aim.of)};
   };
