@@ -42,7 +42,7 @@ Three tests of earlier refusals passed both in the crowd and under the freezes, 
 - `scripts/stalls` records the machine, and CI ends with each failure's assertion, time and worst stalls.
 - `test_shared_disk.py` injects the stall. It costs no train, no edit is answered wrongly, and the only copy stays whole.
 
-Apart from those two, no test's limits, timing, workload or seed changed.
+A model that wrote neither checked both by reading, and found them as strict. Apart from those two, no test's limits, timing, workload or seed changed.
 
 ## Wrong guess
 

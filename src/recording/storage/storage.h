@@ -41,8 +41,8 @@ class Storage : public Node {
   void take_import(NodeId client, Piece piece);
   void on_stored(const PieceKey& key);
   // The catalog may have changed anywhere.
-  void doubt_disks();
   void review_everything();
+  void doubt_disks();
   [[nodiscard]] FolderState folder_state() const;
   // The catalog is trusted, and the folder is this node's own.
   [[nodiscard]] bool may_act() const;

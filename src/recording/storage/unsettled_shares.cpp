@@ -52,7 +52,7 @@ void UnsettledShares::doubt_everything() {
 
 void UnsettledShares::on_whole(RangeKey range) {
   const Placement* placement = catalog_.placement(range);
-  if (placement != nullptr && !placement->settled()) return;
+  if (placement == nullptr || !placement->settled()) return;
   unlisted_.erase(range);
   unproved_.erase(range);
 }

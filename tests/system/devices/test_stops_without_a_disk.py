@@ -71,7 +71,7 @@ def test_motors_move_and_valves_close_while_the_disk_takes_no_write(rig):
     with disks.capped(SERVERS[0], 1):
         ends_as_unknown(devices[MOTOR].set("targetPosition", 5))
         assert hall.cli("set", VALVE, "travelTime", 0.2, "--timeout", 2).code == 4
-        valve.open()
+        valve.open().wait(20)
         ends_as_unknown(valve.call("close"))
         assert (devices[MOTOR].actualPosition, valve.state) == (5, "CLOSED")
         expect.warning(hall, SERVERS[0], "its disk has stalled")

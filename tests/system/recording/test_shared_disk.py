@@ -71,6 +71,7 @@ def test_edits_are_answered_truly_and_a_freed_runs_only_copy_stays_whole(rig):
             if (shown := hall.cli("run", "list")).code == 0:
                 assert shown.lines()[0]["sample"] in possible
                 answers.append(shown)
+    assert any(reply.code == 0 and "edit" in reply.command for reply in answers)
     assert max(reply.took_s for reply in answers) > 1
     hall.await_up()
     assert listed(hall, 1)["sample"] in possible - {None}
