@@ -12,4 +12,6 @@
 
 **Not chosen.** Dropping the guess. A dark run of stage 0 alone would then give no live results.
 
-**Cost.** An AGIPD's constants from an earlier release list no thresholds, so `photons` runs are refused until the next dark run or import.
+**What failed.** Release 0.4.0 listed no thresholds, so the first fix refused `photons` runs after an upgrade. They are now inferred from its pedestals (`OldThresholds`). Where that release had kept a guess, such a run stores the later stages as unknown until the constants are renewed.
+
+**Cost.** Stage 1 is not counted until stage 2 has had its dark run.

@@ -12,4 +12,4 @@
 
 **Not chosen.** Comparing the noisiest cells: one that is always noisy would hide light in any other. Keeping every cell's noise would add 22 kB to the catalog for each dark run of 16 modules.
 
-**Cost.** A cell that is always far noisier than the rest has one dark run refused after an upgrade or an import of all constants, until `constants use` chooses it.
+**What failed.** The first fix took a cell that was never measured by itself to have the module's noise, so a detector with one noisy cell had every dark run rejected after a short one. The quietest cell is now listed too, which shows that cells were measured. Without it, the limit is half a photon.

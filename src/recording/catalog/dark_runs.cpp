@@ -95,13 +95,17 @@ const CellNoise& noisy_cells_in(const ModuleConstants& module, bool high_gain) {
 
 double most_cell_noise(const Run& dark, const Run* in_use, unsigned module, bool high_gain,
                        unsigned cell) {
+  const double suspect = kSuspectNoise * dark.settings.conversion.adu_per_photon;
   if (in_use != nullptr) {
     const ModuleConstants& before = in_use->constants[module];
     const CellNoise& cells = noisy_cells_in(before, high_gain);
     if (cells.contains(cell)) return most_noise_after(cells.at(cell));
-    if (const auto noise = noise_in_mode(before, high_gain)) return most_noise_after(*noise);
+    if (const auto noise = noise_in_mode(before, high_gain)) {
+      // With none listed, the noise of single cells was not measured.
+      return std::max(most_noise_after(*noise), cells.empty() ? suspect : 0);
+    }
   }
-  return kSuspectNoise * dark.settings.conversion.adu_per_photon;
+  return suspect;
 }
 
 // Empty unless the first stage has far too much noise in a module or in one of its cells. The many

@@ -82,6 +82,23 @@ void close_for_good(const v4::Run& old, Run& run) {
   }
 }
 
+// Release 0.4.0 did not list an AGIPD's thresholds. They came with the pedestals on both sides.
+void list_thresholds(ModuleConstants& module) {
+  using enum ConstantsPart::Kind;
+  const std::vector<ConstantsPart> parts = module.parts;
+  for (const ConstantsPart& lower : parts) {
+    for (ConstantsPart part : parts) {
+      if (lower.kind != pedestals || part.kind != pedestals || part.stage != lower.stage + 1)
+        continue;
+      part.kind = thresholds;
+      part.stage = lower.stage;
+      part.first_cell = std::max(part.first_cell, lower.first_cell);
+      part.last_cell = std::min(part.last_cell, lower.last_cell);
+      if (part.first_cell <= part.last_cell) module.parts.push_back(std::move(part));
+    }
+  }
+}
+
 }  // namespace
 
 OldCatalog read_snapshot(std::string_view stored) {
@@ -98,7 +115,9 @@ OldCatalog after_entries(const OldCatalog& catalog, std::span<const std::string>
 Catalog::State state_of(const v4::Catalog& catalog) {
   auto state = carried<Catalog::State>(catalog.state());
   for (const auto& [id, run] : catalog.state().runs) {
-    close_for_good(run, state.runs.at(static_cast<RunId>(id)));
+    Run& now = state.runs.at(static_cast<RunId>(id));
+    close_for_good(run, now);
+    if (now.settings.shape.planes() == 2) std::ranges::for_each(now.constants, list_thresholds);
   }
   return state;
 }

@@ -24,6 +24,7 @@ def planes(values, modules=MODULES):
 class Agipd:
     def __init__(self, rig):
         self.rig, self.random = rig, np.random.default_rng(5)
+        self.signals = GAIN_SIGNALS
         toml = "[processing]\ncommon_mode = false\nadu_per_photon = 66"
         self.hall = stages.start(rig, "agipd", self.frames(0), CELLS, toml)
         self.cli = self.hall.cli
@@ -31,7 +32,7 @@ class Agipd:
     def frames(self, stage, photons=0):
         stage = np.broadcast_to(stage, TRAIN)
         adc = np.take(PEDESTALS["agipd"], stage) + photons * NOMINAL["agipd"][stage]
-        signal = np.take(GAIN_SIGNALS, stage) + self.random.integers(-15, 16, TRAIN)
+        signal = np.take(self.signals, stage) + self.random.integers(-15, 16, TRAIN)
         return np.rint(np.stack([adc, signal], 2)).astype("u2")
 
     def dark(self, stage, held_in=None):
@@ -71,7 +72,7 @@ def test_a_guessed_threshold_does_not_serve_imported_pedestals(rig):
         refusal = agipd.take(pedestal=planes(PEDESTALS["agipd"]))
         assert refusal.code == 2 and "/threshold" in refusal.err
     agipd.take(mask=np.zeros((MODULES, SIDE, SIDE))).ok()
-    assert np.array_equal(agipd.known(), STAGE < 2)
+    assert np.array_equal(agipd.known(), STAGE == 0)
     agipd.dark(2)
     agipd.take(pedestal=planes(PEDESTALS["agipd"])).ok()
     assert agipd.known().all() and agipd.can_count()
@@ -111,6 +112,26 @@ def test_a_dark_run_that_was_not_held_in_its_stage_is_not_used(rig):
     assert agipd.known().all()
 
 
+def test_later_stages_that_lie_close_cost_no_count_of_the_first(rig):
+    agipd = Agipd(rig)
+    agipd.signals = (5000, 7000, 7042)
+    for stage in range(3):
+        assert agipd.dark(stage)["in_use"]
+    known = agipd.known()
+    assert known[STAGE == 0].all() and known[STAGE != 0].mean() < 0.5
+    agipd.signals = (5000, 7000, 7100)
+    assert agipd.dark(2)["in_use"] and agipd.known().all() and agipd.can_count()
+
+
+def test_a_dead_cell_is_masked_and_holds_up_nothing(rig):
+    agipd = Agipd(rig)
+    is_dead = np.zeros(TRAIN, bool)
+    is_dead[1, 1] = True
+    for stage in (0, 1, 2, 0):
+        assert agipd.dark(stage, np.where(is_dead, 0, stage))["in_use"]
+    assert np.array_equal(agipd.known(), ~is_dead) and agipd.can_count()
+
+
 def test_an_impossible_imported_threshold_masks_its_pixel_in_its_cell(rig):
     agipd = Agipd(rig)
     threshold = planes(THRESHOLDS)[:, :, None].repeat(CELLS, 2).astype("f4")
@@ -130,9 +151,8 @@ class Model:
 
     def counts(self, stage):
         """Stage 0 masks the others if it is not counted."""
-        is_bounded = stage == 2 or self.is_imported or stage in self.levels
-        is_reached = all(map(self.has_threshold, range(stage)))
-        return {0, stage} <= self.pedestals and is_bounded and is_reached
+        is_told = stage == 0 or (self.has_threshold(0) and self.has_threshold(1))
+        return {0, stage} <= self.pedestals and is_told
 
     def can_tell_a_wrong(self, stage):
         """Whether a dark run of the stage before or after would be noticed."""

@@ -91,5 +91,6 @@ def test_light_in_one_cell_of_many_shows_beside_a_cell_that_is_always_noisy(rig,
         stages.replay(rig, hall, trains(lit_noise))
         return science.record(hall, 8, "--dark")["constants"]
 
+    science.record(hall, 4, "--dark")  # Too short to show the noise of single cells.
     assert dark(10)["in_use"] and dark(12)["in_use"]
     assert "module 0 in cell 5" in dark(60)["why_unused"]

@@ -325,12 +325,12 @@ float noise_level_of(std::vector<float> noise) {
 
 CellNoise noisy_cells_among(CellNoise measured, CellNoise earlier) {
   constexpr float kClearRatio = 1.5;
-  float quietest = INFINITY;
-  for (const auto& [cell, noise] : measured) {
-    quietest = std::min(quietest, noise);
-    earlier.erase(cell);
-  }
-  std::erase_if(measured, [&](const auto& it) { return it.second <= kClearRatio * quietest; });
+  if (measured.empty()) return earlier;
+  const auto quietest = *std::ranges::min_element(measured, {}, &CellNoise::value_type::second);
+  std::erase_if(earlier, [&](const auto& it) { return measured.contains(it.first); });
+  std::erase_if(measured,
+                [&](const auto& it) { return it.second <= kClearRatio * quietest.second; });
+  measured.insert(quietest);
   measured.merge(earlier);
   return measured;
 }

@@ -90,8 +90,8 @@ bool has_dark_frames(const Shape& shape, const Bytes& constants);
 // The noise that nine in ten of the module's pixels stay within, in ADU. NaN if it was imported.
 float noise_level_in(const Shape& shape, const Bytes& constants);
 float noise_level_of(std::vector<float> noise);
-// Of the cells that were `measured`, those that are clearly noisier than the quietest, and of the
-// others those that were so `earlier`. The rest have about the module's noise.
+// Of the cells that were `measured`, the quietest and those that are clearly noisier, and of the
+// others those that were listed `earlier`. The rest have about the module's noise.
 CellNoise noisy_cells_among(CellNoise measured, CellNoise earlier);
 
 }  // namespace trainline

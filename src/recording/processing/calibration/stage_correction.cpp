@@ -455,7 +455,8 @@ void find_stages(const Shape& shape, const std::optional<StageMaps>& maps,
     const std::array is_told{true, maps->tells_stage(cell, 1), maps->tells_stage(cell, 2)};
     for (std::size_t i = 0; i < stages.size(); ++i) {
       const auto stage = static_cast<unsigned>(in.stage<GainStages::agipd>(i));
-      const bool is_sound = are_sound(in.threshold[0][i], in.threshold[1][i]);
+      const bool is_sound = are_sound(in.threshold[0][i], in.threshold[1][i]) &&
+                            (stage == 0 || in.threshold[1][i] != kNoThreshold);
       stages[i] = is_told[stage] && is_sound ? stage : jungfrau::kNoStage;
     }
   } else {

@@ -24,8 +24,9 @@ constexpr std::size_t kMostStageDarkTrains = 1500;
 // that stage.
 constexpr int kGuessedStep = 300;
 // A threshold needs two levels that are so far apart, in ADU and in the gain signal's RMS.
-constexpr float kLeastStep = 50;
-constexpr float kLeastStepInNoise = 8;
+constexpr float kLeastStep = 30;
+constexpr float kLeastStepInNoise = 6;
+constexpr float kSwitchInNoise = 3;  // Levels that are nearer than this are of one stage.
 // A cell's frames in one mode and stage are strays if they are fewer than this, and the run has so
 // many times more of others.
 constexpr std::size_t kEnoughFrames = 8;
@@ -86,6 +87,9 @@ class Renewal {
       widen_to_cell<std::uint16_t>(shape_, made_.level, last_cell, 0);
     }
     for (const auto& [cell, frames] : series.by_cell) measure(cell, frames, most_frames);
+    // A few dead cells do not put the run in doubt.
+    if (2 * std::size_t{renewed_.unswitched_cells} <= series.by_cell.size())
+      renewed_.unswitched_cells = 0;
     if (bad_by_cell_.empty()) return false;
     for (const auto& [position, cell] : series.cell_by_position) set_offsets(position, cell);
     mask_bad_pixels();
@@ -200,34 +204,39 @@ class Renewal {
     if (!has_switched) ++renewed_.unswitched_cells;
   }
 
-  // False if most pixels get none.
+  // False if most pixels have not switched.
   bool measure_thresholds(unsigned cell, unsigned below, const Sums& sums) {
     ConstantsPart& part = measured_.emplace_back(ConstantsPart{ConstantsPart::Kind::thresholds});
     part.stage = below;
     part.first_cell = part.last_cell = cell;
     const std::span threshold = made_.threshold.at(cell, below);
+    std::size_t switched = 0;
     for (std::size_t i = 0; i < pixels_; ++i) {
       const int lower = made_.level.at(cell, below)[i];
       const int upper = made_.level.at(cell, below + 1)[i];
-      const bool are_apart =
-          upper - lower >= std::max(kLeastStep, kLeastStepInNoise * sums.signal_noise(i));
-      threshold[i] = are_apart ? (lower + upper) / 2 : kBadThreshold;
+      const auto are_apart = [&](float in_noise) {
+        return static_cast<float>(upper - lower) >=
+               std::max(kLeastStep, in_noise * sums.signal_noise(i));
+      };
+      const std::uint16_t none = below == 0 ? kBadThreshold : kNoThreshold;
+      threshold[i] = are_apart(kLeastStepInNoise) ? (lower + upper) / 2 : none;
+      switched += are_apart(kSwitchInNoise) ? 1 : 0;
     }
-    return has_thresholds(threshold);
+    return 2 * switched >= pixels_;
   }
 
   // A pixel that an imported threshold puts in another stage has given no pedestal of this one.
-  // False if that is so of most, when the thresholds may be at fault.
+  // False if that is so of most.
   bool check_levels(unsigned cell, unsigned stage, unsigned below) {
-    std::vector<std::size_t> strays;
+    std::size_t strays = 0;
     for (std::size_t i = 0; i < pixels_; ++i) {
       const std::uint16_t threshold = made_.threshold.at(cell, below)[i];
       const bool is_above = made_.level.at(cell, stage)[i] > threshold;
-      if (threshold != kBadThreshold && is_above != (stage > below)) strays.push_back(i);
+      if (threshold == kBadThreshold || is_above == (stage > below)) continue;
+      pedestal_.at(cell, stage)[i] = kUnknown;
+      ++strays;
     }
-    if (2 * strays.size() > pixels_) return false;
-    for (const std::size_t i : strays) pedestal_.at(cell, stage)[i] = kUnknown;
-    return true;
+    return 2 * strays <= pixels_;
   }
 
   void set_offsets(unsigned position, unsigned cell) {

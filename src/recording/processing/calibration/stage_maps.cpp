@@ -102,21 +102,27 @@ void clear_where_known(const FloatPlanes& array, std::uint32_t bit, std::span<st
   }
 }
 
+// Which of a pixel's stages its thresholds do not tell.
+enum class Untold : std::uint8_t { none, later, all };
+
 // An AGIPD's pixels whose thresholds cannot be right, by cell. With one cell if all are alike in
 // that, so that the gains need no axis of cells to hide them.
-using BadThresholds = CellPlanes<std::vector<std::uint8_t>>;
+using BadThresholds = CellPlanes<std::vector<Untold>>;
 
 BadThresholds bad_thresholds_in(const StageConstants& constants) {
   const auto& threshold = constants.threshold;
   const std::size_t pixels = threshold.pixels;
-  BadThresholds bad{threshold.cells, 1, pixels,
-                    std::vector<std::uint8_t>(threshold.cells * pixels)};
-  std::span<const std::uint8_t> usual;
+  BadThresholds bad{threshold.cells, 1, pixels, std::vector<Untold>(threshold.cells * pixels)};
+  std::span<const Untold> usual;
   bool are_alike = true;
   for (unsigned cell = 0; cell < bad.cells; ++cell) {
     if (!constants.tells_stage(cell, 0)) continue;
+    const auto flaw_of = [has_upper = constants.tells_stage(cell, 1)](auto lower, auto upper) {
+      if (!are_sound(lower, upper)) return Untold::all;
+      return has_upper && upper == kNoThreshold ? Untold::later : Untold::none;
+    };
     std::ranges::transform(threshold.at(cell, 0), threshold.at(cell, 1), bad.at(cell, 0).begin(),
-                           [](auto lower, auto upper) { return !are_sound(lower, upper); });
+                           flaw_of);
     if (usual.empty()) usual = bad.at(cell, 0);
     are_alike = are_alike && std::ranges::equal(usual, bad.at(cell, 0));
   }
@@ -141,7 +147,7 @@ std::vector<std::uint32_t> pixel_mask_of(const StageConstants& constants,
     unsigned cell = 0;
     while (cell < file.cells && file.at(cell, 0)[i] != 0) ++cell;
     if (cell != 0 && cell == file.cells) mask[i] |= kMaskedByFile;
-    if (bad.cells == 1 && bad.values[i] != 0) mask[i] |= kBadGain;
+    if (bad.cells == 1 && bad.values[i] == Untold::all) mask[i] |= kBadGain;
   }
   return mask;
 }
@@ -149,14 +155,18 @@ std::vector<std::uint32_t> pixel_mask_of(const StageConstants& constants,
 std::vector<HiddenGain> hide_masked(const StageConstants& constants, const BadThresholds& bad,
                                     FloatPlanes& gain) {
   std::vector<HiddenGain> hidden;
+  const auto hide = [&](std::size_t at) {
+    hidden.push_back({static_cast<std::uint32_t>(at), std::exchange(gain.values[at], kUnknown)});
+  };
   const auto& file = constants.file_mask;
   if (gain.cells == 1) widen(gain, file.cells > 1 ? file.cells : bad.cells, kUnknown);
   for (unsigned cell = 0; cell < gain.cells; ++cell) {
     for (std::size_t i = 0, at = gain.start_of(cell, 0); i < gain.pixels; ++i, ++at) {
       const bool is_named = file.cells != 0 && (!file.covers(cell) || file.at(cell, 0)[i] != 0);
-      const bool is_bad = bad.covers(cell) && bad.at(cell, 0)[i] != 0;
-      if (constants.flaws[i] == 0 && !is_named && !is_bad) continue;
-      hidden.push_back({static_cast<std::uint32_t>(at), std::exchange(gain.values[at], kUnknown)});
+      const Untold untold = bad.covers(cell) ? bad.at(cell, 0)[i] : Untold::none;
+      if (constants.flaws[i] != 0 || is_named || untold == Untold::all) hide(at);
+      // With no upper threshold, a pixel that has left the first stage is taken for the second.
+      if (untold == Untold::later) hide(at + gain.pixels);
     }
   }
   return hidden;
@@ -233,7 +243,8 @@ bool has_values(std::span<const float> plane) {
 }
 
 bool has_thresholds(std::span<const std::uint16_t> plane) {
-  return 2 * std::ranges::count(plane, kBadThreshold) <= std::ssize(plane);
+  const auto is_none = [](std::uint16_t it) { return it == kBadThreshold || it == kNoThreshold; };
+  return 2 * std::ranges::count_if(plane, is_none) <= std::ssize(plane);
 }
 
 template <template <class> class Array>
@@ -264,10 +275,8 @@ ThresholdOrigin StageArrays<Array>::threshold_origin(unsigned cell, unsigned bel
 
 template <template <class> class Array>
 bool StageArrays<Array>::tells_stage(unsigned cell, unsigned stage) const {
-  for (unsigned below = 0; below < stage; ++below) {
-    if (!knows_threshold(cell, below)) return false;
-  }
-  return stage == 2 || threshold_origin(cell, stage) != ThresholdOrigin::absent;
+  if (stage == 0) return threshold_origin(cell, 0) != ThresholdOrigin::absent;
+  return knows_threshold(cell, 0) && knows_threshold(cell, 1);
 }
 template struct StageArrays<ViewOf>;
 template struct StageArrays<VectorOf>;

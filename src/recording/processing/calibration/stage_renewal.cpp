@@ -196,11 +196,15 @@ std::vector<ConstantsPart> parts_of(const Shape& shape, const StageConstants& co
   }
   for (std::uint8_t below = 0; below < 2; ++below) {
     const auto& threshold = constants.threshold;
+    std::vector<unsigned> known;
     for (unsigned cell = 0; cell < threshold.cells; ++cell) {
-      if (constants.knows_threshold(cell, below) && has_thresholds(threshold.at(cell, below))) {
-        list.add({.kind = thresholds, .stage = below}, cell, threshold.cells);
-      }
+      if (constants.knows_threshold(cell, below)) known.push_back(cell);
     }
+    // A few dead cells are only masked.
+    const auto is_alive = [&](unsigned cell) { return has_thresholds(threshold.at(cell, below)); };
+    if (2 * std::ranges::count_if(known, is_alive) < std::ssize(known)) continue;
+    for (const unsigned cell : known)
+      list.add({.kind = thresholds, .stage = below}, cell, threshold.cells);
   }
   const unsigned mask_cells = constants.file_mask.cells;
   for (unsigned cell = 0; cell < mask_cells; ++cell) list.add({mask}, cell, mask_cells);
