@@ -50,4 +50,5 @@ The failures came with loads of 136 to 161, which looked like too few processors
 
 ## Cost
 
-Some minutes of CI. It needs memory for the tests' files, and no longer meets a real disk's timing.
+With cold caches CI took 47 minutes, where the refused run had taken 27. The system tests' part went from 13 to 20. That run had one failure, [a bug of the product](constants-shared-by-two-floors.md), and showed that the summary of failures was not loaded when all tests run.
+CI needs root and memory for the tests' files, and no longer meets a real disk's timing.
