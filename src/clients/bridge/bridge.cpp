@@ -4,6 +4,7 @@
 #include <boost/asio/signal_set.hpp>
 #include <zmq_addon.hpp>
 
+#include <cstring>
 #include <map>
 
 #include "bridge/karabo.h"
@@ -24,6 +25,17 @@ constexpr Duration kFreshFor = 100ms;
 constexpr std::size_t kMostClients = 1024;
 constexpr std::size_t kMostEnvelopeParts = 8;
 constexpr std::int64_t kMostRequestBytes = 1024;
+
+// With ZMQ_REQ_CORRELATE, a count of the client's requests stands before the empty delimiter.
+std::vector<std::string> name_of_request_before(std::vector<std::string> name) {
+  std::uint32_t count = 0;
+  if (name.size() < 3 || name[name.size() - 2].size() != sizeof count) return name;
+  char* const bytes = name[name.size() - 2].data();
+  std::memcpy(&count, bytes, sizeof count);
+  --count;
+  std::memcpy(bytes, &count, sizeof count);
+  return name;
+}
 
 // One train is fetched at a time, and all clients that wait for it share one copy. No client gets a
 // train twice, and at most one or two wait in the socket for a client that has frozen.
@@ -107,6 +119,10 @@ class Bridge final : public Node {
   void enrol(Parts envelope) {
     std::vector<std::string> name;
     for (const zmq::message_t& part : envelope) name.push_back(part.to_string());
+    if (auto same = clients_.extract(name_of_request_before(name))) {
+      same.key() = name;
+      clients_.insert(std::move(same));
+    }
     if (clients_.size() >= kMostClients) {
       std::erase_if(clients_, [](const auto& entry) { return entry.second.envelope.empty(); });
     }

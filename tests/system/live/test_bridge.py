@@ -9,6 +9,7 @@ import karabo_bridge
 import numpy as np
 import pytest
 import zmq
+from catalog.small_halls import tiny
 from science import ADU_PER_PHOTON
 
 from trainline_check.rig import faults, viewers
@@ -160,3 +161,16 @@ def test_a_hall_with_credentials_serves_only_the_bridges_own_user(rig):
     assert (reply.code, "--public" in reply.err) == (2, True)
     with viewers.bridge(hall, "--bind", endpoint, "--public"):
         assert stranger(endpoint, "REQ", 20, "builder-0") == BRIDGE_SOURCE
+
+
+def test_a_client_that_numbers_its_requests_gets_no_train_twice(rig):
+    hall = rig.start(tiny(rig, rate_hz=2))
+    with viewers.bridge(hall) as bridge, zmq.Context() as context, context.socket(zmq.REQ) as asker:
+        asker.req_correlate, asker.rcvtimeo, asker.linger = 1, 60_000, 0
+        asker.connect(bridge.endpoint)
+        trains = []
+        for _ in range(30):
+            asker.send(b"next")
+            _, meta = karabo_bridge.deserialize(asker.recv_multipart(copy=False))
+            trains.append(meta[viewers.BRIDGE_SOURCE]["timestamp.tid"])
+    assert trains == sorted(set(trains))
