@@ -9,6 +9,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "base/descriptor.h"
 #include "config/addresses.h"
@@ -53,6 +54,11 @@ std::optional<inet_diag_msg> socket_at(const sockaddr_in& own, const sockaddr_in
   return found && answer.body.idiag_inode != 0 ? std::optional(answer.body) : std::nullopt;
 }
 
+bool owns(uid_t user, const std::filesystem::path& folder) {
+  struct stat found {};
+  return ::stat(folder.c_str(), &found) == 0 && found.st_uid == user;
+}
+
 }  // namespace
 
 std::optional<uid_t> caller_of(int connection) {
@@ -74,33 +80,45 @@ std::optional<uid_t> server_of(int connection) {
 }
 
 LocalUsers::LocalUsers(const Config& config)
-    : listed_(config.hall.users), data_dir_(config.hall.data_dir), file_(config.file) {}
+    : listed_(config.hall.users), data_dir_(config.hall.data_dir), file_(config.file) {
+  for (const NodeId node : config.nodes()) node_dirs_.push_back(config.node_dir(node));
+}
+
+LocalUsers LocalUsers::who_run(const Config& config) {
+  LocalUsers users(config);
+  users.listed_.clear();
+  return users;
+}
 
 bool LocalUsers::lists(uid_t user) const {
   return user == 0 || std::ranges::count(listed_, user) != 0;
 }
 
+bool LocalUsers::runs_a_node(uid_t user) const {
+  return std::ranges::any_of(node_dirs_, std::bind_front(owns, user));
+}
+
+// Root or a listed user may have started this node in another's hall.
 bool LocalUsers::admits(std::optional<uid_t> caller) const {
-  return caller && (*caller == ::geteuid() || lists(*caller));
+  return caller &&
+         (*caller == ::geteuid() || lists(*caller) || (lists(::geteuid()) && runs_a_node(*caller)));
 }
 
 bool LocalUsers::may_serve(uid_t user) const {
-  const auto owns = [user](const std::filesystem::path& folder) {
-    struct stat found {};
-    return ::stat(folder.c_str(), &found) == 0 && found.st_uid == user;
-  };
-  if (admits(user) || owns(data_dir_)) return true;
+  if (admits(user) || owns(user, data_dir_)) return true;
   std::error_code unreadable;
   return std::ranges::any_of(std::filesystem::directory_iterator(data_dir_, unreadable),
                              [&](const std::filesystem::path& folder) {
-                               return parse_node_name(folder.filename().string()) && owns(folder);
+                               return parse_node_name(folder.filename().string()) &&
+                                      owns(user, folder);
                              });
 }
 
 std::string LocalUsers::objection_to_server(int connection) const {
   const std::optional<uid_t> server = server_of(connection);
   if (!server) return std::generic_category().message(ECONNREFUSED);
-  if (*server == ::geteuid() || (lists(::geteuid()) && may_serve(*server))) return {};
+  if (*server == ::geteuid()) return {};
+  if ((lists(::geteuid()) || runs_a_node(::geteuid())) && may_serve(*server)) return {};
   return fmt::format(
       "{}: it belongs to user {}. To share it, hall.users in {} must name {}; otherwise change "
       "hall.base_port",

@@ -26,6 +26,8 @@ class LocalUsers {
   // Only this process's user and root.
   LocalUsers() = default;
   explicit LocalUsers(const Config& config);
+  // Without `hall.users`.
+  static LocalUsers who_run(const Config& config);
 
   [[nodiscard]] bool admits(std::optional<uid_t> caller) const;
   // Whether that user's process can be one of the hall's. Anyone can take a port that is free.
@@ -35,9 +37,11 @@ class LocalUsers {
 
  private:
   [[nodiscard]] bool lists(uid_t user) const;
+  [[nodiscard]] bool runs_a_node(uid_t user) const;
 
   std::vector<uid_t> listed_;
   std::filesystem::path data_dir_;  // Whoever owns it, or a node's folder in it, runs the hall.
+  std::vector<std::filesystem::path> node_dirs_;
   std::filesystem::path file_;
 };
 

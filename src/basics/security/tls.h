@@ -30,7 +30,7 @@ Tls server_tls(const Config& config, NodeId self, Admit admit);
 struct Guard {
   Guard(const Config& config, NodeId self, Admit admit)
       : tls(server_tls(config, self, admit)),
-        users(admit == Admit::nodes ? LocalUsers() : LocalUsers(config)) {}
+        users(admit == Admit::nodes ? LocalUsers::who_run(config) : LocalUsers(config)) {}
 
   [[nodiscard]] bool may_shake_hands(int connection) const {
     return tls || users.admits(caller_of(connection));

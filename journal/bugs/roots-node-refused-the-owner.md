@@ -1,0 +1,15 @@
+# A node that root started turned the hall's owner away
+
+**Found by** a model that tested 0.4.0. Another model fixed it.
+
+**How it showed.** Root restarted a front-end in another user's hall. `up` called it ready, and all later trains lacked its module.
+
+**Cause.** A node admitted its own user, root and `hall.users`. The owner counted only as a server to call, and only for callers who were listed.
+
+**Fix.** A node of root or a listed user also admits the owners of the configured nodes' folders, and those may call it.
+
+**Test.** `test_a_front_end_that_root_starts_serves_the_owners_hall`.
+
+**Rejected.** Admitting the owner of any folder in `data_dir` that has a node's name. If others may write there, a stranger could make one. Refusing root would have stopped halls that root runs from restored folders.
+
+**Cost.** A look-up of each node's folder for a caller who is not listed.
