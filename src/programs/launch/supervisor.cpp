@@ -27,8 +27,11 @@ Instant now() { return std::chrono::steady_clock::now(); }
 sigset_t watched_signals() {
   sigset_t signals;
   ::sigemptyset(&signals);
-  for (const int number : {SIGTERM, SIGINT, SIGHUP, SIGCHLD, kLeaveDown})
-    ::sigaddset(&signals, number);
+  for (const int number : {SIGTERM, SIGINT, SIGCHLD, kLeaveDown}) ::sigaddset(&signals, number);
+  // A signal that is blocked is queued even if `nohup` has had it ignored.
+  struct sigaction on_hang_up {};
+  ::sigaction(SIGHUP, nullptr, &on_hang_up);
+  if (on_hang_up.sa_handler != SIG_IGN) ::sigaddset(&signals, SIGHUP);
   return signals;
 }
 

@@ -1,27 +1,14 @@
 """Open bugs of starting and stopping nodes, and of commands. See docs/known-issues.md."""
 
-import signal
 import socket
 import subprocess
 
-from catalog.small_halls import happens, record, tiny
+from catalog.small_halls import record, tiny
 from membership.test_membership import edit
 from recording.test_known_requests import known
 
 from trainline_check.rig import faults
 from trainline_check.rig.network import HOME
-
-
-@known("`up` takes SIGHUP even if it was started with that signal ignored")
-def test_up_under_nohup_outlasts_a_hang_up(rig):
-    hall = rig.configure(tiny(rig))
-    argv, quiet = ["nohup", *hall.cli.argv("up")], subprocess.DEVNULL
-    up = subprocess.Popen(argv, stdin=quiet, stdout=quiet, stderr=quiet, env=hall.cli.env)
-    rig.stack.enter_context(up)
-    rig.stack.callback(up.kill)
-    hall.await_up()
-    up.send_signal(signal.SIGHUP)
-    assert not happens(lambda: up.poll() is not None, 30)
 
 
 @known("`down` goes by the file's path only if `data_dir` has led it to no node")
