@@ -99,7 +99,9 @@ def damage_last_train(path):
 
 
 def manifest_of(folder):
-    return [json.loads(line) for line in (folder / "manifest.jsonl").read_text().splitlines()]
+    """Without the lines' checksums, as releases up to 0.5.0 wrote it."""
+    lines = map(json.loads, (folder / "manifest.jsonl").read_text().splitlines())
+    return [{key: it for key, it in line.items() if key != "line_crc32c"} for line in lines]
 
 
 def write_manifest(folder, lines):

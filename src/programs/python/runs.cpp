@@ -1,3 +1,4 @@
+#include <fmt/core.h>
 #include <pybind11/functional.h>
 #include <pybind11/stl.h>
 #include <pybind11/stl/filesystem.h>
@@ -68,7 +69,11 @@ std::pair<std::vector<std::string>, std::vector<std::string>> fetch(
     ModuleSet& chosen = options.modules.emplace();
     for (const unsigned module : *modules) chosen.insert(module);
   }
-  const FetchReport report = interruptible(config).fetch(RunId{run}, folder, options);
+  FetchReport report = interruptible(config).fetch(RunId{run}, folder, options);
+  if (report.more_to_come) {
+    report.notes.push_back(fmt::format(
+        "Run {} is still recording. Fetch it again for the rest, or use follow=True.", run));
+  }
   return {report.losses, report.notes};
 }
 

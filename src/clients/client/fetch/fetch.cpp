@@ -71,6 +71,7 @@ class Fetch {
 
     const Run& run = context_.session.run(context_.run);
     const TrainId end = wanted_end();
+    retry_frames(run);
     cut_frames(run, end);
     cut_frames_behind(end);
     cut_tables(run, end);
@@ -88,6 +89,10 @@ class Fetch {
 
  private:
   enum class Phase : std::uint8_t { opening, constants, trains };
+  struct Retry {
+    std::uint64_t after = 0;  // When so many batches have come whole.
+    std::uint64_t gap = 1;
+  };
 
   [[nodiscard]] bool is_idle() const { return waiting_.empty() && open_.empty() && !join_; }
   [[nodiscard]] bool has_room_for_batch() const {
@@ -187,6 +192,29 @@ class Fetch {
       end = run.range_last(run.range_of(end).index) + run.step();
     }
     return std::min(end, run.undecided);
+  }
+
+  // Readers of a followed folder stop at the first batch that is not whole.
+  void retry_frames(const Run& run) {
+    if (!options_.follow || run.all_decided() || join_) return;
+    for (auto& [id, retry] : retries_) {
+      const auto batch = context_.manifest.batches.find(id);
+      if (retry.after > whole_batches_ || batch == context_.manifest.batches.end()) continue;
+      retry.after = UINT64_MAX;
+      if (!batch->second.files) waiting_.push_back(batch->second);
+    }
+  }
+
+  // Only a later batch that is whole shows that storage answers again.
+  void plan_retry(const Batch& ended) {
+    if (ended.kind != Batch::Kind::frames) return;
+    if (ended.files) {
+      ++whole_batches_;
+      return;
+    }
+    Retry& retry = retries_[ended.id()];
+    retry.after = whole_batches_ + retry.gap;
+    retry.gap *= 2;
   }
 
   void cut_frames(const Run& run, TrainId end) {
@@ -295,6 +323,7 @@ class Fetch {
     open_.remove_if([this](const auto& fetch) {
       if (!fetch->advance()) return false;
       reports_[fetch->batch().id()] = fetch->report();
+      plan_retry(fetch->batch());
       fetched_trains_ += fetch->report().trains;
       fetched_bytes_ += fetch->report().bytes;
       return true;
@@ -372,6 +401,8 @@ class Fetch {
   std::deque<Batch> waiting_;
   std::list<std::unique_ptr<BatchFetch>> open_;
   std::map<Batch::Id, FetchReport> reports_;  // Of the batches that have ended.
+  std::map<Batch::Id, Retry> retries_;
+  std::uint64_t whole_batches_ = 0;
   std::uint64_t fetched_trains_ = 0;
   std::uint64_t fetched_bytes_ = 0;
   std::unique_ptr<BatchFetch> join_;

@@ -35,6 +35,21 @@ Identity identity_in(const Json& text) {
   return Identity{std::stoull(text.get<std::string>(), nullptr, 16)};
 }
 
+// A line's last key is the checksum of the text before that key. Releases up to 0.5.0 wrote none.
+constexpr std::string_view kLineSum = R"(,"line_crc32c":)";
+
+std::string with_checksum(std::string_view opening) {
+  return fmt::format("{}{}{}}}", opening, kLineSum, crc32c(std::as_bytes(std::span(opening))));
+}
+
+Json parse_line(std::string_view text) {
+  const std::size_t sum = text.rfind(kLineSum);
+  if (sum != std::string_view::npos && !text.starts_with(with_checksum(text.substr(0, sum)))) {
+    throw std::invalid_argument("it fails its checksum");
+  }
+  return Json::parse(text);
+}
+
 Manifest read_heading(const Json& line) {
   if (line.at("trainline_manifest") != kFormat) {
     throw std::invalid_argument("it was written by another version of Trainline");
@@ -238,7 +253,7 @@ std::optional<Manifest> read_manifest(const fs::path& folder, RunId id, Manifest
   std::string text;
   for (std::size_t number = 1; read_line(in, path, text); ++number) {
     try {
-      const Json line = Json::parse(text);
+      const Json line = parse_line(text);
       if (!manifest) {
         manifest = read_heading(line);
         if (lines == ManifestLines::heading) break;
@@ -325,7 +340,7 @@ void ManifestWriter::sync() {
 
 void ManifestWriter::append(const std::string& line) {
   std::ofstream out(file_.path(), std::ios::app);
-  if (!(out << line + '\n' << std::flush)) {
+  if (!(out << with_checksum(line.substr(0, line.rfind('}'))) + '\n' << std::flush)) {
     throw std::system_error(errno, std::generic_category(),
                             "cannot write " + file_.path().string());
   }

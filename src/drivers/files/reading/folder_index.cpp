@@ -4,6 +4,8 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
+#include <set>
 #include <thread>
 
 #include "catalog/run_folder_name.h"
@@ -74,6 +76,29 @@ void FolderIndex::add_listed(const std::map<std::uint32_t, Files>& present) {
       }
       add(listed, which);
     }
+  }
+  if (manifest->complete && gaps.empty()) note_unlisted(present);
+}
+
+// A manifest with no checksums can be damaged and still make sense.
+void FolderIndex::note_unlisted(const std::map<std::uint32_t, Files>& present) {
+  std::set<std::string> listed;
+  for (const Files& batch : files) {
+    for (const FileSum& file : batch | std::views::values) listed.insert(file.name);
+  }
+  const auto is_left_out = [this](TrainId train) {
+    const Manifest::Selection& wanted = manifest->selection;
+    return wanted.first <= train && train <= wanted.last && !trains.contains(train);
+  };
+  for (const Files& batch : present | std::views::values) {
+    const FileSum& file = batch.begin()->second;
+    if (listed.contains(file.name)) continue;
+    try {
+      if (std::ranges::none_of(seal_of(file).trains(), is_left_out)) continue;
+    } catch (const std::runtime_error&) {
+      continue;  // It is not a fetch's.
+    }
+    gaps.push_back(fmt::format("the trains of {} (the manifest does not list it)", file.name));
   }
 }
 

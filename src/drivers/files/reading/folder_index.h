@@ -35,6 +35,7 @@ class FolderIndex {
  private:
   void read();
   void add_listed(const std::map<std::uint32_t, Files>& present);
+  void note_unlisted(const std::map<std::uint32_t, Files>& present);
   [[nodiscard]] std::vector<TrainId> trains_in(const FileSum& file) const;
   void add(const Files& batch, const std::string& which_trains);
 };

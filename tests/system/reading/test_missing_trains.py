@@ -1,4 +1,4 @@
-"""Open bugs of fetched folders and their readers. See docs/known-issues.md."""
+"""A reader gives every saved train, or says what it lacks."""
 
 import signal
 import time
@@ -11,7 +11,6 @@ import science
 from catalog.small_halls import happens
 from device_halls import trainline
 from membership.test_maintenance import await_trains
-from recording.test_known_requests import known
 
 from reading.test_true_reading import SMALL
 from trainline_check.rig import faults
@@ -20,7 +19,6 @@ from trainline_check.rig.waiting import paths_in, wait_for
 FEW = SMALL | {"builders": 1, "storage": 2}
 
 
-@known("a manifest has no checksum, and the reader does not compare it with the folder")
 def test_a_changed_digit_in_a_manifest_hides_no_train_silently(rig, tmp_path):
     hall, folder = science.start(rig, trains_per_file=3, **FEW), tmp_path / "out"
     hall.cli("fetch", science.record(hall, 6)["run"], folder).ok()
@@ -33,7 +31,21 @@ def test_a_changed_digit_in_a_manifest_hides_no_train_silently(rig, tmp_path):
         assert len(trainline.open_run(folder).trains) == 6 or said
 
 
-@known("only the command words that note")
+def test_no_changed_bit_of_a_manifest_changes_what_is_read(rig, tmp_path):
+    hall, folder = science.start(rig, trains_per_file=3, **FEW), tmp_path / "out"
+    hall.cli("fetch", science.record(hall, 6)["run"], folder).ok()
+    hall.cli("down").ok()
+    manifest, sound = folder / "manifest.jsonl", archives.manifest_of(folder)
+    text, trains = manifest.read_bytes(), list(trainline.open_run(folder).trains)
+    for at in range(len(text) - 1):
+        manifest.write_bytes(text[:at] + bytes([text[at] ^ 1]) + text[at + 1 :])
+        with suppress(trainline.Failed):
+            assert list(trainline.open_run(folder).trains) == trains
+            # Only the name of a checksum's key can change unnoticed.
+            lines = zip(sound, archives.manifest_of(folder), strict=True)
+            assert all(before.items() <= now.items() for before, now in lines), at
+
+
 def test_a_fetch_from_python_warns_that_the_run_is_still_recording(rig, tmp_path):
     hall = science.start(rig, **FEW)
     await_trains(run := hall.record())
@@ -41,7 +53,6 @@ def test_a_fetch_from_python_warns_that_the_run_is_still_recording(rig, tmp_path
         trainline.connect(hall.cli.config).run(run.run).fetch(tmp_path / "out")
 
 
-@known("a set of short files that could not be read is tried again only when the files are joined")
 def test_a_followed_folder_goes_on_after_a_stall_of_storage(rig, tmp_path):
     hall, folder = science.start(rig, trains_per_file=4096, **FEW), tmp_path / "out"
     run = hall.record()

@@ -1,0 +1,15 @@
+# A followed folder kept a hole after a stall of storage
+
+**Found by** a model that tested 0.4.0. Another model fixed it.
+
+**How it showed.** Storage paused for 20 s during `fetch --follow`. For 3 minutes `open_run` ended at the stall, although later files were there.
+
+**Cause.** A batch is given up after 12 s, and was tried again only when its short files were joined.
+
+**Fix.** It is tried again as soon as a later batch has come whole, and after each further failure once twice as many have.
+
+**Test.** `test_a_followed_folder_goes_on_after_a_stall_of_storage`.
+
+**Rejected.** Never giving up while following. Two storage nodes that stay dead would have held up the tables of all later trains.
+
+**Cost.** Each try at trains that stay out of reach holds the tables back for up to 12 s.
