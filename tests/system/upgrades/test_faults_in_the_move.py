@@ -23,8 +23,11 @@ def test_a_disk_that_is_lost_before_the_files_have_moved_is_rebuilt_on_the_other
     (hall.folder / "b").touch()
     hall.launch(*hall.spec.nodes())
     wait_for("the catalog", lambda: hall.cli("run", "list").code == 0)
-    wait_for("each disk to have one node's files", lambda: len(users(hall)) == 2, 120)
-    wait_for("the repair", lambda: hall.cli("verify", RUN).code == 0, 30, 1)
+
+    def is_repaired():
+        return len(users(hall)) == 2 and hall.cli("verify", RUN).code == 0
+
+    wait_for("the move and the repair", is_repaired, 30, 1)
 
     hall.kill_everything()
     for disk in "ac":
