@@ -15,7 +15,8 @@ namespace trainline {
 // The node's label and its copy of the catalog stay in its own folder.
 class DiskArray final : public LabelledShelf {
  public:
-  explicit DiskArray(const DiskOptions& options) : home_(options.home), disks_(options) {}
+  explicit DiskArray(const DiskOptions& options)
+      : home_(options.home, options.keep_private), disks_(options) {}
 
   std::vector<RangeKey> ranges() override;
   void store(std::span<const Piece> pieces) override;

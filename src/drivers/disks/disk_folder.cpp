@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "files/file_system.h"
 #include "files/store/run_folders.h"
 
 namespace trainline {
@@ -89,7 +90,7 @@ fs::path nearest_existing(fs::path path) {
 
 DiskSpace space_at(const fs::path& path) {
   const fs::path there = nearest_existing(path);
-  return {device_of(there), free_bytes_at(there), fs::space(there).capacity};
+  return {file_system_of(there), free_bytes_at(there), fs::space(there).capacity};
 }
 
 fs::path mount_point_of(const fs::path& path) {

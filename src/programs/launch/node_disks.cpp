@@ -25,16 +25,16 @@ std::unique_ptr<LabelledShelf> open_shelf(Config& config, NodeId storage) {
   const fs::path home = config.node_dir(storage);
   if (!config.hall.disks.empty()) restore_home(home, run_homes(config, storage), storage.index);
   const std::uint64_t keep_free = bytes_to_keep_free(config, storage);
+  auto keep_private = [own = std::make_shared<const Config>(config)](const auto& folder) {
+    security::keep_private(*own, folder);
+  };
   if (config.hall.disks.empty() && DiskRoll::read(home).entries.empty()) {
     config.hall.keep_free_bytes = keep_free;
-    return std::make_unique<DiskShelf>(home);
+    return std::make_unique<DiskShelf>(home, keep_private);
   }
   auto host_nodes = [own = config, storage]() mutable {
     adopt_roster(own);
     return storage_beside(own, storage.index);
-  };
-  auto keep_private = [own = std::make_shared<const Config>(config)](const auto& folder) {
-    security::keep_private(*own, folder);
   };
   return std::make_unique<DiskArray>(DiskOptions{
       .home = home,

@@ -11,6 +11,7 @@
 #include <set>
 
 #include "files/checked_archive.h"
+#include "files/file_system.h"
 #include "files/names.h"
 #include "files/part_file.h"
 #include "files/store/piece_file.h"
@@ -109,8 +110,10 @@ class DiskShelf::Files {
   std::map<FileKey, Recent::iterator> places_;
 };
 
-DiskShelf::DiskShelf(fs::path node_dir)
-    : node_dir_(std::move(node_dir)), files_(std::make_unique<Files>(node_dir_)) {}
+DiskShelf::DiskShelf(fs::path node_dir, KeepPrivate keep_private)
+    : node_dir_(std::move(node_dir)),
+      keep_private_(std::move(keep_private)),
+      files_(std::make_unique<Files>(node_dir_)) {}
 
 DiskShelf::~DiskShelf() = default;
 
@@ -216,8 +219,7 @@ std::uint64_t DiskShelf::free_bytes() {
 
 std::uint64_t DiskShelf::device() {
   fs::create_directories(node_dir_);
-  struct stat status {};
-  return ::stat(node_dir_.c_str(), &status) == 0 ? status.st_dev + 1 : 0;
+  return file_system_of(node_dir_) + 1;
 }
 
 // A label's file tells a copy of the folder from the folder itself. Without one, the folder must.
@@ -232,6 +234,7 @@ Mount DiskShelf::mount() {
     }
     stamp = FileStamp{.device = status.st_dev, .inode = status.st_ino};
   }
+  if (keep_private_) keep_private_(node_dir_);
   return {label, boost::hash_value(std::tie(stamp->device, stamp->inode, stamp->modified_ns))};
 }
 

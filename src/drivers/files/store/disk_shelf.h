@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <mutex>
 
@@ -14,7 +15,9 @@ namespace trainline {
 // docs/operations/storage-folders.md describes them. Only one process may use a node's folder.
 class DiskShelf final : public LabelledShelf {
  public:
-  explicit DiskShelf(std::filesystem::path node_dir);
+  // `keep_private` is given each folder that is found at that path.
+  using KeepPrivate = std::function<void(const std::filesystem::path&)>;
+  explicit DiskShelf(std::filesystem::path node_dir, KeepPrivate keep_private = {});
   ~DiskShelf() override;
 
   std::vector<RangeKey> ranges() override;
@@ -60,6 +63,7 @@ class DiskShelf final : public LabelledShelf {
   class Files;
 
   std::filesystem::path node_dir_;
+  KeepPrivate keep_private_;
   std::unique_ptr<Files> files_;
   DiskCatalogFile catalog_file_{node_dir_};
   HiddenLimit limit_{node_dir_};

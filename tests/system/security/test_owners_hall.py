@@ -1,26 +1,25 @@
-"""Open bugs of who may use a hall on one machine. See docs/known-issues.md."""
+"""A hall on one machine stays its owner's as nodes restart and disks come."""
 
 import stat
 
 from catalog.small_halls import record, tiny
 from halls import need_privileges
-from recording.test_known_requests import known
 
-from security.test_local_users import OWNER, ClientOf
+from security.test_local_users import OWNER, STRANGER, ClientOf
 from trainline_check.rig.archive import unmounted
 from trainline_check.rig.namespaces import own_mounts
 from trainline_check.rig.waiting import paths_in, wait_for
 
 
-@known("a node admits its own user, root and `hall.users`, but not the hall's owner")
 def test_a_front_end_that_root_starts_serves_the_owners_hall(rig):
     need_privileges()
     hall = rig.configure(tiny(rig, modules=2, synthetic=True))
     (owner := ClientOf(OWNER, hall))("up", "--detach").ok()
     hall.cli("down", "frontend-0").ok()
-    if hall.cli("up", "frontend-0", "--detach").code != 2:  # It may be refused.
-        summary = wait_for("a run", lambda: run_of(owner))
-        assert summary["complete"] == 5, summary["reasons"]
+    hall.cli("up", "frontend-0", "--detach").ok()
+    summary = wait_for("a run", lambda: run_of(owner))
+    assert summary["complete"] == 5, summary["reasons"]
+    assert ClientOf(STRANGER, hall)("run", "list").code == 2
 
 
 def run_of(client):
@@ -28,7 +27,6 @@ def run_of(client):
     return started.code == 0 and client("run", "wait", started.one()["run"]).one()
 
 
-@known("a node closes its folder only as it starts")
 def test_a_disk_that_is_mounted_on_a_running_nodes_folder_is_closed_to_others(rig):
     need_privileges()
     own_mounts()

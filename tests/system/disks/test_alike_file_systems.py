@@ -1,0 +1,61 @@
+"""Folders that look like separate file systems, and are not."""
+
+import subprocess
+from contextlib import contextmanager
+
+import expect
+import pytest
+from halls import need_privileges
+from storage.test_exposure import ONLY_A_NODE, figures, survives
+from storage.test_survival import light, recorded
+
+from disks.test_shared_disks import start_on
+from trainline_check.rig.namespaces import own_mounts
+from trainline_check.rig.waiting import wait_for
+
+
+@contextmanager
+def mounted(folder, *command):
+    need_privileges()
+    own_mounts()
+    folder.mkdir(parents=True)
+    if subprocess.run([*command, folder]).returncode != 0:
+        pytest.skip("needs btrfs and FUSE in the kernel")
+    try:
+        yield folder
+    finally:
+        subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+def test_no_disk_is_claimed_if_the_disks_are_subvolumes_of_one_btrfs(rig):
+    with (image := rig.folder / "image").open("w") as file:
+        file.truncate(8_000_000_000)
+    subprocess.run(["mkfs.btrfs", "--quiet", image], check=True)
+    drive = rig.stack.enter_context(mounted(rig.folder / "drive", "mount", "-o", "loop", image))
+    (rig.folder / "hall").mkdir(exist_ok=True)
+    for disk in "abc":
+        subprocess.run(["btrfs", "--quiet", "subvolume", "create", drive / disk], check=True)
+        (rig.folder / "hall" / disk).symlink_to(drive / disk)
+    hall = start_on(rig, "abc")
+    wait_for("the count", lambda: any(figures(hall, "ranges_on_shared_disks")), 30)
+    wait_for("only a node to be claimed", lambda: survives(hall) == ONLY_A_NODE, 30)
+
+
+def test_no_node_gives_up_a_file_that_another_has_through_its_own_mount_of_one_server(rig):
+    hall = rig.start(light(rig, storage=3, trains_per_file=64))
+    run = recorded(hall)
+    hall.cli("down").ok()
+    file = hall.stored_files(run.run)[0]
+    other = next(it for it in hall.spec.nodes("storage") if it != file.parts[-4])
+    name = f"module{file.name.split('-')[2][-2:]}-S00000.sealed"
+    (served := rig.folder / "served").mkdir()
+    only_copy = file.rename(served / name)
+    # As on two machines, the two mounts have different device numbers.
+    for mount, link in ("one", file), ("two", hall.folders[other] / "runs/r0002" / name):
+        rig.stack.enter_context(mounted(rig.folder / mount, "bindfs", served))
+        link.symlink_to(rig.folder / mount / name)
+    hall.start()
+    expect.warning(hall, "a link or mount shows its files of run 2", other, timeout_s=60)
+    expect.at_rest(hall)
+    assert only_copy.exists()
+    expect.reads_back(hall, run)
