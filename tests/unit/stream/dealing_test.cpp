@@ -79,6 +79,28 @@ class World {
     save_one_as_the_dealer_restarts();
   }
 
+  // The first dealer's link is slow, so the second takes over. It takes office again while the
+  // workers' wishes are still queued behind that link.
+  void save_twenty_as_a_link_is_slow() {
+    for (unsigned step = 0; step < 50; ++step) advance();
+    const Beat beat{.period = 10 * kStep};
+    const TrainId first = beat.train_at(wall()) + 1;
+    apply(StartRun{
+        1, {.shape = {1, 1, 1, 1}, .beat = beat, .builders = 2, .storage = 3}, first, first + 19});
+    for (unsigned step = 0; step < 50; ++step) advance();
+    is_first_deaf_ = true;
+    coordinates_ = {false, true};
+    for (unsigned number = 0; number < 20; ++number) {
+      for (unsigned step = 0; step < 20; ++step) advance();
+      apply(Decide{RunId{1},
+                   Verdict{first + number, Outcome::complete, {}, AttemptId{1}, 1, {{10, 1}}}});
+    }
+    coordinates_ = {true};
+    for (unsigned step = 0; step < 100; ++step) advance();
+    is_first_deaf_ = false;
+    for (unsigned step = 0; step < 1000; ++step) advance();
+  }
+
   // The last dealer still reaches the workers, but its catalog stays as it was before the run.
   void cut_off_a_dealer() {
     dealers_.pop_back();
@@ -154,6 +176,7 @@ class World {
   }
 
   std::vector<Message> arrivals(NodeId from, NodeId to) {
+    if (is_first_deaf_ && to == control_node(0)) return {};
     return one_in(3) ? std::vector<Message>{} : std::exchange(links_[{from, to}], {});
   }
 
@@ -170,6 +193,7 @@ class World {
     }
   }
 
+  bool is_first_deaf_ = false;
   std::mt19937_64 random_;
   Config config_;
   Catalog catalog_;
@@ -242,6 +266,14 @@ TEST(Dealing, ADealerThatRestartsGivesWorkersTheTrainsOfTheirPause) {
   world.save_one_in_a_pause();
   EXPECT_EQ(world.got.size(), 1U);
   EXPECT_EQ(world.group().skipped, 0U);
+}
+
+TEST(Dealing, ADealerThatHearsNoWorkerDoesNotGoOnFromItsOwnOldState) {
+  World world(1, 60s);
+  world.save_twenty_as_a_link_is_slow();
+  EXPECT_EQ(world.got.size(), 20);
+  EXPECT_EQ(std::set(world.got.begin(), world.got.end()).size(), 20);
+  EXPECT_EQ(world.group().taken, 20);
 }
 
 TEST(Dealing, WhatWaitsTooLongIsCountedOnce) {

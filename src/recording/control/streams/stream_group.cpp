@@ -74,6 +74,9 @@ void StreamGroup::take_office() {
     if (worker.wish.state.is_newer_than(state_)) state_ = worker.wish.state;
     if (worker.wish.term != term_ && (awaits_all || is_awake(worker))) return;
   }
+  // Its own copy alone may be from before another dealer's spell.
+  const auto has_accepted = [this](const Worker& it) { return it.wish.term == term_; };
+  if (std::ranges::none_of(workers_ | std::views::values, has_accepted)) return;
   if (state_.term == DealerTerm{}) {
     begin();
   } else if (host_.now() - known_since_ < kStreamLease) {
