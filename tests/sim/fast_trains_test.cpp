@@ -39,6 +39,42 @@ TEST_P(FastTrains, SurviveACrashOfStorageWhilePiecesWaitToShareAWrite) {
   EXPECT_EQ(run.tally.complete, kTrains);
 }
 
+TEST_P(FastTrains, AreRebuiltBesideARunFasterThanTheyCame) {
+  Hall& hall = open_at_a_kilohertz();
+  const auto& old = start(3000);
+  rest();
+  const auto held = [&] {
+    std::size_t pieces = 0;
+    for (const auto& [name, file] : hall.disks[1].image().files) {
+      if (name.range.run == old.id && is_of_train(name.part)) pieces += file.records.size();
+    }
+    return pieces;
+  };
+  const std::size_t share = held();
+  const auto& beside = start(5000);
+  until_trigger(beside.first + 100);
+  swap_disk(hall, 1, {}).heal();
+  until([&] { return held() != 0; });
+  hall.wait(3s);
+  EXPECT_GE(held(), share);
+  rest();
+  EXPECT_EQ(beside.tally.complete, 5000U);
+  EXPECT_TRUE(reads_back(old));
+}
+
+TEST_P(FastTrains, AreRebuiltThoughAHelperFailsMeanwhile) {
+  Hall& hall = open_at_a_kilohertz();
+  const auto& run = start(2000);
+  rest();
+  swap_disk(hall, 1, {}).heal();
+  until([&] { return !hall.disks[1].image().files.empty(); });
+  hall.wait(world.random.between(0ms, 100ms));
+  suffer(GetParam() % 2 == 0 ? pause(hall, storage_node(0)) : crash(hall, storage_node(0)), 3s);
+  rest();
+  hall.crash(storage_node(2));
+  EXPECT_TRUE(reads_back(run));
+}
+
 class ManyFastTrains : public Script {};
 
 TEST_P(ManyFastTrains, WaitForStalledStorageWhileBuildersHaveMemory) {

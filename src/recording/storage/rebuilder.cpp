@@ -4,10 +4,13 @@
 #include <ranges>
 #include <utility>
 
+#include "protocol/transfer/bundle.h"
+
 namespace trainline {
 namespace {
 
 constexpr std::size_t kMostJobs = 4096;
+constexpr Duration kFastPeriod = 10ms;
 constexpr Duration kWorkUnderWay = 4s;
 constexpr Duration kKeepReadyFor = 10s;
 constexpr Duration kLongestJob = 60s;  // Its askers are then left to give up.
@@ -32,6 +35,18 @@ std::vector<Part> with_missing_modules(std::vector<Part> parts, const Survey& su
 void Rebuilder::obtain(const std::shared_ptr<Survey>& survey, const Verdict& verdict,
                        const std::vector<Part>& wanted, const Done& done,
                        const IsNeeded& is_needed) {
+  if (const unsigned size = bundle_size(survey->range, verdict); size != 0) {
+    Bundle& bundle = bundles_[survey->range];
+    bundle.size = size;
+    bundle.waiting.emplace_back([=, this] {
+      const auto ended = [=, this](std::optional<RangeReader::Pieces> got) {
+        if (--bundles_.at(survey->range).under_way == 0) host_.tick_within(0s);
+        done(std::move(got));
+      };
+      is_needed() ? reader_.gather(survey, verdict, wanted, ended) : ended(std::nullopt);
+    });
+    return host_.tick_within(0s);
+  }
   const Done counted = [this, done](std::optional<RangeReader::Pieces> got) {
     if (got) obtained_at_.push_back(host_.now());
     if (obtained_at_.size() / 2 >= kMostTrainsAtOnce) obtained_at_.pop_front();
@@ -43,8 +58,35 @@ void Rebuilder::obtain(const std::shared_ptr<Survey>& survey, const Verdict& ver
   });
 }
 
+unsigned Rebuilder::bundle_size(RangeKey range, const Verdict& verdict) const {
+  const Run* run = catalog_.find(range.run);
+  if (run == nullptr || run->settings.beat.period >= kFastPeriod ||
+      std::ranges::max(verdict.pieces).size > kLargestBundledPiece) {
+    return 0;
+  }
+  // Two passes may be at work, beside the rebuilds for other nodes.
+  const std::uint64_t fit = memory_limit_ / 4 / std::max<std::uint64_t>(1, stored_bytes(verdict));
+  return std::clamp<std::uint64_t>(fit, 1, kMostBundledPieces);
+}
+
+// A range's next bundle waits for the end of its last, and grows meanwhile.
+void Rebuilder::send_bundles() {
+  std::erase_if(bundles_, [](const auto& entry) {
+    return entry.second.under_way == 0 && entry.second.waiting.empty();
+  });
+  for (Bundle& bundle : bundles_ | std::views::values) {
+    if (bundle.under_way != 0) continue;
+    bundle.under_way = bundle.waiting.size();
+    reader_.bundle([asks = std::exchange(bundle.waiting, {})] {
+      for (const auto& ask : asks) ask();
+    });
+  }
+}
+
 // Two passes may be at work.
-unsigned Rebuilder::trains_beside_beam() const {
+unsigned Rebuilder::trains_beside_beam(RangeKey range) const {
+  if (const auto bundle = bundles_.find(range); bundle != bundles_.end())
+    return bundle->second.size;
   const auto recent = std::ranges::lower_bound(obtained_at_, host_.now() - kWorkUnderWay);
   return std::min<unsigned>(kMostTrainsAtOnce, 1 + (obtained_at_.end() - recent) / 2);
 }
@@ -107,6 +149,7 @@ void Rebuilder::on_link(NodeId peer, bool up) {
 }
 
 void Rebuilder::on_tick() {
+  send_bundles();
   const Instant now = host_.now();
   if (now - reassured_ < Surveyor::kReassureEvery) return;
   reassured_ = now;

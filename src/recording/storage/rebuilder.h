@@ -15,7 +15,8 @@ namespace trainline {
 
 // Rebuilds pieces from parity, for this node and for others. A rebuild reads the whole train, so a
 // node that did all its own would take in several times what it stores. The nodes that have the
-// train take turns instead, and pass on only the result.
+// train take turns instead, and pass on only the result. Small, fast trains cost round trips rather
+// than bytes, so a node gathers those itself, many at once.
 class Rebuilder {
  public:
   using Done = std::function<void(std::optional<RangeReader::Pieces>)>;
@@ -37,7 +38,7 @@ class Rebuilder {
   // How many trains a pass should have under way beside the beam. Each waits for gaps at several
   // ports, so one at a time leaves those idle. But a run's first seal may queue behind them, so
   // they are no more than have lately been obtained in a few seconds.
-  [[nodiscard]] unsigned trains_beside_beam() const;
+  [[nodiscard]] unsigned trains_beside_beam(RangeKey range) const;
 
   // A piece that was rebuilt for another node. Only one node needs it, so it is then forgotten.
   std::optional<Piece> take(const PieceKey& key);
@@ -49,7 +50,7 @@ class Rebuilder {
   // Fails the rebuilds whose ranges have been placed anew. Beside the beam, they would take the
   // little that the link can spare from the pieces that the new placement needs.
   void drop_outdated();
-  [[nodiscard]] bool is_idle() const { return jobs_.empty(); }
+  [[nodiscard]] bool is_idle() const { return jobs_.empty() && bundles_.empty(); }
 
  private:
   struct Order {
@@ -72,6 +73,15 @@ class Rebuilder {
     Instant made;
   };
 
+  struct Bundle {
+    std::vector<std::function<void()>> waiting;
+    std::size_t under_way = 0;
+    unsigned size = 0;  // The most that should wait.
+  };
+
+  // How many of the range's trains travel together. 0 if each goes alone.
+  [[nodiscard]] unsigned bundle_size(RangeKey range, const Verdict& verdict) const;
+  void send_bundles();
   void delegate(const std::shared_ptr<Survey>& survey, const Verdict& verdict,
                 const std::vector<Part>& wanted, const Done& done, const IsNeeded& is_needed);
   void accept(std::shared_ptr<Survey> survey, const Verdict& verdict, Order order);
@@ -93,6 +103,7 @@ class Rebuilder {
   std::map<PieceKey, Ready> ready_;
   std::uint64_t ready_bytes_ = 0;
   std::deque<Instant> obtained_at_;  // The last few, oldest first.
+  std::map<RangeKey, Bundle> bundles_;
   Instant reassured_{};
 };
 
