@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <list>
 #include <mutex>
+#include <ranges>
 
 #include "catalog/exports.h"
 #include "client/runs/ledger_pages.h"
@@ -123,10 +124,38 @@ class Verification {
     return true;
   }
 
+  [[nodiscard]] AuditFindings judge_pieces(const Audit& audit, const Survey& found) const {
+    const Run& owner = *session_.catalog().find(audit.range.run);
+    return audit.range.is_constants() ? audit_constants(owner, found, standard_)
+                                      : audit_range(owner, audit.verdicts, found, standard_);
+  }
+
+  // Folders that were written off are still read, but are about to be emptied.
+  [[nodiscard]] AuditFindings judge(const Audit& audit, const Survey& found) const {
+    AuditFindings findings = judge_pieces(audit, found);
+    StorageSet gone;
+    for (const unsigned node : found.answered.members()) {
+      if (session_.catalog().written_off_in(node) != Epoch{} &&
+          session_.catalog().roster().duty_of(storage_node(node)) == Duty::gone) {
+        gone.insert(node);
+      }
+    }
+    if (gone.empty()) return findings;
+    Survey lasting = found;
+    for (Holding& piece : lasting.pieces | std::views::values) piece.nodes = piece.nodes - gone;
+    const AuditFindings without = judge_pieces(audit, lasting);
+    findings.margin = without.margin;
+    if (without.shortfalls != findings.shortfalls) {
+      findings.shortfalls.push_back(fmt::format(
+          "it still needs what is written off on {}; empty no such folder until repair has ended",
+          storage_names(gone)));
+    }
+    return findings;
+  }
+
   bool conclude(Audit& audit) {
     if (!audit.survey.ready() || !has_read_archive(audit)) return false;
     const std::shared_ptr<Survey> found = audit.survey.take();
-    const Run& owner = *session_.catalog().find(audit.range.run);
     // Nodes answer at different moments, so a piece that repair is moving can be missed at both
     // ends.
     const bool moved = !audit.settled || audit.version != placement_of(audit).version;
@@ -138,9 +167,7 @@ class Verification {
     const bool is_declared = session_.catalog().roster().at_least || protection.floor.any == 0;
     const Tolerance least = is_declared ? protection.floor : Tolerance{1, Domain::node};
     standard_.due = best.covers(least) ? best : least;
-    const AuditFindings findings = audit.range.is_constants()
-                                       ? audit_constants(owner, *found, standard_)
-                                       : audit_range(owner, audit.verdicts, *found, standard_);
+    const AuditFindings findings = judge(audit, *found);
     for (const auto& [node, problems] : found->problems) {
       // A node that cannot look is like one that is silent: it matters only if it has a share.
       if (found->failed.contains(node) && findings.shortfalls.empty() &&
