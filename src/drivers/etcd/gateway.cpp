@@ -11,6 +11,7 @@
 #include <boost/beast/http.hpp>
 #include <charconv>
 
+#include "net/name_lookup.h"
 #include "security/stream.h"
 
 namespace trainline::etcd {
@@ -128,9 +129,9 @@ Task<std::unique_ptr<Gateway::Connection>> Gateway::connect(Instant deadline) {
   boost::system::error_code not_numeric;
   tcp::endpoint endpoint(asio::ip::make_address(address_.host, not_numeric), address_.port);
   if (not_numeric) {
-    tcp::resolver resolver(context_);
-    const auto found = co_await resolver.async_resolve(tcp::v4(), address_.host, "", use_awaitable);
-    endpoint.address(found.begin()->endpoint().address());
+    const net::FoundAddress found = co_await net::look_up(address_.host, deadline);
+    if (found.error) throw Error(found.error.message());
+    endpoint.address(found.address);
   }
   auto connection = std::make_unique<Connection>(context_, tls_);
   tcp::socket& socket = connection->stream.next_layer().socket();

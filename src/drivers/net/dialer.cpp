@@ -6,9 +6,11 @@
 
 #include <algorithm>
 
+#include <boost/asio/co_spawn.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 
+#include "net/name_lookup.h"
 #include "net/socket_host.h"
 
 namespace trainline::net {
@@ -37,7 +39,6 @@ Dialer::Dialer(asio::io_context& context, const Config& config, NodeId self, Nod
       users_(config),
       is_guest_(std::ranges::count(config.hall.users, ::geteuid()) != 0),
       expected_hall_(config, peer),
-      resolver_(context),
       socket_(context) {
   redirect(config);
   // Nodes that share a machine can then be told apart by address, as a firewall needs.
@@ -108,16 +109,18 @@ void Dialer::tend_late_call() {
 // Meanwhile, and if the lookup fails, the last known address is dialled.
 void Dialer::look_up() {
   next_lookup_.reset();
-  resolver_.async_resolve(address_.host, "",
-                          [this, host = address_.host](ErrorCode error, const auto& addresses) {
-                            if (host != address_.host) return;
-                            next_lookup_ = now_ + kLookUpEvery;
-                            if (!error) {
-                              endpoint_.emplace(preferred(addresses).address(), address_.port);
-                            } else if (!endpoint_) {
-                              fail(error.message());
-                            }
-                          });
+  asio::co_spawn(
+      socket_.get_executor(), net::look_up(address_.host),
+      [this, host = address_.host](const std::exception_ptr& thrown, FoundAddress found) {
+        if (host != address_.host) return;
+        next_lookup_ = now_ + kLookUpEvery;
+        if (thrown) found.error = asio::error::no_memory;  // It got no thread.
+        if (!found.error) {
+          endpoint_.emplace(found.address, address_.port);
+        } else if (!endpoint_) {
+          fail(found.error.message());
+        }
+      });
 }
 
 // A completion handler that goes on to `step`, unless the attempt has failed.

@@ -61,7 +61,6 @@ class Dialer {
   std::optional<asio::ip::address> source_;
   std::optional<Endpoint> endpoint_;
 
-  asio::ip::tcp::resolver resolver_;
   std::optional<Instant> next_lookup_;  // None for a numeric address, or during a lookup.
 
   Socket socket_;
