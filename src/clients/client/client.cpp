@@ -105,6 +105,14 @@ RunSummary summarise(const Session& session, RunId id) {
   return summary;
 }
 
+RunSummary read_summary(const Config& config, const Watcher& watcher, RunId run,
+                        Duration patience) {
+  require_no_track(run);
+  Call call(config, watcher);
+  call.perform({call.session.sync(patience), deletion_copied_step(call.session, run)});
+  return summarise(call.session, run);
+}
+
 void require_sense(const RunRequest& request, const Shape& shape) {
   const auto refuse = [](const char* cause) {
     throw ClientError(ClientError::Kind::bad_request, cause);
@@ -347,10 +355,11 @@ std::vector<RunSummary> Client::runs_with_tracks() const {
 }
 
 RunSummary Client::summary(RunId run) const {
-  require_no_track(run);
-  Call call(config_, watcher_);
-  call.perform({call.session.sync(kReadPatience), deletion_copied_step(call.session, run)});
-  return summarise(call.session, run);
+  return read_summary(config_, watcher_, run, kReadPatience);
+}
+
+RunSummary Client::summary_before_change(RunId run) const {
+  return read_summary(config_, watcher_, run, kChangePatience);
 }
 
 RunSummary Client::wait(RunId run) const {

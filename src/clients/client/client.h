@@ -69,6 +69,8 @@ class Client {
   // The same with their tracks, but with nothing about constants.
   [[nodiscard]] std::vector<RunSummary> runs_with_tracks() const;
   [[nodiscard]] RunSummary summary(RunId run) const;
+  // As the first step of a change, it waits for the control nodes only as long as that would.
+  [[nodiscard]] RunSummary summary_before_change(RunId run) const;
   // Returns when every train has its verdict, the files are sealed, and a dark run's constants are
   // in use. It rides out a control outage of up to a minute.
   [[nodiscard]] RunSummary wait(RunId run) const;

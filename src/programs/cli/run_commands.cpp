@@ -102,7 +102,7 @@ bool user_confirms(const RunSummary& summary, const std::string& archived) {
 
 Exit remove(const Invocation& invocation, RunId run, bool yes) {
   const Client client(invocation.config());
-  const RunSummary summary = client.summary(run);
+  const RunSummary summary = client.summary_before_change(run);
   std::optional<OtherCopy> shown;
   if (!yes) {
     require_deletable(summary.run);
@@ -117,7 +117,8 @@ Exit remove(const Invocation& invocation, RunId run, bool yes) {
   const OtherCopy copy =
       shown && !shown->is_proved
           ? *shown
-          : find_other_copy(shown ? client.summary(run).run : summary.run, summary.tracks);
+          : find_other_copy(shown ? client.summary_before_change(run).run : summary.run,
+                            summary.tracks);
   if (shown && shown->is_proved && !copy.is_proved) {
     return complain(Exit::failed, "nothing was deleted. " + copy.text);
   }
