@@ -25,10 +25,7 @@ Session::Session(Host& host, const Config& config, Watcher watcher)
       watcher_(std::move(watcher)),
       mirror_(host, config.hall.control,
               {.on_command = [this](const Command& command) { observe(command); },
-               .on_replaced =
-                   [this] {
-                     if (on_replaced) on_replaced();
-                   }}),
+               .on_replaced = [this] { observe_jump(); }}),
       receiver_(host, config.network, /*memory_limit=*/UINT64_MAX),
       reader_(host, receiver_, config.hall.storage),
       born_(host.now()),
@@ -87,13 +84,19 @@ void Session::observe(const Command& command) {
   if (on_command) on_command(command);
 }
 
+void Session::observe_jump() {
+  if (mirror_.forked() && on_forked) on_forked();
+  if (on_replaced) on_replaced();
+}
+
 void Session::throw_if_in_doubt(const std::string& cause) const {
   if (doubt_.empty()) return;
   throw ClientError(ClientError::Kind::unknown, fmt::format("{}. So {}", cause, doubt_));
 }
 
 void Session::advance() {
-  if (mirror_.forked()) {
+  if (hall_ == HallId{}) hall_ = catalog().hall();
+  if (mirror_.forked() && !(on_forked && catalog().hall() == hall_)) {
     const std::string cause =
         "the control nodes have lost part of the catalog that this command was "
         "using; see `trainline status`";

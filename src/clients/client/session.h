@@ -82,6 +82,9 @@ class Session final : public Node {
   // For a step that follows the catalog's changes.
   Catalog::Observer on_command;
   std::function<void()> on_replaced;
+  // If set, it is called when the hall's catalog has lost changes that the session had seen, and
+  // the session goes on. Otherwise that ends it.
+  std::function<void()> on_forked;
   // For a step that has sent a StatusRequest.
   std::function<void(const StatusReply&)> on_status;
   // For a step that sends pieces. It gets the messages that nothing else has taken.
@@ -89,6 +92,7 @@ class Session final : public Node {
 
  private:
   void observe(const Command& command);
+  void observe_jump();
   void advance();
   void throw_if_in_doubt(const std::string& cause) const;
 
@@ -103,6 +107,7 @@ class Session final : public Node {
   std::function<void()> on_done_;
   std::map<std::uint64_t, Reply> replies_;
   std::optional<std::uint64_t> barrier_;  // Proposed, and not seen yet.
+  HallId hall_{};                         // The first that it has seen.
   StorageSet refused_;
   std::string first_control_refusal_;
   std::string doubt_;

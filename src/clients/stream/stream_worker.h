@@ -30,6 +30,14 @@ class StreamWorker final : public Node {
   StreamWorker(Host& host, const Config& config, ReadingSource& devices, StreamOptions options,
                Hooks hooks);
 
+  // The catalog may lose its last, unconfirmed changes, as in a power cut. Trains are checked
+  // against their verdicts in any case, but a dark run's constants may be computed anew.
+  void outlast_lost_changes() {
+    session_.on_forked = [this] {
+      constants_.forget_all();
+      renderer_.reset();
+    };
+  }
   // Only once it has joined.
   void ask() {
     if (!on_left_) seat_->ask();

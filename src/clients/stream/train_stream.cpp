@@ -72,6 +72,7 @@ class TrainStream::Engine {
     worker_.emplace(host_, host_.config(), *devices_,
                     checked(std::move(options), host_.self(), security::own_rank(config)),
                     std::move(hooks));
+    worker_->outlast_lost_changes();
     thread_ = std::jthread([this] { serve(); });
   }
   Engine(const Engine&) = delete;
