@@ -7,6 +7,7 @@
 #include <set>
 
 #include "control/log/replicated_log.h"
+#include "net/release_probe.h"
 
 namespace trainline::etcd {
 namespace {
@@ -27,6 +28,7 @@ constexpr Duration kTurnPatience = 6s;
 constexpr Duration kLearnerPatience = 15s;
 // The disk of a later generation may prove unusable, and a member of an earlier one may not stop.
 constexpr Duration kGenerationPatience = 10s;
+constexpr Duration kCompareReleasesEvery = 1s;
 
 Json any_read() { return {{"key", to_base64("quorum")}}; }
 Json member_request(std::uint64_t id) { return {{"ID", std::to_string(id)}}; }
@@ -109,6 +111,8 @@ Task<Entry> JoinPolicy::find_entry(OnWaiting on_waiting) {
           roll.running.empty() && !has_log && 2 * (roll.blank.size() + 1) > config_.hall.control);
       auto members = roll.running.empty() ? founders(roll, waited) : roll.invitation(name());
       if (members) {
+        const bool is_held_back = co_await is_held_back_by_releases(roll, on_waiting);
+        if (is_held_back) continue;
         entry = {Entry::Way::founder, std::move(*members)};
         co_return entry;
       }
@@ -160,11 +164,32 @@ Task<Entry> JoinPolicy::find_entry(OnWaiting on_waiting) {
         earlier_runs.update(meets_earlier) > kGenerationPatience || !meets_earlier;
     const bool may_vote = disk_.has_log() && !superseded && !has_moved && is_clear && hears_most;
     if (may_vote && is_fenced && (could_elect ? !patient : is_own_turn)) {
+      const bool is_held_back = co_await is_held_back_by_releases(roll, on_waiting);
+      if (is_held_back) continue;
       has_started_since_quorum_ = true;
       co_return entry;
     }
     co_await sleep(kRetryAfter);
   }
+}
+
+// A member's name cannot tell: without a quorum, it is still that from before an upgrade.
+Task<bool> JoinPolicy::is_held_back_by_releases(const RollCall& roll, OnWaiting on_waiting) {
+  unsigned alike = 1;
+  std::optional<NodeId> unlike;
+  for (unsigned index = 0; index < config_.hall.control; ++index) {
+    const NodeId node = control_node(index);
+    if (!roll.running.contains(node) && !roll.waiting.contains(node) && !roll.blank.contains(node))
+      continue;
+    const std::optional<bool> is_alike = co_await net::runs_this_release(config_, node);
+    if (is_alike == true) ++alike;
+    if (is_alike == false) unlike = node;
+  }
+  if (!unlike || 2 * alike > config_.hall.control) co_return false;
+  on_waiting(fmt::format("etcd does not vote beside {}, which runs another release of Trainline",
+                         node_name(*unlike)));
+  co_await sleep(kCompareReleasesEvery);
+  co_return true;
 }
 
 std::string JoinPolicy::advice_on_move(const std::string& former_url) const {

@@ -34,6 +34,8 @@ struct Entry {
 //     it hears of one before its etcd can meet that, it starts only once a majority answers.
 //  5. A log from another address never votes, since etcd would call the addresses that are in it.
 //     Those may be of the hall that it was copied from. A hall's only node carries on alone.
+//  6. Beside a node of another release, it votes or founds only if most nodes run its own. The
+//     entries of a later release would make the others exit.
 class JoinPolicy {
  public:
   using OnWaiting = std::function<void(const std::string& sentence)>;
@@ -62,6 +64,8 @@ class JoinPolicy {
   // Returns the cluster's ID.
   Task<std::uint64_t> remove_members(NodeId sponsor, Chooser chosen);
   Task<std::string> objection_to(NodeId sponsor);
+  // If so, it has said why, and waited a while.
+  Task<bool> is_held_back_by_releases(const RollCall& roll, OnWaiting on_waiting);
   Task<std::optional<Entry>> rejoin(NodeId sponsor, bool oust_learner, OnWaiting on_waiting);
   Task<Json> ask(NodeId node, std::string path, Json request);
   [[nodiscard]] std::optional<Members> founders(const RollCall& roll, Duration waited) const;
