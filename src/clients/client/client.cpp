@@ -429,6 +429,7 @@ FetchReport Client::fetch(RunId run, const std::filesystem::path& folder,
   FetchReport report;
   Call call(config_, watcher_, Call::Reach::storage_too);
   Session& session = call.session;
+  session.mirror().take_values_of(run);
   try {
     call.perform({session.sync(kReadPatience), session.link_storage(kReadLinkPatience),
                   fetch_step(session, run, folder, options, report)});

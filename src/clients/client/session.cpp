@@ -16,6 +16,7 @@ constexpr Duration kRetryPause = 250ms;
 constexpr unsigned kFewestTries = 3;
 constexpr Duration kReportEvery = 100ms;
 constexpr Duration kLongWait = 3s;
+constexpr Duration kLongestLoading = 5min;  // Then the catalog grows faster than it comes.
 
 }  // namespace
 
@@ -116,8 +117,12 @@ Session::Step Session::sync(Duration patience) {
       if (!is_too_late()) return true;
       throw ClientError(ClientError::Kind::refused, "the control nodes did not answer in time");
     }
-    if (host_.now() - born_ >= patience)
+    if (host_.now() - std::max(born_, mirror_.loading_at()) >= patience)
       throw ClientError(ClientError::Kind::refused, why_cut_off());
+    if (mirror_.loading_at() - born_ > kLongestLoading) {
+      throw ClientError(ClientError::Kind::refused,
+                        "the link to the control nodes is too slow to keep up with the catalog");
+    }
     waiting_for("the control nodes");
     return false;
   };

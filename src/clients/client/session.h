@@ -40,7 +40,8 @@ class Session final : public Node {
   Duration on_tick() override;
   Bytes landing(NodeId from, const Message& message, std::size_t size) override;
 
-  // Ends when the catalog holds all that was agreed before the session began.
+  // Ends when the catalog holds all that was agreed before the session began. The time in which
+  // the catalog is arriving does not count against `patience`.
   Step sync(Duration patience);
   // Ends when the catalog holds all that was agreed before this step began.
   Step catch_up(Duration patience);

@@ -217,6 +217,7 @@ void serve(const Config& config, unsigned node, Duty duty) {
                     return peer.role == Role::control || peer.role == Role::storage;
                   }});
   Session session(host, config, {});
+  session.mirror().take_values_of(std::nullopt);
   session.perform({Session::make_step<Exporter>(session, node, duty)}, {});
   host.run(session);
 }

@@ -49,7 +49,7 @@ Rank rank_needed_for(const Message& message) {
     return Rank::operator_;
   }
   // Another client's report only draws a ControlBeat.
-  const bool looks = is_any_of<StatusRequest, ExportQuery, Report, Subscribe, Unsubscribe,
+  const bool looks = is_any_of<StatusRequest, ExportQuery, Report, Subscribe, Unsubscribe, FeedMark,
                                ConstantsRequest, HoldingsRequest, PieceRequest, PiecePull, PieceAck,
                                Watch, FramesRequest, CopyRequest, TraceRequest>(message);
   return looks ? Rank::observer : Rank::node;

@@ -47,6 +47,14 @@ bool is_in_its_group(const Catalog& catalog, const Run& run) {
 
 std::string encode_entry(const LogEntry& entry) { return with_format_mark(to_fields(entry)); }
 
+std::string entry_without_values(std::string_view entry) {
+  LogEntry decoded = from_fields<LogEntry>(without_format_mark(entry).value()).value();
+  for (Command& command : decoded.commands) {
+    if (auto* record = std::get_if<RecordReadings>(&command)) record->readings.series.clear();
+  }
+  return encode_entry(decoded);
+}
+
 void Catalog::apply(std::string_view entry, const Observer& observer) {
   const std::optional<std::string_view> body = without_format_mark(entry);
   if (!body) return apply_old(std::array{std::string(entry)});
@@ -128,6 +136,20 @@ std::string Catalog::snapshot_with_promise(Epoch epoch) const {
   State state = state_;
   state.promised = epoch;
   return with_format_mark(to_fields(state));
+}
+
+std::string Catalog::snapshot_with_values_of(RunId run) const {
+  if (old_) return snapshot();
+  State state = state_;
+  for (auto& [id, other] : state.runs) {
+    if (id == run) continue;
+    for (Readings& readings : other.readings | std::views::values) readings.series.clear();
+  }
+  return with_format_mark(to_fields(state));
+}
+
+void Catalog::take_ledger(RangeKey range, Digest ledger) {
+  if (Placement* placement = find_placement(range)) placement->ledger = ledger;
 }
 
 std::optional<Catalog> Catalog::from_snapshot(std::string_view snapshot) {

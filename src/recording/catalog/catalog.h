@@ -61,6 +61,10 @@ class Catalog {
 
   [[nodiscard]] std::string snapshot() const;
   [[nodiscard]] std::string snapshot_with_promise(Epoch epoch) const;
+  // For clients, without the device values of other runs. Only a range's ledger digest depends on
+  // those, so such a catalog must be told it with `take_ledger` as the range is placed.
+  [[nodiscard]] std::string snapshot_with_values_of(RunId run) const;
+  void take_ledger(RangeKey range, Digest ledger);
   static std::optional<Catalog> from_snapshot(std::string_view snapshot);
 
   [[nodiscard]] std::uint64_t identity() const { return state_.identity; }
@@ -197,5 +201,7 @@ inline CatalogPosition position_of(const Catalog& catalog) {
 }
 
 std::string encode_entry(const LogEntry& entry);
+// See Catalog::snapshot_with_values_of. The entry is of the present format.
+std::string entry_without_values(std::string_view entry);
 
 }  // namespace trainline

@@ -88,8 +88,10 @@ void Control::on_message(NodeId from, const Message& message, const Bytes& paylo
     streams_.on_wish(from, *wish);
   } else if (std::holds_alternative<Unsubscribe>(message)) {
     keeper_.feed().unsubscribe(from);
+  } else if (const auto* mark = std::get_if<FeedMark>(&message)) {
+    keeper_.feed().on_mark(from, *mark);
   } else if (std::holds_alternative<WitnessCopyRequest>(message)) {
-    host_.send(from, WitnessCopy{}, Bytes::copy_of(keeper_.copy().furthest().snapshot()));
+    send_snapshot(host_, from, WitnessCopy{}, keeper_.copy().furthest());
   } else if (!check_.on_message(from, message, payload) && !desk_.on_message(from, message) &&
              !exports_.on_message(from, message) && !copies_.on_message(from, message)) {
     sweeper_.on_message(from, message);
@@ -99,7 +101,7 @@ void Control::on_message(NodeId from, const Message& message, const Bytes& paylo
 }
 
 void Control::on_link(NodeId peer, bool up) {
-  if (!up) keeper_.feed().unsubscribe(peer);
+  if (!up) keeper_.feed().on_unlinked(peer);
   if (!up) streams_.on_unlinked(peer);
   roster_.on_link(peer, up);
   sweeper_.on_link(peer, up);

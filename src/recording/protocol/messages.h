@@ -21,19 +21,18 @@ namespace trainline {
 // All that nodes say to each other. A message marked "+ payload" is followed by bulk bytes.
 // Messages on one link arrive in order; when a link breaks, any of them may be lost.
 
-inline constexpr std::uint32_t kProtocolVersion = 10;
+inline constexpr std::uint32_t kProtocolVersion = 11;
 
-using Message =
-    std::variant<Offer, FragmentData, Lack, Later, Outbid, Closed, Decline, Claims, Pull, Abandon,
-                 Assign, Ping, TraceRequest, TraceReply, PieceOffer, PiecePull, PieceData, PieceAck,
-                 PieceCancel, PieceRequest, HoldingsRequest, HoldingsReply, Subscribe, Unsubscribe,
-                 CatalogEntry, CatalogSnapshot, Propose, Report, ControlBeat, StartRequest,
-                 StopRequest, ConstantsRequest, Reply, StatusRequest, StatusReply, Watch,
-                 FramesRequest, LiveTrain, FramesReply, Peek, PeekData, RebuildRequest,
-                 ReloadRequest, RosterNews, Drain, StorageFull, KeepRequest, KeepPromise,
-                 SalvageRequest, PromiseRequest, WitnessCopyRequest, WitnessCopy, RecoverRequest,
-                 CatalogQuery, CatalogOffer, CatalogRequest, ExportPoll, ExportJobs, ExportQuery,
-                 StreamWish, StreamDeal, TuningRequest, CopyRequest, StepFinding>;
+using Message = std::variant<
+    Offer, FragmentData, Lack, Later, Outbid, Closed, Decline, Claims, Pull, Abandon, Assign, Ping,
+    TraceRequest, TraceReply, PieceOffer, PiecePull, PieceData, PieceAck, PieceCancel, PieceRequest,
+    HoldingsRequest, HoldingsReply, Subscribe, Unsubscribe, CatalogEntry, CatalogSnapshot, Propose,
+    Report, ControlBeat, StartRequest, StopRequest, ConstantsRequest, Reply, StatusRequest,
+    StatusReply, Watch, FramesRequest, LiveTrain, FramesReply, Peek, PeekData, RebuildRequest,
+    ReloadRequest, RosterNews, Drain, StorageFull, KeepRequest, KeepPromise, SalvageRequest,
+    PromiseRequest, WitnessCopyRequest, WitnessCopy, RecoverRequest, CatalogQuery, CatalogOffer,
+    CatalogRequest, ExportPoll, ExportJobs, ExportQuery, StreamWish, StreamDeal, TuningRequest,
+    CopyRequest, StepFinding, CatalogPart, FeedMark>;
 
 std::string encode_message(const Message& message);
 std::optional<Message> decode_message(std::string_view bytes);

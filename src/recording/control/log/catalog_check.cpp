@@ -91,6 +91,10 @@ bool CatalogCheck::on_message(NodeId from, const Message& message, const Bytes& 
     if (keeper_.is_confirmed()) order_while_served_ = order->request;
   } else if (std::holds_alternative<WitnessCopy>(message)) {
     if (!keeper_.is_confirmed()) on_copy(from, payload);
+  } else if (const auto* part = std::get_if<CatalogPart>(&message)) {
+    if (keeper_.is_confirmed()) return true;
+    asked_ = host_.now();  // A copy that is on its way is not asked for again.
+    if (const auto whole = parts_.add(from, *part, payload)) on_copy(from, whole->payload);
   } else {
     return false;
   }
@@ -143,6 +147,7 @@ void CatalogCheck::on_tick() {
 
 void CatalogCheck::forget_copies() {
   copy_.reset();
+  parts_ = {};
   astray_.clear();
   doubt_.reset();
   asked_ = {};

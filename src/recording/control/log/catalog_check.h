@@ -78,6 +78,7 @@ class CatalogCheck {
   // A witness was this far ahead at the last look, perhaps only as this node is slow to read.
   std::optional<CatalogPosition> doubt_;
   std::optional<Copy> copy_;
+  PartReceiver parts_;
   std::map<NodeId, Stamp> astray_;  // Witnesses whose copies lack something of the furthest.
   Instant asked_{};
   Instant called_{};

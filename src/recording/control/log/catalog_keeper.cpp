@@ -86,11 +86,11 @@ void CatalogKeeper::on_entry(std::uint64_t index, std::string_view entry) {
     return;
   }
   if (!old_entries_.empty()) apply_old_entries();
-  CatalogEntry passed_on{catalog_.history(), index, std::string(entry)};
-  CatalogFeed::Audience audience{};
+  const std::uint64_t history = catalog_.history();
+  CatalogFeed::Effects effects;
   bool restored = false;
   catalog_.apply(entry, [&](const Command& command) {
-    audience = std::max(audience, CatalogFeed::audience_of(command));
+    effects.note(command, catalog_);
     const auto* barrier = std::get_if<Barrier>(&command);
     if (barrier != nullptr && barrier->token == own_barrier_ && !caught_up_) {
       caught_up_ = true;
@@ -110,7 +110,7 @@ void CatalogKeeper::on_entry(std::uint64_t index, std::string_view entry) {
   if (catalog_.log_end().index == index && std::erase(busy_writers_, catalog_.writer()) != 0) {
     free_writers_.push_back(catalog_.writer());
   }
-  feed_.add(std::move(passed_on), audience);
+  feed_.add(history, entry, std::move(effects));
   if (restored) {
     copy_.on_replaced();
   } else {

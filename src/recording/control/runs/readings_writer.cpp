@@ -17,6 +17,8 @@ constexpr Duration kLongestHold = 30s;            // Without progress, while the
 constexpr Duration kWaitForElder = 20s;           // It may be slower to rejoin the log.
 constexpr Duration kHearsDevicesAfter = 5s;       // Of a control node's start, at the latest.
 constexpr Duration kAgeNoise = 500ms;
+constexpr Duration kWaitForStorage = 10s;
+constexpr std::size_t kLargeBytes = 256 << 10;
 constexpr Duration kWarnFor = 1min;
 
 // A beat that has the very times of these trains, as far as they have verdicts.
@@ -75,6 +77,18 @@ bool ReadingsWriter::is_writer_of(WallTime trigger, bool coordinates) {
   return coordinates || steps_in;
 }
 
+// A command is confirmed only once storage nodes have all that came before it. So values that their
+// links cannot carry wait here, and not in front of commands.
+bool ReadingsWriter::waits_for_storage() const {
+  const std::uint64_t due = std::min(changes_before_large_, keeper_.catalog().changes());
+  const std::vector<NodeId> nodes = view_.up(Role::storage);
+  const auto behind = std::ranges::count_if(nodes, [&](NodeId node) {
+    const std::optional<CatalogPosition>& position = view_.peer(node).report.position;
+    return position && position->changes < due;
+  });
+  return 2 * behind > std::ssize(nodes) && host_.now() - recorded_at_ < kWaitForStorage;
+}
+
 void ReadingsWriter::record(const Run& run, WallTime horizon, bool coordinates) {
   TrainId first = run.unread;
   while (run.contains(first) && run.is_placed(run.range_of(first).index)) {
@@ -95,14 +109,16 @@ void ReadingsWriter::record(const Run& run, WallTime horizon, bool coordinates) 
       found != proposed_.end() && found->second.first == first) {
     return;
   }
-  if (!is_writer_of(beat.trigger_of(first), coordinates)) return;
+  if (!is_writer_of(beat.trigger_of(first), coordinates) || waits_for_storage()) return;
   Readings readings = source_->sample(beat, first, last);
   drop_repeats(readings, run);
   if (std::string device = drop_excess(readings, run); !device.empty()) {
     too_large_ = std::move(device);
     too_large_at_ = host_.now();
   }
-  const auto megabytes = static_cast<int>(large_bytes(readings) / 1'000'000);
+  const std::size_t bytes = large_bytes(readings);
+  changes_before_large_ = bytes >= kLargeBytes ? keeper_.catalog().changes() : 0;
+  const auto megabytes = static_cast<int>(bytes / 1'000'000);
   proposed_[run.id] = {first, host_.now(), megabytes * kPatiencePerMegabyte};
   recorded_at_ = host_.now();
   keeper_.propose({RecordReadings{run.id, std::move(readings)}});

@@ -41,6 +41,7 @@ class ReadingsWriter {
   [[nodiscard]] bool has_devices() const { return source_ != nullptr && source_->has_devices(); }
   [[nodiscard]] Duration age_of(NodeId control) const;
   [[nodiscard]] bool is_writer_of(WallTime trigger, bool coordinates);
+  [[nodiscard]] bool waits_for_storage() const;
   void record(const Run& run, WallTime horizon, bool coordinates);
 
   Host& host_;
@@ -52,7 +53,8 @@ class ReadingsWriter {
   Duration hall_ahead_{};  // Of this node's clock, when that was last known.
   Instant unwritable_at_{};
   Instant recorded_at_{};
-  std::string too_large_;  // A device whose values were dropped lately.
+  std::uint64_t changes_before_large_ = 0;  // The catalog's, if the last proposal was large.
+  std::string too_large_;                   // A device whose values were dropped lately.
   Instant too_large_at_{};
 };
 

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "catalog/commands.h"
@@ -13,8 +15,9 @@ namespace trainline {
 // ---- To and from control nodes
 
 struct Subscribe {
-  std::uint64_t identity = 0;
-  std::uint64_t index = 0;  // The last entry that the subscriber has.
+  std::uint64_t identity = 0;      // 0 asks for a snapshot.
+  std::uint64_t index = 0;         // The last entry that the subscriber has.
+  std::optional<RunId> values_of;  // If set, it needs no other run's device values.
 };
 
 struct Unsubscribe {};
@@ -23,6 +26,8 @@ struct CatalogEntry {
   std::uint64_t history = 0;  // The catalog's, before this entry.
   std::uint64_t index = 0;
   std::string entry;
+  // Of the ranges that it places, for a subscriber that lacks the values to compute them from.
+  std::map<RangeKey, Digest> ledgers;
 };
 
 struct CatalogSnapshot {};  // + payload
@@ -71,6 +76,20 @@ struct PromiseRequest {
 struct WitnessCopyRequest {};
 
 struct WitnessCopy {};  // + payload: a snapshot
+
+// + payload. See catalog_parts.h.
+struct CatalogPart {
+  using Head = std::variant<CatalogEntry, CatalogSnapshot, WitnessCopy>;
+  Head head;
+  std::uint64_t offset = 0;
+  std::uint64_t size = 0;  // Of the whole.
+};
+
+// A mirror sends it back, which tells its feed how much has arrived.
+struct FeedMark {
+  std::uint64_t bytes = 0;
+  bool has_more = false;  // The feed had more to send at the time.
+};
 
 // ---- Between other nodes, while the control nodes are out of reach (catalog_gossip.h)
 

@@ -3,12 +3,15 @@
 #include <algorithm>
 #include <ranges>
 
+#include "protocol/mirror/catalog_parts.h"
+
 namespace trainline {
 namespace {
 
 // The first peer to answer may be behind the others. Control nodes that are up answer in this time
 // too, and then no snapshot is needed.
 constexpr Duration kCollectOffersFor = 100ms;
+constexpr Duration kNextPartWithin = 500ms;
 
 }  // namespace
 
@@ -19,6 +22,8 @@ void CatalogGossip::ask_for(std::optional<HallId> hall) {
   for (const NodeId peer : peers_) ask(peer);
 }
 
+void CatalogGossip::note_part() { receives_until_ = host_.now() + kNextPartWithin; }
+
 bool CatalogGossip::on_message(NodeId from, const Message& message) {
   if (!peers_.contains(from)) return false;
   if (const auto* query = std::get_if<CatalogQuery>(&message)) {
@@ -28,7 +33,7 @@ bool CatalogGossip::on_message(NodeId from, const Message& message) {
     if (!choose_at_) choose_at_ = host_.now() + kCollectOffersFor;
     host_.tick_within(kCollectOffersFor);
   } else if (std::holds_alternative<CatalogRequest>(message)) {
-    host_.send(from, CatalogSnapshot{}, Bytes::copy_of(catalog_.snapshot()));
+    send_snapshot(host_, from, CatalogSnapshot{}, catalog_);
   } else {
     return false;
   }
@@ -62,7 +67,8 @@ void CatalogGossip::ask(NodeId peer) {
 
 void CatalogGossip::on_tick() {
   if (host_.now() < due()) return;
-  if (wanted_ && !offers_.empty()) host_.send(best_offer(), CatalogRequest{});
+  if (wanted_ && !offers_.empty() && host_.now() >= receives_until_)
+    host_.send(best_offer(), CatalogRequest{});
   offers_.clear();
   choose_at_.reset();
 }

@@ -30,6 +30,9 @@ class CatalogGossip {
   // The mirror's last entry was more than routine, or the mirror has jumped to a snapshot.
   void note_news() { news_index_ = catalog_.index(); }
 
+  // A part of a peer's snapshot has come, so no other is requested for now.
+  void note_part();
+
   // True if the message was for the gossip.
   bool on_message(NodeId from, const Message& message);
   void on_link(NodeId peer, bool up);
@@ -55,6 +58,7 @@ class CatalogGossip {
   std::uint64_t news_index_ = 0;
   std::map<NodeId, CatalogPosition> offers_;
   std::optional<Instant> choose_at_;
+  Instant receives_until_{};
 };
 
 }  // namespace trainline

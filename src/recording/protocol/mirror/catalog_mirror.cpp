@@ -7,6 +7,10 @@ constexpr Duration kReportEvery = 200ms;
 constexpr Duration kSilentAfter = 700ms;
 constexpr Duration kMostLag = 150ms;    // Before another control node becomes the feed.
 constexpr Duration kSnapshotTime = 1s;  // A new feed gets this long to start.
+// One that is sending all it can gets this long, and twice that after each that was given up. The
+// slow link may be this node's own.
+constexpr Duration kLoadingTime = 8s;
+constexpr unsigned kMostDoublings = 10;
 constexpr Duration kBarrierEvery = 300ms;
 constexpr Duration kWitnessesComeWithin = 2s;
 constexpr Duration kUneasyTick = 20ms;
@@ -24,10 +28,15 @@ CatalogMirror::CatalogMirror(Host& host, unsigned control_nodes, Hooks hooks)
     : host_(host),
       hooks_(std::move(hooks)),
       controls_(control_nodes),
+      values_of_(host.self().role == Role::client ? std::optional(RunId{}) : std::nullopt),
       born_(host.now()),
       barrier_(host.random()) {}
 
 bool CatalogMirror::on_message(NodeId from, const Message& message, const Bytes& payload) {
+  if (const auto* part = std::get_if<CatalogPart>(&message)) {
+    receive(from, *part, payload);
+    return true;
+  }
   if (from.role != Role::control) return on_peer_message(from, message, payload);
   if (from.index >= controls_.size()) return false;
   if (const auto* entry = std::get_if<CatalogEntry>(&message)) {
@@ -37,7 +46,10 @@ bool CatalogMirror::on_message(NodeId from, const Message& message, const Bytes&
   } else if (std::holds_alternative<CatalogSnapshot>(message)) {
     receive_snapshot(payload);
   } else if (std::holds_alternative<WitnessCopyRequest>(message)) {
-    host_.send(from, WitnessCopy{}, Bytes::copy_of(furthest().snapshot()));
+    send_snapshot(host_, from, WitnessCopy{}, furthest());
+  } else if (const auto* mark = std::get_if<FeedMark>(&message)) {
+    if ((feed_ != from || is_feed_of_use_) && mark->has_more) loading_at_ = host_.now();
+    host_.send(from, message);
   } else {
     return false;
   }
@@ -67,6 +79,7 @@ void CatalogMirror::update_gossip() {
 void CatalogMirror::on_link(NodeId peer, bool up) {
   update_gossip();
   gossip_.on_link(peer, up);
+  parts_.forget(peer);
   if (peer.role != Role::control) return;
   if (peer.index >= controls_.size()) controls_.resize(peer.index + 1);
   controls_[peer.index] = {};
@@ -149,6 +162,7 @@ void CatalogMirror::receive(NodeId from, const ControlBeat& beat) {
 }
 
 void CatalogMirror::receive(NodeId from, const CatalogEntry& entry) {
+  if (feed_ == from) is_feed_of_use_ = leads_on(entry);
   if (entry.index != catalog_.index() + 1) return;
   if (entry.history != catalog_.history()) {
     wants_snapshot_ = true;
@@ -167,10 +181,36 @@ void CatalogMirror::receive(NodeId from, const CatalogEntry& entry) {
     }
     if (hooks_.on_command) hooks_.on_command(command);
   });
+  for (const auto& [range, ledger] : entry.ledgers) catalog_.take_ledger(range, ledger);
   forked_ |= restored && !catalog_.continues(before);
   if (restored && hooks_.on_replaced) hooks_.on_replaced();
   if (!restored && hooks_.on_entry) hooks_.on_entry(entry.entry);
   if (hooks_.on_changed) hooks_.on_changed();
+}
+
+bool CatalogMirror::leads_on(const CatalogEntry& entry) const {
+  return !wants_snapshot_ && entry.index <= catalog_.index() + 1;
+}
+
+void CatalogMirror::receive(NodeId from, const CatalogPart& part, const Bytes& payload) {
+  if (from.role == Role::client) return;
+  const auto* entry = std::get_if<CatalogEntry>(&part.head);
+  if (from.role != Role::control) gossip_.note_part();
+  if (feed_ == from) {
+    is_feed_of_use_ = entry == nullptr || leads_on(*entry);
+    if (entry == nullptr && part.offset == 0) followed_ = host_.now();
+  }
+  // The feed's words may wait behind the last window of an earlier feed.
+  if (feed_ && from.role == Role::control) {
+    controls_[feed_->index].heard = host_.now();
+    if (feed_ != from || is_feed_of_use_) loading_at_ = host_.now();
+  }
+  const std::optional<PartReceiver::Whole> whole = parts_.add(from, part, payload);
+  if (!whole) return;
+  on_message(from, whole->message, whole->payload);
+  if (feed_ != from) return;
+  broken_off_ = 0;
+  if (entry == nullptr) followed_ = host_.now();  // The entries since are still to come.
 }
 
 void CatalogMirror::receive_snapshot(const Bytes& payload) {
@@ -225,13 +265,15 @@ void CatalogMirror::choose_feed() {
   const Instant now = host_.now();
   if (lag_ && catalog_.index() >= lag_->index) lag_.reset();
   const bool lagging = (lag_ && now - lag_->since > kMostLag) || wants_snapshot_;
-  if (feed_ && usable(feed_->index) && (!lagging || now - followed_ < kSnapshotTime)) return;
+  const bool is_loading = feed_ && now - loading_at_ < kSnapshotTime;
+  const Duration patience = is_loading ? kLoadingTime * (1U << broken_off_) : kSnapshotTime;
+  if (feed_ && usable(feed_->index) && (!lagging || now - followed_ < patience)) return;
 
   // Start after the present feed, so that it is taken again only if it is the only one.
   for (unsigned step = 1; step <= controls_.size(); ++step) {
     const unsigned control = ((feed_ ? feed_->index : 0) + step) % controls_.size();
     if (usable(control)) {
-      follow(control_node(control));
+      if (!is_loading || feed_ != control_node(control)) follow(control_node(control));
       return;
     }
   }
@@ -239,11 +281,12 @@ void CatalogMirror::choose_feed() {
 
 void CatalogMirror::follow(NodeId control) {
   if (feed_ && feed_ != control) host_.send(*feed_, Unsubscribe{});
+  if (feed_ && parts_.forget(*feed_)) broken_off_ = std::min(broken_off_ + 1, kMostDoublings);
   feed_ = control;
   followed_ = host_.now();
   lag_.reset();
   host_.send(control,
-             wants_snapshot_ ? Subscribe{} : Subscribe{catalog_.identity(), catalog_.index()});
+             Subscribe{wants_snapshot_ ? 0 : catalog_.identity(), catalog_.index(), values_of_});
   if (!synced_) {
     barrier_tries_ = 0;
     send_barrier();

@@ -7,6 +7,7 @@
 
 #include "catalog/catalog.h"
 #include "protocol/mirror/catalog_gossip.h"
+#include "protocol/mirror/catalog_parts.h"
 #include "protocol/node.h"
 
 namespace trainline {
@@ -19,6 +20,8 @@ bool is_routine(const Command& command);
 //
 // It may be behind, and it never goes back to an earlier epoch. The node says in its reports how
 // far it has got, so control nodes that have forgotten something notice, and restore it.
+//
+// A client's lacks the recorded devices' values, unless it asks for them. They can be most of it.
 class CatalogMirror {
  public:
   struct Hooks {
@@ -31,6 +34,9 @@ class CatalogMirror {
   };
 
   CatalogMirror(Host& host, unsigned control_nodes, Hooks hooks);
+
+  // For a client, before the first event. Nothing stands for all runs.
+  void take_values_of(std::optional<RunId> run) { values_of_ = run; }
 
   // True if the message was for the mirror.
   bool on_message(NodeId from, const Message& message, const Bytes& payload);
@@ -56,6 +62,8 @@ class CatalogMirror {
   }
   // A control node that can write to the log has answered lately.
   [[nodiscard]] bool in_contact();
+  // When the feed was last seen to have more for this mirror than it could send at once.
+  [[nodiscard]] Instant loading_at() const { return loading_at_; }
   // Why the control nodes do not serve the catalog although they have a quorum. Usually empty.
   [[nodiscard]] std::string hindrance() const;
   // Of a detector that gives its own IDs, as the control nodes last told it.
@@ -81,7 +89,9 @@ class CatalogMirror {
 
   void receive(NodeId from, const ControlBeat& beat);
   void receive(NodeId from, const CatalogEntry& entry);
+  void receive(NodeId from, const CatalogPart& part, const Bytes& payload);
   void receive_snapshot(const Bytes& payload);
+  [[nodiscard]] bool leads_on(const CatalogEntry& entry) const;
   bool on_peer_message(NodeId from, const Message& message, const Bytes& payload);
   void jump_to(Catalog catalog);
   void update_gossip();
@@ -98,7 +108,12 @@ class CatalogMirror {
   std::vector<Control> controls_;
   std::optional<NodeId> feed_;
   std::optional<Anchor> newest_train_;
+  std::optional<RunId> values_of_;
+  PartReceiver parts_;
   Instant followed_{};
+  Instant loading_at_{};
+  bool is_feed_of_use_ = false;  // By the last thing that it sent.
+  unsigned broken_off_ = 0;      // Transfers in a row that were given up for another feed.
   std::optional<Lag> lag_;
   Watermark confirmed_;
   Instant born_;
