@@ -25,6 +25,13 @@ constexpr Duration kRetryAfter = 50ms;
 constexpr Duration kMeasureEvery = 500ms;
 constexpr std::size_t kMaxAppendsUnderWay = 128;
 
+// etcd keeps its last 5,000 requests in memory, and trims the log on its disk every 200, whatever
+// their size. So large ones are followed by empty ones, to keep the average below this.
+constexpr std::size_t kBytesPerRequest = 128 << 10;
+constexpr std::size_t kMostFillersDue = 2000;
+constexpr unsigned kFillersAtOnce = 8;  // They share an fsync.
+
+Json filler_request() { return {{"key", to_base64("absent")}}; }
 Json put_request(std::string_view entry) {
   return {{"key", to_base64(kLogKey)}, {"value", to_base64(sealed(std::string(entry)))}};
 }
@@ -69,7 +76,7 @@ class EtcdLog::Session : public std::enable_shared_from_this<Session> {
       asio::post(context_, [self = shared_from_this(), id] { self->finish(id, false); });
       return;
     }
-    spawn(context_, put(shared_from_this(), id, put_request(entry)));
+    spawn(context_, put(shared_from_this(), id, put_request(entry), entry.size()));
     if (!std::exchange(watching_term_, true)) spawn(context_, watch_term(shared_from_this()));
   }
 
@@ -80,7 +87,10 @@ class EtcdLog::Session : public std::enable_shared_from_this<Session> {
     spawn(context_, save(shared_from_this(), std::move(whole)));
   }
 
-  [[nodiscard]] std::size_t growth() const { return compacting_ ? 0 : used_ - least_used_; }
+  [[nodiscard]] std::size_t growth() const {
+    if (compacting_) return 0;
+    return has_unsealed_ ? SIZE_MAX : used_ - least_used_;
+  }
 
  private:
   using KeepAlive = std::shared_ptr<Session>;
@@ -89,23 +99,47 @@ class EtcdLog::Session : public std::enable_shared_from_this<Session> {
     std::uint64_t term = 0;  // etcd's, as far as was known when it was sent.
   };
 
-  std::string checked(std::string stored) const {
+  std::string checked(std::string stored) {
+    const std::size_t size = stored.size();
     std::optional<std::string> value = unsealed(std::move(stored));
+    has_unsealed_ |= value && value->size() == size;
     if (value) return std::move(*value);
     if (on_damage_ && reader_ != nullptr) on_damage_();
     throw Error("its store is damaged");
   }
 
-  Task<> put(KeepAlive /*self*/, std::uint64_t id, Json request) {
+  Task<> put(KeepAlive /*self*/, std::uint64_t id, Json request, std::size_t bytes) {
     bool committed = false;
     try {
-      const Json reply = co_await gateway_.post("/v3/kv/put", std::move(request), kAppendTimeout);
+      const Json reply =
+          co_await gateway_.post("/v3/kv/put", std::move(request), time_to_append(bytes));
       term_ = number(field(reply, "header"), "raft_term");
       committed = true;
     } catch (const Error& error) {
       spdlog::debug("etcd: an append failed: {}", error.what());
     }
     finish(id, committed);
+    make_up_for(bytes);
+  }
+
+  void make_up_for(std::size_t bytes) {
+    fillers_due_ = std::min(fillers_due_ + bytes / kBytesPerRequest, kMostFillersDue);
+    while (filling_ < std::min<std::size_t>(kFillersAtOnce, fillers_due_)) {
+      ++filling_;
+      spawn(context_, fill(shared_from_this()));
+    }
+  }
+
+  Task<> fill(KeepAlive /*self*/) {
+    try {
+      while (fillers_due_ != 0 && reader_ != nullptr) {
+        --fillers_due_;
+        co_await gateway_.post("/v3/kv/deleterange", filler_request(), kTimeout);
+      }
+    } catch (const Error& error) {
+      spdlog::debug("etcd: an empty request failed: {}", error.what());
+    }
+    --filling_;
   }
 
   void finish(std::uint64_t id, bool committed) {
@@ -139,9 +173,12 @@ class EtcdLog::Session : public std::enable_shared_from_this<Session> {
       if (saved) {
         co_await gateway_.post("/v3/kv/compaction", compaction_request(snapshot.revision), 5s);
       }
+      has_unsealed_ = false;
     } catch (const Error& error) {
       spdlog::info("etcd: the log stays uncompacted until the next snapshot: {}", error.what());
     }
+    if (has_unsealed_) co_await sleep(kTimeout);  // Before it is tried again.
+    make_up_for(snapshot.data.size() / 2);        // Its parts are twice the size.
     compacting_ = false;
     least_used_ = used_;
   }
@@ -212,7 +249,8 @@ class EtcdLog::Session : public std::enable_shared_from_this<Session> {
   Task<bool> has_last_entry() {
     if (!last_entry_) co_return true;
     try {
-      const Json then = co_await gateway_.post("/v3/kv/range", entry_request(revision_), kTimeout);
+      const Json then = co_await gateway_.post("/v3/kv/range", entry_request(revision_),
+                                               time_to_append(last_entry_->size()));
       co_return !field(then, "kvs").empty() && bytes(then["kvs"].front(), "value") == *last_entry_;
     } catch (const Error& error) {
       if (std::string_view(error.what()).find("compacted") == std::string_view::npos) throw;
@@ -257,6 +295,9 @@ class EtcdLog::Session : public std::enable_shared_from_this<Session> {
   std::uint64_t term_ = 0;
   bool watching_term_ = false;
   bool compacting_ = false;
+  bool has_unsealed_ = false;  // It has read a value that has no checksum.
+  std::size_t fillers_due_ = 0;
+  unsigned filling_ = 0;
   std::size_t used_ = 0;        // Of etcd's store, in bytes.
   std::size_t least_used_ = 0;  // Since the last compaction.
 };

@@ -178,6 +178,10 @@ class EtcdMember::Keeper {
       try {
         co_await note_voters();
         if (is_out_of_space(status)) co_await clear_space_alarms(local_);
+        std::function<bool()> is_same_process = [this, starts = starts_] {
+          return starts == starts_ && process_;
+        };
+        co_await remove_old_wal_files(local_, disk_.folder(), std::move(is_same_process));
         if (number(status, "raftTerm") == compared_in_term) continue;
         const bool differs =
             co_await differs_from_leader(context_, config_, local_, number(status, "leader"));
@@ -194,6 +198,7 @@ class EtcdMember::Keeper {
 
   void start(const Entry& entry) {
     disk_.require_same_folder();
+    ++starts_;
     restart_because_.clear();
     is_damaged_ = false;
     spdlog::info("etcd: starting {}", describe(entry.way));
@@ -421,6 +426,7 @@ class EtcdMember::Keeper {
   JoinPolicy policy_;
   Gateway local_;
   std::optional<EtcdProcess> process_;
+  std::uint64_t starts_ = 0;
   Json voting_status_;  // etcd's last one. Null unless it is voting.
   std::string restart_because_;
   bool carries_on_alone_ = false;

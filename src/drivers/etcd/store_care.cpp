@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "etcd/wal_files.h"
+
 namespace trainline::etcd {
 namespace {
 
@@ -42,6 +44,19 @@ Task<> clear_space_alarms(Gateway& member) {
   for (const Json& alarm : field(raised, "alarms")) {
     if (text(alarm, "alarm") != "NOSPACE") continue;
     co_await member.post("/v3/maintenance/alarm", disarm_request(alarm), 5 * kTimeout);
+  }
+}
+
+Task<> remove_old_wal_files(Gateway& member, std::filesystem::path data_dir,
+                            std::function<bool()> is_same_process) {
+  const std::vector<std::filesystem::path> released = released_wal_files(data_dir);
+  if (released.empty()) co_return;
+  co_await revision_at(member);
+  if (!is_same_process()) co_return;
+  for (const std::filesystem::path& file : released) {
+    std::error_code error;
+    std::filesystem::remove(file, error);
+    if (error) throw Error(error.message());  // The files that stay must have no gap.
   }
 }
 

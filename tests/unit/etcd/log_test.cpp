@@ -140,6 +140,52 @@ TEST_F(EtcdLogTest, AppendsFailWhileTheMemberIsPausedAndThenResume) {
   })) << read.text;
 }
 
+TEST_F(EtcdLogTest, ALargeAppendGetsMoreTimeThanASmallOne) {
+  begin(1);
+  signal_etcd(0, SIGSTOP);
+  std::optional<bool> large;
+  log.append(std::string(5 << 20, 'x'), [&](bool committed) { large = committed; });
+  EXPECT_FALSE(try_append(log, "small"));
+  EXPECT_FALSE(large.has_value());
+  signal_etcd(0, SIGCONT);
+  EXPECT_TRUE(eventually([&] { return read.text.size() >= 5 << 20; }));
+}
+
+// By itself, etcd would wait for 200 requests, and then for up to 30 s.
+TEST_F(EtcdLogTest, ItsOwnLogIsTrimmedByBytes) {
+  if (kIsSanitized) GTEST_SKIP() << "too slow for so many megabytes";
+  begin(1);
+  const auto first_file = disk(0) / "etcd/member/wal/0000000000000000-0000000000000000.wal";
+  ASSERT_TRUE(std::filesystem::exists(first_file));
+  for (unsigned entry = 0; entry < 50; ++entry) {
+    read.text.clear();
+    add(std::string(2 << 20, 'x') + std::to_string(entry));
+  }
+  ASSERT_TRUE(eventually([&] { return !std::filesystem::exists(first_file); }, 20s));
+
+  crash(0);
+  start(0);
+  add("after");
+  EXPECT_EQ(read.snapshots.size(), 1);  // It is the same log.
+}
+
+// Releases up to 0.3.1 wrote such values.
+TEST_F(EtcdLogTest, AValueWithoutAChecksumMakesASnapshotDue) {
+  begin(1);
+  add("sealed");
+  EXPECT_LT(log.growth(), 1 << 20);
+  await(direct.post("/v3/kv/put",
+                    {{"key", etcd::to_base64("log")}, {"value", etcd::to_base64("bare")}}, 60s));
+  ASSERT_TRUE(eventually([&] { return read.text.ends_with("bare"); }));
+  EXPECT_EQ(log.growth(), SIZE_MAX);
+
+  add("sealed again");
+  log.compact(read.index, read.text);
+  ASSERT_TRUE(is_compacted());
+  add("after");
+  EXPECT_TRUE(eventually([&] { return log.growth() < 1 << 20; }));
+}
+
 TEST_F(EtcdLogTest, AReplacedLogIsReadFromItsStart) {
   begin(1);
   add("old");

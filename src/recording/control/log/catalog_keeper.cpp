@@ -14,6 +14,7 @@ constexpr std::size_t kMostQueued = 20'000;
 constexpr std::ptrdiff_t kMostInEntry = 1000;
 constexpr std::size_t kMostBytesInEntry = 1 << 20;  // Unless it is a single command.
 constexpr std::size_t kMostBusyWriters = 64;        // The entries of older ones have been lost.
+constexpr std::size_t kBulkFrom = 256 << 10;
 constexpr unsigned kMostAppending = 8;
 // Every entry costs several fsyncs and goes to every node, so commands wait to share one. They wait
 // longer while they come in crowds, as verdicts do at high train rates.
@@ -47,13 +48,34 @@ CatalogKeeper::CatalogKeeper(Host& host, ReplicatedLog& log, CatalogFile& file,
 
 void CatalogKeeper::propose(std::vector<Command> commands) {
   if (!confirmed_ || queue_.size() + commands.size() > kMostQueued) return;
-  std::ranges::move(commands, std::back_inserter(queue_));
-  flush();
+  propose_even_if_unconfirmed(std::move(commands));
 }
 
 void CatalogKeeper::propose_even_if_unconfirmed(std::vector<Command> commands) {
+  std::erase_if(commands, [this](const Command& command) {
+    const std::optional<BulkKey> key = bulk_key_of(command);
+    return key &&
+           (bulk_under_way_.contains(*key) || std::ranges::count(queue_, key, bulk_key_of) != 0);
+  });
   if (queue_.size() < kMostQueued) std::ranges::move(commands, std::back_inserter(queue_));
   flush();
+}
+
+std::optional<CatalogKeeper::BulkKey> CatalogKeeper::bulk_key_of(const Command& command) {
+  if (const auto* record = std::get_if<RecordReadings>(&command)) {
+    return BulkKey{raw(record->run), raw(record->readings.first)};
+  }
+  const auto* part = std::get_if<RestorePart>(&command);
+  return part != nullptr ? std::optional(BulkKey{0, part->offset}) : std::nullopt;
+}
+
+bool CatalogKeeper::is_needless(const Command& command) const {
+  if (const auto* record = std::get_if<RecordReadings>(&command)) {
+    const Run* run = catalog_.find(record->run);
+    return run != nullptr && record->readings.first < run->unread;
+  }
+  const auto* decide = std::get_if<Decide>(&command);
+  return decide != nullptr && catalog_.is_closed({decide->run, decide->verdict.train});
 }
 
 void CatalogKeeper::on_tick(bool may_compact) {
@@ -194,10 +216,7 @@ void CatalogKeeper::flush() {
       now - appended_ < (appending_ == 0 ? batch_for : kOvertakeAfter)) {
     return;
   }
-  std::erase_if(queue_, [this](const Command& command) {
-    const auto* decide = std::get_if<Decide>(&command);
-    return decide != nullptr && catalog_.is_closed({decide->run, decide->verdict.train});
-  });
+  std::erase_if(queue_, std::bind_front(&CatalogKeeper::is_needless, this));
   if (queue_.empty()) return;
 
   const WallTime wall = host_.wall();
@@ -215,11 +234,17 @@ void CatalogKeeper::flush() {
                           catalog_.identity()});
     if (count == 1 || entry.size() <= kMostBytesInEntry) break;
   }
+  std::vector<std::multiset<BulkKey>::iterator> bulk;
+  for (const Command& command : std::span(queue_).first(count)) {
+    const std::optional<BulkKey> key = bulk_key_of(command);
+    if (key && entry.size() >= kBulkFrom) bulk.push_back(bulk_under_way_.insert(*key));
+  }
   queue_.erase(queue_.begin(), queue_.begin() + count);
   crowded_ = count >= kCrowd;
   ++appending_;
   appended_ = now;
-  log_.append(std::move(entry), [this](bool /*committed*/) {
+  log_.append(std::move(entry), [this, bulk = std::move(bulk)](bool /*committed*/) {
+    for (const auto& it : bulk) bulk_under_way_.erase(it);
     --appending_;
     flush();
   });

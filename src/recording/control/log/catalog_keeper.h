@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -54,6 +55,10 @@ class CatalogKeeper : public ReplicatedLog::Reader {
   void notice_absence();
 
  private:
+  // Names a command that may be large, and its repeats.
+  using BulkKey = std::pair<std::uint64_t, std::uint64_t>;
+  static std::optional<BulkKey> bulk_key_of(const Command& command);
+
   // It is unconfirmed, and without a quorum, until a new barrier of its own has come back.
   void catch_up_again();
   // Grows by the length of each pause, which Host::now() leaves out.
@@ -61,6 +66,7 @@ class CatalogKeeper : public ReplicatedLog::Reader {
   void apply_old_entries();
   void forget_writes();
   std::uint64_t take_writer();
+  [[nodiscard]] bool is_needless(const Command& command) const;
   void flush();
 
   Host& host_;
@@ -71,6 +77,7 @@ class CatalogKeeper : public ReplicatedLog::Reader {
   CatalogCopy copy_;
   std::vector<Command> queue_;
   unsigned appending_ = 0;
+  std::multiset<BulkKey> bulk_under_way_;
   Instant appended_{};
   bool crowded_ = false;  // The last entry had many commands.
   Instant applied_{};
