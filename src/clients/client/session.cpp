@@ -16,6 +16,7 @@ constexpr Duration kRetryPause = 250ms;
 constexpr unsigned kFewestTries = 3;
 constexpr Duration kReportEvery = 100ms;
 constexpr Duration kLongWait = 3s;
+constexpr Duration kLongestLoading = 5min;  // Then the catalog grows faster than it comes.
 
 }  // namespace
 
@@ -25,10 +26,7 @@ Session::Session(Host& host, const Config& config, Watcher watcher)
       watcher_(std::move(watcher)),
       mirror_(host, config.hall.control,
               {.on_command = [this](const Command& command) { observe(command); },
-               .on_replaced =
-                   [this] {
-                     if (on_replaced) on_replaced();
-                   }}),
+               .on_replaced = [this] { observe_jump(); }}),
       receiver_(host, config.network, /*memory_limit=*/UINT64_MAX),
       reader_(host, receiver_, config.hall.storage),
       born_(host.now()),
@@ -87,13 +85,19 @@ void Session::observe(const Command& command) {
   if (on_command) on_command(command);
 }
 
+void Session::observe_jump() {
+  if (mirror_.forked() && on_forked) on_forked();
+  if (on_replaced) on_replaced();
+}
+
 void Session::throw_if_in_doubt(const std::string& cause) const {
   if (doubt_.empty()) return;
   throw ClientError(ClientError::Kind::unknown, fmt::format("{}. So {}", cause, doubt_));
 }
 
 void Session::advance() {
-  if (mirror_.forked()) {
+  if (hall_ == HallId{}) hall_ = catalog().hall();
+  if (mirror_.forked() && !(on_forked && catalog().hall() == hall_)) {
     const std::string cause =
         "the control nodes have lost part of the catalog that this command was "
         "using; see `trainline status`";
@@ -113,8 +117,12 @@ Session::Step Session::sync(Duration patience) {
       if (!is_too_late()) return true;
       throw ClientError(ClientError::Kind::refused, "the control nodes did not answer in time");
     }
-    if (host_.now() - born_ >= patience)
+    if (host_.now() - std::max(born_, mirror_.loading_at()) >= patience)
       throw ClientError(ClientError::Kind::refused, why_cut_off());
+    if (mirror_.loading_at() - born_ > kLongestLoading) {
+      throw ClientError(ClientError::Kind::refused,
+                        "the link to the control nodes is too slow to keep up with the catalog");
+    }
     waiting_for("the control nodes");
     return false;
   };
