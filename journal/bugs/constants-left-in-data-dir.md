@@ -10,7 +10,7 @@
 
 **Test.** The last in `test_first_disks.py`.
 
-**What the first fix broke,** as a reviewing model showed. With fewer disks than nodes, it could put all copies of old constants on one disk. They now stay there, and no disk is claimed in such a hall.
+**What the first fix broke,** as a reviewing model showed. With fewer disks than nodes, it could put all copies of old constants on one disk. They then stayed there, and are now [in both places](constants-beside-shared-disks.md). No disk is claimed in such a hall.
 A write-protected dark run made its nodes count as failed, and is now only copied.
 
 **Rejected.** To move the trains too. That could fill the new disks under a run, and nobody has asked for it.

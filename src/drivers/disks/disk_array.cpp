@@ -376,7 +376,7 @@ VolumePtr DiskArray::choose_head(FileKey file, std::uint64_t bytes,
 void DiskArray::drop_copied_strays(FileKey file, const View& view, const VolumePtr& head) {
   const std::vector<FilePart> parts = parts_on(locate(file, view), file, view);
   for (const FilePart& part : parts) {
-    if (!part.is_stray) continue;
+    if (!part.is_stray || part.volume == view.lasting) continue;
     DiskCall(disks_, head, labeller(file.range.run)).get();
     gather_parts(disks_, parts, part.keys(), head);
     remove_spare(disks_, file, part.volume, head);
@@ -531,7 +531,7 @@ void DiskArray::join(FileKey file, std::span<const PieceKey> keep,
   for (const FilePart& part : parts) {
     if (part.volume == target) continue;
     view_to_change(file.range);
-    if (part.is_stray && strays_stay) {
+    if (part.is_stray && (strays_stay || part.volume == view.lasting)) {
       keep_stray(part, file, keep, contents);
     } else {
       remove_spare(disks_, file, part.volume, target);

@@ -489,7 +489,7 @@ std::vector<std::shared_ptr<StrandedFiles>> DiskSet::stranded() {
 }
 
 // Constants leave the node's own folder, since new runs on the disks depend on them. But on
-// disks that nodes share, all their copies could be lost at once.
+// disks that nodes share, all their copies could be lost at once, so they then lie in both places.
 DiskSet::View DiskSet::View::of(RangeKey range) const {
   View view = *this;
   const auto is_shared = [this](const Member& own) {
@@ -497,9 +497,11 @@ DiskSet::View DiskSet::View::of(RangeKey range) const {
              return other.owner && other.owner != self && share_a_drive(own.device, other.device);
            });
   };
-  if (!range.is_constants() || is_crowded || std::ranges::any_of(members, is_shared)) return view;
+  if (!range.is_constants()) return view;
   for (Member& member : view.members) {
-    if (member.duty == Duty::keeping) member.duty = Duty::leaving;
+    if (member.duty != Duty::keeping) continue;
+    member.duty = Duty::leaving;
+    if (is_crowded || std::ranges::any_of(members, is_shared)) view.lasting = member.volume;
   }
   return view;
 }

@@ -58,6 +58,7 @@ class DiskSet {
     unsigned self = 0;
     StorageSet owners;        // The nodes that the disks are dealt to.
     bool is_crowded = false;  // There are too few to deal, so each node takes all for its own.
+    VolumePtr lasting;        // A stray there is copied to the disks, but not removed.
 
     // As it holds for this range's files.
     [[nodiscard]] View of(RangeKey range) const;

@@ -129,7 +129,11 @@ bool is_anothers_too(const View& view, const Member& own) {
 // Leaves the files that are to move, or that those must make way for.
 void drop_those_that_stay(const View& view, RangeSpread& spread) {
   for (std::size_t index = 0; index < view.members.size(); ++index) {
-    if (!is_the_hosts(view.members[index])) spread.disks[index].files.clear();
+    const Member& member = view.members[index];
+    if (!is_the_hosts(member) ||
+        (member.volume == view.lasting && spread.has_copied_its_strays(view.self))) {
+      spread.disks[index].files.clear();
+    }
   }
 }
 

@@ -49,6 +49,24 @@ def test_no_node_gives_up_a_file_for_which_another_has_only_a_link(rig):
     expect.reads_back(hall, run)
 
 
+@pytest.mark.parametrize("lost", ["data", "a"])
+def test_constants_lie_both_in_data_dir_and_on_a_disk_that_the_nodes_share(rig, lost):
+    mount(rig, "a")
+    hall = rig.start(light(rig, storage=3))
+    before = paths_in(hall.folder, "data/*/runs/*/constants*")
+    restart(rig, hall, hall_keys={"disks": ["a"]})
+    run = recorded(hall)
+    wait_for("copies", lambda: len(paths_in(hall.folder, "a/*/runs/*/constants*")) == len(before))
+    expect.at_rest(hall)
+    assert not expect.warnings(hall) and all(path.exists() for path in before)
+    hall.cli("down").ok()
+    injected.ended(*hall.spec.nodes())
+    for runs in (hall.folder / lost).glob("storage-*/runs/r0001"):
+        shutil.rmtree(runs)
+    hall.start()
+    expect.reads_back(hall, run)
+
+
 def test_new_runs_do_not_depend_on_data_dir_and_old_ones_are_not_claimed_to_survive_it(rig):
     mount(rig, "a", "b", "c")
     hall = rig.start(light(rig, storage=3))
