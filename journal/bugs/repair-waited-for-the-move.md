@@ -20,5 +20,5 @@ and checks the invariant for both placements. Two planted bugs show that it noti
 
 **Cost.** What is rebuilt on another node's disk is written twice. While a dead node's strays remain, so do both copies.
 
-**What is left.** A disk is not vacant if it has the only copies of a keeper too. So a node can still wait if a machine had fewer disks than nodes, gets more, and loses a node before the files have moved.
+**What is left.** A disk is not vacant if it has the only copies of a keeper too. So a node still waited on [disks that had been shared](repair-on-shared-disks.md).
 The look at the disks and the first write are two steps, where the simulator has one. If the strays' node removes them just in between, two keepers share that disk until the new files are sealed, which copies them.

@@ -33,6 +33,8 @@ plant_disk_bug(stray_removed_at_once "if (!copy) return false" "if (!copy) conti
 plant_disk_bug(only_own_disk_cleared "relied_on.push_back(*copy)" "continue" "losing [1-3] disks")
 plant_disk_bug(open_copy_counted " && copy->second" " " "losing [1-3] disks")
 plant_disk_bug(no_disk_is_vacant "return !is_clear(disk) &&" "return false &&"
+  "losing [1-3] disks")
+plant_disk_bug(futile_wait "return own_disks(node)" "return places"
   "a node can never take its share")
 plant_disk_bug(keepers_disk_taken "return !keepers.contains(file.first)" "return true"
   "losing [1-3] disks")

@@ -1,7 +1,8 @@
 // Runs the storage nodes of one host over the files of one range, in any order of their steps, with
 // crashes and repairs in between. They decide by disks/disk_owners.h, whose invariant is checked
 // after each step. It begins as release 0.4.0 may have left the disks, and must end with no stray.
-// Each seed runs again with a node that dies or loses its disks, and whose share the others take.
+// Each seed runs again with a node that dies or loses its disks, and whose share the others take,
+// and once more like that on disks that the nodes have shared.
 
 #include <fmt/core.h>
 
@@ -38,6 +39,19 @@ class Machine {
         saved_.emplace_back(tenants[disk], piece);
       }
     }
+  }
+
+  // As a host leaves them that had too few disks. No invariant holds then, but repair must end.
+  Machine& crowd() {
+    is_crowded_ = true;
+    const unsigned nodes = steps_.size() - below(2);
+    for (auto& files : disks_) {
+      for (unsigned more = below(4); more > 0; --more) {
+        const auto& [node, piece] = saved_.emplace_back(below(nodes), next_piece_++);
+        files[{node, module_part(piece)}] = {{piece}, true};
+      }
+    }
+    return *this;
   }
 
   void run() {
@@ -204,7 +218,7 @@ class Machine {
         for (const unsigned piece : part.pieces) holders[piece] |= 1U << disk;
       }
     }
-    for (unsigned lost = 0; lost < 1U << disks_.size(); ++lost) {
+    for (unsigned lost = 0; lost < (is_crowded_ ? 1 : 1U << disks_.size()); ++lost) {
       StorageSet of_old_placement;
       StorageSet of_new_placement;
       for (const auto& [node, piece] : saved_) {
@@ -224,6 +238,7 @@ class Machine {
   std::vector<std::map<File, Part>> disks_;
   std::vector<std::pair<unsigned, unsigned>> saved_;  // Nodes and their pieces.
   StorageSet keepers_ = StorageSet::first(steps_.size());
+  bool is_crowded_ = false;
   unsigned next_piece_ = 0;
   unsigned first_repaired_ = 0;  // The first piece that only the new placement has.
 };
@@ -238,6 +253,7 @@ int main(int argc, char** argv) {
     try {
       trainline::Machine(seed).run();
       trainline::Machine(seed).run_without_a_node();
+      trainline::Machine(seed).crowd().run_without_a_node();
     } catch (const std::runtime_error& error) {
       fmt::print("seed {} FAILED: {}\n", seed, error.what());
       return 1;

@@ -53,11 +53,17 @@ bool RangeSpread::is_clear(std::size_t disk) const {
   return true;
 }
 
-std::vector<std::size_t> RangeSpread::clear_disks(unsigned node) const {
-  std::vector<std::size_t> clear;
+std::vector<std::size_t> RangeSpread::own_disks(unsigned node) const {
+  std::vector<std::size_t> own;
   for (std::size_t disk = 0; disk < disks.size(); ++disk) {
-    if (disks[disk].owner == node && is_clear(disk)) clear.push_back(disk);
+    if (disks[disk].owner == node) own.push_back(disk);
   }
+  return own;
+}
+
+std::vector<std::size_t> RangeSpread::clear_disks(unsigned node) const {
+  std::vector clear = own_disks(node);
+  std::erase_if(clear, [this](std::size_t disk) { return !is_clear(disk); });
   return clear;
 }
 
@@ -89,7 +95,7 @@ bool RangeSpread::is_vacant(std::size_t disk, StorageSet keepers) const {
 
 // The keepers that wait are paired with the vacant disks so that no pair changes when another's
 // node has begun to write: each with its own if it can be, and the rest in order.
-std::vector<std::size_t> RangeSpread::places_for(unsigned node, StorageSet keepers) const {
+std::vector<std::size_t> RangeSpread::unshared_places_for(unsigned node, StorageSet keepers) const {
   if (std::vector places = disks_counted_for(node); !places.empty()) return places;
   StorageSet waiting;
   for (const Disk& disk : disks) {
@@ -112,6 +118,35 @@ std::vector<std::size_t> RangeSpread::places_for(unsigned node, StorageSet keepe
   const std::vector<unsigned> rest = (waiting - housed).members();
   const std::size_t turn = std::ranges::find(rest, node) - rest.begin();
   if (turn < std::min(rest.size(), spare.size())) return {spare[turn]};
+  return {};
+}
+
+bool RangeSpread::move_strays(unsigned node) {
+  const std::vector clear = clear_disks(node);
+  const std::vector targets = clear.empty() ? own_disks(node) : clear;
+  if (targets.empty() || (clear.empty() ? has_copied_its_strays(node) : !has_strays(node))) {
+    return false;
+  }
+  for (Disk& disk : disks) {
+    if (disk.owner == node) continue;
+    for (auto& [file, is_sealed] : disk.files) {
+      if (file.first == node) disks[targets.front()].files[file] = is_sealed = true;
+    }
+    if (!clear.empty()) {
+      std::erase_if(disk.files, [node](const auto& it) { return it.first.first == node; });
+    }
+  }
+  return true;
+}
+
+std::vector<std::size_t> RangeSpread::places_for(unsigned node, StorageSet keepers) const {
+  std::vector places = unshared_places_for(node, keepers);
+  if (!places.empty() || !keepers.contains(node)) return places;
+  RangeSpread later = *this;
+  const auto moves = [&later](unsigned keeper) { return later.move_strays(keeper); };
+  while (later.unshared_places_for(node, keepers).empty()) {
+    if (std::ranges::none_of(keepers.members(), moves)) return own_disks(node);
+  }
   return {};
 }
 

@@ -25,6 +25,10 @@
 //    file writes to a *vacant* disk: one that counts only for nodes that are no keepers. Those may
 //    be dead or have no disk, and keep their strays until the keepers have everything.
 //
+// Files that were stored while the host had too few disks share them from the start. If a keeper
+// would then have no place however far the others move, it writes to its own disks. Those count for
+// one node more, in place of the one whose share it takes.
+//
 // Nothing here touches a disk.
 namespace trainline {
 
@@ -60,6 +64,11 @@ struct RangeSpread {
   [[nodiscard]] bool is_clear(std::size_t disk) const;
   [[nodiscard]] std::vector<std::size_t> disks_counted_for(unsigned node) const;
   [[nodiscard]] bool is_vacant(std::size_t disk, StorageSet keepers) const;
+  [[nodiscard]] std::vector<std::size_t> own_disks(unsigned node) const;
+  [[nodiscard]] std::vector<std::size_t> unshared_places_for(unsigned node,
+                                                             StorageSet keepers) const;
+  // Takes the node's next step at once. False if it has none.
+  bool move_strays(unsigned node);
 };
 
 }  // namespace trainline
