@@ -10,4 +10,4 @@ A model that had not written the code found it. After `at_least` was raised to t
 
 **Tests.** `test_no_run_starts_before_its_constants_meet_a_raised_floor`, and those of constants in `test_unsettled_shares.py`.
 
-**Cost.** Starts are refused until repair has raised the constants, or a new dark run is taken. Constants are never raised from two machines to a rack, which is a known issue, so that change can need the dark run.
+**Cost.** Starts are refused until repair has raised the constants, or a new dark run is taken.

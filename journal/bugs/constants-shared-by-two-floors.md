@@ -10,4 +10,4 @@ A model that had not written the code found it. A run had a floor of two machine
 
 **Wrong guess.** After another fix the test passed five times in five, and the bug was taken to be gone. That was luck, and the full CI showed it.
 
-**What is left.** A layout is made for one kind of domain, so a later repair can put all three copies in one rack. That is a known issue.
+**Later.** A repair could still put all three copies in one rack, until layouts met [several aims](aims-of-two-kinds.md).

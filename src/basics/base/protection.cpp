@@ -54,6 +54,19 @@ bool can_destroy(std::vector<IndexSet> pieces, unsigned spare, unsigned more) {
   return false;
 }
 
+Tolerance nearest(const Protection& protection, Tolerance aim, Tolerance floor, StorageSet nodes) {
+  Tolerance below_floor;
+  for (const Domain kind : {Domain::rack, Domain::machine, Domain::node}) {
+    const std::size_t count = kind <= aim.of ? protection.domains(kind, nodes).size() : 0;
+    if (count < 2) continue;
+    const Tolerance most{static_cast<std::uint8_t>(std::min<std::size_t>(aim.any, count - 1)),
+                         kind};
+    if (most.covers(floor)) return most;
+    if (below_floor.any == 0) below_floor = most;
+  }
+  return below_floor;
+}
+
 }  // namespace
 
 std::string_view domain_name(Domain domain) {
@@ -87,17 +100,24 @@ bool Protection::can_meet(Tolerance tolerance, StorageSet nodes) const {
   return (by_node ? nodes.size() : domains(tolerance.of, nodes).size()) > tolerance.any;
 }
 
-Tolerance Protection::best_on(StorageSet nodes) const {
-  Tolerance below_floor;
-  for (const Domain kind : {Domain::rack, Domain::machine, Domain::node}) {
-    const std::size_t count = kind <= aim.of ? domains(kind, nodes).size() : 0;
-    if (count < 2) continue;
-    const Tolerance most{static_cast<std::uint8_t>(std::min<std::size_t>(aim.any, count - 1)),
-                         kind};
-    if (most.covers(floor)) return most;
-    if (below_floor.any == 0) below_floor = most;
+Tolerance Protection::best_on(StorageSet nodes) const { return nearest(*this, aim, floor, nodes); }
+
+std::vector<Tolerance> Protection::goals_on(StorageSet nodes) const {
+  std::vector<Tolerance> goals{best_on(nodes)};
+  for (const Tolerance further : further_aims) {
+    const Tolerance goal = nearest(*this, further, {}, nodes);
+    if (std::ranges::none_of(goals, [goal](Tolerance it) { return it.covers(goal); })) {
+      goals.push_back(goal);
+    }
   }
-  return below_floor;
+  return goals;
+}
+
+bool Protection::falls_short_on(StorageSet nodes, StorageSet others) const {
+  return best_on(nodes).is_below(best_on(others)) ||
+         std::ranges::any_of(further_aims, [&](Tolerance it) {
+           return nearest(*this, it, {}, nodes).is_below(nearest(*this, it, {}, others));
+         });
 }
 
 int Protection::losses_survived(Domain kind, std::span<const StorageSet> pieces,

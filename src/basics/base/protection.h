@@ -46,6 +46,8 @@ struct Protection {
   // The storage nodes of each. One that is not listed is a domain of its own.
   std::vector<StorageSet> machines;
   std::vector<StorageSet> racks;
+  // Tolerances of different kinds do not rank, so stored data may have several aims.
+  std::vector<Tolerance> further_aims;
 
   [[nodiscard]] std::vector<StorageSet> domains(Domain kind, StorageSet nodes) const;
   // Whether data can be laid out on these nodes to survive that. So does a whole copy on each.
@@ -53,6 +55,10 @@ struct Protection {
   // The aim, or else the nearest to it that these nodes can meet. One that covers the floor comes
   // before all that do not.
   [[nodiscard]] Tolerance best_on(StorageSet nodes) const;
+  // That, and then the nearest to each further aim, unless an earlier one covers it.
+  [[nodiscard]] std::vector<Tolerance> goals_on(StorageSet nodes) const;
+  // Whether `others` come nearer than `nodes` to any of the aims.
+  [[nodiscard]] bool falls_short_on(StorageSet nodes, StorageSet others) const;
   // How many domains of this kind can be lost, whichever they are, and leave `needed` of these
   // pieces. Each is given by the nodes that have a copy. -1 if there are too few as it is.
   [[nodiscard]] int losses_survived(Domain kind, std::span<const StorageSet> pieces,

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
+#include <numeric>
 #include <optional>
 #include <ranges>
 #include <tuple>
@@ -16,9 +18,10 @@ unsigned rounded_up(unsigned count, unsigned divisor) { return (count + divisor 
 // Counts the pieces of one train that each node, and each failure group, has been given.
 class Loads {
  public:
-  Loads(const RunSettings& run, StorageSet nodes)
+  Loads(const RunSettings& run, StorageSet nodes) : Loads(run, nodes, failure_groups(run, nodes)) {}
+  Loads(const RunSettings& run, StorageSet nodes, const std::vector<StorageSet>& groups)
       : storage_(std::max<unsigned>(run.storage, nodes.width())), nodes_(nodes) {
-    for (const StorageSet group : failure_groups(run, nodes)) {
+    for (const StorageSet group : groups) {
       for (const unsigned node : group.members()) group_[node] = groups_;
       ++groups_;
     }
@@ -33,6 +36,12 @@ class Loads {
     return node;
   }
   [[nodiscard]] unsigned most() const { return std::ranges::max(group_loads_); }
+  // The loads of so many groups, from the greatest down.
+  [[nodiscard]] std::vector<unsigned> heaviest(unsigned count) const {
+    std::vector<unsigned> loads(count);
+    std::ranges::partial_sort_copy(group_loads_, loads, std::greater{});
+    return loads;
+  }
   // Gives a piece to the least loaded node of the least loaded group, and of those to the first
   // from `start` on. One of `takers` comes before all others, while its group has fewer than
   // `places` pieces.
@@ -58,6 +67,23 @@ class Loads {
   std::array<unsigned, StorageSet::kCapacity> group_loads_{};
 };
 
+// One more row makes up for itself wherever it lies, so no goal that is met can be lost again.
+void add_parity_for_further_aims(const RunSettings& run, StorageSet nodes, StorageSet takers,
+                                 TrainId train, Layout& layout) {
+  if (run.protection.further_aims.empty()) return;
+  const std::vector<Tolerance> goals = run.protection.goals_on(nodes);
+  for (const Tolerance goal : goals | std::views::drop(1)) {
+    Loads loads(run, nodes, run.protection.domains(goal.of, nodes));
+    for (const unsigned node : layout.modules) loads.give(node);
+    for (const unsigned node : layout.parity) loads.give(node);
+    while (layout.parity.size() < kMostParityRows) {
+      const std::vector<unsigned> lost = loads.heaviest(goal.any);
+      if (std::reduce(lost.begin(), lost.end()) <= layout.parity.size()) break;
+      layout.parity.push_back(loads.give_to_lightest(raw(train), takers, lost.back()));
+    }
+  }
+}
+
 }  // namespace
 
 Tolerance tolerance_on(const RunSettings& run, StorageSet nodes) {
@@ -73,7 +99,7 @@ bool meets_floor(const RunSettings& run, StorageSet nodes) {
 }
 
 bool can_stand_for(const RunSettings& run, StorageSet fewer, StorageSet all) {
-  return meets_floor(run, fewer) && !tolerance_on(run, fewer).is_below(tolerance_on(run, all));
+  return meets_floor(run, fewer) && !(run.redundancy && run.protection.falls_short_on(fewer, all));
 }
 
 RunSettings rule_of(const Run& run, const Placement& placement) {
@@ -86,13 +112,18 @@ RunSettings rule_of(const Run& run, const Placement& placement) {
 bool is_laid_out_for(const RunSettings& rule, const Run& run, const Placement& placement) {
   const Protection& then = placement.protection ? *placement.protection : run.settings.protection;
   if (then == rule.protection) return true;
-  const Tolerance met = then.best_on(placement.nodes);
-  const std::vector<StorageSet> allowed = then.domains(met.of, placement.nodes);
-  const auto is_allowed = [&](StorageSet group) {
-    return std::ranges::any_of(allowed, [group](StorageSet it) { return (group - it).empty(); });
+  const auto serves = [&](Tolerance met, Tolerance due) {
+    const std::vector<StorageSet> allowed = then.domains(met.of, placement.nodes);
+    const auto is_allowed = [&](StorageSet group) {
+      return std::ranges::any_of(allowed, [group](StorageSet it) { return (group - it).empty(); });
+    };
+    return (!rule.redundancy || met.any >= due.any) &&
+           std::ranges::all_of(rule.protection.domains(due.of, placement.nodes), is_allowed);
   };
-  return met.any >= tolerance_on(rule, placement.nodes).any &&
-         std::ranges::all_of(failure_groups(rule, placement.nodes), is_allowed);
+  return std::ranges::all_of(rule.protection.goals_on(placement.nodes), [&](Tolerance due) {
+    return std::ranges::any_of(then.goals_on(placement.nodes),
+                               [&](Tolerance met) { return serves(met, due); });
+  });
 }
 
 unsigned parity_rows(const RunSettings& run, unsigned groups) {
@@ -144,6 +175,7 @@ Layout lay_out(const RunSettings& run, StorageSet nodes, TrainId train) {
     layout.parity[row] = loads.give_to_lightest(raw(train));
     check(loads.most() <= most, "no group has more than its share of the parity makes up for");
   }
+  add_parity_for_further_aims(run, nodes, {}, train, layout);
   return layout;
 }
 
@@ -182,6 +214,7 @@ Layout fit_to(const RunSettings& run, Layout wanted, StorageSet nodes, StorageSe
     wanted.parity[row] = loads.give_to_lightest(raw(train), takers, most);
   }
   check(loads.most() <= most, "no group has more than its share of the parity makes up for");
+  add_parity_for_further_aims(run, nodes, takers, train, wanted);
   return wanted;
 }
 
@@ -205,15 +238,20 @@ Layout layout_in(const Run& run, const Placement& placement, const Verdict& verd
 
 StorageSet constants_holders(const RunSettings& run, StorageSet nodes, unsigned module) {
   const unsigned home = lay_out(run, nodes, TrainId{}).modules[module];
-  std::vector<StorageSet> groups = failure_groups(run, nodes);
-  const unsigned copies = std::max<unsigned>(run.protection.best_on(nodes).any, 1) + 1;
-  StorageSet holders;
-  for (unsigned next = home; holders.size() < copies && !nodes.empty();) {
-    holders.insert(next);
-    nodes =
-        nodes - *std::ranges::find_if(groups, [next](StorageSet it) { return it.contains(next); });
-    const StorageSet later = nodes - StorageSet::first(next);
-    next = (later.empty() ? nodes : later).lowest();
+  StorageSet holders = StorageSet::only(home);
+  unsigned last = home;
+  for (const Tolerance goal : run.protection.goals_on(nodes)) {
+    const std::vector<StorageSet> groups = run.protection.domains(goal.of, nodes);
+    while (run.protection.domains(goal.of, holders).size() <= std::max<unsigned>(goal.any, 1)) {
+      StorageSet unused;
+      for (const StorageSet group : groups) {
+        if ((group & holders).empty()) unused = unused | group;
+      }
+      if (unused.empty()) break;
+      const StorageSet later = unused - StorageSet::first(last);
+      last = (later.empty() ? unused : later).lowest();
+      holders.insert(last);
+    }
   }
   return holders;
 }

@@ -15,7 +15,7 @@ Tolerance tolerance_on(const RunSettings& run, StorageSet nodes);
 std::vector<StorageSet> failure_groups(const RunSettings& run, StorageSet nodes);
 // Whether these nodes can keep a train as the run's floor demands.
 bool meets_floor(const RunSettings& run, StorageSet nodes);
-// Whether `fewer` can, and through the same loss as `all`.
+// Whether `fewer` can, and through the same losses as `all`.
 bool can_stand_for(const RunSettings& run, StorageSet fewer, StorageSet all);
 
 // The settings by which this placement lays the run's pieces out. They are the same on every node.
@@ -44,7 +44,7 @@ Layout landed_layout(const RunSettings& run, const Verdict& verdict);
 Layout layout_in(const Run& run, const Placement& placement, const Verdict& verdict);
 
 // The nodes that keep a module's constants: its usual one, and one of another group for each
-// loss that is to be survived.
+// loss that is to be survived, and any more that further aims take.
 StorageSet constants_holders(const RunSettings& run, StorageSet nodes, unsigned module);
 
 // Where copies of a train's pieces are known to be.

@@ -28,6 +28,18 @@ std::vector<StorageSet> joined(std::vector<StorageSet> domains,
   return domains;
 }
 
+// Each group counts as one piece, and as many can be spared as the layouts were made to lose.
+Margin margin_by_goal(const Protection& now, const Protection& then, Tolerance met,
+                      StorageSet nodes, StorageSet absent) {
+  std::vector<StorageSet> groups = then.domains(met.of, nodes);
+  const unsigned needed = std::max<unsigned>(groups.size() - met.any, 1);
+  std::erase_if(groups, [absent](StorageSet group) { return !(group & absent).empty(); });
+  return by_kind([&](Domain kind) {
+    const Protection coarse{.machines = joined(now.domains(kind, nodes), groups)};
+    return coarse.losses_survived(Domain::machine, groups, needed);
+  });
+}
+
 // Until a move has settled, only the former arrangement is known to be whole.
 Margin margin_of_range(const Protection& now, const Run& run, std::uint32_t index,
                        StorageSet absent) {
@@ -45,10 +57,15 @@ Margin margin_of_range(const Protection& now, const Run& run, std::uint32_t inde
     }
   } else if (!placement.is_freed()) {
     if (!rule.redundancy) rule.protection.aim = rule.protection.floor = {};
+    // A train can have only so much parity.
+    if (!rule.protection.further_aims.empty() &&
+        lay_out(rule, nodes, {}).parity.size() == kMostParityRows) {
+      rule.protection.further_aims.clear();
+    }
     margin.include(Margin::of_layouts(now, rule.protection, nodes, absent));
   }
-  if ((placement.is_moving() && former == nullptr) || !placement.loss().is_nothing())
-    margin.include({{0, 0, 0}});
+  if (placement.is_moving() && former == nullptr) margin.include({{0, 0, 0}});
+  if (!placement.loss().is_nothing()) margin.include({{-1, -1, -1}});
   return margin;
 }
 
@@ -72,17 +89,14 @@ Margin Margin::of_train(const Protection& protection, ModuleSet present, const C
   return by_kind([&](Domain kind) { return losses_survived(protection, kind, present, copies); });
 }
 
-// Each group counts as one piece, and as many can be spared as the layouts were made to lose.
 Margin Margin::of_layouts(const Protection& now, const Protection& then, StorageSet nodes,
                           StorageSet absent) {
-  const Tolerance met = then.best_on(nodes);
-  std::vector<StorageSet> groups = then.domains(met.of, nodes);
-  const unsigned needed = std::max<unsigned>(groups.size() - met.any, 1);
-  std::erase_if(groups, [absent](StorageSet group) { return !(group & absent).empty(); });
-  return by_kind([&](Domain kind) {
-    const Protection coarse{.machines = joined(now.domains(kind, nodes), groups)};
-    return coarse.losses_survived(Domain::machine, groups, needed);
-  });
+  Margin best{{-1, -1, -1}};
+  for (const Tolerance met : then.goals_on(nodes)) {
+    const Margin by_this = margin_by_goal(now, then, met, nodes, absent);
+    best = by_kind([&](Domain kind) { return std::max(best[kind], by_this[kind]); });
+  }
+  return best;
 }
 
 Tolerance Margin::towards(Tolerance aim) const {

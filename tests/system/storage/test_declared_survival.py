@@ -126,6 +126,41 @@ def test_stored_runs_and_their_constants_are_raised_to_a_higher_aim(rig):
     expect.reads_back(hall, run)
 
 
+def test_a_run_that_survives_two_machines_is_raised_to_a_rack_and_still_survives_them(rig):
+    keys = declared("survive", 2, "machine")
+    hall = rig.start(light(rig, hall_keys=keys, **on(*range(6))))
+    run = recorded(hall, 5)
+    hosts = list(hall.spec.hosts.values())
+    racks = f"[racks]\na = {hosts[:3]}\nb = {hosts[3:]}\n"
+    edit(rig, hall, hall_keys=declared("survive", 1, "rack"), extra_toml=racks)
+    hall.cli("reload").ok()
+    wait_for("the claim", lambda: losses_survived(hall, "rack") == 1)
+    expect.at_rest(hall)
+    assert TWO_MACHINES in hall.cli("ledger", run.run, as_json=False).text
+    with faults.paused(hall, "storage-0", "storage-3"):
+        hall.cli("fetch", run.run, rig.folder / "fetched").ok()
+    destroy(hall, "storage-0", "storage-1", "storage-2")
+    expect.reads_back(hall, run)
+
+
+def test_a_run_that_survives_a_machine_is_raised_to_more_nodes(rig):
+    hall = rig.start(light(rig, **on(0, 1, 2, 3)))
+    run = recorded(hall, 5)
+    edit(rig, hall, hall_keys=declared("survive", 2, "node"))
+    hall.cli("reload").ok()
+    wait_for("the claim", lambda: losses_survived(hall, "node") == 2)
+    destroy(hall, "storage-0", "storage-1")
+    expect.reads_back(hall, run)
+
+
+def test_runs_start_after_the_loss_of_the_machine_that_the_hall_aims_to_survive(rig):
+    hall = rig.start(light(rig, **on(0, 1, 2, 0)), dark=False)
+    recorded(hall, 5)
+    faults.kill(hall, "storage-0", "storage-3")
+    hall.cli("run", "start", "--trains", 5).ok()
+    hall.cli("run", "wait", 2).ok()
+
+
 def test_doctor_says_what_an_aim_costs_and_that_three_control_nodes_fall_short_of_it(rig):
     hall = rig.configure(light(rig, modules=16, storage=10))
     said = " ".join(hall.cli("doctor", as_json=False).text.split())

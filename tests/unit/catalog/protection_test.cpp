@@ -132,6 +132,36 @@ TEST(Protection, EveryLayoutMeetsTheBestThatItsNodesCanAndNoLessThanIsSaidOfIt) 
   }
 }
 
+TEST(Protection, LayoutsAndConstantsMeetAimsOfSeveralKindsAtOnce) {
+  const std::vector<Tolerance> aims{{3, node}, {1, machine}, {2, machine}, {1, rack}, {2, rack}};
+  for (const unsigned modules : {1, 5, 16}) {
+    for (std::size_t pair = 0; pair < aims.size() * aims.size(); ++pair) {
+      RunSettings run{.shape = {.modules = modules}, .storage = 8};
+      run.protection = roster_on({0, 0, 1, 2, 2, 3, 4, 5}, aims[pair / aims.size()]).protection;
+      const Layout before = lay_out(run, StorageSet::first(8), {});
+      const Tolerance further = aims[pair % aims.size()];
+      run.protection.further_aims = {further};
+      const Protection& protection = run.protection;
+      for (StorageSet nodes{1}; nodes.low < 1U << 8U; ++nodes.low) {
+        const Margin said = Margin::of_layouts(protection, protection, nodes, {});
+        const Margin copies = Margin::of_copies(protection, constants_holders(run, nodes, 0));
+        ASSERT_TRUE(said.meets(tolerance_on(run, nodes)) && copies.meets(tolerance_on(run, nodes)));
+        ASSERT_TRUE(!protection.can_meet(further, nodes) ||
+                    (said.meets(further) && copies.meets(further)));
+        const Layout layout = fit_to(run, before, nodes, {0x11}, TrainId{nodes.low});
+        for (const StorageSet absent : {StorageSet{}, StorageSet::only(3)}) {
+          const Margin left = Margin::of_layouts(protection, protection, nodes, absent);
+          for (const Domain kind : {node, machine, rack}) {
+            ASSERT_GE(losses_survived(protection, kind, ModuleSet::first(modules), layout, absent),
+                      left[kind])
+                << pair << " on " << nodes.low;
+          }
+        }
+      }
+    }
+  }
+}
+
 TEST(Protection, TheCatalogRefusesAVerdictBelowTheFloor) {
   Catalog catalog;
   ASSERT_TRUE(takes(catalog, SetRoster{roster_on({0, 0, 1, 2})}));

@@ -115,14 +115,15 @@ void refuse_to_lower_protection(const Catalog& catalog, const std::vector<Run>& 
   }
   // Aims of different kinds do not rank, so each counts.
   std::vector<RunSettings> rules{strictest_rule(catalog, {})};
-  for (const Run& run : runs) rules.push_back(catalog.rule_for(run.settings));
+  for (const Run& run : runs) rules.push_back(catalog.rule_for(RangeKey{run.id, 0}));
   for (const RunSettings& each : rules) {
-    const Tolerance met = tolerance_on(each, left | StorageSet::only(node.index));
-    if (each.protection.can_meet(met, left)) continue;
-    throw ClientError(Kind::refused,
-                      fmt::format("without {} too few storage nodes would be left for runs to "
-                                  "survive {}; add one first",
-                                  node_name(node), met.text()));
+    for (const Tolerance met : each.protection.goals_on(left | StorageSet::only(node.index))) {
+      if (each.protection.can_meet(met, left)) continue;
+      throw ClientError(Kind::refused,
+                        fmt::format("without {} too few storage nodes would be left for runs to "
+                                    "survive {}; add one first",
+                                    node_name(node), met.text()));
+    }
   }
   const std::optional<Tolerance> floor = catalog.roster().at_least;
   if (!floor || rule.protection.can_meet(*floor, left)) return;

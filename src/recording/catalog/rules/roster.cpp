@@ -13,6 +13,19 @@ void raise_aim(Protection& protection, Tolerance aim) {
   if (protection.aim.is_below(aim) && aim.covers(protection.floor)) protection.aim = aim;
 }
 
+// Any layout with redundancy survives one node.
+void add_aims(RunSettings& rule, const std::vector<Tolerance>& aims) {
+  std::vector<Tolerance>& further = rule.protection.further_aims;
+  for (const Tolerance aim : aims) {
+    if (rule.redundancy && aim != rule.protection.aim && !Tolerance{1, Domain::node}.covers(aim) &&
+        std::ranges::count(further, aim) == 0) {
+      further.push_back(aim);
+    }
+  }
+  // The hardest first, since its parity may do for the others.
+  std::ranges::sort(further, [](Tolerance a, Tolerance b) { return b.is_below(a); });
+}
+
 }  // namespace
 
 bool Catalog::execute(const SetRoster& command) {
@@ -65,7 +78,14 @@ RunSettings Catalog::rule_for(RunSettings run) const {
 
 RunSettings Catalog::rule_for(RangeKey range) const {
   const Run& run = state_.runs.at(range.run);
-  if (!range.is_constants()) return rule_for(run.settings);
+  std::vector<Tolerance> aims;
+  if (!run.deleted && run.settings.redundancy) aims.push_back(run.settings.protection.aim);
+  if (state_.roster.revision != 0) aims.push_back(state_.roster.protection.aim);
+  if (!range.is_constants()) {
+    RunSettings rule = rule_for(run.settings);
+    add_aims(rule, aims);
+    return rule;
+  }
   RunSettings rule = run.settings;
   Protection& strictest = rule.protection;
   if (run.deleted || !rule.redundancy) strictest.aim = strictest.floor = {};
@@ -82,9 +102,12 @@ RunSettings Catalog::rule_for(RangeKey range) const {
   for (const Run& user : state_.runs | std::views::values) {
     if (user.deleted || user.settings.dark_run != run.id || !user.settings.redundancy) continue;
     serve(user.settings.protection);
+    aims.insert(aims.end(), {user.settings.protection.aim, user.settings.protection.floor});
   }
   rule.redundancy = strictest.floor.any != 0;
-  return rule_for(std::move(rule));
+  rule = rule_for(std::move(rule));
+  add_aims(rule, aims);
+  return rule;
 }
 
 }  // namespace trainline

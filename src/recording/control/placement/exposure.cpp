@@ -39,12 +39,14 @@ void describe_exposure(const Catalog& catalog, const HallView& view, nlohmann::j
       if (!margin.meets({1, Domain::node})) bare.insert(main_of(id));
       continue;
     }
-    const Tolerance due = catalog.protection_of(run.settings).best_on(members);
-    if (!margin.meets(due) && (exposed.empty() || exposed.back().first != main_of(id))) {
-      exposed.emplace_back(main_of(id), due);
+    for (const Tolerance due : catalog.rule_for(RangeKey{id, 0}).protection.goals_on(members)) {
+      if (!margin.meets(due) && (exposed.empty() || exposed.back().first != main_of(id))) {
+        exposed.emplace_back(main_of(id), due);
+      }
     }
   }
   status["losses_survived"] = least.losses;
+  status["counted_storage"] = (roster.storage() - absent).members();
   status["exposed_runs"] = exposed.size();
   if (!bare.empty()) {
     warnings.push_back(

@@ -296,7 +296,7 @@ Place Placer::place_on(RangeKey range, const Run& run, StorageSet nodes,
                        const Storages& storages) const {
   Place place{range, run.placement(range.index)->version + 1, nodes};
   place.protection = keeper_.catalog().rule_for(range).protection;
-  if (range.is_constants()) return place;
+  if (range.is_constants() || run.placement(range.index)->is_freed()) return place;
   Offers offers = offers_of(run, nodes, storages);
   place.takers = offers.takers();
   place.homes = choose_homes(run, range.index, offers);
@@ -413,7 +413,7 @@ StorageSet Placer::choose(RangeKey range, const RunSettings& rule, const Placeme
     // for.
     const StorageSet gone = (placement.nodes & storages.dead) | (owing - expected);
     const bool can_spread =
-        tolerance_on(rule, placement.nodes).is_below(tolerance_on(rule, working));
+        rule.redundancy && rule.protection.falls_short_on(placement.nodes, working);
     const bool is_misplaced = !(placement.nodes & storages.leaving).empty() || can_spread;
     const auto can_be_rebuilt = [&] {
       const Protection then = rule_of(*keeper_.catalog().find(range.run), placement).protection;
