@@ -12,4 +12,4 @@ A model that had not written the code found both forms. `status` and `ledger` cl
 
 **Not chosen.** The reconciler's own doubts would not do. It also sets them while it fetches its new share, so every move would have lowered the claim, and it drops them before the others have finished.
 
-**Cost.** A restarted node lists its open files, and during a run counts as lost for about 3 s more. One that restarts with its disk intact while its ranges move counts as lost until those have settled. The open range is still refilled only as it is sealed.
+**Cost.** A restarted node lists its open files, and during a run counts as lost for about 3 s more. One that restarts with its disk intact while its ranges move counts as lost until those have settled.

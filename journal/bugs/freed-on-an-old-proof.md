@@ -19,4 +19,4 @@ The log has one more command.
 **What the first fix broke,** as a reviewing model showed. It timed the order by the exporter's clock, so one wrong clock stopped all freeing. And one node's leftovers of a run that had gone to tape
 made the hall call it unarchived and try for ever to write it, which kept new runs out of the archive. The archive is now written only if the leftovers are enough for every train.
 
-**Left open.** A node that was paused or cut off, and not restarted, obeys the orders that it then catches up with.
+**Later.** [A paused node](stale-orders-to-free.md) still obeyed old orders, and [a drain](drain-with-leftovers.md) waited for leftovers.

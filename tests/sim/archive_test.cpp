@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "catalog/exports.h"
+#include "sim/drains.h"
 #include "sim/full_disks.h"
 #include "sim/script.h"
 
@@ -30,6 +31,26 @@ class Archiving : public Script {
   }
   static std::size_t freed(const trainline::Run& run) {
     return std::ranges::count_if(run.placements | std::views::values, &Placement::is_freed);
+  }
+  // The archive fails while the node is away.
+  void miss_an_order(Fault (*begin)(Hall&, NodeId), Duration time = 20s) {
+    Hall& hall = open_with_archive();
+    const trainline::Run& run = start(4);
+    rest();
+    until([&] { return complete_export(run) != nullptr; });
+    const FileKey file{{run.id, 0}, module_part(0)};
+    const unsigned away = run.placement(0)->homes[0].front().node;
+    const Fault fault = begin(hall, storage_node(away));
+    hall.client().exporter().is_reckless = true;
+    until([&] { return freed(run) == 1; });
+    hall.client().exporter().is_reckless = false;
+    hall.checker.saved.archive.is_there = false;
+    suffer(fault, time);
+    hall.wait(20s);
+    EXPECT_TRUE(hall.disks[away].image().files.contains(file));
+    hall.checker.saved.archive.is_there = true;
+    rest();
+    EXPECT_FALSE(hall.disks[away].image().files.contains(file));
   }
 };
 
@@ -87,11 +108,28 @@ TEST_P(Archiving, WithTheArchiveGoneTheRunEndsWithoutLoss) {
 }
 
 TEST_P(Archiving, ANodeThatWasAwayKeepsItsFramesUntilTheArchiveIsReadAgain) {
+  miss_an_order(crash, 6s);
+}
+
+TEST_P(Archiving, SoDoesANodeThatWasPaused) { miss_an_order(pause); }
+
+TEST_P(Archiving, SoDoesANodeThatWasCutOff) {
+  miss_an_order([](Hall& hall, NodeId node) { return isolate(hall, node, Way::both); });
+}
+
+TEST_P(Archiving, SoDoesAPausedNodeWhoseClockIsBehind) {
+  miss_an_order([](Hall& hall, NodeId node) {
+    skew_clock(hall, node, -20s);
+    hall.wait(1s);
+    return pause(hall, node);
+  });
+}
+
+TEST_P(Archiving, ADrainHandsOverWhatANodeStillHasOfAFreedRange) {
   Hall& hall = open_with_archive();
   const trainline::Run& run = start(4);
   rest();
   until([&] { return complete_export(run) != nullptr; });
-  const FileKey file{{run.id, 0}, module_part(0)};
   const unsigned away = run.placement(0)->homes[0].front().node;
   const Fault fault = crash(hall, storage_node(away));
   hall.client().exporter().is_reckless = true;
@@ -99,18 +137,23 @@ TEST_P(Archiving, ANodeThatWasAwayKeepsItsFramesUntilTheArchiveIsReadAgain) {
   hall.client().exporter().is_reckless = false;
   hall.checker.saved.archive.is_there = false;
   suffer(fault, 6s);
-  hall.wait(20s);
-  EXPECT_TRUE(hall.disks[away].image().files.contains(file));
+  const PieceKey key = verdict(run, run.first).key({run.id, 0}, module_part(0));
+  const auto copies = [&] {
+    return std::ranges::count_if(hall.disks, [&](const Disk& it) { return it.intact(key); });
+  };
+  order_drain(hall, away);
+  await_drained(hall, away);
+  EXPECT_EQ(copies(), 1);
   hall.checker.saved.archive.is_there = true;
-  rest();
-  EXPECT_FALSE(hall.disks[away].image().files.contains(file));
+  until([&] { return copies() == 0 && run.placement(0)->leftovers.empty(); });
 }
 
 TEST_P(Archiving, ANodeWithAWrongClockFreesLikeTheOthers) {
   Hall& hall = open_with_archive();
   const trainline::Run& run = start(4);
   rest();
-  const Fault fault = skew_clock(hall, storage_node(run.placement(0)->homes[0].front().node), 120s);
+  const Fault fault = skew_clock(hall, storage_node(run.placement(0)->homes[0].front().node),
+                                 GetParam() % 2 == 0 ? 120s : -120s);
   hall.client().exporter().is_reckless = true;
   until([&] { return freed(run) == 1; });
   const auto has_frames = [&](const Disk& disk) {
@@ -118,6 +161,34 @@ TEST_P(Archiving, ANodeWithAWrongClockFreesLikeTheOthers) {
   };
   EXPECT_TRUE(hall.await([&] { return std::ranges::none_of(hall.disks, has_frames); }, 30s));
   suffer(fault, 0s);
+}
+
+// Three of five nodes are left, and it takes four to confirm a change.
+TEST_P(Archiving, ALedgerIsRepairedWhileItsFreeingCannotBeConfirmed) {
+  Plan plan = small_hall();
+  plan.config.hall.storage = 5;
+  plan.config.hall.survive = plan.config.hall.at_least = Tolerance{3, Domain::node};
+  plan.config.archive.dir = "/archive";
+  Hall& hall = open(std::move(plan));
+  hall.client().exporter().is_reckless = false;
+  const trainline::Run& run = start(4);
+  rest();
+  until([&] { return complete_export(run) != nullptr; });
+  const unsigned keeper = run.placement(0)->homes[0].front().node;
+  const unsigned emptied = (keeper + 1) % 5;
+  const Fault first = crash(hall, storage_node((keeper + 2) % 5));
+  const Fault second = crash(hall, storage_node((keeper + 3) % 5));
+  hall.client().exporter().is_reckless = true;
+  until([&] { return freed(run) == 1; });
+  hall.client().exporter().is_reckless = false;
+  suffer(swap_disk(hall, emptied, {}), 1s);
+  const auto has_ledger = [&] { return hall.disks[emptied].intact(ledger_key({run.id, 0})); };
+  EXPECT_TRUE(hall.await([&] { return has_ledger() != nullptr; }, 15s));
+  const FileKey frames{{run.id, 0}, module_part(0)};
+  EXPECT_TRUE(hall.disks[keeper].image().files.contains(frames));
+  suffer(first, 0s);
+  suffer(second, 0s);
+  EXPECT_TRUE(hall.await([&] { return !hall.disks[keeper].image().files.contains(frames); }, 60s));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Archiving, kScriptSeeds);

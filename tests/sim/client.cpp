@@ -176,6 +176,9 @@ void Client::on_message(NodeId from, const Message& message, const Bytes& payloa
     receiver_.on_message(from, message, payload);
   }
   if (const auto* jobs = std::get_if<ExportJobs>(&message)) exporter().on_jobs(*jobs);
+  if (const auto* beat = std::get_if<ControlBeat>(&message); beat && exporter_) {
+    exporter_->on_beat(*beat);
+  }
   pursue_requests(std::get_if<Reply>(&message));
 }
 

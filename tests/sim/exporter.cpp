@@ -95,7 +95,8 @@ void Exporter::inspect(NoteExport note, const LedgerBlock& ledger, bool frees) {
     }
   }
   note.finding = note.modules.empty() ? Finding::listed : Finding::missing;
-  if (frees && note.modules.empty()) return propose(FreeRange{note.range, note.id, note.ledger});
+  if (frees && note.modules.empty())
+    return propose(FreeRange{note.range, note.id, note.ledger, hall_time_});
   propose(note);
 }
 
@@ -107,7 +108,7 @@ void Exporter::free_at_random() {
           !world_.random.percent(15)) {
         continue;
       }
-      propose(FreeRange{{id, index}, copy->id, placement.ledger});
+      propose(FreeRange{{id, index}, copy->id, placement.ledger, hall_time_});
     }
   }
 }

@@ -28,6 +28,7 @@ class Exporter {
   bool is_reckless = true;
 
   void on_jobs(const ExportJobs& jobs);
+  void on_beat(const ControlBeat& beat) { hall_time_ = beat.hall_time.value_or(hall_time_); }
   void on_tick();
 
  private:
@@ -44,6 +45,7 @@ class Exporter {
   RangeReader& reader_;
   Archive& archive_;
   Instant poll_at_{};
+  WallTime hall_time_{};  // As it was last told.
   std::map<std::tuple<ExportJob::Kind, RangeKey, ModuleSet>, Instant> begun_;
   std::multimap<Instant, Command> proposals_;
 };

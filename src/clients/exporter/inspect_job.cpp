@@ -29,19 +29,23 @@ class InspectJob final : public Job {
     if (found_.idle()) {
       found_.start(session().host(), [destination = destination(), ranges = ranges(),
                                       frees = frees(), sound = sound_] {
-        return inspect(destination, *ranges, frees ? &sound : nullptr);
+        return Inspection{inspect(destination, *ranges, frees ? &sound : nullptr),
+                          std::chrono::steady_clock::now()};
       });
     }
-    if (found_.result() == nullptr) return std::nullopt;
-    if (!frees()) require_progress(*found_.result());
+    const std::optional<WallTime> hall_time = session().hall_time();
+    if (found_.result() == nullptr || (frees() && !hall_time)) return std::nullopt;
+    const auto& [findings, ended] = *found_.result();
+    if (!frees()) require_progress(findings);
     std::vector<Command> commands;
     for (const Range& range : *ranges()) {
-      const std::optional<ModuleSet>& missing = found_.result()->at(commands.size());
+      const std::optional<ModuleSet>& missing = findings.at(commands.size());
       if (missing) {
         require_its_frames(range);
         commands.emplace_back(note(range, Finding::missing, *missing));
       } else if (frees()) {
-        commands.emplace_back(FreeRange{range.files.range(), order().id, range.ledger});
+        const WallTime proved_at = *hall_time - (session().host().steady() - ended);
+        commands.emplace_back(FreeRange{range.files.range(), order().id, range.ledger, proved_at});
       } else {
         commands.emplace_back(note(range, Finding::listed));
       }
@@ -52,6 +56,10 @@ class InspectJob final : public Job {
  private:
   // For each range, nothing if all is well, and otherwise the modules to write before it is listed.
   using Findings = std::vector<std::optional<ModuleSet>>;
+  struct Inspection {
+    Findings findings;
+    Instant ended;
+  };
   // By name, the files whose every byte was right, as they were before they were read.
   using SoundFiles = std::map<std::string, FileStamp>;
 
@@ -198,7 +206,7 @@ class InspectJob final : public Job {
 
   std::map<std::string, DiskWork<std::optional<FileStamp>>> reads_;  // By name.
   SoundFiles sound_;
-  DiskWork<Findings> found_;
+  DiskWork<Inspection> found_;
 };
 
 }  // namespace

@@ -33,6 +33,7 @@ std::string why_out_of_reach(const PieceKey& key) {
 
 void RangeRepair::start() {
   if (const Placement* placement = context_.catalog.placement(range_)) placement_ = *placement;
+  if (occasion_.is_unconfirmed) brief_.askers.clear();  // They wait for the next pass.
   was_deleted_ = is_deleted(context_.catalog, range_);
   context_.shelf.begin_changes(range_);
   context_.shelf.note_keepers(range_, placement_.nodes);
@@ -59,12 +60,17 @@ void RangeRepair::on_listed() {
   }
   if (placement_.version == 0 || context_.catalog.placement(range_) == nullptr) return end();
   run_ = run()->uid;
-  is_settled_ = placement_.settled() && can_do_without_this_node();
+  is_settled_ = placement_.settled() && !occasion_.is_unconfirmed && can_do_without_this_node();
 
   const unsigned self = context_.host.self().index;
   // Even a node without a share needs the ledger, to tell which of its pieces it may give up.
   const bool has_share = placement_.nodes.contains(self);
-  if (!has_share && (!is_settled_ || listing_.files.empty())) return withdraw();
+  if (range_.is_constants()) look_for_confirmed_pieces();
+  if (!has_share && listing_.files.empty() && !listing_.lacks_a_disk) note_leftovers(false);
+  if (listing_.files.empty() && is_moving_from_here()) has_missed_pieces_ |= !range_.is_constants();
+  if (!has_share && (!(is_settled_ || is_moving_from_here()) || listing_.files.empty())) {
+    return withdraw();
+  }
   if (context_.departure == Departure::closed && listing_.files.empty()) return end();
   if (!range_.is_constants()) return get_ledger();
   sort_pieces();
@@ -85,16 +91,45 @@ void RangeRepair::on_listed() {
   resume();
 }
 
+bool RangeRepair::is_leaving() const {
+  return context_.departure != Departure::none &&
+         !placement_.nodes.contains(context_.host.self().index);
+}
+
 // Not even a drain leaves a range to a single other machine: it was admitted with more at work.
 bool RangeRepair::can_do_without_this_node() const {
   // What is left of a train is best protected where it lay, should the rest come back.
   const unsigned self = context_.host.self().index;
-  const bool is_leaving = context_.departure != Departure::none && !placement_.nodes.contains(self);
-  if (!placement_.loss().is_nothing() && !is_leaving) return false;
+  if (!placement_.loss().is_nothing() && !is_leaving()) return false;
   const RunSettings rule = context_.catalog.rule_for(range_);
   StorageSet all = placement_.nodes;
   all.insert(self);
   return can_stand_for(rule, placement_.nodes, all) && is_laid_out_for(rule, *run(), placement_);
+}
+
+bool RangeRepair::is_moving_from_here() const {
+  return placement_.is_moving() && placement_.former &&
+         placement_.former->nodes.contains(context_.host.self().index);
+}
+
+void RangeRepair::look_for_confirmed_pieces() {
+  const unsigned self = context_.host.self().index;
+  Placement confirmed = placement_;
+  if (is_moving_from_here()) {
+    const Arrangement& former = *placement_.former;
+    confirmed.nodes = former.nodes;
+    confirmed.homes = former.homes;
+    confirmed.takers = former.takers;
+    confirmed.protection = former.protection;
+  } else if (!placement_.holding.contains(self)) {
+    return;
+  }
+  const Share share = range_.is_constants()
+                          ? share_of_constants(*run(), confirmed, self)
+                          : share_of_trains(context_.catalog, range_, confirmed, ledger_, self);
+  for (const FileShare& file : share | std::views::values) {
+    for (const PieceInfo& piece : file.pieces) has_missed_pieces_ |= !holds(piece);
+  }
 }
 
 void RangeRepair::get_ledger() {
@@ -177,16 +212,26 @@ void RangeRepair::plan_trains(const Piece& ledger) {
   }
   ledger_ = std::move(*block);
   sort_pieces();
+  look_for_confirmed_pieces();
   if (placement_.is_freed()) {
-    if (std::exchange(occasion_.may_free, false) && has_frames()) return free_frames();
-    note_leftovers();
+    if (occasion_.is_unconfirmed) {
+      keeps_leftovers_ = has_frames();
+    } else if (context_.proofs.may_free(range_) && has_frames()) {
+      return free_frames();
+    } else {
+      context_.proofs.forget(range_);  // It is too old, or has nothing to remove.
+      note_leftovers(has_frames());
+      keeps_leftovers_ = has_frames() && !is_leaving();
+    }
   }
   if (!placement_.nodes.contains(context_.host.self().index)) {
-    weigh_extras();
+    if (!keeps_leftovers_) weigh_extras();
     return withdraw();
   }
   share_ =
       share_of_trains(context_.catalog, range_, placement_, ledger_, context_.host.self().index);
+  if (placement_.is_freed()) take_over_leftovers();
+  if (keeps_leftovers_) is_settled_ = false;  // No other node has them in its share, to keep.
   if (!holds(ledger.info)) keep(ledger);
 
   std::map<TrainId, std::vector<Part>> missing;
@@ -211,7 +256,7 @@ void RangeRepair::plan_trains(const Piece& ledger) {
       range_, false,
       [self = shared_from_this()](std::shared_ptr<Survey> survey) {
         self->take_survey(std::move(survey));
-        self->drop_hopeless_errands();
+        if (!self->placement_.is_freed()) self->drop_hopeless_errands();
         self->filling_ = true;
         self->resume();
       },
@@ -224,10 +269,13 @@ bool RangeRepair::has_frames() const {
   });
 }
 
-// The order goes to disk first, or a catalog restored from here would list lost files. The pass
-// then begins again, for the ledger.
+// The order goes to disk first, or a catalog restored from here would list lost files.
 void RangeRepair::free_frames() {
   context_.guard.copy().await_present([self = shared_from_this()] {
+    // That may have taken long. And a new order may have come since the pass began.
+    self->result_.is_superseded = !self->context_.proofs.may_free(self->range_) ||
+                                  self->context_.guard.awaits_confirmation(self->range_);
+    if (self->result_.is_superseded) return self->end();
     self->on_disk(
         [self = self.get()](Shelf& shelf) {
           shelf.back_up_catalog();
@@ -239,16 +287,48 @@ void RangeRepair::free_frames() {
           self->held_.clear();
           self->listing_ = shelf.list(self->range_, false);
         },
-        &RangeRepair::on_listed);
+        &RangeRepair::on_freed);
   });
 }
 
-void RangeRepair::note_leftovers() {
+// The pass begins again, for the ledger.
+void RangeRepair::on_freed() {
+  context_.proofs.forget(range_);
+  on_listed();
+}
+
+// Those that a leaving node has of a freed range all go to one keeper.
+void RangeRepair::take_over_leftovers() {
+  const std::vector<unsigned> keepers = placement_.nodes.members();
+  if (keepers[range_.index % keepers.size()] != context_.host.self().index) return;
+  std::map<PieceKey, Digest> wanted;
+  for (const Handover::Asker& asker : brief_.askers) {
+    if (asker.request.version != placement_.version || placement_.nodes.contains(asker.node)) {
+      continue;
+    }
+    for (const Verdict& verdict : ledger_) {
+      const auto asked = asker.request.trains.find(verdict.train);
+      if (!verdict.saved() || asked == asker.request.trains.end()) continue;
+      for (const unsigned module : (asked->second.modules & verdict.present()).members()) {
+        wanted[verdict.key(range_, module_part(module))] = verdict.pieces[module];
+      }
+      for (const unsigned row : asked->second.rows.members()) {
+        wanted[verdict.key(range_, parity_part(row))] = {};
+      }
+    }
+  }
+  for (const auto& [key, digest] : wanted) share_[file_of(key)].pieces.push_back({key, digest});
+  if (wanted.empty()) return;
+  keeps_leftovers_ = true;
+  note_leftovers(true);
+}
+
+void RangeRepair::note_leftovers(bool has_any) {
   const unsigned self = context_.host.self().index;
-  has_leftovers_ = has_frames();
-  if (has_leftovers_) is_settled_ = false;  // No other node has them in its share, to keep.
-  if (has_leftovers_ != placement_.leftovers.contains(self)) {
-    result_.to_propose.emplace_back(NoteLeftovers{range_, self, has_leftovers_});
+  std::erase_if(result_.to_propose,
+                [](const Command& it) { return std::holds_alternative<NoteLeftovers>(it); });
+  if (has_any != placement_.leftovers.contains(self)) {
+    result_.to_propose.emplace_back(NoteLeftovers{range_, self, has_any});
   }
 }
 
@@ -351,7 +431,8 @@ void RangeRepair::gather(const Errand& errand) {
 
 bool RangeRepair::is_placed_anew() const {
   const Placement* latest = context_.catalog.placement(range_);
-  return latest == nullptr || latest->version != placement_.version || latest->is_freed();
+  return latest == nullptr || latest->version != placement_.version ||
+         latest->is_freed() != placement_.is_freed();
 }
 
 void RangeRepair::keep(const Piece& piece) {
@@ -554,7 +635,7 @@ std::optional<KeepRequest> RangeRepair::extras() const {
     KeepRequest::Parts& parts = request.trains[key.train];
     (is_parity ? parts.rows : parts.modules).insert(key.part.index);
     // No node keeps a row that the layout has no use for, so the rest of the train must be sound.
-    if (is_parity && !is_in_layout(key)) {
+    if (is_parity && !placement_.is_freed() && !is_in_layout(key)) {
       parts.modules = parts.rows = IndexSet::first(IndexSet::kCapacity);
     }
   }
@@ -576,7 +657,7 @@ bool RangeRepair::is_extra(FileKey file) const {
 
 // Hides, and then removes, the files that are not in this node's share.
 void RangeRepair::withdraw() {
-  if (!result_.obstacle.empty() || has_leftovers_) return end();
+  if (!result_.obstacle.empty() || keeps_leftovers_) return end();
   // On a slow disk, even a job with nothing to do waits its turn, and the Hold waits with it.
   const auto has_work = [this](const auto& file) {
     return is_extra(file.first) ||
@@ -584,6 +665,7 @@ void RangeRepair::withdraw() {
             (listing_.is_astray || file.second == ShelfListing::State::visible));
   };
   if (std::ranges::none_of(listing_.files, has_work)) return end();
+  if (extras_can_go_ && is_leaving()) note_leftovers(false);
   on_disk(
       [this](Shelf& shelf) {
         for (const auto& [file, state] : listing_.files) {

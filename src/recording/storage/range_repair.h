@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/survey/range_reader.h"
+#include "storage/freeing_proofs.h"
 #include "storage/handover.h"
 #include "storage/piece_store.h"
 #include "storage/rebuilder.h"
@@ -30,7 +31,8 @@ enum class Departure : std::uint8_t {
 //
 // It removes a saved train's piece in only three cases: its run is deleted, its range has just
 // been found in the archive, or the nodes that are to keep the range have promised to (handover.h).
-// Pieces that the ledger does not list stay (retention.h).
+// That holds for the frames that it still has of a freed range too: if it is leaving, one of those
+// nodes takes them over. Pieces that the ledger does not list stay (retention.h).
 class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
  public:
   struct Context {
@@ -43,6 +45,7 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
     RangeReader& reader;
     Rebuilder& rebuilder;
     SpareTime& spare;
+    FreeingProofs& proofs;
     std::function<unsigned(RangeKey)> trains_at_once;  // How hard to work now; 0 to wait.
     Departure departure = Departure::none;
   };
@@ -62,8 +65,8 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   };
 
   struct Occasion {
-    bool is_recheck = false;  // It only looks whether lost pieces have turned up.
-    bool may_free = false;    // There is a new order to.
+    bool is_recheck = false;      // It only looks whether lost pieces have turned up.
+    bool is_unconfirmed = false;  // The order that freed it is, so nothing may be removed yet.
   };
 
   RangeRepair(const Context& context, RangeKey range, Handover::Brief brief, Occasion occasion)
@@ -78,6 +81,8 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   }
   // Of its share. Nothing until it has looked.
   [[nodiscard]] std::optional<ModuleSet> lacking_constants() const { return lacking_constants_; }
+  // Of what it had confirmed, under this placement or the one that the range is moving from.
+  [[nodiscard]] bool has_missed_pieces() const { return has_missed_pieces_; }
   // Null until the pass has ended.
   [[nodiscard]] const Result* result() const { return ended_ ? &result_ : nullptr; }
 
@@ -89,6 +94,8 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
 
   void on_listed();
   [[nodiscard]] bool can_do_without_this_node() const;
+  [[nodiscard]] bool is_moving_from_here() const;
+  void look_for_confirmed_pieces();
   void get_ledger();
   void look_for(const PieceInfo& wanted, std::function<void()> then);
   void take_survey(std::shared_ptr<Survey> survey);
@@ -97,7 +104,10 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   void plan_trains(const Piece& ledger);
   [[nodiscard]] bool has_frames() const;
   void free_frames();
-  void note_leftovers();
+  void on_freed();
+  void take_over_leftovers();
+  void note_leftovers(bool has_any);
+  [[nodiscard]] bool is_leaving() const;
   void get_constants(const PieceInfo& wanted);
   void survey_returned_nodes();
   [[nodiscard]] bool is_placed_anew() const;
@@ -135,7 +145,8 @@ class RangeRepair : public std::enable_shared_from_this<RangeRepair> {
   bool is_settled_ = false;  // And this node's other pieces add nothing to what it survives.
   bool extras_can_go_ = false;
   bool was_deleted_ = false;  // As the pass began.
-  bool has_leftovers_ = false;
+  bool keeps_leftovers_ = false;
+  bool has_missed_pieces_ = false;
   ShelfListing listing_;
   std::map<PieceKey, Digest> held_;
   std::set<PieceKey> listed_;  // Those of the listing that the ledger or the catalog names.

@@ -16,7 +16,7 @@ constexpr Duration kBlockedAfter = 8s;
 constexpr Duration kYieldAtBacklog = 500ms;
 constexpr Duration kLongestYield = 60s;  // To a range that others may never manage to seal.
 constexpr Duration kWarnFor = 60s;
-constexpr Duration kProofLasts = 60s;
+constexpr Duration kUsuallyConfirmedIn = 2s;
 
 // Constants are worth recording even if their range was placed anew while they were computed.
 bool is_moot(const Catalog& catalog, const Command& command) {
@@ -61,6 +61,7 @@ Reconciler::Reconciler(Host& host, const Config& config, CatalogMirror& mirror, 
                reader,
                rebuilder,
                spare,
+               proofs_,
                [this](RangeKey range) { return trains_at_once(range); }},
       handover_(host, mirror.catalog(), guard,
                 [this](RangeKey range) {
@@ -68,10 +69,11 @@ Reconciler::Reconciler(Host& host, const Config& config, CatalogMirror& mirror, 
                   host_.tick_within({});
                 }),
       losses_(host, config.recovery.patience),
-      unsettled_(host, mirror.catalog(), shelf),
+      unsettled_(context_, std::bind_front(&Reconciler::suspect, this)),
       scrubber_(host, config, mirror.catalog(), shelf, spare,
                 [this](RangeKey range, const std::vector<std::string>& problems) {
                   note_damage(problems);
+                  unsettled_.on_damage(range);
                   queue(range);  // Only a pass can tell what is missing.
                 }) {}
 
@@ -85,7 +87,7 @@ void Reconciler::on_command(const Command& command) {
                         },
                         [&](const NoteLoss& note) { queue(note.range); },
                         [&](const FreeRange& order) {
-                          proofs_[order.range] = host_.wall();
+                          proofs_.on_order(order);
                           queue(order.range);
                         },
                         [&](const StopRun& /*command*/) { queue_unplaced(); },
@@ -130,6 +132,11 @@ void Reconciler::advance() {
     if (entry.second <= now) queue(entry.first);
     return entry.second <= now;
   });
+  std::erase_if(unconfirmed_, [&](RangeKey range) {
+    const bool is_confirmed = !context_.guard.awaits_confirmation(range);
+    if (is_confirmed) queue(range);
+    return is_confirmed;
+  });
   if (search_again_at_ && now >= *search_again_at_) queue_unplaced();
   if (std::set<RangeKey>& rechecks = queues_[raw(Lane::recheck)]; rechecks.empty()) {
     if (const auto range = losses_.next_to_recheck()) rechecks.insert(*range);
@@ -143,13 +150,14 @@ void Reconciler::wind_down() {
   for (const Pass& pass : passes_ | std::views::values) pass.repair->resume();
   std::erase_if(passes_, [](const auto& it) { return it.second.repair->result() != nullptr; });
   handover_.forget_own_requests();
+  unsettled_.wind_down();
   obstacles_.clear();
   unlisted_.clear();
   proposals_.clear();
 }
 
 std::size_t Reconciler::ranges_to_check() const {
-  std::size_t count = delayed_.size() + passes_.size();
+  std::size_t count = delayed_.size() + passes_.size() + unconfirmed_.size();
   for (const std::set<RangeKey>& queue : queues_) count += queue.size();
   return count;
 }
@@ -238,6 +246,7 @@ void Reconciler::collect_ended() {
     } else if (range.is_constants() && result != nullptr && result->obstacle.empty()) {
       lacking_constants_.erase(range.run);
     }
+    if (pass.repair->has_missed_pieces()) unsettled_.on_damage(range);
     if (result == nullptr) {
       if (pass.repair->is_fetching()) doubted_.insert(range);
       if (pass.repair->is_getting_on()) obstacles_.erase(range);
@@ -245,7 +254,6 @@ void Reconciler::collect_ended() {
       continue;
     }
     conclude(range, *result);
-    if (pass.proof && !result->obstacle.empty()) proofs_.try_emplace(range, *pass.proof);
     // It may have written the range's first file after the shelf was searched for such ranges.
     if (!pass.deleted && is_deleted(context_.catalog, range)) queue(range);
     it = passes_.erase(it);
@@ -301,33 +309,32 @@ bool Reconciler::is_noting_a_loss(RangeKey range) const {
          });
 }
 
-// Newer ranges go first. A pass waits for writes that are under way, so that it lists them. It also
-// waits for a note of a loss, which cannot be called back, so that it undoes one that proves wrong.
+// A pass waits for writes that are under way, so that it lists them. It also waits for a note of a
+// loss, which cannot be called back, so that it undoes one that proves wrong.
+bool Reconciler::must_wait(RangeKey range) const {
+  return passes_.contains(range) || context_.store.is_writing(range) || is_noting_a_loss(range) ||
+         (context_.guard.awaits_confirmation(range) &&
+          (is_deleted(context_.catalog, range) || proofs_.age(range) < kUsuallyConfirmedIn));
+}
+
+// Newer ranges go first.
 void Reconciler::start_from(Lane lane) {
   std::set<RangeKey>& queue = queues_[raw(lane)];
   std::size_t running = std::ranges::count(passes_ | std::views::values, lane, &Pass::lane);
   for (auto it = queue.end(); it != queue.begin() && running < kPassesAtOnce;) {
     const RangeKey range = *--it;
-    if (passes_.contains(range) || context_.store.is_writing(range) ||
-        context_.guard.awaits_confirmation(range) || is_noting_a_loss(range)) {
-      continue;
-    }
+    if (must_wait(range)) continue;
     it = queue.erase(it);
-    const std::optional<WallTime> proof = take_proof(range);
-    const auto repair = std::make_shared<RangeRepair>(
-        context_, range, handover_.begin_pass(range),
-        RangeRepair::Occasion{.is_recheck = lane == Lane::recheck, .may_free = proof.has_value()});
-    passes_[range] = {repair, lane, is_deleted(context_.catalog, range), proof};
+    const bool is_unconfirmed = context_.guard.awaits_confirmation(range);
+    if (is_unconfirmed) unconfirmed_.insert(range);
+    const auto repair =
+        std::make_shared<RangeRepair>(context_, range, handover_.begin_pass(range),
+                                      RangeRepair::Occasion{.is_recheck = lane == Lane::recheck,
+                                                            .is_unconfirmed = is_unconfirmed});
+    passes_[range] = {repair, lane, is_deleted(context_.catalog, range)};
     repair->start();
     ++running;
   }
-}
-
-// Its age counts from its arrival, since the exporter's clock may differ.
-std::optional<WallTime> Reconciler::take_proof(RangeKey range) {
-  const auto proof = proofs_.extract(range);
-  if (!proof || host_.wall() - proof.mapped() > kProofLasts) return std::nullopt;
-  return proof.mapped();
 }
 
 void Reconciler::note_damage(const std::vector<std::string>& problems) {
@@ -353,7 +360,7 @@ unsigned Reconciler::trains_at_once(RangeKey range) const {
     return pass.lane == Lane::sealing && pass.repair->is_fetching();
   };
   const auto own = passes_.find(range);
-  const bool is_urgent = own == passes_.end() || own->second.lane == Lane::sealing;
+  const bool is_urgent = own != passes_.end() && own->second.lane == Lane::sealing;
   if (!is_urgent && std::ranges::any_of(passes_ | std::views::values, goes_first)) return 0;
   // Other nodes may still be at work on such a range, and need the same links.
   const bool yields = !is_urgent && !closing_.empty();

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "protocol/mirror/proposer.h"
+#include "storage/freeing_proofs.h"
 #include "storage/loss_watch.h"
 #include "storage/range_repair.h"
 #include "storage/scrubber.h"
@@ -28,6 +29,7 @@ class Reconciler {
              SpareTime& spare);
 
   void on_command(const Command& command);
+  void on_beat(const ControlBeat& beat) { proofs_.on_beat(beat); }
   // True if the message was for the reconciler.
   bool on_message(NodeId from, const Message& message) {
     return handover_.on_message(from, message);
@@ -80,8 +82,7 @@ class Reconciler {
   struct Pass {
     std::shared_ptr<RangeRepair> repair;
     Lane lane = Lane::routine;
-    bool deleted = false;           // When it began.
-    std::optional<WallTime> proof;  // That it has taken from `proofs_`.
+    bool deleted = false;  // When it began.
   };
   struct Obstacle {
     Instant since;
@@ -100,7 +101,7 @@ class Reconciler {
   void retry_later(RangeKey range, const RangeRepair::Result& result);
   void propose(RangeKey range, std::vector<Command> commands);
   void start_from(Lane lane);
-  std::optional<WallTime> take_proof(RangeKey range);
+  [[nodiscard]] bool must_wait(RangeKey range) const;
   [[nodiscard]] bool is_closing(RangeKey range) const;
   [[nodiscard]] bool is_queued(RangeKey range) const;
   [[nodiscard]] bool is_noting_a_loss(RangeKey range) const;
@@ -120,7 +121,8 @@ class Reconciler {
   std::set<RangeKey> doubted_;           // Until a pass has found the whole share.
   std::map<RangeKey, Instant> closing_;  // Placed at that time, but not yet sealed by all.
   std::map<RangeKey, Instant> delayed_;
-  std::map<RangeKey, WallTime> proofs_;  // Of the orders to free that have yet to be carried out.
+  FreeingProofs proofs_{host_};
+  std::set<RangeKey> unconfirmed_;  // They get another pass once their freeing is confirmed.
   std::map<RangeKey, Pass> passes_;
   std::map<RangeKey, Obstacle> obstacles_;
   std::map<RangeKey, Proposal> proposals_;

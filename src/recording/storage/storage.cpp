@@ -134,6 +134,9 @@ Storage::Storage(Host& host, const Config& config, LabelledShelf& disk)
 }
 
 void Storage::on_message(NodeId from, const Message& message, const Bytes& payload) {
+  if (const auto* beat = std::get_if<ControlBeat>(&message); beat && from.role == Role::control) {
+    reconciler_.on_beat(*beat);
+  }
   if (mirror_.on_message(from, message, payload)) return;
   host_.tick_within(kTick);
   if (const auto* ask = std::get_if<CopyRequest>(&message)) return guard_.on_request(from, *ask);

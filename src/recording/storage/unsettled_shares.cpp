@@ -13,6 +13,9 @@ namespace {
 
 // After an outage of the catalog, until builders have told it of the newest trains.
 constexpr Duration kCaughtUpIn = 2s;
+// Between attempts to refill a range.
+constexpr Duration kShortestPause = 500ms;
+constexpr Duration kLongestPause = 10s;
 
 }  // namespace
 
@@ -35,6 +38,32 @@ void UnsettledShares::advance() {
     }
     next = awaited_.erase(next);
   }
+  refill();
+}
+
+void UnsettledShares::wind_down() {
+  for (Gap& gap : gaps_ | std::views::values) gap.refill.reset();
+}
+
+// Only a listing ends the doubt, and it shows what another attempt has left to do.
+void UnsettledShares::refill() {
+  for (auto next = gaps_.begin(); next != gaps_.end();) {
+    auto& [range, gap] = *next;
+    if (gap.refill && gap.refill->advance()) {
+      gap.refill.reset();
+      gap.look_at = host_.now() + gap.pause;
+      on_written_(range);
+    }
+    if (gap.refill || host_.now() < gap.look_at) {
+      ++next;
+      continue;
+    }
+    if (may_be_refilled(context_, range)) {
+      look_for(range, std::move(gap.wanted),
+               std::clamp(2 * gap.pause, kShortestPause, kLongestPause));
+    }
+    next = gaps_.erase(next);
+  }
 }
 
 void UnsettledShares::doubt_everything() {
@@ -42,6 +71,8 @@ void UnsettledShares::doubt_everything() {
   checked_ = host_.now();
   unlisted_.clear();
   unproved_.clear();
+  for (const RangeKey range : gaps_ | std::views::keys) on_written_(range);
+  gaps_.clear();
   for (const auto& [id, run] : catalog_.runs()) {
     awaited_[id].reset();
     for (const std::uint32_t index : run.placements | std::views::keys) {
@@ -96,20 +127,28 @@ std::map<RangeKey, std::vector<PieceKey>> UnsettledShares::pieces_of(const Run& 
   return shares;
 }
 
-void UnsettledShares::look_for(RangeKey range, std::vector<PieceKey> pieces) {
+void UnsettledShares::look_for(RangeKey range, std::vector<PieceKey> pieces, Duration pause) {
   unlisted_.insert(range);
-  const auto has_all = std::make_shared<bool>();
+  const auto lacking = std::make_shared<std::vector<PieceKey>>(pieces);
   host_.offload(
       Host::Pool::read,
-      [has_all, range, pieces = std::move(pieces), shelf = &shelf_] {
+      [lacking, range, shelf = &context_.shelf] {
         std::set<PieceKey> held;
         const ShelfListing listing = shelf->list(range, /*audit=*/false);
         for (const PieceInfo& piece : listing.pieces) held.insert(piece.key);
-        *has_all = std::ranges::all_of(pieces, [&](const auto& it) { return held.contains(it); });
+        std::erase_if(*lacking, [&](const PieceKey& it) { return held.contains(it); });
       },
-      // If the disk fails to say, the doubt stays.
-      [this, has_all, range, check = checks_](const std::exception_ptr& /*error*/) {
-        if (*has_all && check == checks_) unlisted_.erase(range);
+      [this, lacking, range, pieces = std::move(pieces), pause,
+       check = checks_](const std::exception_ptr& error) {
+        if (check != checks_) return;
+        if (error) {
+          gaps_[range] = {pieces, nullptr, host_.now() + kLongestPause, pause};
+        } else if (lacking->empty()) {
+          unlisted_.erase(range);
+        } else {
+          gaps_[range] = {
+              pieces, std::make_shared<OpenRefill>(context_, range, *lacking), {}, pause};
+        }
       });
 }
 

@@ -1,45 +1,61 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <vector>
 
-#include "catalog/catalog.h"
-#include "protocol/node.h"
-#include "storage/shelf.h"
+#include "storage/open_refill.h"
 
 namespace trainline {
 
 // Until a range settles, its trains rely on where they lay before: on their verdicts' layouts, or
-// on the former arrangement. No pass refills those. So a node that may have lost pieces there
-// counts as lacking them until the range has settled, or until it has seen them all.
+// on the former arrangement. So a node that may have lost pieces there counts as lacking them until
+// the range has settled, or until it has seen them all. It refills a range that is still open.
 class UnsettledShares {
  public:
-  UnsettledShares(Host& host, const Catalog& catalog, Shelf& shelf)
-      : host_(host), catalog_(catalog), shelf_(shelf) {}
+  // `on_written` is told of a range that a refill may have given files.
+  UnsettledShares(const RangeRepair::Context& context, std::function<void(RangeKey)> on_written)
+      : context_(context), on_written_(std::move(on_written)) {}
 
   // As at the start, none of what it had is known to be there.
   void doubt_disks() { is_check_due_ = true; }
   // Call while the catalog is current.
   void advance();
+  // Call instead while the folder may not be changed. What was being fetched is dropped.
+  void wind_down();
+  // It lacks some of what it had confirmed, which counts if the range moves before that is mended.
+  void on_damage(RangeKey range) { unproved_.insert(range); }
   // A pass has found all that the range's placement gives this node.
   void on_whole(RangeKey range);
 
-  [[nodiscard]] bool is_waiting() const { return !awaited_.empty(); }
+  [[nodiscard]] bool is_waiting() const { return !awaited_.empty() || !gaps_.empty(); }
   [[nodiscard]] bool may_lack_part_of(const Run& run) const;
 
  private:
+  // Of an open range.
+  struct Gap {
+    std::vector<PieceKey> wanted;  // All that the node should have.
+    std::shared_ptr<OpenRefill> refill;
+    Instant look_at;
+    Duration pause{};  // After the next attempt.
+  };
+
   [[nodiscard]] bool is_moving_from_here(const Placement& placement) const;
   // What verdicts put on this node, in the ranges that are not sealed.
   [[nodiscard]] std::map<RangeKey, std::vector<PieceKey>> pieces_of(const Run& run) const;
   void doubt_everything();
-  void look_for(RangeKey range, std::vector<PieceKey> pieces);
+  void look_for(RangeKey range, std::vector<PieceKey> pieces, Duration pause = {});
+  void refill();
 
-  Host& host_;
-  const Catalog& catalog_;
-  Shelf& shelf_;
+  const RangeRepair::Context& context_;
+  Host& host_ = context_.host;
+  const Catalog& catalog_ = context_.catalog;
+  std::function<void(RangeKey)> on_written_;
+  std::map<RangeKey, Gap> gaps_;
   bool is_check_due_ = true;
   Instant checked_{};
   std::uint64_t checks_ = 0;  // Only a listing of the latest counts.

@@ -6,9 +6,10 @@ import archives
 import expect
 import pytest
 from archives import fetched, frames_in
+from catalog.small_halls import happens
 
 from trainline_check.rig.archive import listed
-from trainline_check.rig.waiting import wait_for
+from trainline_check.rig.waiting import paths_in, wait_for
 
 
 def backed_up_and_freed(rig):
@@ -52,7 +53,7 @@ def test_frames_from_a_backup_are_served_while_the_archive_is_gone(rig):
     assert frames_in(rig.folder / "out") == frames
 
 
-def test_one_nodes_frames_of_a_run_that_has_left_the_archive_stay_and_change_nothing(rig):
+def with_one_nodes_frames_of_a_run_on_tape(rig):
     hall, archive, _ = backed_up_and_freed(rig)
     hall.kill_everything()
     (archive / "r0001").rename(tape := rig.folder / "tape")
@@ -62,6 +63,24 @@ def test_one_nodes_frames_of_a_run_that_has_left_the_archive_stay_and_change_not
             shutil.rmtree(backup)
     restore_and_start(rig, hall)
     expect.warning(hall, "run 1", "still have frames that were freed", timeout_s=60)
+    return hall, archive, tape, files[0].parts[-3]
+
+
+def test_a_drain_hands_over_the_frames_of_a_run_that_has_left_the_archive(rig):
+    hall, archive, tape, node = with_one_nodes_frames_of_a_run_on_tape(rig)
+
+    def kept():
+        return paths_in(hall.folder, "data/*/runs/r0001/module*")
+
+    hall.cli("drain", node, timeout_s=60).ok()
+    assert kept() and not any(node in path.parts for path in kept())
+    assert listed(hall, 1)["archived"] and not happens((archive / "r0001").exists, 3)
+    tape.rename(archive / "r0001")
+    wait_for("the frames to go", lambda: not kept(), 60)
+
+
+def test_one_nodes_frames_of_a_run_that_has_left_the_archive_stay_and_change_nothing(rig):
+    hall, archive, tape, _ = with_one_nodes_frames_of_a_run_on_tape(rig)
     assert listed(hall, 1)["archived"] and hall.stored_files(1)
     assert not (archive / "r0001").exists()
     assert str(archive / "r0001") in hall.cli("fetch", 1, rig.folder / "out").err

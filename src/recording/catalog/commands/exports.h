@@ -48,7 +48,7 @@ struct FreeRange {
   RangeKey range;
   ExportId id{};
   Digest ledger;
-  WallTime proved_at{};
+  WallTime proved_at{};  // In the hall's time. Zero up to release 0.5.0.
 };
 
 // Whether a storage node has frames of a freed range, and no new order to remove them. It was away

@@ -139,7 +139,8 @@ std::vector<RangeKey> oldest_ranges(const Catalog& catalog, ArchiveId archive, c
     for (const std::uint32_t range : copy->ranges | std::views::keys) {
       if (ranges.size() == kMostRangesInAJob) return ranges;
       const Placement* placement = run.placement(range);
-      const bool is_left_over = placement != nullptr && !placement->leftovers.empty();
+      const bool is_left_over =
+          placement != nullptr && !(placement->leftovers & catalog.roster().storage()).empty();
       const bool is_wanted = is_left_over || (bytes > 0 && &run != in_use);
       if (!is_wanted || !may_be_freed(run, range, *copy)) continue;
       ranges.push_back({id, range});

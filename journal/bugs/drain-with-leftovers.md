@@ -1,0 +1,17 @@
+# A node with frames of a freed run could not be drained
+
+**Found by** a model that reviewed [an earlier fix](freed-on-an-old-proof.md).
+
+**How it showed.** A node had missed a freeing, and the run had since gone to tape. Its drain never ended.
+
+**Cause.** Nothing proved another copy of its leftovers, and they were in no other node's share.
+
+**Fix.** The leaving node asks for them to be kept, as for any piece. One node of the placement copies them, reads them back and promises, and has them as its own leftovers from then on.
+
+A freed range that moves now gets no homes. Homes for its new nodes had made one node's leftovers pass for the whole range, and the hall then tried for ever to write the archive from them.
+
+**Tests.** `Archiving.ADrainHandsOver…`, and `test_a_drain_hands_over_the_frames_of_a_run_that_has_left_the_archive`.
+
+**Rejected.** To call the node drained and leave the frames on it. They may be the only copy, and its disks are about to go.
+
+**Cost.** The frames take room on the heir. After a move, the archive is written again from leftovers only if every node of the placement has some.
