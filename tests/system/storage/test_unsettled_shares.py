@@ -1,8 +1,11 @@
 """Data that has yet to reach its place counts only for what it survives where it is."""
 
+import subprocess
 import time
 from contextlib import ExitStack
 
+import expect
+import pytest
 from catalog.small_halls import happens
 from membership.test_maintenance import await_trains
 from membership.test_membership import edit
@@ -33,7 +36,15 @@ def await_a_margin(hall):
     wait_for("a node's loss to be survived", lambda: losses_survived(hall, "node") == 1, 90)
 
 
-def test_a_node_counts_for_the_open_range_only_if_it_has_its_pieces(rig):
+def lose_another_once_that_is_claimed(rig, hall, run):
+    """The run's only range stays open until then."""
+    await_a_margin(hall)
+    destroy(hall, "storage-2")
+    hall.cli("run", "stop").ok()
+    hall.cli("fetch", run.run, rig.folder / "fetched").ok()
+
+
+def test_a_node_refills_the_open_range_and_counts_for_it_only_then(rig):
     hall = rig.start(light(rig, storage=4, trains_per_file=4096), dark=False)
     run = hall.record()
     await_trains(run, 10)
@@ -43,11 +54,7 @@ def test_a_node_counts_for_the_open_range_only_if_it_has_its_pieces(rig):
 
     destroy(hall, "storage-1")
     hall.revive("storage-1")
-    assert not happens(lambda: losses_survived(hall, "node") == 1, 8)
-    hall.cli("run", "stop").ok()
-    await_a_margin(hall)
-    faults.kill(hall, "storage-2")
-    hall.cli("fetch", run.run, rig.folder / "fetched").ok()
+    lose_another_once_that_is_claimed(rig, hall, run)
 
 
 def test_a_node_that_is_back_empty_does_not_count_for_a_moving_range(rig):
@@ -63,6 +70,52 @@ def test_a_node_that_is_back_empty_does_not_count_for_a_moving_range(rig):
             await_a_margin(hall)
         faults.kill(hall, "storage-2")
     hall.cli("fetch", run.run, rig.folder / "fetched").ok()
+
+
+@pytest.mark.parametrize("drained", ["storage-0", "storage-3"])
+def test_a_node_that_has_lost_files_does_not_count_when_their_range_moves(rig, drained):
+    hall, disks = on_slow_disks(rig, storage=4, trains_per_file=256)
+    run = recorded(hall, 50)
+    await_a_margin(hall)
+    with ExitStack() as slow:
+        slow.enter_context(disks.capped("storage-0", 100e3))
+        for file in (hall.folders["storage-0"] / f"runs/r{run.run:04}").iterdir():
+            if file.suffix == ".h5" or file.name.startswith("parity"):
+                file.unlink()
+        hall.cli("verify", run.run)
+        for node in hall.spec.nodes("storage")[1:]:
+            slow.enter_context(disks.capped(node, 100e3))
+        wait_for("the damage to be noticed", lambda: losses_survived(hall, "node") == 0)
+        drain = subprocess.Popen(hall.cli.argv("drain", drained), env=hall.cli.env)
+        rig.stack.callback(drain.wait)
+        rig.stack.callback(drain.kill)
+        if not happens(lambda: losses_survived(hall, "node") == 1, 8):
+            slow.close()
+            await_a_margin(hall)
+        faults.kill(hall, "storage-1")
+    hall.cli("fetch", run.run, rig.folder / "fetched").ok()
+
+
+def test_a_node_that_refills_does_not_count_when_it_leaves_status_unanswered(rig):
+    hall, disks = on_slow_disks(rig, storage=3, trains_per_file=256)
+    recorded(hall, 50)
+    destroy(hall, "storage-0")
+    with disks.capped("storage-0", 20e3):
+        hall.launch("storage-0")
+        wait_for("its refill", lambda: hall.cli.status()["storage-0"].get("exposed_runs"))
+        for _ in range(3):
+            time.sleep(0.5)  # For the coordinator to hear it again.
+            with faults.paused(hall, "storage-0"):
+                assert losses_survived(hall, "node") != 1
+
+
+def test_a_hall_that_has_lost_trains_says_so_when_its_nodes_are_back(rig):
+    hall = rig.start(light(rig, storage=3), dark=False)
+    run = recorded(hall, 10)
+    destroy(hall, "storage-0", "storage-1")
+    hall.revive("storage-0", "storage-1")
+    expect.warning(hall, f"storage has lost part of run {run.run}", timeout_s=60)
+    assert losses_survived(hall, "node") == -1
 
 
 def test_no_run_starts_before_its_constants_meet_a_raised_floor(rig):
@@ -106,17 +159,24 @@ def test_constants_for_one_machine_are_raised_to_a_floor_of_two_nodes(rig):
     assert len(holders_of_constants(hall, 1)) >= 3
 
 
-def test_constants_that_lie_in_one_rack_serve_no_run_that_must_survive_it(rig):
+def test_constants_that_lie_in_one_rack_spread_before_a_run_must_survive_it(rig):
     hall = rig.start(light(rig, hall_keys=floor_of(2, "machine"), **on(*range(6))))
     recorded(hall, 5)
     hosts = list(hall.spec.hosts.values())
     racks = f"[racks]\na = {hosts[:3]}\nb = {hosts[3:]}\n"
     edit(rig, hall, hall_keys=floor_of(1, "rack"), extra_toml=racks)
     hall.cli("reload").ok()
-    start = hall.cli("run", "start", "--trains", 5)
-    assert start.code == 3 and "take a new dark run" in start.text
-    hall.record_when_ready("--dark", "--trains", 5).wait()
+
+    def racks_with(dark):
+        return {int(node[-1]) // 3 for node in holders_of_constants(hall, dark)}
+
+    run = hall.record_when_ready("--trains", 5)
+    assert racks_with(1) == {0, 1}
+    run.wait()
+    dark = hall.record_when_ready("--dark", "--trains", 5)
+    dark.wait()
     recorded(hall, 5)
+    assert racks_with(dark.run) == racks_with(1) == {0, 1}
     assert len(holders_of_constants(hall, 1)) >= 3
 
 
@@ -132,9 +192,7 @@ def test_a_node_that_is_back_empty_does_not_count_for_verdicts_that_come_later(r
         time.sleep(2)
     hall.await_up()
     await_trains(run, 10)
-    assert not happens(lambda: losses_survived(hall, "node") == 1, 8)
-    hall.cli("run", "stop").ok()
-    await_a_margin(hall)
+    lose_another_once_that_is_claimed(rig, hall, run)
 
 
 def test_constants_keep_their_copies_for_two_machines_when_a_run_for_a_rack_uses_them(rig):

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "catalog/tracks.h"
 #include "client/nodes/duty_control.h"
 #include "config/roster.h"
 #include "config/survival.h"
@@ -15,12 +16,19 @@ bool counts_any(const NodeStatus& status, const char* key) {
   return status.fields.value(key, nlohmann::json(0)) != 0;
 }
 
-// The catalog does not know that a node lacks part of its share. Each such node may cost one loss.
-Margin less_lacking_nodes(Margin margin, const std::vector<NodeStatus>& statuses, bool has_runs) {
-  const auto lacking = std::ranges::count_if(statuses, [has_runs](const NodeStatus& it) {
-    return it.node.role == Role::storage && it.answered() &&
-           (counts_any(it, "exposed_runs") || (has_runs && !it.says("ready")));
-  });
+// The catalog does not know that a node lacks part of its share. Each such node may cost one loss,
+// and so may each that was `counted` on and has not said.
+Margin less_lacking_nodes(Margin margin, const std::vector<NodeStatus>& statuses, bool has_runs,
+                          StorageSet counted = {}) {
+  StorageSet in_doubt = has_runs ? counted : StorageSet{};
+  for (const NodeStatus& it : statuses) {
+    if (it.node.role != Role::storage || !it.answered()) continue;
+    in_doubt.erase(it.node.index);
+    if (counts_any(it, "exposed_runs") || (has_runs && !it.says("ready"))) {
+      in_doubt.insert(it.node.index);
+    }
+  }
+  const unsigned lacking = in_doubt.size();
   for (int& losses : margin.losses) {
     losses = std::max(losses - static_cast<int>(lacking), std::min(losses, 0));
   }
@@ -30,15 +38,19 @@ Margin less_lacking_nodes(Margin margin, const std::vector<NodeStatus>& statuses
 std::optional<Margin> margin_in(const std::vector<NodeStatus>& statuses) {
   std::optional<Margin> margin;
   bool has_runs = false;
+  StorageSet counted;
   for (const NodeStatus& status : statuses) {
     const auto said = status.fields.find("losses_survived");
     if (said == status.fields.end()) continue;
     if (!margin) margin.emplace();
     margin->include({said->get<decltype(Margin::losses)>()});
     has_runs |= counts_any(status, "runs");
+    for (const unsigned node : status.fields.value("counted_storage", std::vector<unsigned>{})) {
+      counted.insert(node);
+    }
   }
   if (!margin) return margin;
-  return less_lacking_nodes(*margin, statuses, has_runs);
+  return less_lacking_nodes(*margin, statuses, has_runs, counted);
 }
 
 std::string sentence_on(const Config& config, const HallSurvival& survival) {
@@ -83,7 +95,13 @@ HallSurvival survival_in(const Config& config, const std::vector<NodeStatus>& st
 std::string survival_of_run(const Config& config, RunId id) {
   const Catalog catalog = read_catalog(config);
   const Run* run = catalog.find(id);
-  if (run == nullptr || run->tally.lost == run->tally.total()) return {};
+  if (run == nullptr) return {};
+  std::vector<RunId> parts = with_tracks(*run);
+  std::erase_if(parts, [&](RunId part) {
+    const Tally& tally = catalog.find(part)->tally;
+    return tally.lost == tally.total();
+  });
+  if (parts.empty()) return {};
   if (!run->settings.redundancy) return "The run was recorded with no redundancy.";
   Config hall = config;
   adopt_roster(hall);
@@ -97,8 +115,10 @@ std::string survival_of_run(const Config& config, RunId id) {
   for (const NodeStatus& status : statuses) {
     if (status.answered()) absent.erase(status.node.index);
   }
-  const Tolerance met = less_lacking_nodes(margin_of(catalog, *run, absent), statuses, true)
-                            .towards(catalog.protection_of(run->settings).aim);
+  Margin margin;
+  for (const RunId part : parts) margin.include(margin_of(catalog, *catalog.find(part), absent));
+  const Tolerance met =
+      less_lacking_nodes(margin, statuses, true).towards(catalog.protection_of(run->settings).aim);
   if (met.any == 0)
     return "At present some saved trains may not survive the loss of a storage node.";
   return fmt::format("At present the saved trains survive the loss of {}.", met.text());
