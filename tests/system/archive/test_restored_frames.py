@@ -53,6 +53,26 @@ def test_frames_from_a_backup_are_served_while_the_archive_is_gone(rig):
     assert frames_in(rig.folder / "out") == frames
 
 
+def test_leftovers_that_the_archive_lacks_hold_up_no_other_range(rig):
+    hall, archive = archives.start(rig)
+    archives.record(hall, 24)
+    runs = hall.folders["storage-0"] / "runs"
+    shutil.copytree(runs, rig.folder / "backup")
+    archives.free(hall, 1)
+    hall.kill_everything()
+    for file in (archive / "r0001").glob("*AGIPD*-S0000[012].h5"):
+        file.unlink()
+    shutil.copytree(rig.folder / "backup", runs, dirs_exist_ok=True)
+
+    def ranges_left():
+        files = [*paths_in(runs, "r0001/*AGIPD*"), *paths_in(runs, "r0001/parity*")]
+        return {int(file.stem[-5:]) for file in files}
+
+    assert ranges_left() == set(range(6))
+    hall.start()
+    wait_for("the sound ranges to be freed", lambda: ranges_left() == {0, 1, 2}, 90)
+
+
 def with_one_nodes_frames_of_a_run_on_tape(rig):
     hall, archive, _ = backed_up_and_freed(rig)
     hall.kill_everything()

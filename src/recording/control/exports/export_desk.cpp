@@ -81,7 +81,8 @@ void ExportDesk::weigh_room(ArchiveId archive) {
     keeps_room_ = room_s >= wanted_s / 2;
     bytes = (wanted_s - room_s) * bytes_per_s;
   }
-  to_free_ = ranges_to_free(catalog, archive, config_.detector.shape, bytes, for_archive_.stuck());
+  to_free_ = ranges_to_free(catalog, archive, config_.detector.shape, bytes, for_archive_.stuck(),
+                            host_.random());
 }
 
 std::pair<ArchiveId, StorageSet> ExportDesk::seen_archive() const {

@@ -135,18 +135,34 @@ std::vector<RangeKey> oldest_ranges(const Catalog& catalog, ArchiveId archive, c
   std::vector<RangeKey> ranges;
   for (const auto& [id, run] : catalog.runs()) {
     const Export* copy = export_to(run, archive);
-    if (copy == nullptr || left_out.contains(copy->id)) continue;
+    if (copy == nullptr || left_out.contains(copy->id) || &run == in_use) continue;
     for (const std::uint32_t range : copy->ranges | std::views::keys) {
-      if (ranges.size() == kMostRangesInAJob) return ranges;
-      const Placement* placement = run.placement(range);
-      const bool is_left_over =
-          placement != nullptr && !(placement->leftovers & catalog.roster().storage()).empty();
-      const bool is_wanted = is_left_over || (bytes > 0 && &run != in_use);
-      if (!is_wanted || !may_be_freed(run, range, *copy)) continue;
+      if (ranges.size() == kMostRangesInAJob || bytes <= 0) return ranges;
+      if (!may_be_freed(run, range, *copy) || run.placement(range)->is_freed()) continue;
       ranges.push_back({id, range});
-      if (!is_left_over) bytes -= range_bytes(catalog, run);
+      bytes -= range_bytes(catalog, run);
     }
   }
+  return ranges;
+}
+
+// The archive may lack some for good, so they take turns.
+std::vector<RangeKey> ranges_with_leftovers(const Catalog& catalog, ArchiveId archive,
+                                            std::uint64_t turn) {
+  const StorageSet in_service = catalog.roster().storage();
+  std::vector<RangeKey> ranges;
+  for (const auto& [id, run] : catalog.runs()) {
+    const Export* copy = export_to(run, archive);
+    if (copy == nullptr) continue;
+    for (const auto& [range, placement] : run.placements) {
+      if (!(placement.leftovers & in_service).empty() && may_be_freed(run, range, *copy)) {
+        ranges.push_back({id, range});
+      }
+    }
+  }
+  if (ranges.empty()) return ranges;
+  std::ranges::rotate(ranges, ranges.begin() + static_cast<std::ptrdiff_t>(turn % ranges.size()));
+  ranges.resize(std::min(ranges.size(), kMostRangesInAJob));
   return ranges;
 }
 
@@ -211,11 +227,13 @@ double held_bytes(const Catalog& catalog) {
 }
 
 std::vector<RangeKey> ranges_to_free(const Catalog& catalog, ArchiveId archive, const Shape& shape,
-                                     double bytes, const std::set<ExportId>& stuck) {
+                                     double bytes, const std::set<ExportId>& stuck,
+                                     std::uint64_t turn) {
   std::vector<RangeKey> ranges;
   std::ranges::set_union(oldest_ranges(catalog, archive, shape, bytes, {}),
                          oldest_ranges(catalog, archive, shape, bytes, stuck),
                          std::back_inserter(ranges));
+  std::ranges::copy(ranges_with_leftovers(catalog, archive, turn), std::back_inserter(ranges));
   return ranges;
 }
 

@@ -34,9 +34,11 @@ std::vector<Command> exports_to_begin(const Catalog& catalog, ArchiveId archive,
 double wanted_room_s(double room_s, double held_s);
 // What the hall's frames take on its disks.
 double held_bytes(const Catalog& catalog);
-// The oldest ranges that are in the archive, as many as take these bytes, and any with leftovers.
-// Those of exports that are `stuck` are tried, but others are chosen as if they will fail.
+// The oldest ranges that are in the archive, as many as take these bytes. Those of exports that are
+// `stuck` are tried, but others are chosen as if they will fail. After them come ranges with
+// leftovers, in an order that goes by `turn`.
 std::vector<RangeKey> ranges_to_free(const Catalog& catalog, ArchiveId archive, const Shape& shape,
-                                     double bytes, const std::set<ExportId>& stuck);
+                                     double bytes, const std::set<ExportId>& stuck,
+                                     std::uint64_t turn);
 
 }  // namespace trainline
