@@ -25,6 +25,14 @@ std::size_t ranges_held(const Catalog& catalog, unsigned node) {
   return held;
 }
 
+bool may_have_last_copies(const Catalog& catalog, unsigned node) {
+  return std::ranges::any_of(catalog.runs() | std::views::values, [node](const Run& run) {
+    return std::ranges::any_of(run.placements | std::views::values, [node](const Placement& it) {
+      return it.depends_on(node) || !it.loss().is_nothing();
+    });
+  });
+}
+
 std::size_t ranges_relying_on(const Catalog& catalog, unsigned node) {
   std::set<RangeKey> ranges;
   for (const auto& [id, run] : catalog.runs()) {

@@ -217,10 +217,12 @@ void Storage::describe(nlohmann::json& status) {
   std::vector<std::string> warnings = ownership_.warnings();
   std::ranges::move(reconciler_.warnings(), std::back_inserter(warnings));
   if (guard_.is_written_off() && !ownership_.is_somebody_elses()) {
-    warnings.emplace_back(
+    warnings.push_back(fmt::format(
         "its folder was written off by `trainline recover --without`, so it is read but never "
-        "changed. `trainline salvage` gives its trains. To use this node again, give it an empty "
-        "folder");
+        "changed. `trainline salvage` gives its trains. {}",
+        may_have_last_copies(catalog(), host_.self().index)
+            ? "Keep it as it is: it may have the last copies of trains"
+            : "To use this node again, give it an empty folder"));
   } else if (guard_.alarmed() && !ownership_.is_somebody_elses()) {
     warnings.emplace_back(
         "the control nodes have lost their data or gone back in time, so this node stores and "
