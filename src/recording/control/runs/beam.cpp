@@ -33,13 +33,20 @@ Beam::Beam(const Config& config, const HallView& view) : detector_(config.detect
   const auto least = rank(std::ranges::min(best, {}, rank));
   std::erase_if(best, [&](const Module& it) { return rank(it) != least; });
   std::ranges::sort(best, {}, [](const Module& it) { return it.sending->newest; });
-  lead_ = best[best.size() / 2];
+  lead_ = steady_ = best[best.size() / 2];
+  // If the modules are evenly split, those whose IDs have just leapt are not followed. They would
+  // seem to take all IDs back when they return.
+  const Module& lower = best[(best.size() - 1) / 2];
+  if (lower.sending->landmarks.size() > lead_.sending->landmarks.size() &&
+      lower.sending->newest.train + detector_.beat.step < lead_.sending->newest.train) {
+    steady_ = lower;
+  }
 }
 
 std::optional<Anchor> Beam::newest() const {
   if (modules_.empty()) return std::nullopt;
-  const Anchor& newest = lead_.sending->newest;
-  return Anchor{newest.train, is_silent(lead_) ? now_ : std::min(newest.time, now_)};
+  const Anchor& newest = steady_.sending->newest;
+  return Anchor{newest.train, is_silent(steady_) ? now_ : std::min(newest.time, now_)};
 }
 
 std::string Beam::hindrance() const {

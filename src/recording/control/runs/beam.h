@@ -57,6 +57,7 @@ class Beam {
   WallTime now_{};
   std::vector<Module> modules_;  // Whose front-ends are up, and have had trains.
   Module lead_;                  // The one in the middle, if there are any.
+  Module steady_;  // The same, unless its IDs have leapt away from half of the others'.
 };
 
 }  // namespace trainline

@@ -1,0 +1,13 @@
+# Wrong IDs of one of two modules cost a source its trains
+
+**Found by** a model that tested 0.5.0.
+
+**Cause.** The hall's newest train was the median of the modules', and of two it was the higher. When a module's wrong IDs ended, programs saw all IDs step back, and doubted each later train of the run.
+
+**Fix.** If the modules are evenly split, the newest train is that of the half whose IDs have not just leapt.
+
+**Test.** `test_a_few_wrong_ids_of_one_module_cost_a_source_nothing`.
+
+**Wrong guess.** The lower median only moves the bug to IDs that are too low.
+
+**Cost.** None. A front-end reports about 2 s of its IDs' past, so after a longer stretch of wrong IDs the halves look alike, and the source's trains are still doubted.
