@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <ranges>
 
@@ -41,10 +42,40 @@ void spread(ByNode& held, const RunSettings& rule, StorageSet nodes, double byte
   }
 }
 
+// Adds what the heirs get, if the frames lie evenly on all nodes before and after.
+void spread_anew(ByNode& moved, const RunSettings& rule, unsigned node, StorageSet left,
+                 double bytes) {
+  spread(moved, rule, left, bytes);
+  spread(moved, rule, left | StorageSet::only(node), -bytes);
+}
+
 double sum_over(StorageSet nodes, const ByNode& figures) {
   double sum = 0;
   for (const auto& [node, figure] : figures) sum += nodes.contains(node) ? figure : 0;
   return sum;
+}
+
+// Adds what the heirs get of a run's frames, if those that have no part in a range take the node's
+// whole share of it.
+void hand_to_newcomers(ByNode& moved, const RunSettings& rule, const Run& run, unsigned node,
+                       const ByNode& room, StorageSet left) {
+  const double ranges = std::ceil(1.0 * run.tally.total() / run.settings.trains_per_file);
+  const double range_bytes = static_cast<double>(run.stored_bytes) / std::max(1.0, ranges);
+  double rest = bytes_not_freed(run);
+  for (const auto& [index, placement] : run.placements) {
+    if (index == RangeKey::kConstants || !placement.settled() || placement.is_freed()) continue;
+    StorageSet newcomers;
+    for (const StorageSet group : failure_groups(rule, left)) {
+      if ((group & placement.nodes).empty()) newcomers = newcomers | group;
+    }
+    const double all = sum_over(newcomers, room);
+    if (all == 0) continue;
+    ByNode held;
+    spread(held, rule, placement.nodes, range_bytes);
+    for (const unsigned heir : newcomers.members()) moved[heir] += held[node] * room.at(heir) / all;
+    rest -= range_bytes;
+  }
+  spread_anew(moved, rule, node, left, rest < 1 ? 0 : rest);
 }
 
 }  // namespace
@@ -58,13 +89,14 @@ void refuse_if_short_of_room(const Config& config, const Catalog& catalog, NodeI
     room[heir.node.index] = heir.fields.value("room_bytes", 0.0);
   }
   ByNode moved;
+  ByNode moved_to_newcomers;
   ByNode to_come;
   bool is_endless = false;
   for (const Run& run : catalog.runs() | std::views::values) {
     if (run.deleted) continue;
     const RunSettings rule = catalog.rule_for(run.settings);
-    spread(moved, rule, left, bytes_not_freed(run));
-    spread(moved, rule, left | StorageSet::only(node.index), -bytes_not_freed(run));
+    spread_anew(moved, rule, node.index, left, bytes_not_freed(run));
+    hand_to_newcomers(moved_to_newcomers, rule, run, node.index, room, left);
     if (config.archive.exists()) continue;  // It makes room as the run goes.
     spread(to_come, rule, left, bytes_to_come(run));
     is_endless = is_endless || !run.last;
@@ -73,10 +105,20 @@ void refuse_if_short_of_room(const Config& config, const Catalog& catalog, NodeI
   // The nodes of a failure domain can stand in for each other.
   const RunSettings rule{.redundancy = catalog.roster().redundancy,
                          .protection = catalog.roster().protection};
-  for (const StorageSet group : failure_groups(rule, left)) {
+  const auto spare_of = [&](StorageSet group) {
+    const double all = sum_over(group, room);
+    return is_endless ? all / 2 : std::max(0.0, all - sum_over(group, to_come));
+  };
+  const std::vector<StorageSet> groups = failure_groups(rule, left);
+  if (std::ranges::all_of(groups, [&](StorageSet group) {
+        return sum_over(group, moved_to_newcomers) <= spare_of(group);
+      })) {
+    return;
+  }
+  for (const StorageSet group : groups) {
     const double more = sum_over(group, moved);
     const double all = sum_over(group, room);
-    const double spare = is_endless ? all / 2 : std::max(0.0, all - sum_over(group, to_come));
+    const double spare = spare_of(group);
     if (more <= spare) continue;
     throw ClientError(ClientError::Kind::refused,
                       fmt::format("not enough room on disk: {} would get {:.3g} GB, and can spare "

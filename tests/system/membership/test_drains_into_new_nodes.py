@@ -1,6 +1,5 @@
-"""Open bugs of drains. See docs/known-issues.md."""
+"""A new node can take the whole share of one that leaves."""
 
-from recording.test_known_requests import known
 from storage.test_full_disks import MB, on_small_disks
 from storage.test_survival import recorded
 
@@ -9,7 +8,6 @@ from trainline_check.rig.disks import leave_free
 from trainline_check.rig.waiting import wait_for
 
 
-@known("each remaining node is asked for room for an even part of the share")
 def test_a_node_is_drained_into_a_large_new_one_while_the_others_are_nearly_full(rig):
     spec = rig.spec(noise=True, modules=2, builders=2, storage=3, rate_hz=20)
     *old, _ = on_small_disks(rig, [*spec.nodes("storage"), "storage-3"], 1000 * MB)
