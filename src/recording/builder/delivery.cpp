@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
-#include "builder/selection.h"
 #include "processing/piece.h"
+#include "protocol/closing_room.h"
 #include "protocol/survey/present_rule.h"
 
 namespace trainline {

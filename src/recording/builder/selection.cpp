@@ -7,11 +7,6 @@
 
 namespace trainline {
 
-std::size_t largest_piece(const RunSettings& settings) {
-  return max_piece_bytes(settings.shape) * (settings.keeps_originals() ? 2 : 1) +
-         (settings.has_frame_notes() ? max_annex_bytes(settings.shape) : 0);
-}
-
 Selection::Selection(const RunSettings& settings, TrainId train, unsigned frames)
     : original_shape_(settings.shape),
       keep_(settings.keep),

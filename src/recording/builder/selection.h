@@ -10,9 +10,6 @@
 
 namespace trainline {
 
-// No piece of the run is larger.
-std::size_t largest_piece(const RunSettings& settings);
-
 // Chooses which of a train's frames are kept, and gathers the evidence that is stored with them.
 class Selection {
  public:

@@ -6,8 +6,10 @@
 #include "catalog/layout.h"
 #include "catalog/places.h"
 #include "catalog/range_size.h"
+#include "catalog/trigger_time.h"
 #include "config/addresses.h"
 #include "processing/piece.h"
+#include "protocol/closing_room.h"
 #include "storage/labels.h"
 
 namespace trainline {
@@ -20,9 +22,6 @@ constexpr std::uint64_t kBytesPerTrain = 512;       // The file's own index, or 
 constexpr std::uint64_t kResultBytesPerFrame = 16;  // In the ledger, with two regions.
 // The range that a run ends in, and the one before it.
 constexpr std::uint64_t kRangesToSeal = 2;
-// Of trains that wait for a silent node, and of those that come until a run's end takes effect.
-constexpr Duration kUnforeseen = 2s;
-constexpr std::int64_t kFewestToMove = 8;
 // So that a node does not change its mind with each piece.
 constexpr std::uint64_t kPiecesToReopen = 4;
 // A run with no end, or one for which the archive makes room, would otherwise stop repair for good.
@@ -34,14 +33,8 @@ std::uint64_t less(std::uint64_t bytes, std::uint64_t taken) {
   return bytes - std::min(bytes, taken);
 }
 
-// On one node, when another is down.
-std::uint64_t most_modules(const Config& config) {
-  const unsigned nodes = std::max(config.hall.storage, 2U) - 1;
-  return (config.detector.shape.modules + nodes - 1) / nodes;
-}
-
 std::uint64_t bytes_for_indexes(const Config& config) {
-  const std::uint64_t files = most_modules(config) + 2;  // With parity and the ledger.
+  const std::uint64_t files = most_modules_on_a_node(config) + 2;  // With parity and the ledger.
   const std::uint64_t trains = config.hall.trains_per_file;
   const std::uint64_t frames = config.detector.shape.frames;
   // A run with fewer pulses may have all those trains in a range, but no more frames.
@@ -49,24 +42,10 @@ std::uint64_t bytes_for_indexes(const Config& config) {
       trains,
       most_trains_in_range(frames * FrameResults::kMostBytesPerFrame, config.detector.beat.period) +
           1);
-  const std::uint64_t per_frame = most_modules(config) * kBytesPerFrame + kResultBytesPerFrame;
+  const std::uint64_t per_frame =
+      most_modules_on_a_node(config) * kBytesPerFrame + kResultBytesPerFrame;
   return kRangesToSeal *
          (files * (kBytesPerFile + trains * kBytesPerTrain) + whole_trains * frames * per_frame);
-}
-
-// A module's constants are up to twice the size of its fragment, and are stored on two nodes.
-std::uint64_t bytes_for_constants(const Config& config) {
-  return 4 * most_modules(config) * config.detector.shape.fragment_bytes();
-}
-
-// The coordinator ends a run while the pieces that it knows of can still be moved into their files
-// (control/placement/room_watch.cpp). This is for the last ones, which it does not know of.
-std::uint64_t bytes_for_moves(const Config& config) {
-  if (config.hall.storage == 1) return 0;
-  const auto pieces =
-      std::min<std::uint64_t>(std::max(kFewestToMove, kUnforeseen / config.detector.beat.period),
-                              kRangesToSeal * config.hall.trains_per_file);
-  return pieces * (max_piece_bytes(config.detector.shape) + Room::kPaddingBytes);
 }
 
 }  // namespace
@@ -90,8 +69,7 @@ double bytes_to_come(const Config& config, const Run& run, unsigned node, unsign
   const std::uint64_t saved = run.tally.complete + run.tally.partial;
   const std::uint64_t piece_bytes =
       saved == 0 ? settings.fragment_bytes() : run.stored_bytes / saved / modules;
-  return kTrainsMayGrow * pieces *
-         static_cast<double>(trains * (piece_bytes + Room::kPaddingBytes));
+  return kTrainsMayGrow * pieces * static_cast<double>(trains * (piece_bytes + kPiecePaddingBytes));
 }
 
 RoomUse use_of(const Catalog& catalog, const PieceKey& key, bool is_salvaged) {
@@ -114,10 +92,37 @@ Forecast forecast_of(const Config& config, const Catalog& catalog, unsigned node
   return forecast;
 }
 
+Dues dues_of(const Config& config, const Catalog& catalog, unsigned node, StorageSet nodes,
+             WallTime now) {
+  nodes.insert(node);
+  Dues dues{.constants = bytes_for_pending_constants(config, catalog, nodes, node)};
+  const RunId oldest_open =
+      catalog.open_runs().empty() ? catalog.next_run() : *catalog.open_runs().begin();
+  for (auto id = raw(catalog.next_run()) - 1; id > 0; --id) {
+    const Run* run = catalog.find(RunId{id});
+    if (run == nullptr || run->readings.empty()) {
+      if (RunId{id} < oldest_open) break;
+      continue;
+    }
+    for (const auto& [first, readings] : run->readings) {
+      const Placement* placement = run->placement(run->range_of(first).index);
+      if (placement != nullptr && (placement->sealed || placement->holding.contains(node)))
+        continue;
+      dues.values += bytes_in_ledger(readings);
+    }
+  }
+  const std::set<RunId>& open = catalog.open_runs_and_tracks();
+  dues.are_last_trains = !open.empty() && std::ranges::all_of(open, [&](RunId id) {
+    const Run& run = *catalog.find(main_of(id));
+    return run.end_cause != EndCause::none || !has_triggers_left(run, now);
+  });
+  return dues;
+}
+
 Room::Room(const Config& config, NodeId self)
     : for_others_(config.hall.keep_free_bytes.value_or(0)),
       for_indexes_(bytes_for_indexes(config)),
-      only_for_closing_(std::max(bytes_for_constants(config), bytes_for_moves(config))),
+      only_for_closing_(bytes_kept_for_closing(config)),
       largest_piece_(max_piece_bytes(config.detector.shape)) {
   for (unsigned index = 0; index < config.hall.storage; ++index) {
     neighbours_ += same_host(config, self, storage_node(index)) ? 1 : 0;
@@ -135,6 +140,8 @@ void Room::measured(std::uint64_t free_bytes, std::uint64_t spent_before) {
   }
   free_ = free_bytes;
   spent_at_measurement_ = spent_before;
+  if (look_at_dues_) dues_ = look_at_dues_();
+  if (dues_.constants == 0) spent_on_constants_ = 0;
   judge();
 }
 
@@ -143,7 +150,8 @@ bool Room::take(RoomUse use, std::uint64_t bytes, const Forecast& to_come) {
     moved_in_ = 0;
   }
   if (bytes > left_for(use, to_come)) return false;
-  if (use == RoomUse::move && endless_ != RunId{}) moved_in_ += bytes + kPaddingBytes;
+  if (use == RoomUse::move && endless_ != RunId{}) moved_in_ += bytes + kPiecePaddingBytes;
+  if (use == RoomUse::closing && dues_.constants != 0) spent_on_constants_ += bytes;
   spend(bytes);
   return true;
 }
@@ -157,7 +165,7 @@ std::uint64_t Room::left_for(RoomUse use, const Forecast& to_come) const {
     case RoomUse::closing:
       return for_closing();
     case RoomUse::recording:
-      return for_trains();
+      return for_recording();
     case RoomUse::repair:
       return for_repair(to_come.bytes);
     case RoomUse::move:
@@ -168,14 +176,28 @@ std::uint64_t Room::left_for(RoomUse use, const Forecast& to_come) const {
 }
 
 void Room::spend(std::uint64_t bytes) {
-  spent_ += bytes + kPaddingBytes;
+  spent_ += bytes + kPiecePaddingBytes;
   judge();
 }
 
-std::uint64_t Room::for_trains() const { return less(for_closing(), only_for_closing_); }
+std::uint64_t Room::for_trains() const { return less(for_closing(), kept(only_for_closing_)); }
+
+// Files can be sealed later, but a train that is lost stays so.
+std::uint64_t Room::for_recording() const {
+  return dues_.are_last_trains ? less(for_closing(), kept(0)) : for_trains();
+}
+
+// Neighbours on this disk have their dues too.
+std::uint64_t Room::kept(std::uint64_t at_least) const {
+  const auto for_all = [this](std::uint64_t bytes) {
+    return static_cast<std::uint64_t>(likely_writers() * static_cast<double>(bytes));
+  };
+  return for_all(dues_.values) +
+         std::max(at_least, for_all(less(dues_.constants, spent_on_constants_)));
+}
 
 std::uint64_t Room::likely_for_trains() const {
-  return less(for_pieces(writers_are_known_ ? writers_ : 1), only_for_closing_);
+  return less(for_pieces(likely_writers()), kept(only_for_closing_));
 }
 
 std::uint64_t Room::for_closing() const { return for_pieces(writers_); }
@@ -196,6 +218,6 @@ std::uint64_t Room::for_anything(double writers) const {
   return less(free_, for_others_ + static_cast<std::uint64_t>(since));
 }
 
-void Room::judge() { full_ = for_trains() < (full_ ? kPiecesToReopen : 1) * largest_piece_; }
+void Room::judge() { full_ = for_recording() < (full_ ? kPiecesToReopen : 1) * largest_piece_; }
 
 }  // namespace trainline

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <utility>
 
 #include "catalog/catalog.h"
 #include "config/config.h"
@@ -28,14 +30,36 @@ struct Forecast {
 };
 Forecast forecast_of(const Config& config, const Catalog& catalog, unsigned node, unsigned nodes);
 
+// What a node has yet to store of the runs so far, beside their trains.
+struct Dues {
+  std::uint64_t values = 0;  // Of devices. They come with the ledgers.
+  std::uint64_t constants = 0;
+  bool are_last_trains = false;  // Some are on their way, and no more will be triggered.
+};
+Dues dues_of(const Config& config, const Catalog& catalog, unsigned node, StorageSet nodes,
+             WallTime now);
+
 // Keeps count of a storage node's free space between two looks at its disk, and rations it.
 //
 //   |  for trains  |  for closing a run  |  for indexes  |  hall.keep_free_bytes  |  no space
 //
-// The last part is left to other nodes on this disk.
+// The last part is left to other nodes on this disk. The second grows with the node's dues, and a
+// run's last trains may use the rest of it.
 class Room {
  public:
-  static constexpr std::uint64_t kPaddingBytes = 4096;  // Each piece is written as whole pages.
+  // While it lives, the room asks for its dues at each measurement.
+  class Debtor {
+   public:
+    Debtor(Room& room, std::function<Dues()> dues) : room_(room) {
+      room_.look_at_dues_ = std::move(dues);
+    }
+    Debtor(const Debtor&) = delete;
+    Debtor& operator=(const Debtor&) = delete;
+    ~Debtor() { room_.look_at_dues_ = nullptr; }
+
+   private:
+    Room& room_;
+  };
 
   Room(const Config& config, NodeId self);
 
@@ -57,6 +81,9 @@ class Room {
 
  private:
   void judge();
+  [[nodiscard]] std::uint64_t for_recording() const;
+  [[nodiscard]] std::uint64_t kept(std::uint64_t at_least) const;  // For closing.
+  [[nodiscard]] double likely_writers() const { return writers_are_known_ ? writers_ : 1; }
   [[nodiscard]] std::uint64_t left_for(RoomUse use, const Forecast& to_come) const;
   [[nodiscard]] std::uint64_t for_anything(double writers) const;
   [[nodiscard]] std::uint64_t for_pieces(double writers) const;
@@ -71,6 +98,9 @@ class Room {
   std::uint64_t free_ = UINT64_MAX;
   std::uint64_t spent_ = 0;
   std::uint64_t spent_at_measurement_ = 0;
+  std::function<Dues()> look_at_dues_;
+  Dues dues_;
+  std::uint64_t spent_on_constants_ = 0;  // Of those that are due.
   RunId endless_{};
   std::uint64_t moved_in_ = 0;  // Beside that run.
   bool full_ = false;

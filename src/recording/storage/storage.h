@@ -74,6 +74,10 @@ class Storage : public Node {
   PieceReceiver receiver_;
   RangeReader reader_;
   Room room_;
+  Room::Debtor debtor_{room_, [this] {
+                         return dues_of(config_, catalog(), host_.self().index,
+                                        reader_.responsive(), host_.wall());
+                       }};
   PaceMeter meter_;
   Duration slept_{};  // What the last tick asked for.
   PieceStore store_;

@@ -9,6 +9,8 @@
 #include "catalog/layout.h"
 #include "catalog/tracks.h"
 #include "config/addresses.h"
+#include "control/placement/last_trains.h"
+#include "protocol/closing_room.h"
 
 namespace trainline {
 namespace {
@@ -18,7 +20,6 @@ constexpr double kRawCompression = 1.2;
 constexpr double kCorrectedCompression = 2.0;
 constexpr double kPhotonsCompression = 5.0;
 constexpr double kFramesPerHit = 4.0;
-constexpr double kPaddingBytes = 4096;  // Each piece is written as whole pages.
 constexpr double kIndexBytesPerFrame = 48;
 constexpr double kBytesPerFile = 16 << 10;
 // Trains keep coming while the disks are measured, the reports travel and a decision takes effect.
@@ -60,7 +61,7 @@ double source_footprint(const RunSettings& rule, StorageSet nodes, const SourceS
   const unsigned copies = 1 + tolerance_on(rule, nodes).any;
   const unsigned trains_per_file =
       std::max(1U, rule.trains_per_file / trains_per_due(rule, source));
-  return copies * (bytes + kPaddingBytes +
+  return copies * (bytes + kPiecePaddingBytes +
                    kIndexBytesPerFrame * static_cast<double>(source.arrays.size())) +
          (copies + nodes.size()) * kBytesPerFile / trains_per_file;
 }
@@ -71,8 +72,7 @@ double bytes_still_owed(const Catalog& catalog, const RunSettings& rule, Storage
   for (const RunId id : catalog.open_runs_and_tracks()) {
     if (!is_track(id)) continue;
     const Run& track = *catalog.find(id);
-    const std::uint64_t due = track.trains_before(catalog.find(main_of(id))->newest_decided + 1);
-    bytes += static_cast<double>(due - track.tally.total()) *
+    bytes += trains_owed(catalog, track) *
              source_footprint(rule, nodes, track.settings.source.value(), &track);
   }
   return bytes;
@@ -164,6 +164,34 @@ double trains_in(Duration span, const RunSettings& settings) {
   return std::max(1.0, to_seconds(span) / to_seconds(settings.beat.period));
 }
 
+// Into these bytes of each node, beside `astray` pieces that are owed already.
+RoomForecast fit_trains(const RunSettings& rule, StorageSet nodes,
+                        const std::map<unsigned, double>& bytes, double piece_bytes,
+                        double astray) {
+  const std::vector<GroupRoom> by_room =
+      rooms_by_group(failure_groups(rule, nodes), bytes, piece_bytes);
+  const auto sizes = by_room | std::views::transform(&GroupRoom::pieces);
+  const std::vector<double> rooms(sizes.begin(), sizes.end());
+  const unsigned modules = rule.shape.modules;
+  const double soon = trains_in(kHeedingTime, rule);
+  const unsigned with_room = std::ranges::count_if(rooms, [&](double it) { return it >= soon; });
+  std::optional<RoomForecast> best;
+  const unsigned losses = tolerance_on(rule, nodes).any;
+  for (unsigned count = std::max(with_room, losses + 1); count > losses; --count) {
+    const unsigned rows = parity_rows(rule, count);
+    const unsigned pieces = modules + rows;
+    const unsigned places =
+        losses == 0 ? modules : (modules + count - losses - 1) / (count - losses);
+    const double trains = std::max(0.0, trains_that_fit(rooms, pieces, places) - astray / pieces);
+    if (best && trains < best->trains + trains_in(kWorthFewerNodes, rule)) continue;
+    const GroupRoom& group = by_room[(pieces + places - 1) / places - 1];
+    const double room = group.node_pieces;
+    best = {trains, storage_node(group.node), room * piece_bytes,
+            piece_bytes * (trains > 0 && room > 0 ? room / trains : 1.0 * pieces / count)};
+  }
+  return best.value();
+}
+
 }  // namespace
 
 double expected_piece_size(const Catalog& catalog, const RunSettings& settings, const Run* run) {
@@ -172,7 +200,7 @@ double expected_piece_size(const Catalog& catalog, const RunSettings& settings, 
 
 double expected_piece_footprint(const Catalog& catalog, const RunSettings& settings,
                                 const Run* run) {
-  return expected_piece_size(catalog, settings, run) + kPaddingBytes +
+  return expected_piece_size(catalog, settings, run) + kPiecePaddingBytes +
          kIndexBytesPerFrame * settings.frames() + 2 * kBytesPerFile / settings.trains_per_file;
 }
 
@@ -189,7 +217,8 @@ double sources_footprint(const Catalog& catalog, const RunSettings& rule, Storag
   return bytes;
 }
 
-std::map<unsigned, double> rooms_of(const Config& config, const HallView& view, StorageSet nodes) {
+std::map<unsigned, double> rooms_of(const Config& config, const HallView& view, StorageSet nodes,
+                                    double more) {
   std::map<unsigned, double> rooms;
   const std::vector<unsigned> members = nodes.members();
   for (const unsigned index : members) {
@@ -204,7 +233,7 @@ std::map<unsigned, double> rooms_of(const Config& config, const HallView& view, 
       }
       room = sharers++ == 0 ? report.storage.room_bytes : std::min(room, report.storage.room_bytes);
     }
-    rooms[index] = own.storage.full ? 0 : static_cast<double>(room) / sharers;
+    rooms[index] = own.storage.full ? 0 : (static_cast<double>(room) + more) / sharers;
   }
   return rooms;
 }
@@ -221,35 +250,53 @@ std::optional<RoomForecast> forecast_room(const Config& config, const Catalog& c
   const std::optional<StorageSet> nodes = nodes_in_use(config, view);
   const RunSettings rule = catalog.rule_for(settings);
   if (!nodes || !meets_floor(rule, *nodes)) return std::nullopt;
-  // Each piece of frames stands for its share of the sources' pieces too.
-  const double piece_bytes = expected_piece_footprint(catalog, settings, run) +
-                             sources_footprint(catalog, rule, *nodes, run, new_sources) /
-                                 (settings.shape.modules + parity_rows(rule, *nodes));
-  const std::vector<GroupRoom> by_room =
-      rooms_by_group(failure_groups(rule, *nodes), rooms_of(config, view, *nodes), piece_bytes);
-  const auto sizes = by_room | std::views::transform(&GroupRoom::pieces);
-  const std::vector<double> rooms(sizes.begin(), sizes.end());
+  const ValueSizes values = value_sizes(catalog, run);
+  // Each piece of frames stands for its share of the sources' pieces and the ledgers too.
+  const double beside_frames =
+      (sources_footprint(catalog, rule, *nodes, run, new_sources) + values.usual * nodes->size()) /
+      (settings.shape.modules + parity_rows(rule, *nodes));
+  const double usual = expected_piece_size(catalog, settings, run);
+  const double grown = run == nullptr ? 0 : std::max(0.0, recent_piece_size(*run) - usual);
+  const double overhead = expected_piece_footprint(catalog, settings, run) - usual + beside_frames;
+  const double piece_bytes = usual + grown + overhead;
   const double astray = (run == nullptr ? 0 : pieces_astray(*run, *nodes)) +
                         bytes_still_owed(catalog, rule, *nodes) / piece_bytes;
 
-  const unsigned modules = settings.shape.modules;
-  const double soon = trains_in(kHeedingTime, settings);
-  const unsigned with_room = std::ranges::count_if(rooms, [&](double it) { return it >= soon; });
-  std::optional<RoomForecast> best;
-  const unsigned losses = tolerance_on(rule, *nodes).any;
-  for (unsigned count = std::max(with_room, losses + 1); count > losses; --count) {
-    const unsigned rows = parity_rows(rule, count);
-    const unsigned pieces = modules + rows;
-    const unsigned places =
-        losses == 0 ? modules : (modules + count - losses - 1) / (count - losses);
-    const double trains = std::max(0.0, trains_that_fit(rooms, pieces, places) - astray / pieces);
-    if (best && trains < best->trains + trains_in(kWorthFewerNodes, settings)) continue;
-    const GroupRoom& group = by_room[(pieces + places - 1) / places - 1];
-    const double room = group.node_pieces;
-    best = {trains, storage_node(group.node), room * piece_bytes,
-            piece_bytes * (trains > 0 && room > 0 ? room / trains : 1.0 * pieces / count)};
+  // The nodes report their room less what they know to be due. They do not know of a new dark run.
+  const auto kept = static_cast<double>(bytes_kept_for_closing(config));
+  const auto due = static_cast<double>(bytes_for_pending_constants(config, catalog, *nodes));
+  const double constants =
+      due + (run == nullptr
+                 ? static_cast<double>(bytes_for_constants(config, catalog, rule, *nodes))
+                 : 0);
+  const double unrecorded = values.usual * trains_in(kHeedingTime, settings);
+  const std::map<unsigned, double> reported = rooms_of(config, view, *nodes);
+  std::map<unsigned, double> rooms = reported;
+  for (double& room : rooms | std::views::values) {
+    room = std::max(0.0, room - (std::max(kept, constants) - std::max(kept, due)) - unrecorded);
   }
-  return best;
+  RoomForecast forecast = fit_trains(rule, *nodes, rooms, piece_bytes, astray);
+
+  // Whatever comes before an end takes effect must fit too, however large. If need be, it gets the
+  // room that is kept for moving pieces.
+  const double unheeded = trains_until_heeded(view, settings);
+  const double on_any_node =
+      values.most * unheeded +
+      source_bytes_on_one_node(catalog, settings, run, new_sources, unheeded);
+  const std::map<unsigned, double> lent =
+      rooms_of(config, view, *nodes, std::max(0.0, kept - constants));
+  for (auto& [node, room] : rooms) {
+    const double loan = lent.at(node) - reported.at(node);
+    if (room > 0) room = std::max(0.0, room + loan - on_any_node);
+  }
+  const double growth = std::max(1.0, (largest_piece_with(settings) + overhead) / piece_bytes);
+  const double fitting = fit_trains(rule, *nodes, rooms, piece_bytes, astray).trains;
+  const double safe = std::max(fitting - unheeded * (growth - 1), fitting / growth);
+  if (safe < forecast.trains) {
+    if (safe > 0) forecast.bytes_per_train *= forecast.trains / safe;
+    forecast.trains = safe;
+  }
+  return forecast;
 }
 
 bool is_storage_full(const HallView& view, const RunSettings& settings) {

@@ -8,7 +8,8 @@
 
 namespace trainline {
 
-// How much more the storage nodes can record, if their disks fill together.
+// How much more the storage nodes can record, if their disks fill together. The last trains
+// would fit even if they were as large as trains can be.
 struct RoomForecast {
   double trains = 0;
   // The fullest node that the run needs, with its room and what each train takes of that.
@@ -24,8 +25,10 @@ double expected_piece_size(const Catalog& catalog, const RunSettings& settings, 
 double expected_piece_footprint(const Catalog& catalog, const RunSettings& settings,
                                 const Run* run);
 
-// The bytes that each of `nodes` has for new trains. Those on one disk have equal parts of it.
-std::map<unsigned, double> rooms_of(const Config& config, const HallView& view, StorageSet nodes);
+// The bytes that each of `nodes` has for new trains. Those on one disk have equal parts of it,
+// and of the bytes that it is to have `more`.
+std::map<unsigned, double> rooms_of(const Config& config, const HallView& view, StorageSet nodes,
+                                    double more = 0);
 
 // How many more trains storage gets before a decision of the coordinator takes effect.
 double trains_until_heeded(const HallView& view, const RunSettings& settings);

@@ -57,6 +57,16 @@ bool has_outrun_its_files(const Run& run) {
   return false;
 }
 
+// The trains until an end takes effect bring a node pieces, and may need as many moved to it. The
+// reserve on the disks is for one module's only.
+double pieces_unforeseen(const HallView& view, const Run& run) {
+  if (run.tables.empty()) return 0;
+  const NodeList& nodes = run.tables.back().modules;
+  std::ptrdiff_t most = 1;
+  for (const unsigned node : nodes) most = std::max(most, std::ranges::count(nodes, node));
+  return 2 * trains_until_heeded(view, run.settings) * static_cast<double>(most - 1);
+}
+
 // A node has one file of a module in a range. So the pieces of a module that keeps changing nodes
 // must be moved before the files are sealed, and with them the parity that is in their way.
 bool lacks_room_for_moves(const Config& config, const Catalog& catalog, const HallView& view,
@@ -70,6 +80,8 @@ bool lacks_room_for_moves(const Config& config, const Catalog& catalog, const Ha
     offers.room[node] = static_cast<std::uint64_t>(bytes / piece_bytes);
   }
   auto left = offers.room;
+  const auto unforeseen = static_cast<std::uint64_t>(pieces_unforeseen(view, run));
+  for (std::uint64_t& room : left) room -= std::min(room, unforeseen);
   Placement trial;
   trial.nodes = offers.nodes;
   trial.takers = offers.takers();
@@ -123,7 +135,9 @@ std::optional<RoomWatch::Outlook> RoomWatch::outlook() const {
   const Run* run = catalog.triggering_at(view_.hall_time());
   if (run != nullptr && run->all_decided()) run = nullptr;  // The clocks have stepped back.
   const RunSettings settings = run != nullptr ? run->settings : settings_for(config_, catalog, {});
-  const std::optional<RoomForecast> room = forecast_room(config_, catalog, view_, settings, run);
+  const std::optional<RoomForecast> room =
+      forecast_room(config_, catalog, view_, settings, run,
+                    run != nullptr ? std::vector<SourceSpec>{} : config_.sources);
   if (!room) return std::nullopt;
 
   const double reserved = kSafetyFactor * trains_until_heeded(view_, settings);

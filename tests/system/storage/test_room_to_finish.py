@@ -1,11 +1,11 @@
-"""Open bugs: a run needs more room than the hall has reckoned with. See docs/known-issues.md."""
+"""A run keeps room for all that may come: bright trains, device values, constants and sources."""
 
 import device_halls
 import expect
+import pytest
 from catalog.small_halls import happens
 from devices.test_known_arrays import SPECTRA, changing_spectra
 from membership.test_maintenance import await_trains
-from recording.test_known_requests import known
 
 from storage.test_full_disks import MB, MOTOR, on_small_disks
 from storage.test_known_storage import TRIALS
@@ -18,8 +18,8 @@ STORAGE = ["storage-0", "storage-1", "storage-2"]
 SMALL = {"synthetic": True, "modules": 2, "builders": 2, "storage": len(STORAGE)}
 
 
-@known("the trains to come are taken for as large as the run's mean so far")
-def test_a_run_whose_trains_grow_ends_before_the_disks_are_full(rig):
+@pytest.mark.parametrize("trial", range(TRIALS))
+def test_a_run_whose_trains_grow_ends_before_the_disks_are_full(rig, trial):
     disks = on_small_disks(rig, STORAGE, 1000 * MB)
     keys = {"sample_motor": "MOTOR", "sample_position": 1, "sample_width": 0.1}
     sizes = SMALL | {"frames": 32, "rate_hz": 20, "rows": 64, "cols": 128, "trains_per_file": 256}
@@ -28,20 +28,16 @@ def test_a_run_whose_trains_grow_ends_before_the_disks_are_full(rig):
     hall = rig.start(spec, dark=False)
     hall.await_up(["device-server-0"])
     hall.take_dark(20)
-    for _ in range(TRIALS):
-        hall.cli("set", "MOTOR", "targetPosition", 0, "--wait").ok()
-        await_trains(run := hall.record_when_ready("--keep", "hits"), 240)
-        for disk in disks:
-            leave_free(disk, 27 * MB)
-        await_trains(run, 40)  # The room is ample for these.
-        hall.cli("set", "MOTOR", "targetPosition", 1).ok()
-        assert run.wait()["end_cause"] == "storage_full"
-        expect.complete(run)
-        for disk in disks:
-            leave_free(disk, 1000 * MB)
+    hall.cli("set", "MOTOR", "targetPosition", 0, "--wait").ok()
+    await_trains(run := hall.record_when_ready("--keep", "hits"), 240)
+    for disk in disks:
+        leave_free(disk, 27 * MB)
+    await_trains(run, 40)  # The room is ample for these.
+    hall.cli("set", "MOTOR", "targetPosition", 1).ok()
+    assert run.wait()["end_cause"] == "storage_full"
+    expect.complete(run)
 
 
-@known("the room that device values take is not counted")
 def test_a_run_with_recorded_arrays_ends_with_room_to_seal(rig):
     on_small_disks(rig, STORAGE, 12 * MB)
     hall, _ = device_halls.start(rig, IMPATIENT + SPECTRA, frames=8, trains_per_file=256, **SMALL)
@@ -51,7 +47,6 @@ def test_a_run_with_recorded_arrays_ends_with_room_to_seal(rig):
         assert happens(lambda: listed(hall, run)["state"] == "finished", 15)
 
 
-@known("constants with gain stages are many times as large as the room that is kept for them")
 def test_a_jungfraus_dark_run_is_refused_or_has_room_for_its_constants(rig):
     on_small_disks(rig, STORAGE, 12 * MB)
     sizes = {"frames": 1, "rows": 256, "cols": 512, "detector_keys": {"gain_stages": "jungfrau"}}

@@ -1,0 +1,11 @@
+# Recorded arrays left no room to seal
+
+**Found by** a model that tested 0.4.0. A run with two spectrometers filled the disks, and `run wait` said "no room to seal".
+
+**Cause.** Every node stores a range's device values with its ledger, up to 48 MB, and nothing counted them until they were written.
+
+**Fix.** A node keeps room for the values that the catalog holds of its unsealed ranges, and reports its room less that. So tables, repair and the forecast all see it. The forecast adds what the next trains' values take.
+
+**Test.** `test_a_run_with_recorded_arrays_ends_with_room_to_seal`.
+
+**Cost.** Each storage node adds those values up twice a second.
