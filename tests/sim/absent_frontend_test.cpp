@@ -1,5 +1,6 @@
 // How long trains wait for a front-end that is away, and how many builders get each.
 
+#include "processing/piece.h"
 #include "sim/script.h"
 
 namespace trainline::sim {
@@ -70,6 +71,47 @@ TEST_P(AbsentFrontend, ThatTheControlNodesStillHearIsWaitedFor) {
   rest();
 }
 
+class LittleMemory : public AbsentFrontend {
+ protected:
+  // Each builder has memory for a few trains, and together they hold enough to carry the beam.
+  Hall& open_cramped() {
+    Plan plan = small_hall();
+    Config& config = plan.config;
+    Random& random = world.random;
+    config.detector.beat.period = random.pick<Duration>({10ms, 50ms, 100ms, 500ms});
+    config.detector.buffer = random.pick<Duration>({1s, 2s, 5s});
+    config.hall.trains_per_file = 64;
+    config.hall.builders = random.between(1, 3);
+    const unsigned fewest = 200ms / config.detector.beat.period / config.hall.builders + 1;
+    config.hall.builder_memory_bytes =
+        std::max(fewest, random.pick({2U, 4U, 10U})) * 6 * max_piece_bytes(config.detector.shape);
+    return open(plan);
+  }
+  const trainline::Run& start_for_some_buffers(const Hall& hall) {
+    const DetectorConfig& detector = hall.config.detector;
+    const auto& run = start((2 * detector.buffer + 3s) / detector.beat.period);
+    until_trigger(run.first + 2);
+    return run;
+  }
+};
+
+TEST_P(LittleMemory, MakesADeadFrontendCostNoWholeTrain) {
+  Hall& hall = open_cramped();
+  const auto& run = start_for_some_buffers(hall);
+  world.random.pick({&crash, &power_off, &pause})(hall, absentee());
+  until([&] { return run.all_decided(); });
+  expect_only_its_module_missing(run);
+}
+
+TEST_P(LittleMemory, StillWaitsForAPausedFrontend) {
+  Hall& hall = open_cramped();
+  const auto& run = start_for_some_buffers(hall);
+  suffer(pause(hall, absentee()), hall.config.detector.buffer / 2);
+  until([&] { return run.all_decided(); });
+  EXPECT_EQ(run.tally.complete, run.tally.total());
+}
+
+INSTANTIATE_TEST_SUITE_P(Sim, LittleMemory, kScriptSeeds);
 INSTANTIATE_TEST_SUITE_P(Sim, AbsentFrontend, kScriptSeeds);
 
 }  // namespace

@@ -150,6 +150,12 @@ void Attempt::on_lack(unsigned module, const Lack& lack, bool is_new) {
   advance();
 }
 
+void Attempt::spare(unsigned module) {
+  if (!unsettled().contains(module)) return;
+  do_without(module, Reason::frontend_silent);
+  advance();
+}
+
 void Attempt::on_link(unsigned module, bool up) {
   claimed_stage_.reset();
   if (up) return;
@@ -254,11 +260,11 @@ std::array<Attempt::Limit, 5> Attempt::limits() const {
   }};
 }
 
-// Its promise moves on with its queue.
+// Its promise moves on with its queue. A disk writes in batches, so its queue moves unseen.
 Instant Attempt::due() const {
   if (!delivery_ || delivery_->is_cut_off()) return due_;
-  return std::max(due_,
-                  context_.progress.moved_at(train_) + storing_time_ + context_.times.renewal / 2);
+  const Instant moved = awaits_disks() ? now() : context_.progress.moved_at(train_);
+  return std::max(due_, moved + storing_time_ + context_.times.renewal / 2);
 }
 
 void Attempt::release() {
@@ -296,7 +302,8 @@ std::vector<Claim> Attempt::renew_claims(Duration finish, bool is_queued) {
                           .whole = static_cast<std::uint8_t>((whole_ | checking_).size()),
                           .coming = static_cast<std::uint8_t>((unsettled() - unheard).size()),
                           .finish = finish,
-                          .lease = times.lease + rest});
+                          .lease = times.lease + rest,
+                          .awaits_disks = awaits_disks()});
   // A front-end that waits for its turn has nothing to send, so it is asked for a sign of life.
   // The head of the line does that for all, since the front-end may only be busy.
   const ModuleSet asking = is_queued ? asking_ : asking_ | silent_for(times.renewal);

@@ -70,6 +70,8 @@ class Attempt {
   void on_later(unsigned module) { delayed_.insert(module); }
   // The front-ends are short of room because this module keeps the builder's memory full.
   void on_straggler(unsigned module) { stragglers_.insert(module); }
+  // It waits no longer for this front-end, which is silent.
+  void spare(unsigned module);
   void on_link(unsigned module, bool up);
   void on_outbid(const Outbid& outbid);
   void on_assign(unsigned module, Assignment assignment);
@@ -140,6 +142,7 @@ class Attempt {
 
   [[nodiscard]] std::array<Limit, 5> limits() const;
   [[nodiscard]] Instant due() const;
+  [[nodiscard]] bool awaits_disks() const { return delivery_ && delivery_->awaits_disks(); }
   [[nodiscard]] Instant now() const { return context_.delivery.host.now(); }
   [[nodiscard]] PullKey key() const { return {is_copy_, train_}; }
   [[nodiscard]] ModuleSet silent_for(Duration span) const;

@@ -142,6 +142,7 @@ void Builder::on_message(NodeId from, const Message& message, const Bytes& paylo
         !sender_.on_message(from, message)) {
       receiver_.on_message(from, message, payload);
     }
+    tell_of_free_memory();
   } else if (from.role == Role::client) {
     if (!log_.on_message(from, message) && !recent_.on_message(from, message)) {
       desk_.on_message(from, message);
@@ -214,11 +215,38 @@ void Builder::tend_attempts() {
       attempts_.make_due(train);
     }
   }
+  spare_silent_frontends();
   const std::array storage{storage_.linked(), storage_.with_room(), storage_.silent()};
   if (std::exchange(storage_seen_, storage) != storage) attempts_.make_all_due();
   attempts_.tend_due(host_.now(), [this](TrainKey train) {
     update(train, [](Attempt& attempt) { attempt.tend(); });
   });
+}
+
+bool Builder::lacks_memory(const OpenAttempts::Load& load) const {
+  const std::uint64_t memory = config_.hall.builder_memory_bytes;
+  return attempts_.all().size() >= most_open_trains(memory) ||
+         (load.reserved > load.spare && load.reserved - load.spare + train_memory_ > memory);
+}
+
+// An attempt's first claim has asked them all the same, so one that is back is heard.
+void Builder::spare_silent_frontends() {
+  if (lacks_memory(attempts_.load())) {
+    const auto trains = static_cast<Duration::rep>(attempts_.all().size() * config_.hall.builders);
+    frontends_.on_full(trains * config_.detector.beat.period, attempts_.awaited());
+  }
+  for (const unsigned module : frontends_.spared().members()) {
+    for (const TrainKey train : attempts_.awaiting(module)) {
+      update(train, [module](Attempt& attempt) { attempt.spare(module); });
+    }
+  }
+}
+
+// Otherwise a builder with little memory would take only that much in each renewal.
+void Builder::tell_of_free_memory() {
+  if (!has_quoted_no_memory_ || lacks_memory(attempts_.load())) return;
+  has_quoted_no_memory_ = false;
+  send_claims();
 }
 
 void Builder::describe(nlohmann::json& status) {
@@ -317,6 +345,7 @@ void Builder::receive(unsigned module, const Offer& offer) {
                                                                 : "began to take it in");
     update(offer.train, [&](Attempt& attempt) { attempt.on_offer(module, offer); });
     send_claims(offer.train);
+    spare_silent_frontends();
     return;
   }
   // The front-end has let this builder's claim lapse.
@@ -334,8 +363,8 @@ Quote Builder::quote() {
               .unstored = static_cast<float>(load.unstored),
               .train_time = meter_.train_time()};
   const std::uint64_t memory = config_.hall.builder_memory_bytes;
-  if (draining_ || attempts_.all().size() >= most_open_trains(memory) ||
-      (load.reserved > load.spare && load.reserved - load.spare + train_memory_ > memory)) {
+  has_quoted_no_memory_ = has_quoted_no_memory_ || lacks_memory(load);
+  if (draining_ || lacks_memory(load)) {
     quote.room = Quote::Room::none;
   } else if (load.reserved > 0 && load.reserved + 2 * train_memory_ > memory) {
     quote.room = Quote::Room::for_a_train;
@@ -375,6 +404,7 @@ void Builder::make_room(std::uint64_t bytes) {
 void Builder::begin_attempt(const Run& run, TrainId train, bool is_copy) {
   if (attempts_.all().empty()) claimed_ = host_.now();
   host_.tick_within(kTick);
+  frontends_.on_attempt({run.id, train}, attempts_.awaited());
   const std::optional<unsigned> module = straggler();
   Attempt& attempt =
       attempts_.add({run.id, train}, Attempt(context_, run, train, is_copy), memory_for(run));
@@ -424,6 +454,7 @@ void Builder::on_command(const Command& command) {
     if (is_track(decide->run)) return;
     const TrainKey train{decide->run, decide->verdict.train};
     if (decide->verdict.saved()) progress_.note(train, host_.now());
+    frontends_.on_saved(train, decide->verdict.present());
     close(train);
   } else if (const auto* start = std::get_if<StartRun>(&command)) {
     if (mirror_.synced()) analyst_.set_geometry(start->settings.geometry);

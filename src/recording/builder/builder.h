@@ -68,6 +68,9 @@ class Builder : public Node {
   // Of one new attempt, or else all that are due.
   void send_claims(std::optional<TrainKey> only = {});
   void grant();
+  [[nodiscard]] bool lacks_memory(const OpenAttempts::Load& load) const;
+  void spare_silent_frontends();
+  void tell_of_free_memory();
 
   Host& host_;
   const Config& config_;
@@ -94,6 +97,7 @@ class Builder : public Node {
   VerdictQueue verdicts_;
   std::map<unsigned, WallTime> linked_at_;  // By module.
   bool draining_ = false;
+  bool has_quoted_no_memory_ = false;
   std::uint64_t train_memory_ = 0;         // What the last train that was offered needs.
   std::optional<Protection> protection_;   // Likewise.
   std::optional<Quote> quoted_ = Quote{};  // What all front-ends were last told, if they agree.

@@ -183,6 +183,14 @@ bool Delivery::has_no_way_round() const {
          2 * late.size() > layouts_.back().nodes().size();
 }
 
+bool Delivery::awaits_disks() const {
+  if (!present_ || layouts_.empty() || making_parity_) return false;
+  const StorageSet lagging = context_.view.with_lagging_disks() - refusing();
+  if (lagging.empty() || !(owing(layouts_.back()) - lagging).empty()) return false;
+  const StorageSet used = layouts_.back().nodes();
+  return 2 * (used & lagging).size() > used.size() || has_no_way_round();
+}
+
 const Layout* Delivery::stored() const {
   if (!present_) return nullptr;
   const auto whole =

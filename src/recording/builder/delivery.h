@@ -62,6 +62,8 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
   [[nodiscard]] bool is_cut_off() const;
   // It waits for so many nodes that parking their pieces on others would not help.
   [[nodiscard]] bool has_no_way_round() const;
+  // It waits only for disks that have a queue, and another builder would have to wait for them too.
+  [[nodiscard]] bool awaits_disks() const;
   // A node of its layout keeps refusing pieces.
   [[nodiscard]] bool is_refused() const {
     return !refusals_.empty() && !layouts_.empty() &&

@@ -1,5 +1,6 @@
 #include "builder/frontend_watch.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace trainline {
@@ -13,7 +14,51 @@ FrontendWatch::FrontendWatch(Host& host, const Config& config, const IntakeMeter
 
 void FrontendWatch::on_link(unsigned module, bool up) {
   modules_.at(module).unlinked_since = up ? std::nullopt : std::optional(host_.now());
+  if (up) modules_[module].reached = host_.now();
   gone_.erase(module);
+}
+
+void FrontendWatch::on_attempt(TrainKey train, ModuleSet awaited) {
+  for (unsigned module = 0; module < modules_.size(); ++module) {
+    Module& state = modules_[module];
+    if (awaited.contains(module) && state.asked > last_sign_of(module)) continue;
+    state.asked = host_.now();
+    state.asked_for = train;
+  }
+}
+
+void FrontendWatch::on_saved(TrainKey train, ModuleSet present) {
+  for (unsigned module = 0; module < modules_.size(); ++module) {
+    Module& state = modules_[module];
+    if (present.contains(module) && state.asked > last_sign_of(module) &&
+        train >= state.asked_for) {
+      state.reached = host_.now();
+    }
+  }
+}
+
+// The front-ends drop what builders hold before anything else, and that gives time to make room.
+void FrontendWatch::on_full(Duration held, ModuleSet awaited) {
+  const Duration longest = buffer_ - std::clamp(times_.takeover - held, 0ns, buffer_ / 3);
+  for (const unsigned module : awaited.members()) {
+    Module& state = modules_[module];
+    if (gone_.contains(module) ||
+        host_.now() - std::max(state.asked, last_sign_of(module)) > longest) {
+      state.spared_at = host_.now();
+    }
+  }
+}
+
+ModuleSet FrontendWatch::spared() const {
+  ModuleSet spared;
+  for (unsigned module = 0; module < modules_.size(); ++module) {
+    if (modules_[module].spared_at > last_sign_of(module)) spared.insert(module);
+  }
+  return spared;
+}
+
+Instant FrontendWatch::last_sign_of(unsigned module) const {
+  return std::max(meter_.heard(module), modules_[module].reached);
 }
 
 void FrontendWatch::on_beat(const ControlBeat& beat) {

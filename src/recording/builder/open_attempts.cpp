@@ -98,6 +98,16 @@ std::vector<TrainKey> OpenAttempts::awaiting(unsigned module) {
   return trains;
 }
 
+ModuleSet OpenAttempts::awaited() {
+  catch_up();
+  ModuleSet modules;
+  for (auto it = awaiting_.begin(); it != awaiting_.end();
+       it = awaiting_.lower_bound({it->first + 1, {}})) {
+    modules.insert(it->first);
+  }
+  return modules;
+}
+
 const std::map<unsigned, std::uint64_t>& OpenAttempts::held_up() {
   catch_up();
   return held_up_;

@@ -67,6 +67,8 @@ class OpenAttempts {
   [[nodiscard]] Load load();
   // Those that have yet to get this module or to do without it.
   [[nodiscard]] std::vector<TrainKey> awaiting(unsigned module);
+  // The modules for which there are any.
+  [[nodiscard]] ModuleSet awaited();
   // The memory of the trains that wait for only one module, by that module.
   [[nodiscard]] const std::map<unsigned, std::uint64_t>& held_up();
   [[nodiscard]] std::optional<TrainKey> newest_spare();

@@ -22,6 +22,10 @@ bool StorageView::on_message(unsigned node, const Message& message) {
     drain->draining ? draining_.insert(node) : draining_.erase(node);
     return true;
   }
+  if (const auto* ping = std::get_if<Ping>(&message); ping != nullptr && ping->disk_lags) {
+    peers_.at(node).disk_lags_until = host_.now() + times_.lease;
+    return true;
+  }
   const auto* room = std::get_if<StorageFull>(&message);
   if (room == nullptr) return false;
   room->full ? full_.insert(node) : full_.erase(node);
@@ -59,6 +63,14 @@ StorageSet StorageView::preferred(const RunSettings& run) const {
     if (meets_floor(run, nodes)) return nodes;
   }
   return linked_;
+}
+
+StorageSet StorageView::with_lagging_disks() const {
+  StorageSet nodes;
+  for (const unsigned node : (with_room() - silent_).members()) {
+    if (host_.now() < peers_[node].disk_lags_until) nodes.insert(node);
+  }
+  return nodes;
 }
 
 StorageSet StorageView::unanswered_for(Duration span) const {

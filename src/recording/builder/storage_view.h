@@ -24,7 +24,7 @@ class StorageView {
 
   void on_link(unsigned node, bool up);
   void heard_from(unsigned node);
-  // Takes a node's word that it drains or is full. False for any other message.
+  // Takes a node's word that it drains or is full, or that its disk lags. False for any other.
   bool on_message(unsigned node, const Message& message);
 
   // These nodes have been offered pieces, and have yet to acknowledge them. One that says nothing
@@ -34,6 +34,9 @@ class StorageView {
   [[nodiscard]] StorageSet silent() const { return silent_; }
   // Most have not given one: all of storage has stalled, or this builder is cut off from it.
   [[nodiscard]] bool is_stalled() const { return stalled_ && 2 * pinged_.size() > linked_.size(); }
+
+  // The nodes that have just said that pieces queue for their disks.
+  [[nodiscard]] StorageSet with_lagging_disks() const;
 
   [[nodiscard]] StorageSet linked() const { return linked_; }
   // The linked nodes that have room for new trains.
@@ -66,6 +69,7 @@ class StorageView {
   struct Peer {
     Instant heard{};
     Instant pinged{};
+    Instant disk_lags_until{};
   };
 
   [[nodiscard]] StorageSet unanswered_for(Duration span) const;

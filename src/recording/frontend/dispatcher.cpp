@@ -292,7 +292,8 @@ void Dispatcher::on_link(unsigned builder, bool up) {
   }
 }
 
-void Dispatcher::on_saved(TrainKey train) {
+void Dispatcher::on_saved(TrainKey train, const Verdict& verdict) {
+  chooser_ = verdict.reason == Reason::frontend_silent ? verdict.present().lowest() : 0;
   std::optional<Duration> time;
   if (Fragment* fragment = buffer_.find(train)) {
     const auto first = std::ranges::find_if(fragment->claimants,
@@ -445,9 +446,10 @@ Duration Dispatcher::longest_silence() const {
 }
 
 // Quotes reach front-ends at different moments, so they would often choose different builders for
-// one train. Module 0 therefore chooses, and the others only if no claim comes of that.
+// one train. Module 0 therefore chooses, and the others only if no claim comes of that. While it
+// is silent, the lowest module that is saved takes its place.
 bool Dispatcher::waits_for_module_0(TrainKey train, Search& search) const {
-  if (host_.self().index == 0) return false;
+  if (chooses()) return false;
   const Instant now = host_.now();
   if (!search.due_since) search.due_since = now;
   // It may not have got this far.
@@ -509,13 +511,13 @@ void Dispatcher::call_in() {
     Search search{.due_since = anteroom.since(*oldest)};
     const bool has_enough = unclaimed(false) + unclaimed(true) >= times_.bunch;
     if (newest_go_first() && (has_enough || waits_for_module_0(*oldest, search))) return;
-    call_in(host_.self().index == 0 ? anteroom.newest().value() : *oldest);
+    call_in(chooses() ? anteroom.newest().value() : *oldest);
   }
 }
 
 void Dispatcher::call_in(TrainKey train) {
   Fragment& fragment = buffer_.expect(train);
-  if (host_.self().index != 0) fragment.search.due_since = fragment.since;
+  if (!chooses()) fragment.search.due_since = fragment.since;
   look_at(train, fragment);
 }
 
@@ -571,7 +573,7 @@ Instant Dispatcher::next_look(const Fragment& fragment) const {
 // Makes the offers of this purpose that a line needs. False if a fragment must queue.
 bool Dispatcher::serve(Plight plight, Purpose purpose) {
   const TrainSet& line = buffer_.index().in(plight, /*deferred=*/false);
-  if (plight == Plight::unclaimed && host_.self().index == 0 && newest_go_first()) {
+  if (plight == Plight::unclaimed && chooses() && newest_go_first()) {
     while (const std::optional<TrainKey> newest = line.last()) {
       if (!serve_from(line, {newest->run, board_.first_of_bunch(newest->train)}, purpose))
         return false;

@@ -39,7 +39,7 @@ class Dispatcher {
   void on_abandon(unsigned builder, const Abandon& abandon);
   void on_link(unsigned builder, bool up);
   // Call before the buffer forgets the train.
-  void on_saved(TrainKey train);
+  void on_saved(TrainKey train, const Verdict& verdict);
   void set_builders(unsigned count) { board_.set_builders(count); }
 
   // Tells a builder that lacks the fragment what to expect.
@@ -74,6 +74,7 @@ class Dispatcher {
   [[nodiscard]] Duration longest_attempt() const;
   [[nodiscard]] bool is_late(const Fragment& fragment, const Claimant& claimant) const;
   [[nodiscard]] Duration longest_silence() const;
+  [[nodiscard]] bool chooses() const { return host_.self().index <= chooser_; }
   [[nodiscard]] bool waits_for_module_0(TrainKey train, Search& search) const;
   [[nodiscard]] bool overflows() const;
   [[nodiscard]] bool newest_go_first() const;
@@ -110,6 +111,7 @@ class Dispatcher {
   bool pressed_ = false;
   bool queueing_ = false;    // Fragments are waiting for a builder, and new ones go behind them.
   Instant shed_at_{};        // The last train that a builder shed.
+  unsigned chooser_ = 0;     // The module that stands in for module 0.
   TrainKey others_offered_;  // The last train that another front-end has found a builder for,
   Instant others_offered_at_{};  // and when.
   // When the newest attempt that has taken its train in began, by how many modules it got.

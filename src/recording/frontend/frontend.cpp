@@ -218,7 +218,7 @@ void Frontend::on_command(const Command& command) {
   if (const auto* decide = std::get_if<Decide>(&command)) {
     if (is_track(decide->run)) return;
     const TrainKey train{decide->run, decide->verdict.train};
-    if (decide->verdict.saved()) dispatcher_.on_saved(train);
+    if (decide->verdict.saved()) dispatcher_.on_saved(train, decide->verdict);
     buffer_.forget(train);
     verdicts_.remove(train);
   } else if (const auto* barrier = std::get_if<Barrier>(&command);

@@ -83,8 +83,8 @@ Assignment Rivals::assignment_of(unsigned builder, Duration longest_attempt) con
   const bool copy = it.claim.copy;
   const bool overtaken = is_overtaken(builder);
   const bool another_holds = fragment_.holders() > (it.holds() ? 1U : 0U);
-  const bool leader_is_late =
-      leader.claim.stage == Claim::Stage::storing && now_ - leader.since > longest_attempt;
+  const bool leader_is_late = leader.claim.stage == Claim::Stage::storing &&
+                              !leader.claim.awaits_disks && now_ - leader.since > longest_attempt;
   const bool has_only_copy = it.claim.need == Claim::Need::held &&
                              fragment_.state != Fragment::State::present && !leader.holds();
 

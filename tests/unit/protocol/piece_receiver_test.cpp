@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <set>
 
 namespace trainline {
 namespace {
@@ -117,6 +118,54 @@ TEST_F(StoragesReceiver, GivesUpOnABuilderThatSendsNothing) {
   host.elapsed += 6s;
   receiver.on_tick();
   EXPECT_EQ(refused, kPieces);
+}
+
+// It has memory for four pieces.
+class CrampedReceiver : public testing::Test {
+ protected:
+  CrampedReceiver() {
+    const PieceReceiver::Handler handler{[](auto...) { return true; },
+                                         [this](NodeId from, const PieceKey&, const auto& piece) {
+                                           if (!piece) refused.insert(from);
+                                         }};
+    for (const Role role : {Role::builder, Role::client}) receiver.set_handler(role, handler);
+  }
+  void offer(NodeId from, unsigned pieces) {
+    const RunId run = from.role == Role::client ? track_id(RunId{1}, 0) : RunId{1};
+    for (; pieces > 0; --pieces) {
+      const PieceInfo info{{.range = {run}, .train = TrainId{++train}}, {.size = 1000}};
+      receiver.on_message(from, PieceOffer{info, 1000, true}, {});
+    }
+  }
+  void wait_with_signs_of(NodeId sender) {
+    host.elapsed += 1s;
+    receiver.on_message(sender, Ping{}, {});
+    receiver.on_tick();
+  }
+
+  StorageHost host;
+  PieceReceiver receiver{host, {}, 4000};
+  std::uint64_t train = 0;
+  std::set<NodeId> refused;
+};
+
+TEST_F(CrampedReceiver, KeepsHalfOfItsMemoryFromSources) {
+  offer({Role::client, 1}, 20);
+  EXPECT_EQ(receiver.reserved_bytes(), 2000);
+  offer(builder_node(0), 20);
+  EXPECT_EQ(receiver.reserved_bytes(), 4000);
+}
+
+TEST_F(CrampedReceiver, GivesASilentSendersMemoryToOneThatWaitsButOnlyOnce) {
+  offer(builder_node(0), 20);
+  offer(builder_node(1), 1);
+  wait_with_signs_of(builder_node(1));
+  EXPECT_EQ(std::exchange(refused, {}), std::set{builder_node(0)});
+  EXPECT_EQ(receiver.reserved_bytes(), 1000);
+
+  offer(builder_node(0), 20);  // Its link is only slow.
+  wait_with_signs_of(builder_node(1));
+  EXPECT_TRUE(refused.empty());
 }
 
 }  // namespace

@@ -106,11 +106,12 @@ struct Claim {
   Need need = Need::asking;
   Assignment assignment = Assignment::lead;  // The last that this front-end gave.
   bool copy = false;                         // It began with the offer of a copy.
-  bool overloaded = false;  // Most front-ends have told it that they are short of room.
-  std::uint8_t whole = 0;   // How many modules it has,
-  std::uint8_t coming = 0;  // and how many more it expects.
-  Duration finish{};        // Until it has those too. Zero if it has not measured its speed.
-  Duration lease{};         // The claim lapses unless it is renewed within this time.
+  bool overloaded = false;    // Most front-ends have told it that they are short of room.
+  std::uint8_t whole = 0;     // How many modules it has,
+  std::uint8_t coming = 0;    // and how many more it expects.
+  Duration finish{};          // Until it has those too. Zero if it has not measured its speed.
+  Duration lease{};           // The claim lapses unless it is renewed within this time.
+  bool awaits_disks = false;  // It queues for storage's disks, as any other attempt would.
 
   [[nodiscard]] unsigned modules() const { return whole + coming; }
   // At most it waits for front-ends that are late, or for a single slow one.

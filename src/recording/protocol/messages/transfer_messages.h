@@ -70,6 +70,7 @@ struct PieceCancel {
 // From a sender that has waited long for its turn, and back from a receiver that is alive.
 struct Ping {
   bool reply = false;
+  bool disk_lags = false;  // In a reply: the pieces that it has taken in queue for its disk.
 };
 
 struct PieceRequest {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <ranges>
 #include <vector>
 
 #include "base/crc.h"
@@ -15,6 +16,13 @@ constexpr Duration kPatience = 5s;
 constexpr Duration kCheckEvery = kPatience / 10;
 constexpr Duration kLongestQueue = 10s;
 constexpr Duration kLongestBacklog = 1min;  // Of one builder's pieces.
+// A sender that waits asks for signs of life. One that does not is paused or cut off, and its
+// memory goes to others.
+constexpr Duration kEvictAfter = 700ms;
+// A disk lags if a piece has waited so long for it. It is taken to do so between two batches, too.
+constexpr Duration kLongWrite = 250ms;
+constexpr Duration kLagsFor = 1s;
+constexpr Duration kTellOfLagEvery = 100ms;
 // A client's one thread takes in what all storage nodes send, so others sum its large pieces.
 constexpr std::uint32_t kWorthAnotherThread = 1U << 20U;
 
@@ -23,13 +31,17 @@ bool is_new(const PieceKey& key, NodeId sender) {
   return sender.role == Role::builder || (sender.role == Role::client && is_track(key.range.run));
 }
 
+constexpr std::size_t kFrames = 0;
+constexpr std::size_t kSources = 1;
+std::size_t kind_of(const PieceKey& key) { return is_track(key.range.run) ? kSources : kFrames; }
+
 }  // namespace
 
 PieceReceiver::PieceReceiver(Host& host, const NetworkConfig& network, std::uint64_t memory_limit)
     : host_(host),
       grants_(host, network),
       memory_limit_(memory_limit),
-      reserved_(std::make_shared<std::atomic<std::uint64_t>>(0)) {}
+      reserved_(std::make_shared<Reserved>()) {}
 
 bool PieceReceiver::on_message(NodeId from, const Message& message, const Bytes& payload) {
   if (const auto* data = std::get_if<PieceData>(&message)) {
@@ -39,23 +51,31 @@ bool PieceReceiver::on_message(NodeId from, const Message& message, const Bytes&
   } else if (const auto* cancel = std::get_if<PieceCancel>(&message)) {
     end({cancel->key, from}, std::nullopt);
   } else if (const auto* ping = std::get_if<Ping>(&message)) {
-    if (!ping->reply) host_.send(from, Ping{true});
+    if (!ping->reply) host_.send(from, Ping{true, disk_lags()});
   } else {
     return false;
   }
   if (from.role == Role::storage) heard_from_storage_[from.index] = host_.now();
+  if (const auto sender = senders_.find(from); sender != senders_.end()) {
+    sender->second.heard = host_.now();
+  }
   grant();
   return true;
 }
 
 void PieceReceiver::on_link(NodeId peer, bool up) {
   if (up) return;
-  std::vector<Id> broken;
-  for (auto it = transfers_.ordered().lower_bound({{}, peer});
-       it != transfers_.end() && it->first.second == peer; ++it) {
-    broken.push_back(it->first);
+  for (const Id& id : transfers_from(peer)) end(id, std::nullopt);
+  senders_.erase(peer);
+}
+
+std::vector<PieceReceiver::Id> PieceReceiver::transfers_from(NodeId sender) const {
+  std::vector<Id> ids;
+  for (auto it = transfers_.ordered().lower_bound({{}, sender});
+       it != transfers_.end() && it->first.second == sender; ++it) {
+    ids.push_back(it->first);
   }
-  for (const Id& id : broken) end(id, std::nullopt);
+  return ids;
 }
 
 void PieceReceiver::on_tick() {
@@ -68,8 +88,34 @@ void PieceReceiver::on_tick() {
     checks_.splice(checks_.end(), checks_, checks_.begin());
   }
   for (const Id& id : stalled) refuse(id);
+  evict_silent_senders();
   grant();
   reassure_storage(now);
+}
+
+// Only once for each, since on a very slow link all seem silent, and no piece would get through.
+void PieceReceiver::evict_silent_senders() {
+  if (waiting_[kFrames].empty() && waiting_[kSources].empty()) return;
+  Instant newest{};
+  for (const Sender& sender : senders_ | std::views::values) {
+    newest = std::max(newest, sender.heard);
+  }
+  for (auto& [node, sender] : senders_) {
+    if (sender.was_evicted || newest - sender.heard < kEvictAfter) continue;
+    const std::vector<Id> ids = transfers_from(node);
+    const auto has_memory = [this](const Id& id) { return !transfers_.at(id).buffer.empty(); };
+    if (std::ranges::none_of(ids, has_memory)) continue;
+    sender.was_evicted = true;
+    for (const Id& id : ids) refuse(id);
+  }
+}
+
+// The handler keeps a piece until it is written.
+bool PieceReceiver::disk_lags() {
+  while (!handed_on_.empty() && handed_on_.front().second.expired()) handed_on_.pop_front();
+  const Instant now = host_.now();
+  if (!handed_on_.empty() && now - handed_on_.front().first > kLongWrite) disk_lagged_at_ = now;
+  return now - disk_lagged_at_ < kLagsFor;
 }
 
 // While others' bytes are arriving, a node that waits for its turn must neither take its offers
@@ -123,7 +169,13 @@ void PieceReceiver::receive(NodeId from, const PieceOffer& offer) {
   if (!transfer.buffer.empty()) {
     advance(id, transfer);
   } else if (is_new(id.first, from)) {
-    waiting_.insert(id);
+    waiting_.at(kind_of(id.first)).insert(id);
+    // A sender that hears pulls all the time never asks.
+    Sender& sender = senders_[from];
+    if (disk_lags() && host_.now() - sender.told > kTellOfLagEvery) {
+      sender.told = host_.now();
+      host_.send(from, Ping{.reply = true, .disk_lags = true});
+    }
   } else {
     admit(id, transfer);
   }
@@ -153,11 +205,15 @@ void PieceReceiver::admit(const Id& id, Transfer& transfer) {
       offer.max_size;  // One size, so that any freed buffer fits the next piece.
   transfer.buffer = Bytes::allocate(size, Bytes::Use::direct_io);
   if (is_new(id.first, id.second)) {
-    *reserved_ += size;
-    const auto release = [buffer = transfer.buffer, reserved = reserved_](std::byte* /*data*/) {
-      *reserved -= buffer.size();
+    const std::size_t kind = kind_of(id.first);
+    reserved_->at(kind) += size;
+    const auto release = [buffer = transfer.buffer, reserved = reserved_,
+                          kind](std::byte* /*data*/) mutable {
+      reserved->at(kind) -= std::exchange(buffer, {}).size();
     };
-    transfer.buffer = Bytes({transfer.buffer.data(), release}, size);
+    const std::shared_ptr<std::byte> reservation(transfer.buffer.data(), release);
+    transfer.reservation = reservation;
+    transfer.buffer = Bytes(reservation, size);
   }
   transfer.check = checks_.emplace(checks_.end(), host_.now() + kCheckEvery, id);
   advance(id, transfer);
@@ -171,6 +227,10 @@ void PieceReceiver::advance(const Id& id, Transfer& transfer) {
   if (info.digest.size > transfer.buffer.size() || (all_in && transfer.received != info.digest)) {
     refuse(id);
   } else if (all_in) {
+    if (is_new(id.first, id.second)) {
+      handed_on_.emplace_back(host_.now(), transfer.reservation);
+      senders_[id.second].was_evicted = false;
+    }
     end(id, Piece{info, transfer.buffer.slice(0, info.digest.size)});
   } else {
     grants_.want(id.second, id.first, 0, info.digest.size);
@@ -199,7 +259,7 @@ void PieceReceiver::end(Id id, std::optional<Piece> piece) {
     checks_.erase(*ended->check);
   }
   transfers_.erase(id);
-  waiting_.erase(id);
+  waiting_.at(kind_of(id.first)).erase(id);
   grants_.forget(id.second, id.first);
   if (const auto handler = handlers_.find(id.second.role); handler != handlers_.end()) {
     handler->second.ended(id.second, id.first, std::move(piece));
@@ -211,13 +271,21 @@ void PieceReceiver::refuse(const Id& id) {
   end(id, std::nullopt);
 }
 
+bool PieceReceiver::has_memory_for(const Id& id) const {
+  const std::size_t kind = kind_of(id.first);
+  const std::uint64_t own = reserved_->at(kind);
+  const std::uint64_t size = transfers_.at(id).offer.max_size;
+  return own == 0 || (reserved_bytes() + size <= memory_limit_ &&
+                      (kind == kFrames || own + size <= memory_limit_ / 2));
+}
+
 void PieceReceiver::grant() {
-  while (!waiting_.empty()) {
-    const Id id = *waiting_.begin();
-    Transfer& transfer = transfers_.at(id);
-    if (*reserved_ != 0 && *reserved_ + transfer.offer.max_size > memory_limit_) break;
-    waiting_.erase(waiting_.begin());
-    admit(id, transfer);
+  // Sources go first, or frames that queue for the disk would leave them none of their half.
+  for (std::set<Id>& waiting : waiting_ | std::views::reverse) {
+    while (!waiting.empty() && has_memory_for(*waiting.begin())) {
+      const Id id = waiting.extract(waiting.begin()).value();
+      admit(id, transfers_.at(id));
+    }
   }
   grants_.grant([this](NodeId sender, const PiecePull& pull) { host_.send(sender, pull); });
 }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <atomic>
+#include <deque>
 #include <functional>
 #include <list>
 #include <map>
@@ -9,6 +11,7 @@
 #include <set>
 #include <tuple>
 #include <utility>
+#include <vector>
 
 #include "protocol/transfer/grant_scheduler.h"
 
@@ -24,6 +27,7 @@ class PieceReceiver {
   };
 
   // Builders' pieces wait, ungranted, while those that are still in use fill `memory_limit`.
+  // Those of sources get half of it at most. Each of the two kinds always has room for one piece.
   // Pieces from storage were asked for, and whoever asks bounds them.
   PieceReceiver(Host& host, const NetworkConfig& network, std::uint64_t memory_limit);
 
@@ -37,7 +41,7 @@ class PieceReceiver {
   Bytes landing(NodeId from, const Message& message, std::size_t size);
 
   [[nodiscard]] bool is_idle() const { return transfers_.empty(); }
-  [[nodiscard]] std::uint64_t reserved_bytes() const { return *reserved_; }
+  [[nodiscard]] std::uint64_t reserved_bytes() const { return (*reserved_)[0] + (*reserved_)[1]; }
   [[nodiscard]] std::uint64_t bytes_in_flight() const { return grants_.bytes_in_flight(); }
   // For how long granted bytes have been on their way since the last call.
   Duration take_busy_time() { return grants_.take_busy_time(); }
@@ -56,12 +60,20 @@ class PieceReceiver {
   using Checks = std::list<std::pair<Instant, Id>>;  // In the order in which they are due.
   struct Transfer {
     PieceOffer offer;
-    Bytes buffer;     // Empty while the transfer waits for memory.
-    Digest received;  // Its checksum covers the first `summed` bytes.
+    Bytes buffer;                           // Empty while the transfer waits for memory.
+    std::weak_ptr<const void> reservation;  // It lasts as long as the buffer.
+    Digest received;                        // Its checksum covers the first `summed` bytes.
     std::uint32_t summed = 0;
     bool is_summing = false;
     Instant active;
     std::optional<Checks::iterator> check;  // Once it has a buffer.
+  };
+
+  // Of the pieces of new trains.
+  struct Sender {
+    Instant heard{};
+    Instant told{};            // That the disk lags.
+    bool was_evicted = false;  // And has sent no whole piece since.
   };
 
   void receive(NodeId from, const PieceOffer& offer);
@@ -73,17 +85,25 @@ class PieceReceiver {
   void end(Id id, std::optional<Piece> piece);
   void refuse(const Id& id);
   void grant();
+  [[nodiscard]] bool has_memory_for(const Id& id) const;
+  void evict_silent_senders();
+  [[nodiscard]] std::vector<Id> transfers_from(NodeId sender) const;
+  [[nodiscard]] bool disk_lags();
   void reassure_storage(Instant now);
 
   Host& host_;
   GrantScheduler<PieceKey> grants_;
   std::uint64_t memory_limit_;
-  // Buffers give their reservation back on whichever thread drops them.
-  std::shared_ptr<std::atomic<std::uint64_t>> reserved_;
+  // By kind. Buffers give their reservation back on whichever thread drops them.
+  using Reserved = std::array<std::atomic<std::uint64_t>, 2>;
+  std::shared_ptr<Reserved> reserved_;
   std::map<Role, Handler> handlers_;
   IndexedMap<Id, Transfer, BySender> transfers_;
-  Checks checks_;  // Of whether a transfer stands still.
-  std::set<Id> waiting_;
+  Checks checks_;                        // Of whether a transfer stands still.
+  std::array<std::set<Id>, 2> waiting_;  // By kind.
+  std::map<NodeId, Sender> senders_;
+  std::deque<std::pair<Instant, std::weak_ptr<const void>>> handed_on_;  // Until they are written.
+  Instant disk_lagged_at_{};
   std::uint64_t received_bytes_ = 0;
   Instant storage_bytes_at_{};
   Instant reassured_at_{};
