@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
-#include "builder/selection.h"
 #include "processing/piece.h"
+#include "protocol/closing_room.h"
 #include "protocol/survey/present_rule.h"
 
 namespace trainline {
@@ -181,6 +181,14 @@ bool Delivery::has_no_way_round() const {
   const StorageSet late = owing(layouts_.back());
   return !may_spare(behind_ | late, view.with_room() - view.silent() - refusing()) ||
          2 * late.size() > layouts_.back().nodes().size();
+}
+
+bool Delivery::awaits_disks() const {
+  if (!present_ || layouts_.empty() || making_parity_) return false;
+  const StorageSet lagging = context_.view.with_lagging_disks() - refusing();
+  if (lagging.empty() || !(owing(layouts_.back()) - lagging).empty()) return false;
+  const StorageSet used = layouts_.back().nodes();
+  return 2 * (used & lagging).size() > used.size() || has_no_way_round();
 }
 
 const Layout* Delivery::stored() const {
