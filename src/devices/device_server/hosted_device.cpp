@@ -28,6 +28,9 @@ class Lapsed : public Refusal {
   using Refusal::Refusal;
 };
 
+// The device whose driver this thread has called last.
+thread_local const HostedDevice* calling = nullptr;
+
 WallTime wall_clock() { return std::chrono::system_clock::now(); }
 
 std::string current_exception_text() {
@@ -103,6 +106,7 @@ void HostedDevice::make_driver() {
     set_state(State::init);
     show(Common::status, shown_doubts_ = kept_.doubts());
     driver_alarm_ = Alarm::none;
+    begin_call();
     driver_ = group_.blueprint.make(*this);
     if (state_ == State::init) set_state(State::on);
     update_alarm();
@@ -146,11 +150,22 @@ void HostedDevice::close() {
   driver_.reset();
 }
 
-void HostedDevice::break_down(const std::string& cause) {
+void HostedDevice::begin_call() {
+  before_call_.clear();
+  calling = this;
+}
+
+void HostedDevice::break_down(const std::string& cause, bool in_command) {
   spdlog::error("{}: {}", name_, cause);
+  const std::map<std::uint32_t, Value> before = before_call_;
   driver_.reset();
   ++generation_;
-  show(Common::status, cause);
+  const std::uint64_t changes = kept_.changes();
+  for (const auto& entry : before) {
+    kept_.change(entry.first, [&](Setting& it) { it.on_driver_failed(entry.second, in_command); });
+  }
+  if (kept_.changes() != changes) hold_back(group_.confirms_settings);
+  show(Common::status, held_back_ ? cause + "; " + kept_.doubts() : cause);
   set_state(State::error);
   interrupt("its driver failed: " + cause);
 }
@@ -276,7 +291,7 @@ Outcome HostedDevice::reset() {
   driver_.reset();
   ++generation_;
   abandon("its driver was reset");
-  if (held_back_) kept_.confirm_copies();
+  if (held_back_) kept_.confirm();
   make_driver();
   if (driver_) return {};
   return {Status::failed, std::get<std::string>(read(group_.find(Common::status)).value)};
@@ -308,6 +323,7 @@ Outcome HostedDevice::drive(Action& action, const Command& command) {
   const auto log = [&](std::string_view event) {
     writer_.log(event, action.ticket, command, wall_clock());
   };
+  begin_call();
   if (command.verb == Verb::call && command.name == kResetCommand) {
     Outcome outcome = reset();
     log(driver_ ? "applied" : "refused");
@@ -349,7 +365,7 @@ Outcome HostedDevice::drive(Action& action, const Command& command) {
   } catch (...) {
     not_applied("threw");
     const std::string cause = current_exception_text();
-    break_down(cause);
+    break_down(cause, /*in_command=*/true);
     return {Status::unknown, "its driver failed part-way: " + cause};
   }
 }
@@ -408,9 +424,11 @@ void HostedDevice::publish(std::string_view property, Value value) {
   if (has_alarm_limits(declared)) update_alarm();
 }
 
-void HostedDevice::tell_setting(Setting& setting, std::uint32_t property,
-                                const Value& shown) const {
+void HostedDevice::tell_setting(Setting& setting, std::uint32_t property, const Value& shown) {
   if (exiting_) return setting.on_shown_at_exit(shown);
+  if (calling == this && setting.is_at_rest()) {
+    before_call_.try_emplace(property, setting.record().value);
+  }
   const bool is_commands =
       in_command_ == std::this_thread::get_id() &&
       !(underway_ && underway_->write && underway_->write->property == property);
@@ -478,6 +496,7 @@ void HostedDevice::after(Duration delay, std::function<void()> job) {
   services_.executor.post_after(delay, strand_,
                                 [this, job = std::move(job), generation = generation_.load()] {
                                   try {
+                                    begin_call();
                                     if (generation == generation_) job();
                                   } catch (...) {
                                     break_down(current_exception_text());
@@ -497,6 +516,7 @@ void HostedDevice::remember(std::string_view property) {
   const std::uint32_t index = require(property);
   const Value value = read(index).value;
   if (kept_.has_setting(index)) {
+    before_call_.erase(index);
     kept_.change(
         index, [&](Setting& it) { it.on_settled(value); }, /*even_if_unchanged=*/true);
   } else {

@@ -89,7 +89,8 @@ class HostedDevice final : public Context {
   void make_driver();
   void hold_back(bool held);
   void show_doubts();
-  void break_down(const std::string& cause);
+  void begin_call();
+  void break_down(const std::string& cause, bool in_command = false);
 
   void run_next();
   void run(const CommandGate::Ticket& ticket, const Command& command);
@@ -107,7 +108,7 @@ class HostedDevice final : public Context {
   void doubt_goal(std::uint32_t property, const Value& goal);
   void finish_write(const Write& write);
   void end_underway(const Outcome& end);
-  void tell_setting(Setting& setting, std::uint32_t property, const Value& shown) const;
+  void tell_setting(Setting& setting, std::uint32_t property, const Value& shown);
 
   [[nodiscard]] DeviceLock::Now now() const;
   void watch_lock();
@@ -143,6 +144,7 @@ class HostedDevice final : public Context {
   bool obeying_ = false;    // A client's command is being applied.
   bool held_back_ = false;  // It gets no driver until its settings are confirmed.
   std::string shown_doubts_;
+  std::map<std::uint32_t, Value> before_call_;  // Settings that the present call has shown.
   std::optional<Action> underway_;
   DeviceLock lock_;
   bool watching_lock_ = false;

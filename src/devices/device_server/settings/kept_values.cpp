@@ -16,6 +16,7 @@ namespace {
 // The notes that are stored beside a setting. With none, it is reached.
 constexpr const char* kLost = "lost";
 constexpr const char* kCopied = "copied";
+constexpr const char* kTripped = "tripped";
 constexpr const char* kDriversOwn = "driver's own";  // Reached, but no client could write it.
 
 std::string note_name(const Property& property) { return "state of " + property.name; }
@@ -73,8 +74,9 @@ std::vector<Value> KeptValues::load(const std::string& device, const Values& sto
     const bool is_lost = group_.confirms_settings && (!value || note == kLost);
     const auto goal = stored.find(goal_name(property));
     const Value taken = goal == stored.end() ? Value{} : goal->second;
-    Setting setting({values.back(), is_lost ? Setting::State::lost : Setting::State::reached,
-                     readmit(property, taken, false).value_or(Value{})});
+    Setting::State state = is_lost ? Setting::State::lost : Setting::State::reached;
+    if (!is_lost && group_.confirms_settings && note == kTripped) state = Setting::State::tripped;
+    Setting setting({values.back(), state, readmit(property, taken, false).value_or(Value{})});
     if (note == kCopied || maybe_outdated_) setting.on_maybe_outdated();
     if (is_lost) values.back() = {};
     settings_.emplace(index, Entry{std::move(setting), note, taken});
@@ -107,7 +109,7 @@ KeptValues::Values KeptValues::take_unwritten() {
 
 Setting::Record KeptValues::record_of(const Setting& setting) const {
   Setting::Record record = setting.record();
-  if (record.state == Setting::State::lost && !group_.confirms_settings) {
+  if (record.state != Setting::State::copied && !group_.confirms_settings) {
     record.state = Setting::State::reached;
     record.taken = {};
   }
@@ -122,6 +124,7 @@ void KeptValues::keep_setting(std::uint32_t property, bool with_value) {
   std::string note = readmit(declared, record.value, false) ? "" : kDriversOwn;
   if (record.state == Setting::State::lost) note = kLost;
   if (record.state == Setting::State::copied) note = kCopied;
+  if (record.state == Setting::State::tripped) note = kTripped;
   if (std::exchange(entry.note, note) != note) add_unwritten(note_name(declared), note);
   if (std::exchange(entry.taken, record.taken) != record.taken) {
     add_unwritten(goal_name(declared), std::move(record.taken));
@@ -166,9 +169,22 @@ std::string KeptValues::doubts() const {
   if (const std::string lost = names_in(Setting::State::lost);
       !lost.empty() && group_.confirms_settings) {
     return fmt::format(
-        "its driver starts once you set these, as their last write did not finish, or their stored "
-        "value no longer fits: {:.700}",
+        "its driver starts once you set these, as their last change did not finish, or their "
+        "stored value no longer fits: {:.700}",
         lost);
+  }
+  std::string tripped;
+  for (const auto& [property, entry] : settings_) {
+    if (entry.setting.state() != Setting::State::tripped || !group_.confirms_settings) continue;
+    tripped +=
+        fmt::format("{}{} = {:.100}", tripped.empty() ? "" : ", ",
+                    group_.properties()[property].name, to_text(entry.setting.record().value));
+  }
+  if (!tripped.empty()) {
+    return fmt::format(
+        "its driver showed other values as it failed. Unless you set them first, `reset` gives the "
+        "hardware {:.700}",
+        tripped);
   }
   const std::string copied = names_in(Setting::State::copied);
   if (copied.empty()) return "";
@@ -212,11 +228,11 @@ bool KeptValues::settle_first(std::uint32_t property, const Value& value) {
 }
 
 // They are stored anew, so that a disk which comes back cannot overrule them.
-void KeptValues::confirm_copies() {
+void KeptValues::confirm() {
   const std::lock_guard lock(mutex_);
   if (!names_in(Setting::State::lost).empty()) return;
   for (auto& [property, entry] : settings_) {
-    if (entry.setting.state() != Setting::State::copied) continue;
+    if (entry.setting.lets_driver_start()) continue;
     entry.setting.on_settled(entry.setting.record().value);
     keep_setting(property, true);
   }

@@ -20,7 +20,7 @@ bool is_on_the_way(const Value& near, const Value& far) {
 }
 
 bool is_doubtful(Setting::State state) {
-  return state == Setting::State::lost || state == Setting::State::copied;
+  return state != Setting::State::reached && state != Setting::State::unfinished;
 }
 
 }  // namespace
@@ -30,7 +30,7 @@ Setting::Setting(Record record)
 
 Setting::Record Setting::record() const {
   return {value_, state() == State::unfinished ? State::reached : state(),
-          state() == State::lost ? taken_ : Value{}};
+          state() == State::lost || state() == State::tripped ? taken_ : Value{}};
 }
 
 Setting::State Setting::state() const {
@@ -121,6 +121,12 @@ void Setting::on_settled(const Value& value) {
   taken_ = {};
   goals_ = {};
   if (if_refused_) if_refused_ = {state_, goals_};
+}
+
+void Setting::on_driver_failed(const Value& before, bool in_command) {
+  if (value_ == before || !is_known(before)) return;
+  taken_ = std::exchange(value_, before);
+  state_ = in_command ? State::lost : State::tripped;
 }
 
 void Setting::on_maybe_outdated() {

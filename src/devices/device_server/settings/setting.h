@@ -13,7 +13,8 @@ namespace trainline::devices {
 // threads, disks and clocks. tests/device_sim checks its invariants:
 //
 // 1. A new driver gets the last value that the hardware was known to have: that of a write which
-//    finished, or one that the driver showed. It never gets the goal of an unfinished write.
+//    finished, or one that the driver showed in a call that did not fail. It never gets the goal
+//    of an unfinished write.
 // 2. That takes an unfinished write back only if it leads towards zero. Otherwise no driver starts.
 //    Hardware may go on from the last step that was shown, unless its driver has ended the write.
 // 3. No driver starts with a value that may not be the last, until someone has confirmed it.
@@ -28,11 +29,12 @@ class Setting {
     unfinished,  // A write has since taken it some way further from zero.
     lost,        // It may be anywhere, so the value must be given again.
     copied,      // A later value may have been lost with a disk.
+    tripped,     // Its driver showed another value as it failed.
   };
   struct Record {
     Value value;
     State state = State::reached;  // Never `unfinished`.
-    Value taken;                   // If lost: the goal that a setter had agreed to, if any.
+    Value taken;                   // If lost or tripped: another value that the hardware may have.
     bool operator==(const Record&) const = default;
   };
 
@@ -41,6 +43,7 @@ class Setting {
   [[nodiscard]] Record record() const;
   [[nodiscard]] State state() const;
   [[nodiscard]] bool lets_driver_start() const;
+  [[nodiscard]] bool is_at_rest() const { return writes_ == 0 && state_ == State::reached; }
   // What a user may give for the next driver, whose class has this first value.
   [[nodiscard]] std::vector<Value> values_to_start_with(const Value& initial) const;
 
@@ -65,6 +68,10 @@ class Setting {
   void on_shown_at_exit(const Value& value);
   // The driver vouches for this value, or a user has given it for the next driver.
   void on_settled(const Value& value);
+
+  // The driver has failed in a call that found the setting at rest, with the value `before`. If
+  // that was a client's command, the client may have wanted what it has shown since.
+  void on_driver_failed(const Value& before, bool in_command);
 
   void on_maybe_outdated();
   void on_new_driver();

@@ -1,0 +1,77 @@
+"""What a driver shows as it fails replaces no setting, and nothing is switched on unasked."""
+
+import pytest
+from device_halls import await_value, trainline
+
+from devices.test_unreached_values import lab  # noqa: F401
+
+# ruff: noqa: F811 (the fixture)
+
+
+class Supply(trainline.Driver):
+    given = trainline.Property(float)
+    volts = trainline.Setting(10.0)
+    poll_s = 0.02
+    has_tripped = False
+
+    def __init__(self):
+        self.given = self.volts
+
+    def poll(self):
+        if self.has_tripped:
+            self.off()
+
+    @trainline.command
+    def overload(self):
+        self.has_tripped = True
+
+    @trainline.command
+    def off(self):
+        self.volts = 0
+        raise OSError("its output is dead")
+
+
+def trip(supply):
+    supply.set("volts", 120).wait()
+    supply.overload()
+    await_value(supply, "state", "ERROR")
+
+
+def test_a_reset_gives_a_tripped_supply_the_value_that_was_set(lab):
+    server, devices = lab
+    supply = devices["S"]
+    with server(Supply):
+        trip(supply)
+        assert "its output is dead" in supply.status and "volts = 120" in supply.status
+        supply.reset().wait()
+        assert (supply.given, supply.volts, supply.status) == (120, 120, "")
+    with server(Supply):
+        assert supply.given == 120
+
+
+@pytest.mark.parametrize("chosen", [None, 0])
+def test_a_restart_switches_no_tripped_supply_on(lab, chosen):
+    server, devices = lab
+    supply = devices["S"]
+    with server(Supply):
+        trip(supply)
+    with server(Supply):
+        assert (supply.state, supply.given) == ("ERROR", None)
+        supply.reset() if chosen is None else supply.set("volts", chosen)
+        assert (supply.state, supply.given) == ("ON", 120 if chosen is None else chosen)
+
+
+@pytest.mark.parametrize("chosen", [0, 120])
+def test_a_command_that_failed_part_way_leaves_the_choice_to_its_user(lab, chosen):
+    server, devices = lab
+    supply = devices["S"]
+    with server(Supply):
+        supply.volts = 120
+        with pytest.raises(trainline.Unknown):
+            supply.off()
+        with pytest.raises(trainline.Failed, match=r"once you set .*volts"):
+            supply.reset()
+        with pytest.raises(trainline.Refused, match=r"volts to 120.* or 0"):
+            supply.volts = 50
+        supply.volts = chosen
+        assert (supply.state, supply.given) == ("ON", chosen)
