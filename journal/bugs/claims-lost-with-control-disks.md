@@ -1,9 +1,22 @@
-# Open: claims are lost with all the control nodes' disks
+# Claims were lost with all the control nodes' disks
 
-A model that had not written the code found this by reading. Claims on devices are only in etcd. If all control nodes lose their disks, a second server for the same devices is granted them with no `disown`.
+A model that had not written the code found this by reading. Claims on devices are only in etcd. If all control nodes lost their disks while a server was cut off, a second server was granted its devices with no `disown`, and both drove the hardware.
 
-A running server enters its claims again within 2 s of reaching the control nodes, and the later of the two then exits. So both drive the hardware for as long as the first is cut off.
+## Fix
 
-No fix has been built. The claims would have to be stored on the storage nodes with the catalog, or a new hall would have to refuse every server until an operator has vouched for it. Claims that expire were rejected earlier, since devices must work without the control nodes.
+The control nodes know of such a loss, since the next epoch begins with a copy of the catalog. They then enter a stand-in claim for each configured server. It goes when that server is running, starts on a folder that it has driven from on the same host, or is disowned.
 
-`tests/system/devices/test_known_devices.py` shows it, as an expected failure.
+An empty etcd looks the same in a new hall. So a server that has not driven from its folder waits until the control nodes have said, at their first epoch, whether there was a loss. It enters no claims meanwhile, which would oust the true server as that comes back.
+
+A refused server had also entered its folder's token in the empty etcd, so that the true server's next start would be refused as another hall's. An empty folder now gets its token only once its claims are granted.
+
+Storing the claims in the catalog was rejected, since devices would then need the storage nodes at every start. Claims that expire were rejected earlier.
+
+## Test
+
+`tests/system/devices/test_lost_claims.py`.
+
+## Cost, and what is left
+
+With several hosts, a server's first start needs the catalog to have been served once. After a loss, a server with an empty folder takes a `disown`.
+The stand-in claims follow the configuration of the moment when the hall serves again, and know no host. Devices that were given to another server before then, and a server that was replaced before the loss and starts again on its old folder, are not covered.

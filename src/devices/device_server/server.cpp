@@ -23,6 +23,7 @@ constexpr Duration kTick = 50ms;
 constexpr Duration kBlocked = HostedDevice::kBlockedAfter;
 constexpr Duration kStalledAfter = 3s;
 constexpr Duration kClaimAgainAfter = 500ms;
+constexpr const char* kLastHost = "last host";  // Stored beside the stop mark.
 
 }  // namespace
 
@@ -54,7 +55,7 @@ class Server::Parts {
     bus_.emplace(config, Bus::Kind::server, name, std::bind_front(&Parts::on_messages, this));
     bus_->listen();
     claim_keeper_.emplace(config, Directory(config), name, incarnation_, holder_, folder_owner_,
-                          takes_over_);
+                          past_of_folder());
     ticker_ = std::jthread([this, first = std::move(added.devices)](const std::stop_token& stop) {
       keep_house(stop, first);
     });
@@ -72,6 +73,7 @@ class Server::Parts {
 
  private:
   void keep_house(const std::stop_token& stop, const std::vector<HostedDevice*>& first);
+  ClaimKeeper::Past past_of_folder();
   void start(const std::vector<HostedDevice*>& devices);
   bool restore_settings(const std::vector<HostedDevice*>& devices);
   void follow_reloads(const std::stop_token& stop);
@@ -195,6 +197,14 @@ Server::Parts::Shortfall Server::Parts::grow(const Config& config) {
   }
 }
 
+ClaimKeeper::Past Server::Parts::past_of_folder() {
+  if (takes_over_) return ClaimKeeper::Past::taken_over;
+  const SettingsStore::Values& own = stored_[StopMark::kOwner];
+  const bool has_driven = own.contains(kLastHost) ? own.at(kLastHost) == Value(holder_.host)
+                                                  : SettingsCopy::has_begun_a_life(own);
+  return has_driven ? ClaimKeeper::Past::has_driven : ClaimKeeper::Past::none;
+}
+
 void Server::Parts::start(const std::vector<HostedDevice*>& devices) {
   for (HostedDevice* device : devices) device->start([this] { ++started_; });
 }
@@ -207,6 +217,7 @@ bool Server::Parts::restore_settings(const std::vector<HostedDevice*>& devices) 
   }
   try {
     stop_mark_.reconcile();
+    settings_copy_.store(StopMark::kOwner, {{kLastHost, holder_.host}});
     settings_copy_.reconcile(stored_, takes_over_);
     if (takes_over_) claim_keeper_->finish_takeover();
   } catch (const std::runtime_error& error) {

@@ -13,6 +13,7 @@
 #include "control/control.h"
 #include "device_recorder/recorder.h"
 #include "device_server/groups.h"
+#include "device_server/ownership/lost_claims.h"
 #include "etcd/etcd_log.h"
 #include "etcd/etcd_member.h"
 #include "files/import/gain_file.h"
@@ -25,6 +26,7 @@
 #include "launch/companion.h"
 #include "launch/device_node.h"
 #include "launch/drain_mark.h"
+#include "launch/epoch_tap.h"
 #include "launch/node_disks.h"
 #include "launch/sample_motor.h"
 #include "launch/storage_node.h"
@@ -51,9 +53,14 @@ class ControlNode final : public NodeWrapper {
         console_(Companion::console(config, host.self())),
         log_(host.context(), address_of(config, host.self(), Service::etcd_client),
              security::client_tls(config), [this] { member_.give_up_damaged_data(); }),
+        tap_(
+            log_, [this]() -> const Catalog& { return control_.catalog(); },
+            [this](const BeginEpoch& begin) {
+              lost_claims_.on_epoch(config_, raw(begin.epoch), begin.copy.has_value());
+            }),
         recorder_(config),
         catalog_file_(config.node_dir(host.self())),
-        control_(host, config, log_, catalog_file_, &recorder_) {}
+        control_(host, config, tap_, catalog_file_, &recorder_) {}
 
   Duration on_tick() override {
     control_.set_duty(!draining_              ? Duty::serving
@@ -96,6 +103,8 @@ class ControlNode final : public NodeWrapper {
   Companion broker_;
   Companion console_;
   EtcdLog log_;
+  devices::LostClaims lost_claims_;
+  EpochTap tap_;
   devices::Recorder recorder_;
   DiskCatalogFile catalog_file_;
   Control control_;

@@ -41,6 +41,7 @@ class Control : public Node {
   // Only for the others to know. It is the log's member that drains.
   void set_duty(Duty duty) { duty_ = duty; }
   void describe(nlohmann::json& status) override;
+  [[nodiscard]] const Catalog& catalog() const { return keeper_.catalog(); }
 
  private:
   void follow_beam();

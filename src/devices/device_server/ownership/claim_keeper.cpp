@@ -7,6 +7,7 @@
 
 #include "config/addresses.h"
 #include "device_bus/bus.h"
+#include "device_server/ownership/lost_claims.h"
 
 namespace trainline::devices {
 namespace {
@@ -20,16 +21,39 @@ constexpr Duration kPatience = 3s;
 constexpr const char* kNoQuorum =
     "it waits for a majority of the control nodes to grant its devices";
 
+bool stands_in(const Registry::Entry& entry) {
+  return entry.key.starts_with(LostClaims::prefix_of(entry.key.substr(0, entry.key.find('/'))));
+}
+
+std::string remedy(const std::string& server) {
+  return fmt::format(". Stop it; or, if it is certainly not running, run `trainline disown {}`",
+                     server);
+}
+
+class Unfounded : public std::runtime_error {
+ public:
+  Unfounded()
+      : std::runtime_error(
+            "it waits for the control nodes to serve the catalog, which tells whether they have "
+            "lost another server's claims") {}
+};
+
+std::string waiting_cause(const std::runtime_error& error) {
+  return dynamic_cast<const Unfounded*>(&error) != nullptr
+             ? error.what()
+             : fmt::format("{} ({})", kNoQuorum, error.what());
+}
+
 }  // namespace
 
 ClaimKeeper::ClaimKeeper(const Config& config, const Directory& directory,
                          const std::string& server, Incarnation incarnation, ProcessIdentity holder,
-                         FolderOwner folder, bool takes_over)
+                         FolderOwner folder, Past past)
     : one_machine_(!spans_hosts(config)),
       server_(server),
       prefix_(fmt::format("{}/{:016x}/", server, raw(incarnation))),
       holder_(std::move(holder)),
-      takes_over_(takes_over),
+      past_(past),
       sets_{make_set(0, directory, directory.hosted_by(server))},
       folder_(std::move(folder)),
       registry_(config),
@@ -49,7 +73,7 @@ std::string ClaimKeeper::extend(const Directory& directory, std::vector<Director
     }
     return obstacle;
   } catch (const std::runtime_error& error) {
-    return fmt::format("{} ({})", kNoQuorum, error.what());
+    return waiting_cause(error);
   }
 }
 
@@ -75,16 +99,19 @@ void ClaimKeeper::hand_back() {
 
 void ClaimKeeper::keep(const std::stop_token& stop) {
   Status status = this->status();
+  const bool has_owner = !folder_.token().empty();
   std::optional<Instant> give_up_at;
   while (status.kind != Kind::denied && !stop.stop_requested()) {
     try {
-      if (!owns_folder()) {
+      if (has_owner && !owns_folder()) {
         const std::lock_guard lock(mutex_);
         status_ = {Kind::denied, folder_.foreign_cause()};
         return;
       }
       std::string obstacle = secure_all();
       const bool confirmed = obstacle.empty();
+      // Only now, so that a server which is refused leaves the token to the true one.
+      if (confirmed && !has_owner) owns_folder();
       const Instant now = std::chrono::steady_clock::now();
       if (!give_up_at) give_up_at = now + kPatience;
       const bool hopeless = status.kind == Kind::held || now >= *give_up_at;
@@ -93,9 +120,7 @@ void ClaimKeeper::keep(const std::stop_token& stop) {
                            : Kind::waiting,
                 std::move(obstacle)};
     } catch (const std::runtime_error& error) {
-      if (status.kind == Kind::waiting) {
-        status.cause = fmt::format("{} ({})", kNoQuorum, error.what());
-      }
+      if (status.kind == Kind::waiting) status.cause = waiting_cause(error);
     }
     std::unique_lock lock(mutex_);
     status_ = status;
@@ -105,6 +130,8 @@ void ClaimKeeper::keep(const std::stop_token& stop) {
 }
 
 std::string ClaimKeeper::secure(ClaimSet& set) {
+  // Before it adds claims, which would be earlier than those of a server that comes back.
+  if (std::string obstacle = find_lost_claim(set); !obstacle.empty()) return obstacle;
   const bool complete = registry_.count(set.prefix) == set.claims.size();
   set.confirmed = set.confirmed && complete;
   for (std::size_t part = 0; !complete && part < set.claims.size(); ++part) {
@@ -112,6 +139,7 @@ std::string ClaimKeeper::secure(ClaimSet& set) {
   }
   std::string obstacle = set.confirmed ? "" : find_obstacle(set);
   set.confirmed = obstacle.empty();
+  set.was_confirmed |= set.confirmed;
   return obstacle;
 }
 
@@ -119,6 +147,26 @@ std::string ClaimKeeper::secure_all() {
   const std::lock_guard lock(registry_mutex_);
   for (ClaimSet& set : sets_) {
     if (std::string obstacle = secure(set); !obstacle.empty()) return obstacle;
+  }
+  const std::string stand_ins = LostClaims::prefix_of(server_);
+  const bool is_the_lost_one = past_ == Past::has_driven || !sets_[0].claims.empty();
+  if (!one_machine_ && is_the_lost_one && registry_.count(stand_ins) != 0) {
+    registry_.remove(stand_ins);
+  }
+  return "";
+}
+
+std::string ClaimKeeper::find_lost_claim(const ClaimSet& set) {
+  if (one_machine_ || set.was_confirmed || set.claims.empty()) return "";
+  const bool is_back = past_ == Past::has_driven && &set == sets_.data();
+  if (!is_back && !registry_.is_founded()) throw Unfounded();
+  for (const Registry::Entry& entry : registry_.list()) {
+    const std::optional<Claim> claim = stands_in(entry) ? decode_claim(entry.claim) : std::nullopt;
+    if (!claim || (claim->server == server_ && past_ == Past::has_driven)) continue;
+    if (const auto device = claim->any_of(set.devices)) {
+      return fmt::format("the control nodes have lost their records, and {} may still drive {}{}",
+                         claim->server, *device, remedy(claim->server));
+    }
   }
   return "";
 }
@@ -130,7 +178,7 @@ bool ClaimKeeper::owns_folder() {
   const std::string token = registry_.folder_token(
       server_, unowned ? fmt::format("{:016x}", random_id()) : folder_.token());
   if (!unowned && token != folder_.token()) return false;
-  if (unowned && !takes_over_) folder_.adopt(token);
+  if (unowned && past_ != Past::taken_over) folder_.adopt(token);
   token_ = token;
   return true;
 }
@@ -157,6 +205,7 @@ std::string ClaimKeeper::find_obstacle(const ClaimSet& set) {
 
   std::string obstacle;
   for (const auto& entry : entries | std::views::filter(std::not_fn(is_own))) {
+    if (stands_in(entry)) continue;
     const std::string server = entry.key.substr(0, entry.key.find('/'));
     const std::optional<Claim> claim = decode_claim(entry.claim);
     if (claim && holder_.has_outlived(claim->holder, one_machine_)) {
@@ -172,8 +221,7 @@ std::string ClaimKeeper::find_obstacle(const ClaimSet& set) {
     } else {
       continue;
     }
-    obstacle += fmt::format(
-        ". Stop it; or, if it is certainly not running, run `trainline disown {}`", server);
+    obstacle += remedy(server);
   }
   return obstacle;
 }

@@ -25,8 +25,15 @@ class ClaimKeeper {
     std::string cause;  // Unless it is held.
   };
 
+  // Of the server's folder.
+  enum class Past : std::uint8_t {
+    none,        // It has driven nothing from this machine.
+    taken_over,  // An operator has removed its owner.
+    has_driven,
+  };
+
   ClaimKeeper(const Config& config, const Directory& directory, const std::string& server,
-              Incarnation incarnation, ProcessIdentity holder, FolderOwner folder, bool takes_over);
+              Incarnation incarnation, ProcessIdentity holder, FolderOwner folder, Past past);
 
   // Once held, it stays so, whatever the network does, unless the server is disowned and replaced.
   [[nodiscard]] Status status();
@@ -44,6 +51,7 @@ class ClaimKeeper {
     std::string prefix;  // Of its claims' keys.
     std::vector<Directory::Entry> devices;
     std::vector<Claim> claims;
+    bool was_confirmed = false;
     bool confirmed = false;  // The claims in the registry are the ones that were found to be first.
   };
 
@@ -54,13 +62,14 @@ class ClaimKeeper {
   // These return what stands in the set's way, or "". They throw if the registry is out of reach.
   std::string secure(ClaimSet& set);
   std::string secure_all();
+  std::string find_lost_claim(const ClaimSet& set);
   std::string find_obstacle(const ClaimSet& set);
 
   const bool one_machine_;
   const std::string server_;
   const std::string prefix_;  // Of this incarnation's keys.
   const ProcessIdentity holder_;
-  const bool takes_over_;
+  const Past past_;
 
   std::mutex registry_mutex_;
   std::vector<ClaimSet> sets_;

@@ -1,5 +1,6 @@
 #include "device_server/ownership/registry.h"
 
+#include <fmt/format.h>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/use_future.hpp>
 
@@ -13,6 +14,7 @@ using etcd::Json;
 
 // Running halls have their claims under this name.
 const std::string kRoot = "deeds/";
+constexpr const char* kLastLoss = "deeds-lost";
 constexpr Duration kTimeout = 1s;
 constexpr unsigned kMostTries = 4;
 
@@ -97,6 +99,32 @@ std::size_t Registry::count(const std::string& prefix) {
 
 void Registry::add(const std::string& key, const std::string& claim) {
   members_->post("put", {{"key", etcd::to_base64(kRoot + key)}, {"value", etcd::to_base64(claim)}});
+}
+
+void Registry::make_up_for(std::uint64_t loss, const std::map<std::string, std::string>& claims) {
+  const std::string key = etcd::to_base64(kLastLoss);
+  const std::string mark = fmt::format("{:016x}", loss);
+  const Json found = members_->post("range", {{"key", key}});
+  std::uint64_t version = 0;
+  for (const Json& pair : etcd::field(found, "kvs")) {
+    if (etcd::bytes(pair, "value") >= mark) return;
+    version = etcd::number(pair, "version");
+  }
+  // Once another control node has ended this, a claim that is absent has been removed.
+  const Json unchanged{{"key", key}, {"target", "VERSION"}, {"version", std::to_string(version)}};
+  const auto put = [&](const std::string& name, const std::string& value) {
+    const Json request{
+        {"request_put", {{"key", etcd::to_base64(name)}, {"value", etcd::to_base64(value)}}}};
+    const Json reply = members_->post(
+        "txn", {{"compare", Json::array({unchanged})}, {"success", Json::array({request})}});
+    if (etcd::field(reply, "succeeded") != true) throw std::runtime_error("another was quicker");
+  };
+  for (const auto& [name, claim] : claims) put(kRoot + name, claim);
+  put(kLastLoss, mark);
+}
+
+bool Registry::is_founded() {
+  return etcd::number(members_->post("range", {{"key", etcd::to_base64(kLastLoss)}}), "count") != 0;
 }
 
 std::string Registry::folder_token(const std::string& server, const std::string& offered) {

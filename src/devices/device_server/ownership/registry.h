@@ -30,6 +30,11 @@ class Registry {
   void add(const std::string& key, const std::string& claim);
   // Tries each control node in turn. Returns how many keys went.
   std::size_t remove(const std::string& prefix);
+  // Adds these claims, by key, unless that has been done for this loss of claims or a later one.
+  // `loss` is the catalog's epoch that followed it, or 0 to say that there has been none.
+  void make_up_for(std::uint64_t loss, const std::map<std::string, std::string>& claims);
+  // Whether that has been done at all. Until then, any claim may be missing.
+  bool is_founded();
   // The token of that server's folder (folder_owner.h). If there is none yet, it becomes `offered`.
   std::string folder_token(const std::string& server, const std::string& offered);
 

@@ -155,6 +155,10 @@ void SettingsCopy::reconcile(std::map<std::string, SettingsStore::Values>& store
   found_ = std::move(copies);
 }
 
+bool SettingsCopy::has_begun_a_life(const SettingsStore::Values& own) {
+  return own.contains(kRound);
+}
+
 void SettingsCopy::store(const std::string& device, const SettingsStore::Values& values) {
   try {
     settings_.store(device, values, std::nullopt);

@@ -33,6 +33,10 @@ class SettingsCopy {
   // reach, it throws std::runtime_error, and may be called again. If even later values may have
   // been lost, each device in `stored` gets KeptValues::kMaybeOutdated.
   void reconcile(std::map<std::string, SettingsStore::Values>& stored, bool disk_wins);
+  // By what a disk has under the name of no device.
+  static bool has_begun_a_life(const SettingsStore::Values& own);
+  // On the disk only. If that fails, so do the syncs until it has taken them.
+  void store(const std::string& device, const SettingsStore::Values& values);
   // From any thread, as the value is given to the store.
   void note(const std::string& device, const std::string& property, const Value& value);
   // Syncs the store, and then has what was noted sent. For one thread.
@@ -60,7 +64,6 @@ class SettingsCopy {
   struct Call;
 
   Copies read_all();
-  void store(const std::string& device, const SettingsStore::Values& values);
   // These three with the lock held. They return those that are to wait no longer.
   Waiters take_awaited(Call& call);
   void take_others(Call& call);
