@@ -90,12 +90,13 @@ void check_recorded(const json& record, const Group* group) {
 }
 
 Group load(const Config& config, const DeviceGroup& table, Classes classes) {
-  Group group{.definition = definition_of(table)};
+  Group group{.definition = definition_of(table), .kind = table.device_class};
   Classes without_hardware = built_in_classes();
   without_hardware.emplace("detector", detector_class(config));
   for (auto& [name, device_class] : without_hardware) {
     classes.emplace(name, [make = std::move(device_class), &group](Options& options) {
       group.confirms_settings = false;
+      group.kind += " (simulated)";
       return make(options);
     });
   }

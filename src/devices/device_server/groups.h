@@ -22,6 +22,7 @@ struct Group {
   bool starts_with_stored_values = true;  // Not if its hardware keeps them, as an IOC does.
   bool confirms_settings = true;          // No driver starts with a setting that is in doubt.
   std::string definition;
+  std::string kind;  // Its class's name, marked if that is one of the simulated classes.
 
   // Nothing if there is no such property.
   [[nodiscard]] std::optional<std::uint32_t> find(std::string_view property) const;

@@ -95,7 +95,7 @@ void HostedDevice::start(std::function<void()> started) {
 }
 
 void HostedDevice::make_driver() {
-  hold_back(group_.confirms_settings && !kept_.doubtful().empty());
+  hold_back(group_.confirms_settings && !kept_.lets_driver_start());
   if (held_back_) return;
   for (auto& [property, value] : kept_.for_new_driver()) {
     const std::uint32_t slot = first_slot_ + property;

@@ -14,6 +14,7 @@
 #include "device_server/ownership/claim_keeper.h"
 #include "device_server/ownership/folder_lock.h"
 #include "device_server/publishing/image_server.h"
+#include "device_server/stores/handover.h"
 #include "device_server/stores/history_writer.h"
 
 namespace trainline::devices {
@@ -36,6 +37,7 @@ class Server::Parts {
         settings_(folder / "settings.sqlite"),
         stop_mark_(config, name, settings_, stored_[StopMark::kOwner], holder_.boot, born_),
         settings_copy_(config, name, settings_),
+        handover_(config, name, settings_copy_),
         applied_log_(folder / "applied.jsonl"),
         devices_fingerprint_(devices_fingerprint(config)),
         inventory_(services_, name, classes) {
@@ -104,6 +106,7 @@ class Server::Parts {
   // An operator has removed the owner of a folder that has some devices' values.
   const bool takes_over_ = folder_owner_.token().empty() && stored_.size() > 1;
   SettingsCopy settings_copy_;
+  Handover handover_;
   Syncer syncer_{[this] { settings_copy_.sync(); }};
   AppliedLog applied_log_;
   WriteThread write_thread_;
@@ -182,6 +185,13 @@ Server::Parts::Shortfall Server::Parts::grow(const Config& config) {
       auto stored = settings_.load();
       std::string obstacle = claim_keeper_->extend(Directory(config), plan.devices);
       if (!obstacle.empty()) return {std::move(obstacle), true};
+      std::map<std::string, const Group*> groups;
+      for (const auto& entry : plan.devices) groups[entry.name] = &plan.groups.at(entry.group);
+      try {
+        handover_.receive(groups, stored, /*disk_wins=*/false);
+      } catch (const std::runtime_error& error) {
+        return {fmt::format("it waits for its new devices' settings: {}", error.what()), true};
+      }
       const Inventory::Added added = inventory_.add(std::move(plan), std::move(stored));
       history_writer_->add_slots(added.slots);
       publisher_thread_.record_all();
@@ -211,14 +221,17 @@ void Server::Parts::start(const std::vector<HostedDevice*>& devices) {
 
 // False if the control nodes are out of reach.
 bool Server::Parts::restore_settings(const std::vector<HostedDevice*>& devices) {
-  // Their only values may have been lost with the disk.
+  std::map<std::string, const Group*> groups;
   for (const HostedDevice* device : devices) {
+    groups[device->name()] = &device->group();
+    // Its only values may have been lost with the disk.
     if (device->group().starts_with_stored_values) stored_.try_emplace(device->name());
   }
   try {
     stop_mark_.reconcile();
     settings_copy_.store(StopMark::kOwner, {{kLastHost, holder_.host}});
     settings_copy_.reconcile(stored_, takes_over_);
+    handover_.receive(groups, stored_, takes_over_);
     if (takes_over_) claim_keeper_->finish_takeover();
   } catch (const std::runtime_error& error) {
     const std::lock_guard lock(mutex_);

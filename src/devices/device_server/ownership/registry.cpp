@@ -14,11 +14,13 @@ using etcd::Json;
 
 // Running halls have their claims under this name.
 const std::string kRoot = "deeds/";
+const std::string kCopiesRoot = "device-settings/";
 constexpr const char* kLastLoss = "deeds-lost";
 constexpr Duration kTimeout = 1s;
 constexpr unsigned kMostTries = 4;
+constexpr std::size_t kNamesPerCall = 1000;
 
-std::string copies_root(const std::string& server) { return "device-settings/" + server + '/'; }
+std::string copies_root(const std::string& server) { return kCopiesRoot + server + '/'; }
 
 Json keys_under(const std::string& prefix) {
   return {{"key", etcd::to_base64(kRoot + prefix)},
@@ -170,6 +172,23 @@ Registry::Copies Registry::copies_after(const std::string& server, const std::st
     copies.emplace(etcd::bytes(pair, "key").substr(root.size()), etcd::bytes(pair, "value"));
   }
   return copies;
+}
+
+void Registry::for_each_copy(const CopyVisitor& visit) {
+  for (std::string last = kCopiesRoot;;) {
+    const Json found =
+        members_->post("range", {{"key", etcd::to_base64(last + '\0')},
+                                 {"range_end", etcd::to_base64(kCopiesRoot + '\xff')},
+                                 {"keys_only", true},
+                                 {"limit", std::to_string(kNamesPerCall)}});
+    for (const Json& pair : etcd::field(found, "kvs")) {
+      last = etcd::bytes(pair, "key");
+      const std::size_t slash = last.find('/', kCopiesRoot.size());
+      visit(last.substr(kCopiesRoot.size(), slash - kCopiesRoot.size()), last.substr(slash + 1),
+            etcd::number(pair, "mod_revision"));
+    }
+    if (etcd::field(found, "more") != true) return;
+  }
 }
 
 std::size_t Registry::remove(const std::string& prefix) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -46,6 +47,10 @@ class Registry {
   void remove_copies(const std::string& server);
   // The first few whose names come after that one.
   Copies copies_after(const std::string& server, const std::string& name, std::size_t most);
+  // Of all servers. The revision is higher for a copy that was put later.
+  using CopyVisitor = std::function<void(const std::string& server, const std::string& name,
+                                         std::uint64_t revision)>;
+  void for_each_copy(const CopyVisitor& visit);
 
  private:
   class Members;

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "device_protocol/values.h"
+#include "device_server/settings/tenure.h"
 
 namespace trainline::devices {
 namespace {
@@ -18,6 +19,12 @@ constexpr const char* kLost = "lost";
 constexpr const char* kCopied = "copied";
 constexpr const char* kTripped = "tripped";
 constexpr const char* kDriversOwn = "driver's own";  // Reached, but no client could write it.
+
+constexpr const char* kDoubtfulReadings = "doubtful readings";
+
+void add_name(std::string& names, const std::string& name) {
+  names += (names.empty() || name.empty() ? "" : ", ") + name;
+}
 
 std::string note_name(const Property& property) { return "state of " + property.name; }
 std::string goal_name(const Property& property) { return "goal of " + property.name; }
@@ -58,6 +65,11 @@ std::vector<Value> KeptValues::load(const std::string& device, const Values& sto
   const std::lock_guard lock(mutex_);
   settings_.clear();
   maybe_outdated_ = stored_or_default<bool>(stored, kMaybeOutdated);
+  has_tenure_ = stored.contains(Tenure::kName);
+  has_values_ = stored.size() > stored.count(kMaybeOutdated);
+  doubtful_readings_.clear();
+  const bool doubts_readings = group_.confirms_settings &&
+                               (maybe_outdated_ || stored_or_default<bool>(stored, kDoubtfulReadings));
   std::vector<Value> values;
   for (std::uint32_t index = 0; index < group_.properties().size(); ++index) {
     const Property& property = group_.properties()[index];
@@ -69,7 +81,10 @@ std::vector<Value> KeptValues::load(const std::string& device, const Values& sto
       spdlog::warn("{}: the stored {} no longer fits its type or limits", device, property.name);
     }
     values.push_back(value.value_or(property.initial));
-    if (!has_setting(index)) continue;
+    if (!has_setting(index)) {
+      if (is_stored && doubts_readings) add_name(doubtful_readings_, property.name);
+      continue;
+    }
 
     const bool is_lost = group_.confirms_settings && (!value || note == kLost);
     const auto goal = stored.find(goal_name(property));
@@ -86,12 +101,21 @@ std::vector<Value> KeptValues::load(const std::string& device, const Values& sto
 
 void KeptValues::begin() {
   const std::lock_guard lock(mutex_);
+  if (has_values_) add_tenure();
   if (!std::exchange(maybe_outdated_, false)) return;
+  if (!doubtful_readings_.empty()) add_unwritten(kDoubtfulReadings, true);
   for (const auto& [property, entry] : settings_) keep_setting(property, false);
   add_unwritten(kMaybeOutdated, false);
 }
 
+void KeptValues::add_tenure() {
+  if (std::exchange(has_tenure_, true)) return;
+  if (unwritten_.empty()) on_unwritten_();
+  unwritten_[Tenure::kName] = Tenure{0, group_.kind}.as_value();
+}
+
 void KeptValues::add_unwritten(const std::string& name, Value value) {
+  add_tenure();
   if (unwritten_.empty()) on_unwritten_();
   unwritten_[name] = std::move(value);
   ++changes_;
@@ -155,11 +179,16 @@ std::vector<std::uint32_t> KeptValues::doubtful() const {
   return found;
 }
 
+bool KeptValues::lets_driver_start() const {
+  if (!doubtful().empty()) return false;
+  const std::lock_guard lock(mutex_);
+  return doubtful_readings_.empty();
+}
+
 std::string KeptValues::names_in(Setting::State state) const {
   std::string names;
   for (const auto& [property, entry] : settings_) {
-    if (entry.setting.state() != state) continue;
-    names += (names.empty() ? "" : ", ") + group_.properties()[property].name;
+    if (entry.setting.state() == state) add_name(names, group_.properties()[property].name);
   }
   return names;
 }
@@ -186,10 +215,12 @@ std::string KeptValues::doubts() const {
         "hardware {:.700}",
         tripped);
   }
-  const std::string copied = names_in(Setting::State::copied);
+  std::string copied = names_in(Setting::State::copied);
+  add_name(copied, doubtful_readings_);
   if (copied.empty()) return "";
   return fmt::format(
-      "its server's disk was empty or behind, so these are from a copy that may be old: {:.700}{}",
+      "it has changed servers or classes, or its server's disk was empty or behind, so these are "
+      "from a copy that may be old: {:.700}{}",
       copied,
       group_.confirms_settings ? ". Set those that are wrong; `reset` then starts its driver" : "");
 }
@@ -231,6 +262,7 @@ bool KeptValues::settle_first(std::uint32_t property, const Value& value) {
 void KeptValues::confirm() {
   const std::lock_guard lock(mutex_);
   if (!names_in(Setting::State::lost).empty()) return;
+  if (!std::exchange(doubtful_readings_, {}).empty()) add_unwritten(kDoubtfulReadings, false);
   for (auto& [property, entry] : settings_) {
     if (entry.setting.lets_driver_start()) continue;
     entry.setting.on_settled(entry.setting.record().value);

@@ -21,7 +21,7 @@ class KeptValues {
  public:
   using Values = SettingsStore::Values;
 
-  // If a device has this value, and it is true, all its settings may be outdated. Like the other
+  // If a device has this value, and it is true, all its values may be outdated. Like the other
   // names that are stored beside properties, it has a space.
   static constexpr const char* kMaybeOutdated = "maybe outdated";
 
@@ -45,6 +45,7 @@ class KeptValues {
 
   // The properties whose settings do not let a driver start, or would not if it had hardware.
   [[nodiscard]] std::vector<std::uint32_t> doubtful() const;
+  [[nodiscard]] bool lets_driver_start() const;  // No setting or remembered reading is in doubt.
   [[nodiscard]] std::string doubts() const;  // For people. Empty if there are none.
   void confirm();                            // Unless a setting is lost.
   // Why a device that waits for its settings cannot take this write. Empty if it can.
@@ -59,6 +60,7 @@ class KeptValues {
   [[nodiscard]] std::vector<Value> values_to_start_with(std::uint32_t property) const;
   [[nodiscard]] std::string names_in(Setting::State state) const;
   void keep_setting(std::uint32_t property, bool with_value);
+  void add_tenure();
   void add_unwritten(const std::string& name, Value value);
 
   struct Entry {
@@ -74,6 +76,9 @@ class KeptValues {
   mutable std::mutex mutex_;
   std::map<std::uint32_t, Entry> settings_;
   bool maybe_outdated_ = false;
+  std::string doubtful_readings_;  // Their names, until a user has confirmed them.
+  bool has_values_ = false;
+  bool has_tenure_ = false;
   Values unwritten_;
 };
 

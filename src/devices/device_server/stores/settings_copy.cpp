@@ -101,11 +101,11 @@ SettingsCopy::SettingsCopy(const Config& config, std::string server, SettingsSto
       registry_(config),
       thread_([this](const std::stop_token& stop) { send(stop); }) {}
 
-SettingsCopy::Copies SettingsCopy::read_all() {
+SettingsCopy::Copies SettingsCopy::read_all(Registry& registry, const std::string& server) {
   Copies copies;
   try {
     for (std::string last;;) {
-      const Registry::Copies page = registry_.copies_after(server_, last, page_size_);
+      const Registry::Copies page = registry.copies_after(server, last, page_size_);
       for (const auto& [name, bytes] : page) {
         if (auto copy = from_archive<Copy>(bytes)) copies.emplace(name, std::move(*copy));
       }
@@ -118,9 +118,17 @@ SettingsCopy::Copies SettingsCopy::read_all() {
   }
 }
 
+std::map<std::string, SettingsStore::Values> SettingsCopy::read_values(Registry& registry, const std::string& server) {
+  std::map<std::string, SettingsStore::Values> devices;
+  for (auto& [name, copy] : read_all(registry, server)) {
+    devices[copy.device].emplace(copy.property, std::move(copy.value));
+  }
+  return devices;
+}
+
 void SettingsCopy::reconcile(std::map<std::string, SettingsStore::Values>& stored, bool disk_wins) {
   if (disk_wins) registry_.remove_copies(server_);
-  Copies copies = read_all();
+  Copies copies = read_all(registry_, server_);
   const auto take_number = [&](const char* name) {
     const auto copy = copies.extract(name);
     return copy ? copy.mapped().round : 0;

@@ -33,6 +33,8 @@ class SettingsCopy {
   // reach, it throws std::runtime_error, and may be called again. If even later values may have
   // been lost, each device in `stored` gets KeptValues::kMaybeOutdated.
   void reconcile(std::map<std::string, SettingsStore::Values>& stored, bool disk_wins);
+  // Of any server, by device. It throws as reconcile() does, and may not run beside that.
+  std::map<std::string, SettingsStore::Values> read_values(Registry& registry, const std::string& server);
   // By what a disk has under the name of no device.
   static bool has_begun_a_life(const SettingsStore::Values& own);
   // On the disk only. If that fails, so do the syncs until it has taken them.
@@ -63,7 +65,7 @@ class SettingsCopy {
   using Waiters = std::map<std::string, std::vector<Done>>;  // By device.
   struct Call;
 
-  Copies read_all();
+  Copies read_all(Registry& registry, const std::string& server);
   // These three with the lock held. They return those that are to wait no longer.
   Waiters take_awaited(Call& call);
   void take_others(Call& call);
