@@ -16,4 +16,4 @@ A model that had not written the code found three ways to this on real processes
 
 After a short stall, a PV that changed is unknown for up to 0.4 s more than the stall. An IOC is probed every 0.1 s, so a stall under 0.2 s can still pass unseen.
 The history gives such a change the time of its arrival, since it cannot be written backwards.
-A driver's values stay known for the first 3 s of a call that hangs. Doubting them sooner was rejected: an instrument that takes half a second to answer each poll would be unknown for much of the time.
+The first seconds of a call that hangs are in `values-known-in-a-hung-call.md`.

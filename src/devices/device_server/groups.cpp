@@ -96,6 +96,7 @@ Group load(const Config& config, const DeviceGroup& table, Classes classes) {
   for (auto& [name, device_class] : without_hardware) {
     classes.emplace(name, [make = std::move(device_class), &group](Options& options) {
       group.confirms_settings = false;
+      group.is_simulated = true;
       group.kind += " (simulated)";
       return make(options);
     });

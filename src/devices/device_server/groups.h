@@ -21,6 +21,7 @@ struct Group {
   bool applied_log = false;
   bool starts_with_stored_values = true;  // Not if its hardware keeps them, as an IOC does.
   bool confirms_settings = true;          // No driver starts with a setting that is in doubt.
+  bool is_simulated = false;
   std::string definition;
   std::string kind;  // Its class's name, marked if that is one of the simulated classes.
 

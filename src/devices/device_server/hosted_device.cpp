@@ -56,6 +56,7 @@ HostedDevice::HostedDevice(const Services& services, const Group& group,
   first_slot_ = services_.publisher_thread.with([&](Publisher& publisher) {
     return publisher.add_device(name_, group.properties(), std::move(values), wall_clock());
   });
+  if (!group.is_simulated) calls_.watch(first_slot_ + group.find(Common::state));
 }
 
 void HostedDevice::restore(const SettingsStore::Values& stored) {
@@ -323,6 +324,7 @@ Outcome HostedDevice::drive(Action& action, const Command& command) {
   const auto log = [&](std::string_view event) {
     writer_.log(event, action.ticket, command, wall_clock());
   };
+  const CallWatch::Call call(calls_, /*is_job=*/false);
   begin_call();
   if (command.verb == Verb::call && command.name == kResetCommand) {
     Outcome outcome = reset();
@@ -421,6 +423,7 @@ void HostedDevice::publish(std::string_view property, Value value) {
   } else {
     services_.publisher_thread.publish(first_slot_ + index, std::move(value));
   }
+  calls_.on_sign_of_life();
   if (has_alarm_limits(declared)) update_alarm();
 }
 
@@ -436,6 +439,7 @@ void HostedDevice::tell_setting(Setting& setting, std::uint32_t property, const 
 }
 
 void HostedDevice::rely_on(std::string_view property, std::shared_ptr<const LastHeard> source) {
+  calls_.stop_watching();  // Its values do not depend on its calls.
   const std::uint32_t slot = first_slot_ + require(property);
   services_.publisher_thread.with([&](Publisher& publisher) { publisher.rely_on(slot, source); });
 }
@@ -496,7 +500,8 @@ void HostedDevice::after(Duration delay, std::function<void()> job) {
   services_.executor.post_after(delay, strand_,
                                 [this, job = std::move(job), generation = generation_.load()] {
                                   try {
-                                    begin_call();
+const CallWatch::Call call(calls_, /*is_job=*/true);
+ begin_call();
                                     if (generation == generation_) job();
                                   } catch (...) {
                                     break_down(current_exception_text());
@@ -508,6 +513,7 @@ void HostedDevice::set_state(State state) {
   state_ = state;
   state_set_at_ = std::chrono::steady_clock::now();
   blocked_ = false;
+  calls_.on_sign_of_life();
   const std::lock_guard lock(mutex_);
   if (!retired_) show(Common::state, state_name(state));
 }

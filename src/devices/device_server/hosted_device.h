@@ -10,6 +10,7 @@
 #include "device_protocol/directory.h"
 #include "device_server/commands/device_lock.h"
 #include "device_server/device_writer.h"
+#include "device_server/publishing/call_watch.h"
 
 namespace trainline::devices {
 
@@ -131,6 +132,7 @@ class HostedDevice final : public Context {
   std::atomic<std::thread::id> in_command_{};  // Runs the driver's call(), for any but a stop.
   std::atomic<unsigned> generation_ = 0;       // Jobs of a driver that has thrown do not run.
   std::atomic<Alarm> driver_alarm_ = Alarm::none;
+  CallWatch calls_{services_.publisher_thread};
 
   mutable std::mutex mutex_;  // For what follows, and for working out the alarm.
   CommandQueue queue_{services_.stop_mark.before_start()};

@@ -1,14 +1,17 @@
 """A run knows a value only for the time that its source has vouched for."""
 
 import threading
+import time
 
 import device_halls
+import pytest
 from device_halls import await_value, trainline
 from udp_scenes import Scenes, level
 
 from devices.test_device_recording import await_trains, open_run, values_by_history
 from devices.test_python_devices import table
 from devices.test_recorded_truth import await_known, end, known_values
+from trainline_check.rig.waiting import wait_for
 
 
 def test_a_real_detectors_trains_have_the_last_change_before_their_triggers(rig, tmp_path):
@@ -80,3 +83,55 @@ def test_a_server_that_is_closing_its_drivers_vouches_for_no_value(rig, tmp_path
     data = end(run, devices, tmp_path)
     assert data.train_ids[-1] >= began[0] + 30
     assert not known_values(data, "G", "pressure", began[0])
+
+
+@pytest.mark.parametrize("hangs_in", ["poll", "command"])
+def test_no_train_has_a_value_from_before_a_call_that_hangs(rig, tmp_path, hangs_in):
+    unplugged, released, hung = threading.Event(), threading.Event(), []
+
+    class Gauge(trainline.Driver):
+        pressure = trainline.Property(2.0)
+        poll_s = 0.05
+
+        def poll(self):
+            if unplugged.is_set():
+                self.ask()
+
+        @trainline.command
+        def ask(self):
+            hung.append(time.time())
+            released.wait(120)
+
+    hall, devices = device_halls.start(rig, table("G", "Gauge", "record = true"), modules=1)
+    devices.timeout = 60
+    with trainline.Server(hall.cli.config, "lab", Gauge):
+        try:
+            run = devices.start_run()
+            await_known(run, devices, "G", "pressure")
+            unplugged.set() if hangs_in == "poll" else hall.cli("call", "G", "ask")
+            await_value(devices["G"], "state", "UNKNOWN")
+            data = end(run, devices, tmp_path)
+        finally:
+            released.set()
+    # On a crowded machine, an earlier poll may have been slow.
+    late = next(row.train_id for row in run.ledger() if row.triggered_at > hung[0] + 1)
+    assert not known_values(data, "G", "pressure", late)
+
+
+def test_an_instrument_that_is_always_slow_stays_known(rig, tmp_path):
+    class Gauge(trainline.Driver):
+        polls = trainline.Property(0)
+        poll_s = 0
+
+        def poll(self):
+            time.sleep(1.5)
+            self.polls += 1
+
+    hall, devices = device_halls.start(rig, table("G", "Gauge", "record = true"), modules=1)
+    devices.timeout = 60
+    with trainline.Server(hall.cli.config, "lab", Gauge):
+        wait_for("a poll", lambda: devices["G"].polls)
+        run = devices.start_run()
+        await_trains(run, devices, 60)
+        data = end(run, devices, tmp_path)
+    assert data["G", "polls.known"].ndarray().mean() > 0.6

@@ -45,6 +45,11 @@ void Publisher::rely_on(std::uint32_t slot, const std::shared_ptr<const LastHear
   if (source) slots_by_source_[source_by_slot_[slot] = source].insert(slot);
 }
 
+void Publisher::put_off_doubt(std::uint32_t slot, WallTime until) {
+  const auto found = vouched_until_.find(slot);
+  if (found != vouched_until_.end()) found->second = std::max(found->second, until);
+}
+
 void Publisher::follow_clock(WallTime wall) {
   if (time_ - wall <= kLongestHiddenStep) return;
   time_ = wall;
@@ -254,15 +259,17 @@ void Publisher::send_batches(Stream& stream, Instant now, Outbox& out) {
 void Publisher::vouch() {
   vouched_ = time_;
   doubts_.clear();
-  for (const auto& [source, slots] : slots_by_source_) {
-    const WallTime heard = *source;
-    if (time_ - heard < kDoubtAfter) {
-      vouched_ = std::min(vouched_, heard);
-      continue;
-    }
-    for (const std::uint32_t slot : slots) {
-      if (type_of(latest_[slot].reading.value) != Type::unknown) doubts_.push_back({slot, heard});
-    }
+  for (const auto& [source, slots] : slots_by_source_) vouch_only_until(*source, slots);
+  for (const auto& [slot, until] : vouched_until_) vouch_only_until(until, {slot});
+}
+
+void Publisher::vouch_only_until(WallTime heard, const std::set<std::uint32_t>& slots) {
+  if (time_ - heard < kDoubtAfter) {
+    vouched_ = std::min(vouched_, heard);
+    return;
+  }
+  for (const std::uint32_t slot : slots) {
+    if (type_of(latest_[slot].reading.value) != Type::unknown) doubts_.push_back({slot, heard});
   }
 }
 

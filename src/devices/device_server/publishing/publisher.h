@@ -53,6 +53,10 @@ class Publisher {
   }
   // The slot's value is vouched for only up to when `source` was last heard from.
   void rely_on(std::uint32_t slot, const std::shared_ptr<const LastHeard>& source);
+  // The slot's value is vouched for only up to `until`, for as long as this holds.
+  void doubt_after(std::uint32_t slot, WallTime until) { vouched_until_[slot] = until; }
+  void put_off_doubt(std::uint32_t slot, WallTime until);  // If there is one.
+  void lift_doubt(std::uint32_t slot) { vouched_until_.erase(slot); }
 
   // Times rise strictly, unless `wall` steps back by over 0.1 s. The values that are then from the
   // future are published again.
@@ -106,6 +110,7 @@ class Publisher {
   void follow_clock(WallTime wall);
   void append(std::uint32_t slot, Value value, WallTime wall);
   void vouch();
+  void vouch_only_until(WallTime heard, const std::set<std::uint32_t>& slots);
   // Nothing unless a change that comes now may have happened earlier.
   [[nodiscard]] std::optional<WallTime> held_up_since(std::uint32_t slot) const;
   // Nothing if the slot's value is not in doubt.
@@ -132,6 +137,7 @@ class Publisher {
   PauseWatch pauses_;
   WallTime vouched_{};  // All values held up to then, but for `doubts_`.
   std::vector<Doubt> doubts_;
+  std::map<std::uint32_t, WallTime> vouched_until_;
   std::map<std::uint32_t, Reading> unreached_;
   std::map<std::uint32_t, Value> open_goals_;
   std::map<std::shared_ptr<const LastHeard>, std::set<std::uint32_t>> slots_by_source_;
