@@ -194,7 +194,9 @@ double Record::number_after_write(const std::string& name) {
 }
 
 bool Record::has_output(double tolerance) {
-  if (field_of(pv_.name()) != "VAL") return true;
+  const std::string field = field_of(pv_.name());
+  const bool is_bit = fnmatch("B?(1)[0-9A-F]", field.c_str(), FNM_EXTMATCH) == 0;
+  if (field != "VAL" && !(is_bit && kind() == "mbboDirect")) return true;
   const bool passive =
       as_number(connected(name_ + ".SCAN", Type::number).latest().value).value_or(0) == 0;
   if (!passive) confirm_enabled();
@@ -204,12 +206,33 @@ bool Record::has_output(double tolerance) {
   if (record != "dfanout" && number_after_write(name_ + ".SIMM") != 0) {
     throw Unconfirmed(pv_.name() + " was sent the value, but is in simulation mode");
   }
+  if (const char* option = withholding_option(record)) {
+    throw Unconfirmed(fmt::format("{} was sent the value, but its {} may not have let it out",
+                                  pv_.name(), option));
+  }
   if (record != "ao" || number_after_write(name_ + ".OROC") == 0) return true;
   const double output = number_after_write(name_ + ".OVAL");
   if (std::abs(output - number_after_write(name_ + ".VAL")) <= tolerance) return true;
   if (!passive) return false;
   throw Unconfirmed(fmt::format("{} was sent the value, but its OROC has let it output only {}",
                                 pv_.name(), output));
+}
+
+const char* Record::withholding_option(const std::string& kind) {
+  if (kind == "dfanout") {
+    const bool selects = number_after_write(name_ + ".SELM") != 0;
+    return selects && number_after_write(name_ + ".SELN") == 0 ? "SELN" : nullptr;
+  }
+  // Older releases of EPICS base lack the field.
+  if (kind != "longout" || !connected(name_ + ".OOPT", Type::number).latest().reached) {
+    return nullptr;
+  }
+  enum Option : std::uint8_t { always, on_change, when_zero, when_not_zero, to_zero };
+  const auto option = static_cast<int>(number_after_write(name_ + ".OOPT"));
+  if (option == always || option == on_change) return nullptr;
+  const bool is_zero = number_after_write(name_ + ".VAL") == 0;
+  const bool is_out = is_zero ? option == when_zero || option == to_zero : option == when_not_zero;
+  return is_out ? nullptr : "OOPT";
 }
 
 bool Record::was_scanned_anew() {

@@ -31,6 +31,7 @@ class Record {
   void check_fits_any_type(const std::vector<double>& numbers, ca::Form form);
   bool has_state(const std::string& kind, double index, const std::vector<std::string>& labels);
   void confirm_enabled();
+  const char* withholding_option(const std::string& kind);  // Null if there is none.
   bool was_scanned_anew();
   double number_after_write(const std::string& name);
   Pv& open(const std::string& name, Type type);

@@ -8,10 +8,11 @@ from epics.test_epics_truth import plain_table, start, writable
 from trainline_check.rig.waiting import wait_for
 
 
-def start_output(rig, monkeypatch, access, kind="ao", **fields):
-    database = record(kind, "V", VAL=0, PINI="YES", OUT="HARDWARE PP", **fields)
+def start_output(rig, monkeypatch, access, kind="ao", pv="V", **fields):
+    fields["OUTA" if kind == "dfanout" else "OUT"] = "HARDWARE PP"
+    database = record(kind, "V", VAL=0, PINI="YES", **fields)
     database += record("ao", "HARDWARE", VAL=0) + record("event", "TRIGGER", VAL="go")
-    table = plain_table(volts=writable("V", access=access))
+    table = plain_table(volts=writable(pv, access=access))
     ioc, _, devices = start(rig, monkeypatch, database, table)
     devices.timeout = 60
     await_value(devices["D"], "status", "")
@@ -24,6 +25,8 @@ def start_output(rig, monkeypatch, access, kind="ao", **fields):
         ("ao", {"OROC": 10}, "OROC", "10"),
         ("ao", {"SIMM": "YES"}, "simulation", "0"),
         ("longout", {"SIMM": "YES"}, "simulation", "0"),
+        ("longout", {"OOPT": "When Zero"}, "OOPT", "0"),
+        ("dfanout", {"SELM": "Specified", "SELN": 0}, "SELN", "0"),
     ],
 )
 def test_a_value_that_the_record_keeps_to_itself_is_unknown(
@@ -81,3 +84,31 @@ def test_a_scanned_setting_neither_holds_up_its_device_nor_ends_its_move(rig, mo
         devices["D"].set("volts", 2)
     with pytest.raises(TimeoutError):
         move.wait(0.5)
+
+
+@pytest.mark.parametrize(
+    ("kind", "fields"),
+    [("longout", {"OOPT": "When Non-zero"}), ("dfanout", {"SELM": "Specified", "SELN": 1})],
+)
+def test_a_value_that_the_records_option_lets_out_finishes(rig, monkeypatch, kind, fields):
+    ioc, devices = start_output(rig, monkeypatch, "setting", kind, **fields)
+    devices["D"].set("volts", 5).wait()
+    assert ioc.get("HARDWARE") == "5"
+
+
+def test_a_bit_has_finished_only_once_its_word_is_output(rig, monkeypatch):
+    ioc, devices = start_output(
+        rig, monkeypatch, "setting", "mbboDirect", "V.B2", SCAN="Event", EVNT="go"
+    )
+    write = devices["D"].set("volts", 1)
+    with pytest.raises(TimeoutError):
+        write.wait(0.5)
+    wait_for("its end", lambda: ioc.put("TRIGGER.PROC", 1) or devices["D"].state == "ON")
+    write.wait()
+    assert ioc.get("HARDWARE") == "4"
+
+    ioc.put("V.SCAN", "Passive")
+    ioc.put("V.SIMM", "YES")
+    with pytest.raises(trainline.Unknown, match="simulation"):
+        devices["D"].set("volts", 0).wait()
+    assert ioc.get("HARDWARE") == "4"
