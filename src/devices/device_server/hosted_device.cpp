@@ -185,9 +185,14 @@ void HostedDevice::submit(const CommandGate::Ticket& ticket, Command command) {
     return services_.settle(ticket, {Status::invalid, error.what()});
   }
   const CommandQueue::Kind kind = kind_of(group_, command);
-  const bool stops = kind == CommandQueue::Kind::stop;
+  enqueue({ticket, std::move(command), kind});
+}
+
+void HostedDevice::enqueue(CommandQueue::Entry entry) {
+  const CommandGate::Ticket ticket = entry.ticket;
+  const bool stops = entry.kind == CommandQueue::Kind::stop;
   std::unique_lock lock(mutex_);
-  const auto refused = queue_.push({ticket, std::move(command), kind}, services_.uptime());
+  const auto refused = queue_.push(std::move(entry), services_.uptime());
   const bool queued = refused.empty() || refused.back().entry.ticket != ticket;
   if (stops && queued) writer_.on_stop_arrived();
   lock.unlock();
@@ -202,13 +207,27 @@ void HostedDevice::submit(const CommandGate::Ticket& ticket, Command command) {
 // There is one such job for each command that joined the queue, also if a stop has cancelled it.
 void HostedDevice::run_next() {
   std::unique_lock lock(mutex_);
-  const std::optional<CommandQueue::Entry> next = queue_.pop();
-  lock.unlock();
+  std::optional<CommandQueue::Entry> next = queue_.pop();
   if (!next) return;
   const bool stops = next->kind == CommandQueue::Kind::stop;
+  const bool drives = next->command.verb == Verb::set || next->command.verb == Verb::call;
+  const bool could_end_a_later_stop =
+      underway_ && underway_->is_stop && drives && !stops && queue_.may_precede_a_stop(*next);
+  lock.unlock();
+  if (could_end_a_later_stop) return await_end_of_stop(std::move(*next));
   if (stops) writer_.await();  // For its mark.
   run(next->ticket, next->command);
   if (stops) writer_.on_stop_done();
+}
+
+void HostedDevice::await_end_of_stop(CommandQueue::Entry entry) {
+  constexpr Duration kLookEvery = 20ms;
+  constexpr Duration kTimeToAnswer = 250ms;
+  if (entry.command.deadline - services_.uptime() < kTimeToAnswer) {
+    return writer_.refuse({std::move(entry), {Status::refused, "a later stop is still underway"}});
+  }
+  services_.executor.post_after(kLookEvery, strand_,
+                                [this, entry = std::move(entry)] { enqueue(entry); });
 }
 
 std::string HostedDevice::lapse() const {
@@ -227,6 +246,7 @@ void HostedDevice::run(const CommandGate::Ticket& ticket, const Command& command
                 {wall_clock(), command.who, summarise(command)},
                 command.is_stop() ? Needs::stop_mark : Needs::nothing,
                 kept_.changes()};
+  action.is_stop = command.is_stop();
   const auto copy_due = copy_due_for(command, services_.uptime());
   const bool is_first_value = gives_first_value(command);
   Outcome outcome;

@@ -83,6 +83,7 @@ class HostedDevice final : public Context {
     Needs needs = Needs::nothing;
     std::uint64_t changes_before = 0;  // Of the kept values.
     std::optional<Write> write;
+    bool is_stop = false;
   };
 
   // Returns its first values.
@@ -93,7 +94,9 @@ class HostedDevice final : public Context {
   void begin_call();
   void break_down(const std::string& cause, bool in_command = false);
 
+  void enqueue(CommandQueue::Entry entry);
   void run_next();
+  void await_end_of_stop(CommandQueue::Entry entry);
   void run(const CommandGate::Ticket& ticket, const Command& command);
   [[nodiscard]] bool gives_first_value(const Command& command) const;
   [[nodiscard]] std::string obstacle_to_first_value(const Command& command) const;

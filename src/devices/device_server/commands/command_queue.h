@@ -33,6 +33,9 @@ class CommandQueue {
   // Returns the commands that will now never run. `entry` may be among them.
   [[nodiscard]] std::vector<Refused> push(Entry entry, Duration uptime);
   std::optional<Entry> pop();
+  [[nodiscard]] bool may_precede_a_stop(const Entry& entry) const {
+    return objection_to_move(entry).has_value();
+  }
   // Why the command that was popped last may no longer begin, or "".
   [[nodiscard]] std::string lapse(Duration uptime) const;
 

@@ -1,0 +1,57 @@
+"""A stop that takes time is ended by nothing that was given before it."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import device_halls
+import pytest
+from device_halls import trainline
+
+from devices.test_device_order import give
+from devices.test_python_devices import table
+
+
+@pytest.mark.parametrize("earlier", ["setting", "impatient setting", "reset"])
+def test_a_command_that_a_stop_has_overtaken_waits_for_its_end(rig, earlier):
+    answers, is_down, steps = threading.Event(), threading.Event(), []
+
+    class Supply(trainline.Driver):
+        gain = trainline.Setting(1.0)
+        poll_s = 1000
+
+        def poll(self):
+            answers.wait(120)
+            self.state = "ERROR"
+
+        def set_gain(self, _):
+            yield 0.01
+
+        @trainline.command
+        def stop(self):
+            while len(steps) < 20 or not is_down.is_set():
+                steps.append(None)
+                yield 0.05
+
+    def act(timeout):
+        if earlier == "reset":
+            return devices.call("S", "reset", timeout=timeout)
+        return devices.set("S", "gain", 2, timeout=timeout if earlier == "setting" else 8)
+
+    hall, devices = device_halls.start(rig, table("S", "Supply"), modules=1)
+    other = trainline.connect(hall.cli.config, timeout=60)["S"]
+    devices.timeout = 60
+    with trainline.Server(hall.cli.config, "lab", Supply), ThreadPoolExecutor() as pool:
+        try:
+            assert devices["S"].gain == other.gain
+            command = give(pool, act)
+            stop = give(pool, other.call, "stop")
+            answers.set()
+            if earlier == "impatient setting":
+                assert isinstance(command.exception(), trainline.Refused | trainline.Unknown)
+        finally:
+            answers.set()
+            is_down.set()
+        stop.result().wait()
+        if earlier != "impatient setting":
+            command.result().wait()
+        assert other.gain == (2 if earlier == "setting" else 1)
