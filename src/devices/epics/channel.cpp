@@ -97,7 +97,7 @@ void Channel::on_connection(ca::ConnectionEvent event) {
   self.silent_ = false;
   const bool up = event.operation == ca::kConnectionUp;
   if (up) self.link_ = link_to(ca::ca_host_name(event.channel));
-  self.just_connected_ = up && !self.is_astray();
+  self.was_answered_ = up && !self.is_astray();
   self.must_reopen_ = up && (self.put_orphaned_ || self.is_astray());
   if (up && !self.must_reopen_) {
     self.ioc_ = ca::ca_host_name(event.channel);
@@ -152,8 +152,9 @@ void Channel::on_tick(Duration tick, bool ioc_is_silent) {
     // libca gives a host's number until it has looked up its name.
     const bool renamed = ioc_ != ca::ca_host_name(handle_);
     if (renamed) link_ = link_to(ioc_ = ca::ca_host_name(handle_));
-    if (std::exchange(silent_, ioc_is_silent) != silent_ || renamed) follow();
-    return;
+    if (std::exchange(silent_, ioc_is_silent) == ioc_is_silent && !renamed) return;
+    // A silent IOC's monitors are only ignored. Ending thousands would keep it from answering.
+    return silent_ ? listener_(hindered()) : follow();
   }
   // A connection that is only unresponsive must stay. It may hold a write, which a write on a new
   // connection could overtake.
@@ -173,13 +174,18 @@ void Channel::follow() {
   const long events = ca::kOnValueAndAlarm | (is_label ? ca::kOnProperty : 0);
   const int status = ca::ca_create_subscription(form_to_read(type_, field_), 0, handle_, events,
                                                 on_change, this, &subscription_);
+  awaits_first_value_ = status == ca::kNormal;
   if (status == ca::kNormal) return;
   subscription_ = nullptr;
   listener_(decode(type_, {.status = status}));
 }
 
 void Channel::on_change(ca::Event event) {
-  const Channel& self = *static_cast<Channel*>(event.user);
+  Channel& self = *static_cast<Channel*>(event.user);
+  if (std::exchange(self.awaits_first_value_, false) && event.status == ca::kNormal) {
+    self.was_answered_ = true;
+  }
+  if (self.silent_) return;
   const Sample sample = self.sample_of(event);
   const auto* text = std::get_if<std::string>(&sample.value);
   const bool may_be_cut = text != nullptr && text->size() + 1 >= ca::kStringBytes;

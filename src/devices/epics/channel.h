@@ -39,8 +39,8 @@ class Channel {
   [[nodiscard]] std::string ioc() const;
   [[nodiscard]] bool is_unresponsive() const { return ioc_.empty() && !ioc().empty(); }
   [[nodiscard]] bool can_probe() const { return !ioc_.empty() && ca::ca_read_access(handle_) != 0; }
-  // True once after each time that it has connected, or its connection has answered again.
-  bool take_just_connected() { return std::exchange(just_connected_, false); }
+  // True once after each time that it has connected, or a new monitor has begun.
+  bool take_answer() { return std::exchange(was_answered_, false); }
   // Starts the monitor afresh, with the present value and alarm.
   void follow();
   [[nodiscard]] bool has_write_pending() const {
@@ -99,7 +99,8 @@ class Channel {
   std::shared_ptr<Link> link_;  // To its IOC, or its last one.
   Field field_;
   bool silent_ = false;
-  bool just_connected_ = false;
+  bool was_answered_ = false;
+  bool awaits_first_value_ = false;
   bool awaiting_put_ = false;
   // libca has given up on a write that the IOC may still hold. Only closing the channel ends that.
   bool put_orphaned_ = false;

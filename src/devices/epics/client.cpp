@@ -66,9 +66,9 @@ void Client::scout(Ioc& ioc, const Channel& silent) {
 }
 
 void Client::tick() {
-  // That is an answer too. Otherwise PVs that are back would be called silent, or be moved.
+  // The probe may wait behind thousands of these. PVs that are back must not be called silent.
   for (Channel& channel : channels_) {
-    if (!channel.take_just_connected()) continue;
+    if (!channel.take_answer()) continue;
     if (const auto ioc = iocs_.find(channel.ioc()); ioc != iocs_.end())
       ioc->second->unheard_for = {};
   }

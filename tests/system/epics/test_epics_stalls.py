@@ -1,5 +1,6 @@
 """Changes that a stalled link has held up do not pass for new ones."""
 
+import math
 import socket
 import threading
 import time
@@ -11,6 +12,8 @@ from devices.test_device_recording import await_trains
 from devices.test_recorded_truth import await_known, end
 from epics_ioc import Ioc, confine, record
 
+from trainline_check.rig.waiting import wait_for
+
 RELAY_PORT, IOC_PORT = 6064, 5064
 
 
@@ -18,6 +21,7 @@ class Relay:
     """Passes Channel Access on, unless `gate` is held."""
 
     def __init__(self, rig):
+        self.bytes_per_s = math.inf  # Of each connection, each way.
         self.gate = threading.Lock()
         listener = rig.stack.enter_context(socket.create_server(("127.0.0.1", RELAY_PORT)))
         rig.stack.callback(listener.shutdown, socket.SHUT_RDWR)
@@ -33,21 +37,47 @@ class Relay:
     def _pass_on(self, source, sink):
         with suppress(OSError), source:
             sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            while received := source.recv(1 << 16):
+            while received := source.recv(1 << 12):
                 with self.gate:
                     sink.sendall(received)
+                if delay_s := len(received) / self.bytes_per_s:
+                    time.sleep(delay_s)
 
 
-def test_no_train_of_a_short_stall_has_a_value_that_had_been_replaced(rig, monkeypatch, tmp_path):
+def start_behind_relay(rig, monkeypatch, database, tables):
     confine(monkeypatch)
-    ioc = Ioc(rig, record("ao", "G", VAL=0, PINI="YES"))
+    ioc = Ioc(rig, database)
     ioc.start()
     relay = Relay(rig)
-    gauge = '[[devices]]\nname = "G"\nclass = "epics"\nrecord = true\npvs.level = "G"\n'
     with monkeypatch.context() as patch:
         patch.setenv("EPICS_CA_ADDR_LIST", "")
         patch.setenv("EPICS_CA_NAME_SERVERS", f"127.0.0.1:{RELAY_PORT}")
-        _, devices = device_halls.start(rig, gauge, modules=1)
+        return ioc, relay, device_halls.start(rig, tables, modules=1)[1]
+
+
+def test_pvs_come_back_though_renewing_their_monitors_takes_long(rig, monkeypatch):
+    """The slow link stands for the many thousands of PVs that keep an IOC as busy."""
+    count = 1000
+    database = "".join(record("ai", f"G{n}", VAL=1, PINI="YES") for n in range(count))
+    table = f'[[devices]]\nname = "G/{{n}}"\nclass = "epics"\ncount = {count}\n'
+    table += 'server = "device-server-0"\npvs.level = "G{n}"\n'
+    _, relay, devices = start_behind_relay(rig, monkeypatch, database, table)
+
+    def states():
+        readings = devices.read("G/*", properties="state").values()
+        return {it["state"].value if it else None for it in readings}
+
+    wait_for("the devices", lambda: states() == {"ON"}, 60)
+    with relay.gate:
+        relay.bytes_per_s = 8000
+        wait_for("the silence", lambda: states() == {"ERROR"}, 60)
+    wait_for("their return", lambda: states() == {"ON"}, 40)
+
+
+def test_no_train_of_a_short_stall_has_a_value_that_had_been_replaced(rig, monkeypatch, tmp_path):
+    gauge = '[[devices]]\nname = "G"\nclass = "epics"\nrecord = true\npvs.level = "G"\n'
+    database = record("ao", "G", VAL=0, PINI="YES")
+    ioc, relay, devices = start_behind_relay(rig, monkeypatch, database, gauge)
     await_value(devices["G"], "level", 0)
     run = devices.start_run()
     await_known(run, devices, "G", "level")
